@@ -122,6 +122,8 @@ func (c *executableCheck) begin(command []string) ([]string, error) {
 		return nil, refused(cli.BadInput(err))
 	}
 	c.recorder.Inherited = home.InheritedDescriptors()
+	c.recorder.Withhold(unreadable(c.recorder.Tree))
+	c.recorder.WatchHome()
 	if c.input+c.inputFile != "" {
 		c.recorder.Input = home.FromFile // as in the run outside the jail
 	}

@@ -16,17 +16,16 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 )
 
-// A program reads a variable from its own memory, with no system call. So the jail cannot see a job ask for one that
-// has stayed at home, as it can with a file. But the program must hold the name somewhere, whichever member gets to use it.
+// The jail sees a job read a variable that has stayed at home, unless the program copies them all (see package home).
+// But the program mostly holds the name somewhere, whichever member gets to use it, and can then be refused before it is sent.
 
 // sessionVariables are set for every user, and most installed software mentions them.
 const sessionVariables = `^(HOME|(OLD)?PWD|PATH|SHELL|SHLVL|TERM|COLORTERM|USER|LOGNAME|HOSTNAME|LANG(UAGE)?|LC_\w+|TMPDIR|DISPLAY|EDITOR|PAGER|MAIL|XDG_\w+|SSH_\w+)$`
 
-// withheldVariables returns the names of those that are set here, that a job does not get, and that its files or arguments mention.
-// The second list has those that the lab's own files mention, and that are not set for every user. They are likely to be settings.
-func (c *executableCheck) withheldVariables() (all, settings []string) {
-	tree, isSession, isName := c.recorder.Tree, regexp.MustCompile(sessionVariables), regexp.MustCompile(`^_*[A-Za-z]\w*$`)
-	isCommon, jails := map[string]bool{}, kernel.Variables(tree) // for each that stays here
+// stayingHere has the names of the variables that are set here, and that a job does not get. It says which are set for every user.
+func stayingHere(tree *home.Tree) (isCommon map[string]bool) {
+	isSession, isName := regexp.MustCompile(sessionVariables), regexp.MustCompile(`^_*[A-Za-z]\w*$`)
+	isCommon, jails := map[string]bool{}, kernel.Variables(tree)
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")
 		isNamed := slices.ContainsFunc(tree.Variables, func(v string) bool { return strings.HasPrefix(v, name+"=") })
@@ -34,6 +33,26 @@ func (c *executableCheck) withheldVariables() (all, settings []string) {
 			isCommon[name] = isSession.MatchString(name)
 		}
 	}
+	return isCommon
+}
+
+// unreadable returns those of them that a job may not read. It has its own values of some, and does without those of the session.
+func unreadable(tree *home.Tree) (names []string) {
+	const longestName = 255
+	for name, common := range stayingHere(tree) {
+		isJails := slices.ContainsFunc(kernel.Environment, func(v string) bool { return strings.HasPrefix(v, name+"=") })
+		if !common && !isJails && os.Getenv(name) != "" && len(name) <= longestName {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// withheldVariables returns the names of those that are set here, that a job does not get, and that its files or arguments mention.
+// The second list has those that the lab's own files mention, and that are not set for every user. They are likely to be settings.
+func (c *executableCheck) withheldVariables() (all, settings []string) {
+	tree, isCommon := c.recorder.Tree, stayingHere(c.recorder.Tree)
 	found := map[string]bool{}
 	searchOwn := func(_ string, _ uint64, text []byte) error {
 		for name, common := range isCommon {
@@ -60,6 +79,15 @@ func (c *executableCheck) withheldVariables() (all, settings []string) {
 			}
 		}
 	}
+	// What the trial has read is the model's own setting, unless installed software knows of it. The dynamic linker reads all of LD_*.
+	for _, name := range c.recorder.ReadVariables {
+		holds := func(path string) bool {
+			return !home.IsLabsOwn(path) && bytes.Contains(tree.Entries[path].Data, []byte(name))
+		}
+		if found[name] = true; !slices.Contains(settings, name) && !strings.HasPrefix(name, "LD_") && !slices.ContainsFunc(tree.Sent(), holds) {
+			settings = append(settings, name)
+		}
+	}
 	slices.Sort(settings)
 	return slices.Sorted(maps.Keys(found)), settings
 }
@@ -76,12 +104,10 @@ func (c *executableCheck) refuseWithheldSettings() error {
 // mentionsPart looks for a name that is built at run time, as PACIFIC_DRAG is from "_DRAG". The part must have an underscore
 // where it is joined. In binary data, such a part would be there by chance.
 func mentionsPart(text []byte, name string) bool {
-	if bytes.IndexByte(text, 0) >= 0 && !bytes.HasPrefix(text, []byte(elf.ELFMAG)) {
-		return false
-	}
+	isData := bytes.IndexByte(text, 0) >= 0 && !bytes.HasPrefix(text, []byte(elf.ELFMAG))
 	for i := range len(name) {
 		for _, part := range []string{name[:i+1], name[i:]} {
-			if name[i] == '_' && len(part) >= leastTelling && hasString(text, part) {
+			if name[i] == '_' && len(part) >= leastTelling && (!isData && hasString(text, part) || hasPythonString(text, part)) {
 				return true
 			}
 		}
@@ -103,6 +129,15 @@ func hasString(text []byte, word string) bool {
 			return true
 		}
 	}
+}
+
+// hasPythonString reports whether a file is a compiled module of Python's, and has this whole string. Its kind and its length come before it.
+func hasPythonString(file []byte, word string) bool {
+	const afterVersion, plain, interned, referenced = "\r\n", 'z', 'Z', 0x80
+	return len(file) > 2 && bytes.HasPrefix(file[2:], []byte(afterVersion)) &&
+		slices.ContainsFunc([]byte{plain, interned, plain | referenced, interned | referenced}, func(kind byte) bool {
+			return bytes.Contains(file, append([]byte{kind, byte(len(word))}, word...))
+		})
 }
 
 func isCapital(b byte) bool { return b >= 'A' && b <= 'Z' || b >= '0' && b <= '9' || b == '_' }
@@ -130,6 +165,9 @@ func capitals(text []byte) iter.Seq[[]byte] {
 func mentions(text []byte, name string, isCommon bool) bool {
 	if stem := strings.TrimRight(name, "0123456789"); len(stem) >= leastTelling && !isCommon {
 		return bytes.Count(text, []byte(stem)) > bytes.Count(text, []byte("GLIBC_"+stem)) // which a static executable has
+	}
+	if hasPythonString(text, name) {
+		return true
 	}
 	isBinary := bytes.IndexByte(text, 0) >= 0
 	for at := 0; ; at++ {

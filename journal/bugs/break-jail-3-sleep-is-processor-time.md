@@ -1,7 +1,7 @@
 # A sleep counts as processor time
 
 Ids: break-jail-3
-State: open
+State: fixed
 Found by: an independent tester of the jail
 
 ## How it showed
@@ -15,16 +15,18 @@ All clocks are one counter. Those of the processor's time only lack the job's st
 
 ## Fix
 
-None was tried. A sleep could be added to the job's start instead, and taken from every wait. But `times` gives real time without that
-start, so its stub would have to change too, and with it the recorded states.
+The jail's page has a new word, for the time in which every thread slept. The processor's clocks leave that out, in the stubs and in the kernel.
+`times` still returns real time. A wait that another thread spins through counts, as at home.
+
+A thread's own clock is still that of the whole process.
 
 ## Test
 
-The tester's script, which is expected to fail.
+Member 2 of the script `as_in_linux`, which reads `clock`, `times` and `getrusage`. Without the fix it printed `0 0 0 1 1` for `1 1 1 1 1`. The tester's script passes.
 
 ## Cost
 
-None.
+States differ, so the commitment has a new version.
 
 ## Attempt to break it
 

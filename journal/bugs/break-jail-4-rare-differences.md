@@ -1,7 +1,7 @@
 # A mapped file that grows, and other rare differences from Linux
 
 Ids: break-jail-4
-State: open
+State: fixed
 Found by: an independent tester of the jail
 
 ## How it showed
@@ -22,15 +22,23 @@ The jail's kernel keeps no record of read-only pages, of which pages lie beyond 
 
 ## Fix
 
-None was tried, for want of time.
+At first none was tried, for want of time.
+
+- Every mapping of a file is recorded with the file's size. Which of its pages fault follows from that, so it changes when the file grows or is cut.
+- The host makes read-only pages of the heap read-only. A read or a write whose buffer the program could not use itself fails the job by name.
+- Our MPI tells the jail of `MPI_Init` and `MPI_Finalize`, so that no kind of exit between them is accepted.
+- Two names of a file in the lab's folder have one inode, and the right count of links. A removed file has none.
+
+`/proc/self/fd/N` was mended with clients-2. To open `/dev/stdout` still empties nothing, which is Linux's answer for a pipe or a terminal.
 
 ## Test
 
-The tester's script shows the first, and is expected to fail.
+Members 3, 5, 11, 12, 13 and 15 of the script `as_in_linux`, each of which differed from a native run without the fix. The script `exec_without_finalize`
+failed with `got exit status 0, want exit status 3`. The tester's script passes.
 
 ## Cost
 
-None.
+States differ. Each mapping that is read-only costs one more stop. A program that writes to such a page, and counts on its handler for the signal, now fails.
 
 ## Attempt to break it
 

@@ -1,7 +1,7 @@
 # `poll` says that a descriptor which the lab had is closed
 
 Ids: break-labs-4
-State: open
+State: fixed
 Found by: an independent tester of the latest fixes
 
 ## How it showed
@@ -14,15 +14,15 @@ A twin of clients-2. Its fix does not reach `poll`. `select` was not tried.
 
 ## Fix
 
-None was tried. The job should fail by name, as it does for a read.
+`poll` took every error for a closed descriptor. It now passes on the failure that a read gets, and so does `select`, which had the same bug.
 
 ## Test
 
-The tester's script, which is expected to fail.
+`TestPollAndSelectDoNotSayThatALabsDescriptorIsClosed`. Without the fix: `poll gave <nil>`, `select gave <nil>`. The tester's script passes.
 
 ## Cost
 
-None.
+A program that polls descriptors to see which are open fails by name if the lab's shell has left one open.
 
 ## Attempt to break it
 

@@ -1,7 +1,7 @@
 # A model that wrote beside its inputs read its own outputs, and rarer silent differences
 
 Ids: clients-9
-State: four of six fixed
+State: fixed
 Found by: an independent tester of the clients
 
 ## How it showed
@@ -22,14 +22,17 @@ of which the job has read another name fails by name. A file is no folder.
 Of those that the tester saw once in a survey, `O_NOFOLLOW` is heeded, and `O_RDONLY|O_TRUNC`, `MADV_REMOVE` and `MAP_32BIT` fail by
 name (`TestRareFlagsAreHeededOrFailTheJob`).
 
-**Still open,** for want of time, with no attempt made: the ctime, and the private mapping, which POSIX leaves unspecified. So are
-`MADV_DONTNEED` on shared memory, `MAP_FIXED_NOREPLACE`, a named pipe's type, and `setrlimit`.
+**The second fix** has the rest, which was left at first for want of time. A rename, a `chmod` or a new time changes the ctime of a job's file, which the folder stores.
+A page of a private mapping follows its file until it differs from it. `MADV_DONTNEED` keeps shared memory, `MAP_FIXED_NOREPLACE` is heeded, and a named pipe has its type.
+A limit that `setrlimit` sets is read back, and to pass one on time, memory, open files or a file's size fails the job by name.
+
+A private page to which the program has written only what it held already still follows the file. The ctime of a file that the job has not changed is [known-18](known-7-other-numbers-than-at-home.md).
 
 ## Test
 
 `TestADirectoryThatHasBeenReadToItsEndGivesNoNewNames`, `TestPagesBeyondTheEndOfAMappedFileFault`,
-`TestAChangeThatAHardLinkWouldShowFailsTheJob` and `TestAFileIsNoFolder`. Each failed without its fix. The reproduction still shows
-members 5 and 7. `TestKnownBugARenameDoesNotChangeAFilesCtime` shows what is left.
+`TestAChangeThatAHardLinkWouldShowFailsTheJob` and `TestAFileIsNoFolder`. Each failed without its fix. For the second fix there are `TestARenameChangesAFilesCtime`,
+and members 4, 5, 6, 8, 9, 10 and 14 of the script `as_in_linux`. Each differed from a native run without it.
 
 ## Cost
 
@@ -39,3 +42,5 @@ Workers learn the inode of a file in the folder that has two names.
 
 An independent tester, on 9232a38, reran the reproduction, which still shows its two open members. The fault beyond a mapped file's end
 brought [a new, rare bug](break-jail-4-rare-differences.md).
+
+The second fix: Not yet made.

@@ -1,7 +1,7 @@
 # The lab's variables and home directory were silently absent
 
 Ids: jail-4
-State: fixed
+State: fixed, except for programs that copy their environment, and variables of installed software
 Found by: the review of 7d183a9, of the jail
 
 ## How it showed
@@ -25,21 +25,35 @@ in small letters counts only as a whole string.
 It also refused every static executable while `PRIVATE` was set, because the C library holds `GLIBC_PRIVATE`. That no longer counts
 (`TestTheVersionsOfTheCLibraryMentionNoVariable`).
 
-A program reads a variable with no system call, so the jail cannot see that. A variable that only installed software mentions still
-brings only a warning, and a name of which no part is in the lab's files brings none.
+A program reads a variable with no system call, so that fix could not see it. A name of which no part is in the lab's files was silently absent.
+
+**The second fix** makes the reading visible. A job gets the names of the lab's other variables, each followed by a page that it may not touch, where the value
+would be. `getenv` finds the variable, and the first use of its value fails the job by name. The trial may touch those pages, and is then run again without
+the variables that it read. `exec` refuses if one of them is known to no installed software, since it must be the model's own setting. Variables that every login has are left out.
+
+**What is left.** That attempt fails for a program that copies its whole environment when it starts, as Python does. A decoy variable shows that, and the
+job then gets no names. What the model does with the copy cannot be seen, so the only safe courses are to send every value or to refuse every such model. A variable
+that installed software reads in the trial, such as `OMP_NUM_THREADS`, still brings only a warning, since to refuse would turn away most models that run today.
 
 ## Test
 
 The script `own_answer`. Without either half: `got exit status 0, want exit status 2`, or `3`. In the reproduction `exec` exits 2, and
 names `PACIFIC_DRAG`.
 
+The script `unnamed_settings` is for the second fix. Without it: `got exit status 0, want exit status 3`. The tester's script in C passes. `check/bugs/jail-4.sh` is now the same in Python, and is expected to fail.
+
 ## Cost
 
 A lab that has such a variable set, and does not need it, must unset it. Workers get checksums of the names with a leading dot in the
 lab's home.
+
+With the second fix they learn the names of up to 256 of the lab's variables. Each takes 8 KiB of a job's memory, and a trial may need one more run. A member that
+copies its environment fails by name if the trial did not copy it.
 
 ## Attempt to break it
 
 An independent tester, on 9232a38, ran Fortran, static and not, and Python, with the 16 variables of a usual login. None was refused. A
 variable called `T` has even a small executable refused, and so has `NAME` if a comment holds that word. Files in the home directory
 were still silently absent: see [break-jail-2](break-jail-2-home-files.md).
+
+The second fix: Not yet made.

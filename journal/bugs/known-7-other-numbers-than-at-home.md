@@ -16,18 +16,29 @@ The jail is one made-up machine, with one core of x86-64-v3, and the lab's is an
 ## Fix
 
 **known-7.** A difference with no known cause now stops `exec` (jail-3). Equal digits are not possible: two native runs differ between
-a processor with AVX-512 and one without, and all workers must agree.
+a processor with AVX-512 and one without, and all workers must agree. The same goes for `rcpss`: the jail gives `0x1.555556p-2` for a third, and the processor at hand `0x1.555p-2`.
+To give each lab its own processor's digits, every worker would have to emulate that processor.
 
-**known-18.** A file named `stdout` is no longer mixed with the stream (jail-15), and a thread's overflow faults (jail-7). Files still
-have no modes, our x87 functions raise no underflow, and a short table in assembly code can be rewritten. No attempt was made at those.
+**known-18.** A file named `stdout` is no longer mixed with the stream (jail-15), and a thread's overflow faults (jail-7). Files then still
+had no modes, our x87 functions raise no underflow, and a short table in assembly code can be rewritten. No attempt was made at those.
 Failing each `chmod` by name would turn away every program that copies a file with its mode.
 
+Files have modes now: the lab's own in its folder, those that a job makes, and those that `chmod` gives (`kernel/modes.go`). `open` and `access` heed them, unless the lab is root. A directory's is only shown.
+Workers learn the unusual modes of the lab's files, and whether it is root.
+
+What is left has no one right answer. A `--file` stands for a copy that the lab would make, and its mode and ctime depend on how and when it would make it. The lab's own files could have
+their true ctimes, but those would then seem later than such a copy's, which at home is the latest. So for both, the ctime is the time of the contents.
+
 **known-35.** No Intel processor was at hand. `TestKeptBuilds` is the test to run on one. A difference in a flag or an instruction that
-the checking translation knows now blames nobody (jail-10).
+the checking translation knows now blames nobody (jail-10). That now holds for step functions too. It does not know the x87's condition codes. It cannot stop
+wherever they are read while undefined, since `fetestexcept` does that in ordinary Fortran, and no liar would then be named there. To clear them first, pinning would have to know at each
+`fnstsw` which of them are defined, on any path that leads there. That was not built. Whether any two processors differ in them can only be seen on both.
 
 ## Test
 
-`TestKnownBugFilesHaveNoModes`. No test on one processor can show known-7 or known-35.
+`TestAFileOfTheJobsKeepsItsMode`, `TestAFileThatIsReadOnlyCannotBeOpenedToBeWritten` and member 7 of the script `as_in_linux` failed without the modes. `TestALabsFileHasItsModeAndKeepsANewOne` is for the lab's files.
+
+These are expected to fail: `TestKnownBugALabsFileHasNoCtime`, `TestKnownBugAnApproximateInstructionGivesOtherDigitsThanAtHome` and `TestKnownBugACheckedStepReadsUndefinedX87Codes`.
 
 ## Cost
 

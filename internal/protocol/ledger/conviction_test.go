@@ -121,6 +121,19 @@ func TestAnOwnerThatOneLabHasFramedStillGetsResultsAcceptedInAnother(t *testing.
 	}
 }
 
+// The ledger keeps only running batches in memory.
+func TestASuspensionInOneLabRecallsResultsOfBatchesThatHaveEnded(t *testing.T) {
+	y := newYard(t)
+	north, south := y.join("north", "n", truthful), y.join("south", "s", truthful)
+	y.finish(y.startIn("ice:", Platform, north, south))
+	y.finish(y.startIn("ocean:", Platform, north, south))
+	y.exposeInIce()
+	y.join("east", "e", truthful)
+	if job := y.job(2); job.Recall == pb.Recall_RECALL_UNSPECIFIED {
+		t.Errorf("it was not recalled: %s", Describe(job))
+	}
+}
+
 func TestAnOwnerThatOneLabHasSuspendedIsTrustedInNone(t *testing.T) {
 	y := newYard(t)
 	w := y.join("north", "trusted", truthful)

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
 // A Stop is why a process has stopped.
@@ -62,6 +63,10 @@ type FloatRegisters struct {
 // InitialFloats are those with which Linux starts a program.
 var InitialFloats = FloatRegisters{X87Control: 0x37f, MXCSR: 0x1f80}
 
+// A Protection has the pages of its heap that a process may not touch, and those that it may not write to.
+// Each list is in order and apart, and may have a few thousand spans.
+type Protection struct{ Forbidden, ReadOnly []image.Span }
+
 // A Failure is the program's own: it crashed, or ran out of time. Its reason is the same on
 // every machine. Every other error of a process is the machine's, and wraps [program.ErrUnfit].
 type Failure struct {
@@ -71,6 +76,8 @@ type Failure struct {
 	OutOfTime bool
 	// BadAddress says that it has touched memory which it may not.
 	BadAddress bool
+	// Page is zero unless that was for the page's [Protection]. The process can then be resumed with another.
+	Page uint64
 }
 
 func (f *Failure) Error() string { return f.Reason }

@@ -43,8 +43,8 @@ type Process struct {
 	pid, idlePid int
 	slow         bool
 
-	// The pages that it may not touch, and those that each twin has been kept from so far.
-	forbidden, applied, idleApplied []image.Span
+	// The limits that it is to have, and those that each twin has had so far.
+	wanted, applied, idleApplied Protection
 
 	xsave  []byte
 	waiter waiter
@@ -161,7 +161,11 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 	case signal == unix.SIGBUS && info.code == noMemoryForPage:
 		return 0, unfit("the program's process got a signal", errors.New(signal.String()))
 	}
-	return 0, p.crash(signal, info.code != fromKernel && info.addr < setupAddr)
+	err := p.crash(signal, info.code != fromKernel && info.addr < setupAddr)
+	if failure, ok := err.(*Failure); ok && signal == unix.SIGSEGV && info.code == pageForbids {
+		failure.Page = info.addr &^ (image.PageBytes - 1)
+	}
+	return 0, err
 }
 
 const (

@@ -8,26 +8,30 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// Forbid makes the process crash if it touches these pages of its heap, and no others. They must be in order
-// and apart, and there may be a few thousand spans. The parent can still read and write them.
-func (p *Process) Forbid(spans []image.Span) { p.forbidden = spans }
+// Protect makes the process crash if it breaks these limits, and no others. The parent can still read and write all its pages.
+func (p *Process) Protect(to Protection) { p.wanted = to }
 
 // protect brings the twin that is about to run up to date. It changes only the pages that differ.
 func (p *Process) protect() error {
-	if slices.Equal(p.applied, p.forbidden) {
+	was, is := p.applied, p.wanted
+	if slices.Equal(was.Forbidden, is.Forbidden) && slices.Equal(was.ReadOnly, is.ReadOnly) {
 		return nil
 	}
-	open := uint64(unix.PROT_READ | unix.PROT_WRITE)
+	read := uint64(unix.PROT_READ)
 	if p.slow && p.program.image.Experiment == image.Capturing {
-		open |= unix.PROT_EXEC
+		read |= unix.PROT_EXEC
 	}
 	var calls []call
-	for _, s := range difference(p.applied, p.forbidden) {
-		calls = append(calls, call{"giving it memory", unix.SYS_MPROTECT, [6]uint64{s.Addr, s.Size, open}})
+	change := func(purpose string, protection uint64, spans, except []image.Span) {
+		for _, s := range difference(spans, except) {
+			calls = append(calls, call{purpose, unix.SYS_MPROTECT, [6]uint64{s.Addr, s.Size, protection}})
+		}
 	}
-	for _, s := range difference(p.forbidden, p.applied) {
-		calls = append(calls, call{"taking memory from it", unix.SYS_MPROTECT, [6]uint64{s.Addr, s.Size, unix.PROT_NONE}})
-	}
+	wasReadOnly, isReadOnly := difference(was.ReadOnly, was.Forbidden), difference(is.ReadOnly, is.Forbidden)
+	change("giving it memory", read|unix.PROT_WRITE, was.Forbidden, is.Forbidden)
+	change("letting it write", read|unix.PROT_WRITE, wasReadOnly, isReadOnly)
+	change("keeping it from writing", read, isReadOnly, wasReadOnly)
+	change("taking memory from it", unix.PROT_NONE, is.Forbidden, was.Forbidden)
 	const mostAtOnce = (setupBytes-callsOffset)/callBytes - 1
 	defer func(regs Registers) { p.Regs = regs }(p.Regs)
 	for some := range slices.Chunk(calls, mostAtOnce) {
@@ -37,7 +41,7 @@ func (p *Process) protect() error {
 			return err
 		}
 	}
-	p.applied = p.forbidden
+	p.applied = p.wanted
 	return nil
 }
 

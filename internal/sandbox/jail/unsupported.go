@@ -36,7 +36,7 @@ func (*Process) Memory(_, _ uint64) ([]byte, bool)            { return nil, fals
 func (*Process) Touched(image.Span) iter.Seq2[uint64, []byte] { return nil }
 func (*Process) Release(image.Span)                           {}
 func (*Process) Clear(image.Span)                             {}
-func (*Process) Forbid([]image.Span)                          {}
+func (*Process) Protect(Protection)                           {}
 func (*Process) Allow(time.Duration)                          {}
 func (*Process) OwnTime() time.Duration                       { return 0 }
 func (*Process) Translate(bool) *image.Translator             { return nil }

@@ -59,8 +59,8 @@ func (f *Folder) make(name string, k kind) error {
 		return err
 	}
 	e := f.newEntry(name, k)
-	if old, _, err := f.lookUp(name); err == nil {
-		e.id = old.id // it is the same file, emptied
+	if old, mount, err := f.lookUp(name); err == nil {
+		e.id, e.status = old.id, old.statusIn(mount) // it is the same file, emptied
 	}
 	f.touch(e)
 	return f.put(name, e)
@@ -68,7 +68,7 @@ func (f *Folder) make(name string, k kind) error {
 
 func (f *Folder) touch(e *entry) {
 	if f.Clock != nil {
-		e.time = f.Clock()
+		e.time, e.status.Time = f.Clock(), 0
 	}
 }
 
@@ -78,12 +78,37 @@ func (f *Folder) SetTime(name string, time int64) error {
 	if f.Untimed {
 		label = 0
 	}
-	return f.relabel(name, label, func(e *entry) { e.time = time })
+	return f.relabel(name, label, func(e *entry) { e.time, e.status.Time = time, 0 })
 }
 
 // SetID gives a file or a directory a number that it keeps when it is changed or renamed. An input then counts as changed.
 func (f *Folder) SetID(name string, id uint64) error {
 	return f.relabel(name, id, func(e *entry) { e.id = id })
+}
+
+// A Status is what a job alone can see of one of its files. No output has it.
+type Status struct {
+	// Time is that of a later change than to the contents, or zero.
+	Time int64
+	// Mode is zero for the usual one.
+	Mode uint32
+}
+
+// statusIn leaves out any that a submitter has given an input.
+func (e *entry) statusIn(mount uint64) Status {
+	if mount != 0 {
+		return Status{}
+	}
+	return e.status
+}
+
+// SetStatus is like [Folder.SetID]. A change to the contents clears the time.
+func (f *Folder) SetStatus(name string, s Status) error {
+	label := uint64(s.Mode) << 32
+	if !f.Untimed {
+		label ^= uint64(s.Time)
+	}
+	return f.relabel(name, label, func(e *entry) { e.status = s })
 }
 
 func (f *Folder) relabel(name string, label uint64, change func(*entry)) error {
@@ -95,7 +120,7 @@ func (f *Folder) relabel(name string, label uint64, change func(*entry)) error {
 		f.read |= mount
 	}
 	f.note(name, label, nil)
-	e = &entry{name, e.kind, f.take(e, mount), e.time, e.id}
+	e = &entry{name, e.kind, f.take(e, mount), e.time, e.id, e.statusIn(mount)}
 	change(e)
 	return f.put(name, e)
 }
@@ -150,7 +175,7 @@ func (f *Folder) Rename(from, to string) error {
 		return err
 	}
 	f.read |= mount
-	return f.put(to, &entry{to, file, f.take(e, mount), e.time, e.id})
+	return f.put(to, &entry{to, file, f.take(e, mount), e.time, e.id, e.statusIn(mount)})
 }
 
 // edit applies a change to a file. newSize gives the size that it will then have.

@@ -94,7 +94,7 @@ func (m mounted) dated(e *entry) *entry {
 	if e == nil || m.Time == 0 || e.time != 0 && !IsRank(e.time) {
 		return e
 	}
-	return &entry{e.name, e.kind, e.contents, m.Time + e.time, e.id}
+	return &entry{e.name, e.kind, e.contents, m.Time + e.time, e.id, Status{}}
 }
 
 // New returns a folder that holds only the mounts. Where they overlap, the last one
@@ -171,7 +171,8 @@ type Info struct {
 	Time  int64
 	Given bool
 	// ID is zero unless [Folder.SetID] has set it.
-	ID uint64
+	ID     uint64
+	Status Status
 	// Contents and Mount, which is the bit of its input, are set for a file that the job was given.
 	Mount    uint64
 	Contents chunk.Ref
@@ -185,7 +186,7 @@ func (f *Folder) Stat(name string) (Info, error) {
 	if err != nil {
 		return Info{}, err
 	}
-	info := Info{Size: e.contents.Size(), Dir: e.kind == directory, Time: e.time, Given: mount != 0 || name == ".", ID: e.id, Mount: mount}
+	info := Info{Size: e.contents.Size(), Dir: e.kind == directory, Time: e.time, Given: mount != 0 || name == ".", ID: e.id, Status: e.statusIn(mount), Mount: mount}
 	if mount != 0 {
 		info.Contents, _ = e.contents.Save(false) // an input has no changes, so this cannot fail
 		info.IsOutput = f.isOutput(name, mount)

@@ -64,10 +64,11 @@ type entry struct {
 	contents *chunk.Array
 	time     int64  // of its last change, by [Folder.Clock]
 	id       uint64 // see [Folder.SetID]
+	status   Status
 }
 
-// hasTime and hasID are set in the kind of a stored entry whose time or id is not zero.
-const hasTime, hasID, wordBytes = 0x80, 0x40, 8
+// hasTime, hasID and hasStatus are set in the kind of a stored entry in which that is not zero.
+const hasTime, hasID, hasStatus, wordBytes = 0x80, 0x40, 0x20, 8
 
 func openIndex(store chunk.Store, root chunk.Digest) *index {
 	return &index{store: store, root: &bucket{digest: root}, loadedBytes: new(int)}
@@ -103,7 +104,7 @@ func (x *index) load(b *bucket, depth int) error {
 	return nil
 }
 
-// An entry is its kind, the length of its name, the name, a [chunk.Ref], and perhaps a time and an id.
+// An entry is its kind, the length of its name, the name, a [chunk.Ref], and perhaps a time, an id and a status.
 func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 	const headBytes = 3
 	for len(data) > 0 {
@@ -114,7 +115,7 @@ func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 		if len(data) < end+chunk.RefBytes {
 			return nil, chunk.ErrMalformed
 		}
-		e := &entry{name: string(data[headBytes:end]), kind: kind(data[0] &^ (hasTime | hasID))}
+		e := &entry{name: string(data[headBytes:end]), kind: kind(data[0] &^ (hasTime | hasID | hasStatus))}
 		ref, err := chunk.ParseRef(data[end:][:chunk.RefBytes])
 		if err != nil || e.kind > removed || !usableName(e.name) || len(entries) > 0 && entries[len(entries)-1].name >= e.name {
 			return nil, chunk.ErrMalformed
@@ -131,6 +132,12 @@ func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 				return nil, chunk.ErrMalformed
 			}
 			e.id, end = binary.LittleEndian.Uint64(data[end:]), end+wordBytes
+		}
+		if data[0]&hasStatus != 0 {
+			n, err := binary.Decode(data[end:], binary.LittleEndian, &e.status)
+			if end += n; err != nil {
+				return nil, chunk.ErrMalformed
+			}
 		}
 		entries, data = append(entries, e), data[end:]
 	}
@@ -252,6 +259,10 @@ func (x *index) save(b *bucket, keep bool) error {
 		if e.id != 0 {
 			data[kindAt] |= hasID
 			data = binary.LittleEndian.AppendUint64(data, e.id)
+		}
+		if e.status != (Status{}) {
+			data[kindAt] |= hasStatus
+			data, _ = binary.Append(data, binary.LittleEndian, e.status)
 		}
 	}
 	b.digest, b.stale = chunk.Sum(data), false

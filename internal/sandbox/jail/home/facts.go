@@ -11,6 +11,7 @@ type Fact struct {
 	Size       uint64 `json:"size,omitzero"`
 	Time       int64  `json:"time,omitzero"`
 	Executable bool   `json:"executable,omitzero"`
+	Mode       uint32 `json:"mode,omitzero"`
 	Target     string `json:"target,omitzero"`
 	// SHA256 is that of the bytes that travel, if any do.
 	SHA256 string `json:"sha256,omitzero"`
@@ -21,7 +22,7 @@ func (e *Entry) Fact() Fact {
 	if e.Kind != File {
 		return Fact{Kind: e.Kind, Target: e.Target}
 	}
-	f := Fact{Kind: File, Size: e.Size, Time: e.Time, Executable: e.Executable}
+	f := Fact{Kind: File, Size: e.Size, Time: e.Time, Executable: e.Executable, Mode: e.Mode}
 	if e.Sent {
 		f.SHA256 = fmt.Sprintf("%x", sha256.Sum256(e.Data))
 	}

@@ -42,6 +42,8 @@ type Entry struct {
 	Size       uint64 `json:"size,omitzero"`
 	Time       int64  `json:"time,omitzero"`
 	Executable bool   `json:"executable,omitzero"`
+	// Mode has the permissions of a file in the folder, unless they are the usual ones.
+	Mode uint32 `json:"mode,omitzero"`
 	// Sent says that the file's Data travels, and Library that it is loaded as code.
 	Sent    bool   `json:"sent,omitzero"`
 	Library bool   `json:"library,omitzero"`
@@ -50,6 +52,10 @@ type Entry struct {
 	Digest []byte `json:"digest,omitzero"`
 	// Inode is the same for two names of one file. It is zero for a file that has only one.
 	Inode uint64 `json:"inode,omitzero"`
+	// Links says how many names such a file has.
+	Links uint64 `json:"links,omitzero"`
+	// IsPipe is for a file that is a named pipe. It cannot be read.
+	IsPipe bool `json:"is_pipe,omitzero"`
 	// Target is a link's.
 	Target string `json:"target,omitzero"`
 	// Names are all that a directory holds. It is nil unless the trial has listed it.
@@ -115,6 +121,12 @@ type Tree struct {
 	Inherited []uint32 `json:"inherited,omitzero"`
 	// StackBytes is the lab's limit on a stack, which is the size of each thread's. It is zero if that is not above the usual one.
 	StackBytes uint64 `json:"stack_bytes,omitzero"`
+	// Superuser says that the lab ran the command as root, whom no file's mode keeps from reading or writing it.
+	Superuser bool `json:"superuser,omitzero"`
+	// Withheld are the names of the lab's variables whose values a job must not read. See variables.go.
+	Withheld []string `json:"withheld,omitzero"`
+	// Away is nil unless the lab's home directory is another than a job's. See away.go.
+	Away *Away `json:"away,omitzero"`
 	// LeavesScratch says that the trial has ended with data in /tmp or /dev/shm.
 	LeavesScratch bool `json:"leaves_scratch,omitzero"`
 	// Times says whether the order of its files' times matters.
@@ -396,12 +408,14 @@ func (t *Tree) Check() error {
 		const maxNameBytes = 255
 		return name != "" && name != "." && name != ".." && len(name) <= maxNameBytes && !strings.ContainsAny(name, "/\x00")
 	}
-	command := strings.Join(slices.Concat(t.Args, t.Variables), " ")
+	command := strings.Join(slices.Concat(t.Args, t.Variables, t.Withheld), " ")
 	switch executable := t.Entries[t.Executable]; {
 	case len(t.Entries) > maxEntries:
 		return fmt.Errorf("it asks about more than %d paths: give it its data with --file", maxEntries)
 	case len(t.Args) == 0 || len(command) > maxCommandBytes || strings.Contains(command, "\x00"):
 		return fmt.Errorf("its name and variables must be text of at most %d KiB", maxCommandBytes>>10)
+	case len(t.Withheld) > maxWithheld+1 || slices.ContainsFunc(t.Withheld, func(name string) bool { return !isName(name) }):
+		return errors.New("its list of withheld variables makes no sense")
 	case executable == nil || !executable.Sent || !isPath(t.Folder) || t.Folder == "/" || IsMadeUp(t.Folder):
 		return errors.New("it has no executable, or no folder to run in")
 	}

@@ -20,12 +20,12 @@ func raisedStackBytes() uint64 {
 	return min(limit.Cur, most)
 }
 
-// sharedInode returns [Entry.Inode].
-func sharedInode(info fs.FileInfo) uint64 {
+// sharedInode returns [Entry.Inode] and [Entry.Links].
+func sharedInode(info fs.FileInfo) (inode, links uint64) {
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Nlink > 1 {
-		return stat.Ino
+		return stat.Ino, uint64(stat.Nlink)
 	}
-	return 0
+	return 0, 0
 }
 
 // InheritedDescriptors returns [Tree.Inherited]. Those that this process has opened itself are closed at an exec.

@@ -6,7 +6,7 @@ import "io/fs"
 
 func raisedStackBytes() uint64 { return 0 }
 
-func sharedInode(fs.FileInfo) uint64 { return 0 }
+func sharedInode(fs.FileInfo) (_, _ uint64) { return 0, 0 }
 
 // InheritedDescriptors returns [Tree.Inherited].
 func InheritedDescriptors() []uint32 { return nil }

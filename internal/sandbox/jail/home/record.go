@@ -34,8 +34,13 @@ type Recorder struct {
 	// ReplacedMPI says that our MPI of one rank travels in place of the lab's.
 	ReplacedMPI bool
 
-	opened    map[string]bool
-	sentBytes uint64
+	// ReadVariables are those that the trial has asked for by name, and that a job does not get.
+	ReadVariables []string
+
+	touched     []string // the withheld variables that this pass has read
+	askedAtHome map[string]bool
+	opened      map[string]bool
+	sentBytes   uint64
 	// links says where each link that the trial has met leads in the end.
 	links map[string]string
 }
@@ -103,8 +108,12 @@ func (r *Recorder) find(name string) (*Entry, error) {
 	default:
 		e = &Entry{Kind: File, Size: uint64(info.Size()), Time: info.ModTime().UnixNano(), Executable: info.Mode()&0o111 != 0}
 		if Within(r.Folder, name) {
-			e.Inode = sharedInode(info)
+			e.Inode, e.Links = sharedInode(info)
+			if mode := uint32(info.Mode().Perm()); mode != 0o644 && mode != 0o755 {
+				e.Mode = mode
+			}
 		}
+		e.IsPipe = info.Mode()&fs.ModeNamedPipe != 0
 		if info.Mode().IsRegular() && !isReadable(name) {
 			e = &Entry{Kind: Forbidden}
 		}
@@ -192,7 +201,9 @@ func (r *Recorder) list(name string) (map[string]Kind, error) {
 		case entry.Type()&fs.ModeSymlink != 0:
 			names[key] = Link
 		default:
-			names[key] = File
+			if names[key] = File; entry.Type()&fs.ModeNamedPipe != 0 {
+				r.Note(full) // for its type
+			}
 		}
 	}
 	return e.Listing(), nil
@@ -301,15 +312,16 @@ func (r *Recorder) NoteAwaited(dirs []string) {
 	slices.Sort(r.Unsent)
 }
 
-// noteHome is told whether the trial has written something like a path. A job's home is its folder, so the jail cannot tell
-// ~/data from ./data. A name with no leading dot therefore counts only if the lab's own files speak of a home directory.
+// noteHome is told whether the trial has written something like a path. A job's home is its folder, so the jail cannot always tell
+// ~/data from ./data (see [Away]). A name with no leading dot therefore counts only if the lab's own files speak of a home directory.
 // One that the trial has looked for counts only if they also name it, because installed software looks for many, as Python does for ~/.local.
 func (r *Recorder) noteHome(isOutput func(name string) bool) {
 	r.AtHome = nil
-	dir, err := filepath.EvalSymlinks(os.Getenv("HOME"))
-	if err != nil || dir == r.Folder || slices.ContainsFunc(r.Variables, func(v string) bool { return strings.HasPrefix(v, "HOME=") }) {
+	dir := r.otherHome()
+	if dir == "" {
 		return
 	}
+	r.noteAway(dir, isOutput)
 	var own [][]byte
 	for _, name := range r.Sent() {
 		if IsLabsOwn(name) {

@@ -74,6 +74,15 @@ func (clock Clock) ReadFor(m Memory, c ClockCall) uint64 {
 // PassTime moves a process's clock on, and returns its nanoseconds.
 func PassTime(m Memory, nanoseconds uint64) uint64 { return addTo(m, ClockAddr, nanoseconds) }
 
+// PassIdleTime is [PassTime] for a time in which no thread runs. The clocks of the processor's time leave it out.
+func PassIdleTime(m Memory, nanoseconds uint64) {
+	PassTime(m, nanoseconds)
+	addTo(m, idleAddr, nanoseconds)
+}
+
+// ProcessorTime returns the nanoseconds in which some thread has run.
+func ProcessorTime(m Memory) uint64 { return PassTime(m, 0) - addTo(m, idleAddr, 0) }
+
 // PassWork is for work that has really taken at least this long. It returns by how much that has moved the clock.
 func PassWork(m Memory, nanoseconds uint64) uint64 {
 	earned := min(addTo(m, visibleTicksAddr, 0), nanoseconds/visibleTick)
@@ -98,26 +107,34 @@ func Shift(m Memory) uint64 { return AddShift(m, 0) }
 // AddShift is for a job that is about to begin.
 func AddShift(m Memory, nanoseconds uint64) uint64 { return addTo(m, shiftAddr, nanoseconds) }
 
-// Shift returns what a call adds, given its first argument. The clocks of other threads' time have negative numbers.
+// Shift returns what a call adds, given its first argument. For the processor's time that is negative.
+// The clocks of other threads' time have negative numbers.
 func (c ClockCall) Shift(m Memory, argument uint64) uint64 {
 	const processClock, threadClock = 2, 3
 	if n := int32(argument); c.Dates == always || c.Dates != 0 && n >= 0 && n != processClock && n != threadClock {
 		return Shift(m)
 	}
-	return 0
+	return -addTo(m, idleAddr, 0)
 }
 
 // addShift adds that to %rax. It changes %rcx and the flags.
 func (a *assembler) addShift(c ClockCall) {
 	var add, unlessOwnTime assembler
-	add.absolute("\x48\x03", rax, shiftAddr)                         // add shift, %rax
-	unlessOwnTime.emit("\x8d\x4f\xfe\x83\xf9\x02").skip("\x72", add) // lea -2(%rdi), %ecx; cmp $2, %ecx; jb over
+	add.absolute("\x48\x03", rax, shiftAddr) // add shift, %rax
 	if c.Dates == always {
 		a.emit(string(add.code))
-	} else if c.Dates != 0 {
-		a.emit("\x85\xff").skip("\x78", unlessOwnTime) // test %edi, %edi; js over
+		return
+	}
+	a.absolute("\x48\x2b", rax, idleAddr) // sub idle, %rax
+	if c.Dates != 0 {
+		add.absolute("\x48\x03", rax, idleAddr)                          // add idle, %rax
+		unlessOwnTime.emit("\x8d\x4f\xfe\x83\xf9\x02").skip("\x72", add) // lea -2(%rdi), %ecx; cmp $2, %ecx; jb over
+		a.emit("\x85\xff").skip("\x78", unlessOwnTime)                   // test %edi, %edi; js over
 	}
 }
+
+// ReturnsRealTime is true of times, which fills in the processor's time, but returns the time since the program's start.
+func (c ClockCall) ReturnsRealTime() bool { return c.Fraction == 0 && c.Dates == 0 }
 
 // A ClockCall is a system call that reads a clock.
 type ClockCall struct {
@@ -223,6 +240,11 @@ func (a *assembler) readClock(c ClockCall) {
 		result = "\x31\xc0"           // xor %eax, %eax
 	}
 	a.skip("\xe3", fill) // jrcxz, if the pointer is null
+	if c.ReturnsRealTime() {
+		a.absolute("\x48\x8b", rax, ClockAddr).emit("\x31\xd2") // mov clock, %rax; xor %edx, %edx
+		a.emit("\xb9").word(c.Unit)                             // mov $unit, %ecx
+		result = "\x48\xf7\xf1"                                 // div %rcx
+	}
 	a.emit(result).absolute("\x48\x8b", rdx, scratchAddr)
 }
 

@@ -18,6 +18,8 @@ const (
 	shiftAddr = pageAddr + 24
 	// stampAddr holds what rdtsc adds to the clock, and visibleTicksAddr how many of those ticks have been spent. Each has 8 bytes.
 	stampAddr, visibleTicksAddr = pageAddr + 32, pageAddr + 40
+	// idleAddr holds, in 8 bytes, how much of the clock's time has passed while every thread slept.
+	idleAddr = pageAddr + 48
 
 	// scratchAddr is where a stub keeps values while it runs. It may not use the stack,
 	// because the program may have left something below the stack pointer.

@@ -20,10 +20,8 @@ var harmless = map[string]error{
 	"membarrier": nil,
 	// They affect only speed.
 	"fadvise64": nil, "readahead": nil, "mlock": nil, "munlock": nil, "mlockall": nil, "munlockall": nil, "sched_setaffinity": nil, "setpriority": nil,
-	// The job's own limits hold, and a program that passes one fails.
-	"setrlimit": nil,
-	// Files have no modes or owners here, and outputs get none.
-	"fchmod": nil, "fchown": nil,
+	// Files have one owner here, and outputs get none.
+	"fchown": nil,
 	// Older kernels lack them, and glibc and libstdc++ then get the same result by other calls.
 	"rseq": notImplemented, "statx": notImplemented, "sendfile": notImplemented, "copy_file_range": notImplemented, "renameat2": notImplemented,
 	// No timer can be started.
@@ -72,7 +70,7 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		return addr, cmp.Or(k.mprotect(addr, a[1], uint32(a[2])), k.closeBeyondFile(addr, a[1], a[3], a[4], a[5]))
+		return addr, k.mprotect(addr, a[1], uint32(a[2]))
 	case "mprotect":
 		return 0, k.mprotect(a[0], a[1], uint32(a[2]))
 	case "mremap":
@@ -84,7 +82,7 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 
 	// Open files.
 	case "read", "write", "pread64", "pwrite64", "readv", "writev", "preadv", "pwritev", "lseek", "ftruncate", "fstat", "fstatfs",
-		"getdents64", "fchdir", "close", "dup", "dup2", "dup3", "fcntl", "flock", "ioctl", "epoll_ctl", "epoll_wait", "epoll_pwait":
+		"getdents64", "fchmod", "fchdir", "close", "dup", "dup2", "dup3", "fcntl", "flock", "ioctl", "epoll_ctl", "epoll_wait", "epoll_pwait":
 		return k.onDescriptor(call, a)
 	case "poll", "ppoll": // no handler ever runs, so a mask of signals changes nothing
 		return k.poll(call, a[0], a[1], a[2])
@@ -103,11 +101,11 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 
 	// Names.
 	case "open":
-		return k.open(workingDirectory, a[0], a[1])
+		return k.open(workingDirectory, a[0], a[1], a[2])
 	case "creat":
-		return k.open(workingDirectory, a[0], create|writeOnly|truncate)
+		return k.open(workingDirectory, a[0], create|writeOnly|truncate, a[1])
 	case "openat":
-		return k.open(a[0], a[1], a[2])
+		return k.open(a[0], a[1], a[2], a[3])
 	case "stat", "lstat":
 		return 0, k.stat(workingDirectory, a[0], a[1], call == "stat")
 	case "newfstatat":
@@ -121,9 +119,13 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, k.access(workingDirectory, a[0], a[1])
 	case "faccessat", "faccessat2":
 		return 0, k.access(a[0], a[1], a[2])
-	case "chmod", "chown": // as for fchmod there is nothing to change, but the file must be there
+	case "chmod":
+		return 0, k.chmodAt(workingDirectory, a[0], a[1])
+	case "fchmodat":
+		return 0, k.chmodAt(a[0], a[1], a[2])
+	case "chown": // as for fchown there is nothing to change, but the file must be there
 		return 0, k.access(workingDirectory, a[0], 0)
-	case "fchmodat", "fchownat":
+	case "fchownat":
 		return 0, k.access(a[0], a[1], 0)
 	case "utime", "utimes":
 		return 0, k.setTime(call, workingDirectory, a[0], a[1], followLink)
@@ -134,9 +136,9 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "readlinkat":
 		return k.readlink(a[0], a[1], a[2], a[3])
 	case "mkdir":
-		return 0, k.mkdir(workingDirectory, a[0])
+		return 0, k.mkdir(workingDirectory, a[0], a[1])
 	case "mkdirat":
-		return 0, k.mkdir(a[0], a[1])
+		return 0, k.mkdir(a[0], a[1], a[2])
 	case "unlink", "rmdir":
 		return 0, k.remove(workingDirectory, a[0], call == "rmdir")
 	case "unlinkat":
@@ -231,9 +233,11 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		k.Umask = a[0] & 0o777
 		return old, nil
 	case "getrlimit":
-		return 0, k.limit(a[0], a[1])
-	case "prlimit64": // as for setrlimit, a new limit is ignored
-		return 0, k.limit(a[1], a[3])
+		return 0, k.prlimit(uint32(a[0]), 0, a[1])
+	case "setrlimit":
+		return 0, k.prlimit(uint32(a[0]), a[1], 0)
+	case "prlimit64":
+		return 0, k.prlimit(uint32(a[1]), a[2], a[3])
 
 	// Signals.
 	case "rt_sigaction":

@@ -219,6 +219,10 @@ func (k *Kernel) takeOver(abs string, fate contents) error {
 		fate = moved // it can still be read
 	}
 	k.moveMappings(abs, name)
+	var status folder.Status
+	if mode := k.permissionsOf(&openFile{Kind: library, Name: []byte(abs)}); mode != usualFileMode || len(k.Modes) > 0 {
+		status.Mode = hasMode | mode
+	}
 	var data []byte
 	if fate < edited {
 		k.Home.Replace(abs)
@@ -230,7 +234,7 @@ func (k *Kernel) takeOver(abs string, fate contents) error {
 			f.Kind, f.Name = regular, []byte(name)
 		}
 	}
-	return cmp.Or(k.Files.Create(name), k.Files.WriteAt(name, data, 0), k.Files.SetTime(name, e.Time))
+	return cmp.Or(k.Files.Create(name), k.Files.WriteAt(name, data, 0), k.Files.SetTime(name, e.Time), k.Files.SetStatus(name, status))
 }
 
 func (f *openFile) isCaptured(abs string) bool {

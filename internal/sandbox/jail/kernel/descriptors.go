@@ -95,7 +95,7 @@ func (k *Kernel) file(descriptor uint64) (*openFile, error) {
 func (k *Kernel) freeDescriptor(from uint32) (uint32, error) {
 	for n := from; n < maxDescriptors; n++ {
 		if _, err := k.file(uint64(n)); err == badDescriptor {
-			return n, nil
+			return n, k.within(descriptorsLimit, uint64(n)+1)
 		}
 	}
 	return 0, tooManyFiles()
@@ -174,6 +174,8 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 		return 0, k.describe(f, a[1], false)
 	case "fstatfs":
 		return 0, k.put(a[1], fileSystem)
+	case "fchmod":
+		return 0, k.chmod(f, a[1])
 	case "fchdir":
 		return 0, k.chdir(f)
 	case "getdents64":
@@ -274,11 +276,17 @@ func (k *Kernel) transfer(f *openFile, write bool, addr, n uint64, offset *uint6
 		return 0, badDescriptor
 	case write:
 		if view, err = k.readable(addr, n); err == nil {
+			err = k.mayUse(addr, n, false)
+		}
+		if err == nil {
 			done, err = n, k.writeAt(f, view, offset)
 		}
 	default:
 		if view, err = k.writable(addr, n); err == nil {
 			done, err = k.readAt(f, view, *offset)
+		}
+		if err == nil { // a buffer may be shorter than the program says, if the file is too
+			err = k.mayUse(addr, done, true)
 		}
 	}
 	if err == nil {
@@ -363,7 +371,11 @@ func (k *Kernel) writeAt(f *openFile, data []byte, offset *uint64) (err error) {
 	if stream != 0 && k.Print != nil {
 		k.Print(stream, *offset, data)
 	}
-	return cmp.Or(k.Files.WriteAt(string(f.Name), data, *offset), k.load(string(f.Name), *offset, uint64(len(data))))
+	name, size := string(f.Name), uint64(len(data))
+	if err := cmp.Or(k.within(fileSizeLimit, *offset+size), k.showInPrivate(name, data, *offset)); err != nil {
+		return err
+	}
+	return cmp.Or(k.Files.WriteAt(name, data, *offset), k.load(name, *offset, size, false))
 }
 
 func (k *Kernel) size(f *openFile) (uint64, error) {
@@ -418,7 +430,7 @@ func (k *Kernel) describe(f *openFile, to uint64, byName bool) error {
 		return err
 	}
 	s := stat{
-		Accessed: changed, Modified: changed, Changed: changed,
+		Accessed: changed, Modified: changed, Changed: k.timeOfStatus(f, changed),
 		Device: uint64(f.Kind) + 1, Inode: 1, Links: 1, Mode: regularMode | 0o644, User: user, Group: user,
 		Size: size, BlockSize: blockBytes, Blocks: (size + sectorBytes - 1) / sectorBytes,
 	}
@@ -428,8 +440,12 @@ func (k *Kernel) describe(f *openFile, to uint64, byName bool) error {
 		s.Inode = inodeAt(string(f.Name))
 	}
 	switch f.Kind {
+	case regular:
+		if s.Mode = regularMode | k.permissionsOf(f); isUnlinked(string(f.Name)) {
+			s.Links = 0
+		}
 	case directory:
-		s.Mode = directoryMode | 0o755
+		s.Mode = directoryMode | k.permissionsOf(f)
 	case null, zeroDevice, randomDevice:
 		s.Mode = characterMode | 0o666
 	case pipeEnd:
@@ -438,10 +454,13 @@ func (k *Kernel) describe(f *openFile, to uint64, byName bool) error {
 		s.Mode, s.Inode = socketMode|0o777, 2*uint64(f.Pipe)+f.Serial
 	case library:
 		e := k.Home.Entries[string(f.Name)]
+		s.Links = max(e.Links, 1)
 		if e.Kind == home.Link {
 			s.Mode, s.Size = linkMode|0o777, uint64(len(e.Target))
-		} else if e.Executable {
-			s.Mode |= 0o111
+		} else if e.IsPipe {
+			s.Mode = pipeMode | usualFileMode
+		} else {
+			s.Mode = regularMode | k.permissionsOf(f)
 		}
 	}
 	return k.put(to, s)
@@ -449,7 +468,7 @@ func (k *Kernel) describe(f *openFile, to uint64, byName bool) error {
 
 // list is getdents64. The offset of a directory counts entries.
 func (k *Kernel) list(f *openFile, addr, size uint64) (uint64, error) {
-	const isDirectory, isRegular, isLink = 4, 8, 10
+	const isPipe, isDirectory, isRegular, isLink = 1, 4, 8, 10
 	if f.Kind != directory {
 		return 0, notDirectory
 	}
@@ -482,6 +501,11 @@ func (k *Kernel) list(f *openFile, addr, size uint64) (uint64, error) {
 			entry[18] = isLink
 		case home.File:
 			entry[18] = isRegular
+			if e := k.Home.Entries[inside]; e != nil && e.IsPipe {
+				if own, _ := k.own(inside); own == nil {
+					entry[18] = isPipe
+				}
+			}
 		}
 		f.Offset = min(f.Offset+1, maxOffset)
 		binary.LittleEndian.PutUint64(entry, k.inodeOf(inside))

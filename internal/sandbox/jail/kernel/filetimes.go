@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"path"
 	"strings"
 	"time"
@@ -10,7 +11,8 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// A file has one time, that of its last change. The lab's files and a job's inputs have their own, and the program's clock begins
+// A file has the time of its last change, and perhaps a later ctime (modes.go).
+// The lab's files and a job's inputs have their own, and the program's clock begins
 // after those. So a program that picks the newest file, or rebuilds a stale one, chooses as it would at home.
 
 // timeOfChange moves the clock on a little, so that of two changes the second is always the later one.
@@ -127,7 +129,7 @@ func (k *Kernel) setTime(call string, from, addr, timesAddr uint64, follow bool)
 		return err
 	}
 	if times[1].Nanoseconds == now {
-		return k.Files.SetTime(name, k.timeOfChange())
+		return cmp.Or(k.Files.SetTime(name, k.timeOfChange()), k.touchStatus(name))
 	}
-	return k.Files.SetTime(name, int64(times[1].Seconds*uint64(time.Second)+times[1].Nanoseconds))
+	return cmp.Or(k.Files.SetTime(name, int64(times[1].Seconds*uint64(time.Second)+times[1].Nanoseconds)), k.touchStatus(name))
 }

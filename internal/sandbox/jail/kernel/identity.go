@@ -17,6 +17,9 @@ func (k *Kernel) inodeOf(name string) uint64 {
 	abs := k.pathOf(name)
 	if inFolder, ok := k.folderName(abs); ok && !k.isStream(inFolder) || k.Files != nil && isUnlinked(name) {
 		info, _ := k.Files.Stat(inFolder)
+		if e := k.Home.Entries[abs]; info.ID == 0 && !info.Given && e != nil && e.Inode != 0 { // it has other names
+			return e.Inode<<1 | 1
+		}
 		return cmp.Or(info.ID, inodeAt(abs))
 	}
 	return inodeAt(abs)

@@ -82,6 +82,8 @@ type tables struct {
 	FromFiles []image.Span `json:",omitempty"`
 	// Closed are the parts of it that the program has asked never to touch, in order of address.
 	Closed []image.Span `json:",omitempty"`
+	// ReadOnly are those that it has asked never to write to. Kept is shared memory with no file, which MADV_DONTNEED does not clear.
+	ReadOnly, Kept []image.Span `json:",omitempty"`
 
 	// Descriptors holds indexes into Open, or closed. Duplicates share an index.
 	Descriptors []int
@@ -99,9 +101,17 @@ type tables struct {
 
 	EpollSets uint64 `json:",omitempty"` // how many there have been
 
+	// InMPI is set between MPI_Init and MPI_Finalize, if the command had a launcher.
+	InMPI bool `json:",omitempty"`
+
 	Umask   uint64
 	OldName []byte `json:",omitempty"` // of a file that link has moved
 	Child   *child `json:",omitempty"`
+
+	// Modes are those that it has given to files which it has not changed, by their inodes.
+	Modes map[uint64]uint32 `json:",omitempty"`
+	// Limits are those that it has set itself, by their numbers.
+	Limits map[uint32]limit `json:",omitempty"`
 
 	Actions map[uint32]action // by signal
 	Alarm   uint64            `json:",omitempty"` // a time on the program's clock
@@ -163,7 +173,7 @@ var Environment = []string{
 
 // Variables returns the environment of a program with this tree.
 func Variables(tree *home.Tree) []string {
-	all := slices.Concat(Environment, []string{"HOME=" + tree.Folder}, tree.Variables)
+	all := slices.Concat(Environment, []string{"HOME=" + tree.Home()}, tree.Variables)
 	values := map[string]string{}
 	for _, variable := range all {
 		name, _, _ := strings.Cut(variable, "=")
@@ -185,10 +195,17 @@ func (k *Kernel) Boot(r *jail.Registers) error {
 	text := k.firstRandomBytes() + strings.Join(slices.Concat(args, variables), "\x00") + "\x00"
 	textAddr := k.image.Stack.End() - uint64(len(text))
 	const randomBytes = 16
+	withheld, err := k.placeWithheld()
+	if err != nil {
+		return err
+	}
 	words, next := []uint64{uint64(len(args))}, textAddr+randomBytes
-	for _, list := range [][]string{args, variables} {
+	for i, list := range [][]string{args, variables} {
 		for _, s := range list {
 			words, next = append(words, next), next+uint64(len(s))+1
+		}
+		if i == 1 {
+			words = append(words, withheld...)
 		}
 		words = append(words, 0)
 	}
@@ -221,7 +238,7 @@ func (k *Kernel) Call(r *jail.Registers) error {
 		return err
 	}
 	result, err := k.answer(r, arguments{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9})
-	err = answerForHome(err)
+	err = answerForHome(cmp.Or(k.checkLimits(), err))
 	if refusal, ok := errors.AsType[folder.Error](err); ok {
 		err = answerTo(refusal)
 	}
@@ -253,9 +270,9 @@ func (k *Kernel) Save() []byte {
 func (k *Kernel) Restore(saved []byte) error {
 	var t tables
 	// A few bytes of JSON make a much larger record, so those are counted first.
-	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+maxForbidden)+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
+	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+3*maxForbidden)+maxModes+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
 		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) || !t.soundPipes() ||
-		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Looks) > home.MaxLooks {
+		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Limits) > limitKinds || len(t.Modes) > maxModes || len(t.Looks) > home.MaxLooks {
 		return errors.New("the state's tables of memory, files and threads make no sense")
 	}
 	k.tables, k.forbidden = t, nil
@@ -330,6 +347,9 @@ func (k *Kernel) get(addr uint64, value any) error {
 func (k *Kernel) text(addr uint64) (string, error) {
 	var text []byte
 	for ; len(text) < maxPathBytes; addr++ {
+		if _, err := k.ReadsVariable(addr); err != nil {
+			return "", err
+		}
 		next, err := k.readable(addr, 1)
 		if err != nil || next[0] == 0 {
 			return string(text), err

@@ -135,7 +135,7 @@ func TestAJobLeavesDataInScratchOnlyIfItsTrialDid(t *testing.T) {
 func TestFlockKeepsAnotherThreadWaiting(t *testing.T) {
 	const exclude, doNotWait = 2, 4
 	k := withThreads(t, 2)
-	first, _ := call(k, "open", pathAddr("a"), create|readAndWrite)
+	first, _ := call(k, "open", pathAddr("a"), create|readAndWrite, 0o644)
 	second, _ := call(k, "open", pathAddr("a"))
 	call(k, "flock", first, exclude)
 	if result, _ := call(k, "flock", second, exclude|doNotWait); errno(-result) != tryAgain {
@@ -155,7 +155,7 @@ func TestFlockKeepsAnotherThreadWaiting(t *testing.T) {
 func TestLocksOnRangesThatMayConflictFailTheJob(t *testing.T) {
 	const ownLock, write = 37, 1
 	k := newKernel(t)
-	first, _ := call(k, "open", pathAddr("a"), create|readAndWrite)
+	first, _ := call(k, "open", pathAddr("a"), create|readAndWrite, 0o644)
 	second, _ := call(k, "open", pathAddr("a"), readAndWrite)
 	k.put(scratchBuffer, [4]uint64{write})
 	call(k, "fcntl", first, ownLock, scratchBuffer)
@@ -261,8 +261,7 @@ func TestAChangeThatAHardLinkWouldShowFailsTheJob(t *testing.T) {
 	}
 }
 
-func TestKnownBugARenameDoesNotChangeAFilesCtime(t *testing.T) {
-	known.Failing(t, "clients-9")
+func TestARenameChangesAFilesCtime(t *testing.T) {
 	k := newKernel(t)
 	call(k, "creat", pathAddr("a"))
 	before := statOf(t, k, "stat", pathAddr("a")).Changed
@@ -271,8 +270,53 @@ func TestKnownBugARenameDoesNotChangeAFilesCtime(t *testing.T) {
 	}
 }
 
-func TestKnownBugFilesHaveNoModes(t *testing.T) {
+func TestKnownBugALabsFileHasNoCtime(t *testing.T) {
 	known.Failing(t, "known-18")
+	k := capturedKernel(t, labTree)
+	before := statOf(t, k, "stat", pathAddr("a")).Changed
+	if call(k, "chmod", pathAddr("a"), 0o400); statOf(t, k, "stat", pathAddr("a")).Changed == before {
+		t.Error("it is as it was")
+	}
+}
+
+func TestALabsFileHasItsModeAndKeepsANewOne(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	k.Home.Entries["/lab/a"].Mode = 0o440
+	if result, _ := call(k, "open", pathAddr("a"), writeOnly); errno(-result) != denied || statOf(t, k, "stat", pathAddr("a")).Mode&0o777 != 0o440 {
+		t.Errorf("it is not read-only: open gave %d", int64(result))
+	}
+	call(k, "chmod", pathAddr("a"), 0o600)
+	must(0, k.Restore(k.Save()))
+	if _, err := k.Files.Stat("a"); err == nil {
+		t.Error("chmod has made it an output")
+	}
+	if call(k, "rename", pathAddr("a"), at(k, "c")); statOf(t, k, "stat", at(k, "c")).Mode&0o777 != 0o600 {
+		t.Error("it has lost its mode")
+	}
+}
+
+func TestAFileThatIsReadOnlyCannotBeOpenedToBeWritten(t *testing.T) {
+	k := newKernel(t)
+	call(k, "creat", pathAddr("a"), 0o444)
+	k.Files.Restore(must(k.Files.Save(true)))
+	if result, _ := call(k, "open", pathAddr("a"), readAndWrite); errno(-result) != denied {
+		t.Errorf("it got %d", int64(result))
+	}
+}
+
+func TestPollAndSelectDoNotSayThatALabsDescriptorIsClosed(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	k.Home.Inherited = []uint32{3}
+	k.put(scratchBuffer, watch{Descriptor: 3, Wanted: mayRead})
+	k.put(scratchBuffer+8, uint64(1<<3))
+	for name, a := range map[string][]uint64{"poll": {scratchBuffer, 1}, "select": {4, scratchBuffer + 8}} {
+		if _, err := call(k, name, a...); err == nil || !strings.Contains(err.Error(), "descriptor 3") {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
+}
+
+func TestAFileOfTheJobsKeepsItsMode(t *testing.T) {
 	k := newKernel(t)
 	call(k, "creat", pathAddr("a"))
 	if call(k, "chmod", pathAddr("a"), 0o400); statOf(t, k, "stat", pathAddr("a")).Mode&0o777 != 0o400 {

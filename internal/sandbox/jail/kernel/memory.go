@@ -15,7 +15,8 @@ import (
 const maxMapped = 1 << 16
 
 func (t *tables) soundMemory(heap image.Span) bool {
-	if !heap.Holds(t.Break, 0) || len(t.Mapped) > maxMapped || !t.soundMappings(heap) || len(t.FromFiles) > maxDescriptors || !t.soundClosed(heap) {
+	if !heap.Holds(t.Break, 0) || len(t.Mapped) > maxMapped || !t.soundMappings(heap) || len(t.FromFiles) > maxDescriptors ||
+		!soundPages(t.Closed, heap) || !soundPages(t.ReadOnly, heap) || !soundPages(t.Kept, heap) {
 		return false
 	}
 	free := image.RoundUp(t.Break)
@@ -44,7 +45,12 @@ func (k *Kernel) brk(wanted uint64) uint64 {
 }
 
 func (k *Kernel) mmap(addr, size, flags, descriptor, offset uint64) (uint64, error) {
-	const shared, fixed, anonymous, low, denyWrite = 1, 0x10, 0x20, 0x40, 0x800
+	const shared, fixed, anonymous, low, denyWrite, fixedIfFree = 1, 0x10, 0x20, 0x40, 0x800, 0x10_0000
+	if flags&fixedIfFree != 0 && addr%image.PageBytes == 0 && !k.isFree(image.Span{Addr: addr, Size: image.RoundUp(size)}) {
+		return 0, exists
+	} else if flags&fixedIfFree != 0 {
+		flags |= fixed
+	}
 	if flags&(low|fixed) == low {
 		return 0, unanswered("mmap with MAP_32BIT")
 	}
@@ -104,14 +110,17 @@ func (k *Kernel) mmap(addr, size, flags, descriptor, offset uint64) (uint64, err
 	if len(k.FromFiles) > maxDescriptors {
 		return 0, unanswered("mmap of more than %d files at once", maxDescriptors)
 	}
-	if file == nil {
+	inHeap := k.image.Heap.Holds(span.Addr, span.Size)
+	if k.Kept = marked(k.Kept, span, inHeap && file == nil && flags&shared != 0); file == nil {
 		return span.Addr, nil
 	}
 	_, err := k.readAt(file, view, offset)
-	if mayChange := file.Kind == regular || file.Kind == library && k.Files != nil; err == nil && mayChange && flags&shared != 0 {
-		err = k.share(mapping{span, file.Name, offset, mayWrite})
+	mayChange := file.Kind == regular || file.Kind == library && k.Files != nil
+	if err != nil || !mayChange || flags&shared == 0 && (flags&denyWrite != 0 || !inHeap) {
+		return span.Addr, err
 	}
-	return span.Addr, err
+	fileBytes, err := k.size(file)
+	return span.Addr, cmp.Or(err, k.share(mapping{span, file.Name, offset, fileBytes, mayWrite, flags&shared == 0}))
 }
 
 // occupy marks memory that the program has chosen itself, so that it is not given out a second time.
@@ -147,12 +156,14 @@ func (k *Kernel) mremap(addr, size, newSize, flags uint64) (uint64, error) {
 		return 0, invalid
 	}
 	size, newSize = image.RoundUp(size), image.RoundUp(newSize)
+	old := image.Span{Addr: addr, Size: size}
 	switch more := (image.Span{Addr: addr + size, Size: newSize - size}); {
 	case uint32(flags) > mayMove || !k.image.Heap.Holds(addr, size) || k.isFromFile(addr, size):
 		return 0, unanswered("mremap(%#x) of something other than anonymous memory from mmap", uint32(flags))
 	case newSize <= size:
 		return addr, k.munmap(addr+newSize, size-newSize)
 	case k.isFree(more): // or else an array that realloc grows bit by bit would be copied for each page
+		k.Kept = marked(k.Kept, more, overlaps(k.Kept, old))
 		return addr, k.occupy(more)
 	case uint32(flags) != mayMove:
 		return 0, noMemory
@@ -164,6 +175,7 @@ func (k *Kernel) mremap(addr, size, newSize, flags uint64) (uint64, error) {
 	from, _ := k.memory.Memory(addr, size)
 	to, _ := k.memory.Memory(newAddr, size)
 	copy(to, from)
+	k.Kept = marked(k.Kept, image.Span{Addr: newAddr, Size: newSize}, overlaps(k.Kept, old))
 	return newAddr, k.munmap(addr, size)
 }
 
@@ -229,7 +241,7 @@ func (k *Kernel) munmap(addr, size uint64) error {
 		return err
 	}
 	k.Mapped, k.FromFiles = mapped, fromFiles
-	k.setClosed(without(k.Closed, freed))
+	k.Closed, k.ReadOnly, k.Kept = marked(k.Closed, freed, false), marked(k.ReadOnly, freed, false), marked(k.Kept, freed, false)
 	k.memory.Clear(freed)
 	return nil
 }
@@ -259,7 +271,16 @@ func (k *Kernel) madvise(addr, size, advice uint64) error {
 	case k.isFromFile(addr, size):
 		return unanswered("madvise(MADV_DONTNEED) on a mapped file")
 	case k.image.Heap.Holds(addr, size):
-		k.memory.Clear(image.Span{Addr: addr, Size: image.RoundUp(size)})
+		cleared := []image.Span{{Addr: addr, Size: image.RoundUp(size)}}
+		for _, kept := range k.Kept {
+			cleared = append(cleared[:len(cleared)-1], without(cleared[len(cleared)-1:], kept)...)
+			if len(cleared) == 0 {
+				break
+			}
+		}
+		for _, s := range cleared {
+			k.memory.Clear(s)
+		}
 	default:
 		return unanswered("madvise(MADV_DONTNEED) outside its heap")
 	}

@@ -38,6 +38,9 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 	case name == "":
 		return "", noSuchFile
 	case path.IsAbs(name):
+		if err := k.Home.UsePath(name, false); err != nil {
+			return "", err
+		}
 	case uint32(from) == workingDirectory:
 		name = "/" + string(k.Directory) + "/" + name
 	default:
@@ -156,11 +159,17 @@ func (k *Kernel) endsInLink(from, addr uint64) bool {
 	return err == nil && e.Kind == home.Link
 }
 
-func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
-	const noFollow = 0x2_0000
+func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
+	const noFollow, onlyPath = 0x2_0000, 0x20_0000
 	abs, err := k.resolve(from, addr, followLink)
 	if err != nil {
 		return 0, err
+	}
+	if abs == k.Home.Folder && flags&(unnamed|onlyPath) == 0 {
+		spelled, _ := k.text(addr)
+		if err := k.Home.UsePath(spelled, true); err != nil {
+			return 0, err
+		}
 	}
 	if n, ok := descriptorAt(abs); ok {
 		return k.reopen(abs, n, flags)
@@ -185,12 +194,16 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 	case err == noSuchFile && !isOptional(abs):
 		return 0, unanswered("open of %.100q", abs)
 	case err == noSuchFile && flags&create != 0:
-		f, err = k.create(from, addr)
+		if f, err = k.create(from, addr); err == nil {
+			err = k.giveFirstMode(string(f.Name), mode, false)
+		}
 	case err != nil:
 	case flags&(create|exclusive) == create|exclusive:
 		return 0, exists
 	case flags&onlyDirectory != 0 && f.Kind != directory:
 		return 0, notDirectory
+	case k.hasOwnersMode(f) && !k.permits(f, [...]uint32{readOnly: 4, writeOnly: 2, readAndWrite: 6, accessModes: 6}[flags&accessModes]):
+		return 0, denied
 	case !changing && flags&truncate != 0 && (f.Kind == regular || f.Kind == library):
 		return 0, unanswered("open, to empty %.100q without writing it", abs)
 	case changing && f.Kind == directory:
@@ -227,7 +240,7 @@ func (k *Kernel) create(from, addr uint64) (*openFile, error) {
 	if err = k.Files.Create(name); err == nil && missing != nil {
 		err = k.register(name)
 	}
-	return &openFile{Kind: regular, Name: []byte(name)}, cmp.Or(err, k.load(name, 0, maxOffset))
+	return &openFile{Kind: regular, Name: []byte(name)}, cmp.Or(err, k.load(name, 0, maxOffset, true))
 }
 
 func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
@@ -271,6 +284,11 @@ func (k *Kernel) access(from, addr, mode uint64) error {
 	if err == nil && mode&write != 0 && string(f.Name) == "/var/tmp" && k.Home.Folder != "/var/tmp" {
 		return denied
 	}
+	if err == nil && k.hasOwnersMode(f) && k.permits(f, uint32(mode&7)) {
+		return nil
+	} else if err == nil && k.hasOwnersMode(f) {
+		return denied
+	}
 	if err != nil || mode&execute == 0 || f.Kind == directory || f.Kind == library && k.Home.Entries[string(f.Name)].Executable {
 		return err
 	}
@@ -285,7 +303,7 @@ func (k *Kernel) chdir(f *openFile) error {
 	return nil
 }
 
-func (k *Kernel) mkdir(from, addr uint64) error {
+func (k *Kernel) mkdir(from, addr, mode uint64) error {
 	abs, err := k.resolve(from, addr, keepLink)
 	if err != nil {
 		return err
@@ -303,7 +321,7 @@ func (k *Kernel) mkdir(from, addr uint64) error {
 	if err != nil {
 		return err
 	}
-	return k.register(name)
+	return cmp.Or(k.register(name), k.giveFirstMode(name, mode, true))
 }
 
 func (k *Kernel) truncate(addr, size uint64) error {
@@ -326,11 +344,11 @@ func (k *Kernel) resize(name string, size uint64) error {
 	if size > maxOffset {
 		return invalid
 	}
-	if err := k.needTail(name, size); err != nil {
+	if err := cmp.Or(k.within(fileSizeLimit, size), k.needTail(name, size)); err != nil {
 		return err
 	}
 	k.dropTail(name)
-	return cmp.Or(k.Files.Truncate(name, size), k.load(name, size, maxOffset))
+	return cmp.Or(k.Files.Truncate(name, size), k.load(name, size, maxOffset, true))
 }
 
 func (k *Kernel) remove(from, addr uint64, dir bool) error {
@@ -416,7 +434,8 @@ func (k *Kernel) renameDirectory(abs, newAbs string) error {
 			err = cmp.Or(k.takeOver(newDir, removed), k.Files.Mkdir(newName))
 		}
 		if err == nil {
-			err = cmp.Or(k.Files.SetID(newName, k.inodeOf(dirs[i])), k.touchParent(newDir))
+			mode := k.permissionsOf(&openFile{Kind: directory, Name: []byte(dirs[i])})
+			err = cmp.Or(k.Files.SetID(newName, k.inodeOf(dirs[i])), k.chmod(&openFile{Kind: directory, Name: []byte(newDir)}, uint64(mode)), k.touchParent(newDir))
 		}
 		for n := 0; n < len(names) && err == nil; n++ {
 			if inside := path.Join(dirs[i], names[n]); kinds[names[n]] == home.Directory {
@@ -455,7 +474,7 @@ func (k *Kernel) renameFile(abs, newAbs string) (err error) {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(k.move(name, newName), k.touchParent(abs), k.touchParent(newAbs))
+	return cmp.Or(k.move(name, newName), k.touchStatus(newName), k.touchParent(abs), k.touchParent(newAbs))
 }
 
 func (k *Kernel) unlink(name string) error {

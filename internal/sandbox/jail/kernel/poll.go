@@ -54,8 +54,10 @@ func (k *Kernel) await(watches []watch, until uint64) (found uint64, err error) 
 		switch {
 		case w.Descriptor < 0:
 			w.Found = 0
-		case err != nil:
+		case err == badDescriptor:
 			w.Found = notOpen
+		case err != nil:
+			return 0, err
 		default:
 			w.Found = k.events(f) & (w.Wanted | hasFailed | hasHungUp)
 		}

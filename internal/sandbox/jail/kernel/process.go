@@ -33,7 +33,11 @@ func (k *Kernel) setThreadPointer(r *jail.Registers, operation, addr uint64) err
 
 func (k *Kernel) prctl(operation uint32, argument uint64) (uint64, error) {
 	const setName, getName, readCapability, refuseHugePages, nameMemory = 15, 16, 23, 41, 0x5356_4d41
+	const forbidExit = 0x7477_4d50 // ours, for package onerank
 	switch operation {
+	case forbidExit:
+		k.InMPI = argument != 0
+		return 0, nil
 	case setName, nameMemory: // labels for a debugger
 		return 0, nil
 	case refuseHugePages: // it affects only speed
@@ -44,21 +48,6 @@ func (k *Kernel) prctl(operation uint32, argument uint64) (uint64, error) {
 		return 0, invalid
 	}
 	return 0, unanswered("prctl(%d)", operation)
-}
-
-func (k *Kernel) limit(resource, to uint64) error {
-	const stack, descriptors = 3, 7
-	limit := ^uint64(0)
-	switch uint32(resource) {
-	case stack:
-		if labs := k.Home.StackBytes; labs != 0 { // its threads then have the room that they have at home
-			return k.putIfAsked(to, [2]uint64{labs, max(labs, k.image.Stack.Size)})
-		}
-		return k.putIfAsked(to, [2]uint64{min(usualStackBytes, k.image.Stack.Size), k.image.Stack.Size})
-	case descriptors:
-		limit = maxDescriptors
-	}
-	return k.putIfAsked(to, [2]uint64{limit, limit})
 }
 
 // Nothing outside the program sends it a signal, and a crash ends it whatever handler it has.

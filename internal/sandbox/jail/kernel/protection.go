@@ -3,6 +3,7 @@ package kernel
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -14,22 +15,32 @@ import (
 // The host has a limit on a process's mappings. Spans beyond this many stay open.
 const maxForbidden = 1 << 12
 
-func (t *tables) soundClosed(heap image.Span) bool {
+// soundPages requires whole pages of the heap, in order and apart.
+func soundPages(spans []image.Span, heap image.Span) bool {
 	free := heap.Addr
-	for _, s := range t.Closed {
+	for _, s := range spans {
 		if s.Addr < free || !heap.Holds(s.Addr, s.Size) || (s.Addr|s.Size)%image.PageBytes != 0 {
 			return false
 		}
 		free = s.End()
 	}
-	return len(t.Closed) <= maxForbidden
+	return len(spans) <= maxForbidden
 }
 
 func byAddress(a, b image.Span) int { return cmp.Compare(a.Addr, b.Addr) }
 
-func (k *Kernel) setClosed(spans []image.Span) { k.Closed = spans[:min(len(spans), maxForbidden)] }
+// marked returns some spans with one more, or else without it.
+func marked(spans []image.Span, span image.Span, with bool) []image.Span {
+	if spans = without(spans, span); with {
+		spans = append(spans, span)
+		slices.SortFunc(spans, byAddress)
+	}
+	return spans[:min(len(spans), maxForbidden)]
+}
 
-// mprotect heeds only whether the pages may be touched at all, as a thread's guard may not.
+const mayWritePage = 2
+
+// mprotect heeds whether the pages may be touched at all, as a thread's guard may not, and whether they may be written.
 func (k *Kernel) mprotect(addr, size uint64, protection uint32) error {
 	if addr%image.PageBytes != 0 {
 		return invalid
@@ -38,27 +49,26 @@ func (k *Kernel) mprotect(addr, size uint64, protection uint32) error {
 		return nil
 	}
 	span := image.Span{Addr: addr, Size: image.RoundUp(size)}
-	closed := without(k.Closed, span)
-	if protection == 0 {
-		closed = append(closed, span)
-		slices.SortFunc(closed, byAddress)
-	}
-	k.setClosed(closed)
+	k.Closed = marked(k.Closed, span, protection == 0)
+	k.ReadOnly = marked(k.ReadOnly, span, protection != 0 && protection&mayWritePage == 0)
+	k.forbidden = nil
 	return nil
 }
 
-// closeBeyondFile is for a new private mapping. Linux ends a program that touches a page of it which lies wholly beyond the file's end.
-func (k *Kernel) closeBeyondFile(addr, size, flags, descriptor, offset uint64) error {
-	const shared, anonymous, denyWrite = 1, 0x20, 0x800
-	f, err := k.file(descriptor)
-	if flags&(shared|anonymous|denyWrite) != 0 || err != nil || f.Kind != regular && f.Kind != library {
+// mayUse fails a program that gives a call a buffer which it could not read itself, or write.
+func (k *Kernel) mayUse(addr, size uint64, write bool) error {
+	meets := func(spans []image.Span) bool {
+		i := sort.Search(len(spans), func(i int) bool { return spans[i].End() > addr })
+		return i < len(spans) && spans[i].Addr < addr+size
+	}
+	if size == 0 || !k.image.Heap.Holds(addr, size) || !meets(k.Forbidden()) && !(write && meets(k.ReadOnly)) {
 		return nil
 	}
-	fileBytes, err := k.size(f)
-	if held := image.RoundUp(fileBytes - min(offset, fileBytes)); err == nil && held < size {
-		return k.mprotect(addr+held, size-held, 0)
+	if isVariable, err := k.ReadsVariable(addr); isVariable {
+		return err
 	}
-	return err
+	// Linux would refuse, or stop at the first bad page.
+	return failure("it gave a system call a buffer that it may not use itself: look for a stray pointer, or a size that is too large")
 }
 
 // Forbidden returns the whole pages of the heap that the program may not touch, in order and apart.
@@ -72,6 +82,11 @@ func (k *Kernel) Forbidden() []image.Span {
 			spans = append(spans, image.Span{Addr: free, Size: end - free})
 		}
 		free = image.RoundUp(s.End())
+	}
+	for _, m := range k.Shared { // Linux ends a program that touches a page which lies wholly beyond a file's end
+		if held := image.RoundUp(m.FileBytes - min(m.Offset, m.FileBytes)); held < m.Size {
+			spans = append(spans, image.Span{Addr: m.Addr + held, Size: m.Size - held})
+		}
 	}
 	slices.SortFunc(spans, byAddress)
 	k.forbidden = []image.Span{}

@@ -13,20 +13,27 @@ import (
 // the file. Apart from the copy itself, it can see the file only through a system call. So each call that reads
 // a part of the file first stores that part of the copy, and one that changes a part then loads it into the
 // copy. The copy is also stored when it is unmapped, and at the exit.
+//
+// A private mapping is never stored. In Linux each of its pages follows the file until the program writes to that page.
 
-// A mapping is a part of a file that is mapped with MAP_SHARED.
+// A mapping is a part of a file that is mapped.
 type mapping struct {
 	image.Span
-	Name     []byte // empty once the file has been removed
-	Offset   uint64
+	Name   []byte // empty once the file has been removed
+	Offset uint64
+	// FileBytes is the file's size.
+	FileBytes uint64
+	// MayWrite says that what the program writes to it reaches the file.
 	MayWrite bool
+	Private  bool `json:",omitempty"`
 }
 
 // soundMappings requires them to be in order and apart, so that no call has more than the heap to copy.
 func (t *tables) soundMappings(heap image.Span) bool {
 	free := heap.Addr
 	for _, m := range t.Shared {
-		if m.Addr < free || !heap.Holds(m.Addr, m.Size) || m.Offset > maxOffset-m.Size || len(m.Name) > maxPathBytes {
+		if m.Addr < free || !heap.Holds(m.Addr, m.Size) || m.Offset > maxOffset-m.Size || m.FileBytes > maxOffset ||
+			(m.Addr|m.Size)%image.PageBytes != 0 || len(m.Name) > maxPathBytes {
 			return false
 		}
 		free = m.End()
@@ -77,9 +84,45 @@ func (k *Kernel) store(mappings ...mapping) error {
 	return nil
 }
 
-// load shows in their mappings that these bytes of a file have changed.
-func (k *Kernel) load(name string, offset, size uint64) error {
+// showInPrivate comes before a write to a file. It takes a page for one that the program has not written to if it is still as the file has it.
+func (k *Kernel) showInPrivate(name string, data []byte, offset uint64) error {
+	first := offset &^ (image.PageBytes - 1)
+	for _, m := range k.mappingsOf(name, first, image.RoundUp(offset+uint64(len(data)))-first) {
+		if !m.Private {
+			continue
+		}
+		view, _ := k.memory.Memory(m.Addr, m.Size)
+		for page := range slices.Chunk(view, image.PageBytes) {
+			old := make([]byte, len(page))
+			if _, err := k.Files.ReadAt(name, old, m.Offset); err != nil {
+				return err
+			}
+			if from := max(offset, m.Offset); bytes.Equal(page, old) && from-offset < uint64(len(data)) && from-m.Offset < uint64(len(page)) {
+				copy(page[from-m.Offset:], data[from-offset:])
+			}
+			m.Offset += image.PageBytes
+		}
+	}
+	return nil
+}
+
+// load shows in their mappings that these bytes of a file have changed. If they have been cut off, private pages go too.
+func (k *Kernel) load(name string, offset, size uint64, cut bool) error {
+	for i, m := range k.Shared {
+		if string(m.Name) != name {
+			continue
+		}
+		fileBytes, err := k.size(&openFile{Kind: regular, Name: m.Name})
+		if err != nil {
+			return err
+		} else if fileBytes != m.FileBytes {
+			k.Shared[i].FileBytes, k.forbidden = fileBytes, nil
+		}
+	}
 	for _, m := range k.mappingsOf(name, offset, size) {
+		if m.Private && !cut {
+			continue
+		}
 		view, _ := k.memory.Memory(m.Addr, m.Size)
 		n, err := k.Files.ReadAt(name, view, m.Offset)
 		if clear(view[n:]); err != nil {
@@ -90,7 +133,8 @@ func (k *Kernel) load(name string, offset, size uint64) error {
 }
 
 func (k *Kernel) share(m mapping) error {
-	if slices.ContainsFunc(k.mappingsOf(string(m.Name), m.Offset, m.Size), func(other mapping) bool { return m.MayWrite || other.MayWrite }) {
+	clashes := func(other mapping) bool { return !m.Private && !other.Private && (m.MayWrite || other.MayWrite) }
+	if slices.ContainsFunc(k.mappingsOf(string(m.Name), m.Offset, m.Size), clashes) {
 		return unanswered("mmap with MAP_SHARED, for a part of the file %.100q that it may write and has already mapped", m.Name)
 	}
 	k.Shared = append(k.Shared, m)

@@ -137,6 +137,9 @@ func (k *Kernel) checkStacks(threads ...*thread) error {
 }
 
 func (k *Kernel) exitProgram(status uint8) error {
+	if k.InMPI && status == 0 {
+		return failure("it exited without calling MPI_Finalize, which mpirun takes for a failure")
+	}
 	return cmp.Or[error](k.checkStacks(k.Threads...), k.checkOldName(), k.needTails(), k.store(k.Shared...), k.checkScratch(status), &Exit{status})
 }
 

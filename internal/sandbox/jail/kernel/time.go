@@ -17,7 +17,10 @@ type timespec struct{ Seconds, Nanoseconds uint64 }
 
 func (k *Kernel) readClock(c image.ClockCall, a arguments) (result uint64, err error) {
 	words := make([]uint64, max(c.Bytes/8, 2))
-	if words[0], words[1] = k.image.Clock.Answer(c, a[0], k.image.Clock.ReadFor(k.memory, c)+c.Shift(k.memory, a[0])); c.Fraction == 0 {
+	now := k.image.Clock.ReadFor(k.memory, c)
+	if words[0], words[1] = k.image.Clock.Answer(c, a[0], now+c.Shift(k.memory, a[0])); c.ReturnsRealTime() {
+		result, _ = k.image.Clock.Answer(c, a[0], now)
+	} else if c.Fraction == 0 {
 		result = words[0]
 	}
 	return result, k.putIfAsked(a[c.Argument], words[:c.Bytes/8])
@@ -55,7 +58,7 @@ func (k *Kernel) timeAt(clock, addr uint64) (uint64, error) {
 	end, err := k.nanoseconds(addr, 1)
 	call := image.ClockCalls[clockGettime]
 	if startSeconds, _ := k.image.Clock.Answer(call, clock, 0); end != never {
-		end -= min(end, startSeconds*uint64(time.Second)+call.Shift(k.memory, clock))
+		end = uint64(max(int64(end-startSeconds*uint64(time.Second)-call.Shift(k.memory, clock)), 0))
 	}
 	return end, err
 }

@@ -114,7 +114,7 @@ func (k *Kernel) arrangeRing() error {
 			futexes |= image.FutexBit(t.Wait.Futex)
 		}
 	}
-	if !anyReady && !k.skipToTimeout() {
+	if !anyReady && !k.skipToTimeout(true) {
 		return k.deadlock()
 	} else if !anyReady {
 		return k.arrangeRing()
@@ -131,15 +131,20 @@ func (k *Kernel) arrangeRing() error {
 }
 
 // skipToTimeout moves the clock to the first time at which a wait runs out, if there is one.
-func (k *Kernel) skipToTimeout() bool {
+// The program is idle meanwhile, unless some thread spins.
+func (k *Kernel) skipToTimeout(idle bool) bool {
 	first := uint64(never)
 	for _, t := range k.Threads {
 		if t.Wait != nil {
 			first = min(first, t.Wait.Until)
 		}
 	}
-	if first != never {
-		image.PassTime(k.memory, first-min(first, k.now()))
+	switch length := first - min(first, k.now()); {
+	case first == never:
+	case idle:
+		image.PassIdleTime(k.memory, length)
+	default:
+		image.PassTime(k.memory, length)
 	}
 	return first != never
 }
@@ -172,7 +177,7 @@ func (k *Kernel) check() error {
 	image.PassTime(k.memory, image.Tick)
 	if k.Checks++; k.Checks%checksPerDigest == 0 {
 		previous := k.Digest
-		if k.Digest = k.digestOfMemory(); k.Digest == previous && !k.skipToTimeout() {
+		if k.Digest = k.digestOfMemory(); k.Digest == previous && !k.skipToTimeout(false) {
 			return k.endlessSpin()
 		}
 	}

@@ -52,6 +52,7 @@ func Capture(ctx context.Context, r *home.Recorder, newJob func() (program.Job, 
 }
 
 func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryBytes uint64, patience time.Duration, tick func(time.Duration), w *watch) (*Captured, error) {
+	defer r.EndPass()
 	p := &Program{build: &Build{Files: r.Code(), Home: r.Tree}}
 	var err error
 	if p.image, err = image.Load(p.build.Files, memoryBytes, image.Capturing.Apply); err != nil {

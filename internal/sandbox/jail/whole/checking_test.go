@@ -2,12 +2,15 @@ package whole
 
 import (
 	"errors"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
 func withAutomaticSteps(named *Program, pace Pace) *Program {
@@ -51,5 +54,26 @@ func TestAProgramNeverSeesAPartialRemainder(t *testing.T) {
 	m := start(t, compileThreaded(t, "testdata/hides.c"), newJob(chunk.Map{}, "remainder"))
 	if err := finish(m); err != nil || read(t, m, "stdout") != "2 0\n0\n" {
 		t.Errorf("it printed %q: %v", read(t, m, "stdout"), err)
+	}
+}
+
+// An addition leaves three of them undefined, so another kind of processor may give other ones.
+func TestKnownBugACheckedStepReadsUndefinedX87Codes(t *testing.T) {
+	known.Failing(t, "known-35")
+	job := newJob(chunk.Map{}, "x87 codes")
+	job.Checking = true
+	if _, err := digestOfSteps(start(t, compileThreaded(t, "testdata/hides.c"), job)); !errors.Is(err, program.ErrUnrepeatable) {
+		t.Errorf("it was not stopped: %v", err)
+	}
+}
+
+// Processors differ in this instruction, and all workers must agree. So the jail cannot agree with every lab's own.
+func TestKnownBugAnApproximateInstructionGivesOtherDigitsThanAtHome(t *testing.T) {
+	known.Failing(t, "known-7")
+	m := start(t, compileThreaded(t, "testdata/hides.c"), newJob(chunk.Map{}, "reciprocal"))
+	must(0, finish(m))
+	atHome := string(must(exec.Command(jailtest.Compile(t, "testdata/hides.c"), "reciprocal").Output()))
+	if inJail := read(t, m, "stdout"); inJail != atHome {
+		t.Errorf("it printed %q, and %q at home", inJail, atHome)
 	}
 }

@@ -215,12 +215,17 @@ func (m *instance) resume(mostCalls int64) (jail.Stop, error) {
 
 // resumeOnce runs the process to its next stop, with only the memory that it has been given.
 func (m *instance) resumeOnce() (jail.Stop, error) {
-	m.process.Forbid(m.kernel.Forbidden())
-	stop, err := m.process.Resume()
-	if failure, ok := errors.AsType[*jail.Failure](err); ok && failure.BadAddress {
-		err = cmp.Or(m.kernel.ExplainCrash(m.process.Regs.Rsp), err)
+	for {
+		m.process.Protect(jail.Protection{Forbidden: m.kernel.Forbidden(), ReadOnly: m.kernel.ReadOnly})
+		stop, err := m.process.Resume()
+		failure, ok := errors.AsType[*jail.Failure](err)
+		if !ok || !failure.BadAddress {
+			return stop, err
+		}
+		if isVariable, refusal := m.kernel.ReadsVariable(failure.Page); !isVariable || refusal != nil {
+			return stop, cmp.Or(refusal, m.kernel.ExplainCrash(m.process.Regs.Rsp), err)
+		}
 	}
-	return stop, err
 }
 
 func (m *instance) strayTrap() error {

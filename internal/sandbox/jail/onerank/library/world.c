@@ -2,6 +2,7 @@
 #include "onerank.h"
 #include <pthread.h>
 #include <stdio.h>
+#include <sys/prctl.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -53,16 +54,23 @@ __attribute__((destructor)) static void check_as_launcher(void) {
 	_exit(1);
 }
 
+/* _exit runs no destructor, so the jail is told too. Linux knows no such operation, and refuses it. */
+static void forbid_exit(long forbidden) {
+	enum { FORBID_EXIT = 0x74774d50 };
+	if (getenv("TWINSTEP_MPI_LAUNCHER")) prctl(FORBID_EXIT, forbidden, 0L, 0L, 0L);
+}
+
 /* Nothing here takes a lock, so threads may call it only one at a time. */
 CALL(Init_thread, (int *argc, char ***argv, int wanted, int *given),
 	started = true;
+	forbid_exit(true);
 	main_thread = pthread_self();
 	*given = thread_level = wanted < MPI_THREAD_SERIALIZED ? wanted : MPI_THREAD_SERIALIZED)
 CALL(Init, (int *argc, char ***argv), MPI_Init_thread(argc, argv, MPI_THREAD_SINGLE, &thread_level))
 CALL(Initialized, (int *is), *is = started)
 CALL(Query_thread, (int *level), *level = thread_level)
 CALL(Is_thread_main, (int *is), *is = pthread_self() == main_thread)
-CALL(Finalize, (void), delete_attributes(MPI_COMM_SELF); delete_attributes(MPI_COMM_WORLD); ended = true)
+CALL(Finalize, (void), delete_attributes(MPI_COMM_SELF); delete_attributes(MPI_COMM_WORLD); ended = true; forbid_exit(false))
 CALL(Finalized, (int *is), *is = ended)
 CALL(Abort, (MPI_Comm comm, int status), dprintf(2, "MPI_Abort was called with the code %d\n", status); has_stopped = true; exit(status))
 CALL(Pcontrol, (int level, ...), )

@@ -29,6 +29,12 @@ int main(int argc, char **argv) {
 	DEED("sar", "mov $40, %%eax; sar $3, %%rax; setle %%al");
 	DEED("shr", "mov $40, %%eax; shr $3, %%rax; setle %%al");
 	DEED("carry", "imul %%eax, %%eax; inc %%eax; jmp 1f; 1: setbe %%al");
+	DEED("x87 codes", "fld1; fadd %%st(0); fnstsw %%ax; fstp %%st(0)");
+	if (!strcmp(deed, "reciprocal")) {
+		float x = 3;
+		__asm__ volatile("rcpss %0, %0" : "+x"(x));
+		printf("%a\n", x);
+	}
 	if (!strcmp(deed, "remainder")) {
 		unsigned short status;
 		long double x = 0x1p1000L;

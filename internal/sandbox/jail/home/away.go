@@ -1,0 +1,86 @@
+package home
+
+import (
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// A job's home directory is its folder, but its HOME is spelled with one more slash in front. That means the same, and
+// most libraries leave it as it is. So the jail can see that a path was made from HOME, whichever software made it.
+
+// Away is what a job must know of the lab's own home directory.
+type Away struct {
+	// Names has, in order, the checksums of the names in it. A job may not use a path that begins with one.
+	Names []uint32 `json:"names,omitzero"`
+	// Tried has, in order, those of the paths that it may use all the same, since the trial did. Each is missing in the lab's home too,
+	// or begins with a dot. Installed software looks for many of those, as Python does for ~/.local.
+	Tried []uint32 `json:"tried,omitzero"`
+}
+
+// Home returns a job's HOME, unless the lab has named its own.
+func (t *Tree) Home() string {
+	if t.Away != nil {
+		return "/" + t.Folder
+	}
+	return t.Folder
+}
+
+// UsePath is told of each path as the program has spelled it, and whether it is being opened.
+func (t *Tree) UsePath(spelled string, opening bool) error {
+	below, fromHome := strings.CutPrefix(spelled+"/", t.Home()+"/")
+	if t.Away == nil || !fromHome {
+		return nil
+	}
+	below = path.Clean("./" + below)
+	first, _, _ := strings.Cut(below, "/")
+	_, isThere := slices.BinarySearch(t.Away.Names, checksum(first))
+	_, wasTried := slices.BinarySearch(t.Away.Tried, checksum(below))
+	switch {
+	case t.recorder != nil:
+		t.recorder.askedAtHome[below] = true
+	case below == "." && opening && len(t.Away.Names) > 0: // to list it
+		return LeftAtHome("")
+	case isThere && !wasTried:
+		return LeftAtHome(below)
+	}
+	return nil
+}
+
+// otherHome returns the lab's home directory, or "" if a job has that too.
+func (r *Recorder) otherHome() string {
+	dir, err := filepath.EvalSymlinks(os.Getenv("HOME"))
+	if err != nil || dir == r.Folder || slices.ContainsFunc(r.Variables, func(v string) bool { return strings.HasPrefix(v, "HOME=") }) {
+		return ""
+	}
+	return dir
+}
+
+// WatchHome comes before the trial.
+func (r *Recorder) WatchHome() {
+	if r.otherHome() != "" {
+		r.Away, r.askedAtHome = new(Away), map[string]bool{}
+	}
+}
+
+func (r *Recorder) noteAway(dir string, isOutput func(name string) bool) {
+	if r.Away == nil {
+		return
+	}
+	r.Away = new(Away)
+	inside, _ := os.ReadDir(dir)
+	for _, entry := range inside {
+		if name := entry.Name(); !isOutput(path.Join(r.Folder, name)) && !r.Hides(path.Join(dir, name)) {
+			r.Away.Names = append(r.Away.Names, checksum(name))
+		}
+	}
+	for below := range r.askedAtHome {
+		if _, err := os.Lstat(path.Join(dir, below)); err != nil || strings.HasPrefix(below, ".") || r.Hides(path.Join(dir, below)) {
+			r.Away.Tried = append(r.Away.Tried, checksum(below))
+		}
+	}
+	slices.Sort(r.Away.Names)
+	slices.Sort(r.Away.Tried)
+}

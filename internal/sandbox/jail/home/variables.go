@@ -1,0 +1,47 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// No variable's value travels unless the lab has named it, and a program reads one with no system call. So a job gets the
+// names of the lab's other variables, and in place of each value a page that it may not touch. To read one fails the job.
+//
+// The trial may read them, and finds them empty. Those that it reads are then taken out, and it runs again. Some programs,
+// Python among them, copy all of their environment when they start. Nothing can be seen of what they do with the copy.
+
+const (
+	maxWithheld = 256
+	// decoy is a variable that no program asks for by name.
+	decoy = "TWINSTEP_NO_SUCH_VARIABLE"
+)
+
+// Withhold is told, before the trial, the names of the variables that are set here and do not travel.
+func (r *Recorder) Withhold(names []string) {
+	if r.Withheld = nil; len(names) > 0 {
+		r.Withheld = slices.Concat([]string{decoy}, names[:min(len(names), maxWithheld)])
+	}
+}
+
+// ReadWithheld is told that the program reads the value of one of those.
+func (t *Tree) ReadWithheld(name string) error {
+	switch {
+	case t.recorder != nil:
+		t.recorder.touched, t.recorder.Changed = append(t.recorder.touched, name), true
+		return nil
+	case name == decoy:
+		return errors.New("it read all of its variables, and its trial did not: put `env -u NAME` before twinstep for each that does not travel, or give --env NAME")
+	}
+	return fmt.Errorf("it read the variable %s, which is set on the lab's machine and does not travel: give --env %[1]s, or put `env -u %[1]s` before twinstep", name)
+}
+
+// EndPass follows each run of the trial.
+func (r *Recorder) EndPass() {
+	if slices.Contains(r.touched, decoy) {
+		r.Withheld, r.touched = nil, nil
+	}
+	r.Withheld = slices.DeleteFunc(r.Withheld, func(name string) bool { return slices.Contains(r.touched, name) })
+	r.ReadVariables, r.touched = append(r.ReadVariables, r.touched...), nil
+}

@@ -1,0 +1,67 @@
+package kernel
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// A program may set limits on itself, and reads back what it has set. At home, one that passes a limit gets
+// a signal or a refusal, at a point that depends on the machine. So here it fails by name. The job's own limits hold too.
+
+// Linux's numbers for some of them, and how many there are.
+const timeLimit, fileSizeLimit, dataLimit, stackLimit, descriptorsLimit, memoryLimit, limitKinds = 0, 1, 2, 3, 7, 9, 16
+
+// A limit is Linux's struct rlimit.
+type limit struct{ Soft, Hard uint64 }
+
+func (k *Kernel) limitOn(resource uint32) limit {
+	set, isSet := k.Limits[resource]
+	switch labs := k.Home.StackBytes; {
+	case isSet:
+		return set
+	case resource == stackLimit && labs != 0: // its threads then have the room that they have at home
+		return limit{labs, max(labs, k.image.Stack.Size)}
+	case resource == stackLimit:
+		return limit{min(usualStackBytes, k.image.Stack.Size), k.image.Stack.Size}
+	case resource == descriptorsLimit:
+		return limit{maxDescriptors, maxDescriptors}
+	}
+	return limit{never, never}
+}
+
+// prlimit lets it raise a hard limit, because the lab's may be higher than ours.
+func (k *Kernel) prlimit(resource uint32, from, oldTo uint64) error {
+	old, next := k.limitOn(resource), limit{}
+	switch {
+	case resource >= limitKinds:
+		return invalid
+	case from == 0:
+	case k.get(from, &next) != nil:
+		return badAddress
+	case next.Soft > next.Hard:
+		return invalid
+	case k.Limits == nil:
+		k.Limits = map[uint32]limit{resource: next}
+	default:
+		k.Limits[resource] = next
+	}
+	return k.putIfAsked(oldTo, old)
+}
+
+func (k *Kernel) within(resource uint32, used uint64) error {
+	if set, isSet := k.Limits[resource]; !isSet || used <= set.Soft {
+		return nil
+	}
+	what := map[uint32]string{timeLimit: "processor time", fileSizeLimit: "the size of a file", descriptorsLimit: "open files"}[resource]
+	return failure("it passed a limit on %s that it had set itself, with setrlimit: have it set a higher one, or none", cmp.Or(what, "memory"))
+}
+
+func (k *Kernel) checkLimits() error {
+	if len(k.Limits) == 0 {
+		return nil
+	}
+	seconds, memory := image.ProcessorTime(k.memory)/uint64(time.Second), k.usedBytes()
+	return cmp.Or(k.within(timeLimit, seconds), k.within(dataLimit, memory), k.within(memoryLimit, memory))
+}
