@@ -36,4 +36,4 @@ A hostile submitter who has owners suspended in its own lab makes other labs' jo
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f797134, found that such an owner could still [clear a recall](core2-5-exposed-colluder-clears-a-recall.md).

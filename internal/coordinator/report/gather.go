@@ -12,7 +12,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -28,7 +27,6 @@ const maxAncestors = 400_000
 type gatherer struct {
 	*pb.BatchReport
 	store   ledger.Reader
-	lab     labs.Lab
 	workers map[uint32]*pb.WorkerReport
 	// The party of each of those workers. It is "" for all invited parties, which count as one.
 	voices     map[uint32]string
@@ -90,7 +88,7 @@ func Gather(r ledger.Reader, b *ledgerpb.Batch) *pb.BatchReport {
 
 func newGatherer(r ledger.Reader, b *ledgerpb.Batch) gatherer {
 	return gatherer{
-		BatchReport: &pb.BatchReport{}, store: r, lab: labs.Of(b.Name),
+		BatchReport: &pb.BatchReport{}, store: r,
 		workers: map[uint32]*pb.WorkerReport{}, voices: map[uint32]string{}, shortfalls: map[string]*pb.Shortfall{}, pairs: map[[2]string]uint32{},
 		unchecked: map[uint32]bool{},
 	}
@@ -175,7 +173,7 @@ func (g gatherer) worker(id uint32) *pb.WorkerReport {
 			w.Standing = "convicted"
 		case record.Hold == pb.Hold_HOLD_QUARANTINED:
 			w.Standing = "quarantined"
-		case owner.GetSuspended(), slices.Contains(owner.GetSuspendedIn(), string(g.lab)):
+		case owner.GetSuspended(), len(owner.GetSuspendedIn()) > 0: // in any lab, since its word counts in none
 			w.Standing = "suspended"
 		}
 		g.workers[id] = w

@@ -134,6 +134,18 @@ func TestASuspensionInOneLabRecallsResultsOfBatchesThatHaveEnded(t *testing.T) {
 	}
 }
 
+func TestAColluderThatOneLabHasExposedClearsNoRecallInAnother(t *testing.T) {
+	y := newYard(t)
+	id := ledger.IDOf(y.finish(y.longJobIn("ocean:"), y.join("north", "first", unseen), y.join("east", "hidden", unseen)))
+	_, exposed, pool := y.exposeInIce()
+	if job := y.finish(y.Job(id), exposed); !ledger.Recalled(y.job(id.Batch)) {
+		t.Fatalf("its word has ended the recall of %s", Describe(job))
+	}
+	if job := y.finish(y.Job(id), pool); !ledger.Alarmed(y.Store, id) {
+		t.Errorf("there is no alarm on %s", Describe(job))
+	}
+}
+
 func TestAnOwnerThatOneLabHasSuspendedIsTrustedInNone(t *testing.T) {
 	y := newYard(t)
 	w := y.join("north", "trusted", truthful)
