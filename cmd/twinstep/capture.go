@@ -121,7 +121,7 @@ func (c *executableCheck) begin(command []string) ([]string, error) {
 	if c.recorder, err = home.NewRecorder(command[0], variables, options); err != nil {
 		return nil, refused(cli.BadInput(err))
 	}
-	c.recorder.Inherited = home.InheritedDescriptors()
+	c.recorder.Inherited, c.recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
 	c.recorder.Withhold(unreadable(c.recorder.Tree))
 	c.recorder.WatchHome()
 	if c.input+c.inputFile != "" {
