@@ -22,8 +22,8 @@ var harmless = map[string]error{
 	"fadvise64": nil, "readahead": nil, "mlock": nil, "munlock": nil, "mlockall": nil, "munlockall": nil, "sched_setaffinity": nil, "setpriority": nil,
 	// Files have one owner here, and outputs get none.
 	"fchown": nil,
-	// Older kernels lack them, and glibc and libstdc++ then get the same result by other calls.
-	"rseq": notImplemented, "statx": notImplemented, "sendfile": notImplemented, "copy_file_range": notImplemented, "renameat2": notImplemented,
+	// Older kernels lack it, and glibc then gets the same result by other calls.
+	"rseq": notImplemented,
 	// No timer can be started.
 	"timer_delete": nil,
 	// This is the answer of a file system without extended attributes, which outputs would not keep.
@@ -88,6 +88,10 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return k.poll(call, a[0], a[1], a[2])
 	case "select", "pselect6":
 		return k.selectFiles(call, a)
+	case "sendfile":
+		return k.copyBetween(call, a[1], a[2], a[0], 0, a[3])
+	case "copy_file_range":
+		return k.copyBetween(call, a[0], a[1], a[2], a[3], a[4])
 	case "epoll_create", "epoll_create1":
 		return k.epollCreate()
 	case "close_range":
@@ -110,6 +114,8 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, k.stat(workingDirectory, a[0], a[1], call == "stat")
 	case "newfstatat":
 		return 0, k.stat(a[0], a[1], a[2], a[3]&noFollowing == 0)
+	case "statx":
+		return 0, k.statx(a[0], a[1], a[4], a[2]&noFollowing == 0)
 	case "statfs":
 		if err := k.access(workingDirectory, a[0], 0); err != nil {
 			return 0, err
@@ -147,6 +153,8 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, k.rename(workingDirectory, a[0], workingDirectory, a[1])
 	case "renameat":
 		return 0, k.rename(a[0], a[1], a[2], a[3])
+	case "renameat2":
+		return 0, k.renameWithFlags(a[0], a[1], a[2], a[3], uint32(a[4]))
 	case "link":
 		return 0, k.link(workingDirectory, a[0], workingDirectory, a[1])
 	case "linkat":

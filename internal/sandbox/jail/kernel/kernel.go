@@ -80,6 +80,8 @@ type tables struct {
 	Shared []mapping    `json:",omitempty"` // in order of address
 	// FromFiles are the parts of the heap that mmap has filled from any file.
 	FromFiles []image.Span `json:",omitempty"`
+	// Loaded are the addresses of the libraries that the dynamic linker has mapped, and not yet unmapped.
+	Loaded []uint64 `json:",omitempty"`
 	// Closed are the parts of it that the program has asked never to touch, in order of address.
 	Closed []image.Span `json:",omitempty"`
 	// ReadOnly are those that it has asked never to write to. Kept is shared memory with no file, which MADV_DONTNEED does not clear.
@@ -272,7 +274,7 @@ func (k *Kernel) Restore(saved []byte) error {
 	// A few bytes of JSON make a much larger record, so those are counted first.
 	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+3*maxForbidden)+maxModes+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
 		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) || !t.soundPipes() ||
-		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Limits) > limitKinds || len(t.Modes) > maxModes || len(t.Looks) > home.MaxLooks {
+		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Loaded) > len(k.image.Libraries) || len(t.Limits) > limitKinds || len(t.Modes) > maxModes || len(t.Looks) > home.MaxLooks {
 		return errors.New("the state's tables of memory, files and threads make no sense")
 	}
 	k.tables, k.forbidden = t, nil

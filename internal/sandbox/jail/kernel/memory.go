@@ -82,7 +82,10 @@ func (k *Kernel) mmap(addr, size, flags, descriptor, offset uint64) (uint64, err
 			if err := k.Home.Load(string(file.Name)); err != nil {
 				return 0, err
 			}
+		} else if flags&fixed == 0 && slices.Contains(k.Loaded, o.Addr) {
+			return 0, failure("it loaded %.100q a second time, as dlmopen does, and the two would share their variables: load a copy of the file", file.Name)
 		} else if flags&fixed == 0 {
+			k.Loaded = append(k.Loaded, o.Addr)
 			return o.Addr, nil
 		}
 	}
@@ -230,6 +233,7 @@ func (k *Kernel) munmap(addr, size uint64) error {
 		return invalid
 	}
 	if size == 0 || !k.image.Heap.Holds(addr, size) {
+		k.Loaded = slices.DeleteFunc(k.Loaded, func(library uint64) bool { return library == addr })
 		return nil // a library, which keeps its place
 	}
 	freed := image.Span{Addr: addr, Size: image.RoundUp(size)}
