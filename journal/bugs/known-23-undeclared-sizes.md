@@ -2,7 +2,7 @@
 
 Ids: known-23
 
-State: fixed
+State: the hang is fixed. The odds with undeclared sizes are open
 
 Found by: the known issues
 
@@ -22,12 +22,19 @@ The referee stands in for the missing weight.
 
 The odds are no bug of the draw. With no sizes declared, colluders' share is their share of the owners, and the bound holds for that share. The coordinators know no better number: slots are only a claim, and weights that grew with confirmed work were [beaten by colluders](../undeclared-sizes.md). We did not make `--slots` compulsory, because that would turn away equal owners, who lose nothing without it.
 
+**An attempt on the odds.** With no sizes to go by, the draw was held among all of the owners, and not among the better half. Colluders then cannot win *every* draw, but ten beside five honest owners still win 9 in 14.
+At a tenth of the size, `never-declared-night` went from a ratio of 1.34 to 5.81, and its trusted replays from 8% to 22%. `deserted-night` went from 1.39 to 4.96. That was not committed. A lab can have it with `--draw-share 1`.
+
+No rule can make the odds follow sizes that it has not been told. Ten colluders with one machine each can claim whatever ten large honest owners would. All else that the coordinators see of an owner is its confirmed work, and weights by that were beaten.
+
 ## Test
 
 The scenario `deserted-night` in `internal/testbed/sim`. At a tenth of the size, seeds 1 and 2 ended after 24 and 17 hours, with no wrong output and no job given up. It was not played again without the fix, nor at full size.
 
 `TestEveryJobEndsInANightWithNoOperator` draws nights with mixed run lengths, batches, options, sizes, memory, disk, cheats and absent parties. Every job must end and none be given up. No honest owner may be suspended, no honest run may time out, and `status` must give a reason whenever nothing runs.
 Its first 150 seeds found the second case of [liveness-10](liveness-10-queued-run.md), and a wait for a quicker worker that `status` did not explain. Seeds 1 to 1,800 then passed.
+
+`TestKnownBugManySmallUndeclaredOwnersWinEveryDraw` in `internal/protocol/ledger` shows what is left.
 
 ## Cost
 
