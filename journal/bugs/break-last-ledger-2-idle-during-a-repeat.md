@@ -36,6 +36,9 @@ The tester's script passes.
 
 An owner that loses runs is held back about one run time later.
 
+Four nights of `TestWhatHearingCosts`, at a tenth of the size and with one seed, before and after this fix and those of the recalls beside it: night 1.80 and 1.80, stalling 1.46 and 1.25,
+turncoat 2.12 and 2.08, give-backs 1.28 and 1.45.
+
 ## Attempt to break it
 
 Not yet made.
