@@ -63,6 +63,8 @@ const (
 	replaysDir = "replays"
 	// While this file is there, the rest must not pass for a node's disk.
 	restoringFile = "restoring"
+	// A restored disk has the history of its backup in this file.
+	restoredFromFile = "restored-from"
 )
 
 type node struct {
@@ -144,7 +146,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Moves: cfg.Moves, Dir: filepath.Join(dataDir, ledgerDir),
 		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, StateVersion: ledger.StateVersion,
 		OnDamage: cfg.OnDamage, Notebook: n.notes, Founded: time.Now().After(cfg.FoundBy),
-		HasBucket: cfg.Bucket != nil, Kept: n.revoked.Text(), AmendRestored: n.revokeAgain,
+		HasBucket: cfg.Bucket != nil, Kept: n.revoked.Text(), AmendRestored: n.revokeAgain(dataDir),
 	}, (*stateMachine)(n))
 	if err != nil {
 		return err

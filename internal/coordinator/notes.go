@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"time"
 
 	"connectrpc.com/connect"
@@ -95,11 +98,17 @@ func (n *node) keepShelved(ctx context.Context) {
 }
 
 // revokeAgain is how a restored ledger learns of the revocations that came after its backup.
-func (n *node) revokeAgain(ctx context.Context, lists [][]byte) (func(replica.Writer), error) {
-	list, err := n.revoked.Gather(ctx, lists)
-	return func(w replica.Writer) {
-		if ids := list.Amend(w); ids != nil {
-			n.log.Warn("ended again the tokens that were revoked after the backup", "ids", ids)
+func (n *node) revokeAgain(dataDir string) func(context.Context, [][]byte) (func(replica.Writer), error) {
+	return func(ctx context.Context, lists [][]byte) (func(replica.Writer), error) {
+		origin, err := os.ReadFile(filepath.Join(dataDir, restoredFromFile))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
-	}, err
+		list, err := n.revoked.Gather(ctx, string(origin), lists)
+		return func(w replica.Writer) {
+			if ids := list.Amend(w); ids != nil {
+				n.log.Warn("ended again the tokens that were revoked after the backup", "ids", ids)
+			}
+		}, err
+	}
 }

@@ -53,8 +53,12 @@ func RestoreWith(
 		err = replica.Amend(filepath.Join(dataDir, ledgerDir), func(w replica.Writer) { amended = amend(manifest, w) })
 		err = cmp.Or(amended, err)
 	}
+	origin := filepath.Join(dataDir, restoredFromFile)
+	if err == nil {
+		err = durable.Create(origin, []byte(manifest.History), 0o600)
+	}
 	if err != nil {
-		if left := errors.Join(os.RemoveAll(filepath.Join(dataDir, ledgerDir)), blobsync.RemoveAll(filepath.Join(dataDir, blobsDir))); left != nil {
+		if left := errors.Join(os.RemoveAll(origin), os.RemoveAll(filepath.Join(dataDir, ledgerDir)), blobsync.RemoveAll(filepath.Join(dataDir, blobsDir))); left != nil {
 			return manifest, errors.Join(err, left)
 		}
 	}

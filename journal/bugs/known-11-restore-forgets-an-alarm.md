@@ -47,7 +47,7 @@ operator. Marks could carry the latest revocations, but only a few, and the toke
 
 One more call for those commands, and for each page of results in Python. After a restore, an unattended night fails until its user accepts the new history.
 A new flag, a file for each operator, and up to two listings of the tokens for each `token revoke`. A token that the same user revoked in a rehearsal is also revoked by a later, real restore.
-So is one that was revoked in a rehearsal with the same bucket or notes. A revocation waits for two more fsyncs, and for up to 2 s for the bucket. A restored cluster does not start until its bucket answers.
+So is one that was revoked in a rehearsal with the same notes, or with the same bucket and addresses. A revocation waits for two more fsyncs, and for up to 2 s for the bucket. A restored cluster does not start until its bucket answers.
 
 ## Attempt to break it
 
@@ -62,4 +62,4 @@ and it set aside every other file, the user's own included (replica-7).
 
 That list also revoked volunteers for good ([operator2-3](operator2-3-restore-revoked-volunteers.md)).
 
-The second fix: Not yet made.
+The second fix: an independent tester of the operator's procedures found that a restore took in a rehearsal's list from the bucket ([operator2-8](operator2-8-rehearsal-took-over-a-restore.md)).

@@ -27,6 +27,9 @@ func (s Operator) Backup(ctx context.Context, req *pb.BackupRequest, stream *con
 
 func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*pb.BackupResponse) error) error {
 	manifest := backup.Manifest{CA: s.Config.CA.Pin().String(), Taken: time.Now().UTC().Truncate(time.Second)}
+	if s.History != nil {
+		manifest.History = s.History()
+	}
 	unpin, err := s.Blobs.Pin(ctx, req.Id)
 	if err != nil {
 		return err

@@ -32,6 +32,9 @@ type Operator struct {
 	}
 	Leader Leader
 	Node   interface{ Describe() *pb.GetNodeResponse }
+
+	// History, which alone may be nil, names the ledger in a backup.
+	History func() string
 }
 
 func (s Operator) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {

@@ -3,9 +3,12 @@ package revoked
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/offdisk"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -130,13 +134,27 @@ func (k *Keeper) Shelve(ctx context.Context) error {
 	if k.shelf == nil {
 		return nil
 	}
-	return k.shelf.put(ctx, fmt.Sprint(k.ledger.History(), ".", k.cfg.Node), k.Text)
+	return k.shelf.put(ctx, k.ledger.History()+"."+tag(k.cfg.Nodes[k.cfg.Node-1]), k.Text)
+}
+
+func tag(address string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(address))) }
+
+// isOwn tells this cluster's lists in the bucket from those of a rehearsal, which has another history and other addresses.
+// The backup's history is origin. If that is unknown, it is taken for one that began with no restore.
+func (k *Keeper) isOwn(name, origin string) bool {
+	history, writer, _ := strings.Cut(name, ".")
+	if history == origin || origin == "" && !replica.WasRestored(history) ||
+		slices.ContainsFunc(k.cfg.Nodes, func(address string) bool { return tag(address) == writer }) {
+		return true
+	}
+	k.log.Warn("the bucket lists revoked tokens of another ledger at other addresses, which are left out", "their_history", history)
+	return false
 }
 
 // Gather joins the nodes' lists and the bucket's. It waits for the bucket, unless the operator has given data up.
-func (k *Keeper) Gather(ctx context.Context, texts [][]byte) (List, error) {
+func (k *Keeper) Gather(ctx context.Context, origin string, texts [][]byte) (List, error) {
 	for warned := false; k.shelf != nil; warned = true {
-		shelved, err := k.shelf.all(ctx)
+		shelved, err := k.shelf.all(ctx, func(name string) bool { return k.isOwn(name, origin) })
 		if err == nil || len(k.cfg.Lost) > 0 {
 			texts = append(texts, shelved...)
 			break

@@ -38,6 +38,8 @@ const (
 type Manifest struct {
 	// CA is the pin of the cluster's CA.
 	CA string `json:"ca"`
+	// History names the ledger, which a restore gives a new name. Earlier versions left it out.
+	History string `json:"history,omitempty"`
 	// Taken is a moment before the image. What was confirmed by then is in it.
 	Taken time.Time `json:"taken"`
 	// Statements is the size of the receipt log, which grows with every outcome.
