@@ -2,8 +2,10 @@ package main
 
 import (
 	"archive/zip"
+	"crypto/sha256"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,6 +73,16 @@ func readKept(t *testing.T, archive string, versions []string) {
 		return slices.ContainsFunc(keptFormats, func(f format.Format) bool {
 			return name == "same-"+f.Name && slices.Contains(versions, f.Name+"-"+f.Version)
 		}), nil
+	}
+	params.Cmds["list"] = func(ts *testscript.TestScript, _ bool, args []string) {
+		var listing []byte
+		ts.Check(filepath.WalkDir(ts.MkAbs(args[0]), func(path string, entry os.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				listing = fmt.Appendf(listing, "%s %x\n", path, sha256.Sum256([]byte(ts.ReadFile(path))))
+			}
+			return err
+		}))
+		ts.Check(os.WriteFile(ts.MkAbs(args[1]), listing, 0o666))
 	}
 	// unpack also moves the kept cluster to $ADDRESS, since its own port may be in use.
 	params.Cmds["unpack"] = func(ts *testscript.TestScript, _ bool, _ []string) {

@@ -121,6 +121,9 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	if err := refuseHalfRestored(dataDir); err != nil {
 		return err
 	}
+	if err := replica.CheckFormat(filepath.Join(dataDir, ledgerDir)); err != nil {
+		return err
+	}
 	apiTLS, peerServerTLS, peerClientTLS, err := cfg.CA.NodeTLS(cfg.Node, cfg.Nodes...)
 	if err != nil {
 		return err

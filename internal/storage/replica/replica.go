@@ -202,7 +202,7 @@ func (r *Replica) majority() int { return len(r.cfg.Peers)/2 + 1 }
 // claimDisk marks a new disk as this node's, and refuses anyone else's.
 func (r *Replica) claimDisk() error {
 	id, cfg := r.disk.Log.Identity(), r.cfg
-	if err := r.checkFormat(id); err != nil {
+	if err := checkFormat(cfg.Dir, id); err != nil {
 		return err
 	}
 	switch {

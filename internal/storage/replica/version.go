@@ -25,13 +25,16 @@ func withStateVersion(config *tls.Config, stateVersion int) *tls.Config {
 	return config
 }
 
+// CheckFormat refuses a directory of another format without changing it, as opening it would.
+func CheckFormat(dir string) error { return checkFormat(dir, store.PeekIdentity(standard.fs, dir)) }
+
 // checkFormat refuses a disk that another format wrote. Its roots and receipts would not
 // match those that this program computes, and honest workers would be blamed for that.
-func (r *Replica) checkFormat(id store.Identity) error {
+func checkFormat(dir string, id store.Identity) error {
 	if id == (store.Identity{}) {
 		return nil // the disk is empty
 	}
-	if err := format.Data.Check(r.cfg.Dir, id.Format); err != nil {
+	if err := format.Data.Check(dir, id.Format); err != nil {
 		return fmt.Errorf("%w; its data has been left as it is: run the version that wrote it, or start a new cluster in another directory", err)
 	}
 	return nil

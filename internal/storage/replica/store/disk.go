@@ -10,6 +10,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -82,6 +83,35 @@ func Open(fs vfs.FS, dir string, logger *slog.Logger, onDamage func(error)) (*Di
 	}
 	return d, nil
 }
+
+// PeekIdentity reads whose disk is in dir, and changes nothing there. If it cannot, it returns the zero Identity, and [Open] will say why.
+func PeekIdentity(fs vfs.FS, dir string) (identity Identity) {
+	if _, err := fs.Stat(fs.PathJoin(dir, logDir)); err != nil {
+		return identity
+	}
+	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
+	if err != nil {
+		return identity
+	}
+	defer lock.Close()
+	defer func() { _ = recover() }() // from peekLogger
+	quiet := &pebble.EventListener{BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	db, err := pebble.Open(fs.PathJoin(dir, logDir), &pebble.Options{FS: fs, ReadOnly: true, Logger: peekLogger{}, EventListener: quiet})
+	if err != nil {
+		return identity
+	}
+	defer db.Close()
+	if lookUp(db, identityKey, func(value []byte) error { return json.Unmarshal(value, &identity) }) != nil {
+		return Identity{}
+	}
+	return identity
+}
+
+type peekLogger struct{}
+
+func (peekLogger) Infof(string, ...any)           {}
+func (peekLogger) Errorf(string, ...any)          {}
+func (peekLogger) Fatalf(format string, _ ...any) { panic(format) }
 
 // makeDir creates dir and its parents, so that they survive a loss of power.
 func makeDir(fs vfs.FS, dir string) error {
