@@ -115,7 +115,12 @@ func (n *node) procedures() http.Handler {
 	handle(twinstepv1connect.NewFleetServiceHandler(n.fleet, small))
 
 	// These hold a whole batch or program in memory.
-	_, submit := twinstepv1connect.NewLabServiceHandler(lab, limit.Messages(maxSubmitBytes, maxSubmitNested), n.noteAnswers(), n.giveMarks(), n.finishCalls())
+	submissions := &limit.Large{MaxBytes: config.CallerMemoryBytes()}
+	options := connect.WithHandlerOptions(n.noteAnswers(), n.giveMarks(), n.finishCalls())
+	submit := submissions.Messages(maxSubmitBytes, maxSubmitNested, func(bounds connect.HandlerOption) http.Handler {
+		_, handler := twinstepv1connect.NewLabServiceHandler(lab, bounds, options)
+		return handler
+	})
 	handleInTurn := func(path string, h http.Handler) { mux.Handle(path, n.guard.InTurn(slowest.Requests(h))) }
 	handleInTurn(twinstepv1connect.LabServiceSubmitProcedure, submit)
 	handleInTurn(twinstepv1connect.LabServiceAddProgramProcedure, labHandler)

@@ -28,13 +28,17 @@ const (
 // messages and lists in it. Size alone is not enough: an empty one takes two bytes
 // on the wire, and a hundred in memory. It also charges the caller for that memory.
 func Messages(maxBytes, maxNested int) connect.HandlerOption {
+	return messages(maxBytes, maxNested, nil)
+}
+
+func messages(maxBytes, maxNested int, claim *claim) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxBytes),
 		connect.WithInterceptors(weigher{}),
 		connect.WithCompression("gzip", nil, nil), // it costs more than it saves on hashes and floats
-		connect.WithCodec(binaryCodec{maxNested}),
-		connect.WithCodec(jsonCodec{"json", maxNested}),
-		connect.WithCodec(jsonCodec{"json; charset=utf-8", maxNested}),
+		connect.WithCodec(claim.before(binaryCodec{maxNested})),
+		connect.WithCodec(claim.before(jsonCodec{"json", maxNested})),
+		connect.WithCodec(claim.before(jsonCodec{"json; charset=utf-8", maxNested})),
 	)
 }
 
