@@ -53,6 +53,8 @@ type execution struct {
 	times   map[string][]byte
 	origins map[string][]origin
 	memos   map[string]*memo
+	// described has a key of origins for each output that the program tells of, though it does not hold the bytes.
+	described []string
 	// mixed says which of those directories hold the outputs of two runs. mixedInput is one whose members are inputs.
 	mixed      map[string]bool
 	mixedInput string

@@ -201,3 +201,22 @@ func TestAJobThatWasGivenAFolderWithAWrongOutputIsNotRetriedOnIt(t *testing.T) {
 		t.Errorf("a retry printed %s", said)
 	}
 }
+
+func TestAJobThatHasSeenTheNamesOfAWrongOutputGetsItsAlarmAndIsNotRetried(t *testing.T) {
+	d := rigged(t, "", execInto+"runs"+inDays+"-- ./model '{1..2}'")
+	first := d.lastBatch().Name
+	d.sh(0, `printf '#include <dirent.h>\n#include <unistd.h>\nint main(int n, char **arg) { return n > 1 ? access(arg[1], 0) : !readdir(opendir("runs/1")); }' | cc -o looks -x c -`)
+	var later []string
+	for i, args := range []string{"", " runs/1/soil.bin"} {
+		d.sh(0, fmt.Sprint(execInto, "../next", i, " -- ./looks", args))
+		later = append(later, d.lastBatch().Name)
+	}
+	d.expose(first)
+	for _, batch := range later {
+		if b, _ := d.Client.Batch(t.Context(), batch); b.GetAlarms() != 1 {
+			t.Errorf("%s got %d alarms", batch, b.GetAlarms())
+		} else if said := d.sh(1, "twinstep retry "+batch); !strings.Contains(said, "its own copy") {
+			t.Errorf("a retry printed %s", said)
+		}
+	}
+}

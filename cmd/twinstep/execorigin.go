@@ -68,7 +68,7 @@ func (e *execution) originOf(local string, files digests.Files) (o origin, ok bo
 				part[inside] = digest
 			}
 		}
-		if o.batch = saved.Batch; saved.Cluster != "" && saved.Cluster == e.pin && len(part) > 0 && maps.Equal(part, files) {
+		if o.batch = saved.Batch; saved.Cluster != "" && saved.Cluster == e.pin && (files == nil || len(part) > 0 && maps.Equal(part, files)) {
 			return o, true
 		}
 	}
@@ -87,6 +87,32 @@ func (e *execution) noteProgramOrigins() {
 			e.origins[local] = e.originsOf(local, digests.Files{".": fact.SHA256})
 		}
 	}
+	e.noteDescribed()
+}
+
+// noteDescribed finds the outputs of which the program holds a listing, a size, or the lack of a name. What
+// a job is given with --file has an entry only for its time, so that does not count.
+func (e *execution) noteDescribed() {
+	given, seen := map[string]bool{}, map[string]bool{}
+	for local := range e.memo.Basis.Files {
+		given[resolved(local)] = true
+	}
+	e.described = nil
+	for local, fact := range e.memo.Basis.Paths {
+		counts := fact.SHA256 == "" && fact.Kind != home.Directory && home.Package(local) == ""
+		for above := local; counts && above != filepath.Dir(above); above = filepath.Dir(above) {
+			counts = !given[above]
+		}
+		if names := e.memo.Basis.Names[local]; !counts && (names == nil || !names.Listed) {
+			continue
+		}
+		// With no files to compare, the output is known by its place alone.
+		if o, ok := e.originOf(local, nil); ok && !seen[o.outputOf()] {
+			seen[o.outputOf()] = true
+			e.origins[local+"/"], e.described = []origin{o}, append(e.described, local+"/")
+		}
+	}
+	slices.Sort(e.described)
 }
 
 func (e *execution) inputPath() string {
@@ -154,7 +180,7 @@ type linker struct {
 }
 
 func (e *execution) newLinker(usable map[string]bool, plain bool) *linker {
-	l := &linker{execution: e, usable: usable, plain: plain}
+	l := &linker{execution: e, usable: usable, plain: plain, fixed: slices.Clone(e.described)}
 	for _, local := range e.recorder.Sent() {
 		switch entry := e.recorder.Entries[local]; {
 		case len(e.origins[local]) == 0:
