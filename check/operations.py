@@ -225,8 +225,11 @@ def empty_disk_and_bucket(w):
     store.objects.update({key: (data, stored - 10 * 3600) for key, (data, stored) in store.objects.items()})
     staged("the bucket has the ten outputs", len(store.objects) >= 10)
     node.data.rename(node.home / "own")
+    notes = node.home / ".local"
+    notes.rename(node.home / "own-notes")  # the empty disk is in a new machine, or the node would not serve from it
     for restored in (False, True):
         if restored:
+            shutil.rmtree(notes), (node.home / "own-notes").rename(notes)
             w.insist("restore", backup, "--data", node.data, offline=True, patience=0)
         w.start(node), until("the node serves", lambda: ready(w, node)), time.sleep(20), w.kill(node), node.wipe()
     (node.home / "own").rename(node.data), shutil.rmtree(node.data / "blobs")

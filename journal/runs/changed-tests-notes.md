@@ -8,6 +8,7 @@ would no longer reach their case. So each removes the notes where it swaps a dis
 | In `marks_test.go`: `TestALoneNodeOnAnOldDisk...`, `TestAWorkerStopsALoneNode...`, `TestOnlyTrueProof...`, `TestThreeNodesThatAllHave...`, `TestNoMarkStops...`, `TestARestoreKeepsWhat...` and `TestARestoreHeedsEveryList...` | They remove the notes. |
 | The two tests that use `grown`, in `grow_test.go`; `LostHistory`, in Python | They remove the notes. |
 | `TestAFullDiskStopsTheNodeWhichSaysWhyAndLosesNothingConfirmed` | It starts afresh on an empty disk, and so removes the notes. |
+| `empty_disk_and_bucket`, in check/operations.py | It requires the node to serve from an empty disk, which it now refuses. So the notes are moved aside for that one start. Its rules and times are the same. |
 | The tests of known-44 and known-11 that are expected to fail | They remove the notes, and are renamed for what is left. |
 | `check/bugs/blobs-7.sh`, `blobs-9.sh` | Both passed, and ordinary tests have taken their place. |
 
