@@ -36,6 +36,6 @@ the next node has the same outage, the worker has lost nothing.
 ## What it does not cover
 
 - A referee that can start a program but runs out of memory while it judges looks the same as one that was sent a hostile state. It
-  logs a warning, and the answer times out.
+  logs a warning, and the answer times out. That [brings no suspicion](bugs/known-51-referee-out-of-memory.md).
 - While a node cannot store, every question to its workers is excused, so a mute cheat is too.
 - An input that is lost for good holds its jobs until the lab cancels the batch. `status` names the blob.

@@ -15,7 +15,11 @@ A worker frees its trace when its job closes, so there is nothing left to bisect
 
 ## Fix
 
-None was tried. A worker would have to run the job again to defend its root, and a liar would not.
+None was built, because the step cannot be known without the liar's help ([the argument](promises-6-away-and-never-named.md#why-a-silent-liar-cannot-be-named-at-its-step)).
+To keep traces for longer, or to have their workers run the job again, gains nothing here. An accepted root is held by two parties, and hardware faults do not agree. So a wrong one is a shared drift, which is not blamed, or the
+work of colluders. They can say that the trace is gone, and an honest machine that has left says the same.
+
+What can be known is used. The record names the workers and the refuted steps, an executable's owners are suspended, and the workers' other results are recalled.
 
 ## Test
 

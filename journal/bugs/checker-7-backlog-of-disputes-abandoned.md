@@ -1,7 +1,7 @@
 # A backlog of disputes was abandoned while the liar was still answering
 
 Ids: checker-7
-State: open
+State: fixed
 Found by: the independent check of the promises
 
 ## How it showed
@@ -10,22 +10,34 @@ In the scenario `crash_in_disputes`, on 36381b7e with seed 61031 and on a very b
 verdict. Nearly all were of one liar that had 3,869, and had been paused for 62 s. No output was wrong, and nobody honest was blamed. A
 second run, on ce896d24 with seed 61041, held.
 
+In a test of the scheduler, two workers with 100 disputes each gave two answers a second. 45 lies got no verdict, and the honest side earned suspicion.
+
 ## Cause
 
-It is not known. A side that comes back seems to get one fixed time to answer, however many questions it has.
+There were three. The first run may have met any of them.
+
+- A question was allowed time for those ahead of it, but that time shrank as they were answered. So any backlog of over 30 s ran out.
+- A side that was away was given up after 30 s, even if the other side had not yet got to that dispute. It had its 15 minutes only once it was refuted.
+- It did not get those either if it had been called as a witness, which happens when the other side is late.
 
 ## Fix
 
-None was tried.
+- In a job with a dispute, an answer's timeout counts from its worker's latest answer about any such job. The limit of six timeouts stays, so a trickle of answers keeps no question open for ever.
+  The time for the questions ahead no longer shrinks in that limit.
+- The timeout of a side that is away does not run while a worker that is there owes an answer about the same job.
+- A refuted side has its 15 minutes while its dispute is open, whatever it was last asked.
 
 ## Test
 
-None yet: it showed in one run of two, and probably needs a slow machine.
+`TestAWorkerThatIsWorkingThroughABacklogOfDisputesIsNotTakenForSilent` and `TestALiarThatIsAwayIsNotGivenUpWhileItsWitnessHasABacklog` in `internal/protocol/schedule`
+fail without the fix. `TestATrickleOfAnswersDoesNotKeepTheOtherQuestionsOpenForEver` holds the limit. The scenario with real processes was not run again.
 
 ## Cost
 
-None.
+A cheat that keeps answering in one dispute can be silent in its others for six timeouts, and not one. It could already do that with an endless upload. Near a batch's end it is bypassed as soon as before.
+
+A worker that needs over six times what its backlog is allowed is still given up.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

@@ -20,6 +20,18 @@ If a side of a dispute is offline, its root is first judged in its absence. If t
 
 **Still open (known-27):** a cheat that never answers, or a machine that stays away for longer. The step cannot be known without its answer. For a step function, the refuted section cannot be told from a drift, so it is no ground for blame. For an executable it would be, but that needs a new kind of evidence, which was not made.
 
+### Why a silent liar cannot be named at its step
+
+All that the cluster has from it is a root and an outline, which has one hash for each section. A wrong hash says that some state of the section is wrong, and hides which. A liar can also make that hash up, and then no such step exists.
+So nothing that the referee re-runs can find the step. A commitment would have to carry a hash of every state. For a night of 40,000 jobs of 200,000 steps that is 256 GB, where [outlines](../absence.md) take 77 MB.
+Four-byte fingerprints would not do, since a cheat can send the true ones with a false state.
+
+A verdict without a step is another matter.
+
+- For a step function it would be unsound. An honest machine that drifted and was switched off leaves the same wrong hash.
+- For an executable it would be sound, with the signed commitment, its outline and the witness's state as the evidence. It was not built. It needs a new kind of verdict and a new format of evidence, and would still name no step.
+  Such a worker's results are already recalled as a convict's are.
+
 ## Test
 
 `TestAMachineThatFlippedABitIsNamedWhenItComesBack` in `internal/protocol/schedule` fails without the fix. `TestKnownBugASilentLiarIsNeverNamed` shows the rest.

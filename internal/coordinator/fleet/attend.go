@@ -21,6 +21,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -246,6 +247,7 @@ func (a *attendee) examine(ctx context.Context, answer nodeside.Answer) {
 		a.fleet.outbox.add(answer.Found(finding))
 		return
 	}
+	answer.Unjudged = errors.Is(err, program.ErrUnfit)
 	a.account.charge(wasteReports)
 	a.fleet.log.Debug("an answer came to nothing", "worker", a.peer.Name, "attempt", answer.Attempt, "error", err)
 	select {

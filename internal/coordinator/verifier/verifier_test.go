@@ -11,7 +11,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -34,15 +33,5 @@ func TestAProcessThatFailsOnAnAnswerIsAnOutageOnlyIfItAlsoFailsWithoutIt(t *test
 		if got := b.outages.Any(outage.Running([]byte("ice"))); got != want {
 			t.Errorf("when a start gives %v, the outage is %t", onItsOwn, got)
 		}
-	}
-}
-
-func TestKnownBugAProcessThatIsKilledForWantOfMemoryIsNoOutage(t *testing.T) {
-	known.Failing(t, "known-51")
-	b := New(nil, nil, nil, new(outage.Tracker), slog.New(slog.DiscardHandler))
-	answer := nodeside.Answer{Task: &pb.Task{Spec: &pb.Spec{Program: []byte("ice"), Steps: 9}}}
-	b.findCause(t.Context(), sitting{program: starts{}}, answer, fmt.Errorf("%w: its process ended (signal: killed)", program.ErrUnfit))
-	if !b.outages.Any(outage.Running([]byte("ice"))) {
-		t.Error("there is no outage, so the worker's question will time out and earn it suspicion")
 	}
 }

@@ -125,7 +125,11 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 }
 
 func (t *tx) silence(c *ledgerpb.Silence) {
-	if h, ok := t.awaited(c.Attempt, c.Serial); ok {
+	if h, ok := t.awaited(c.Attempt, c.Serial); ok && c.Unjudged {
+		h.Silent = true // but its worker did answer, so it earns no suspicion
+		t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
+		t.reconsider(h.Job)
+	} else if ok {
 		t.reconsider(h.Job)
 		t.fallSilent(h)
 	}
@@ -257,6 +261,9 @@ func (t *tx) countDisputes(job *ledgerpb.Job, change int) {
 	b.OpenDisputes = uint32(int(b.OpenDisputes) + change)
 	t.dirtyBatches.add(b)
 }
+
+// InDispute reports whether an attempt is a side of an open dispute. It may have put that aside to be a witness.
+func InDispute(h Held) bool { return disputeOf(h) != nil }
 
 // disputeOf returns the open dispute that an attempt is in, or nil.
 func disputeOf(h Held) *pb.Dispute {

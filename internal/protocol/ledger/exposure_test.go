@@ -258,3 +258,27 @@ func TestDraggingOutALostGambleHidesNoneThatWasWonMeanwhile(t *testing.T) {
 		t.Error("it is not recalled:", Describe(won))
 	}
 }
+
+// Every step of these traces is a true drift, so no examination could tell their workers from honest ones.
+func TestAGambleWithNothingButADriftIsRecalledWhenAnotherIsLost(t *testing.T) {
+	m, reorder := newMill(t, 2), Player{Kind: Drift, Step: 200}
+	lost := m.begin(m.join("eve", "loser", reorder))
+	won := m.finish(m.begin(m.join("eve", "winner", reorder)), m.join("mal", "m", reorder))
+	if m.finish(lost, m.north); !ledger.Recalled(ledger.ReadJob(m.Store, ledger.IDOf(won))) {
+		t.Error("a wrong output stays:", Describe(won))
+	}
+}
+
+func TestATrustedShareOfOnePaysNoLengthThatIsOnlyClaimed(t *testing.T) {
+	const steps = 20
+	y, liar := newYard(t), Player{Kind: Unending, Step: steps}
+	job := y.open(&pb.BatchOptions{TrustedShare: 1}, AsExecutable(Spec(Lasting, 1, steps), nearBound, steps))
+	y.finish(y.finish(job, y.join("bonnie", "b", liar)), y.join("clyde", "c", liar))
+	y.drain(y.join(ledger.Referee, "pool", truthful))
+	y.finish(job, y.join("north", "n", truthful))
+	for _, a := range job.Attempts {
+		if paidMs, _ := ledger.Earned(job, a); !ledger.Agreed(job) || paidMs != 0 && a.Steps > steps {
+			t.Fatal(Describe(job))
+		}
+	}
+}

@@ -33,7 +33,11 @@ func (s *Scheduler) overdue(w *worker, a *attempt, waited, limit time.Duration) 
 func (s *Scheduler) hearAnswering(w *worker, answering []uint64) {
 	blocked := false
 	for _, id := range answering {
-		if a := w.attempt(id); a != nil && ledger.Awaited(a.Attempt) {
+		a := w.attempt(id)
+		if a != nil && len(a.Job.Disputes) > 0 {
+			w.disputedAt = s.now
+		}
+		if a != nil && ledger.Awaited(a.Attempt) {
 			a.since, blocked = s.now, blocked || a.hasLargeStates()
 		}
 	}
@@ -54,7 +58,7 @@ func (s *Scheduler) checkAnswers(w *worker) {
 		}
 		if a.serial != a.Serial || a.heldUp {
 			a.serial, a.congestion, a.began, a.since = a.Serial, 0, s.now, s.now
-			a.behind = 0
+			a.behind, a.backlog = 0, 0
 			if a.hasLargeStates() {
 				a.behind = w.longestReplay(a)
 			}
@@ -72,14 +76,23 @@ func (s *Scheduler) checkAnswers(w *worker) {
 		// A worker can keep an answer on its way for ever, so that too has a limit.
 		onItsWay := (giveUpAfterAnswers-1)*(limit+a.usualRun()/2+usualMaking) + uploading
 		limit += run/2 + making + a.behind
+		waited := s.now - a.since
+		if len(a.Job.Disputes) > 0 {
+			// Disputes come by the thousand. A worker that is answering in others is not silent, and the time
+			// that those were allowed still counts for this one when they are over.
+			if a.backlog = max(a.backlog, usualMaking); !w.present && s.otherSideIsBusy(a) {
+				a.neededFrom = s.now
+			}
+			waited, onItsWay = s.now-max(a.since, a.neededFrom, w.disputedAt), onItsWay+giveUpAfterAnswers*(a.backlog-usualMaking)
+		}
 		if s.mayReturnToBeJudged(w, a) {
 			a.began, a.since = s.now, s.now
 		} else if s.overdue(w, a, s.now-a.since, limit) && !w.present && a.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE && !a.Bypassed && s.hasWitness(a) {
 			// Its root is judged in its absence first. If that refutes it, the question stays open.
 			a.since += scale(limit, shareOfWaitAfterSilence)
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Bypass{Bypass: &ledgerpb.Bypass{Attempt: a.Id, Serial: a.Serial}}})
-		} else if s.overdue(w, a, s.now-a.since, limit) || s.overdue(w, a, s.now-a.began, limit+onItsWay) {
-			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial}}})
+		} else if s.overdue(w, a, waited, limit) || s.overdue(w, a, s.now-a.began, limit+onItsWay) {
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial, Unjudged: a.unjudged}}})
 		} else {
 			s.bypassIfLate(w, a, usualMaking, usualUploading)
 		}
@@ -89,7 +102,13 @@ func (s *Scheduler) checkAnswers(w *worker) {
 // mayReturnToBeJudged reports whether to keep a dispute open for a worker that is away. Its root is refuted and its
 // job has gone on, but only its answer can name the step. Hardware that flips bits also tends to crash.
 func (s *Scheduler) mayReturnToBeJudged(w *worker, a *attempt) bool {
-	return !w.present && a.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE && a.Refuted != nil && a.Bypassed && s.now-s.at(a.SinceMs) < timeToReturn
+	return !w.present && ledger.InDispute(a.Held) && a.Refuted != nil && a.Bypassed && s.now-s.at(a.SinceMs) < timeToReturn
+}
+
+// otherSideIsBusy reports whether a worker that is there owes an answer about a's job. Until it gives that or falls
+// silent, an absent side holds up nothing.
+func (s *Scheduler) otherSideIsBusy(a *attempt) bool {
+	return slices.ContainsFunc(a.Job.Attempts, func(b *ledgerpb.Attempt) bool { return ledger.Awaited(b) && s.worker(b.Worker).present })
 }
 
 // hasWitness reports whether the other side of a's dispute has answered, and is still there.

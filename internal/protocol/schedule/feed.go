@@ -81,8 +81,14 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 			return true
 		}
 	}
+	keptFor := int32(math.MinInt32)
 	for i, q := range queues {
-		if s.wants(w, s.isYoung(q)) && s.grantFrom(store, q, w) {
+		// A place that one batch keeps free for its checks is not for the new jobs of a lower priority.
+		mayStart := q.priority() >= keptFor
+		if q.mayStart() && s.keepsPlace(q, w) && slices.ContainsFunc(w.queue, func(a *attempt) bool { return a.Job.Batch == q.batch.Id }) {
+			keptFor = max(keptFor, q.priority())
+		}
+		if s.wants(w, s.isYoung(q)) && (mayStart && s.grantFrom(store, q, w) || !mayStart && s.grantOwed(q, w, false)) {
 			for ; i+1 < len(queues) && s.compare(queues[i], queues[i+1]) > 0; i++ {
 				queues[i], queues[i+1] = queues[i+1], queues[i]
 			}
@@ -164,8 +170,7 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 	if !slices.ContainsFunc(q.batch.Programs, w.Admitted) || w.BarredFrom(q.batch.Name) || w.awaitsChecks(q) && !q.batch.Options.GetBothAtOnce() {
 		return false
 	}
-	// A young batch leaves room in the queues for its first checks, which give its first results.
-	if s.isYoung(q) && w.urgent >= urgentPerSlot*w.slots || q.keepsPlaceForCheck(w) {
+	if s.keepsPlace(q, w) {
 		return false
 	}
 	// Once no better worker has come for a whole run, all the others may start at once.
@@ -190,6 +195,11 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 		s.grant(q, job, w, q.urgent, longest)
 	}
 	return job != nil
+}
+
+// keepsPlace reports whether a batch leaves the rest of w's queue to its first checks, which give its first results.
+func (s *Scheduler) keepsPlace(q *queue, w *worker) bool {
+	return s.isYoung(q) && w.urgent >= urgentPerSlot*w.slots || q.keepsPlaceForCheck(w)
 }
 
 // unwanted reports whether a batch had better wait for another worker. A first attempt has to leave the time for a second.

@@ -203,3 +203,19 @@ func TestADrifterCannotUseUpAJobsAttempts(t *testing.T) {
 		t.Error(ledgertest.Describe(run.Job))
 	}
 }
+
+func TestAnAnswerThatTheRefereeWasUnfitToJudgeBringsNoSuspicion(t *testing.T) {
+	for _, unjudged := range []bool{true, false} {
+		s, ada, eve := disputing(t, 1)
+		h := ada.Held[0]
+		s.Do(s.Answer(eve.Held[0]))
+		s.stalling[ada.Id] = func(beat *ledgerpb.Heartbeat, _ []ledger.Held) {
+			if beat.Capacity.Draining = true; unjudged {
+				beat.Unjudged = []uint64{h.Id}
+			}
+		}
+		if s.pass(time.Minute); !h.Silent || (ada.SuspicionMilli == 0) != unjudged {
+			t.Errorf("unjudged is %t, and its suspicion %d: %s", unjudged, ada.SuspicionMilli, ledgertest.Describe(h.Job))
+		}
+	}
+}

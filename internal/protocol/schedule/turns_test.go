@@ -85,3 +85,25 @@ func TestABusyFleetTakesOverAJobWhoseRunnersHaveGoneOnceALeaderLasts(t *testing.
 		t.Error(ledgertest.Describe(job))
 	}
 }
+
+func TestThePlacesThatABatchKeepsForItsChecksDoNotGoToALowerPriority(t *testing.T) {
+	for _, run := range []time.Duration{3 * beat, time.Second, 20 * time.Second} {
+		n := sim.New(1)
+		n.AddTrusted(1)
+		n.AddMany(16, sim.Machine{Slots: 2})
+		n.Pass(5 * time.Second)
+		high := n.Submit(sim.Batch{Name: "high", Jobs: 40, Run: run, Options: &pb.BatchOptions{Priority: 2}})
+		low := n.Submit(sim.Batch{Name: "low", Jobs: 40, Run: run, Options: &pb.BatchOptions{Priority: 1}})
+		var overtook uint32
+		n.Until(time.Hour, func() bool {
+			done := n.Ledger().Batch(high).Started == 40
+			if !done {
+				overtook = n.Ledger().Batch(low).Started
+			}
+			return done
+		})
+		if _, err := n.Finish(time.Hour); err != nil || overtook > 0 {
+			t.Errorf("with runs of %v, %d jobs of the lower priority went first: %v", run, overtook, err)
+		}
+	}
+}

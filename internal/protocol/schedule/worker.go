@@ -39,6 +39,8 @@ type worker struct {
 	slowness float64 // its run time over the typical one
 	// When any of its runs last made progress, and when it was last granted one.
 	advancedAt, grantedAt time.Duration
+	// When it last answered about a job that has had a dispute.
+	disputedAt time.Duration
 
 	// From the last refresh, and the grants planned since.
 	queue          []*attempt // not yet committed, in the order in which they will run
@@ -70,6 +72,9 @@ type attempt struct {
 	serial       uint32        // of that question
 	congestion   time.Duration // the most that it has been allowed for a slow fleet
 	behind       time.Duration // the most that it can have to wait for an answer that was begun before it
+	backlog      time.Duration // the most that its worker's answers up to this one were expected to take
+	neededFrom   time.Duration // until then its worker was away, and its job waited for another answer anyway
+	unjudged     bool          // its answer came, and the node was not fit to judge it
 	heldUp       bool          // by a failure of the cluster's own
 }
 
@@ -121,7 +126,7 @@ func (s *Scheduler) Hear(node uint32, heartbeats []*ledgerpb.Heartbeat) {
 			if a.heldUp || s.now < w.excusedUntil {
 				a.since = s.now
 			}
-			a.heldUp = slices.Contains(beat.HeldUp, a.Id)
+			a.heldUp, a.unjudged = slices.Contains(beat.HeldUp, a.Id), slices.Contains(beat.Unjudged, a.Id)
 		}
 		w.excusedUntil = 0
 		for _, progress := range beat.Progress {

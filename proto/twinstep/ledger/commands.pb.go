@@ -2805,9 +2805,11 @@ func (x *Revoke) GetAttempt() uint64 {
 
 // Silence gives up on an answer.
 type Silence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Serial        uint32                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Serial  uint32                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The answer came, and the node was not fit to judge it. That brings no suspicion.
+	Unjudged      bool `protobuf:"varint,3,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2854,6 +2856,13 @@ func (x *Silence) GetSerial() uint32 {
 		return x.Serial
 	}
 	return 0
+}
+
+func (x *Silence) GetUnjudged() bool {
+	if x != nil {
+		return x.Unjudged
+	}
+	return false
 }
 
 // RecallMore takes up the next part of a backlog, if there is room for it.
@@ -3406,10 +3415,11 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04draw\x18\x03 \x01(\rR\x04draw\"\"\n" +
 	"\x06Revoke\x12\x18\n" +
-	"\aattempt\x18\x01 \x01(\x04R\aattempt\";\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\"W\n" +
 	"\aSilence\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"\f\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x1a\n" +
+	"\bunjudged\x18\x03 \x01(\bR\bunjudged\"\f\n" +
 	"\n" +
 	"RecallMore\"\x1c\n" +
 	"\x04Fade\x12\x14\n" +

@@ -169,7 +169,10 @@ type Heartbeat struct {
 	// Attempts, running or asked a question, that a failure of the cluster's own
 	// holds up, such as a bucket that is down. The node has seen that failure
 	// itself, so their deadlines and timeouts stand still for as long as it lasts.
-	HeldUp        []uint64 `protobuf:"varint,6,rep,packed,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	HeldUp []uint64 `protobuf:"varint,6,rep,packed,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	// Attempts whose answer came, and which the node was not fit to judge, as when it
+	// ran out of memory. A hostile state can cause that, so their timeouts go on.
+	Unjudged      []uint64 `protobuf:"varint,7,rep,packed,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +245,13 @@ func (x *Heartbeat) GetAnswering() []uint64 {
 func (x *Heartbeat) GetHeldUp() []uint64 {
 	if x != nil {
 		return x.HeldUp
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetUnjudged() []uint64 {
+	if x != nil {
+		return x.Unjudged
 	}
 	return nil
 }
@@ -539,14 +549,15 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\rRelayResponse\x12\x1d\n" +
 	"\n" +
 	"fair_share\x18\x01 \x01(\rR\tfairShare\x12\"\n" +
-	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\"\xd4\x01\n" +
+	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\"\xf0\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x121\n" +
 	"\bcapacity\x18\x03 \x01(\v2\x15.twinstep.v1.CapacityR\bcapacity\x121\n" +
 	"\bprogress\x18\x04 \x03(\v2\x15.twinstep.v1.ProgressR\bprogress\x12\x1c\n" +
 	"\tanswering\x18\x05 \x03(\x04R\tanswering\x12\x17\n" +
-	"\aheld_up\x18\x06 \x03(\x04R\x06heldUp\"\x14\n" +
+	"\aheld_up\x18\x06 \x03(\x04R\x06heldUp\x12\x1a\n" +
+	"\bunjudged\x18\a \x03(\x04R\bunjudged\"\x14\n" +
 	"\x12ListPresentRequest\"\x96\x01\n" +
 	"\x13ListPresentResponse\x12E\n" +
 	"\x05slots\x18\x01 \x03(\v2/.twinstep.ledger.ListPresentResponse.SlotsEntryR\x05slots\x1a8\n" +

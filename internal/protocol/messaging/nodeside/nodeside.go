@@ -53,6 +53,8 @@ type Conversation struct {
 	inHand map[item]bool
 	// How often the answer to each open question has come to nothing.
 	drops map[item]int
+	// Those that have come to nothing because this node was not fit to judge them.
+	unjudged map[item]bool
 
 	sent    *pb.Orders // the latest
 	sendAt  time.Time  // when orders go out, changed or not; zero for never
@@ -73,7 +75,7 @@ type item struct {
 func New(worker uint32, key ed25519.PublicKey) *Conversation {
 	return &Conversation{
 		worker: worker, key: key, held: map[uint64]bool{}, inHand: map[item]bool{}, drops: map[item]int{}, sent: &pb.Orders{},
-		examiner: examiner{markedAt: map[string]time.Time{}},
+		unjudged: map[item]bool{}, examiner: examiner{markedAt: map[string]time.Time{}},
 	}
 }
 
@@ -100,6 +102,8 @@ type Answer struct {
 	Ask  *pb.Ask
 	// Held is the time from the grant of the attempt to its commitment, by the ledger's clock.
 	Held time.Duration
+	// Unjudged is set by the caller, if it drops the answer because this node was not fit to judge it.
+	Unjudged bool
 }
 
 // Hear takes in a report. Whatever is not about the worker's own attempts, or is
@@ -137,7 +141,7 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 			continue
 		}
 		if h, ok := d.take(l, item{a.Attempt, a.Serial}); ok {
-			news.answers = append(news.answers, Answer{a, h.Task(), h.Ask(), time.Duration(h.EndedMs-h.GrantedMs) * time.Millisecond})
+			news.answers = append(news.answers, Answer{Answer: a, Task: h.Task(), Ask: h.Ask(), Held: time.Duration(h.EndedMs-h.GrantedMs) * time.Millisecond})
 		}
 	}
 	for _, f := range r.Failures {
@@ -220,6 +224,9 @@ func (d *Conversation) Check(news News) (commands []*ledgerpb.Command, answers [
 func (d *Conversation) Dropped(a Answer) {
 	delete(d.inHand, item{a.Attempt, a.Serial})
 	d.drops[item{a.Attempt, a.Serial}]++
+	if a.Unjudged {
+		d.unjudged[item{a.Attempt, a.Serial}] = true
+	}
 }
 
 // Found returns the command that logs what the referee made of an answer.
@@ -245,6 +252,10 @@ func (d *Conversation) Heartbeat(uploading bool) *ledgerpb.Heartbeat {
 			p.Answering = append(p.Answering, ask.Attempt)
 		}
 	}
+	for it := range d.unjudged {
+		p.Unjudged = append(p.Unjudged, it.attempt)
+	}
 	slices.Sort(p.Answering)
+	slices.Sort(p.Unjudged)
 	return p
 }

@@ -52,6 +52,7 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 		_, ok := d.wanted(l, it)
 		return !ok
 	})
+	maps.DeleteFunc(d.unjudged, func(it item, _ bool) bool { return d.drops[it] == 0 })
 	if !slices.Equal(orders.Run, d.sent.Run) || !slices.Equal(orders.Keep, d.sent.Keep) ||
 		len(orders.Asks) != len(d.sent.Asks) || orders.Notice != d.sent.Notice || orders.Needed != d.sent.Needed ||
 		orders.Current != d.sent.Current {

@@ -1,0 +1,39 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// failing is a referee that judges nothing.
+type failing struct {
+	Referee
+	err error
+}
+
+func (f failing) Judge(context.Context, nodeside.Answer, identity.Peer, string) (*pb.Finding, error) {
+	return nil, f.err
+}
+
+func TestTheLeaderHearsOfAnAnswerThatTheRefereeWasUnfitToJudge(t *testing.T) {
+	killed := fmt.Errorf("%w: its process ended (signal: killed)", program.ErrUnfit)
+	for err, want := range map[error]int{killed: 1, errors.New("the answer is too large"): 0} {
+		f := &Fleet{referee: failing{err: err}, log: slog.New(slog.DiscardHandler)}
+		a := &attendee{fleet: f, account: f.account(1), conversation: nodeside.New(1, nil), dropped: make(chan nodeside.Answer, 1)}
+		a.conversation.Hear(nil, &pb.Report{Seq: 1}, time.Now())
+		a.examine(t.Context(), nodeside.Answer{Answer: &pb.Answer{Attempt: 7, Serial: 1}})
+		a.conversation.Dropped(<-a.dropped)
+		if beat := a.conversation.Heartbeat(false); len(beat.Unjudged) != want {
+			t.Errorf("after %q the heartbeat is {%v}", err, beat)
+		}
+	}
+}
