@@ -18,7 +18,7 @@ Every owner that held a refuted accepted root was suspended, whatever could expl
 
 **The first fix.** Nobody is suspended if the program is a step function, one of the root's holders has a `drift` verdict or is about to be judged, and none has a fault. The first form lacked "about to be judged", and the reproduction still showed in 3 runs of 9. The results are recalled all the same. The step itself cannot be judged, since the traces are gone by then. So two drifters that have never been in any dispute were still suspended if an audit finds their root.
 
-**The second fix** turns the burden round. In a step function, an owner is suspended only if a verdict finds a wrong step in that very root, or if its own machine has had a fault and none of the holders
+**The second fix** turns the burden round. In a step function, an owner is suspended only if a verdict has found a wrong step in that very root, or if its own machine has had a fault and none of the holders
 has been seen to drift. So no owner is suspended for its partner's fault, which a cheat could have staged.
 
 What takes the suspension's place blames nobody. The machine is marked as one that drifts, all its results are recalled, and its party is in doubt. While that lasts, a job on which only such

@@ -58,15 +58,6 @@ func hasWrongStep(job *ledgerpb.Job) bool {
 	})
 }
 
-// suspendSpared follows such a verdict, for the holders that were given the benefit of the doubt.
-func (t *tx) suspendSpared(job *ledgerpb.Job) {
-	for _, a := range job.Attempts {
-		if owner := t.Owner(t.Worker(a.Worker).Owner); holdsAccepted(job, a) && a.Refuted != nil && owner.Name != Referee {
-			t.suspend(owner, job)
-		}
-	}
-}
-
 // awaitsVerdict reports whether an attempt is refuted, and its worker is still there to be judged at the step.
 func awaitsVerdict(h Held) bool {
 	return h.Refuted != nil && h.Verdict == 0 && !h.Silent && !holdsAccepted(h.Job, h.Attempt)

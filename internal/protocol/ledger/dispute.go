@@ -244,9 +244,6 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	if isFault(ruling) {
 		t.recallOfConvict(h)
 	}
-	if ruling.Kind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP && holdsAccepted(h.Job, h.Attempt) {
-		t.suspendSpared(h.Job)
-	}
 	put(t.store, verdicts.key().u32(h.Job.Batch).u64(h.Verdict), &pb.Verdict{
 		Id: h.Verdict, Batch: t.batches[h.Job.Batch].Name, Job: h.Job.Name, Attempt: h.Id,
 		Worker: w.Name, Owner: w.Owner, Rounds: uint32(rounds), IssuedMs: t.nowMs,

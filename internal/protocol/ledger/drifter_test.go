@@ -150,13 +150,15 @@ func TestOwnersThatAreSparedGetNoMoreAcceptedTogetherWithoutAReplay(t *testing.T
 	}
 }
 
-func TestOwnersAreSuspendedOnceAVerdictShowsThatTheirRootWasNoDrift(t *testing.T) {
+func TestAVerdictAfterTheRefutationConvictsTheWorkersAndSuspendsNobody(t *testing.T) {
 	m := newMill(t, 2)
 	m.expose("eve", Lie)
 	job := m.finish(m.begin(m.join("eve", "e", colluder)), m.join("mal", "m", colluder)) // it is recalled at once, so the traces are kept
-	if m.finish(job, m.south); !job.Alarm || !m.Owner("eve").Suspended || !m.Owner("mal").Suspended {
+	if m.finish(job, m.south); !job.Alarm || m.Owner("eve").Suspended || m.Owner("mal").Suspended || !m.PartyOf("mal").InDoubt() {
 		t.Error(Describe(job))
 	}
+	m.want(m.WorkerNamed("eve", "e"), "convicted")
+	m.want(m.WorkerNamed("mal", "m"), "convicted")
 }
 
 func TestAnAuditOfAnExecutableSuspendsBothOwners(t *testing.T) {

@@ -1,0 +1,31 @@
+# A verdict suspended owners again after the operator had resumed them
+
+Ids: sim-2
+
+State: fixed
+
+Found by: another developer, with the simulator
+
+## How it showed
+
+`NightOfFaults` failed at seed 8745. Two owners were suspended 15 s after their wrong result had been counted, and stayed so. Another was suspended again each time that it had been resumed.
+
+## Cause
+
+The second fix of [known-20](known-20-drifters-suspended.md) suspended the holders of a refuted root at every later verdict that found a wrong step in it. The operator is told only when a wrong result is counted, so nobody heard of that.
+
+## Fix
+
+That rule is gone. An owner is suspended only as its wrong result is counted. A later verdict convicts its worker, and the party stays in doubt.
+
+## Test
+
+That seed, and `TestAVerdictAfterTheRefutationConvictsTheWorkersAndSuspendsNobody` in `internal/protocol/ledger`. It replaces a test of the rule that is gone, which required the opposite on the same moves.
+
+## Cost
+
+Colluders that are convicted only after their root was refuted keep their other machines at work, in doubt.
+
+## Attempt to break it
+
+Not yet made.
