@@ -1,8 +1,8 @@
 # A backlog of disputes was abandoned while the liar was still answering
 
-Ids: checker-7
+Ids: checker-7, core2-7
 State: fixed
-Found by: the independent check of the promises
+Found by: the independent check of the promises; an independent tester of the core reproduced it with one slow liar and 3,000 disputes
 
 ## How it showed
 
@@ -16,27 +16,30 @@ In a test of the scheduler, two workers with 100 disputes each gave two answers 
 
 There were three. The first run may have met any of them.
 
-- A question was allowed time for those ahead of it, but that time shrank as they were answered. So any backlog of over 30 s ran out.
+- A question was allowed time for those ahead of it, but that time shrank as they were answered. So any backlog of over 30 s ran out. A worker is sent 256 questions at a time, so it had never seen most of them.
 - A side that was away was given up after 30 s, even if the other side had not yet got to that dispute. It had its 15 minutes only once it was refuted.
 - It did not get those either if it had been called as a witness, which happens when the other side is late.
 
 ## Fix
 
 - In a job with a dispute, an answer's timeout counts from its worker's latest answer about any such job. The limit of six timeouts stays, so a trickle of answers keeps no question open for ever.
-  The time for the questions ahead no longer shrinks in that limit.
+  The time for the questions ahead no longer shrinks in that limit, and the limit starts only when the question can be sent.
 - The timeout of a side that is away does not run while a worker that is there owes an answer about the same job.
 - A refuted side has its 15 minutes while its dispute is open, whatever it was last asked.
 
 ## Test
 
-`TestAWorkerThatIsWorkingThroughABacklogOfDisputesIsNotTakenForSilent` and `TestALiarThatIsAwayIsNotGivenUpWhileItsWitnessHasABacklog` in `internal/protocol/schedule`
-fail without the fix. `TestATrickleOfAnswersDoesNotKeepTheOtherQuestionsOpenForEver` holds the limit. The scenario with real processes was not run again.
+`TestAWorkerThatIsWorkingThroughABacklogOfDisputesIsNotTakenForSilent`, `TestAQuestionIsNotGivenUpBeforeItsSteadyWorkerHasBeenSentIt` and `TestALiarThatIsAwayIsNotGivenUpWhileItsWitnessHasABacklog` in `internal/protocol/schedule`
+fail without the fix. `TestATrickleOfAnswersDoesNotKeepTheOtherQuestionsOpenForEver` holds the limit.
+
+The tester's script, with real processes, had lost about 2,850 of 3,000 verdicts after 40 s. Its liar needs 300 s to answer them all, and the script watches for 150 s, so it now cannot tell.
+A copy that watches for longer ends with all 3,000 verdicts. `crash_in_disputes` was not run again.
 
 ## Cost
 
-A cheat that keeps answering in one dispute can be silent in its others for six timeouts, and not one. It could already do that with an endless upload. Near a batch's end it is bypassed as soon as before.
+A cheat that keeps answering in one dispute can be silent in its others for six timeouts for each 256 of them, and not for one. It could already do that with an endless upload. Near a batch's end it is bypassed as soon as before.
 
-A worker that needs over six times what its backlog is allowed is still given up.
+A worker that needs over six timeouts for the 256 questions that it has been sent is still given up.
 
 ## Attempt to break it
 

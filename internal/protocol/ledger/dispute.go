@@ -17,6 +17,9 @@ const (
 	witnessing = ledgerpb.Purpose_PURPOSE_WITNESS
 )
 
+// MaxAsks is how many of its questions a worker is sent at a time, oldest attempt first.
+const MaxAsks = 256
+
 // An attempt faces one question at a time.
 func questioned(a *ledgerpb.Attempt) bool { return a.Question != nil }
 

@@ -52,6 +52,7 @@ func (s *Scheduler) hearAnswering(w *worker, answering []uint64) {
 // mean rebuilding states from a checkpoint, and may wait behind others.
 func (s *Scheduler) checkAnswers(w *worker) {
 	var making, usualMaking, uploading, usualUploading time.Duration
+	var asks int
 	for _, a := range w.attempts {
 		if !ledger.Awaited(a.Attempt) {
 			continue
@@ -76,6 +77,9 @@ func (s *Scheduler) checkAnswers(w *worker) {
 		// A worker can keep an answer on its way for ever, so that too has a limit.
 		onItsWay := (giveUpAfterAnswers-1)*(limit+a.usualRun()/2+usualMaking) + uploading
 		limit += run/2 + making + a.behind
+		if asks++; asks > ledger.MaxAsks {
+			a.unsentAt = s.now
+		}
 		waited := s.now - a.since
 		if len(a.Job.Disputes) > 0 {
 			// Disputes come by the thousand. A worker that is answering in others is not silent, and the time
@@ -91,7 +95,7 @@ func (s *Scheduler) checkAnswers(w *worker) {
 			// Its root is judged in its absence first. If that refutes it, the question stays open.
 			a.since += scale(limit, shareOfWaitAfterSilence)
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Bypass{Bypass: &ledgerpb.Bypass{Attempt: a.Id, Serial: a.Serial}}})
-		} else if s.overdue(w, a, waited, limit) || s.overdue(w, a, s.now-a.began, limit+onItsWay) {
+		} else if s.overdue(w, a, waited, limit) || s.overdue(w, a, s.now-max(a.began, a.unsentAt), limit+onItsWay) {
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial, Unjudged: a.unjudged}}})
 		} else {
 			s.bypassIfLate(w, a, usualMaking, usualUploading)

@@ -88,3 +88,14 @@ func TestATrickleOfAnswersDoesNotKeepTheOtherQuestionsOpenForEver(t *testing.T) 
 		t.Error(ledgertest.Describe(last.Job))
 	}
 }
+
+func TestAQuestionIsNotGivenUpBeforeItsSteadyWorkerHasBeenSentIt(t *testing.T) {
+	const jobs = 2 * ledger.MaxAsks
+	s, ada, eve := disputing(t, jobs)
+	s.answerEvery(5, ada)
+	s.answerEvery(5, eve)
+	last := eve.Held[jobs-1]
+	if s.pass(jobs * 5 * beat); last.Silent {
+		t.Error(ledgertest.Describe(last.Job))
+	}
+}

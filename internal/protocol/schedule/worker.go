@@ -73,6 +73,7 @@ type attempt struct {
 	congestion   time.Duration // the most that it has been allowed for a slow fleet
 	behind       time.Duration // the most that it can have to wait for an answer that was begun before it
 	backlog      time.Duration // the most that its worker's answers up to this one were expected to take
+	unsentAt     time.Duration // when its question was last behind too many others to be sent
 	neededFrom   time.Duration // until then its worker was away, and its job waited for another answer anyway
 	unjudged     bool          // its answer came, and the node was not fit to judge it
 	heldUp       bool          // by a failure of the cluster's own

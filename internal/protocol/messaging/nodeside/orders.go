@@ -21,8 +21,7 @@ const (
 	resendAfter = 120 * time.Millisecond
 	maxResends  = 20
 
-	// Bounds on one message. What does not fit follows when the rest is dealt with.
-	maxAsks      = 256
+	// A bound on one message, as is [ledger.MaxAsks]. What does not fit follows when the rest is dealt with.
 	maxTaskBytes = 512 << 10
 )
 
@@ -88,7 +87,7 @@ func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 			continue
 		}
 		orders.Keep = append(orders.Keep, h.Id)
-		if ledger.Awaited(h.Attempt) && len(orders.Asks) < maxAsks && room > 0 {
+		if ledger.Awaited(h.Attempt) && len(orders.Asks) < ledger.MaxAsks && room > 0 {
 			orders.Asks = append(orders.Asks, h.Ask())
 			addTask(h) // a worker that has lost the trace needs it to sign that it has
 		}
