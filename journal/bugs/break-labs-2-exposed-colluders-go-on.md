@@ -37,3 +37,5 @@ A hostile submitter who has owners suspended in its own lab makes other labs' jo
 ## Attempt to break it
 
 An independent tester, on f797134, found that such an owner could still [clear a recall](core2-5-exposed-colluder-clears-a-recall.md).
+
+An independent tester, on 010b547, read the change, and had it in [random entries](../runs/tester-break-ledger2.md). Its own script was not run again.

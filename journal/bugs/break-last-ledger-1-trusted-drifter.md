@@ -41,4 +41,4 @@ If no other trusted worker can run a job, it waits. The ledger's rules changed, 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 010b547, read the change, and reran the reproduction, which passes. It was also in [the random entries](../runs/tester-break-ledger2.md). That found a job of two drifters that never ends, in [break-ledger2-3](break-ledger2-3-barred-pools-replay.md).

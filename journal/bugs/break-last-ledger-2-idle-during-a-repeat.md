@@ -41,4 +41,4 @@ turncoat 2.12 and 2.08, give-backs 1.28 and 1.45.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 010b547, read the change, and reran the mended reproduction, which passes. Nothing else was tried.

@@ -30,4 +30,4 @@ A recall that falls to such a worker needs one more run, on a trusted worker if 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 010b547, read the change, and reran the reproduction, which passes. A bad program could keep every honest worker from ending recalls: [break-ledger2-1](break-ledger2-1-bad-program-recalls-the-past.md). No command shows that a worker ends none.

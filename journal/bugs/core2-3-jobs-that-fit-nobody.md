@@ -28,4 +28,4 @@ Up to 1,024 reads a second on the leader for each such batch. The jobs that are 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 010b547, read the change, and reran the reproduction, which passes. Nothing else was tried.

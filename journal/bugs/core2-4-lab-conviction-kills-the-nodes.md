@@ -30,4 +30,4 @@ One read of the store for each look at an ended batch.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 010b547, read the change, and reran the reproduction, which passes. In [about 40,000 runs of random entries](../runs/tester-break-ledger2.md) with labs, ended batches and every action of the operator, nothing panicked, and a ledger that was loaded afresh for each entry never differed.

@@ -26,4 +26,4 @@ Such an owner can still be drawn for a recall, and that run is wasted.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 010b547, read the change, and reran the reproduction, which passes. It was also in [the random entries](../runs/tester-break-ledger2.md).

@@ -32,4 +32,4 @@ A wrong result whose true replays all fail to answer gets no alarm until some ru
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 010b547, read the change, and reran the mended reproduction, which passes. In [random entries](../runs/tester-break-ledger2.md), a faulty replay did refute true results of dropped batches, as is said above.

@@ -82,4 +82,6 @@ Another independent tester, on 4a34a63, reran that case, which passes, and set r
 Two more gaps were only read. Another lab's `report` does not name such a worker as convicted, so results that are too old to be recalled
 can get `yes`. And `twinstep owner` does not show a suspension in one lab.
 
-The second fix: Not yet made.
+An independent tester, on 010b547, read the ledger's half of the second fix, and ran two hostile step functions on real processes. Nobody was convicted, but see [break-ledger2-1](break-ledger2-1-bad-program-recalls-the-past.md).
+
+The worker's half of the second fix: Not yet made.

@@ -43,4 +43,4 @@ They could have that before, by staging a drift. [Some tests changed](../runs/ch
 An independent tester, on 7214b2c, reran the reproduction, which passes, and audited the first output of two drifters on real processes. Both honest owners were suspended, with no verdict. The file said so under the state "fixed", with no test and no known issue. It now has both.
 No fix was tried. One would have the holders run the job again, so that the step can be judged before anybody is suspended.
 
-The second fix: Not yet made.
+The second fix: An independent tester, on 010b547, read the change, and reran the reproduction, which passes. It found that `report` now believed both owners of a refuted root: [break-ledger2-2](break-ledger2-2-report-believes-spared-owners.md).

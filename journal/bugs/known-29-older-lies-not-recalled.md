@@ -49,4 +49,5 @@ The ledger has a new command, `RecallMore`, and new fields.
 An independent tester, on 5b4fefd, read the change and ran its tests. On real processes, a worker with 400 results flipped a bit and was convicted, and a third owner then ran all 400 again.
 Results that are over a day old were not tried there.
 
-The second fix: Not yet made.
+The second fix: An independent tester, on 010b547, tried a backlog on real processes. One lie lay behind 13,000 honest results, and its worker then flipped a bit. With no third party, `wait` exited 3. With three, and each of three nodes killed in turn,
+all 13,000 were confirmed and the lie got its alarm. The rule for a silent liar also caught honest workers: [break-ledger2-1](break-ledger2-1-bad-program-recalls-the-past.md).

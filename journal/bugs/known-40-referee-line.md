@@ -39,4 +39,4 @@ An independent tester, on 5b4fefd, read the change and tried the queue alone, in
 Three new parties then kept the queue full with answers of 5 s. The honest party's next answer waited 48 minutes, where it waited 5 s before the fix.
 Past use has no cap, so a busy party gets no place until the others have had as much. This was not tried on real processes, where such a wait might also earn it suspicion.
 
-The second fix: Not yet made.
+The second fix: An independent tester, on 010b547, only read it, and found nothing.

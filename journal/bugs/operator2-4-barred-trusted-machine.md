@@ -28,4 +28,5 @@ After any such gap in its trust, an audit makes a machine's earlier replays agai
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 010b547, read the change, and reran the reproduction, which passes. It found [break-ledger2-3](break-ledger2-3-barred-pools-replay.md).
+In the ledger alone, a root that a lying replay has refuted stays refuted once that machine is barred. The recall then ends as blocked, with no alarm.

@@ -30,4 +30,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 010b547, read the change, and reran the reproduction, which passes. Its twin is [break-ledger2-2](break-ledger2-2-report-believes-spared-owners.md).

@@ -28,4 +28,4 @@ A cheat can cause a replay with three runs. It could already do so with one, by 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 01e1124, read the change, and had it in [random entries](../runs/tester-break-ledger2.md). With sound trusted workers, no recall stayed open. It was not tried on real processes.

@@ -28,4 +28,4 @@ Colluders that are convicted only after their root was refuted keep their other 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 01e1124, read the change, and had it in [random entries](../runs/tester-break-ledger2.md). It was not tried on real processes. The older results of those other machines are the case of [break-ledger2-2](break-ledger2-2-report-believes-spared-owners.md).

@@ -79,7 +79,7 @@ This check did not cover the transcripts other than `colluding`, the Python test
 
 ## The second fix of known-20
 
-Nobody else has checked these yet. Each required that an owner be suspended for a step function's root, with no fault of its own.
+Each required that an owner be suspended for a step function's root, with no fault of its own.
 
 | test | change |
 | --- | --- |
@@ -90,3 +90,9 @@ Nobody else has checked these yet. Each required that an owner be suspended for 
 ## The second fix of known-29
 
 `TestKnownBugASilentColludersOlderLieIsNotRecalled` is now an ordinary test. A trusted replay ends its last job, since the recall comes when that job closes.
+
+## The check of these two
+
+An independent tester read them on 010b547. The old lines cannot hold together with the fix of known-20, and the new ones are as strict about what is left. But no test asked what else a suspension had done:
+it had made `report` doubt the owner's older results. That was lost ([break-ledger2-2](../bugs/break-ledger2-2-report-believes-spared-owners.md)), and now has a test. `audit.txtar` says that both owners are in doubt, and checks only their counts.
+The test of known-29 wants the same recall, one move later. The tests in `conviction_test.go` that f797134 replaced required that a conviction stay in one lab, which is the rule that it removed.

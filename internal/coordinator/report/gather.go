@@ -32,7 +32,8 @@ type gatherer struct {
 	voices     map[uint32]string
 	shortfalls map[string]*pb.Shortfall
 	pairs      map[[2]string]uint32
-	unchecked  map[uint32]bool // workers with a root whose check was given up
+	unchecked  map[uint32]bool  // workers with a root whose check was given up
+	sparedAt   map[uint32]int64 // workers that are doubted only in the outcomes before a statement
 }
 
 // Gather returns the facts about a batch, other than the batch's own record.
@@ -90,7 +91,7 @@ func newGatherer(r ledger.Reader, b *ledgerpb.Batch) gatherer {
 	return gatherer{
 		BatchReport: &pb.BatchReport{}, store: r,
 		workers: map[uint32]*pb.WorkerReport{}, voices: map[uint32]string{}, shortfalls: map[string]*pb.Shortfall{}, pairs: map[[2]string]uint32{},
-		unchecked: map[uint32]bool{},
+		unchecked: map[uint32]bool{}, sparedAt: map[uint32]int64{},
 	}
 }
 
@@ -175,10 +176,16 @@ func (g gatherer) worker(id uint32) *pb.WorkerReport {
 			w.Standing = "quarantined"
 		case owner.GetSuspended(), len(owner.GetSuspendedIn()) > 0: // in any lab, since its word counts in none
 			w.Standing = "suspended"
+		case owner.GetSparedAt() > 0: // no recall has reached the older results of its other machines
+			w.Standing, g.sparedAt[id] = "doubted", owner.SparedAt
 		}
 		g.workers[id] = w
 	}
 	return g.workers[id]
+}
+
+func (g gatherer) believes(worker uint32, job *ledgerpb.Job) bool {
+	return g.worker(worker).Standing == "" || g.sparedAt[worker] > 0 && job.GetOutcomeStatement() >= g.sparedAt[worker]
 }
 
 // noteUnread counts a job that has ignored an earlier job's output. Most likely it looked
@@ -241,7 +248,7 @@ func (g gatherer) noteAccepted(job *ledgerpb.Job) (doubtful bool) {
 	for _, id := range ledger.Vouchers(job) {
 		w := g.worker(id)
 		w.Vouched++
-		if vouchers = append(vouchers, w); w.Standing == "" && !g.unchecked[id] && !slices.Contains(believed, g.voices[id]) {
+		if vouchers = append(vouchers, w); g.believes(id, job) && !g.unchecked[id] && !slices.Contains(believed, g.voices[id]) {
 			believed = append(believed, g.voices[id])
 		}
 	}
@@ -271,7 +278,7 @@ func (g gatherer) noteAccepted(job *ledgerpb.Job) (doubtful bool) {
 func (g gatherer) confirmed(job *ledgerpb.Job) bool {
 	return (job.Recall == pb.Recall_RECALL_CONFIRMED || job.Recall == pb.Recall_RECALL_REFUTED) && slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		agrees := a.Root != nil && a.Refuted == nil && a.Verdict == 0 && (job.Recall == pb.Recall_RECALL_REFUTED || bytes.Equal(a.Root, job.Result.Root))
-		return a.VouchedAs == "" && agrees && g.worker(a.Worker).Standing == "" && ledger.MayConfirm(ledger.ReadWorker(g.store, a.Worker), job, a)
+		return a.VouchedAs == "" && agrees && g.believes(a.Worker, job) && ledger.MayConfirm(ledger.ReadWorker(g.store, a.Worker), job, a)
 	})
 }
 

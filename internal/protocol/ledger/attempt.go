@@ -185,7 +185,7 @@ func (t *tx) freeTrace(c *ledgerpb.FreeTrace) {
 		if slices.Contains(sharersOfWrongRoots(h.Job), h.Attempt) { // which would otherwise be done as the job closes
 			t.warnOf([]*ledgerpb.Attempt{h.Attempt})
 		}
-		if unjudged(h.Attempt) {
+		if unjudged(h) {
 			t.recallOfUnjudged(h.Attempt)
 		}
 		h.Released = true

@@ -25,6 +25,7 @@ func (t *tx) suspendVoucher(h Held) {
 		return
 	}
 	if t.mayBeSharedDrift(h) {
+		owner.SparedAt = t.counters.Statements
 		t.markDrifter(t.Worker(h.Worker))
 	} else {
 		t.suspend(owner, h.Job)

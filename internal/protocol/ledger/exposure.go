@@ -75,7 +75,10 @@ func (t *tx) recallOfConvict(h Held) {
 func lastForRecalls(p *Party) bool { return p.SpoiltRecalls > resultsPerGamble }
 
 // unjudged reports whether an attempt is exposed, and its trace can still show whether that was a drift.
-func unjudged(a *ledgerpb.Attempt) bool { return a.Exposed && a.Verdict == 0 && !a.Released }
+// If a trusted replay could not finish the job either, it is the program that has kept it from a verdict.
+func unjudged(h Held) bool {
+	return h.Exposed && h.Verdict == 0 && !h.Released && (Agreed(h.Job) || unfinishable(h.Job) == nil)
+}
 
 // recallOfUnjudged is for such attempts when their traces go. Silence must not earn a liar the shorter recall of a drifter.
 // Such a worker is not barred, so it must also be kept from ending recalls.

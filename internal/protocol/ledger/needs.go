@@ -53,7 +53,8 @@ func (l *Ledger) runsLacking(job *ledgerpb.Job) Need {
 	if l.Parked(job.Spec) || l.heldBack(job) {
 		return Need{}
 	}
-	if awaitsReplay(job) {
+	// The replay of a pool that has been barred still stands, but it is no longer among those who agree.
+	if awaitsReplay(job) || job.NeedsReplay && l.mayErrAlike(job, l.agreement(job)) {
 		return Need{Replay: !replaying(job)}
 	}
 	vouchers, lacking := l.vouchers(job), 1

@@ -76,6 +76,7 @@ func (t *tx) openRecall(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
 		if w := t.Worker(a.Worker); trusted(a) && !StillTrusted(w.Worker, job, a) {
 			a.Owner = w.Owner // or it would overrule the new run
+			a.Void = w.Owner == Referee && holdsAccepted(job, a)
 		}
 	}
 	t.updateParties(job)

@@ -57,7 +57,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 		t.judgeInAbsence(job)
 	} else if !t.hearLateRoots(job) && idle(job) && len(t.stillChecked(job)) == 0 {
 		sharers := sharersOfWrongRoots(job)
-		escaped := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !unjudged(a) })
+		escaped := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !unjudged(Held{a, job}) })
 		t.credit(job)
 		t.close(job)
 		t.warnOf(sharers)
@@ -74,7 +74,7 @@ func idle(job *ledgerpb.Job) bool {
 // Only a ruling on it, steps that the referee re-ran, or a trusted replay refutes it:
 // never silence, and never a majority.
 func stands(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	if !committed(a) || refuted(a) {
+	if !committed(a) || refuted(a) || a.Void {
 		return false
 	}
 	return trusted(a) || !slices.ContainsFunc(job.Attempts, func(replay *ledgerpb.Attempt) bool {

@@ -907,7 +907,9 @@ type Attempt struct {
 	// Its worker has been convicted, and so owes the job no root.
 	Excused bool `protobuf:"varint,151,opt,name=excused,proto3" json:"excused,omitempty"`
 	// That of its worker when it was granted.
-	KeyChanges    uint32 `protobuf:"varint,152,opt,name=key_changes,json=keyChanges,proto3" json:"key_changes,omitempty"`
+	KeyChanges uint32 `protobuf:"varint,152,opt,name=key_changes,json=keyChanges,proto3" json:"key_changes,omitempty"`
+	// It is a pool's replay of the accepted root, and had lost its trust when the job was recalled. It counts for nothing.
+	Void          bool `protobuf:"varint,153,opt,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,6 +1245,13 @@ func (x *Attempt) GetKeyChanges() uint32 {
 	return 0
 }
 
+func (x *Attempt) GetVoid() bool {
+	if x != nil {
+		return x.Void
+	}
+	return false
+}
+
 type Worker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1514,6 +1523,9 @@ type Owner struct {
 	FormerParties []string `protobuf:"bytes,150,rep,name=former_parties,json=formerParties,proto3" json:"former_parties,omitempty"`
 	// The labs in whose native step functions it has vouched for a wrong result. It is suspended for their jobs only.
 	SuspendedIn []string `protobuf:"bytes,170,rep,name=suspended_in,json=suspendedIn,proto3" json:"suspended_in,omitempty"`
+	// It has vouched for a wrong result that may be a drift, and was not suspended. No report believes its word
+	// on the outcomes before this statement, until the operator resumes it.
+	SparedAt int64 `protobuf:"varint,171,opt,name=spared_at,json=sparedAt,proto3" json:"spared_at,omitempty"`
 	// Its workers, and the most it may have (zero for the default).
 	Workers    uint32 `protobuf:"varint,3,opt,name=workers,proto3" json:"workers,omitempty"`
 	MaxWorkers uint32 `protobuf:"varint,4,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`
@@ -1597,6 +1609,13 @@ func (x *Owner) GetSuspendedIn() []string {
 		return x.SuspendedIn
 	}
 	return nil
+}
+
+func (x *Owner) GetSparedAt() int64 {
+	if x != nil {
+		return x.SparedAt
+	}
+	return 0
 }
 
 func (x *Owner) GetWorkers() uint32 {
@@ -2105,7 +2124,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xbd\v\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xd2\v\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2155,7 +2174,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\fcommitted_at\x18\x96\x01 \x01(\v2\x17.twinstep.ledger.MomentR\vcommittedAt\x12\x19\n" +
 	"\aexcused\x18\x97\x01 \x01(\bR\aexcused\x12 \n" +
 	"\vkey_changes\x18\x98\x01 \x01(\rR\n" +
-	"keyChangesB\x0f\n" +
+	"keyChanges\x12\x13\n" +
+	"\x04void\x18\x99\x01 \x01(\bR\x04voidB\x0f\n" +
 	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xb8\x06\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2189,14 +2209,15 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\tplatforms\x18\x1e \x03(\tR\tplatforms\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
 	"\aremoved\x18) \x01(\bR\aremoved\x120\n" +
-	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xdf\x02\n" +
+	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xfd\x02\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x15\n" +
 	"\x05party\x18\x82\x01 \x01(\tR\x05party\x12\x1d\n" +
 	"\twithdrawn\x18\x83\x01 \x01(\bR\twithdrawn\x12&\n" +
 	"\x0eformer_parties\x18\x96\x01 \x03(\tR\rformerParties\x12\"\n" +
-	"\fsuspended_in\x18\xaa\x01 \x03(\tR\vsuspendedIn\x12\x18\n" +
+	"\fsuspended_in\x18\xaa\x01 \x03(\tR\vsuspendedIn\x12\x1c\n" +
+	"\tspared_at\x18\xab\x01 \x01(\x03R\bsparedAt\x12\x18\n" +
 	"\aworkers\x18\x03 \x01(\rR\aworkers\x12\x1f\n" +
 	"\vmax_workers\x18\x04 \x01(\rR\n" +
 	"maxWorkers\x12\x14\n" +

@@ -250,7 +250,8 @@ type WorkerReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// As in WorkerStatus if it is convicted, quarantined or suspended, and otherwise empty.
+	// As in WorkerStatus if it is convicted, quarantined or suspended. "doubted" if its owner has vouched for a wrong result, and has
+	// not been resumed since. Otherwise empty.
 	Standing string `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
 	// The ids of its fault verdicts in this batch.
 	Faults []uint64 `protobuf:"varint,4,rep,packed,name=faults,proto3" json:"faults,omitempty"`
