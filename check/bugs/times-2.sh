@@ -4,6 +4,8 @@ ip link set lo up; unset TWINSTEP_TOKEN; S=$(mktemp -d); trap "rm -rf $S" EXIT; 
 cat >m.c <<'P'
 #include <stdio.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#define stat(name, to) syscall(SYS_stat, name, to) /* this stands for an installed library */
 int main(int argc, char **argv) { /* prints the newer of two files, or with a 1 always the first */
 	struct stat a, b; char line[99] = "";
 	stat(argv[1], &a), stat(argv[2], &b);

@@ -31,4 +31,4 @@ The first command must be repeated as it was. Its inputs in `--out` are read onc
 
 An independent tester, on 4a34a63, read the fix and reran the reproduction, which passes. No new case was tried.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on 8c6bdd8, ran a second night on the good members of a first in which one had failed, and again after that was repeated with a change. Neither was refused. No new interruption was tried.

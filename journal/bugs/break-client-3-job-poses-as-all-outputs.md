@@ -34,4 +34,4 @@ To check one numbered job against a batch's receipt needs `--allow JOB`, if it h
 
 An independent tester, on 4a34a63, read the fix and reran the reproduction, which passes. No new case was tried.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on 8c6bdd8, checked a job `2026` as a folder, as a file, through a link, and from inside. Each was stopped. One directory further down it was not: [break-client2-5](break-client2-5-forged-folders-one-level-down.md).

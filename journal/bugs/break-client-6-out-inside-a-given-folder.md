@@ -27,4 +27,4 @@ None. Go has `File.Without`.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, had a member cured with `--out case/runs` and `--out case/a/runs`. Neither member saw an output. The same command again is given those outputs, and its cure exits 3, as is said above.

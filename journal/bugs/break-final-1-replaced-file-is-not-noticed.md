@@ -38,4 +38,4 @@ That of times-1.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, read the fix, and ran the script `times_in_doubt`. A cache outside the folder, or in a hidden directory, was also refused. No new case with a link was tried.

@@ -32,4 +32,4 @@ That of times-1.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, read the fix, and ran the script `times_beyond_doubt`. Nothing dates a file anew, but for the one second of jail-1. No new case was tried.

@@ -43,4 +43,5 @@ In a large night, a later alarm or recall on any job of the earlier batch marks 
 
 An independent tester, on 03a9e80, reran the reproduction. An output that is the next night's standard input passed no alarm on: [break-client-4](break-client-4-input-from-last-night.md). The tester then made the change for large nights that is described above, which nobody has attacked.
 
-The second fix, of whole batches: Not yet made.
+The second fix, of whole batches: an independent tester, on 8c6bdd8, reran the reproduction, which passes, and ran a night of 330 members on the outputs of another, outside its folder, before and after that batch was dropped.
+Both exited 0. No alarm was raised in it.

@@ -36,4 +36,5 @@ Such a member needs a cure.
 
 An independent tester, on 03a9e80, reran the reproduction, which passes, and showed that the bug remains for a batch file.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on 8c6bdd8, gave jobs of a batch file a directory over the lab's, over a link to it, and four levels down beside a link that loops. Each failed by name when it asked for
+the lab's other file, and a name that the lab lacks was missing. Nothing was found.

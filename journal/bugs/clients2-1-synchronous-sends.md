@@ -27,4 +27,5 @@ A program that was added earlier keeps the old library, so add it again. An `MPI
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, reran the script, and tried synchronous sends with `MPI_Probe`, `MPI_Mprobe`, `MPI_PROC_NULL`, a receive posted first, and a persistent request started three times.
+The answers were those of Open MPI and MPICH.

@@ -14,7 +14,7 @@ The first write hid the lab's `pacific/restart`. `Kernel.behindLink` then took t
 
 ## Fix
 
-It asks. A listing of `case` also follows what the job has made or removed in `pacific`. A name that the job is given or makes in `case` is still not found by way of `pacific`; that was only read.
+It asks. A listing of `case` also follows what the job has made or removed in `pacific`. A name that the job is given or makes in `case` was still not found by way of `pacific`; see below.
 
 ## Test
 
@@ -26,4 +26,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, reran the script, and removed, added to and renamed over the lab's file by one name and read it by the other. Each was as at home. The case that was only read showed in five ways: [break-client2-4](break-client2-4-given-file-by-the-links-target.md).

@@ -28,4 +28,4 @@ An alarm on such an output marks every member, and the lab repeats both `exec`s.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, read the fix and reran the script, which passes. No new case was tried.

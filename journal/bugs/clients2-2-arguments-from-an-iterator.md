@@ -26,4 +26,4 @@ A job with no arguments or files must say so with an empty list, and not with an
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, reran the script, and made jobs from a generator, `Path.glob`, `reversed` and `dataclasses.replace`. Each kept its values.

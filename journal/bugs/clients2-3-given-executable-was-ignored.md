@@ -27,4 +27,5 @@ Each build needs its own `exec`. A job that is given a copy hashes the executabl
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, reran the script. A given library, linked or loaded, fails the job, even if it is a copy of the lab's, with a reason that speaks of a just-in-time compiler.
+A given script runs, but its `#!` line was ignored: [break-client2-3](break-client2-3-given-script-line.md).

@@ -27,4 +27,5 @@ A job that goes on from an output, and removes or opens for writing a file of ei
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, reran the script, and read, removed, added to, cut, replaced and dated a given `stdout` or `stderr`. Each was as at home. A job that renamed one and then printed was refused.
+A `glob` finds neither, with exit 0, as the fix and the documents say.

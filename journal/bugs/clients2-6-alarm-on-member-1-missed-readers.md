@@ -26,4 +26,4 @@ An alarm on the tried member's output marks every member, also where each read o
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, read the fix and reran the script, which passes. No new case was tried.

@@ -26,4 +26,4 @@ The lab repeats both `exec`s.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, read the fix and reran the script, which passes. No new case was tried.

@@ -26,4 +26,4 @@ Such a model needs the path that the link leads to.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd8, read the fix and reran the script, which passes. No new case with `..` was tried.

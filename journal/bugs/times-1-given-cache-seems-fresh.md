@@ -34,7 +34,7 @@ it has two more passes, in which every two files change places. A member of `exe
 `fstat` counts only if some two passes have differed, since glibc calls it for every file. A module of Python is not taken for a cache.
 An earlier output that a job takes from the cluster never counts as replacing. At first it did, and a night that read its own saved outputs failed until it was cured
 (`TestLastNightsOutputDoesNotCountAsReplacingItsCopyInTheFolder`).
-What the trial cannot show is [times-2](times-2-only-a-later-member-compares.md).
+What the trial cannot show is [times-2](times-2-only-a-later-member-compares.md). Since its fix, a trial clears nothing if the lab's own code can ask for a time.
 
 ## Test
 
@@ -53,7 +53,8 @@ The script `times_in_doubt`. Without the fix: `got exit status 0, want exit stat
 
 ## Attempt to break it
 
-The fix above: Not yet made.
+The fix above: an independent tester, on 8c6bdd8, gave older namelists to Fortran models, static too and in a fresh `git clone`, and to Python models with caches, NumPy, threads, logs and `copy2`. Each member had its
+own answer. Only one that put its namelist in a tar file was refused, as the cost says. The reproductions of jail-1 and jail-5 pass. Four comparisons escaped ([break-client2-1](break-client2-1-comparisons-that-the-trial-missed.md)), and a sound batch file was refused ([break-client2-2](break-client2-2-own-path-counted-as-replacing.md)).
 
 Before it, an independent tester checked the argument of its first paragraph, and ran the case on 61f3788, 634636b and 7d183a9.
 

@@ -1,7 +1,7 @@
 # A member uses the lab's cache, if the trial asked for the same times and did not compare them
 
 Ids: times-2
-State: open
+State: open, but fixed where the lab's own code compares
 Found by: the developer who fixed times-1, looking for what that fix cannot see
 
 ## How it showed
@@ -16,17 +16,28 @@ So may one whose two choices are alike only in the trial, though it must then re
 
 ## Fix
 
-The fix of [times-1](times-1-given-cache-seems-fresh.md) is the attempt. A kernel cannot see a comparison, so to be sure, every such member would have to run to its end in both orders. To clear
-nothing would refuse every Fortran or Python model whose members' files are older than any other file that it opens.
+The first attempt was the fix of [times-1](times-1-given-cache-seems-fresh.md). A kernel cannot see a comparison, so to be sure, every such member would have to run to its end in both orders.
+
+But code that has no means to ask for a time compares none, in any member. So a trial now clears nothing if the lab's own code has those means (`home/asks.go`), and the job fails by name:
+
+- An executable other than Python, or a `.so` in the folder, has them if it imports `stat`, one of its relatives, or Fortran's `STAT`. With `fstat`, open files count too.
+- A static executable has them, unless it is Fortran without `STAT`.
+- Python has them if one of the lab's files that travel holds `st_mtime`, `getmtime` or the like.
+
+## What is left
+
+The trial still decides for installed libraries, for code that `--file` or `-c` gives, for a system call made by number, and for `fstat` in a static executable. A comparison there that matters only to a later
+member is missed. Python asks by name in every `os.path.exists`, so to clear nothing would refuse most Python models whose members' files are older than any other that they test.
 
 ## Test
 
-`check/bugs/times-2.sh`, which is expected to fail.
+The script `times_own_code` has the first case, which exited 0 without the fix. `check/bugs/times-2.sh` is now that case with the call made by number, and is expected to fail.
 
 ## Cost
 
-None.
+A model with such code is refused, until the lab touches its members' files, if it asks by name about an older replacing file and a newer one of the lab's. That is so even if it wants only their
+sizes, and for interpreters such as Perl and R, whose executables import `stat`. Plain Fortran and Python are not affected. Programs have one more field, within this round's format.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

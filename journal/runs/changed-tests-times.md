@@ -12,8 +12,6 @@ The two new tests were read, and not run. Neither seems to depend on the machine
 
 # Tests that changed with the fix of times-1
 
-Nobody has checked these yet.
-
 | test | change | why |
 | --- | --- | --- |
 | `TestAGivenFileIsNotTakenForTheLabsOwn` | A file that is a minute older than the lab's has its own time again. One that could be mistaken for the lab's is a second newer. Each is still one exact time. | There are no fresh copies. |
@@ -26,3 +24,19 @@ Nobody has checked these yet.
 | `check/bugs/break-client-2.sh`, `break-client-3.sh`, `replica-10.sh` | Each passes, and has given way to a test in `cmd/twinstep`. | They are fixed. |
 | the first two tests above | Their program's executable is no longer the file `a` that they replace. | That now fails a job (clients2-3). |
 | `TestKnownBugOutputsInsideAGivenFolderPreventACure` | Under a new name it also checks the cured member's result. | break-client-6 is fixed. |
+
+## The verdict of an independent tester
+
+On 8c6bdd8, from the differences. Each is as strict, with one remark. `replaced_file`, `replaced_in_order` and the cases of times-1 and break-final-1 now require a refusal where they required an answer. They
+still forbid the wrong answer, but the first two were not wrong: they record a use that is now turned away until the lab touches its files, which times-1 lists as a cost. The two tests of the kernel still require exact times and
+the same order. The three former known bugs check more than they did. The deleted scripts were not compared line by line with the tests that replace them. None seems to depend on the machine's speed.
+
+# Tests that changed with the fix of times-2
+
+Nobody has checked these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| the script `times_beyond_doubt` | Its model makes `stat` and `fstat` by number, as a stand-in for a library. Every command and answer is as it was. | A model whose own code imports `stat` is now refused in several of its cases. That is the cost of times-2. |
+| `check/bugs/times-2.sh` | The same change to its model. The old case is in `times_own_code`. | It shows what is left. |
+| `TestAJobWithANumberDoesNotPassForTheFolderOfTheOthers` | It runs its checks for a second path too. | break-client2-5. |

@@ -46,7 +46,7 @@ func (r *Receipt) CheckOutput(path string) (Match, error) {
 	}
 	for _, e := range jobs {
 		if r.OneJob || strings.HasSuffix(whole, "/"+e.Job) && !looksLikeAllOutputs(path, e, jobs) {
-			return Match{Path: path, Is: e.describe(), Jobs: []string{e.Job}, Resembles: anotherJobAmong(namesIn(path), e, jobs)}, e.checkOutput(path)
+			return Match{Path: path, Is: e.describe(), Jobs: []string{e.Job}, Resembles: anotherJobAmong(namesBelow(path), e, jobs)}, e.checkOutput(path)
 		}
 	}
 	return r.checkBatchFolder(path, jobs)
@@ -68,6 +68,16 @@ func namesIn(dir string) map[string]bool {
 	for _, entry := range inside {
 		names[strings.ToLower(entry.Name())] = true
 	}
+	return names
+}
+
+// namesBelow is [namesIn] at every depth, since the forged folders may as well lie in 2026/members.
+func namesBelow(dir string) map[string]bool {
+	names := map[string]bool{}
+	fs.WalkDir(os.DirFS(dir), ".", func(name string, _ fs.DirEntry, _ error) error {
+		names[strings.ToLower(path.Base(name))] = true
+		return nil
+	})
 	return names
 }
 
@@ -158,9 +168,13 @@ func (r *Receipt) checkOneFile(local, whole string, jobs []Entry) (Match, error)
 			if match.Is, match.Jobs = c.describe(), []string{c.Job}; c.name != "" {
 				match.Is = fmt.Sprintf("the file %s in %s", c.name, match.Is)
 			}
-			if first, _, _ := strings.Cut(c.name, "/"); strings.HasSuffix(whole, "/"+c.name) {
-				match.Resembles = anotherJobAmong(map[string]bool{strings.ToLower(first): true}, c.Entry, jobs)
+			names := map[string]bool{}
+			for name := c.name; name != "." && name != ""; name = path.Dir(name) {
+				if strings.HasSuffix(whole, "/"+path.Base(name)+c.name[len(name):]) {
+					names[strings.ToLower(path.Base(name))] = true
+				}
 			}
+			match.Resembles = anotherJobAmong(names, c.Entry, jobs)
 			return match, nil
 		}
 	}

@@ -13,7 +13,8 @@ import (
 // Every file has its own time, as after cp -p. But a lab that puts a member's file in the place of its own may mean a plain cp,
 // which makes that file the newest. Only the lab knows which: the older file may be a namelist that must beat a cache, or a cache that
 // must lose to a namelist. So a job fails if it learns that a replacing file is no newer than another of the lab's, unless a trial has
-// shown that the program does the same whichever of the two is newer.
+// shown that the program does the same whichever of the two is newer. A trial is of one job, so that counts only if nothing but
+// libraries can have asked for the times: see asks.go.
 
 // A Role is what a file with a time is to the lab.
 type Role uint8
@@ -42,6 +43,10 @@ type TimeTrials struct {
 	// Heeded says that the program heeds some times. Decisive says that it compares those of given files with the lab's.
 	Heeded   bool `json:"heeded,omitzero"`
 	Decisive bool `json:"decisive,omitzero"`
+	// Asks says that the lab's own code can ask for a time. Any job may then compare two, whatever a trial did.
+	Asks bool `json:"asks,omitzero"`
+	// Stamps has, in order, a checksum of the path, size and time of each file in the folder that has no entry.
+	Stamps []uint32 `json:"stamps,omitzero"`
 }
 
 var digits = regexp.MustCompile(`[0-9]+`)
@@ -66,7 +71,7 @@ func (t *TimeTrials) IsClear(l Look) bool {
 		list = t.Labs
 	}
 	_, found := slices.BinarySearch(list, l.checksum())
-	return found && !t.Decisive
+	return found && !t.Decisive && !t.Asks
 }
 
 // MayBeData reports whether one of the lab's files could be a cache, or what a cache is made from.
@@ -75,13 +80,18 @@ func (t *Tree) MayBeData(name string) bool {
 	return e.Kind == File && !e.Library && path.Ext(name) != ".pyc" && (Within(t.Folder, name) && Package(name) == "" || IsLabsOwn(name))
 }
 
+// MayBeCompared is [Tree.MayBeData] for a directory. Python asks for the times of those too, so they count only if the lab's code may.
+func (t *Tree) MayBeCompared(dir string) bool {
+	return t.Times.Asks && dir != t.Folder && Within(t.Folder, dir) && Package(dir+"/") == ""
+}
+
 // MaxLooks bounds what [Tree.Remember] keeps: four for the lab's machine, and for each input.
 const MaxLooks = 4 * 65
 
 // Remember adds a look to a job's earlier ones, or returns why the job must fail. Of those that are alike it keeps only the
 // oldest replacing file, and the newest of the lab's.
 func (t *Tree) Remember(earlier []Look, l Look) ([]Look, error) {
-	if ext := path.Ext(string(l.Path)); l.Role == Added || l.Role == Labs && ext == ".py" || ext == ".pyc" { // Python asks for the time of every module
+	if ext := path.Ext(string(l.Path)); l.Role == Added || l.Role == Labs && ext == ".py" && !t.Times.Asks || ext == ".pyc" { // Python asks for the time of every module
 		return earlier, nil
 	}
 	isClear, alike := t.Times.IsClear(l), -1
@@ -112,7 +122,9 @@ func (t *Tree) Remember(earlier []Look, l Look) ([]Look, error) {
 func (t *Tree) doubt(given, labs Look) error {
 	short := func(l Look) string { return strings.TrimPrefix(string(l.Path), t.Folder+"/") }
 	why := "and it heeds such times"
-	if !t.Times.Decisive {
+	if t.Times.Asks && !t.Times.Decisive {
+		why = "and its own code can compare such times"
+	} else if !t.Times.Decisive {
 		why = "and it asked for both times, " + UnaskedWords
 	}
 	return fmt.Errorf("its %.100q takes the place of the lab's, but is no newer than %.100q, %s: touch the given file if it should count as new, or else --hide the one that it replaces",

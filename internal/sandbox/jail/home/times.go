@@ -2,8 +2,10 @@ package home
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
@@ -33,14 +35,17 @@ func (t *Tree) TimeOf(name string, given folder.Info) (int64, Role) {
 	if given.IsOutput { // it has the time of its job, and the lab's copy of it that of the download
 		return changed, Added
 	}
-	name, e, err := t.labsAt(name)
+	real, e, err := t.labsAt(name)
 	if _, unasked := err.(Unasked); unasked {
+		if _, isLabs := slices.BinarySearch(t.Times.Stamps, stamp(name, given.Size, changed)); isLabs {
+			return changed, Labs
+		}
 		return changed, Replacing
 	} else if err != nil || e.Kind != File {
 		return changed, Added
 	}
 	if t.recorder != nil && e.Digest == nil && !e.Sent { // now, because this member's file may differ in size and the next one's not
-		e.Digest = DescribeFile(name).Contents.Append(nil)
+		e.Digest = DescribeFile(real).Contents.Append(nil)
 	}
 	const second = int64(time.Second)
 	if e.Size != given.Size || e.Time/second != changed/second {
@@ -54,6 +59,20 @@ func (t *Tree) TimeOf(name string, given folder.Info) (int64, Role) {
 		return (changed/second + 1) * second, Replacing
 	}
 	return changed, Labs
+}
+
+// A job of a batch file may be given one of the lab's files at its own path, though the trial never asked for it. That replaces nothing.
+func stamp(name string, size uint64, changed int64) uint32 {
+	return checksum(fmt.Sprint(name, "/", size, "/", changed))
+}
+
+// ScriptLine returns the #! line of the lab's file at a path, with its end, or nil.
+func (t *Tree) ScriptLine(name string) []byte {
+	_, e, err := t.labsAt(name)
+	if err != nil || !bytes.HasPrefix(e.Data, []byte("#!")) {
+		return nil
+	}
+	return bytes.SplitAfterN(e.Data, []byte("\n"), 2)[0]
 }
 
 // IsExecutable reports whether a given file is a copy of the program's executable, if that is known.

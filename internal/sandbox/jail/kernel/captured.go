@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -85,6 +86,39 @@ func (k *Kernel) checkExecutable() error {
 			return failure("it was given another %.100q than its program's, and a job cannot bring its own executable: make a program, or an exec, of each build", name)
 		}
 	}
+	return k.checkScripts()
+}
+
+// checkScripts does the same for a script. The job's own runs, but with the interpreter and the options of the lab's #! line.
+func (k *Kernel) checkScripts() error {
+	for _, script := range k.Home.Args[1:] {
+		if !strings.Contains(script, "/") {
+			continue
+		} else if !path.IsAbs(script) {
+			script = k.Home.Folder + "/" + script
+		}
+		abs, err := home.Follow(script, followLink, k.entry)
+		name, inFolder := k.folderName(abs)
+		if err != nil || !inFolder {
+			continue
+		}
+		info, err := k.Files.Stat(name)
+		if _, refused := err.(folder.Error); err != nil && !refused {
+			return err
+		} else if err != nil || info.Dir {
+			continue
+		}
+		line := k.Home.ScriptLine(script)
+		if line == nil {
+			continue
+		}
+		given := make([]byte, len(line))
+		if _, err := k.Files.ReadAt(name, given, 0); err != nil {
+			return err
+		} else if !bytes.Equal(given, line) {
+			return failure("it was given a %.100q with another #! line than its program's: name the interpreter in the command, or make a program of each script", name)
+		}
+	}
 	return nil
 }
 
@@ -96,7 +130,11 @@ func (k *Kernel) entry(abs string) (*home.Entry, error) {
 	if theirs := k.behindLink(abs); theirs != abs {
 		return &home.Entry{Kind: home.Link, Target: theirs}, nil
 	}
-	return k.captured(abs)
+	e, err := k.captured(abs)
+	if err != nil {
+		return e, err
+	}
+	return e, k.checkTwins(abs, e)
 }
 
 // A job that is given input/data has a directory called input, though the lab's may be a link to another disk.
@@ -124,6 +162,9 @@ func (k *Kernel) behindLink(abs string) string {
 	}
 	theirs := path.Join(dir, path.Base(abs))
 	own, _ := k.own(abs)
+	if k.wasGiven(abs) { // the lab's does not come back if the job removes it
+		return abs
+	}
 	if written, _ := k.own(theirs); own == nil && written != nil {
 		return theirs
 	}
@@ -383,7 +424,7 @@ func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.K
 	maps.Copy(kinds, captured)
 	if own != nil { // or else it has hidden nothing here
 		for _, name := range slices.Sorted(maps.Keys(kinds)) {
-			if _, err := k.Files.Stat(hidingMark(path.Join(dir, name))); err == nil {
+			if _, err := k.Files.Stat(hidingMark(path.Join(dir, name))); err == nil || dir != abs && k.wasGiven(path.Join(abs, name)) {
 				delete(kinds, name)
 			} else if err != folder.ErrNotExist {
 				return nil, nil, err
@@ -417,7 +458,7 @@ func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.K
 			kinds[name] = e.Kind
 		}
 	}
-	return slices.Sorted(maps.Keys(kinds)), kinds, nil
+	return slices.Sorted(maps.Keys(kinds)), kinds, k.checkListedTwins(abs, kinds)
 }
 
 // answerForHome turns what the tree has said into an answer for the program, or its failure.

@@ -67,6 +67,8 @@ func (k *Kernel) timeOf(f *openFile, byName bool) (timespec, error) {
 			l.Mount = info.Mount
 		} else if err == nil {
 			l.Time = info.Time
+		} else if f.Kind == directory && k.Home.MayBeCompared(string(l.Path)) {
+			l.Role = home.Labs
 		}
 	}
 	var err error

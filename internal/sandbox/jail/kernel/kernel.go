@@ -66,6 +66,8 @@ type Kernel struct {
 	running *thread // whose call is being answered
 	// forbidden is what [Kernel.Forbidden] last returned, unless the tables of memory may have changed since.
 	forbidden []image.Span
+	// links follow from the program alone, so they are no part of the state.
+	links []home.LinkedDirectory
 
 	// MostHeapBytes is the most of its heap that the program has had at once, since it started here.
 	MostHeapBytes uint64

@@ -462,6 +462,11 @@ func (k *Kernel) renameFile(abs, newAbs string) (err error) {
 	if f, err := k.find(newAbs); err == nil && f.Kind == directory {
 		return isDirectory
 	}
+	if f, err := k.find(abs); err == nil && k.Home.Times.Asks { // under its new name, nothing says whose time it has
+		if _, err := k.timeOf(f, true); err != nil {
+			return err
+		}
+	}
 	if err = k.takeOver(abs, moved); err == nil {
 		err = k.keepTime(name)
 	}

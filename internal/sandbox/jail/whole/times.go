@@ -73,8 +73,9 @@ type TimeTrial struct {
 
 // Run adds what it finds to the recorder's tree.
 func (t TimeTrial) Run(ctx context.Context) error {
+	t.Recorder.NoteAsks()
 	found, looks := &t.Recorder.Times, slices.Collect(maps.Values(t.Seen.looks))
-	if len(looks) < 2 || found.Decisive {
+	if len(looks) < 2 || found.Decisive || found.Asks && found.Heeded {
 		return nil
 	}
 	given, oldest, newest := 0, looks[0].Time, looks[0].Time
