@@ -96,9 +96,10 @@ it waits for. If those disks are gone for good, --lost lets it go on without the
 whatever only they held is lost. Read docs/recovery.md first, and never put --lost in
 a service file.
 
-A node notes what it has confirmed beside FILE or, if it cannot write there, in
-$XDG_STATE_HOME/twinstep or ~/.local/state/twinstep. If every disk is old or empty,
-the nodes see that from their notes, and wait. Keep that folder off the disk of DIR.`,
+A node notes what it has confirmed in DIR-notes, if that folder exists. Otherwise
+it does so beside FILE or, if it cannot write there, in $XDG_STATE_HOME/twinstep
+or ~/.local/state/twinstep. If every disk is old or empty, the nodes see that from
+their notes, and wait. Keep that folder off the disk of DIR.`,
 		Example: `  twinstep coordinator --config config/node-1.conf --data /var/lib/twinstep`,
 		Args:    cli.Arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -111,10 +112,7 @@ the nodes see that from their notes, and wait. Keep that folder off the disk of 
 					return cli.BadInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(cfg.Nodes)))
 				}
 			}
-			cfg.Lost, cfg.Programs, cfg.NoteFolders = lost, programs, []string{filepath.Dir(configFile)}
-			if path := cli.StateFile(cfg.CA.Pin(), ""); path != "" {
-				cfg.NoteFolders = append(cfg.NoteFolders, filepath.Dir(path))
-			}
+			cfg.Lost, cfg.Programs, cfg.NoteFolders = lost, programs, noteFolders(cfg, configFile, dataDir)
 			ctx, stop := cli.Interruptible(cmd.Context())
 			defer stop()
 			context.AfterFunc(ctx, stop) // so that a second signal kills at once
@@ -166,4 +164,18 @@ func startAgain(log *slog.Logger, damage error) {
 		err = syscall.Exec(binary, os.Args, os.Environ())
 	}
 	log.Error("cannot start again: the node stops, and its next start deals with the damage", "error", err)
+}
+
+// noteFolders lists where a node may keep its notes, the best first. The service's folder is
+// known by its name, so that a start by hand, which lacks the service's variables, uses the same notes.
+func noteFolders(cfg *config.Config, configFile, dataDir string) (folders []string) {
+	dataDir, _ = filepath.Abs(dataDir)
+	if info, err := os.Stat(dataDir + "-notes"); err == nil && info.IsDir() {
+		folders = append(folders, filepath.Join(dataDir+"-notes", "twinstep"))
+	}
+	folders = append(folders, filepath.Dir(configFile))
+	if path := cli.StateFile(cfg.CA.Pin(), ""); path != "" {
+		folders = append(folders, filepath.Dir(path))
+	}
+	return folders
 }

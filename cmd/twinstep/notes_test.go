@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -353,4 +354,98 @@ func at(s *site, text, address string) string {
 	s.must(err)
 	token.Nodes = []string{address}
 	return token.String()
+}
+
+func TestNodesThatAllNameEachOtherAsLostWaitForTheNewestDisk(t *testing.T) {
+	s := newSite(t, 3)
+	s.north.Kill()
+	s.south.Kill()
+	first, last := s.Coordinators[:2], s.Coordinators[2]
+	s.must(s.write(s.Client))
+	s.startEveryNode()
+	s.healthy()
+	for _, node := range first {
+		node.Kill()
+		s.must(node.CopyDisk())
+	}
+	s.startEveryNode()
+	east := s.joinToken("east")
+	s.startEveryNode()
+	s.healthy() // so the last node's disk has the token
+	last.Kill()
+	for _, node := range first {
+		s.must(node.RollBack())
+	}
+	for _, node := range first {
+		s.must(node.Start("--lost", "1,2,3"))
+	}
+	c := s.stranger()
+	s.must(s.Until(t.Context(), "both nodes to wait for the last", func() (bool, error) {
+		waiting := 0
+		for _, node := range c.Nodes(t.Context()) {
+			if node.Status.GetState() == pb.NodeState_NODE_STATE_LEADER {
+				return false, errors.New("they have gone on without the newest disk")
+			}
+			if strings.Contains(node.Status.GetWaitingBecause(), "may be the newest") {
+				waiting++
+			}
+		}
+		return waiting == 2, nil
+	}))
+	s.must(last.Start("--lost", "1,2,3"))
+	s.healthy()
+	s.twinstep("verdicts", "--token", east)
+}
+
+// withStateHome restarts a lone node with a state folder of its own.
+func (s *site) withStateHome(folder string) *local.Process {
+	if _, err := exec.LookPath("env"); err != nil {
+		s.t.Skip(err)
+	}
+	s.north.Kill()
+	s.south.Kill()
+	old := s.Coordinators[0]
+	node := local.Command("env", filepath.Dir(old.Disk()), "", "XDG_STATE_HOME="+folder, "twinstep", "coordinator", "--config", filepath.Join(s.dir, "config", "node-1.conf"))
+	old.Kill()
+	s.Coordinators[0] = node
+	s.must(node.Start(), s.write(s.Client))
+	return node
+}
+
+func TestANodeServesAndGoesOnNotingWhenItsConfigurationIsMovedAway(t *testing.T) {
+	s := newSite(t, 1)
+	node, keys := s.withStateHome(filepath.Join(s.dir, "home")), filepath.Join(s.dir, "config")
+	s.must(node.CopyDisk(), os.Rename(keys, keys+"-safe"), s.write(s.Client))
+	s.must(node.RollBack(), os.Rename(keys+"-safe", keys), node.Start())
+	s.awaitRefusal("the disks are old")
+}
+
+func TestANodeThatCannotWriteItsNotesSaysSo(t *testing.T) {
+	s := newSite(t, 1)
+	file, loop := filepath.Join(s.dir, "file"), filepath.Join(s.dir, "loop")
+	s.must(os.WriteFile(file, nil, 0o600))
+	s.withStateHome(file)
+	notes, err := filepath.Glob(filepath.Join(s.dir, "config", "*.note"))
+	s.must(err, os.Symlink(notes[0], loop), os.Rename(loop, notes[0]))
+	c := s.stranger()
+	c.Timeout = time.Second
+	s.must(s.Until(t.Context(), "the node to say that it cannot note", func() (bool, error) {
+		return s.write(c) != nil && strings.Contains(s.Client.Nodes(t.Context())[0].Status.GetOutage(), "notes"), nil
+	}))
+}
+
+// The service names its folder in a variable, which a start by hand lacks.
+func TestAStartByHandWithLostChangesTheNotesOfTheService(t *testing.T) {
+	s := newSite(t, 1)
+	s.north.Kill()
+	s.south.Kill()
+	node := s.Coordinators[0]
+	node.Kill()
+	s.must(s.loseNotes(), os.Mkdir(node.Disk()+"-notes", 0o700), node.Start(), s.write(s.Client), node.Wipe())
+
+	byHand := filepath.Join(t.TempDir(), "node.conf")
+	text, err := os.ReadFile(filepath.Join(s.dir, "config", "node-1.conf"))
+	s.must(err, os.WriteFile(byHand, text, 0o600), node.Start("--config", byHand, "--lost", "1"), s.write(s.stranger()))
+	s.startEveryNode()
+	s.must(s.write(s.stranger()))
 }

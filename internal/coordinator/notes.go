@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/offdisk"
@@ -84,7 +85,9 @@ func (n *node) keepNotes(ctx context.Context) {
 		if err != nil && !failing {
 			n.log.Error("this node answers no call until it can write its notes", "error", err)
 		}
-		failing = err != nil
+		if failing = err != nil; failing {
+			n.outages.Failed(outage.Noting, err)
+		}
 	}
 }
 

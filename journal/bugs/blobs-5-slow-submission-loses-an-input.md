@@ -49,4 +49,4 @@ An independent tester, on 36fe3e0, reran the script, which passed. On three node
 in one run, and frozen for 12 s in another. The first input then had two objects. Everything was aged by three hours, and a drop asked for a sweep.
 Both times the batch was confirmed with both inputs in the bucket. The renewal without a bucket, and what is left above, were only read.
 
-The second fix: Not yet made.
+The second fix: An independent tester only read it, on 8c6bdd84, and found nothing. Its pin begins after half an hour, which was not waited for.

@@ -29,4 +29,5 @@ A node that crashes during the probe leaves an object of 26 bytes.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, reran the script, which passed, and a backup then succeeded with the refused object still there. Next the store refused every object that it had, the program's too,
+for a short while. The download failed, and worked again afterwards. No object was deleted. A refusal long enough for the program to be called lost was not tried. Nothing was found.

@@ -29,4 +29,4 @@ One more field in a report.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, reran the script, and the new node stopped with the reason. Growth and restores were only read. Nothing was found.

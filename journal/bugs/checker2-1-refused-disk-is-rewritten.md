@@ -26,4 +26,5 @@ The log's store is opened twice at each start.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, reran the script, which passed. The directories of killed nodes of ace4183 and 7d183a9 were refused, and no file in them changed.
+Each of the five files of a follower's log store was also spoilt, cut short and removed. In all 15 cases the node came back as a follower. Nothing was found.

@@ -63,3 +63,4 @@ and it set aside every other file, the user's own included (replica-7).
 That list also revoked volunteers for good ([operator2-3](operator2-3-restore-revoked-volunteers.md)).
 
 The second fix: an independent tester of the operator's procedures found that a restore took in a rehearsal's list from the bucket ([operator2-8](operator2-8-rehearsal-took-over-a-restore.md)).
+Another, on 8c6bdd84, revoked `admin.token` after a backup, and restored that as a user with no list. It stayed revoked, and its successor worked through two more restores, and in a cluster that was founded afresh with `--lost`.

@@ -16,7 +16,7 @@ All that a node knew was on its disk. The earlier fixes, [promises-8](promises-8
 ## Fix
 
 A node notes its ledger's history and last applied entry in a file outside its data directory. It does so before each answer, and every second, so one machine's note is
-enough. The file is beside the configuration, or else in the user's state folder. At the vote gate the notes travel with the reports, and the nodes wait for the operator if:
+enough. The file is in `DIR-notes` if that exists, or beside the configuration, or else in the user's state folder. At the vote gate the notes travel with the reports, and the nodes wait for the operator if:
 
 - no log reaches a note. That covers the copy from before the growth too.
 - every disk is empty, and a node has a note, or `init` was over a day ago. The second needs no note, so it covers new machines.
@@ -51,4 +51,13 @@ The service has a second state folder, and the StatefulSet a second volume, for 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, killed every node at once under load, 72 times for a lone node and 56 times for three. Of the three, one came back empty, old or without its note in three rounds of four.
+No start was refused, and none of 3,201 confirmed batches was lost. These worked as the documents say: restores, growth, replacing each disk in turn, a lost majority, a rehearsal at other addresses, a late
+first start with `--lost`, and a node of three whose note hung. Three things did not:
+
+- The advised `--lost 1,2,3` [gave up a batch that one disk still had](break-storage2-1-lost-dropped-the-newest-disk.md).
+- A node [answered no call once its configuration had been moved away](break-storage2-2-configuration-moved-away.md).
+- After a start by hand with `--lost`, [the service still refused the disk](break-storage2-3-lost-by-hand.md).
+
+systemd and Kubernetes were not run. Two leads were only read. A note beside a configuration on a tmpfs is lost at each reboot, with no warning. And the note of a restored
+ledger counts only on a node that has a disk from before the restore, so it stops nothing if that node's disk is empty and the others have lost their notes.

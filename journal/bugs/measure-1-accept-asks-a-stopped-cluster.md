@@ -27,4 +27,4 @@ None to the system. CI takes a few seconds longer.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, ran `measure/accept smoke`. It passed, with 22 faults. Nothing was found.

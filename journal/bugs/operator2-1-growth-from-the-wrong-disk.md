@@ -27,4 +27,5 @@ A lone node's mark is about 80 bytes longer. The first such mark that a grown cl
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, reran the script with an old disk, and the nodes served nothing. A lone node that had been restored twice then grew to three. Its user and its
+workers had marks from before, and none of those stopped it. Nothing was found.

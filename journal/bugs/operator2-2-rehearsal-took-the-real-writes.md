@@ -26,4 +26,5 @@ Two tokens of one user that list different addresses no longer learn from each o
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, reran the script, which passed. A cluster of three was also rehearsed at three other addresses, and one user wrote to both in turn. Each write
+reached its own cluster, and the real one started again. Nothing was found. `cluster nodes` changes one address at a time, so such a rehearsal takes three calls of it.

@@ -27,4 +27,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, reran the script, which passed. The change was otherwise only read, and nothing was found.

@@ -29,4 +29,4 @@ If one backup is restored twice, the second time on new machines at new addresse
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, reran the script, which passed. The rest was only read. The sweep and the scrub leave the lists in the bucket alone. Nothing was found.

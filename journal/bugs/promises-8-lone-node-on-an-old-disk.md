@@ -56,4 +56,4 @@ Its verdict on "What is left": for an old disk the argument holds, and no fix is
 cluster could refuse to be founded without a flag, at the price that one command no longer serves every start. What is exposed is a write
 with `admin.token` from a user who has no mark.
 
-The second fix: Not yet made.
+The second fix: see [known-44](known-44-notes-off-the-disk.md#attempt-to-break-it).

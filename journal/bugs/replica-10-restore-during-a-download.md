@@ -28,4 +28,4 @@ One more call for each page of a download.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, reran the script, which passed. The paths of `job --out` and of later pages were only read. Nothing was found.

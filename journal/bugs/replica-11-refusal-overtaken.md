@@ -26,4 +26,4 @@ One more read of the ledger for each call that has an id.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester only read it, on 8c6bdd84, and found nothing. The race was not staged on real processes.

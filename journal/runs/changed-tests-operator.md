@@ -15,4 +15,5 @@ suspension can take the last honest machines away. The nights with no operator k
 
 ## Verdict of an independent check
 
-Not yet made.
+An independent tester read the change. It takes two rescues away and adds one way to fail. The limit that went counted only those rescues, so none is now allowed where
+one night in twenty was. It is stricter. The tester did not run the nights.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 )
@@ -35,6 +36,8 @@ func (m *Monitor) unready(status replica.Status) string {
 		return "catching up"
 	case status.SlowDisk:
 		return "its disk is much slower than the others'"
+	case m.Outages.Any(outage.Noting):
+		return "it cannot write its notes"
 	case !status.InTouch:
 		return "out of touch with a leader"
 	}

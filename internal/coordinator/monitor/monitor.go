@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/sandbox"
@@ -40,7 +41,7 @@ type Monitor struct {
 		BucketDown() bool
 	}
 	Fleet   interface{ Size() int }
-	Outages interface{ Summary() string }
+	Outages *outage.Tracker
 	Leader  interface {
 		// Census fails unless this node leads.
 		Census() (present map[uint32]uint32, heldUp, shortOfWeight int, err error)

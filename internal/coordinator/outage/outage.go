@@ -44,6 +44,9 @@ type Task struct {
 // Storing is keeping a new blob: on this node's disk, and on a majority or in the bucket.
 var Storing = Task{verb: "store large outputs"}
 
+// Noting is writing the notes that a node keeps off its disk. Without that it answers no call.
+var Noting = Task{verb: "write its notes"}
+
 // Fetching is getting a copy of a blob that the ledger names.
 func Fetching(digest []byte) Task { return Task{"fetch blob", string(digest)} }
 

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/storage/durable"
@@ -22,13 +24,16 @@ const noteSuffix = ".note"
 // Notes are one node's files. They are written in one folder, and looked for
 // in all, since the node may have been run by another user before.
 type Notes struct {
-	own   string // a path without its suffix, or "" if no folder can be written
-	paths []string
+	paths []string // without a suffix
+
+	mu    sync.Mutex
+	own   string            // one of them, or "" if no folder can be written
+	texts map[string][]byte // by suffix, what was last read or written
 }
 
 // Find takes the first of the folders that can be written and is not in dataDir.
 func Find(folders []string, dataDir, name string) *Notes {
-	n := new(Notes)
+	n := &Notes{texts: map[string][]byte{}}
 	for _, folder := range folders {
 		if inside(folder, dataDir) {
 			continue
@@ -91,6 +96,8 @@ func overwrite(path string, text []byte) error {
 
 // Path returns the file that [Notes.Write] writes, or "" if there is none.
 func (n *Notes) Path() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if n.own == "" {
 		return ""
 	}
@@ -101,15 +108,12 @@ func (n *Notes) Path() string {
 func (n *Notes) Read() ([]byte, error) { return n.ReadFile(noteSuffix) }
 
 // Write durably replaces the note, which is short. It costs one fsync.
-func (n *Notes) Write(text []byte) error {
-	if n.own == "" {
-		return nil
-	}
-	return overwrite(n.Path(), text)
-}
+func (n *Notes) Write(text []byte) error { return n.WriteFile(noteSuffix, text) }
 
 // ReadFile returns the newest file that has this suffix and is not blank, or nil.
 func (n *Notes) ReadFile(suffix string) (newest []byte, _ error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	var written time.Time
 	for _, path := range n.paths {
 		text, err := os.ReadFile(path + suffix)
@@ -121,13 +125,48 @@ func (n *Notes) ReadFile(suffix string) (newest []byte, _ error) {
 			newest, written = text, info.ModTime()
 		}
 	}
+	if newest != nil {
+		n.texts[suffix] = newest
+	}
 	return newest, nil
 }
 
-// WriteFile durably replaces the file that has this suffix.
+// WriteFile durably replaces the file that has this suffix. If the folder fails, as when
+// the operator has put the configuration away, all the files move to the next one that works.
 func (n *Notes) WriteFile(suffix string, text []byte) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if n.own == "" {
 		return nil
 	}
-	return errors.Join(durable.Replace(n.own+suffix, text, 0o600), durable.SyncDir(filepath.Dir(n.own)))
+	n.texts[suffix] = text
+	err := write(n.own, suffix, text)
+	if err == nil {
+		return nil
+	}
+	next := slices.Index(n.paths, n.own) + 1
+	for _, path := range slices.Concat(n.paths[next:], n.paths[:next]) {
+		if n.writeAll(path) == nil {
+			n.own = path
+			return nil
+		}
+	}
+	return err
+}
+
+func (n *Notes) writeAll(path string) error {
+	err := reserve(path + noteSuffix)
+	for suffix, text := range n.texts {
+		if err == nil {
+			err = write(path, suffix, text)
+		}
+	}
+	return err
+}
+
+func write(path, suffix string, text []byte) error {
+	if suffix == noteSuffix {
+		return overwrite(path+suffix, text)
+	}
+	return errors.Join(durable.Replace(path+suffix, text, 0o600), durable.SyncDir(filepath.Dir(path)))
 }
