@@ -25,6 +25,10 @@ either is that batch.
 A lost directory's times are lost with it, so a copy with other times is another blob, and cannot take its place. `submit` now refuses, and says to copy
 with `cp -a`, or to use a new name. The lab loses no data, but must run the batch's remaining jobs as a new batch. A fix would keep the times in
 a second blob beside the contents, which every reader of a mount would have to learn. It was not tried.
+
+A smaller way was tried only as an experiment. From a copy with other times, and a list of the old ones, `pack.Catalogue` made the lost pack again, byte for byte, for 3 files and for 1,000.
+The list takes 8 bytes for each name. What is missing is a place for it that outlives the blob, such as the mount of the first job that has the pack, and the coordinator's part in storing the result.
+That changes the ledger's records and every task that holds such a mount, and was not built.
 `TestKnownBugALostDirectoryIsBroughtBackByACopyWithOtherTimes` shows it.
 
 ## Test

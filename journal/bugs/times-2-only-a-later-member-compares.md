@@ -36,7 +36,7 @@ The script `times_own_code` has the first case, which exited 0 without the fix. 
 ## Cost
 
 A model with such code is refused, until the lab touches its members' files, if it asks by name about an older replacing file and a newer one of the lab's. That is so even if it wants only their
-sizes, and for interpreters such as Perl and R, whose executables import `stat`. Plain Fortran and Python are not affected. Programs have one more field, within this round's format.
+sizes, and for interpreters such as Perl and R, whose executables import `stat`. The files must be newer by a whole second. Plain Fortran and Python are not affected. Programs have one more field, within this round's format.
 
 ## Attempt to break it
 
