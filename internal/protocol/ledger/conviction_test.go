@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -143,6 +144,16 @@ func TestAColluderThatOneLabHasExposedClearsNoRecallInAnother(t *testing.T) {
 	}
 	if job := y.finish(y.Job(id), pool); !ledger.Alarmed(y.Store, id) {
 		t.Errorf("there is no alarm on %s", Describe(job))
+	}
+}
+
+func TestEveryLabsReportShowsOwnersThatOneLabHasExposedAsSuspended(t *testing.T) {
+	y := newYard(t)
+	id := ledger.IDOf(y.finish(y.longJobIn("ocean:"), y.join("north", "n", unseen), y.join("south", "s", unseen)))
+	y.exposeInIce()
+	r := report.Gather(y.Store, ledger.ReadBatchByID(y.Store, id.Batch))
+	if len(r.Workers) != 2 || r.Workers[0].Standing != "suspended" || r.Workers[1].Standing != "suspended" {
+		t.Errorf("the other lab's report is %v", r)
 	}
 }
 

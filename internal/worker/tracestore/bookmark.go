@@ -26,7 +26,15 @@ const (
 // Save makes what has been written so far outlive a power loss, as an unfinished
 // trace that [Open] will find. A saved trace file's [File.Seal] is as durable.
 func (t *File) Save(task *pb.Task, p *pb.Progress) error {
-	// The buffer stays as it is, so that writes stay aligned.
+	// The bookmark goes last: until the sync, the file might be an earlier trace.
+	if t.sync(); t.writeFail == nil {
+		t.writeFail = t.writeBookmark(task, p)
+	}
+	return t.writeFail
+}
+
+// sync makes the disk hold what has been written, and nothing after it. The buffer stays as it is, so that writes stay aligned.
+func (t *File) sync() {
 	if t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
 	}
@@ -34,11 +42,6 @@ func (t *File) Save(task *pb.Task, p *pb.Progress) error {
 		t.sizeBytes = t.flushed + int64(len(t.buffer))
 		t.writeFail = errors.Join(t.f.Truncate(t.sizeBytes), t.f.Sync())
 	}
-	// The bookmark goes last: until the sync, the file might be an earlier trace.
-	if t.writeFail == nil {
-		t.writeFail = t.writeBookmark(task, p)
-	}
-	return t.writeFail
 }
 
 func (t *File) writeBookmark(task *pb.Task, p *pb.Progress) error {
@@ -89,7 +92,7 @@ func (s *Store) Resume(trace *Trace) (*File, error) {
 		return nil, err
 	}
 	end := headBytes + trace.traceFileBytes
-	t := &File{traceStore: s, file: trace.file, f: f, flushed: end - end%bufferBytes}
+	t := &File{traceStore: s, file: trace.file, f: f, flushed: end - end%bufferBytes, justResumed: true}
 	t.buffer = buffers.Get().(*[bufferBytes]byte)[:end-t.flushed]
 	if _, err := f.ReadAt(t.buffer, t.flushed); err != nil {
 		t.Discard()

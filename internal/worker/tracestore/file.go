@@ -24,6 +24,8 @@ type File struct {
 	flushed   int64  // bytes in the file, counting its head
 	buffer    []byte // the bytes after those; nil if sealed
 	writeFail error
+	// justResumed lasts until the first append.
+	justResumed bool
 }
 
 // Blank returns an empty trace file. The caller must Seal or Discard it, or Save
@@ -65,6 +67,12 @@ func (t *File) Size() int64 { return t.flushed + int64(len(t.buffer)) - headByte
 
 // Write appends p.
 func (t *File) Write(p []byte) (n int, err error) {
+	// By now a resumed run has cut the file back to a checkpoint, and noted that there. If a crash undid either, and
+	// kept a later checkpoint, the run would be repeated with another history, and its worker could convict itself.
+	if t.justResumed {
+		t.justResumed = false
+		t.sync()
+	}
 	for n < len(p) && t.writeFail == nil {
 		end := len(t.buffer)
 		copied := copy(t.buffer[end:bufferBytes], p[n:])

@@ -195,3 +195,27 @@ func TestASavedTraceFileIsFoundAfterACrashAndCarriesOn(t *testing.T) {
 		traceFile.Close()
 	}
 }
+
+func TestAResumedRunsCutAndNoteAreOnTheDiskBeforeItGoesOn(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := tracestore.Open(dir)
+	first := must(s.Blank())
+	must(first.Write([]byte("checkpoint, and an old tail")))
+	must(0, first.Save(&pb.Task{Attempt: 1}, &pb.Progress{}))
+	first.Close()
+
+	s, traces := tracestore.Open(dir)
+	second := must(s.Resume(traces[0]))
+	must(0, second.Truncate(int64(len("checkpoint"))))
+	must(second.WriteAt([]byte("noted"), 0))
+	must(second.Write([]byte("more")))
+	second.Close() // as in a crash, its buffer is lost
+
+	s, traces = tracestore.Open(dir)
+	third := must(s.Resume(traces[0]))
+	defer third.Close()
+	left := make([]byte, third.Size())
+	if must(third.ReadAt(left, 0)); string(left) != "notedpoint" {
+		t.Errorf("the disk has %q", left)
+	}
+}
