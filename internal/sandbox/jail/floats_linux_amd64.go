@@ -23,7 +23,10 @@ func (p *Process) Floats() (FloatRegisters, error) {
 	err := p.readFloats()
 	f := floatsIn(p.xsave)
 	// Most instructions leave the condition codes undefined, so processors may differ in them. A program
-	// that is about to read them has set them, or else would get the difference into its state anyway.
+	// that is about to read them has set them, or else does not pass the checking translation.
+	if err == nil && p.copies != nil && p.copies.HasUndefinedX87Codes() && p.program.image.MayReadX87Codes(p.Regs.Rip) {
+		return f, unsure("it may be about to read the x87's condition codes while they are undefined")
+	}
 	if f.X87Status&x87ConditionCodes != 0 && !p.program.image.MayReadX87Codes(p.Regs.Rip) {
 		f.X87Status &^= x87ConditionCodes
 	}

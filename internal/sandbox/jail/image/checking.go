@@ -11,7 +11,7 @@ import (
 // result does not follow from its state. Honest machines are alike up to there, so it does not matter which of them checks.
 //
 //   - An instruction that pinning should have replaced, or that shows the host's segments or flags.
-//   - A test of a flag that the manuals leave undefined. The copies keep track of those.
+//   - A test of a flag that the manuals leave undefined. The copies keep track of those, and of the x87's (x87codes.go).
 //   - A use of the usual translator's memory. This translator lies elsewhere, so that faults.
 
 // checkingAddr is between the heap and the stack. A program that touches it crashes on every worker.
@@ -215,6 +215,11 @@ func (r *run) check(i instruction, endsBlock bool) {
 			return
 		}
 		use.reads |= stubEntry
+	}
+	if readsX87Codes(i.decoded) && Find(r.img.pinStubs, i.addr) >= 0 {
+		use.reads |= stubEntry
+	} else {
+		r.checkX87(i)
 	}
 	for bit := range flagBits {
 		if flag := flagSet(1) << bit; use.reads&r.undefined&flag != 0 {

@@ -87,7 +87,7 @@ func (o *Object) unwoundFunctions() (functions []Span) {
 func (s stretch) sweep(sites []site) []site {
 	const near, mostNonsenseInCode = 128, 3
 	tableEnd, first, settled, nonsense := 0, len(sites), len(sites), 0
-	usesFutex := false
+	usesFutex, setsCodes := false, false
 	for at := 0; at < s.size && len(sites) < maxSites; {
 		code, addr := s.code[at:s.size], s.addr+uint64(at)
 		d := decodeAt(code, 0)
@@ -111,14 +111,21 @@ func (s stretch) sweep(sites []site) []site {
 		case at >= tableEnd:
 			if r := remedyFor(d, code); r != nil {
 				sites = append(sites, site{addr: addr, remedy: r})
+				setsCodes = setsCodes || r == x87Function
+			} else if s.isFunction && isPlainStatus(d) {
+				sites = append(sites, site{addr: addr, remedy: x87Status})
 			}
 		}
+		setsCodes = setsCodes || setsX87Codes(d)
 		if usesFutex = usesFutex || loadsFutexNumber(d, code); at >= tableEnd {
 			if r := cmp.Or(s.turnRemedy(d, at, usesFutex), s.spellingRemedy(d, at)); r != nil {
 				sites = append(sites, site{addr: addr, remedy: r})
 			}
 		}
 		at += max(d.length, 1)
+	}
+	if setsCodes {
+		return sites[:first+len(slices.DeleteFunc(sites[first:], func(s site) bool { return s.remedy == x87Status }))]
 	}
 	return sites
 }

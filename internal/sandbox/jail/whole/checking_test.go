@@ -24,6 +24,7 @@ func TestACheckedStepStopsAtAllThatMayDifferBetweenMachines(t *testing.T) {
 	for deed, want := range map[string]string{
 		"rdrand": "it ran rdrand", "cpuid": "it ran cpuid", "pushf": "pushf", "segment": "segment register", "read": "no part of its state",
 		"flag": "undefined", "far flag": "undefined", "no shift": "undefined", "no string": "undefined", "shr": "undefined",
+		"x87 codes": "undefined", "hidden x87 codes": "undefined", "fxam": "", "exceptions": "",
 		"": "", "shift": "", "sar": "", "carry": "", "remainder": "",
 	} {
 		for _, p := range []*Program{automatic, named} {
@@ -57,13 +58,10 @@ func TestAProgramNeverSeesAPartialRemainder(t *testing.T) {
 	}
 }
 
-// An addition leaves three of them undefined, so another kind of processor may give other ones.
-func TestKnownBugACheckedStepReadsUndefinedX87Codes(t *testing.T) {
-	known.Failing(t, "known-35")
-	job := newJob(chunk.Map{}, "x87 codes")
-	job.Checking = true
-	if _, err := digestOfSteps(start(t, compileThreaded(t, "testdata/hides.c"), job)); !errors.Is(err, program.ErrUnrepeatable) {
-		t.Errorf("it was not stopped: %v", err)
+func TestAProgramThatAsksForTheX87sExceptionsGetsNoUndefinedCodes(t *testing.T) {
+	m := start(t, compileThreaded(t, "testdata/hides.c"), newJob(chunk.Map{}, "exceptions"))
+	if err := finish(m); err != nil || read(t, m, "stdout") != "4 4\n0\n" {
+		t.Errorf("it printed %q: %v", read(t, m, "stdout"), err)
 	}
 }
 

@@ -10,6 +10,10 @@
 
 __attribute__((noipa)) void advance(void) { fflush(stdout), fflush(stderr); }
 
+/* Like fetestexcept, these do not set the x87's condition codes themselves. */
+__attribute__((noipa)) unsigned short status_in_register(void) { unsigned short s; __asm__ volatile("fnstsw %0" : "=a"(s)); return s; }
+__attribute__((noipa)) void status_in_memory(unsigned short *s) { __asm__ volatile("fnstsw %0" : "=m"(*s)); }
+
 int main(int argc, char **argv) {
 	const char *deed = argc > 1 ? argv[1] : "";
 	unsigned long kept = 0;
@@ -30,6 +34,15 @@ int main(int argc, char **argv) {
 	DEED("shr", "mov $40, %%eax; shr $3, %%rax; setle %%al");
 	DEED("carry", "imul %%eax, %%eax; inc %%eax; jmp 1f; 1: setbe %%al");
 	DEED("x87 codes", "fld1; fadd %%st(0); fnstsw %%ax; fstp %%st(0)");
+	DEED("hidden x87 codes", "fld1; fadd %%st(0);" HIDDEN("0xdf, 0xe0") "fstp %%st(0)");
+	DEED("fxam", "fld1; fxam; jmp 1f; 1: fnstsw %%ax; fstp %%st(0)");
+	if (!strcmp(deed, "exceptions")) {
+		unsigned short status;
+		/* It divides by zero. This processor may keep the codes of fxam over the last instructions, and another may not. */
+		__asm__ volatile("fld1; fldz; fdivr %st(1), %st; fxam; fstp %st(0); fstp %st(0)");
+		status_in_memory(&status);
+		printf("%x %x\n", status, status_in_register());
+	}
 	if (!strcmp(deed, "reciprocal")) {
 		float x = 3;
 		__asm__ volatile("rcpss %0, %0" : "+x"(x));
