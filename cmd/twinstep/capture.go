@@ -505,8 +505,8 @@ func (c *executableCheck) announce() {
 	if c.seen.Exited && len(c.seen.Scratch) > 0 {
 		c.say("Warning: it leaves files in /tmp, which are not outputs and are lost when the job ends: %.500s.", strings.Join(c.seen.Scratch, ", "))
 	}
-	if len(tree.Refused) > 0 {
-		c.say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(tree.Refused, ", "))
+	if refused := slices.DeleteFunc(slices.Clone(tree.Refused), tree.IsInPythonsFirstPackage); len(refused) > 0 {
+		c.say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(refused, ", "))
 	}
 }
 

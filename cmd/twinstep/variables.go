@@ -22,6 +22,13 @@ import (
 // sessionVariables are set for every user, and most installed software mentions them.
 const sessionVariables = `^(HOME|(OLD)?PWD|PATH|SHELL|SHLVL|TERM|COLORTERM|USER|LOGNAME|HOSTNAME|LANG(UAGE)?|LC_\w+|TMPDIR|DISPLAY|EDITOR|PAGER|MAIL|XDG_\w+|SSH_\w+)$`
 
+// harmlessVariables are read by installed software, and say nothing that a job could use. It has one core of the jail's own kind,
+// and no network or terminal. The rest are about speed, buffers and reports of errors.
+const harmlessVariables = `^(\w+_(NUM|MAX)_THREADS|(G?OMP|KMP|MKL|OPENBLAS|GOTO|BLIS|NPY|NUMPY|NVPL|CUDA|MALLOC|LD)_\w+|GLIBC_TUNABLES|` +
+	`(?i:\w+_proxy)|SSL_CERT_\w+|\w+_CA_(BUNDLE|CERTS)|OPENSSL_\w+|HDF5_USE_FILE_LOCKING|` +
+	`(NO|FORCE)_COLOR|COLUMNS|LINES|TERMINFO\w*|MPLBACKEND|VIRTUAL_ENV|CONDA_\w+|` +
+	`PYTHON(UNBUFFERED|FAULTHANDLER|STARTUP|WARNINGS|NOUSERSITE|PYCACHEPREFIX|BREAKPOINT)|GFORTRAN_UNBUFFERED_\w+|RUST_(LIB_)?BACKTRACE)$`
+
 // stayingHere has the names of the variables that are set here, and that a job does not get. It says which are set for every user.
 func stayingHere(tree *home.Tree) (isCommon map[string]bool) {
 	isSession, isName := regexp.MustCompile(sessionVariables), regexp.MustCompile(`^_*[A-Za-z]\w*$`)
@@ -79,12 +86,10 @@ func (c *executableCheck) withheldVariables() (all, settings []string) {
 			}
 		}
 	}
-	// What the trial has read is the model's own setting, unless installed software knows of it. The dynamic linker reads all of LD_*.
+	// What the trial has read may matter to a later member, whether the model has read it or installed software.
+	isHarmless := regexp.MustCompile(harmlessVariables)
 	for _, name := range c.recorder.ReadVariables {
-		holds := func(path string) bool {
-			return !home.IsLabsOwn(path) && bytes.Contains(tree.Entries[path].Data, []byte(name))
-		}
-		if found[name] = true; !slices.Contains(settings, name) && !strings.HasPrefix(name, "LD_") && !slices.ContainsFunc(tree.Sent(), holds) {
+		if found[name] = true; !slices.Contains(settings, name) && (!isHarmless.MatchString(name) || name == "LD_PRELOAD") {
 			settings = append(settings, name)
 		}
 	}
@@ -97,7 +102,7 @@ func (c *executableCheck) refuseWithheldSettings() error {
 	if len(c.withheldSettings) == 0 {
 		return nil
 	}
-	return cli.Exit(fmt.Errorf("its files or arguments mention these variables, which are set here and would not travel: %s", strings.Join(c.withheldSettings, ", ")), cli.ExitBadInput,
+	return cli.Exit(fmt.Errorf("it reads these variables, or its files or arguments mention them. They are set here and would not travel: %s", strings.Join(c.withheldSettings, ", ")), cli.ExitBadInput,
 		fmt.Sprintf("Give `--env %s` if workers may read its value. If the model does not need it, put `env -u %[1]s` before twinstep.", c.withheldSettings[0]))
 }
 

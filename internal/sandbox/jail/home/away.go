@@ -16,7 +16,7 @@ type Away struct {
 	// Names has, in order, the checksums of the names in it. A job may not use a path that begins with one.
 	Names []uint32 `json:"names,omitzero"`
 	// Tried has, in order, those of the paths that it may use all the same, since the trial did. Each is missing in the lab's home too,
-	// or begins with a dot. Installed software looks for many of those, as Python does for ~/.local.
+	// or is one of those that installed software keeps for itself.
 	Tried []uint32 `json:"tried,omitzero"`
 }
 
@@ -77,10 +77,34 @@ func (r *Recorder) noteAway(dir string, isOutput func(name string) bool) {
 		}
 	}
 	for below := range r.askedAtHome {
-		if _, err := os.Lstat(path.Join(dir, below)); err != nil || strings.HasPrefix(below, ".") || r.Hides(path.Join(dir, below)) {
+		if info, err := os.Stat(path.Join(dir, below)); err != nil || isSoftwaresOwn(below, info) || r.Hides(path.Join(dir, below)) {
 			r.Away.Tried = append(r.Away.Tried, checksum(below))
 		}
 	}
 	slices.Sort(r.Away.Names)
 	slices.Sort(r.Away.Tried)
+}
+
+// isSoftwaresOwn is true of a cache, and of a directory such as ~/.local, which every Python looks for. Any other file may hold settings.
+func isSoftwaresOwn(below string, info os.FileInfo) bool {
+	return Within(".cache", below) || strings.HasPrefix(below, ".") && (info.IsDir() || info.Size() == 0)
+}
+
+// IsHome reports whether a path, as the program has spelled it, was made from HOME and leads to that directory itself.
+func (t *Tree) IsHome(spelled string) bool {
+	return t.Away != nil && strings.HasPrefix(spelled, t.Home()) && path.Clean(spelled) == t.Folder
+}
+
+// usersHome is what /etc/passwd says, so that a program which asks there is treated like one that reads HOME.
+func (t *Tree) usersHome() string {
+	dir := t.Home()
+	for _, v := range t.Variables {
+		if named, ok := strings.CutPrefix(v, "HOME="); ok {
+			dir = named
+		}
+	}
+	if strings.ContainsAny(dir, ":\n") {
+		return "/nonexistent"
+	}
+	return dir
 }

@@ -40,7 +40,7 @@ func (f Fact) Agrees(other Fact) bool {
 
 // Holds reports whether a trial that began now would learn the same of a path. It does not change the recorder.
 func (r *Recorder) Holds(name string, f Fact) bool {
-	now := &Recorder{Options: r.Options, Tree: &Tree{Folder: r.Folder, Entries: map[string]*Entry{}}, links: map[string]string{}}
+	now := &Recorder{Options: r.Options, Tree: &Tree{Folder: r.Folder, Executable: r.Executable, Variables: r.Variables, Away: r.Away, Entries: map[string]*Entry{}}, links: map[string]string{}}
 	now.recorder = now
 	e, err := now.Find(name)
 	if err == nil && f.SHA256 != "" {

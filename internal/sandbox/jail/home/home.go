@@ -125,6 +125,8 @@ type Tree struct {
 	Superuser bool `json:"superuser,omitzero"`
 	// Withheld are the names of the lab's variables whose values a job must not read. See variables.go.
 	Withheld []string `json:"withheld,omitzero"`
+	// Python says that the program tells the jail which of those it misses. See python.go.
+	Python bool `json:"python,omitzero"`
 	// Away is nil unless the lab's home directory is another than a job's. See away.go.
 	Away *Away `json:"away,omitzero"`
 	// LeavesScratch says that the trial has ended with data in /tmp or /dev/shm.

@@ -37,10 +37,11 @@ type Recorder struct {
 	// ReadVariables are those that the trial has asked for by name, and that a job does not get.
 	ReadVariables []string
 
-	touched     []string // the withheld variables that this pass has read
-	askedAtHome map[string]bool
-	opened      map[string]bool
-	sentBytes   uint64
+	touched         []string // the withheld variables that this pass has read
+	pythonHasCopied bool
+	askedAtHome     map[string]bool
+	opened          map[string]bool
+	sentBytes       uint64
 	// links says where each link that the trial has met leads in the end.
 	links map[string]string
 }
@@ -76,7 +77,7 @@ func (r *Refusal) Error() string { return fmt.Sprintf("it reads %s, which %s", r
 
 // The jail has one user, so the names of the lab's own need not travel.
 var standIns = map[string]string{
-	"/etc/passwd": "twinstep:x:1000:1000::/nonexistent:/bin/sh\n",
+	"/etc/passwd": "twinstep:x:1000:1000::HOME:/bin/sh\n",
 	"/etc/group":  "twinstep:x:1000:\n",
 }
 
@@ -120,8 +121,10 @@ func (r *Recorder) find(name string) (*Entry, error) {
 	}
 	r.Entries[name] = e
 	if text, ok := standIns[name]; ok && e.Kind == File {
+		text = strings.Replace(text, "HOME", r.usersHome(), 1)
 		*e = Entry{Kind: File, Size: uint64(len(text)), Sent: true, Data: []byte(text)}
 	}
+	r.addPythonLines(name, e)
 	return e, nil
 }
 

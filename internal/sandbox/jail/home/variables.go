@@ -9,8 +9,8 @@ import (
 // No variable's value travels unless the lab has named it, and a program reads one with no system call. So a job gets the
 // names of the lab's other variables, and in place of each value a page that it may not touch. To read one fails the job.
 //
-// The trial may read them, and finds them empty. Those that it reads are then taken out, and it runs again. Some programs,
-// Python among them, copy all of their environment when they start. Nothing can be seen of what they do with the copy.
+// The trial may read them, and finds them empty. Those that it reads are then taken out, and it runs again. Some programs
+// copy all of their environment when they start. Nothing can be seen of what they do with the copy, except in Python (python.go).
 
 const (
 	maxWithheld = 256
@@ -22,6 +22,7 @@ const (
 func (r *Recorder) Withhold(names []string) {
 	if r.Withheld = nil; len(names) > 0 {
 		r.Withheld = slices.Concat([]string{decoy}, names[:min(len(names), maxWithheld)])
+		r.Python = r.runsPython()
 	}
 }
 
@@ -39,6 +40,9 @@ func (t *Tree) ReadWithheld(name string) error {
 
 // EndPass follows each run of the trial.
 func (r *Recorder) EndPass() {
+	if r.Python && !r.pythonHasCopied && !r.Changed { // it has its modules in an archive, or does not check the compiled ones
+		r.Python, r.Changed = false, true
+	}
 	if slices.Contains(r.touched, decoy) {
 		r.Withheld, r.touched = nil, nil
 	}

@@ -66,6 +66,9 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "brk":
 		return k.brk(a[0]), nil
 	case "mmap":
+		if err := k.mayMap(a[2], a[3], a[4]); err != nil {
+			return 0, err
+		}
 		addr, err := k.mmap(a[0], a[1], a[3], a[4], a[5])
 		if err != nil {
 			return 0, err
@@ -168,12 +171,18 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
+		spelled, _ := k.spelled(workingDirectory, a[0])
+		f.IsHome = k.Home.IsHome(spelled)
 		return 0, k.chdir(f)
 	case "getcwd":
-		if uint64(len(k.Directory)) >= a[1] {
+		dir := string(k.Directory)
+		if k.InHome {
+			dir = k.Home.Home()
+		}
+		if uint64(len(dir)) >= a[1] {
 			return 0, outOfRange
 		}
-		return uint64(len(k.Directory)) + 1, k.put(a[0], []byte(string(k.Directory)+"\x00"))
+		return uint64(len(dir)) + 1, k.put(a[0], []byte(dir+"\x00"))
 
 	// Threads.
 	case "clone":

@@ -50,6 +50,8 @@ type openFile struct {
 	Offset uint64
 	// HomeSize is that of the lab's file, while the job's copy has only what it has written over the start of it. See [Kernel.mayWrite].
 	HomeSize uint64 `json:",omitempty"`
+	// IsHome says that it is the job's folder, and was reached by way of HOME.
+	IsHome bool `json:",omitempty"`
 	// Listed is the last name that a directory has given. Counting entries would skip some, if others were removed meanwhile.
 	Listed []byte `json:",omitempty"`
 	// AtEnd says that it has given all its names. As in ext4, it then gives none that are made later.
@@ -395,7 +397,7 @@ func (k *Kernel) size(f *openFile) (uint64, error) {
 }
 
 func (k *Kernel) seek(f *openFile, offset uint64, whence uint32) (uint64, error) {
-	const fromStart, fromHere, fromEnd = 0, 1, 2
+	const fromStart, fromHere, fromEnd, toData, toHole = 0, 1, 2, 3, 4
 	switch whence {
 	case fromStart:
 	case fromHere:
@@ -406,6 +408,14 @@ func (k *Kernel) seek(f *openFile, offset uint64, whence uint32) (uint64, error)
 			return 0, err
 		}
 		offset += size
+	case toData, toHole: // as on a file system that has no holes
+		size, err := k.size(f)
+		if err != nil || offset >= size {
+			return 0, cmp.Or[error](err, noSuchDevice)
+		}
+		if whence == toHole {
+			offset = size
+		}
 	default:
 		return 0, invalid
 	}

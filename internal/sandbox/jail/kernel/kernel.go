@@ -94,6 +94,7 @@ type tables struct {
 	Open        []*openFile
 	Pipes       []*pipe `json:",omitempty"`
 	Directory   []byte  // the working directory
+	InHome      bool    `json:",omitempty"` // whether it has gone there by way of HOME
 	HasOutputs  bool    // whether "stdout" and "stderr" have been created
 	// Displaced says, for each of those, that the program has taken the name for a file of its own.
 	Displaced [2]bool `json:",omitzero"`
@@ -108,12 +109,17 @@ type tables struct {
 	// InMPI is set between MPI_Init and MPI_Finalize, if the command had a launcher.
 	InMPI bool `json:",omitempty"`
 
+	// PythonHasCopied is set once Python has its copy of the variables. See package home.
+	PythonHasCopied bool `json:",omitempty"`
+
 	Umask   uint64
 	OldName []byte `json:",omitempty"` // of a file that link has moved
 	Child   *child `json:",omitempty"`
 
 	// Modes are those that it has given to files which it has not changed, by their inodes.
 	Modes map[uint64]uint32 `json:",omitempty"`
+	// ModeTimes says when it did.
+	ModeTimes map[uint64]int64 `json:",omitempty"`
 	// Limits are those that it has set itself, by their numbers.
 	Limits map[uint32]limit `json:",omitempty"`
 
@@ -274,9 +280,9 @@ func (k *Kernel) Save() []byte {
 func (k *Kernel) Restore(saved []byte) error {
 	var t tables
 	// A few bytes of JSON make a much larger record, so those are counted first.
-	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+3*maxForbidden)+maxModes+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
+	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+3*maxForbidden)+2*maxModes+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
 		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) || !t.soundPipes() ||
-		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Loaded) > len(k.image.Libraries) || len(t.Limits) > limitKinds || len(t.Modes) > maxModes || len(t.Looks) > home.MaxLooks {
+		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Loaded) > len(k.image.Libraries) || len(t.Limits) > limitKinds || max(len(t.Modes), len(t.ModeTimes)) > maxModes || len(t.Looks) > home.MaxLooks {
 		return errors.New("the state's tables of memory, files and threads make no sense")
 	}
 	k.tables, k.forbidden = t, nil

@@ -270,12 +270,37 @@ func TestARenameChangesAFilesCtime(t *testing.T) {
 	}
 }
 
-func TestKnownBugALabsFileHasNoCtime(t *testing.T) {
-	known.Failing(t, "known-18")
+func TestChmodChangesTheCtimeOfALabsFile(t *testing.T) {
 	k := capturedKernel(t, labTree)
 	before := statOf(t, k, "stat", pathAddr("a")).Changed
 	if call(k, "chmod", pathAddr("a"), 0o400); statOf(t, k, "stat", pathAddr("a")).Changed == before {
 		t.Error("it is as it was")
+	}
+}
+
+func TestADirectoryCannotTakeThePlaceOfAFileThatStayedAtHome(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	delete(k.Home.Entries, "/lab/b")
+	call(k, "mkdir", at(k, "own"), 0o755)
+	if result, err := call(k, "rename", at(k, "own"), pathAddr("b")); result == 0 && err == nil {
+		t.Error("it was renamed")
+	}
+}
+
+func TestKnownBugAClockThatDoesNotExistGivesATime(t *testing.T) {
+	known.Failing(t, "clients2-9")
+	if result, _ := call(newKernel(t), "clock_gettime", 99, scratchBuffer); errno(-result) != invalid {
+		t.Errorf("it gave %d", int64(result))
+	}
+}
+
+func TestKnownBugALinkedFolderWithAGivenFileIsNoLink(t *testing.T) {
+	known.Failing(t, "clients2-9")
+	k := capturedKernel(t, labTree)
+	k.Home.Entries["/lab/b"] = &home.Entry{Kind: home.Link, Target: "d"}
+	must(0, k.Files.Mkdir("b")) // as for --file b/input
+	if mode := statOf(t, k, "lstat", pathAddr("b")).Mode; mode != linkMode|0o777 {
+		t.Errorf("its mode is %o", mode)
 	}
 }
 

@@ -44,6 +44,19 @@ func (k *Kernel) brk(wanted uint64) uint64 {
 	return k.Break
 }
 
+// mayMap refuses a file that is not open for what the mapping allows.
+func (k *Kernel) mayMap(protection, flags, descriptor uint64) error {
+	const shared, anonymous = 1, 0x20
+	f, _ := k.file(descriptor)
+	if f == nil || flags&anonymous != 0 {
+		return nil
+	}
+	if mode := f.Flags & accessModes; mode == writeOnly || mode == readOnly && flags&shared != 0 && protection&mayWritePage != 0 {
+		return denied
+	}
+	return nil
+}
+
 func (k *Kernel) mmap(addr, size, flags, descriptor, offset uint64) (uint64, error) {
 	const shared, fixed, anonymous, low, denyWrite, fixedIfFree = 1, 0x10, 0x20, 0x40, 0x800, 0x10_0000
 	if flags&fixedIfFree != 0 && addr%image.PageBytes == 0 && !k.isFree(image.Span{Addr: addr, Size: image.RoundUp(size)}) {

@@ -7,7 +7,7 @@ import (
 )
 
 // A file that the job has made or changed has its mode and its ctime in the job's folder. To store those for any other
-// would make an output of it. So the modes that the job gives to others are in a table, and they have no ctime of their own.
+// would make an output of it. So the modes that the job gives to others are in a table, with the times at which it did.
 
 const (
 	permissions, usualFileMode, usualDirectoryMode = 0o7777, 0o644, 0o755
@@ -85,16 +85,17 @@ func (k *Kernel) chmod(f *openFile, mode uint64) error {
 	if f.Kind != regular && f.Kind != library && f.Kind != directory || k.isStream(string(f.Name)) {
 		return nil
 	}
-	if k.Modes == nil {
-		k.Modes = map[uint64]uint32{}
+	if k.Modes == nil || k.ModeTimes == nil {
+		k.Modes, k.ModeTimes = map[uint64]uint32{}, map[uint64]int64{}
 	}
 	inode := k.inodeOf(string(f.Name))
-	if _, isSet := k.Modes[inode]; !isSet && uint32(mode&permissions) == k.permissionsOf(f) {
+	_, isSet := k.Modes[inode]
+	if isFull := !isSet && len(k.Modes) >= maxModes; isFull && uint32(mode&permissions) == k.permissionsOf(f) {
 		return nil
-	} else if !isSet && len(k.Modes) >= maxModes {
+	} else if isFull {
 		return unanswered("chmod, for more than %d files that it has not made", maxModes)
 	}
-	k.Modes[inode] = uint32(mode & permissions)
+	k.Modes[inode], k.ModeTimes[inode] = uint32(mode&permissions), k.timeOfChange()
 	return nil
 }
 
@@ -117,8 +118,13 @@ func (k *Kernel) touchStatus(name string) error {
 
 // timeOfStatus returns a file's ctime, given the time of its contents.
 func (k *Kernel) timeOfStatus(f *openFile, modified timespec) timespec {
-	if _, info, isOwn := k.changedByJob(f); isOwn && info.Status.Time != 0 {
-		t := time.Unix(0, info.Status.Time)
+	var changed int64
+	if _, info, isOwn := k.changedByJob(f); isOwn {
+		changed = info.Status.Time
+	} else if len(k.ModeTimes) > 0 && len(f.Name) > 0 {
+		changed = k.ModeTimes[k.inodeOf(string(f.Name))]
+	}
+	if t := time.Unix(0, changed); changed != 0 {
 		return timespec{uint64(t.Unix()), uint64(t.Nanosecond())}
 	}
 	return modified

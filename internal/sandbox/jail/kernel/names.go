@@ -26,12 +26,26 @@ func isUnlinked(name string) bool { return strings.HasPrefix(name, unlinkedPrefi
 // Whether a link at the end of a path is followed.
 const followLink, keepLink = true, false
 
+// spelled reads a path from the program's memory. If that starts from a directory which was reached by way of HOME, it puts HOME in front.
+func (k *Kernel) spelled(from, addr uint64) (string, error) {
+	name, err := k.text(addr)
+	isHome := k.InHome
+	if uint32(from) != workingDirectory {
+		f, _ := k.file(from)
+		isHome = f != nil && f.IsHome
+	}
+	if isHome && name != "" && !path.IsAbs(name) {
+		name = k.Home.Home() + "/" + name
+	}
+	return name, err
+}
+
 // resolve reads a path from the program's memory, and makes it absolute and clean.
 func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 	if err := k.checkOldName(); err != nil {
 		return "", err
 	}
-	name, err := k.text(addr)
+	name, err := k.spelled(from, addr)
 	switch {
 	case err != nil:
 		return "", err
@@ -161,12 +175,15 @@ func (k *Kernel) endsInLink(from, addr uint64) bool {
 
 func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 	const noFollow, onlyPath = 0x2_0000, 0x20_0000
+	if flags&(create|exclusive) == create|exclusive && k.endsInLink(from, addr) {
+		return 0, exists
+	}
 	abs, err := k.resolve(from, addr, followLink)
 	if err != nil {
 		return 0, err
 	}
+	spelled, _ := k.spelled(from, addr)
 	if abs == k.Home.Folder && flags&(unnamed|onlyPath) == 0 {
-		spelled, _ := k.text(addr)
 		if err := k.Home.UsePath(spelled, true); err != nil {
 			return 0, err
 		}
@@ -193,6 +210,8 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 		return 0, notSupported // callers then make a file and remove it
 	case err == noSuchFile && !isOptional(abs):
 		return 0, unanswered("open of %.100q", abs)
+	case err == noSuchFile && flags&create != 0 && strings.HasSuffix(spelled, "/"):
+		return 0, isDirectory
 	case err == noSuchFile && flags&create != 0:
 		if f, err = k.create(from, addr); err == nil {
 			err = k.giveFirstMode(string(f.Name), mode, false)
@@ -222,7 +241,7 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 	if f.Kind == library {
 		k.Home.Open(abs)
 	}
-	f.Flags = flags & (accessModes | appendOnly)
+	f.Flags, f.IsHome = flags&(accessModes|appendOnly), k.Home.IsHome(spelled)
 	return k.addDescriptor(f, 0)
 }
 
@@ -279,6 +298,9 @@ func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
 // access agrees with stat about what can be executed.
 func (k *Kernel) access(from, addr, mode uint64) error {
 	const execute, write = 1, 2
+	if spelled, _ := k.text(addr); strings.HasPrefix(spelled, home.PythonAsks) {
+		return k.answerPython(spelled[len(home.PythonAsks):])
+	}
 	f, err := k.lookUp(from, addr, followLink)
 	// SQLite tries this one first for its scratch files, and goes on to /tmp.
 	if err == nil && mode&write != 0 && string(f.Name) == "/var/tmp" && k.Home.Folder != "/var/tmp" {
@@ -299,7 +321,7 @@ func (k *Kernel) chdir(f *openFile) error {
 	if f.Kind != directory {
 		return notDirectory
 	}
-	k.Directory = f.Name
+	k.Directory, k.InHome = f.Name, f.IsHome
 	return nil
 }
 
@@ -359,7 +381,18 @@ func (k *Kernel) remove(from, addr uint64, dir bool) error {
 	if err != nil {
 		return err
 	}
+	if last := k.dotsAtEnd(addr); dir && last != "" {
+		return map[string]errno{".": invalid, "..": notEmpty}[last]
+	}
 	return k.removePath(abs, dir)
+}
+
+// dotsAtEnd returns the last element of a path if that is . or .., which cannot be removed or renamed.
+func (k *Kernel) dotsAtEnd(addr uint64) string {
+	if name, _ := k.text(addr); path.Base(name) == "." || path.Base(name) == ".." {
+		return path.Base(name)
+	}
+	return ""
 }
 
 func (k *Kernel) removePath(abs string, dir bool) error {
@@ -398,11 +431,16 @@ func (k *Kernel) rename(from, addr, toFrom, toAddr uint64) error {
 	if err != nil {
 		return err
 	}
+	newName, _ := k.text(toAddr)
 	switch f, err := k.find(abs); {
+	case k.dotsAtEnd(addr)+k.dotsAtEnd(toAddr) != "":
+		return busy
 	case err != nil || abs == newAbs:
 		return err
 	case f.Kind == directory:
 		return k.renameDirectory(abs, newAbs)
+	case strings.HasSuffix(newName, "/"):
+		return notDirectory
 	}
 	return k.renameFile(abs, newAbs)
 }
@@ -421,6 +459,8 @@ func (k *Kernel) renameDirectory(abs, newAbs string) error {
 		if err := k.removePath(newAbs, true); err != nil {
 			return err
 		}
+	case k.orFree(newAbs, err) != noSuchFile:
+		return err
 	}
 	dirs := []string{abs}
 	for i := 0; i < len(dirs); i++ {

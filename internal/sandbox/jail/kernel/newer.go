@@ -16,8 +16,10 @@ func (k *Kernel) copyBetween(call string, source, sourceAt, target, targetAt, co
 		return 0, badDescriptor
 	case call == "sendfile" && !from.isPipe() && to.isPipe():
 		return 0, unanswered("sendfile, to a pipe or a socket")
-	case from.isPipe() || to.isPipe() || from.Kind == directory:
+	case from.isPipe() || to.isPipe() || from.Kind == directory, to.Flags&appendOnly != 0 && call == "sendfile":
 		return 0, invalid
+	case to.Flags&appendOnly != 0:
+		return 0, badDescriptor
 	}
 	offsets, addrs := [2]*uint64{&from.Offset, &to.Offset}, [2]uint64{sourceAt, targetAt}
 	for i, addr := range addrs {

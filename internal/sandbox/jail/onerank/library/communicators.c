@@ -126,6 +126,12 @@ static struct attribute **link_to(MPI_Comm comm, int key) {
 
 static int *predefined_attribute(int key) {
 	static int largest_tag = INT_MAX, no_host = MPI_PROC_NULL, every_rank = MPI_ANY_SOURCE, no = false, last_code = MPI_ERR_LASTCODE;
+	static int first_command = 0;
+#ifdef OPEN_MPI
+	if (key == MPI_APPNUM) return &first_command;
+#else
+	if (key == MPI_APPNUM && getenv("TWINSTEP_MPI_LAUNCHER")) return &first_command;
+#endif
 	return key == MPI_TAG_UB ? &largest_tag : key == MPI_HOST ? &no_host : key == MPI_IO ? &every_rank :
 		key == MPI_WTIME_IS_GLOBAL ? &no : key == MPI_LASTUSEDCODE ? &last_code : NULL;
 }

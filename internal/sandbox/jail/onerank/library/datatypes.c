@@ -55,6 +55,9 @@ struct type *type_of(MPI_Datatype handle) {
 		strcpy(t->name, p->name);
 		add_run(t, 0, p->bytes);
 		if (p->int_offset) add_run(t, p->int_offset, sizeof(int)), t->upper = p->int_offset + sizeof(int), t->element_bytes = t->size, pad(t);
+#ifndef OPEN_MPI
+		if (p->int_offset || p->name[4] == '2') t->element_bytes /= 2; /* MPICH counts both halves of a pair, such as MPI_2INT */
+#endif
 		return t;
 	}
 	return FIND(DATATYPE, handle);

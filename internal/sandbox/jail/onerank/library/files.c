@@ -23,7 +23,17 @@ static int outcome(long result) {
 
 static MPI_Offset size_of(struct file *f) { return lseek(f->descriptor, 0, SEEK_END); }
 
+/* ROMIO takes these for the kind of a file system. Open MPI has another reader too, which does not. */
+static const char *without_prefix(const char *path) {
+	if (strncasecmp(path, "ufs:", 4) && strncasecmp(path, "nfs:", 4) && strncasecmp(path, "lustre:", 7) && strncasecmp(path, "gpfs:", 5)) return path;
+#ifdef OPEN_MPI
+	lacks("MPI_File_open or MPI_File_delete with the kind of a file system before the name");
+#endif
+	return strchr(path, ':') + 1;
+}
+
 int MPI_File_open(MPI_Comm comm, const char *path, int mode, MPI_Info hints, MPI_File *handle) {
+	path = without_prefix(path);
 	int flags = (mode & MPI_MODE_RDWR ? O_RDWR : mode & MPI_MODE_WRONLY ? O_WRONLY : O_RDONLY) | (mode & MPI_MODE_CREATE ? O_CREAT : 0) | (mode & MPI_MODE_EXCL ? O_EXCL : 0);
 	struct file f = {open(path, flags, 0666), mode, .unit = MPI_BYTE, .layout = MPI_BYTE};
 	*handle = MPI_FILE_NULL;
@@ -44,7 +54,7 @@ int MPI_File_close(MPI_File *handle) {
 	return result;
 }
 
-int MPI_File_delete(const char *path, MPI_Info hints) { return outcome(unlink(path)); }
+int MPI_File_delete(const char *path, MPI_Info hints) { return outcome(unlink(without_prefix(path))); }
 int MPI_File_sync(MPI_File handle) { return outcome(fsync(file(handle)->descriptor)); }
 int MPI_File_set_size(MPI_File handle, MPI_Offset size) { return outcome(ftruncate(file(handle)->descriptor, size)); }
 int MPI_File_preallocate(MPI_File handle, MPI_Offset size) { return size > size_of(file(handle)) ? MPI_File_set_size(handle, size) : MPI_SUCCESS; }

@@ -120,7 +120,7 @@ static void call(int (*function)(), const char *letters, void *first, va_list re
 F(Init, "00") F(Init_thread, "00ip") F(Initialized, "p") F(Query_thread, "p") F(Is_thread_main, "p") F(Finalize, "") F(Finalized, "p") F(Abort, "ci")
 F(Get_version, "pp") F(Get_library_version, "Zp") F(Get_processor_name, "Zp") F(Alloc_mem, "anp") F(Free_mem, "p")
 F(Op_create, "piO") F(Op_free, "O") F(Comm_create_errhandler, "pE") F(Errhandler_free, "E") F(Error_class, "ip") F(Error_string, "iZp")
-F(Info_create, "N") F(Info_set, "nzz") F(Info_get, "nziZp") F(Info_get_valuelen, "nzpp") F(Info_get_nkeys, "np") F(Info_get_nthkey, "niZ")
+F(Info_create, "N") F(Info_set, "nzz") F(Info_get_valuelen, "nzpp") F(Info_get_nkeys, "np") F(Info_get_nthkey, "niZ")
 F(Info_delete, "nz") F(Info_dup, "nN") F(Info_free, "N")
 
 F(Comm_group, "cG") F(Group_size, "gp") F(Group_rank, "gp") F(Group_incl, "gipG") F(Group_excl, "gipG") F(Group_range_incl, "gipG") F(Group_range_excl, "gipG")
@@ -163,6 +163,14 @@ MPI_Aint Fortran_Aint_add(MPI_Aint *a, MPI_Aint *b) { return *a + *b; }
 MPI_Aint Fortran_Aint_diff(MPI_Aint *a, MPI_Aint *b) { return *a - *b; }
 void Fortran_F_sync_reg(void) {}
 void Fortran_Pcontrol(void) {}
+
+/* It leaves the value alone if the key is missing. A program may have put its default there. */
+void Fortran_Info_get(int *info, char *key, int *room, char *value, int *found, int *error, int key_length, int value_length) {
+	char *key_in_c = string_in_c(key, key_length), *value_in_c = calloc(1, *room + 1);
+	*error = MPI_Info_get(MPI_Info_f2c(*info), key_in_c, *room, value_in_c, found);
+	if (*found) memcpy(memset(value, ' ', value_length), value_in_c, strnlen(value_in_c, value_length));
+	free(key_in_c), free(value_in_c);
+}
 
 void Fortran_Buffer_detach(void *unused, int *bytes, int *error) { *error = MPI_Buffer_detach(&unused, bytes); }
 

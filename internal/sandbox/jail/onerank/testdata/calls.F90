@@ -92,6 +92,9 @@ program calls
 
   call MPI_Info_create(hints, e)
   call MPI_Info_set(hints, 'colour  ', 'green ', e)
+  text = 'round'
+  call MPI_Info_get(hints, 'shape', 20, text, flag, e)
+  print *, flag, trim(text)
   call MPI_Info_get(hints, 'colour', 20, text, flag, e)
   call MPI_File_open(grid, 'field  ', MPI_MODE_CREATE + MPI_MODE_RDWR + MPI_MODE_DELETE_ON_CLOSE, hints, file, e)
   call MPI_File_set_view(file, 8_MPI_OFFSET_KIND, MPI_DOUBLE_PRECISION, column, 'native', MPI_INFO_NULL, e)

@@ -164,6 +164,7 @@ static void communicators(void) {
 	MPI_Group_translate_ranks(all, 1, (int[]){0}, empty, to + 2), MPI_Comm_create(W, empty, &none), to[3] = none == MPI_COMM_NULL, show("groups", 4);
 	MPI_Comm_get_name(W, name, &found), printf("%s %d\n", name, found);
 	MPI_Comm_get_attr(W, MPI_TAG_UB, &largest, &found), printf("tags: %d\n", found && *largest >= 32767);
+	MPI_Comm_get_attr(W, MPI_APPNUM, &largest, &found), printf("command: %d\n", found ? *largest : -1);
 	MPI_Comm_create_keyval(MPI_COMM_DUP_FN, deleted, &key, NULL), MPI_Comm_set_attr(grid, key, "first"), MPI_Comm_dup(grid, &copy);
 	MPI_Comm_get_attr(copy, key, &text, &found), printf("copied %s\n", text), MPI_Comm_set_attr(copy, key, "second"), MPI_Comm_free(&copy);
 	MPI_Comm_set_attr(MPI_COMM_SELF, key, "at the end"), MPI_Comm_free_keyval(&key);
@@ -195,6 +196,11 @@ static void files(void) {
 	MPI_File_set_view(f, 0, MPI_BYTE, MPI_BYTE, "native", MPI_INFO_NULL), MPI_File_set_size(f, 200), MPI_File_get_size(f, &size);
 	MPI_File_read_at(f, 0, to, 60, MPI_INT, &s), MPI_Get_count(&s, MPI_INT, to + 51), printf("%lld %lld ", size, position), show("whole", 52), MPI_File_close(&f);
 	MPI_Error_class(MPI_File_open(W, "field", MPI_MODE_CREATE | MPI_MODE_EXCL | MPI_MODE_WRONLY, hints, &f), to), to[1] = MPI_File_delete("field", hints), show("exists", 2);
+#ifndef OPEN_MPI
+	MPI_File_open(W, "ufs:field", MPI_MODE_CREATE | MPI_MODE_WRONLY, hints, &f), MPI_File_close(&f), to[0] = remove("field"), show("prefix", 1);
+#endif
+	MPI_Sendrecv(from, 3, MPI_2INT, 0, 77, to + 2, 3, MPI_2INT, 0, 77, W, &s), MPI_Get_elements(&s, MPI_2INT, to);
+	MPI_Sendrecv(from, 3, MPI_DOUBLE_INT, 0, 77, to + 2, 3, MPI_DOUBLE_INT, 0, 77, W, &s), MPI_Get_elements(&s, MPI_DOUBLE_INT, to + 1), show("pairs", 2);
 }
 
 int main(int argc, char **argv) {
