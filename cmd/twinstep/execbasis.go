@@ -230,6 +230,9 @@ func (e *execution) addGiven(files digests.Files, times io.Writer, name, local s
 		return err
 	} else if !info.IsDir() {
 		fmt.Fprintln(times, info.ModTime().UnixNano())
+		if info.Mode()&0o100 != 0 {
+			fmt.Fprintln(times, "executable")
+		}
 		files[name], err = digests.OfFile(local)
 		return err
 	}

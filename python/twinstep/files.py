@@ -21,7 +21,8 @@ from .errors import Damaged, Invalid
 from .inputs import MAX_INLINE_BYTES
 
 _CHUNK_BYTES, _FANOUT = 64 << 10, 128
-_HAS_TIME = 0x80
+_HAS_TIME, _HAS_STATUS = 0x80, 0x20
+_EXECUTABLE = struct.pack("<qI", 0, 0o755)
 _BUCKET_ENTRIES, _MAX_ENTRIES = 32, 1 << 16
 _FILE, _DIRECTORY = 0, 1
 _NOTHING = bytes(32)
@@ -108,7 +109,11 @@ class Pack:
                 leaves = [_keep(trees, b"".join(leaves[i : i + _FANOUT])) for i in range(0, len(leaves), _FANOUT)]
             ref = struct.pack("<Q", offset - start) + (leaves[0] if leaves else _NOTHING)
             kind = _DIRECTORY if source is None else _FILE
-            entries[name.encode()] = (kind | _HAS_TIME, ref + struct.pack("<q", changed)) if changed and self._is_directory else (kind, ref)
+            if changed and self._is_directory:
+                kind, ref = kind | _HAS_TIME, ref + struct.pack("<q", changed)
+            if isinstance(source, Path) and source.stat().st_mode & 0o100:
+                kind, ref = kind | _HAS_STATUS, ref + _EXECUTABLE
+            entries[name.encode()] = kind, ref
         self._root = _bucket(trees, entries, 0)
         for digest, piece in trees.items():
             places[digest] = offset, len(piece)

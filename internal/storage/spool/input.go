@@ -130,7 +130,10 @@ func (p *packer) addPath(name, local string) error {
 		return err
 	}
 	defer file.Close()
-	return p.add(name, part{path: local}, info.Size(), file)
+	if err = p.add(name, part{path: local}, info.Size(), file); err == nil && info.Mode()&0o100 != 0 {
+		p.catalogue.SetExecutable(name)
+	}
+	return err
 }
 
 func (p *packer) addDir(name, local string) error {

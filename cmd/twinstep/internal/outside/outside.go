@@ -201,6 +201,9 @@ func copyAll(to, from string) error {
 	if err != nil {
 		return err
 	}
+	if info, err := source.Stat(); err == nil && info.Mode()&0o100 != 0 {
+		copied.Chmod(0o755)
+	}
 	_, err = io.Copy(copied, source)
 	return errors.Join(err, copied.Close())
 }

@@ -94,9 +94,12 @@ type Status struct {
 	Mode uint32
 }
 
-// statusIn leaves out any that a submitter has given an input.
+// Executable is the only mode that an input can have. It is the job's own copy, which the job may always change.
+const Executable = 0o755
+
+// statusIn leaves out any other that a submitter has given an input.
 func (e *entry) statusIn(mount uint64) Status {
-	if mount != 0 {
+	if mount != 0 && e.status != (Status{Mode: Executable}) {
 		return Status{}
 	}
 	return e.status
@@ -190,7 +193,7 @@ func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(
 	if mount == 0 {
 		err = f.own.set(name, e)
 	} else {
-		e = &entry{name: name, kind: file, contents: f.take(e, mount), id: e.id}
+		e = &entry{name: name, kind: file, contents: f.take(e, mount), id: e.id, status: e.statusIn(mount)}
 		err = f.put(name, e)
 	}
 	if err != nil {

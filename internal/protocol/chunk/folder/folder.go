@@ -94,7 +94,7 @@ func (m mounted) dated(e *entry) *entry {
 	if e == nil || m.Time == 0 || e.time != 0 && !IsRank(e.time) {
 		return e
 	}
-	return &entry{e.name, e.kind, e.contents, m.Time + e.time, e.id, Status{}}
+	return &entry{e.name, e.kind, e.contents, m.Time + e.time, e.id, e.status}
 }
 
 // New returns a folder that holds only the mounts. Where they overlap, the last one

@@ -19,12 +19,15 @@ func Build(store chunk.Store, files map[string]chunk.Ref, dirs []string) (root c
 	return BuildWithTimes(store, files, dirs, nil)
 }
 
-// BuildWithTimes also stores when some of them were last changed, in nanoseconds since 1970.
-func BuildWithTimes(store chunk.Store, files map[string]chunk.Ref, dirs []string, times map[string]int64) (root chunk.Digest, err error) {
+// BuildWithTimes also stores when some of them were last changed, in nanoseconds since 1970, and which files are executable.
+func BuildWithTimes(store chunk.Store, files map[string]chunk.Ref, dirs []string, times map[string]int64, executable ...string) (root chunk.Digest, err error) {
 	entries := map[string]*entry{}
 	for name, ref := range files {
 		entries[name] = &entry{name: name, kind: file, contents: chunk.Open(store, ref)}
 		dirs = append(dirs, path.Dir(name))
+	}
+	for _, name := range executable {
+		entries[name].status.Mode = Executable
 	}
 	// A stranger's names can have hundreds of directories each, so the limit is checked on the way.
 	for _, dir := range dirs {

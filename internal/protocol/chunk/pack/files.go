@@ -28,6 +28,8 @@ type Catalogue struct {
 	files  map[string]chunk.Ref
 	dirs   []string
 	times  map[string]int64
+
+	executable []string
 }
 
 // NewCatalogue returns a catalogue that has no files yet.
@@ -57,9 +59,12 @@ func (c *Catalogue) AddDir(name string) { c.dirs = append(c.dirs, name) }
 // SetTime says when a file or a directory was last changed.
 func (c *Catalogue) SetTime(name string, changed time.Time) { c.times[name] = changed.UnixNano() }
 
+// SetExecutable is for a file that has been added.
+func (c *Catalogue) SetExecutable(name string) { c.executable = append(c.executable, name) }
+
 // Tail returns the bytes that end the pack from this offset on, and the root of its files.
 func (c *Catalogue) Tail(offset uint64) (tail, root []byte, err error) {
-	top, err := folder.BuildWithTimes(c.trees, c.files, c.dirs, c.times)
+	top, err := folder.BuildWithTimes(c.trees, c.files, c.dirs, c.times, c.executable...)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -78,7 +78,6 @@ const (
 	tryAgain       errno = 11
 	noMemory       errno = 12
 	denied         errno = 13
-	busy           errno = 16
 	badAddress     errno = 14
 	exists         errno = 17
 	notDirectory   errno = 20

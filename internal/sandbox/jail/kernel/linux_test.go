@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
@@ -301,6 +305,28 @@ func TestKnownBugALinkedFolderWithAGivenFileIsNoLink(t *testing.T) {
 	must(0, k.Files.Mkdir("b")) // as for --file b/input
 	if mode := statOf(t, k, "lstat", pathAddr("b")).Mode; mode != linkMode|0o777 {
 		t.Errorf("its mode is %o", mode)
+	}
+}
+
+func TestKnownBugALabsFileHasNoCtimeOfItsOwn(t *testing.T) {
+	known.Failing(t, "known-18")
+	t.Chdir(t.TempDir())
+	must(0, errors.Join(os.WriteFile("a", nil, 0o644), os.Chtimes("a", time.Time{}, time.Unix(1e9, 0))))
+	k := newKernel(t)
+	k.Home = must(home.NewRecorder("/bin/sh", nil, home.Options{MaxBytes: 1 << 30})).Tree
+	k.Directory = []byte(k.Home.Folder)
+	if s := statOf(t, k, "stat", pathAddr("a")); s.Changed == s.Modified {
+		t.Error("it is the time of its contents")
+	}
+}
+
+func TestKnownBugAGivenFileIsNeverReadOnly(t *testing.T) {
+	known.Failing(t, "known-18")
+	local := filepath.Join(t.TempDir(), "a")
+	must(0, os.WriteFile(local, []byte("data"), 0o644))
+	writable := must(spool.InputOfPath(local)).Content.Sha256
+	if must(0, os.Chmod(local, 0o444)); bytes.Equal(must(spool.InputOfPath(local)).Content.Sha256, writable) {
+		t.Error("a job is given the same")
 	}
 }
 

@@ -39,13 +39,16 @@ func usualMode(isDirectory bool) uint32 {
 // permissionsOf is for a regular file or a directory, the lab's or the job's.
 func (k *Kernel) permissionsOf(f *openFile) uint32 {
 	_, info, isOwn := k.changedByJob(f)
-	if isOwn && info.Status.Mode != 0 {
+	if isOwn && info.Status.Mode&hasMode != 0 {
 		return info.Status.Mode & permissions
 	}
 	if len(k.Modes) > 0 {
 		if mode, isSet := k.Modes[k.inodeOf(string(f.Name))]; isSet {
 			return mode & permissions
 		}
+	}
+	if info.Status.Mode == folder.Executable { // it was given so
+		return folder.Executable
 	}
 	if e := k.Home.Entries[string(f.Name)]; f.Kind == library && e != nil && e.Mode != 0 {
 		return e.Mode & permissions

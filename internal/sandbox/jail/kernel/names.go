@@ -434,7 +434,7 @@ func (k *Kernel) rename(from, addr, toFrom, toAddr uint64) error {
 	newName, _ := k.text(toAddr)
 	switch f, err := k.find(abs); {
 	case k.dotsAtEnd(addr)+k.dotsAtEnd(toAddr) != "":
-		return busy
+		return unanswered("rename of the directory %.100q, by a path that ends in a dot", abs)
 	case err != nil || abs == newAbs:
 		return err
 	case f.Kind == directory:
