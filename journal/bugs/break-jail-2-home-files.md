@@ -1,7 +1,7 @@
 # Files in the lab's home directory were still said to be missing
 
 Ids: break-jail-2
-State: fixed for paths that begin with HOME; for others, if the lab's own files speak of a home directory
+State: fixed for paths that are made from HOME without `realpath`; for others, if the lab's own files speak of a home directory
 Found by: an independent tester of the jail
 
 ## How it showed
@@ -25,17 +25,27 @@ nothing to do with the home directory. So these were still silent: a name with n
 Python's paths leave alone. A job fails by name if it lists that directory, or uses a path in it whose first name the lab's home has. It may use one that
 the trial used, if that is missing at home too or begins with a dot (`home/away.go`).
 
-The first fix remains for a program that drops the slash, by `realpath` or `chdir`. If only installed software does that, a name with no dot is still silently missing. So is a
-file with a dot that the trial looks for too, unless the lab's own files name it. To fail for that would turn away every Python whose user has a `~/.local`.
+That still missed a program that drops the slash, by `realpath` or `chdir`, and a file with a dot that the trial looks for too.
+
+**The third fix** remembers that a program has gone to its home, or opened it, and takes the paths that start there as made from `HOME`. `/etc/passwd` gives the same
+directory as `HOME`. Of the paths with a dot that the lab has, only directories, empty files and those in `~/.cache` may be missing. To fail for those would turn away every Python whose user has a `~/.local`.
+
+## What is left
+
+After `realpath`, the path is the folder's own, byte for byte. Then only the first fix applies, so a name with no dot is silently missing unless the lab's own files speak of a home.
+To drop that condition was built and run. It failed a member that made `./data`, because the lab had a `~/data`. A home that is really another directory would lose what models write to `~`.
+A directory with a dot that the trial looks for, such as Python's own packages in `~/.local`, is still said to be missing.
 
 ## Test
 
-The script `home_files`. Without the fix: `got exit status 0, want exit status 3`. The last part of `unnamed_settings` is for the second fix, and has the tester's case below.
+The script `home_files`. Without the fix: `got exit status 0, want exit status 3`. A part of `unnamed_settings` is for the second fix, and has the tester's case below.
+Its members 8 to 10 and `.basinrc` are for the third, and it failed at member 8 without that. `check/bugs/break-jail-2.sh` shows what is left, and is expected to fail.
 
 ## Cost
 
 For such a model, workers get checksums of all the names in the lab's home. If it looks in its own folder for a name that only the home
 has, it fails by name until the lab gives `--env HOME` or `--hide`. With the second fix they get those checksums for every model, and one that prints `HOME` shows the slash.
+With the third, a lab whose libraries read a file such as `~/.ncrc` must give `--env HOME` or `--hide`.
 
 ## Attempt to break it
 
@@ -43,3 +53,5 @@ An independent tester, on 4a34a63, reran the reproduction, which passes. A C mod
 `cfg/2` names a file below `$HOME`, after a trial with `cfg/1`, was silently told that it is missing, with only the warning about `HOME`. That is among the cases that are still open.
 
 The second fix: Not yet made.
+
+The third fix: Not yet made.

@@ -1,7 +1,7 @@
 # `sendfile`, `copy_file_range` and `dlmopen` silently gave other results
 
 Ids: clients2-9
-State: fixed
+State: fixed, but for two rare cases, and two that were seen once
 Found by: an independent tester of the clients
 
 ## How it showed
@@ -17,12 +17,28 @@ And each library has one place in the image, which it was given twice.
 
 All four calls are answered (`kernel/newer.go`). To exchange two names, or to `sendfile` to a pipe, fails the job by name. So does loading a library that is loaded already.
 
-The tester also saw these once, with no script, and they are still as they were: a slash after a new name in `open` or `rename`, `O_EXCL` on a dangling link, `mmap` of a descriptor
-that is open the wrong way, `SEEK_HOLE`, and in MPI a missing key of `MPI_Info_get`, `MPI_APPNUM` and the prefix `ufs:`.
+The tester also saw these once, with no script. Each was reproduced, and now gets the real answer:
+
+- a slash after a new name in `open` or `rename`, `rmdir("d/.")`, and `O_EXCL` on a dangling link;
+- `mmap` of a descriptor that is open the wrong way, `SEEK_HOLE` and `SEEK_DATA`, and a copy to a file that is open for appending;
+- in MPI, a missing key of `MPI_Info_get`, `MPI_APPNUM`, and MPICH's prefix `ufs:` and count of a pair's elements.
+
+These fail the job by name: to rename a directory onto a file that stayed at home, and such a prefix with Open MPI.
+
+## What is left
+
+- A clock that does not exist gives a time. Clocks are read by code inside the program, which cannot refuse. No fix was tried.
+- A linked folder in which a job is given a file is a directory. If it were a link, `realpath` would lead past the given file to the lab's own.
+- Open MPI's position after a read past a file's end was not looked into, nor a file that MPICH wrote through a view with gaps. In each, the tester reported a difference from only one of the two libraries.
+
+A direct `fallocate` is refused as on a file system that lacks it, which is an answer that Linux gives.
 
 ## Test
 
 Members 16, 17 and 18 of the script `as_in_linux`. Each differed from a native run without the fix, or was accepted. The tester's script passes.
+
+Member 19 has the rare calls, and differed in each of them. So did `TestItAnswersAsTheRealLibrariesDo` in those of MPI, and `TestADirectoryCannotTakeThePlaceOfAFileThatStayedAtHome` failed.
+`TestKnownBugAClockThatDoesNotExistGivesATime` and `TestKnownBugALinkedFolderWithAGivenFileIsNoLink` are expected to fail.
 
 ## Cost
 

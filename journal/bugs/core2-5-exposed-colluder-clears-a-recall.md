@@ -18,7 +18,7 @@ Since the fix of core2-1, its run clears no recall in any lab, so another party 
 
 ## Test
 
-`TestAColluderThatOneLabHasExposedClearsNoRecallInAnother`. On f797134: `its word has ended the recall`. The tester's script passes. The change to `report` has no test of its own.
+`TestAColluderThatOneLabHasExposedClearsNoRecallInAnother`. On f797134: `its word has ended the recall`. The tester's script passes. `TestEveryLabsReportShowsOwnersThatOneLabHasExposedAsSuspended` is for `report`, which listed no worker without the change.
 
 ## Cost
 

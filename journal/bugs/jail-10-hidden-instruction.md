@@ -43,11 +43,10 @@ program's. It now signs an answer that convicts it only when it has proved its m
 
 A cheat gains nothing, since it could always refuse to answer. A conviction counts in every lab again, the node's own pool's too.
 
-The argument has one gap that we know of. The note that a run has resumed is not synced. A power cut that loses it, but keeps a later checkpoint, would
-have the run repeated with another history. A submitter cannot bring that about.
+The argument had one gap, found by reading. The note that a run has resumed was not synced. A crash that lost it, but kept a later checkpoint, would
+have had the run repeated with another history. A resumed run now syncs the note, and the cut that goes with it, before it appends anything.
 
-The check does not follow the x87's condition codes, which `fetestexcept` reads while they are undefined. They can differ only between
-two kinds of processor (known-35).
+The check now follows the x87's condition codes too ([known-35](known-7-other-numbers-than-at-home.md)).
 
 ## Test
 
@@ -60,6 +59,8 @@ in each. The reproduction prints `nobody was blamed`.
 always or by a draw at the batch's end; or forge it and then touch the translator's memory. Without the second fix, each gave `the worker is convicted`.
 `TestRealTimeDoesNotShowInASlowProgramsBatches` failed with `the sizes that it saw add up to 92292`. `TestAConvictionReachesEveryLab` is for the ledger.
 
+`TestAResumedRunsCutAndNoteAreOnTheDiskBeforeItGoesOn` failed with `the disk has "checkpoint, and an old tail"`. It loses the file's buffer, as a crash would. No power was cut.
+
 ## Cost
 
 The last round of a dispute on an executable is slower, for the referee and for the accused. A liar is not convicted for a step in
@@ -69,7 +70,7 @@ On a native step function, the accused's last answer takes up to about 3.5 times
 machine, the checked run of the ocean took 1.9 times the plain one, and that of a step of 50 ns 2.5 times. A worker that declines to answer earns the suspicion of one timeout.
 A liar is not named if the program has done one of those things anywhere before the step.
 
-A run has about 16 batches or more, and a restart can lose one more sixteenth of it. The machine was too busy to measure what that costs. `ledger.StateVersion` rose.
+A run has about 16 batches or more, and a restart can lose one more sixteenth of it. The machine was too busy to measure what that costs. `ledger.StateVersion` rose. Each resumption costs one more sync.
 
 ## Attempt to break it
 
@@ -85,3 +86,5 @@ can get `yes`. And `twinstep owner` does not show a suspension in one lab.
 An independent tester, on 010b547, read the ledger's half of the second fix, and ran two hostile step functions on real processes. Nobody was convicted, but see [break-ledger2-1](break-ledger2-1-bad-program-recalls-the-past.md).
 
 The worker's half of the second fix: Not yet made.
+
+The sync of the note: Not yet made.

@@ -1,7 +1,7 @@
 # The lab's variables and home directory were silently absent
 
 Ids: jail-4
-State: fixed, except for programs that copy their environment, and variables of installed software
+State: fixed, except for a model's own copy of its environment, and variables about speed
 Found by: the review of 7d183a9, of the jail
 
 ## How it showed
@@ -31,16 +31,31 @@ A program reads a variable with no system call, so that fix could not see it. A 
 would be. `getenv` finds the variable, and the first use of its value fails the job by name. The trial may touch those pages, and is then run again without
 the variables that it read. `exec` refuses if one of them is known to no installed software, since it must be the model's own setting. Variables that every login has are left out.
 
-**What is left.** That attempt fails for a program that copies its whole environment when it starts, as Python does. A decoy variable shows that, and the
-job then gets no names. What the model does with the copy cannot be seen, so the only safe courses are to send every value or to refuse every such model. A variable
-that installed software reads in the trial, such as `OMP_NUM_THREADS`, still brings only a warning, since to refuse would turn away most models that run today.
+That fails for a program that copies its whole environment when it starts, as Python does. A decoy variable shows that, and the job then gets no names. And
+a variable that installed software read in the trial still brought only a warning.
+
+**The third fix** is for both. The first module that Python loads travels with a few more lines (`home/python.go`), which tell the jail of each name that
+`os.environ` lacks. The jail hides the withheld variables only while Python copies, so `getenv` in its libraries is watched too. A `sitecustomize` would not run with `-I` or `-S`.
+
+`exec` now refuses for any variable that the trial reads, whoever reads it, unless it is on a list of those about speed, terminals and the network.
+
+## What is left
+
+A model may make its own copy, as `dict(os.environ)` and Go do, or go through the list. So may a Python that is embedded in another program, or has its modules in an archive. What it
+then does is ordinary computing on its own memory. The only safe courses are to send every value, or to refuse every such model.
+
+To refuse for the variables on that list was built and run. A script that only imports NumPy was turned away for `OMP_NUM_THREADS`, `OPENBLAS_CORETYPE` and `PYTHONUNBUFFERED`.
+So they still bring only a warning.
 
 ## Test
 
 The script `own_answer`. Without either half: `got exit status 0, want exit status 2`, or `3`. In the reproduction `exec` exits 2, and
 names `PACIFIC_DRAG`.
 
-The script `unnamed_settings` is for the second fix. Without it: `got exit status 0, want exit status 3`. The tester's script in C passes. `check/bugs/jail-4.sh` is now the same in Python, and is expected to fail.
+The script `unnamed_settings` is for the second fix. Without it: `got exit status 0, want exit status 3`. The tester's script in C passes.
+
+The script `python_settings` is for the third fix, and failed in the same words. The end of `unnamed_settings` has a variable that the C library reads.
+`check/bugs/jail-4.sh` and `jail-4-tuning.sh` show what is left, and are expected to fail.
 
 ## Cost
 
@@ -50,6 +65,8 @@ lab's home.
 With the second fix they learn the names of up to 256 of the lab's variables. Each takes 8 KiB of a job's memory, and a trial may need one more run. A member that
 copies its environment fails by name if the trial did not copy it.
 
+With the third fix, a lab that has `PYTHONPATH` or the like set must give `--env` or unset it, even if its model ran without. Python compiles one small module at each start.
+
 ## Attempt to break it
 
 An independent tester, on 9232a38, ran Fortran, static and not, and Python, with the 16 variables of a usual login. None was refused. A
@@ -57,3 +74,5 @@ variable called `T` has even a small executable refused, and so has `NAME` if a 
 were still silently absent: see [break-jail-2](break-jail-2-home-files.md).
 
 The second fix: Not yet made.
+
+The third fix: Not yet made.

@@ -26,23 +26,33 @@ Failing each `chmod` by name would turn away every program that copies a file wi
 Files have modes now: the lab's own in its folder, those that a job makes, and those that `chmod` gives (`kernel/modes.go`). `open` and `access` heed them, unless the lab is root. A directory's is only shown.
 Workers learn the unusual modes of the lab's files, and whether it is root.
 
-What is left has no one right answer. A `--file` stands for a copy that the lab would make, and its mode and ctime depend on how and when it would make it. The lab's own files could have
+A given file is now executable if the lab's is, which its pack records. And `chmod` changes the ctime of a file that the job has not written.
+
+What is left has no one right answer. A `--file` stands for a copy that the lab would make, and the rest of its mode and its ctime depend on how and when it would make it. To make it read-only would
+turn away a model that updates a restart file from a read-only archive. A ctime in a pack would keep any copy from bringing a lost input back (clients-15). The lab's own files could have
 their true ctimes, but those would then seem later than such a copy's, which at home is the latest. So for both, the ctime is the time of the contents.
 
 **known-35.** No Intel processor was at hand. `TestKeptBuilds` is the test to run on one. A difference in a flag or an instruction that
-the checking translation knows now blames nobody (jail-10). That now holds for step functions too. It does not know the x87's condition codes. It cannot stop
-wherever they are read while undefined, since `fetestexcept` does that in ordinary Fortran, and no liar would then be named there. To clear them first, pinning would have to know at each
-`fnstsw` which of them are defined, on any path that leads there. That was not built. Whether any two processors differ in them can only be seen on both.
+the checking translation knows now blames nobody (jail-10). That now holds for step functions too.
+
+At first it did not know the x87's condition codes, and that mattered for honest programs too. `fetestexcept` stores them with the exceptions, after instructions that the manuals say leave them
+undefined. So two kinds of processor may differ in memory. To stop there would have left no liar named in ordinary Fortran.
+
+Now `fnstsw` is pinned in every function that does not set the codes itself, and gives zeros for them. The checking translation follows whether they are defined, and stops at any other `fnstsw`
+while they are not, or if a state would keep them (`image/x87codes.go`). Whether any two processors really differ in them can only be seen on both.
 
 ## Test
 
 `TestAFileOfTheJobsKeepsItsMode`, `TestAFileThatIsReadOnlyCannotBeOpenedToBeWritten` and member 7 of the script `as_in_linux` failed without the modes. `TestALabsFileHasItsModeAndKeepsANewOne` is for the lab's files.
 
-These are expected to fail: `TestKnownBugALabsFileHasNoCtime`, `TestKnownBugAnApproximateInstructionGivesOtherDigitsThanAtHome` and `TestKnownBugACheckedStepReadsUndefinedX87Codes`.
+The script `given_modes` and `TestChmodChangesTheCtimeOfALabsFile` failed without their fixes. So did `TestAProgramThatAsksForTheX87sExceptionsGetsNoUndefinedCodes`, with `it printed "504 504`,
+and two new cases of `TestACheckedStepStopsAtAllThatMayDifferBetweenMachines`.
+
+These are expected to fail: `TestKnownBugALabsFileHasNoCtimeOfItsOwn`, `TestKnownBugAGivenFileIsNeverReadOnly` and `TestKnownBugAnApproximateInstructionGivesOtherDigitsThanAtHome`.
 
 ## Cost
 
-None.
+States differ, within the commitment's format 5. An executable input has another pack, so only an executable copy brings it back if it is lost. The pinning's cost in speed was not measured.
 
 ## Attempt to break it
 
