@@ -102,6 +102,7 @@ func (n *node) handleGRPCTools(mux *http.ServeMux) {
 
 func (n *node) procedures() http.Handler {
 	lab := api.Lab{Config: n.cfg, Ledger: callersRecord{n.record}, Leader: n.leader, Issuer: n.issuer, Blobs: n.blobSync, Referee: n.verifier, Guard: n.guard}
+	lab.Memory = &limit.Large{MaxBytes: config.CallerMemoryBytes()}
 	operator := api.Operator{Config: n.cfg, Log: n.log, Ledger: callersRecord{n.record}, Blobs: n.blobSync, Leader: n.leader, Node: n.monitor, History: n.record.History}
 	overview := api.Overview{Ledger: n.record, Leader: n.leader}
 
@@ -115,9 +116,8 @@ func (n *node) procedures() http.Handler {
 	handle(twinstepv1connect.NewFleetServiceHandler(n.fleet, small))
 
 	// These hold a whole batch or program in memory.
-	submissions := &limit.Large{MaxBytes: config.CallerMemoryBytes()}
 	options := connect.WithHandlerOptions(n.noteAnswers(), n.giveMarks(), n.finishCalls())
-	submit := submissions.Messages(maxSubmitBytes, maxSubmitNested, func(bounds connect.HandlerOption) http.Handler {
+	submit := lab.Memory.Messages(maxSubmitBytes, maxSubmitNested, func(bounds connect.HandlerOption) http.Handler {
 		_, handler := twinstepv1connect.NewLabServiceHandler(lab, bounds, options)
 		return handler
 	})

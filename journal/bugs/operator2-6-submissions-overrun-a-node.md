@@ -28,4 +28,6 @@ On a small node, large submissions are handled one after another. Each is read o
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 8c6bdd84, reran the script, which peaked at 1,529 MiB. Four valid batches of a million jobs at once peaked at 1,584 MiB, and all were confirmed. So were four of half
+that size, when the node was stopped and started while they were handled. But [four retries overran the node](break-storage2-4-retries-overrun-a-node.md).
+By reading, a large submission keeps one of the four turns while it waits, so four of them still hold up a small one. `program add` and `audit` were not tried.

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
@@ -26,6 +27,8 @@ type Lab struct {
 	Ledger Ledger
 	Leader Leader
 	Issuer *receipt.Issuer
+	// Memory is what large submissions and retries share.
+	Memory *limit.Large
 	Blobs  interface {
 		ReadUpload(*pb.Content) ([]byte, error)
 		Size(blob.Digest) (uint64, error)

@@ -1,10 +1,13 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"connectrpc.com/connect"
 
+	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -50,5 +53,27 @@ func TestNoCallShowsABatchAsWholeWhileItRestsOnARecalledOutput(t *testing.T) {
 	cancelled, err := lab.Cancel(ctx, &pb.CancelRequest{Batch: "tue"})
 	if b := cancelled.GetBatch(); b.GetOpenRecalls()+b.GetBlockedRecalls() != 1 {
 		t.Errorf("cancelling gives %v, %v", b, err)
+	}
+}
+
+func TestALargeRetryWaitsForMemoryBeforeItReadsItsJobs(t *testing.T) {
+	table := NewTable(func(err error) { t.Fatal(err) })
+	table.Do(Command(Stage("mon", nil, Spec(Lasting, 1, 10))))
+	lab, ctx := Lab{Ledger: tableLedger{table}, Memory: &limit.Large{MaxBytes: 1000}}, anOperator{t.Context()}
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	retry := func() error {
+		_, err := lab.Retry(anOperator{impatient}, &pb.RetryRequest{Batch: "mon", Name: "again"})
+		return err
+	}
+	release, _ := lab.Memory.Take(ctx, 1000)
+	if err := retry(); !errors.Is(err, context.Canceled) {
+		t.Errorf("it has not waited: %v", err)
+	}
+	release()
+	for range 2 { // the first gives its room back
+		if err := retry(); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Errorf("with room, the retry of a running batch got %v", err)
+		}
 	}
 }

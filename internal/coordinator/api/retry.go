@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -20,7 +21,16 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 	if err != nil {
 		return nil, err
 	}
-	var old *ledgerpb.Batch
+	old, err := findBatch(ctx, s.Ledger, req.Batch)
+	if err != nil {
+		return nil, err
+	}
+	// The jobs' sizes are not known until they are in memory, so each counts as the largest input that it could hold.
+	release, err := s.Memory.Take(ctx, int64(old.Jobs-old.Accepted+old.Alarms)*content.MaxInlineBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	var plan retryPlan
 	files := s.newFileChecker(ctx, name)
 	err = browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {

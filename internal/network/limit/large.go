@@ -33,13 +33,18 @@ type Large struct {
 func (l *Large) Messages(maxBytes, maxNested int, handler func(connect.HandlerOption) http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &claim{Large: l, ctx: r.Context(), maxNested: maxNested}
-		defer func() {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.taken -= c.bytes
-		}()
+		defer c.release()
 		handler(messages(maxBytes, maxNested, c)).ServeHTTP(w, r)
 	})
+}
+
+// Take is for a small request whose handler makes a message of so many bytes itself. A nil Large always has room.
+func (l *Large) Take(ctx context.Context, sizeBytes int64) (release func(), err error) {
+	if l == nil {
+		return func() {}, nil
+	}
+	c := &claim{Large: l, ctx: ctx}
+	return c.release, c.await(sizeBytes)
 }
 
 // A claim is what one request has of that memory.
@@ -48,6 +53,21 @@ type claim struct {
 	ctx       context.Context
 	maxNested int
 	bytes     int64
+}
+
+func (c *claim) await(sizeBytes int64) error {
+	for bytes := copiesInAHandler * sizeBytes; bytes > c.MaxBytes/smallShare && !c.take(bytes); {
+		if !notify.Sleep(c.ctx, 20*time.Millisecond) {
+			return c.ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (c *claim) release() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.taken -= c.bytes
 }
 
 func (c *claim) take(bytes int64) bool {
@@ -84,11 +104,8 @@ func (c claimingCodec) Unmarshal(data []byte, m any) error {
 	if left.exceeded() {
 		return tooMany(c.claim.maxNested)
 	}
-	bytes := copiesInAHandler * int64(len(data)+messageBytes*(all.messages-left.messages)+elementBytes*(all.elements-left.elements))
-	for bytes > c.claim.MaxBytes/smallShare && !c.claim.take(bytes) {
-		if !notify.Sleep(c.claim.ctx, 20*time.Millisecond) {
-			return c.claim.ctx.Err()
-		}
+	if err := c.claim.await(int64(len(data) + messageBytes*(all.messages-left.messages) + elementBytes*(all.elements-left.elements))); err != nil {
+		return err
 	}
 	return c.Codec.Unmarshal(data, m)
 }
