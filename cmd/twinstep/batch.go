@@ -429,6 +429,7 @@ So the command waits between them. If it is interrupted, the same command carrie
 			return err
 		}
 		var made []*pb.Batch
+		var spent error
 		for b, err := range c.Retry(ctx, args[0], name) {
 			if err != nil {
 				return cli.WithHint(err, client.ErrExists, "Choose another name with --batch.")
@@ -438,7 +439,10 @@ So the command waits between them. If it is interrupted, the same command carrie
 			if made = append(made, b); b.RetryOf == ended.Id || labs.Short(b.Name) == labs.Short(cmp.Or(name, args[0]+"-retry")) {
 				asked = &pb.BatchOptions{Priority: ended.Options.GetPriority(), TrustedShare: ended.Options.GetTrustedShare(), DrawShare: ended.Options.GetDrawShare()}
 			}
-			if wait { // but only once the whole chain has been submitted
+			if again := b.Alarms > 0 || b.Accepted < b.Jobs; again && b.EndedMs != 0 && !wait {
+				spent = cli.Exit(fmt.Errorf("%s has ended already, and some of its jobs have no sound output; nothing was run again", b.Name),
+					cli.ExitNotAccepted, fmt.Sprintf("`twinstep retry %s` runs those.", b.Name))
+			} else if wait { // but only once the whole chain has been submitted
 				terminal.Note("%s The batch carries on if you stop waiting.", describeSubmission(b, asked))
 			} else if err := submitted(ctx, a, command, c, b, asked, false); err != nil {
 				return err
@@ -450,6 +454,6 @@ So the command waits between them. If it is interrupted, the same command carrie
 		for i := 0; wait && i < len(made); i++ {
 			err = cmp.Or(err, await(ctx, a, command, c, made[i]))
 		}
-		return err
+		return cmp.Or(err, spent)
 	})
 }

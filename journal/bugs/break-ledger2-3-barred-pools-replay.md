@@ -22,13 +22,15 @@ Another worker's replay becomes its owner's run, but a pool has no other owner.
 
 When a job is recalled, such a replay of the accepted root becomes void. In a job with no outcome it still stands, so any party may be drawn beside it, as before. If those who agree there may err alike, the job asks for another replay.
 
+Those three rules have since given way to one: [such a replay becomes a run of nobody](operator2-4-barred-trusted-machine.md), in every job. The tests below are unchanged.
+
 ## Test
 
 `TestTheOldReplayOfAPoolThatWasBarredCountsForNothingInARecall` and `TestAJobOfDriftersGetsAnotherReplayWhenItsPoolIsBarred` in `internal/protocol/ledger` fail without the fix. The tester's script passes. The rule for the draw has no test of its own.
 
 ## Cost
 
-A recalled job that needed a replay, and had it from such a pool, needs another. A third party's run used to do. An attempt's record has a new field.
+A recalled job that needed a replay, and had it from such a pool, needs another. A third party's run used to do.
 
 ## Attempt to break it
 

@@ -27,6 +27,9 @@ owners agree needs a trusted replay, which convicts real colluders. Nor does suc
 **Still open:** a machine that drifted with another, and then flips a bit before either has had a drift verdict. The ledger then has exactly what it has on a colluder that won one gamble and lost the next.
 To tell them apart, the holders would have to run the job again, as for checker-1. That was not built.
 
+**A third attempt** suspended nobody in a step function unless a verdict had found a wrong step in that very root. The known test passed. But the traces are nearly always gone by then, so a convicted colluder's owner
+kept its weight and its other machines, and seven other tests of the ledger failed. It was undone. The owner that is suspended here does have a faulty machine that vouched for a wrong output, and one command resumes it.
+
 ## Test
 
 In `internal/protocol/ledger`, `TestMachinesThatAreKnownToDriftAreNotSuspendedForASharedRoot` and `TestDriftersAreNotSuspendedJustBeforeTheirFirstVerdict` fail without the first fix. The reproduction passes.

@@ -2,7 +2,7 @@
 
 Ids: known-29
 
-State: fixed, but for a liar that feigns a drift
+State: fixed
 
 Found by: the review of 7d183a9, the known limits
 
@@ -29,19 +29,23 @@ One entry opens all the recalls on every node, so there had to be a limit. Havin
   With the recalls put off it took 1.64 times. With the present rule it takes 1.24, as before the fix.
 - An exposed attempt of a step function that never gets a verdict has the long reach too, once its trace goes. Silence gains a liar nothing.
 
-**Still open:** a liar in a step function that feigns a drift keeps the short reach. Its attempt, its answers and its verdict can be byte for byte those of an honest drifter, so no rule can tell the two apart.
-The long reach for both would run again all that an honest machine ever did, for one drift after the first stretch. That is [protocol-6](protocol-6-left-open.md) at its worst, and was not tried.
+**The third fix.** A liar in a step function that feigned a drift kept the short reach. Its attempt, its answers and its verdict can be byte for byte those of an honest drifter, so no rule can tell the two apart.
+So both now have the long reach. Honest drift nearly always shows in the first stretch, where it exposes nobody and recalls nothing. To quarantine and then reinstate a drifter gives its backlog up.
+A verdict that says only that the program's builds differ keeps the short reach, unless the worker has drifted elsewhere. Otherwise any lab could have all results of all labs run again. That leaves a liar a way out only in a program whose builds do differ.
 
 ## Test
 
 In `internal/protocol/ledger`, `TestAConvictionRecallsAColludersLieFromLongAgo`, `TestASuspensionRecallsAColludersLieFromLongAgo` and `TestASilentLiarInAnExecutableHasItsOlderResultsRecalled` fail without the first fix.
 `TestAConvictionRecallsALieBehindAnyNumberOfHonestResults`, `TestABacklogBehindBlockedRecallsIsBlockedUntilItsWorkerIsReinstated`, `TestAConvictionInARecallRecallsItsWorkersResults` and `TestASilentColludersOlderLieIsRecalled`
-each failed with their part of the second taken out. No backlog was tried on real processes. `TestKnownBugAFeignedDriftHidesAnOlderLie` shows what is left.
+each failed with their part of the second taken out. No backlog was tried on real processes. `TestAFeignedDriftHidesNoOlderLie` fails without the third, and [one test changed](../runs/changed-tests-leads.md).
 
 ## Cost
 
 One flipped bit can now have all of its machine's results run again, where it was 256. Batches that ended long ago are not whole until those runs are made, or the operator reinstates the machine.
 While there is a backlog, that goes for every batch that is built on others, even if none of its ancestors is in it. A drifter that is switched off before its verdict costs as many runs.
+Since the third fix, one honest drift after the first stretch costs as much as a flipped bit. That makes [protocol-6](protocol-6-left-open.md) dearer.
+Four simulated nights of 2,000 jobs had four machines, of which one drifted late in about one job of 1,400. With one seed, it drifted twice before the fix, and 523 results were recalled. With the fix's first form it drifted four times,
+and 3,678 were, which is nearly all of its own. The nights took 4.2 to 4.6 hours before, and 4.2 to 6.4 after.
 The ledger has a new command, `RecallMore`, and new fields.
 
 ## Attempt to break it
@@ -51,3 +55,5 @@ Results that are over a day old were not tried there.
 
 The second fix: An independent tester, on 010b547, tried a backlog on real processes. One lie lay behind 13,000 honest results, and its worker then flipped a bit. With no third party, `wait` exited 3. With three, and each of three nodes killed in turn,
 all 13,000 were confirmed and the lie got its alarm. The rule for a silent liar also caught honest workers: [break-ledger2-1](break-ledger2-1-bad-program-recalls-the-past.md).
+
+The third fix: Not yet made.

@@ -16,17 +16,23 @@ A replay counted whenever its worker was marked as trusted *now*. A suspension a
 
 ## Fix
 
-A replay counts only if its worker has been trusted, and not barred, ever since it was granted (`StillTrusted`). That holds for a node's own pool too, in audits and recalls. In a job with no outcome yet, the replay of a pool that has been reinstated still counts.
+A replay counts only if its worker has been trusted, and not barred, ever since it was granted (`StillTrusted`). That holds for a node's own pool too, in audits and recalls.
+
+**The second fix.** In a job with no outcome yet, a pool's replay still counted. In a test, two colluders' result was accepted on it, both after the pool was reinstated and while it was still quarantined.
+Another worker's replay becomes its owner's run when it loses its trust, but a pool has no other owner. Its replay now becomes a run of nobody (`demote`), which vouches for nothing and overrules nothing. Its root still blocks every other.
 
 ## Test
 
 `TestAnAuditDoesNotTakeTheOldWordOfATrustedWorkerThatHasBeenBarred` in `internal/protocol/ledger` fails without the fix, in all four of its forms. The tester's script passes.
+`TestAPoolsReplayStopsCountingOnceItHasBeenBarred` and `TestAReinstatedPoolMakesItsOwnReplayAgain` fail without the second fix.
 
 ## Cost
 
-After any such gap in its trust, an audit makes a machine's earlier replays again.
+After any such gap in its trust, an audit makes a machine's earlier replays again. The API gives the owner of such a pool's attempt as `referee (barred)`.
 
 ## Attempt to break it
 
 An independent tester, on 010b547, read the change, and reran the reproduction, which passes. It found [break-ledger2-3](break-ledger2-3-barred-pools-replay.md).
 In the ledger alone, a root that a lying replay has refuted stays refuted once that machine is barred. The recall then ends as blocked, with no alarm.
+
+The second fix: Not yet made.

@@ -18,16 +18,22 @@ Two colluders had six wrong outputs accepted. The operator suspended both owners
 
 It counts every suspension.
 
-The tester also noted that `check-first` ends when the operator reinstates a machine, and that a revoked token does not cause it. Both stay. To reinstate a machine is to believe it again, and tokens are also revoked for no fault. `audit --worker` checks its results in either case.
+**The second fix.** The tester also noted that `check-first` ended when the operator reinstated a machine. That was first left, but a repair says nothing for the old results. A worker's record now says up to which attempt it
+was convicted, quarantined or suspended (`believed_from`), and `report` doubts those results until they are run again. It leaves out a job whose input has been dropped, or nothing could ever clear a chain that was built on it.
+
+A revoked token still does not cause `check-first`, since tokens are also revoked for no fault. `audit --worker` checks its results.
 
 ## Test
 
 `TestAReportDoubtsTheResultsOfAnOwnerThatTheOperatorHasSuspended` in `internal/protocol/ledger` fails without the fix. The tester's script passes.
+`TestAReportStillDoubtsWhatAWorkerDidBeforeItWasReinstated` fails without the second fix.
 
 ## Cost
 
-None.
+A quarantine by mistake now takes an audit to undo in `report`, also for the nights that are built on those results. `wait` is not affected. The ledger has a new field, and a report a new standing, `reinstated`.
 
 ## Attempt to break it
 
 An independent tester, on 010b547, read the change, and reran the reproduction, which passes. Its twin is [break-ledger2-2](break-ledger2-2-report-believes-spared-owners.md).
+
+The second fix: Not yet made.

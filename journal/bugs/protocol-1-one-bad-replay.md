@@ -16,7 +16,7 @@ A recall refuted the accepted root on the replay's word alone.
 
 ## Fix
 
-A replay that differs from the accepted root is the witness against it, as any other run is. So the referee re-runs one section before anything is refuted. A replay is still taken at its word if the root's outline has gone with a dropped batch, or if two replays with that root have both failed as witnesses.
+A replay that differs from the accepted root is the witness against it, as any other run is. So the referee re-runs one section before anything is refuted. At first a replay was still taken at its word if the root's outline had gone with a dropped batch, or if two replays with that root had both failed as witnesses. [core2-6](core2-6-silent-replays.md) ended both.
 
 ## Test
 

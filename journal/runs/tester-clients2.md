@@ -46,9 +46,15 @@ These were seen on ace4183 or 66b669e, unless another commit is named, and some 
 ## Leads that there was no time for
 
 - A model that only lists a saved output's folder got no alarm from it. That was seen once, on ee6649e.
+  **Since then:** fixed with clients2-11, in 8c6bdd8.
 - After the fix of clients2-4, a listing of the folder still lacks a given `stdout`, by the code.
+  **Since then:** the code still does that. It was not run or changed, and is among the README's known issues.
 - A file that `exec` guesses for a member is a plain file even if the lab's is a link, so its `realpath` is another.
+  **Since then:** not run, and not changed. It is among the known issues too.
 - Members of two batches of one `exec`, as after a cure, can begin in the same second, and the warning about equal outputs looks at one batch at a time.
+  **Since then:** not run, and not changed. It is among the known issues too.
 - If the job of `mon-retry` gets an alarm, `retry mon` says "Submitted" and exits 0, and runs nothing.
+  **Since then:** staged with an unresolved job, and fixed ([leads-3](../bugs/leads-3-retry-of-a-spent-retry.md)).
 - `verify` seems to refuse the right folder of a batch whose jobs have names such as `.5`.
+  **Since then:** staged and fixed ([leads-4](../bugs/leads-4-job-names-with-a-dot.md)).
 - Not tried: faults on nodes or workers, the Go package apart from the command line, curl, Snakemake and Slurm.

@@ -61,9 +61,15 @@ The three of class WRONG each take three colluders, so none breaks promise 2.
 
 - Seen once, on b3d3bee: only one worker had the disk to start a job, and batches with `--draw-share 1` could not be checked. Other batches then started about one job a minute, for over three minutes, and `status` gave no reason.
   Probably the stranded traces filled that worker's disk, as the cost of liveness-3 allows.
+  **Since then:** staged in the simulator, and fixed but for the smallest disks ([leads-2](../bugs/leads-2-stranded-traces.md)).
 - A replay is still taken at its word if the accepted root's outline has gone with a dropped batch. One flipped bit should then refute a right result. It takes a day to stage.
+  **Since then:** staged and fixed ([core2-6](../bugs/core2-6-silent-replays.md)).
 - Colluders who stage a drift verdict on the *true* root would mark every holder of that root as a drifter for good, a trusted worker too. It needs a hostile worker of one's own.
+  **Since then:** staged and fixed ([leads-1](../bugs/leads-1-drift-staged-on-the-true-root.md)).
 - An honest worker with a long backlog of questions should be silenced as in core2-7, and get suspicion.
+  **Since then:** a test of the scheduler showed it, and it was fixed with [checker-7](../bugs/checker-7-backlog-of-disputes-abandoned.md).
 - While a refuted liar is away, its honest witnesses keep their traces for 15 minutes. That could fill small disks.
+  **Since then:** not run, and not changed. The wait ends by itself.
 - The backlog of recalls, which came with e94e8b0, was only read. No test here had a worker with enough results to need a second part for certain.
+  **Since then:** tests of the ledger reach a second part. No real processes have.
 - Not tried: jumps of the clock, and waits of an hour or more.

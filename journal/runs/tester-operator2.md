@@ -45,11 +45,19 @@ Each has a script and a control that passes, and showed at least twice. The firs
 All were read, and none was run.
 
 - A rehearsal of three nodes with the real files, on machines that can reach the real ones: its two empty nodes would take the seats of real nodes, which exit with status 2. recovery.md does not say to change the addresses.
+  **Since then:** not run. recovery.md now says to change them. No code prevents it.
 - A node whose bucket has a wrong prefix, or is a new and empty one, shows as `follower` and ready although blobs are missing. Only its log says so.
+  **Since then:** not run, and not changed.
 - A mistaken `cluster nodes` that is taken back still raises `moves`, and a mistaken growth leaves the operator's remembered addresses refusing writes.
+  **Since then:** not run, and not changed.
 - The runbook's "If only one node does that, empty its directory", for an upgrade, is still wrong for a cluster of one.
+  **Since then:** the runbook is corrected.
 - `owner add` prints a new token each time. Slurm's workers have a new key each night, so with that token they are all refused their names until the old one is revoked.
+  **Since then:** not run, and not changed. It is a refusal, and nothing is lost.
 - `init --bucket ""` makes a cluster with no bucket, and `coordinator --data ""` runs in the current folder.
+  **Since then:** the first showed, and is fixed ([leads-5](../bugs/leads-5-empty-bucket-flag.md)). The second was run, and is refused already.
 - `restore` refuses a mount point that has only `lost+found`, which cannot be moved aside as the runbook asks.
+  **Since then:** not run, and not changed. A directory below the mount point can be used.
 - A backup that fails and is repeated more often than every 15 minutes would keep every node from ever deleting a blob.
+  **Since then:** not run, and not changed. It would cost space, and lose nothing.
 - Not tried: what a drop deletes after a day, real systemd, Slurm or Kubernetes, a real S3 store, and a power cut.

@@ -34,6 +34,9 @@ type gatherer struct {
 	pairs      map[[2]string]uint32
 	unchecked  map[uint32]bool  // workers with a root whose check was given up
 	sparedAt   map[uint32]int64 // workers that are doubted only in the outcomes before a statement
+	// Each worker's believed_from, and those whose results from before that are doubted though they have been reinstated.
+	believedFrom map[uint32]uint64
+	reinstated   map[uint32]bool
 }
 
 // Gather returns the facts about a batch, other than the batch's own record.
@@ -92,6 +95,7 @@ func newGatherer(r ledger.Reader, b *ledgerpb.Batch) gatherer {
 		BatchReport: &pb.BatchReport{}, store: r,
 		workers: map[uint32]*pb.WorkerReport{}, voices: map[uint32]string{}, shortfalls: map[string]*pb.Shortfall{}, pairs: map[[2]string]uint32{},
 		unchecked: map[uint32]bool{}, sparedAt: map[uint32]int64{},
+		believedFrom: map[uint32]uint64{}, reinstated: map[uint32]bool{},
 	}
 }
 
@@ -134,7 +138,7 @@ func doubtfulSources(r ledger.Reader, last *ledgerpb.Batch) map[ledger.JobID]uin
 		workers = append(workers, w)
 	}
 	for _, w := range workers {
-		if g.worker(w.Id).Standing == "" {
+		if g.worker(w.Id).Standing == "" && w.BelievedFrom == 0 {
 			continue
 		}
 		for job := range ledger.ReadVouched(r, w) {
@@ -179,13 +183,25 @@ func (g gatherer) worker(id uint32) *pb.WorkerReport {
 		case owner.GetSparedAt() > 0: // no recall has reached the older results of its other machines
 			w.Standing, g.sparedAt[id] = "doubted", owner.SparedAt
 		}
-		g.workers[id] = w
+		g.workers[id], g.believedFrom[id] = w, record.BelievedFrom
 	}
 	return g.workers[id]
 }
 
+// believes reports whether a worker's word on a job still counts. A machine is reinstated once it is repaired, which
+// says nothing for what it ran before. But if the job can no longer be audited, the operator's word must do.
 func (g gatherer) believes(worker uint32, job *ledgerpb.Job) bool {
-	return g.worker(worker).Standing == "" || g.sparedAt[worker] > 0 && job.GetOutcomeStatement() >= g.sparedAt[worker]
+	if g.worker(worker).Standing != "" && (g.sparedAt[worker] == 0 || job.GetOutcomeStatement() < g.sparedAt[worker]) {
+		return false
+	}
+	earlier := func(a *ledgerpb.Attempt) bool {
+		return a.Worker == worker && a.Root != nil && a.Id < g.believedFrom[worker]
+	}
+	if slices.ContainsFunc(job.Attempts, earlier) && ledger.InputsKept(ledger.ReadBatchByID(g.store, job.Batch), job) {
+		g.reinstated[worker] = true
+		return false
+	}
+	return true
 }
 
 // noteUnread counts a job that has ignored an earlier job's output. Most likely it looked
@@ -292,7 +308,10 @@ func (g gatherer) noteShortfall(job *ledgerpb.Job) {
 
 // rank fills in the report's lists, in an order that does not change from one call to the next.
 func (g gatherer) rank() {
-	for _, w := range g.workers {
+	for id, w := range g.workers {
+		if g.reinstated[id] && w.Doubtful > 0 && w.Standing == "" {
+			w.Standing = "reinstated"
+		}
 		if len(w.Faults) > 0 || w.Refuted+w.Drifts > 0 || w.Standing != "" {
 			g.Workers = append(g.Workers, w)
 		}

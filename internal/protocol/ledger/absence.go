@@ -128,6 +128,7 @@ func (t *tx) refute(h Held, steps *pb.Steps) {
 		t.recall(h.Job) // until it is known whether the output is wrong too
 		t.suspendVoucher(h)
 	}
+	t.noteRefutedDrift(h)
 	t.doubtProgram(h)
 }
 
@@ -163,7 +164,7 @@ func (t *tx) exposeFalseDrift(accepted Held) {
 }
 
 // whereWrong returns the steps in which a trace first differs from the true one. That
-// is anywhere, if its outline has gone with a dropped batch.
+// is anywhere, if the outlines do not tell.
 func (t *tx) whereWrong(h, truth Held) *pb.Steps {
 	if section, ok := t.firstDifference(h, truth); ok {
 		return stepsOf(section)

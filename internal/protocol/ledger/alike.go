@@ -32,12 +32,13 @@ func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bo
 		all(func(a *ledgerpb.Attempt) bool { return l.mayHaveColluded(l.Owner(a.Owner)) })
 }
 
-// noteSharedDrift follows a drift verdict. Its worker, and any that had the same root, may drift like any other that
-// has drifted. So the results that rest on such workers alone are replayed, and so are those to come.
+// noteSharedDrift follows a drift verdict. Its worker may drift like any other that has drifted. So the results that
+// rest on such workers alone are replayed, and so are those to come. That goes for the root's other holders too, but only
+// once it is refuted: two accomplices can stage a verdict on the true root.
 func (t *tx) noteSharedDrift(h Held) {
 	var sharers []*Worker
 	for _, a := range h.Job.Attempts {
-		if w := t.Worker(a.Worker); committed(a) && !differ(a, h.Attempt) && !slices.Contains(sharers, w) {
+		if w := t.Worker(a.Worker); (a == h.Attempt || a.Refuted != nil && !differ(a, h.Attempt)) && !slices.Contains(sharers, w) {
 			sharers = append(sharers, w)
 		}
 	}
@@ -57,6 +58,15 @@ func (t *tx) noteSharedDrift(h Held) {
 			}
 			return true
 		})
+	}
+}
+
+// noteRefutedDrift follows the refutation of a root on which there may have been a drift verdict.
+func (t *tx) noteRefutedDrift(h Held) {
+	if i := slices.IndexFunc(h.Job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && !differ(a, h.Attempt) && t.Worker(a.Worker).SharesDrift
+	}); i >= 0 {
+		t.noteSharedDrift(Held{h.Job.Attempts[i], h.Job})
 	}
 }
 

@@ -165,8 +165,7 @@ func TestASilentColludersOlderLieIsRecalled(t *testing.T) {
 }
 
 // A liar that feigns a drift cannot be told from an honest drifter.
-func TestKnownBugAFeignedDriftHidesAnOlderLie(t *testing.T) {
-	known.Failing(t, "known-29")
+func TestAFeignedDriftHidesNoOlderLie(t *testing.T) {
 	wantOlderLieRecalled(t, Drift)
 }
 

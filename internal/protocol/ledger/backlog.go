@@ -17,7 +17,7 @@ const (
 	longestYieldMs = 60 * 60 * 1000
 )
 
-// recallOfFaulty follows the proof that a worker was wrong, where no verdict has called it drift. It may have won a gamble at any time.
+// recallOfFaulty follows the proof that a worker was wrong where a delivery need not look. It may have won a gamble at any time.
 func (t *tx) recallOfFaulty(w *Worker) { t.recallAll(&ledgerpb.Backlog{Worker: w.Id, Next: w.Latest}) }
 
 // recallLater is recallOfFaulty for a lie that could not have been accepted. On bad hardware each wave of recalls
@@ -90,8 +90,8 @@ func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {
 	return false
 }
 
-// giveUpBacklog is for a convicted worker that the operator reinstates, and so believes again. Otherwise
-// one flipped bit could hold up a chain of nights until a year's results had been run again.
+// giveUpBacklog is for a convicted worker, or a quarantined drifter, that the operator reinstates, and so believes again. Otherwise
+// one flipped bit or one drift could hold up a chain of nights until a year's results had been run again.
 func (t *tx) giveUpBacklog(w *Worker) {
 	if b := t.takeBacklog(w.Id); b != nil && w.SharesDrift && w.Replayed {
 		b.OnlyReplays, t.counters.Backlogs = true, append(t.counters.Backlogs, b)

@@ -235,6 +235,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 		t.edit.Drifted(w.Member, h.Job.Spec.Program)
 		if !ruling.BuildsDiffer { // which is the program's doing
 			t.noteSharedDrift(h)
+			t.recallOfDrifter(h)
 		}
 		if q := referee.SpotCheck(h.Job.Spec, ruling.Step, t.rand.Uint64()); q != nil {
 			t.ask(h.Attempt, spotCheck, q)

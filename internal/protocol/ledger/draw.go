@@ -120,7 +120,7 @@ func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking
 	}
 	share := DrawShare(l.batchOf(job))
 	list, ok := draw.Prepare(weights, ranking, share)
-	if !ok && (l.replayOf(job) != nil || job.Result == nil && replayed(job)) {
+	if !ok && l.replayOf(job) != nil {
 		// No lie can stand beside a trusted replay, so there are no odds to keep, and any party will do.
 		return draw.Prepare(onlyOf(ranking, weights), ranking, share)
 	}

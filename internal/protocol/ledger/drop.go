@@ -79,8 +79,9 @@ func (t *tx) drop(c *ledgerpb.Drop) {
 	case b.PrunedOutputs < b.Jobs:
 		t.prune(b, &b.PrunedOutputs, func(job *ledgerpb.Job) []*pb.Content { return []*pb.Content{job.Result.GetOutput()} })
 	case b.PrunedInputs < b.Jobs && beyondRecall(t.store, b, t.nowMs):
-		if t.prune(b, &b.PrunedInputs, unneededInputs); b.PrunedInputs == b.Jobs {
-			t.store.DeleteRange(outlines.key().u32(b.Id), outlines.key().u32(b.Id).end())
+		first := b.PrunedInputs
+		t.prune(b, &b.PrunedInputs, unneededInputs)
+		if t.pruneOutlines(b, first); b.PrunedInputs == b.Jobs {
 			t.store.Delete(dropping.key().u32(b.Id))
 			t.removeTemporary(b)
 		}
@@ -96,6 +97,20 @@ func (t *tx) prune(b *ledgerpb.Batch, next *uint32, blobsOf func(*ledgerpb.Job) 
 	for index := first; index < *next; index++ {
 		for _, c := range blobsOf(t.findJob(JobID{b.Id, index})) {
 			t.releaseBlob(c)
+		}
+	}
+}
+
+// pruneOutlines follows the pruning of inputs. A job with a small input can be run again at any time, so it keeps its
+// outlines. Without them, the referee could not tell a wrong result from a wrong replay.
+func (t *tx) pruneOutlines(b *ledgerpb.Batch, first uint32) {
+	for index := first; index < b.PrunedInputs; index++ {
+		if job := t.findJob(JobID{b.Id, index}); !InputsKept(b, job) {
+			for _, a := range job.Attempts {
+				if committed(a) {
+					t.store.Delete(outlines.key().job(IDOf(job)).bytes(a.Root))
+				}
+			}
 		}
 	}
 }

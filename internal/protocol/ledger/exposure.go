@@ -49,6 +49,7 @@ func (t *tx) expose(h Held) {
 	if trace.Chunked(h.Job.Spec) { // an executable cannot drift, so this needs no verdict
 		t.recallOfFaulty(w)
 	}
+	t.recallOfDrifter(h)
 	if p := t.PartyOf(w.Owner); p != nil && !p.Invited && wasChecked(h) {
 		t.doubt(p, after(h.Attempt))
 		for _, former := range t.formerParties(t.Owner(w.Owner)) {
@@ -72,6 +73,15 @@ func (t *tx) recallOfConvict(h Held) {
 	}
 }
 
+// recallOfDrifter is for an attempt that is exposed and has a drift verdict, in either order. A liar can feign a drift
+// byte for byte, so it has the same reach as a fault. Honest drift nearly always shows in the first stretch, and exposes
+// nobody. A worker that is not marked has only run a program whose builds differ, which is the lab's doing.
+func (t *tx) recallOfDrifter(h Held) {
+	if w := t.Worker(h.Worker); h.Exposed && h.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && w.SharesDrift {
+		t.recallOfFaulty(w)
+	}
+}
+
 func lastForRecalls(p *Party) bool { return p.SpoiltRecalls > resultsPerGamble }
 
 // unjudged reports whether an attempt is exposed, and its trace can still show whether that was a drift.
@@ -80,7 +90,7 @@ func unjudged(h Held) bool {
 	return h.Exposed && h.Verdict == 0 && !h.Released && (Agreed(h.Job) || unfinishable(h.Job) == nil)
 }
 
-// recallOfUnjudged is for such attempts when their traces go. Silence must not earn a liar the shorter recall of a drifter.
+// recallOfUnjudged is for such attempts when their traces go. Silence must not earn a liar a shorter recall.
 // Such a worker is not barred, so it must also be kept from ending recalls.
 func (t *tx) recallOfUnjudged(attempts ...*ledgerpb.Attempt) {
 	for _, a := range attempts {

@@ -85,11 +85,11 @@ func TestAnExposureRecallsItsWorkersResultsAndNotItsPartysEarlierOnes(t *testing
 	m.wantRecalls(3, "for one flaky machine")
 }
 
-func TestAnExposureRecallsOnlySoManyOfAWorkersResultsAndNoneOlderThanADayUnlessItIsConvicted(t *testing.T) {
+func TestAnExposureRecallsAWorkersResultsHoweverOldButOnlySoManyAtOnce(t *testing.T) {
 	for _, c := range []struct {
 		kind              string
 		old, recent, want int
-	}{{Drift, 0, 300, 256}, {Drift, 3, 2, 2}, {Lie, 3, 2, 5}, {Lie, 0, 4100, 4096}} {
+	}{{Drift, 0, 300, 300}, {Drift, 3, 2, 5}, {Lie, 3, 2, 5}, {Lie, 0, 4100, 4096}} {
 		m := newMill(t, c.old+c.recent+1)
 		w := m.join("cloud", "c", truthful)
 		m.work(w, c.old)

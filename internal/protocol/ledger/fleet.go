@@ -81,12 +81,16 @@ func (t *tx) review(id uint32) {
 			t.raise(w, &w.ReplaysFrom, t.Horizon())
 		}
 	}
+	if w.Hold == pb.Hold_HOLD_CONVICTED || w.Hold == pb.Hold_HOLD_QUARANTINED || t.Owner(w.Owner).GetSuspended() {
+		t.raise(w, &w.BelievedFrom, t.Horizon())
+	}
 	for _, h := range slices.Clone(w.Held) {
 		untrusted := trusted(h.Attempt) && !StillTrusted(w.Worker, h.Job, h.Attempt) && Undecided(h.Job)
 		if h.State == Granted && (untrusted || w.Barred() || t.ShutOut(h.Job, w)) {
 			t.takeBack(h, cancelled)
-		} else if untrusted && w.Owner != Referee {
-			h.Owner, h.Party = w.Owner, t.Owner(w.Owner).Party
+		} else if untrusted {
+			w.demote(h.Attempt)
+			t.updateParties(h.Job)
 		}
 		t.reconsider(h.Job)
 	}

@@ -53,8 +53,7 @@ func (l *Ledger) runsLacking(job *ledgerpb.Job) Need {
 	if l.Parked(job.Spec) || l.heldBack(job) {
 		return Need{}
 	}
-	// The replay of a pool that has been barred still stands, but it is no longer among those who agree.
-	if awaitsReplay(job) || job.NeedsReplay && l.mayErrAlike(job, l.agreement(job)) {
+	if awaitsReplay(job) {
 		return Need{Replay: !replaying(job)}
 	}
 	vouchers, lacking := l.vouchers(job), 1

@@ -61,7 +61,7 @@ func (t *tx) setOwner(c *ledgerpb.SetOwner) {
 // updateParties gives each attempt of an open job the party that its owner is in now.
 func (t *tx) updateParties(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
-		if party := t.Owner(a.Owner).GetParty(); !trusted(a) && a.Party != party {
+		if party := t.Owner(a.Owner).GetParty(); !trusted(a) && a.Owner != formerReferee && a.Party != party {
 			a.Party = party
 			t.reconsider(job)
 		}

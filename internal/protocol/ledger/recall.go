@@ -75,8 +75,7 @@ func (t *tx) openRecall(job *ledgerpb.Job) {
 	t.reopen(job)
 	for _, a := range job.Attempts {
 		if w := t.Worker(a.Worker); trusted(a) && !StillTrusted(w.Worker, job, a) {
-			a.Owner = w.Owner // or it would overrule the new run
-			a.Void = w.Owner == Referee && holdsAccepted(job, a)
+			w.demote(a)
 		}
 	}
 	t.updateParties(job)

@@ -74,7 +74,7 @@ func idle(job *ledgerpb.Job) bool {
 // Only a ruling on it, steps that the referee re-ran, or a trusted replay refutes it:
 // never silence, and never a majority.
 func stands(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	if !committed(a) || refuted(a) || a.Void {
+	if !committed(a) || refuted(a) {
 		return false
 	}
 	return trusted(a) || !slices.ContainsFunc(job.Attempts, func(replay *ledgerpb.Attempt) bool {
@@ -87,7 +87,7 @@ func stands(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 // worker's attempt does not, though it still blocks every other root.
 func (l *Ledger) vouches(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	w := l.Worker(a.Worker)
-	return stands(job, a) && !w.Barred() && !l.ShutOut(job, w) && !w.disowned(job, a)
+	return stands(job, a) && !w.Barred() && !l.ShutOut(job, w) && !disowned(w.Worker, a)
 }
 
 // agreement returns the attempts on whose word a job may be accepted, or nil. At least two must agree, and no other

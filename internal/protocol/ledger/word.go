@@ -8,11 +8,12 @@ import (
 )
 
 // A worker's standing can come back, but that must not bring back its word on what it ran before. So its record has
-// three horizons. An attempt from before one has lost one kind of credit. Its root still blocks every other.
+// four horizons. An attempt from before one has lost one kind of credit. Its root still blocks every other.
 //
 //	vouches_from_key  to vouch                the worker has been barred since, and that key may be a thief's
 //	replays_from      to be a trusted replay  the worker has been barred or untrusted since
 //	confirms_from     to end a recall         the worker has been exposed since
+//	believed_from     to satisfy a report     the worker has been convicted, quarantined or suspended since
 
 // noAttempt is a horizon above every attempt, past or future.
 const noAttempt = math.MaxUint64
@@ -24,13 +25,23 @@ func StillTrusted(w *ledgerpb.Worker, job *ledgerpb.Job, a *ledgerpb.Attempt) bo
 
 // MayConfirm reports whether an attempt by this worker can end a recall, as far as these horizons go.
 func MayConfirm(w *ledgerpb.Worker, job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return StillTrusted(w, job, a) || !trusted(a) && a.Id >= w.ConfirmsFrom && a.KeyChanges >= w.VouchesFromKey
+	return StillTrusted(w, job, a) || !trusted(a) && a.Id >= w.ConfirmsFrom && !disowned(w, a)
 }
 
-// disowned reports whether an attempt no longer speaks for its worker. A replay that has lost its trust counts as its
-// owner's run, but the pool has no other owner. Its replay must not keep another pool from a recall.
-func (w *Worker) disowned(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return a.KeyChanges < w.VouchesFromKey || trusted(a) && a.Id < w.ReplaysFrom && w.Owner == Referee && job.Result != nil
+// formerReferee is the owner of a pool's replay that has lost its trust. No real owner can have such a name.
+const formerReferee = Referee + " (barred)"
+
+// demote makes an ordinary run of a replay that has lost its trust, so that it overrules no root and stands in for nobody.
+// It counts as its owner's run. The pool has no other owner, so its run counts for nobody.
+func (w *Worker) demote(a *ledgerpb.Attempt) {
+	if a.Owner = w.Owner; w.Owner == Referee {
+		a.Owner = formerReferee
+	}
+}
+
+// disowned reports whether an attempt no longer speaks for its worker.
+func disowned(w *ledgerpb.Worker, a *ledgerpb.Attempt) bool {
+	return a.KeyChanges < w.VouchesFromKey || w.Owner == Referee && a.Id < w.ReplaysFrom
 }
 
 func (t *tx) raise(w *Worker, horizon *uint64, to uint64) {
@@ -47,6 +58,7 @@ func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 		return
 	}
 	wasTrusted, wasConvicted := w.Trusted, w.Hold == pb.Hold_HOLD_CONVICTED
+	wasQuarantined := w.Hold == pb.Hold_HOLD_QUARANTINED
 	if t.edit.TakeAction(c); w.Trusted && !wasTrusted {
 		t.raise(w, &w.ReplaysFrom, t.Horizon())
 	}
@@ -54,6 +66,8 @@ func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 		w.ConfirmsFrom = min(w.ConfirmsFrom, t.Horizon())
 		if wasConvicted { // the operator has seen the evidence, and believes it all the same
 			w.ConfirmsFrom = 0
+		}
+		if wasConvicted || wasQuarantined && w.Drifts > 0 {
 			t.giveUpBacklog(w)
 		}
 	}

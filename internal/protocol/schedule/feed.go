@@ -290,7 +290,17 @@ func (s *Scheduler) lookAhead(store ledger.Reader, q *queue, w *worker) {
 // mayBegin reports whether w may take a job out of a pool. That depends on its party and its budgets only
 // if the job has had no attempt yet.
 func (s *Scheduler) mayBegin(q *queue, job *ledgerpb.Job, w *worker) bool {
-	return w.Trusted || len(job.Attempts) > 0 || !w.awaitsChecks(q) && s.mayGoFirst(q, s.ranked(q, job), w.Party())
+	return w.Trusted || len(job.Attempts) > 0 || !w.awaitsChecks(q) && s.mayGoFirst(q, s.ranked(q, job), w.Party()) && !s.wouldStrandDisk(q, job, w)
+}
+
+// wouldStrandDisk reports whether a batch that cannot be checked at present must leave the rest of w's disk to others.
+// Its traces stay for as long as that lasts. It may always have one there, so that the referee has a root to check.
+func (s *Scheduler) wouldStrandDisk(q *queue, job *ledgerpb.Job, w *worker) bool {
+	disk := w.capacity.GetDiskBytes()
+	if disk == 0 || q.batch.Options.GetBothAtOnce() || s.ranked(q, job).checkable > 0 || w.used.DiskBytes+toJoin(job, w.capacity).DiskBytes <= disk/2 {
+		return false
+	}
+	return w.grantedAt == s.now || slices.ContainsFunc(w.Held, func(h ledger.Held) bool { return h.Job.Batch == job.Batch })
 }
 
 // prospect returns how long a run would take on w, with a deadline's time for each miss that it risks.

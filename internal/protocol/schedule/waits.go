@@ -104,6 +104,8 @@ func (s *Scheduler) whyNothingRuns(q *queue, next []*ledgerpb.Job) string {
 		return !s.working(w) || w.Trusted || w.queued >= w.usableSlots() || !s.fits(w, next[0])
 	})
 	switch {
+	case len(idle) == 0 && slices.ContainsFunc(s.active, func(w *worker) bool { return s.fullOfTraces(w, next[0]) }):
+		return "the workers that are idle have their disks full of traces, which stay until their jobs have been checked or cancelled"
 	case len(idle) == 0:
 		return "every worker that could run it is busy with other work"
 	case !slices.ContainsFunc(idle, (*worker).withinBudget):
@@ -112,6 +114,12 @@ func (s *Scheduler) whyNothingRuns(q *queue, next []*ledgerpb.Job) string {
 		return "the parties that could check it are busy with other work"
 	}
 	return ""
+}
+
+// fullOfTraces reports whether only the traces that it keeps stop an idle worker from taking a job.
+func (s *Scheduler) fullOfTraces(w *worker, job *ledgerpb.Job) bool {
+	need := toJoin(job, w.capacity)
+	return s.working(w) && !w.Trusted && w.queued == 0 && s.canRun(w, job) && need.Within(w.capacity) && !w.used.Plus(need).Within(w.capacity)
 }
 
 // atAStand says why a batch that has the workers for its jobs has long been given none of them, or returns "".

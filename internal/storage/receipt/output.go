@@ -196,7 +196,7 @@ func (r *Receipt) checkBatchFolder(dir string, jobs []Entry) (Match, error) {
 	others := map[string]bool{}
 	for _, entry := range inside {
 		switch {
-		case strings.HasPrefix(entry.Name(), "."):
+		case strings.HasPrefix(entry.Name(), ".") && !slices.ContainsFunc(jobs, func(e Entry) bool { return e.Job == entry.Name() }):
 		case entry.Type() == fs.ModeSymlink:
 			return Match{}, fmt.Errorf("%q in %s is a link, and not an output", entry.Name(), dir)
 		default:

@@ -31,3 +31,19 @@ func TestOnlyAMemberOfASeriesMayHoldTheNameOfAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobWhoseNameBeginsWithADotIsCheckedLikeAnyOther(t *testing.T) {
+	r, dir := &Receipt{}, t.TempDir()
+	for _, job := range []string{".5", "1.5"} {
+		result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Output: content.Of([]byte(job))}
+		r.Entries = append(r.Entries, Entry{Statement: statement.OfResult("mon", job, &pb.Spec{Input: content.Of(nil)}, result)})
+		must(0, os.WriteFile(filepath.Join(dir, job), []byte(job), 0o666))
+	}
+	must(0, os.WriteFile(filepath.Join(dir, ".hidden"), nil, 0o666))
+	if err := check(r, dir); err != nil {
+		t.Error(err)
+	}
+	if must(0, os.WriteFile(filepath.Join(dir, ".5"), []byte("forged"), 0o666)); check(r, dir) == nil {
+		t.Error("a forged output passes")
+	}
+}

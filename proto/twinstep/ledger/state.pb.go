@@ -907,9 +907,7 @@ type Attempt struct {
 	// Its worker has been convicted, and so owes the job no root.
 	Excused bool `protobuf:"varint,151,opt,name=excused,proto3" json:"excused,omitempty"`
 	// That of its worker when it was granted.
-	KeyChanges uint32 `protobuf:"varint,152,opt,name=key_changes,json=keyChanges,proto3" json:"key_changes,omitempty"`
-	// It is a pool's replay of the accepted root, and had lost its trust when the job was recalled. It counts for nothing.
-	Void          bool `protobuf:"varint,153,opt,name=void,proto3" json:"void,omitempty"`
+	KeyChanges    uint32 `protobuf:"varint,152,opt,name=key_changes,json=keyChanges,proto3" json:"key_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,13 +1243,6 @@ func (x *Attempt) GetKeyChanges() uint32 {
 	return 0
 }
 
-func (x *Attempt) GetVoid() bool {
-	if x != nil {
-		return x.Void
-	}
-	return false
-}
-
 type Worker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1277,6 +1268,8 @@ type Worker struct {
 	// Its attempts below these ids cannot count as trusted replays, or end recalls.
 	ReplaysFrom  uint64 `protobuf:"varint,192,opt,name=replays_from,json=replaysFrom,proto3" json:"replays_from,omitempty"`
 	ConfirmsFrom uint64 `protobuf:"varint,193,opt,name=confirms_from,json=confirmsFrom,proto3" json:"confirms_from,omitempty"`
+	// It has been convicted, quarantined or suspended since its attempts below this id, so a report doubts them.
+	BelievedFrom uint64 `protobuf:"varint,194,opt,name=believed_from,json=believedFrom,proto3" json:"believed_from,omitempty"`
 	// Accepted jobs that it vouched for.
 	Vouched uint64 `protobuf:"varint,9,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	Faults  uint32 `protobuf:"varint,10,opt,name=faults,proto3" json:"faults,omitempty"`
@@ -1431,6 +1424,13 @@ func (x *Worker) GetReplaysFrom() uint64 {
 func (x *Worker) GetConfirmsFrom() uint64 {
 	if x != nil {
 		return x.ConfirmsFrom
+	}
+	return 0
+}
+
+func (x *Worker) GetBelievedFrom() uint64 {
+	if x != nil {
+		return x.BelievedFrom
 	}
 	return 0
 }
@@ -2124,7 +2124,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xd2\v\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xbd\v\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2174,9 +2174,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\fcommitted_at\x18\x96\x01 \x01(\v2\x17.twinstep.ledger.MomentR\vcommittedAt\x12\x19\n" +
 	"\aexcused\x18\x97\x01 \x01(\bR\aexcused\x12 \n" +
 	"\vkey_changes\x18\x98\x01 \x01(\rR\n" +
-	"keyChanges\x12\x13\n" +
-	"\x04void\x18\x99\x01 \x01(\bR\x04voidB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xb8\x06\n" +
+	"keyChangesB\x0f\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xde\x06\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2194,7 +2193,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\breplayed\x18\xbe\x01 \x01(\bR\breplayed\x12)\n" +
 	"\x10vouches_from_key\x18\xbf\x01 \x01(\rR\x0evouchesFromKey\x12\"\n" +
 	"\freplays_from\x18\xc0\x01 \x01(\x04R\vreplaysFrom\x12$\n" +
-	"\rconfirms_from\x18\xc1\x01 \x01(\x04R\fconfirmsFrom\x12\x18\n" +
+	"\rconfirms_from\x18\xc1\x01 \x01(\x04R\fconfirmsFrom\x12$\n" +
+	"\rbelieved_from\x18\xc2\x01 \x01(\x04R\fbelievedFrom\x12\x18\n" +
 	"\avouched\x18\t \x01(\x04R\avouched\x12\x16\n" +
 	"\x06faults\x18\n" +
 	" \x01(\rR\x06faults\x12\x16\n" +

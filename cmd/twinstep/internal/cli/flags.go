@@ -38,7 +38,7 @@ func readDecimal(command *cobra.Command) {
 // checkNotEmpty refuses an empty value of a flag that names a path, a batch or a token. That comes from a
 // script's variable that is not set, and the command would go on as if the flag had not been given.
 func checkNotEmpty(command *cobra.Command) (err error) {
-	names := regexp.MustCompile(`DIR|PATH|FILE|BATCH|TOKEN`)
+	names := regexp.MustCompile(`DIR|PATH|FILE|BATCH|TOKEN|BUCKET`)
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		values := []string{flag.Value.String()}
 		if list, ok := flag.Value.(pflag.SliceValue); ok {

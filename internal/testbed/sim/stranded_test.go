@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/testbed/known"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// besideStranded runs a batch after one that cannot be checked, on workers that have the disk for so many traces.
+// No trusted worker stands in.
+func besideStranded(traces uint64) *Night {
+	n := New(*seed)
+	careful := n.Submit(Batch{Name: "careful", Jobs: 40, Run: time.Second, Options: &pb.BatchOptions{DrawShare: 1}})
+	limits := Limits{DiskBytes: traces * resources.ToRun(ledger.ReadJob(n.Store, ledger.JobID{Batch: careful}).Spec, &pb.Capacity{DiskBytes: 1}).DiskBytes}
+	n.AddLimited(Machine{Slots: 2}, limits)
+	n.AddLimited(Machine{Slots: 2}, limits)
+	n.AddLimited(Machine{Slots: 2}, limits).Down()
+	n.DeclareAll()
+	n.Pass(time.Minute)
+	n.Submit(Batch{Name: "after", Jobs: 20, Run: time.Second})
+	n.Pass(5 * time.Minute)
+	return n
+}
+
+func TestABatchThatCannotBeCheckedLeavesDiskForOthers(t *testing.T) {
+	for _, traces := range []uint64{4, 8} {
+		if n := besideStranded(traces); n.Took("after") == Forever {
+			t.Errorf("with the disk for %d traces, status gives the reasons %q", traces, n.waits())
+		}
+	}
+}
+
+func TestABatchIsToldThatTracesFillTheDisks(t *testing.T) {
+	n := besideStranded(2)
+	if got := n.Scheduler().Waits(n.Store)["after"]; n.Took("after") == Forever && !strings.Contains(got, "traces") {
+		t.Errorf("the reason is %q", got)
+	}
+}
+
+func TestKnownBugOneStrandedTraceFillsATinyDisk(t *testing.T) {
+	known.Failing(t, "leads-2")
+	if n := besideStranded(2); n.Took("after") == Forever {
+		t.Errorf("status gives the reasons %q", n.waits())
+	}
+}

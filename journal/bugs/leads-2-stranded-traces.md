@@ -1,0 +1,36 @@
+# The traces of a batch that could not be checked filled the disks
+
+Ids: leads-2, a twin of liveness-3
+
+State: fixed, but for a disk that one trace fills
+
+Found by: an independent tester of the core
+
+## How it showed
+
+The tester saw once that batches started about one job a minute beside others with `--draw-share 1`, and that `status` gave no reason. That run was not repeated, so its cause is only likely.
+In the simulator, with small disks and a party away, a second batch ended no job, and `status` said that the idle workers were busy. With a trusted worker to stand in, it ended.
+
+## Cause
+
+A stranded root was limited by its owner's budget, and not by its worker's disk. Its trace stays until its job closes.
+
+## Fix
+
+While no root of a batch can be checked, it starts no job that would leave a worker less than half of its disk. It may always have one trace there, so that the referee has a root to stand in for.
+`status` names disks that are full of traces.
+
+**Still open:** a disk on which that one trace, or one from each such batch, leaves no room to start a job. Traces from before the party went away stay too. Other batches then wait for the trusted workers or for a `cancel`.
+No root can give its trace up, since an honest one must be able to answer.
+
+## Test
+
+`TestABatchThatCannotBeCheckedLeavesDiskForOthers` and `TestABatchIsToldThatTracesFillTheDisks` in `internal/testbed/sim` fail without the fix. `TestKnownBugOneStrandedTraceFillsATinyDisk` shows the rest.
+
+## Cost
+
+On small disks, such a batch has fewer first runs ready when the missing party returns.
+
+## Attempt to break it
+
+Not yet made.

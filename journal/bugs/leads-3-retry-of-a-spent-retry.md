@@ -1,0 +1,31 @@
+# `retry` said "Submitted" and ran nothing
+
+Ids: leads-3
+
+State: fixed
+
+Found by: an independent tester of the clients, by reading
+
+## How it showed
+
+`tue-retry` had ended with its job unresolved. `retry tue` said that it was submitted, and exited 0. By the code, the same held for an alarm.
+
+## Cause
+
+A repeated call returns the batch that it made before, and the command did not look at how that had ended.
+
+## Fix
+
+If that batch has ended with an alarm or with a job that is not accepted, the command exits 3, and names the one that runs those jobs. It still changes nothing. With `--wait` it exited 3 already.
+
+## Test
+
+`cmd/twinstep/testdata/retry.txtar` fails without the fix.
+
+## Cost
+
+None.
+
+## Attempt to break it
+
+Not yet made.

@@ -1,0 +1,31 @@
+# `verify` refused the outputs of a job called `.5`
+
+Ids: leads-4
+
+State: fixed
+
+Found by: an independent tester of the clients, by reading
+
+## How it showed
+
+In a test, the right folder of a batch was said to lack the output of the job `.5`.
+
+## Cause
+
+The check of a folder skipped every name that begins with a dot.
+
+## Fix
+
+It skips such a name only if no job has it.
+
+## Test
+
+`TestAJobWhoseNameBeginsWithADotIsCheckedLikeAnyOther` in `internal/storage/receipt` fails without the fix.
+
+## Cost
+
+None.
+
+## Attempt to break it
+
+Not yet made.

@@ -1,0 +1,31 @@
+# `init --bucket ""` made a cluster with no bucket
+
+Ids: leads-5, a twin of client-7
+
+State: fixed
+
+Found by: an independent tester of the operator's commands, by reading
+
+## How it showed
+
+The command wrote a configuration with no bucket, and exited 0.
+
+## Cause
+
+The rule against empty values left this flag out.
+
+## Fix
+
+It covers the flag.
+
+## Test
+
+`cmd/twinstep/testdata/empty_bucket.txtar`. Without the fix, the same command exited 0.
+
+## Cost
+
+None.
+
+## Attempt to break it
+
+Not yet made.
