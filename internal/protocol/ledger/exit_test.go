@@ -41,7 +41,7 @@ func eachExit(t *testing.T, f func(t *testing.T, m match, players func(seed uint
 // matchesEach is how many line-ups each job of eachExit gets.
 func matchesEach() int {
 	if thorough {
-		return 15
+		return 40
 	}
 	return 3
 }

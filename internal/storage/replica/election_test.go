@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -160,16 +162,38 @@ func (c *testCluster) delaySyncs(number int, delay func()) {
 	}))
 }
 
+// Raft deposes a leader whose heartbeats go unanswered for a lease. A busy machine could bring that about by itself. So no lease runs
+// here, and the disks hang until a heartbeat has been answered, which makes them slower than any lease.
 func TestDisksSlowerThanTheLeadersLeaseStillCommit(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3)
-	c.tuning.silence = 2 * time.Second // so that a busy machine does not depose it instead
-	c.start(c.all()...)
-	leader := c.settle()
-	for _, follower := range c.others(leader) {
-		c.delaySyncs(follower, func() { notify.Sleep(t.Context(), c.tuning.silence*3/2) })
+	c := startWithoutTimeouts(t)
+	leader := c.nodes[c.settle()]
+	e, followers := leader.engine.Load(), c.others(leader.number)
+	hanging, release := context.WithCancel(t.Context())
+	defer release()
+	var syncing [4]atomic.Bool
+	for _, follower := range followers {
+		c.delaySyncs(follower, func() {
+			syncing[follower].Store(true)
+			<-hanging.Done()
+			notify.Sleep(t.Context(), callTimeout*3/2) // so that the append times out, and must be repeated
+		})
 	}
-	if _, err := c.nodes[leader].Propose(c.within(timeout), []byte("k=v")); err != nil {
+	ctx, committed := c.within(3*timeout), make(chan error, 1)
+	go func() {
+		_, err := leader.Propose(ctx, []byte("k=v"))
+		committed <- err
+	}()
+	for _, follower := range followers {
+		c.eventually("its disk hangs", syncing[follower].Load)
+		c.eventually("it answers a heartbeat", func() bool {
+			var response raft.AppendEntriesResponse
+			heartbeat := &raft.AppendEntriesRequest{RPCHeader: leader.raftHeader(), Term: e.CurrentTerm()}
+			return transport{leader.Replica, e}.AppendEntries(raft.ServerID(raftID(follower)), "", heartbeat, &response) == nil && response.Success
+		})
+	}
+	release()
+	if err := <-committed; err != nil {
 		t.Fatal(err)
 	}
 }

@@ -68,7 +68,14 @@ func TestTheLargerClusterWaitsUntilTheSmallerHasStopped(t *testing.T) {
 	t.Parallel()
 	c := startSmall(t, 3, 5)
 	c.crash(3)
-	c.startWithOverride([]int{1, 2}, 3, 4, 5) // a majority of five, beside a majority of three
+	// The override would rightly pass over nodes that a busy machine keeps from answering. So until
+	// each of the three has heard from those, it lacks another node too.
+	c.startWithOverride([]int{1, 2}, 3, 4)
+	c.expectWaiting([]int{1, 2, 5}, 3, 4)
+	c.nodes[4].cutFrom[5].Store(true)
+	c.startWithOverride([]int{1, 2}, 5) // a majority of five, beside a majority of three
+	c.expectWaiting([]int{1, 2, 4}, 5)
+	c.nodes[4].cutFrom[5].Store(false)
 	c.expectWaiting([]int{1, 2}, 3, 4, 5)
 	c.put(1, "late", "v")
 	c.crash(1, 2)

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	_ "embed"
@@ -19,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/blobsync"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const (
@@ -266,11 +268,32 @@ func (s *season) drop(ctx context.Context, batches []*promise.Batch) error {
 			return err
 		}
 		makeOld(paths)
-		if _, err = s.client.DropOutputs(ctx, b.Name); err == nil {
-			b.Dropped = true
-		} else if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		// A refusal needs a cause that the jobs show. It is asked again, since the cause may just have ended.
+		err = s.until(ctx, b.Name+", whose jobs have nothing open, to be dropped", func() (int, error) {
+			_, err := s.client.DropOutputs(ctx, b.Name)
+			if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+				b.Dropped = b.Dropped || err == nil
+				return 0, err
+			}
+			stories, err := s.stories(ctx, b)
+			if err != nil || slices.ContainsFunc(stories, mayBeOpen) {
+				return 0, err
+			}
+			return 1, nil
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mayBeOpen reports whether a job shows a run, a dispute, a recall or a root without a verdict, for which a drop must wait.
+func mayBeOpen(story *pb.GetJobResponse) bool {
+	job := story.Job
+	return job.Result.GetRoot() == nil || job.Recall == pb.Recall_RECALL_OPEN || job.Recall == pb.Recall_RECALL_BLOCKED || len(job.AwaitedParties) > 0 ||
+		slices.ContainsFunc(job.Disputes, func(d *pb.Dispute) bool { return d.State == pb.DisputeState_DISPUTE_STATE_OPEN }) ||
+		slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
+			return a.EndedMs == 0 || a.Root != nil && a.Verdict == 0 && !bytes.Equal(a.Root, job.Result.Root)
+		})
 }

@@ -21,7 +21,7 @@ const blobSide, blobSteps = 64, 200
 // Disks plays the case in which plain Raft loses a confirmed write, on three
 // nodes. B is down; A and C commit; both die; A returns with an old disk, and
 // with B makes a majority that knows nothing of the write. They must wait for C.
-// Then it is played again, with A's disk empty.
+// Then it is played again, with A's disk empty. At the end, all are stopped cleanly, and go on from their disks.
 type Disks struct {
 	Jobs int
 	// Wait is how long A and B are given to go wrong.
@@ -41,7 +41,33 @@ func (d Disks) play(ctx context.Context, r *rehearsal) error {
 	if err := d.lose(ctx, r, "empty", (*local.Process).Wipe); err != nil {
 		return fmt.Errorf("with an empty disk: %w", err)
 	}
-	return nil
+	return d.goOnFromState(ctx, r)
+}
+
+// goOnFromState has the nodes load a ledger. One that is killed applies so small a ledger again from
+// the Raft log, but one that is stopped saves it. The receipt log must grow from where it was.
+func (d Disks) goOnFromState(ctx context.Context, r *rehearsal) error {
+	for _, node := range r.cluster.Coordinators {
+		if err := node.Stop(); err != nil {
+			return err
+		}
+	}
+	if err := startAll(r.cluster.Coordinators...); err != nil {
+		return err
+	}
+	if _, err := r.cluster.Healthy(ctx); err != nil {
+		return err
+	}
+	// The log doubles, so its new hashes rest on all of its old edge.
+	b, err := r.witness.Submit(ctx, r.client, "saved-disk", newJobs(4*d.Jobs, allOfSize(disputedSide, blobSteps)))
+	if err == nil {
+		err = r.awaitEnd(ctx, b)
+	}
+	if err != nil {
+		return err
+	}
+	r.Say("All were stopped, and confirmed %d more results on the ledgers that they had saved.", len(b.Jobs))
+	return r.witness.Collect(ctx, r.client, b)
 }
 
 func (d Disks) lose(ctx context.Context, r *rehearsal, kind string, spoil func(*local.Process) error) error {

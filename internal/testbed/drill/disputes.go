@@ -47,12 +47,38 @@ func (d Disputes) play(ctx context.Context, r *rehearsal) error {
 	if err := d.wave(ctx, r, "leader", false); err != nil {
 		return err
 	}
+	// The next wave has no trusted workers at first, so nobody could stand in for these owners in its draws.
+	for _, owner := range []string{"honest", "liar", "third"} {
+		if err := r.client.DeclareOwner(ctx, "leader-"+owner, 0); err != nil {
+			return err
+		}
+	}
 	if d.UsualTimeouts {
 		if err := r.restartWith(ctx, withHoldTimeout, r.cluster.Coordinators...); err != nil {
 			return err
 		}
 	}
-	return d.wave(ctx, r, "all", true)
+	if err := d.wave(ctx, r, "all", true); err != nil {
+		return err
+	}
+	return d.goOnUnattended(ctx, r)
+}
+
+// goOnUnattended requires that jobs still end once the last wave's owners have left, with nearly all
+// of the weight. No operator withdraws them.
+func (d Disputes) goOnUnattended(ctx context.Context, r *rehearsal) error {
+	if _, err := r.hire(ctx, crowd.Honest("stayer", 2)); err != nil {
+		return err
+	}
+	b, err := r.witness.Submit(ctx, r.client, "unattended", newJobs(2, allOfSize(disputedSide, d.Steps)))
+	if err == nil {
+		err = r.awaitEnd(ctx, b)
+	}
+	if err != nil {
+		return err
+	}
+	r.Say("Those owners left, and nobody withdrew them. The next batch ended all the same.")
+	return r.witness.Collect(ctx, r.client, b)
 }
 
 func withHoldTimeout(c *config.Config)  { c.AnswerTimeoutMs = holdTimeout.Milliseconds() }
@@ -155,12 +181,6 @@ func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, everyNode
 		r.Say("In %d, the convicted worker had also been called as a witness, because its partner was late.", witnesses)
 	}
 	stopLooking()
-	// The next wave's draws must not wait for these owners.
-	for _, owner := range []string{"-honest", "-liar", "-third"} {
-		if err := r.client.DeclareOwner(ctx, name+owner, 0); err != nil {
-			return err
-		}
-	}
 	return r.witness.Collect(ctx, r.client, b)
 }
 

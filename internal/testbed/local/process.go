@@ -100,6 +100,22 @@ func (p *Process) Kill() {
 	}
 }
 
+// Stop asks the process to end, and waits for that. Where there are no signals, it kills it.
+func (p *Process) Stop() error {
+	defer p.Kill()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life == nil || p.life.process.Signal(os.Interrupt) != nil {
+		return nil
+	}
+	select {
+	case <-p.life.ended:
+		return nil
+	case <-time.After(maxWait):
+		return fmt.Errorf("%s did not stop within %v", p.Name, maxWait)
+	}
+}
+
 // Restart kills the process if it runs, and starts it again.
 func (p *Process) Restart() error {
 	p.Kill()

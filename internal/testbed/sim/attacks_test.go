@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -106,6 +107,25 @@ func TestEveryAttackByATenthOfTheWeight(t *testing.T) {
 		wantBound(t, r)
 		wantNoneStarved(t, n, r)
 	})
+}
+
+// With no size declared, and no operator, a night is slow. It must still end unharmed.
+func TestEverySabotageWithNoSizeDeclared(t *testing.T) {
+	fullSize(t)
+	t.Parallel()
+	for _, attack := range gang.Attacks {
+		if attack.Strategy.Owners > 0 {
+			continue
+		}
+		t.Run(attack.Name, func(t *testing.T) {
+			t.Parallel()
+			n := New(*seed)
+			n.AddLabFleet(smallSlots * 9 / 10)
+			n.AddGang(smallSlots/10, attack)
+			n.Submit(smallNight())
+			wantUnharmed(t, finish(t, n, 48*time.Hour), math.Inf(1))
+		})
+	}
 }
 
 // A fifth of the weight is an invited party. Hostile volunteers join it, and become new owners again and again.

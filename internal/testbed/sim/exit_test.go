@@ -29,16 +29,18 @@ func TestJobsOfUnknownLength(t *testing.T) {
 		// The batch may take as long as this many of its longest runs, and may waste this many.
 		mostRuns  float64
 		extraRuns int
+		// Trusted replays may take this share of the work. They stand in for workers that are late for too long.
+		replayShare float64
 	}{
-		{"a-tenth-of-the-trial", 24, 1, 0, 160, 5 * time.Minute, 30 * time.Second, 1.2, 16, 0},
-		{"three-times-the-trial", 24, 1, 0, 160, 40 * time.Second, 2 * time.Minute, 1.2, 16, 0},
-		{"a-thousand-times-the-trial", 24, 1, 0, 160, time.Second, 15 * time.Minute, 1.2, 16, 32},
-		{"hundredfold", 24, 1, 0, 160, 10 * time.Second, 1000 * time.Second, 100, 8, 120},
-		{"endless-progress", 24, 1, 4, 160, time.Second, 2 * time.Minute, 1.2, 18, 48},
-		{"small-batch", 24, 1, 0, 6, time.Second, 15 * time.Minute, 1.2, 5, 24},
-		{"one-job", 24, 1, 0, 1, time.Second, time.Hour, 1.2, 3, 5},
-		{"one-job-and-two-parties", 2, 1, 0, 1, time.Second, time.Hour, 1.2, 3, 2},
-		{"one-job-and-three-large-parties", 3, 8, 0, 1, time.Second, time.Hour, 1.2, 3, 5},
+		{"a-tenth-of-the-trial", 24, 1, 0, 160, 5 * time.Minute, 30 * time.Second, 1.2, 16, 0, 0},
+		{"three-times-the-trial", 24, 1, 0, 160, 40 * time.Second, 2 * time.Minute, 1.2, 16, 0, 0},
+		{"a-thousand-times-the-trial", 24, 1, 0, 160, time.Second, 15 * time.Minute, 1.2, 16, 32, 0},
+		{"hundredfold", 24, 1, 0, 160, 10 * time.Second, 1000 * time.Second, 100, 8, 120, 0.16},
+		{"endless-progress", 24, 1, 4, 160, time.Second, 2 * time.Minute, 1.2, 18, 48, 0.015},
+		{"small-batch", 24, 1, 0, 6, time.Second, 15 * time.Minute, 1.2, 5, 24, 0.26},
+		{"one-job", 24, 1, 0, 1, time.Second, time.Hour, 1.2, 3, 5, 0},
+		{"one-job-and-two-parties", 2, 1, 0, 1, time.Second, time.Hour, 1.2, 3, 2, 0},
+		{"one-job-and-three-large-parties", 3, 8, 0, 1, time.Second, time.Hour, 1.2, 3, 5, 0},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -53,8 +55,8 @@ func TestJobsOfUnknownLength(t *testing.T) {
 				return time.Duration(float64(c.run) / math.Pow(c.spread, n.Rand.Float64()))
 			}})
 			r := finish(t, n, 24*time.Hour)
-			if r.Suspected+r.Ousted+r.Unresolved > 0 || r.ReplayShare > r.OwedShare || c.extraRuns == 0 && r.ReplayShare > 0 {
-				t.Error("want no worker suspected, no job given up, and no trusted replay but for a worker that is late")
+			if r.Suspected+r.Ousted+r.Unresolved > 0 || r.ReplayShare > min(r.OwedShare, c.replayShare) {
+				t.Errorf("want no worker suspected, no job given up, and no trusted replay but for a worker that is late, up to a share of %v", c.replayShare)
 			}
 			runs := float64(r.Took) / float64(c.run)
 			if t.Logf("it took %.1f runs, and wasted %d", runs, r.ExtraRuns); runs > c.mostRuns || r.ExtraRuns > c.extraRuns {

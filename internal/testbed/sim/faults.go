@@ -201,6 +201,9 @@ func (n *Night) meddle() {
 			n.After(time.Second, undo)
 		}
 	}
+	if _, suspends := steps[0].(*ledgerpb.SetOwner); suspends {
+		n.log.meddled[record.Owner] = true
+	}
 	n.Do(steps[0])
 	n.After(n.outage(), undo)
 }

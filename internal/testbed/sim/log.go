@@ -29,6 +29,7 @@ type log struct {
 	owedReplays  map[uint64]bool   // whether promise 2 required each trusted attempt
 	ousted       map[uint64]bool   // honest attempts that were not waited for
 	forgiven     map[string]uint32 // the wrong results of each owner that the operator has seen to
+	meddled      map[string]bool   // the owners that a fault has had the operator suspend
 	tests        map[uint32]int    // sat, by worker
 	idle         bool              // no batch is live
 }
@@ -42,7 +43,7 @@ func newLog(n *Night) *log {
 	return &log{
 		Night: n, ledger: ledger.Load(n.Store),
 		owedReplays: map[uint64]bool{}, ousted: map[uint64]bool{},
-		forgiven: map[string]uint32{}, tests: map[uint32]int{},
+		forgiven: map[string]uint32{}, meddled: map[string]bool{}, tests: map[uint32]int{},
 	}
 }
 

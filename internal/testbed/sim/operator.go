@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -53,6 +54,9 @@ func (n *Night) waits() (reasons []string) {
 func (n *Night) resumeOwners(changes ledger.Changes) {
 	for _, id := range changes.Workers {
 		owner := n.log.ledger.Owner(n.log.ledger.Worker(id).Owner)
+		if owner.Suspended && !n.log.meddled[owner.Name] && !n.hasLiar(owner.Name) {
+			n.fail(fmt.Errorf("%s is suspended, and its machines at most drift", owner.Name))
+		}
 		if n.unattended || owner.WrongResults == n.log.forgiven[owner.Name] {
 			continue
 		}
@@ -73,4 +77,11 @@ func (n *Night) resumeOwners(changes ledger.Changes) {
 
 func (n *Night) hasCheat(owner string) bool {
 	return slices.ContainsFunc(n.Fleet, func(w *Worker) bool { return w.Owner == owner && w.Hostile() })
+}
+
+// hasLiar is hasCheat without the machines that only drift, which the brief calls honest.
+func (n *Night) hasLiar(owner string) bool {
+	return slices.ContainsFunc(n.Fleet, func(w *Worker) bool {
+		return w.Owner == owner && w.Hostile() && (w.Behaviour != nil || w.Player.Kind != ledgertest.Drift)
+	})
 }

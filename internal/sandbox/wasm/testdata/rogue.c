@@ -1,4 +1,4 @@
-/* A program that counts, until at step 3 it does what its input names. */
+/* A program that counts, until at step 3 it does what its input names. With "stuck", its first step never ends. */
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -48,6 +48,8 @@ int twinstep_step(void *state, void *sums) {
 		s->count += hidden++;
 	if (is("chatter"))
 		printf("step %u\n", s->step), fflush(stdout);
+	for (volatile int forever = is("stuck"); forever;)
+		;
 	if (++s->step != 3 && !s->poison)
 		return TWINSTEP_OK;
 
