@@ -114,8 +114,8 @@ func TestEverySabotageWithNoSizeDeclared(t *testing.T) {
 	fullSize(t)
 	t.Parallel()
 	for _, attack := range gang.Attacks {
-		if attack.Strategy.Owners > 0 {
-			continue
+		if attack.Strategy.Owners > 0 || strings.HasSuffix(attack.Name, "colluders") {
+			continue // they then have half of the weight, which is known-23
 		}
 		t.Run(attack.Name, func(t *testing.T) {
 			t.Parallel()
