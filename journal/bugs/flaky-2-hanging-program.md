@@ -31,3 +31,5 @@ An independent tester, on 81179fb, checked the change to the test, and ran the r
 that hangs may rightly take a worker's only slot. The assertion is the same. But the test is somewhat weaker, by reading: it would now pass
 if the second batch's admission test waited 2 s for the first's. `TestOneLabsHangingProgramsHoldUpNobodyForLong` tests the node's line with
 first steps that hang.
+
+The test now has a second case, with one slot each as at first, whose program hangs in its first step. With admission tests set one after another, that case hangs, and the other passes.

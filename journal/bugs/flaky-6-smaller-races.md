@@ -1,7 +1,7 @@
 # Smaller races in tests
 
 Ids: flaky-6
-State: partly fixed
+State: fixed
 Found by: the review of 7d183a9
 
 ## How it showed
@@ -24,12 +24,18 @@ Each assumed an order or a speed that the system does not promise.
 | `accepted`, in scripts | that a batch takes under 20 s | It gives 20 s, then a minute, then three. |
 | `TestProposalsAreTakenUpToTheLimit` | that 4 MiB are written quickly under the race detector | It is unchanged. CI runs its package by itself in that step. |
 
-Three tests that need an answer within 2 or 3 s are unchanged: `TestDisksSlowerThanTheLeadersLeaseStillCommit`,
-`TestTheLargerClusterWaitsUntilTheSmallerHasStopped` and `TestAWorkerGetsNoExcuseForAStateThatItNeverUploads`. Each failed once under overload.
+Three more needed an answer within 2 or 3 s, and each had failed once under overload. They were left at first, and mended later.
+
+| test | how a delay failed it | now |
+| --- | --- | --- |
+| `TestDisksSlowerThanTheLeadersLeaseStillCommit` | The leader's lease of 2 s ran out. Frozen for 3.2 s at random moments, it failed 4 of 10 runs. | No lease runs. The followers' disks hang until each has answered a heartbeat, and then take 3 s as before. It passed 20 of 20 such runs. |
+| `TestTheLargerClusterWaitsUntilTheSmallerHasStopped` | The test declares the old nodes lost. If they take over 2 s to report, a new node rightly goes on without them. Cutting them off for 3 s showed that. | Each new node lacks another node too, until it has heard from the old ones. A first attempt, a longer timeout for reports, still failed with that cut. |
+| `TestAWorkerGetsNoExcuseForAStateThatItNeverUploads` | If the cheat took over 3 s to commit, or to read its question, it was timed out, and the test waited for ever. A sleep at either place showed that. | If the cheat was timed out before it had answered, the case is set up again with three times the timeout. It passed with a sleep at each of three places. |
 
 ## Test
 
-The changed tests themselves. These races have no reproduction that fails every time.
+The changed tests themselves. Most of these races have no reproduction that fails every time.
+The first two of the last three fail with their bug planted: heartbeats that wait for the disk, and an override that passes over a smaller cluster. None was planted for the third.
 
 ## Cost
 
@@ -49,3 +55,5 @@ that a write waits on a hung disk, it failed in all three runs.
 `accepted` only prepares the batch that its scripts then test. Its limits did rise, but no script is about them. The repeated calls are
 repeated only on `unavailable`, the comparison of labs loses only the count of open recalls, and the race step still runs every package.
 These are as strict as before in what they are for.
+
+The last three tests: Not yet made.

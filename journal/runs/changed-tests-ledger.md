@@ -75,7 +75,16 @@ Another independent tester read these changes on 5b4fefd.
 | `TestATrustedReplayInARecall...`, `TestARecallEndsWhenALateRun...`, `TestAFalseEarlyExit...`, `resubmit.txtar`, `failures.txtar` | As strict, or stricter. |
 | `invitation_test.go` | It reverses the rule for a name, as known-28 requires. The rule for a key is still tested. |
 
-This check did not cover the transcripts other than `colluding`, the Python test, `TestAnAcceptedJobThatFailsOnATrustedReplay...` or `drill disputes`.
+A third tester read what that check left out. [The restored tests](changed-tests-restored.md) have what was mended, `program.txtar` and `TestJobsOfUnknownLength` among them.
+
+| test | was the old one wrong? | verdict |
+| --- | --- | --- |
+| the transcripts `accepting`, `handing-back` | Yes: they let other parties stand in for a worker that was not heard. | As strict. No move changed. |
+| `recalling` | Yes, for the same reason. | As strict. Each story that lost its acceptance has gained the replay that ends it. |
+| `absence`, `pairing` | Yes. `pairing` even accepted a wrong result over a late honest run. | **They were weaker.** Three stories that used to end stopped short: one of `absence` with nothing accepted, and two of `pairing`. Each now goes on until the true root is accepted. The story of a root that comes after acceptance is gone, as promise 2 requires. |
+| Python's `test_a_batch_runs_and_submitting_it_again...` | Yes: it wanted only a warning for a larger trusted share. | Stricter. It wants the refusal, and still tests the warning. |
+| `TestAnAcceptedJobThatFailsOnATrustedReplay...` | Yes: it condemned a result on a replay's word, before that replay was the witness. | As strict. It has one more answer, and the same assertion. |
+| `drill disputes` | Yes: it needs a dispute in every job, which the system does not promise if a replay takes a late run's place. | As strict. The trusted workers are back before each crash, and every check is the same. It no longer shows that no replay starts while the disputes are set up. |
 
 ## The second fix of known-20
 

@@ -17,3 +17,6 @@ suspension can take the last honest machines away. The nights with no operator k
 
 An independent tester read the change. It takes two rescues away and adds one way to fail. The limit that went counted only those rescues, so none is now allowed where
 one night in twenty was. It is stricter. The tester did not run the nights.
+
+A second tester agrees, and ran 10,000 nights. The old test was wrong, since it passed stuck nights. But one excuse was left. "Honest" meant a machine with no misbehaviour at all, so an owner whose machines only drift could be suspended and lifted unnoticed, which is known-20.
+Now that fails the night too, unless a fault has had the operator suspend that owner. See [the restored tests](changed-tests-restored.md).

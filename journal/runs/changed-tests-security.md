@@ -8,3 +8,7 @@
 
 An independent tester read the changes to `evidence`, `program`, `receipts`, `reviewer`, `programs_linux_test.go` and `check/`, but not the others. They are as strict as before, and the old lines pinned the bug.
 `check/` takes from the receipt itself whether a recall was open, and from `verify` what to allow. So it would not notice a receipt that leaves out a recall. It did not before either.
+
+Another independent tester read the rest: the scripts `audit`, `exit`, `failures`, `files`, `native`, `steps`, `unmodified` and `kept/read`, `test_client.py`, `dashboard.test.js` and `measure/cluster.py`.
+Each only gains `--ca`, and wants the same status and output. They are **as strict**, and the old lines did require exit 0 for a signer that nobody had checked.
+The scripts take the pin from the token. The other three take it from `checkpoint`, so they trust the cluster for it, as they did before.
