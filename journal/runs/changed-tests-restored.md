@@ -11,13 +11,14 @@
 | the simulator's operator | A night fails if an owner is suspended whose machines at most drift, unless a fault suspended it. | A drifter counted as a cheat. |
 | `check/rules.py`, B3 and B4 | Two excuses are narrower. | See [that check](changed-tests-check.md). |
 | `drill chaos` | A drop may be refused only while one of the batch's jobs shows a run, dispute, recall or unjudged root. | Under faults, it ignored every refusal. |
-| `drill disputes` | The last wave's owners are not withdrawn, and a further batch must end. That takes about 20 s. | Its operator hid known-22. |
-| `drill disks` | At the end, every node is stopped cleanly, and more jobs run. | No node ever loaded a saved ledger. |
+| `drill disputes` | The last wave's owners are not withdrawn, and a further batch must end. That takes about 20 s. Its script counts 82 outputs, not 80. | Its operator hid known-22. |
+| `drill disks` | At the end, every node is stopped cleanly, and more jobs run. Its script counts 48 outputs, not 16. | No node ever loaded a saved ledger. |
 | `matchesEach` in the ledger's tests | 40 line-ups in CI, where it had 15. | It was 40 at first. |
 | `lost_at_work.txtar`, `endless_flip.txtar`, `TestEverySabotageWithNoSizeDeclared` | New. | Those cases had been left out. |
 | `TestDisksSlowerThanTheLeadersLeaseStillCommit` | It has no lease. It requires that a heartbeat is answered while the disk hangs, and that the write commits on disks as slow as before. | [flaky-6](../bugs/flaky-6-smaller-races.md). Raft's own lease is no longer run against a slow disk here. |
 | `TestTheLargerClusterWaitsUntilTheSmallerHasStopped` | The new nodes start in two steps, and one link is cut for a while. The old assertions follow. | flaky-6. |
 | `TestAWorkerGetsNoExcuseForAStateThatItNeverUploads` | It is set up again, with more time, if the cheat was timed out before it answered. A failure is not repeated. | flaky-6. It used to hang then, or to pass and show nothing. |
+| `TestNoRoleOfOneLabReachesAnotherLab` | Its set-up suspends the two colluders after their audit. Every assertion is as it was. | The audit did that by itself until the second fix of known-20. Since then a colluder often got the verdict that the test takes for the rogue's, and it failed 21 of 30 runs. |
 
 ## Verdict of an independent check
 
