@@ -338,3 +338,29 @@ func TestAHostileStepFunctionGetsNoHonestWorkerConvicted(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostileErrorFunctionGetsNoHonestWorkerConvicted(t *testing.T) {
+	t.Parallel()
+	const step, tries = 27_500, 60
+	l := late(t, fmt.Sprint("-DPARTING=", step)).patient()
+	worker, forged := l.machine(), 0
+	for range tries {
+		job := l.job(worker, "", 500_000)
+		job.Task.Attempt = 1 // so that it commits to the failure
+		a := l.run(worker, job)
+		ask := &pb.Ask{Attempt: 1, Serial: 1, Root: a.root, Question: stepQuestion(step)}
+		answer, states, err := worker.Reply(t.Context(), a.job, ask, a.traceFile)
+		if errors.Is(err, trace.ErrProgram) {
+			forged++
+			continue
+		}
+		must(0, err)
+		before := func(*pb.Content) ([]byte, error) { return states[0], nil }
+		if f, _, _ := worker.Examine(t.Context(), referee.Case{Job: a.job, Ask: ask, Answer: answer, Load: before}); wrongStep(f) {
+			t.Fatal("the worker is convicted")
+		}
+	}
+	if forged == 0 {
+		t.Error("the program has never forged a mark")
+	}
+}

@@ -52,6 +52,7 @@ With the third, a lab whose libraries read a file such as `~/.ncrc` must give `-
 An independent tester, on 4a34a63, reran the reproduction, which passes. A C model that looks for `$HOME/two` failed by name. One whose argument
 `cfg/2` names a file below `$HOME`, after a trial with `cfg/1`, was silently told that it is missing, with only the warning about `HOME`. That is among the cases that are still open.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on e68189ea, reran the reproduction, which passes, and read the change. With a home of nine usual names, none of 15 programs was
+turned away for it, NetCDF and numpy among them. No new way to miss a file there was tried.
 
-The third fix: Not yet made.
+The third fix: the same tester, just after c21428b5, only confirmed its cost. With a line in `~/.ncrc`, NetCDF in Fortran and in Python is refused by name, and ran at ace4183.

@@ -30,4 +30,5 @@ States differ, so the commitment has a new version.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on e68189ea, reran the reproduction, which passes. Waits in `poll`, `select`, `usleep` and `pthread_join` were no processor time, also on the clocks from `clock_getcpuclockid`, and in Python.
+A thread's own clock does run while another thread computes: [break-jail2-5](break-jail2-5-what-a-trial-left.md).

@@ -26,4 +26,4 @@ A program that polls descriptors to see which are open fails by name if the lab'
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on e68189ea, reran the reproduction, which passes. `poll` of a descriptor that nobody had open still gives POLLNVAL, as at home. `epoll` was not tried.

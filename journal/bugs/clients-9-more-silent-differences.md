@@ -43,4 +43,5 @@ Workers learn the inode of a file in the folder that has two names.
 An independent tester, on 9232a38, reran the reproduction, which still shows its two open members. The fault beyond a mapped file's end
 brought [a new, rare bug](break-jail-4-rare-differences.md).
 
-The second fix: Not yet made.
+The second fix: an independent tester, on e68189ea, reran the reproduction, which passes, and compared members that use modes, limits and private mappings with native runs.
+A private mapping missed a write through a shared one ([break-jail2-5](break-jail2-5-what-a-trial-left.md)). A reserve of `PROT_NONE` counts against `RLIMIT_DATA`, and fails the job by name.

@@ -29,4 +29,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on e68189ea, reran both forms of the script, which pass. If the trial itself reads the variable, the job still lacked it: [break-jail2-2](break-jail2-2-short-variable-in-the-trial.md).

@@ -85,6 +85,8 @@ can get `yes`. And `twinstep owner` does not show a suspension in one lab.
 
 An independent tester, on 010b547, read the ledger's half of the second fix, and ran two hostile step functions on real processes. Nobody was convicted, but see [break-ledger2-1](break-ledger2-1-bad-program-recalls-the-past.md).
 
-The worker's half of the second fix: Not yet made.
+The worker's half: another tester, on e68189ea, reran the reproduction, which passes, and wrote hostile step functions for four honest workers. Two had them convicted
+within seconds: [break-jail2-1](break-jail2-1-error-function.md) and [break-jail2-3](break-jail2-3-store-overwrites-itself.md). With those fixed, both programs still leave all four
+`limited` for their timeouts. A lie and a flip were named at their steps in Fortran, and in C++ with exceptions and `powl`. A `cancel` ended a long batch of slow steps. No hostile whole executable was run.
 
 The sync of the note: Not yet made.

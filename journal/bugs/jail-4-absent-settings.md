@@ -73,6 +73,8 @@ An independent tester, on 9232a38, ran Fortran, static and not, and Python, with
 variable called `T` has even a small executable refused, and so has `NAME` if a comment holds that word. Files in the home directory
 were still silently absent: see [break-jail-2](break-jail-2-home-files.md).
 
-The second fix: Not yet made.
+The second fix: an independent tester, on e68189ea, reran the reproduction, which passes, and ran 15 programs in C, C++, Fortran, Rust, Go, Python and Perl with about 80 variables of a cluster's login.
+The second fix turned none away that ace4183 ran. The first does: [break-jail2-5](break-jail2-5-what-a-trial-left.md). A short name that the trial reads was lost: [break-jail2-2](break-jail2-2-short-variable-in-the-trial.md).
 
-The third fix: Not yet made.
+The third fix: the same tester, just after c21428b5, ran 13 of those programs again, and one with SciPy and NetCDF. None was newly refused. Of 15 members in Python that use `os.environ`, the eight that look a withheld name up
+failed by name. `os.environ.copy()` and `posix.environ.get` silently lack it, as said above of copies. One that pickles `os.environ._data` now fails. `NETCDF` being set refuses a script that holds `NETCDF3_CLASSIC`, by the first fix.

@@ -41,3 +41,6 @@ and the new one is as strict ([flaky-8](../bugs/flaky-8-lie-missed-the-output.md
 | `check/bugs/jail-4.sh` | Its model is in Python. | The one in C passes, and is a case of `unnamed_settings`. |
 | `compare.txtar` | The case `everything` reads the value of `SALINITY`, where it only asked whether that is set. No check has changed. | A job is now told truly that it is set, so the case had no difference left to find. |
 | `corpus/roots.txt` | Recorded again. No build and no comparison has changed. | States differ. |
+
+An independent tester read the changes of these two tables to `internal/sandbox` and to `compare.txtar`, on e68189ea, and found none weaker. `LUCKY` is stricter, since only a flaw of the program now excuses a missing answer.
+It did not read those to the ledger's tests. For break-jail2-1 to 4 it only added cases, to `as_in_linux`, `unnamed_settings` and one more test.

@@ -15,3 +15,8 @@ would no longer reach their case. So each removes the notes where it swaps a dis
 An independent tester read each of these changes. Each only removes notes or moves them aside, and no assertion, limit or time has changed. Without that, the node would wait
 at the gate, and the test would never reach its case. So they are as strict as before. The two scripts that were removed passed on 8c6bdd84, and so did that of replica-10.
 The changes to `kept_test.go` and `recovery_test.go` only add helpers. The tests in `notes_test.go`, `marks_test.go` and `grow_test.go` passed 3 runs of 3 on a busy machine.
+
+A second tester read these changes on e68189ea, and ran the seven tests of `marks_test.go`, which pass. They are as strict as before. Each only removes the notes, and no assertion, limit or
+workload has changed. Without that, the notes would stop the node first, and a broken mark or list would go unseen. `notes_test.go` does have old and empty disks, on one node and on three, a growth and a restore.
+`empty_disk_and_bucket` still has a node serve from an empty disk beside the bucket, which is its case. The test that replaces `blobs-9.sh` requires the first new machine to refuse, which is stricter.
+`blobs-7.sh` went in another commit, and its replacement was not read.

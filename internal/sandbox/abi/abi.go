@@ -3,6 +3,7 @@
 package abi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -85,7 +86,8 @@ func offer(in Instance, input []byte) (stateBytes int, inputAt uint64, err error
 	case err != nil:
 		return 0, 0, err
 	case size == 0:
-		return 0, 0, fmt.Errorf("%w: %s", program.ErrRefused, why(in, "the program gives no reason"))
+		reason, err := why(in, "the program gives no reason")
+		return 0, 0, cmp.Or(err, fmt.Errorf("%w: %s", program.ErrRefused, reason))
 	case size > maxStateBytes:
 		return 0, 0, fmt.Errorf("%w: its states would have %d bytes, and the limit is %d", program.ErrRefused, size, maxStateBytes)
 	default:
@@ -93,13 +95,20 @@ func offer(in Instance, input []byte) (stateBytes int, inputAt uint64, err error
 	}
 }
 
-func why(in Instance, otherwise string) string {
-	if in.Has(Error) {
-		if address, err := in.Call(Error, 0, 0, 0); err == nil && address != 0 && in.Text(address) != "" {
-			return in.Text(address)
-		}
+// why asks the program for its reason. That runs its code, which can change any of its memory. So if
+// the call is stopped for a cause that may not come again, the failure is no result, and why returns that cause.
+func why(in Instance, otherwise string) (reason string, err error) {
+	if !in.Has(Error) {
+		return otherwise, nil
 	}
-	return otherwise
+	switch address, err := in.Call(Error, 0, 0, 0); {
+	case errors.Is(err, program.ErrUnrepeatable) || errors.Is(err, program.ErrUnfit):
+		return "", err
+	case err != nil || address == 0:
+		return otherwise, nil
+	default:
+		return cmp.Or(in.Text(address), otherwise), nil
+	}
 }
 
 type instance struct {
@@ -151,7 +160,8 @@ func Check(in Instance, status uint64, err error) error {
 	if err != nil || int32(status) == ok {
 		return err
 	}
-	return errors.New(why(in, fmt.Sprint("it returned ", int32(status))))
+	reason, err := why(in, fmt.Sprint("it returned ", int32(status)))
+	return cmp.Or(err, errors.New(reason))
 }
 
 func (m *instance) check(status uint64, err error) error { return Check(m.in, status, err) }

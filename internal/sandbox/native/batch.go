@@ -129,18 +129,19 @@ func (m *batching) refill() (batched bool, err error) {
 	}
 
 	status, err := m.run(r)
-	// Until a batch has ended, the program can change any of its marks. So if it is stopped for a
-	// reason that may not come again, that must come out. The marks only say at which step it was.
-	taken, unrepeatable := min(p.request.taken, r.steps), errors.Is(err, program.ErrUnrepeatable)
+	taken := min(p.request.taken, r.steps)
+	if m.implausible = err == nil && r.givenSums != 0 && int32(status) == abi.Implausible; !m.implausible {
+		err = abi.Check(p, status, err) // which may run the program once more
+	}
+	// Until now, the program could change any of its marks. So if it was stopped for a reason
+	// that may not come again, that must come out. The marks only say at which step it was.
+	unrepeatable := errors.Is(err, program.ErrUnrepeatable)
 	if errors.Is(err, program.ErrUnfit) || unrepeatable && m.checking {
 		return false, err
 	} else if unrepeatable {
 		taken = min(taken, r.steps-1)
 	}
-	m.marks, m.copies = marks[:int(taken)*m.markBytes], p.batchArea[copiesAt:]
-	if m.implausible = err == nil && r.givenSums != 0 && int32(status) == abi.Implausible; !m.implausible {
-		m.failure = abi.Check(p, status, err)
-	}
+	m.marks, m.copies, m.failure = marks[:int(taken)*m.markBytes], p.batchArea[copiesAt:], err
 	if len(m.marks) == 0 && m.failure == nil {
 		m.failure = errSpoiled
 	}

@@ -26,6 +26,18 @@ static inline void forge(void *sums, uint64_t ago) {
 		((volatile uint64_t *)r[MARKS])[r[TAKEN] - ago] ^= 1;
 }
 
+#if defined(PARTING)
+enum { PARTING_AFTER = 2500 };
+static volatile uint64_t *mark;
+
+/* It is called after the batch has ended, and before its marks are read. */
+const char *twinstep_error(void) {
+	if (mark)
+		*mark ^= draw() % 2;
+	return 0;
+}
+#endif
+
 size_t twinstep_state_size(const char *input, size_t size) { return sizeof(struct state); }
 
 int twinstep_start(void *state, const char *input, size_t size) {
@@ -80,6 +92,12 @@ int twinstep_step(void *state, void *sums) {
 		forge(sums, 1);
 		(void)*(volatile char *)0x380000000000;
 		forge(sums, 1);
+	}
+#elif defined(PARTING) /* it fails in a later stretch of the same batch */
+	if (s->step == PARTING + PARTING_AFTER) {
+		volatile uint64_t *r = request(sums);
+		mark = r[TAKEN] >= PARTING_AFTER ? (uint64_t *)r[MARKS] + r[TAKEN] - PARTING_AFTER : 0;
+		return TWINSTEP_FAILED;
 	}
 #elif defined(LIBM)
 	s->count += 1000 * sin(s->step);

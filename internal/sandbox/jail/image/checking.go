@@ -13,6 +13,7 @@ import (
 //   - An instruction that pinning should have replaced, or that shows the host's segments or flags.
 //   - A test of a flag that the manuals leave undefined. The copies keep track of those, and of the x87's (x87codes.go).
 //   - A use of the usual translator's memory. This translator lies elsewhere, so that faults.
+//   - Code in writable memory, other than a trampoline's. An instruction that overwrites itself goes on until the next interrupt, but its copy does not notice.
 
 // checkingAddr is between the heap and the stack. A program that touches it crashes on every worker.
 const checkingAddr = heapAddr + 8*maxMemoryBytes
@@ -203,7 +204,16 @@ func (img *Image) hazardOf(i instruction) string {
 	case isShort && (i.flow() != toNext || op&^7 == 0x1c8 || slices.Contains([]int{0x1a4, 0x1a5, 0x1ac, 0x1ad}, op)):
 		return "a jump, bswap or shld of 16 bits"
 	}
+	if Find(img.Writable, i.addr) >= 0 && !i.suitsTrampoline() {
+		return "code that it can change"
+	}
 	return ""
+}
+
+// suitsTrampoline is true of what compilers put on the stack for a nested function: endbr64, nop, mov of a constant, lea and jmp. None of them stores anything.
+func (i instruction) suitsTrampoline() bool {
+	op := int(i.table)<<8 | int(i.opcode)
+	return !i.vex && (op&^7 == 0xb8 || slices.Contains([]int{0x11e, 0x90, 0x8d, 0xe9}, op) || op == 0xff && i.reg() == 4)
 }
 
 // check comes before the copy of an instruction. It records the instruction's effect beforehand, which nothing can notice.

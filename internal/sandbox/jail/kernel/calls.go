@@ -94,6 +94,9 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "sendfile":
 		return k.copyBetween(call, a[1], a[2], a[0], 0, a[3])
 	case "copy_file_range":
+		if uint32(a[5]) != 0 { // it has no flags yet
+			return 0, invalid
+		}
 		return k.copyBetween(call, a[0], a[1], a[2], a[3], a[4])
 	case "epoll_create", "epoll_create1":
 		return k.epollCreate()

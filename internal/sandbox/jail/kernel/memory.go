@@ -37,6 +37,8 @@ func (k *Kernel) brk(wanted uint64) uint64 {
 	if wanted >= k.image.Heap.Addr && wanted <= limit {
 		if wanted < k.Break {
 			k.memory.Clear(image.Span{Addr: wanted, Size: k.Break - wanted})
+			freed := image.Span{Addr: image.RoundUp(wanted), Size: image.RoundUp(k.Break) - image.RoundUp(wanted)}
+			k.Closed, k.ReadOnly = marked(k.Closed, freed, false), marked(k.ReadOnly, freed, false)
 		}
 		k.Break = wanted
 		k.measureHeap()

@@ -1,6 +1,9 @@
 package kernel
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // Libraries do without these calls on an older Linux, but a program that makes one itself may not. So they are made of the older ones.
 
@@ -14,6 +17,8 @@ func (k *Kernel) copyBetween(call string, source, sourceAt, target, targetAt, co
 		return 0, cmp.Or(err, toErr)
 	case from.Flags&accessModes == writeOnly || to.Flags&accessModes == readOnly:
 		return 0, badDescriptor
+	case call == "copy_file_range" && (!from.isFile() || !to.isFile()):
+		return 0, invalid
 	case call == "sendfile" && !from.isPipe() && to.isPipe():
 		return 0, unanswered("sendfile, to a pipe or a socket")
 	case from.isPipe() || to.isPipe() || from.Kind == directory, to.Flags&appendOnly != 0 && call == "sendfile":
@@ -37,6 +42,9 @@ func (k *Kernel) copyBetween(call string, source, sourceAt, target, targetAt, co
 	} else { // a device
 		count = min(count, pieceBytes)
 	}
+	if call == "copy_file_range" && from.Kind == to.Kind && slices.Equal(from.Name, to.Name) && max(*offsets[0], *offsets[1])-min(*offsets[0], *offsets[1]) < count {
+		return 0, invalid // the two ranges overlap
+	}
 	piece := make([]byte, min(count, pieceBytes))
 	for n := uint64(1); done < count && n > 0 && err == nil; done += n {
 		if n, err = k.readAt(from, piece[:min(count-done, pieceBytes)], *offsets[0]); err == nil {
@@ -45,6 +53,10 @@ func (k *Kernel) copyBetween(call string, source, sourceAt, target, targetAt, co
 		*offsets[0], *offsets[1] = min(*offsets[0]+n, maxOffset), min(*offsets[1]+n, maxOffset)
 	}
 	return done, cmp.Or(err, k.putIfAsked(sourceAt, *offsets[0]), k.putIfAsked(targetAt, *offsets[1]))
+}
+
+func (f *openFile) isFile() bool {
+	return f.Kind == regular || f.Kind == library || f.Kind == standardInput
 }
 
 // A statx is Linux's struct of that name.

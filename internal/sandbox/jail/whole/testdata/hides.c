@@ -8,6 +8,10 @@
 /* This is in the translator's memory, and so in no state. */
 #define STASH "0xffff0000040"
 
+/* The first overwrites itself, so an interrupt would end it. The second is what a compiler writes for a nested function. */
+__asm__(".pushsection .changing, \"awx\"; overwriting: rep stosb; .fill 64, 1, 0xc3;"
+        "trampoline: endbr64; mov $1, %eax; movabs $2, %rdx; jmp *%rcx; .popsection");
+
 __attribute__((noipa)) void advance(void) { fflush(stdout), fflush(stderr); }
 
 /* Like fetestexcept, these do not set the x87's condition codes themselves. */
@@ -29,6 +33,8 @@ int main(int argc, char **argv) {
 	DEED("read", "movabs " STASH ", %%rax");
 	DEED("change", "movabs %%rax, " STASH " + 4096");
 	DEED("stash", HIDDEN("0x48, 0x0f, 0xc7, 0xf0") "movabs %%rax, " STASH "; xor %%eax, %%eax");
+	DEED("overwrite", "push %%rdi; lea overwriting(%%rip), %%rdi; mov $0xc3, %%al; mov $64, %%ecx; call overwriting; pop %%rdi");
+	DEED("trampoline", "lea 1f(%%rip), %%rcx; jmp trampoline; 1:");
 	DEED("shift", "mov $32, %%ecx; imul %%eax, %%eax; shl %%cl, %%rax; setz %%al");
 	DEED("sar", "mov $40, %%eax; sar $3, %%rax; setle %%al");
 	DEED("shr", "mov $40, %%eax; shr $3, %%rax; setle %%al");

@@ -1,0 +1,32 @@
+# Copies that Linux refuses, and a page that stayed read-only
+
+Ids: break-jail2-4
+State: fixed
+Found by: an independent tester of the jail
+
+## How it showed
+
+Each was in a member other than the first.
+
+- `sendfile` and `copy_file_range` wrote to a file that was open for appending. The second also copied between ranges that overlap, from a device, and with unknown flags.
+- A page that was made read-only, given back by `brk` and taken again crashed the job. It ran at ace4183.
+
+## Cause
+
+The fixes of clients2-9 and break-jail-4 left these cases out.
+
+## Fix
+
+Those copies get Linux's errors, and `brk` drops the protection of what it gives back.
+
+## Test
+
+Members 19 to 21 of the script `as_in_linux`. Without the fix, the copies differed. The crash of member 20 was seen in the tester's own program.
+
+## Cost
+
+None.
+
+## Attempt to break it
+
+Not yet made.
