@@ -113,29 +113,29 @@ func (e *execution) findDirectories(name, given string) error {
 func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 	r := e.recorder
 	// Outside the folder only a file's own name is changed, unless the arguments hold a path. /home/u1 says nothing about /home/u2.
-	holdsPath := false
-	for i, arg := range tried.Args {
-		holdsPath = holdsPath || strings.Contains(arg, "/") && slices.ContainsFunc(e.members, func(m ensemble.Member) bool { return m.Args[i] != arg })
-	}
+	common := e.commonDirectories(tried)
 	for _, path := range slices.Sorted(maps.Keys(r.Entries)) {
 		entry, isLarge, inFolder := r.Entries[path], slices.Contains(large, e.jobFile(path)), home.Within(r.Folder, path)
 		isData := entry.Sent && !entry.Library && path != r.Executable
-		fixed := filepath.Dir(path)
+		fixed, isAwaited := filepath.Dir(path), entry.Kind == home.Missing && e.isOutput(path)
 		switch {
-		case entry.Kind == home.Missing && e.isOutput(path): // no cure could find it later, once outputs have been saved there
+		case isAwaited: // no cure could find it later, once outputs have been saved there
 			fixed, inFolder = e.realDir, false
 		case inFolder && (isData || isLarge):
 			fixed = r.Folder
 		case inFolder || home.Package(path) != "" || !isData && entry.Kind != home.Missing:
 			continue
-		case holdsPath: // but the numbers in the way to the command's own folder are no member's
-			for !home.Within(fixed, r.Folder) {
+		case len(common) > 0: // but the numbers in the way to the command's own folder, or to one that all members name, are no member's
+			for !home.Within(fixed, r.Folder) && !slices.Contains(common, fixed) {
 				fixed = filepath.Dir(fixed)
 			}
 		}
 		for i, m := range e.members {
 			theirs := fixed + tried.Rename(path[len(fixed):], m)
 			if !inFolder {
+				if info, err := os.Stat(theirs); err == nil && info.IsDir() && !isAwaited { // nobody has named it, so only a trial may say what is needed of it
+					continue
+				}
 				if err := r.Include(theirs); err != nil {
 					return refused(err)
 				}
@@ -156,6 +156,22 @@ func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 		}
 	}
 	return nil
+}
+
+// commonDirectories returns, for each argument that is a path and varies, the directory with which it begins for all members.
+func (e *execution) commonDirectories(tried ensemble.Member) (dirs []string) {
+	for i, arg := range tried.Args {
+		common := arg
+		for _, m := range e.members {
+			for !strings.HasPrefix(m.Args[i], common) {
+				common = common[:len(common)-1]
+			}
+		}
+		if strings.Contains(arg, "/") && slices.ContainsFunc(e.members, func(m ensemble.Member) bool { return m.Args[i] != arg }) {
+			dirs = append(dirs, resolved(common[:strings.LastIndex(common, "/")+1]+"."))
+		}
+	}
+	return dirs
 }
 
 // cure finds out which files some jobs lacked, by running them here to their end. It tries at least one, and more

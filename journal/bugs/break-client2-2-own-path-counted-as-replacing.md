@@ -27,4 +27,5 @@ The last case of the script `times_beyond_doubt`. The Python job now exits 0.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 68ac7950, submitted three jobs to a cluster. The lab's own file was accepted, and another file in its place was refused by name. One with the same size and time passed for the lab's:
+[break-client3-4](break-client3-4-same-size-and-time.md).

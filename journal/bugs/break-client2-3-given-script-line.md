@@ -26,4 +26,5 @@ Such a member needs its own `exec`, or a command that names the interpreter.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 68ac7950, gave scripts with another line, and one that ends within its line. Both failed their jobs. With the interpreter in the command (`python3 run`, `python3 ./run`), and as an argument
+of another script, a given file with another first line runs as at ace4183. Nothing was found.

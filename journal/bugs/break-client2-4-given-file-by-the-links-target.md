@@ -24,8 +24,10 @@ The script `behind_a_link`.
 
 ## Cost
 
-Such a model needs its file under the path that the link leads to. Each part of a path is compared with the program's links to directories.
+Such a model needs its file under the path that the link leads to. A directory that is given in the place of the link counts too: `--file 'case={a,b}'` with `case -> a` is refused if the model
+also reads `a/nml`, as a control. ace4183 ran that, and now the lab must remove its link. Each part of a path is compared with the program's links to directories.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 68ac7950, compared 16 sequences of reads, writes, renames, removals and listings with runs at home, some through a second link or a subfolder. A rename onto the file by way of the target
+gave a wrong answer: [break-client3-2](break-client3-2-rename-by-the-links-target.md). The link itself cannot be removed. The others agreed, or failed by name.

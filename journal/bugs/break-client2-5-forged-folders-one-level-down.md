@@ -26,4 +26,5 @@ A few more jobs need `--allow JOB` to be checked alone against a batch's receipt
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 68ac7950, had a job on a cluster forge `x/y/0001/r`, and gave `verify --output` each folder on the way and the file. None passed. The folder of all outputs and the honest jobs did,
+except one with a file `log/0001`, which needs `--allow`, as the cost says. Nothing was found.

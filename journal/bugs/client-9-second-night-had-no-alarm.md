@@ -45,3 +45,6 @@ An independent tester, on 03a9e80, reran the reproduction. An output that is the
 
 The second fix, of whole batches: an independent tester, on 8c6bdd8, reran the reproduction, which passes, and ran a night of 330 members on the outputs of another, outside its folder, before and after that batch was dropped.
 Both exited 0. No alarm was raised in it.
+
+Another, on 68ac7950, had two colluders get member 200 of such a first night wrong. The second night had 330 members, and a third had 3. After the audit, all 333 had an alarm, `report` said no, `retry` refused, and the second night's
+`exec` exited 3. Once the first night was repeated, the second ran all 330 again and exited 0. Member 200 was in a batch of its own, with the other 329 cancelled there. Nothing was found.

@@ -1,7 +1,7 @@
 # A member uses the lab's cache, if the trial asked for the same times and did not compare them
 
 Ids: times-2
-State: open, but fixed where the lab's own code compares
+State: open, but fixed where the lab's own code is seen to be able to compare
 Found by: the developer who fixed times-1, looking for what that fix cannot see
 
 ## How it showed
@@ -26,7 +26,7 @@ But code that has no means to ask for a time compares none, in any member. So a 
 
 ## What is left
 
-The trial still decides for installed libraries, for code that `--file` or `-c` gives, for a system call made by number, and for `fstat` in a static executable. A comparison there that matters only to a later
+The trial still decides for installed libraries, for code that `--file` or `-c` gives, for a system call made by number, for `fstat` in a static executable, and for the code of break-client3-3. A comparison there that matters only to a later
 member is missed. Python asks by name in every `os.path.exists`, so to clear nothing would refuse most Python models whose members' files are older than any other that they test.
 
 ## Test
@@ -36,8 +36,11 @@ The script `times_own_code` has the first case, which exited 0 without the fix. 
 ## Cost
 
 A model with such code is refused, until the lab touches its members' files, if it asks by name about an older replacing file and a newer one of the lab's. That is so even if it wants only their
-sizes, and for interpreters such as Perl and R, whose executables import `stat`. The files must be newer by a whole second. Plain Fortran and Python are not affected. Programs have one more field, within this round's format.
+sizes, and for interpreters such as Perl and R, whose executables import `stat`. The files must be newer by a whole second. Plain Fortran and Python are not affected, unless the Fortran is linked with `-static-libgfortran`.
+If the executable imports `fstat`, it is enough to open both files. An independent tester saw these refused: that Fortran, C that takes sizes from `fstat`, static C++ with `std::filesystem::exists`,
+a Perl script that only opens its namelist, and Python with an unused `getmtime`. For the last two, the newer file was the script itself. Programs have one more field, within this round's format.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 68ac7950, ran the case with the comparison in eight kinds of the lab's own code. Three were refused, and five gave the wrong answer: [break-client3-3](break-client3-3-own-code-that-is-not-recognised.md).
+Of models that compare no times, dynamic and static Fortran, dynamic C++, `sh` and `bash` still ran. Five that ran at ace4183 were refused, and are now under the cost.

@@ -33,10 +33,17 @@ the same order. The three former known bugs check more than they did. The delete
 
 # Tests that changed with the fix of times-2
 
-Nobody has checked these yet.
-
 | test | change | why |
 | --- | --- | --- |
 | the script `times_beyond_doubt` | Its model makes `stat` and `fstat` by number, as a stand-in for a library. Every command and answer is as it was. | A model whose own code imports `stat` is now refused in several of its cases. That is the cost of times-2. |
 | `check/bugs/times-2.sh` | The same change to its model. The old case is in `times_own_code`. | It shows what is left. |
 | `TestAJobWithANumberDoesNotPassForTheFolderOfTheOthers` | It runs its checks for a second path too. | break-client2-5. |
+
+## The verdict of an independent tester
+
+On 68ac7950. All three were run, and none seems to depend on the machine's speed.
+
+- `times_beyond_doubt` has the same commands and answers, but **it is not as strict, and the old test was not wrong.** With the old model, three of the four cases that were tried again are refused
+  (`apart`, `kept` and `tried`). So the change hides no wrong answer, but it gives up the promise that such a model runs. times-2 records that as its cost, and the README now does too.
+- `check/bugs/times-2.sh` is as strict for what is left. It exits 1, and 0 with its control. Its old case must be refused in `times_own_code`.
+- The test of receipts keeps its old case whole, and is stricter.

@@ -71,6 +71,7 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 		name = k.Home.Executable
 	} else if err == nil && !follow {
 		name = k.behindLink(name)
+		err = k.checkLastTwins(name)
 	}
 	if len(name) > maxPathBytes {
 		return "", nameTooLong

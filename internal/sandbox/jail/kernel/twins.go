@@ -50,6 +50,18 @@ func (k *Kernel) checkTwins(abs string, labs *home.Entry) error {
 	return nil
 }
 
+// checkLastTwins is for the calls that do not follow the last part of a path, such as rename, unlink and lstat.
+func (k *Kernel) checkLastTwins(abs string) error {
+	if len(k.twinsOf(abs)) == 0 {
+		return nil
+	}
+	own, _ := k.own(abs)
+	if labs, err := k.captured(abs); own == nil && err == nil { // the call itself deals with an error
+		return k.checkTwins(abs, labs)
+	}
+	return nil
+}
+
 // checkListedTwins is for a directory in which the job is about to find these names.
 func (k *Kernel) checkListedTwins(abs string, kinds map[string]home.Kind) error {
 	for _, twin := range k.twinsOf(abs) {

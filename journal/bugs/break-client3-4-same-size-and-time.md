@@ -1,0 +1,31 @@
+# A job's file is taken for the lab's own if it has the same size and time
+
+Ids: break-client3-4
+State: open
+Found by: an independent tester of the last fixes to the lab's commands, on 68ac7950
+
+## How it showed
+
+The trial of `program add` read `nml_a`. A job of a batch file was given other contents as `nml_b`, with the size of the lab's `nml_b` and its time to the nanosecond, as two files from one archive may have.
+The model found the lab's table newer and used that, and `submit` exited 0. That is its answer at home after `cp -p`, but not after `cp`. With another time, the job is refused by name. ace4183 used the table too.
+
+## Cause
+
+The fix of [break-client2-2](break-client2-2-own-path-counted-as-replacing.md) knows a file that no trial asked for by its path, size and time, and not by its contents. So this one replaces nothing.
+`exec` was not tried with it.
+
+## Fix
+
+None has been built. `program add` would have to read every file below the folder, and send checksums of contents that do not travel. Or `submit` could tell the job that a file comes from its own path, which changes a format.
+
+## Test
+
+`check/bugs/break-client3-4.sh` is expected to fail.
+
+## Cost
+
+None.
+
+## Attempt to break it
+
+There is no fix to attack.
