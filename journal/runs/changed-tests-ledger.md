@@ -105,3 +105,8 @@ Each required that an owner be suspended for a step function's root, with no fau
 An independent tester read them on 010b547. The old lines cannot hold together with the fix of known-20, and the new ones are as strict about what is left. But no test asked what else a suspension had done:
 it had made `report` doubt the owner's older results. That was lost ([break-ledger2-2](../bugs/break-ledger2-2-report-believes-spared-owners.md)), and now has a test. `audit.txtar` says that both owners are in doubt, and checks only their counts.
 The test of known-29 wants the same recall, one move later. The tests in `conviction_test.go` that f797134 replaced required that a conviction stay in one lab, which is the rule that it removed.
+
+Two tests had counted on the suspension to take their colluders off work. `TestNoRoleOfOneLabReachesAnotherLab` then failed in 16 runs of 40, and now suspends them. Python's `test_an_output_with_an_alarm...` left two liars with nearly all the
+weight in the cluster that later tests share. That failed in none of three runs, but it now suspends them as it ends.
+
+On an overloaded machine, the first also failed once in seven runs because its liar had two verdicts, on two attempts. It wanted that owner to see exactly one. It now wants at least one, and none of another owner. Nobody else has checked that change.

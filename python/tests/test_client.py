@@ -176,6 +176,7 @@ class Batches(Case):
         for owner in ("bonnie", "clyde"):
             rig.hire(owner, "--misbehave", "lie:seed=7,step=200000")
             rig.run("owner", "add", owner, "--slots", "100")  # so that each is drawn to check the other
+            self.addCleanup(rig.run, "workers", "quarantine", "--owner", owner)  # the audit suspends nobody, and later tests share the rig
         self.run_batch(client, "rigged", [Job("a", "ocean", 400000, "nx=4 ny=4 seed=1 wind=100")])
         client.download("rigged", rig.dir / "rigged")
         self.assertRaises(subprocess.CalledProcessError, rig.run, "audit", "rigged")
