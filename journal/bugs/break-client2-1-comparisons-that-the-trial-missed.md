@@ -33,3 +33,4 @@ Such a Python model needs members' files that are newer than its modules, if it 
 
 An independent tester, on 68ac7950, ran `times_own_code`, and not the four Python models. Python that reads the time as `os.stat(name)[8]` is missed: [break-client3-3](break-client3-3-own-code-that-is-not-recognised.md).
 The cost is easily met. A script that tests its namelist with `os.path.exists` was refused for being newer than that itself, because a module that it imports has a `getmtime` that is never called. ace4183 ran it.
+A C model that first renamed the table or the namelist's folder, changed either file's mode, or opened either for writing was refused by name each time.
