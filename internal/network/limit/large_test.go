@@ -45,7 +45,8 @@ func TestLargeMessagesAreDecodedInTurnAndSmallOnesAtOnce(t *testing.T) {
 			if inside.Load() != 2 {
 				t.Errorf("%s: %d are in memory, and there is room for a large one and a small one", kind, inside.Load())
 			}
-			if time.Sleep(time.Hour); served.Load() != 4 || large.taken != 0 {
+			time.Sleep(time.Hour)
+			if synctest.Wait(); served.Load() != 4 || large.taken != 0 {
 				t.Errorf("%s: %d were served, and %d bytes are still taken", kind, served.Load(), large.taken)
 			}
 		})
