@@ -81,9 +81,9 @@ func (s *Scheduler) checkAnswers(w *worker) {
 			a.unsentAt = s.now
 		}
 		waited := s.now - a.since
-		if len(a.Job.Disputes) > 0 {
-			// Disputes come by the thousand. A worker that is answering in others is not silent, and the time
-			// that those were allowed still counts for this one when they are over.
+		if len(a.Job.Disputes) > 0 || a.unsentAt > 0 {
+			// Disputes come by the thousand, and other questions can wait behind them. A worker that is answering in
+			// them is not silent, and the time that those were allowed still counts for this one when they are over.
 			if a.backlog = max(a.backlog, usualMaking); !w.present && s.otherSideIsBusy(a) {
 				a.neededFrom = s.now
 			}

@@ -99,3 +99,23 @@ func TestAQuestionIsNotGivenUpBeforeItsSteadyWorkerHasBeenSentIt(t *testing.T) {
 		t.Error(ledgertest.Describe(last.Job))
 	}
 }
+
+func TestADeliveryThatWaitsBehindABacklogOfDisputesIsNotTakenForSilent(t *testing.T) {
+	const jobs = ledger.MaxAsks + 100
+	s, ada, eve := disputing(t, jobs)
+	s.Do(&ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: manyJobs("next", 1)}})
+	bob := s.Worker(s.hire(1))
+	for _, w := range []*ledger.Worker{bob, ada} {
+		s.Do(s.Grant(ledger.JobID{Batch: 2}, w.Id))
+		s.run(w.Held[len(w.Held)-1])
+	}
+	delivery := ada.Held[jobs]
+	if s.stalling[bob.Id] = stuck; !ledger.Awaited(delivery.Attempt) {
+		t.Fatal(ledgertest.Describe(delivery.Job))
+	}
+	s.answerEvery(5, ada)
+	s.answerEvery(5, eve)
+	if s.pass(time.Minute); delivery.Silent || ada.SuspicionMilli > 0 {
+		t.Error(ada.SuspicionMilli, ledgertest.Describe(delivery.Job))
+	}
+}

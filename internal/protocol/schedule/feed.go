@@ -83,10 +83,9 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 	}
 	keptFor := int32(math.MinInt32)
 	for i, q := range queues {
-		// A place that one batch keeps free for its checks is not for the new jobs of a lower priority.
 		mayStart := q.priority() >= keptFor
-		if q.mayStart() && s.keepsPlace(q, w) && slices.ContainsFunc(w.queue, func(a *attempt) bool { return a.Job.Batch == q.batch.Id }) {
-			keptFor = max(keptFor, q.priority())
+		if q.priority() > max(keptFor, queues[len(queues)-1].priority()) && s.holdsBackLower(q, w) {
+			keptFor = q.priority()
 		}
 		if s.wants(w, s.isYoung(q)) && (mayStart && s.grantFrom(store, q, w) || !mayStart && s.grantOwed(q, w, false)) {
 			for ; i+1 < len(queues) && s.compare(queues[i], queues[i+1]) > 0; i++ {
@@ -97,6 +96,19 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 	}
 	s.refused[peers]++
 	return false
+}
+
+// holdsBackLower reports whether a place that a batch leaves free on w is not for the new jobs of a lower priority.
+// It may keep that place for its checks, or wait for a quicker worker. A batch that stands still holds no worker idle.
+func (s *Scheduler) holdsBackLower(q *queue, w *worker) bool {
+	if !q.mayStart() {
+		return false
+	}
+	if s.keepsPlace(q, w) && slices.ContainsFunc(w.queue, func(a *attempt) bool { return a.Job.Batch == q.batch.Id }) {
+		return true
+	}
+	moving := q.grantedAt > 0 && s.now-q.grantedAt <= q.run+s.timeouts.delay()
+	return moving && len(q.timings) > 0 && s.unwanted(q, w) && s.canStart(w, q.timings[0].job) && !w.BarredFrom(q.batch.Name)
 }
 
 // peers are the workers of one party that have had work of late, or those that have not. Anyone

@@ -107,3 +107,27 @@ func TestThePlacesThatABatchKeepsForItsChecksDoNotGoToALowerPriority(t *testing.
 		}
 	}
 }
+
+func TestTheWorkersThatABatchFindsTooSlowStartNoLowerPriorityAheadOfIt(t *testing.T) {
+	const run = 5 * time.Second
+	n := sim.New(1)
+	n.AddTrusted(1)
+	n.AddMany(6, sim.Machine{Slots: 1})
+	n.AddMany(4, sim.Machine{Slots: 1, Speed: 0.2})
+	n.Pass(5 * time.Second)
+	low := n.Submit(sim.Batch{Name: "low", Jobs: 120, Run: run})
+	n.Pass(15 * run)
+	high := n.Submit(sim.Batch{Name: "high", Jobs: 40, Run: run, Options: &pb.BatchOptions{Priority: 1}})
+	n.Until(time.Hour, func() bool { return n.Ledger().Batch(high).Started > 0 })
+	before, overtook := n.Ledger().Batch(low).Started, uint32(0)
+	n.Until(time.Hour, func() bool {
+		done := n.Ledger().Batch(high).Started == 40
+		if !done {
+			overtook = n.Ledger().Batch(low).Started - before
+		}
+		return done
+	})
+	if _, err := n.Finish(time.Hour); err != nil || overtook > 0 {
+		t.Errorf("%d jobs of the lower priority went first: %v", overtook, err)
+	}
+}
