@@ -43,4 +43,11 @@ A worker that needs over six timeouts for the 256 questions that it has been sen
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 18ce5f0, played `crash_in_disputes` with the first seed, on a very busy machine. All 6,000 lies got their verdicts. So did all 3,000 in the longer script. With the *honest* side as the slow one,
+in 1,500 to 2,500 disputes, it earned no suspicion in the 200 s that it was watched.
+
+It found one twin, in a test of the scheduler. A delivery in a job with no dispute timed out while it stood behind 256 other questions, and had never been sent. That earned an honest worker suspicion.
+Real processes did not show it in three tries, in which the output's other holder could deliver. Such a question now has the waits of one in a dispute, and
+`TestADeliveryThatWaitsBehindABacklogOfDisputesIsNotTakenForSilent` fails without that.
+
+The second fix: Not yet made.

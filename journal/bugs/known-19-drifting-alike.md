@@ -31,3 +31,7 @@ A replay for each job whose workers are all marked. The mark is for good.
 ## Attempt to break it
 
 An independent tester, on 7214b2c, paired two machines that had each drifted against an honest one. They were believed: [break-ledger-2](break-ledger-2-known-drifters.md). The argument holds for machines that have never been seen to drift.
+
+Another read it on 18ce5f0. **It holds**: two such runs cannot be told from two true ones without taking the step. What it shows is that the only full fix is a replay of every job of a step function, and that is not the default.
+Two narrower things are left to try. A program that declares sums which depend on order could get that replay by default. Or each machine's first whole job of a program could get one, so that a steady drifter is seen before its word counts.
+The first would close the declared case, at the speed of the trusted workers. The second only shortens the odds.

@@ -43,3 +43,10 @@ That night is slow, with ratios of 2.86 and 2.05. Trusted replays were 0.90% and
 ## Attempt to break it
 
 An independent tester read the argument at 7214b2c. The bound does hold for the colluders' share of the owners, and the threat model says so. But that share can be most of the weight, so the second half of the entry is a limit that remains, and the README now lists it. The same tester played 250 simulated nights with no operator, in which machines were killed and replaced under new names. Many had undeclared sizes, and the two that stood still were [break-liveness-1](break-liveness-1-stuck-debts.md).
+
+Another read the attempt on the odds, on 18ce5f0, and did not play its nights again. **The argument holds for claims:** no rule can know a size that nobody has told it or shown it. Two things fall short of a proof.
+
+- The attempt did not fail. It ended "every draw", which is what the entry says, and was dropped because it was four times as slow. It would still leave colluders 9 draws in 14.
+- One weighting by confirmed work was beaten, by colluders who confirmed each other. Weights by work that the referee has checked itself were not tried, though rented machines could earn those too.
+
+Also left to try: refuse an owner with no `--slots` unless the operator has said once that all owners are equal. That would turn away nobody who says so. Promise 2 does not depend on any of these.

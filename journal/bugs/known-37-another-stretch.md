@@ -29,3 +29,5 @@ One more field in the record of an attempt whose delivery is sampled.
 ## Attempt to break it
 
 An independent tester, on 5b4fefd, only read the change and ran its test, and found nothing.
+
+Another checked [the argument about the pay](protocol-6-left-open.md#attempt-to-break-it) on 18ce5f0. It holds, though replays of unusually long runs could still cap the gain.

@@ -61,3 +61,9 @@ first start with `--lost`, and a node of three whose note hung. Three things did
 
 systemd and Kubernetes were not run. Two leads were only read. A note beside a configuration on a tmpfs is lost at each reboot, with no warning. And the note of a restored
 ledger counts only on a node that has a disk from before the restore, so it stops nothing if that node's disk is empty and the others have lost their notes.
+
+Another read the argument in "What is left", on 18ce5f0. **It holds for a cluster with no bucket**, if that must start by itself after all its nodes have been down. It does not hold as it is worded, and two fixes are left to try.
+
+- The nodes can also read the bucket, which is a witness outside the machines. A note there need not be stored before the answer to be of use. One that is copied in the background, as the list of revoked tokens is, proves that the disks are
+  old whenever it is ahead of them. That would catch every image that is over a few seconds old, and old or empty disks in new machines, and no write would wait. A start would wait for the bucket.
+- They can also read the clock. If every note is over a day old, the nodes could wait for the operator, as empty disks do. That would stop last week's images, and would cost one command after a real outage of that length.

@@ -30,4 +30,5 @@ That budget is charged for an honest worker's attempt too, for about two run tim
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 18ce5f0, killed a real node's process each time that it judged a delivery, about 280 times in 90 s. Neither honest worker earned suspicion. On ace4183 both did. The job was accepted once the kills stopped.
+Meanwhile it was run 18 times, as before, and `twinstep job` still says that those attempts "left a question unanswered". A kill within a dispute was not tried, nor a change of leader.

@@ -43,3 +43,10 @@ The other side keeps its trace for up to 15 minutes more, and `drop` refuses for
 ## Attempt to break it
 
 An independent tester, on 7214b2c, reran the reproduction, which passes, and read the change. No new case was tried. That a silent liar's step cannot be known is sound.
+
+Another read the argument on 18ce5f0. **It holds for the step of a cheat that never answers**, with commitments as they are. A hash of every state would name it, so that part is an argument from cost, and its sum is right. Two fixes are left to try:
+
+- The verdict without a step, for an executable. The argument itself calls it sound.
+- The argument does not cover a machine that returns with its trace after 15 minutes. It could be told to keep a refuted trace, and be questioned against a trusted replay whenever it is back.
+
+Neither bears on any output. In four of seven runs of `steering`, six roots in all were refuted with no verdict. In each of the four that were read, the liar's disk had been wiped or rolled back before it had answered.

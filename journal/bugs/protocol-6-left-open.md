@@ -2,7 +2,7 @@
 
 Ids: protocol-6, known-34, known-37
 
-State: open, each with an argument that no full fix is possible. [known-51](known-51-referee-out-of-memory.md), which was here too, is fixed.
+State: open, each with an argument that no full fix is possible. That of known-34 leaves [a fix to try](#attempt-to-break-it). [known-51](known-51-referee-out-of-memory.md), which was here too, is fixed.
 
 Found by: the review of 7d183a9, the protocol and the known limits
 
@@ -57,4 +57,12 @@ None.
 
 ## Attempt to break it
 
-An independent tester, on 7214b2c, read the first arguments. None of those showed that no fix is possible. The second attempts and their arguments: Not yet made.
+An independent tester, on 7214b2c, read the first arguments. None of those showed that no fix is possible.
+
+Another checked the second attempts and their arguments, on 18ce5f0.
+
+- **protocol-6 holds.** With the exposure taken from a drift verdict, the named test did fail with a wrong output that stayed accepted. A true drift is a wrong output, so the recalls are not needless. It knows no fix that is left to try.
+- **known-37 holds**, for certainty: a step that nobody takes cannot be known. It does not rule out better odds. A trusted replay of the runs that claim far more steps than the rest of their batch would cap the gain, and was not tried.
+- **known-34 holds only for the moment of the alarm.** It shows that an alarm which comes at once can be false, and not that it must stay. Today it does stay: in a test of the ledger, an audit of such a job asked for no replay.
+  **A fix is left to try:** raise the alarm at once, as now, also ask for a trusted replay, and withdraw the alarm if that gives the accepted output. No true alarm would wait. It would cost a replay for each alarm that rests on one party,
+  and the withdrawal would have to reach the jobs that were built on the output, the receipts and the clients. The eleven failures of the second attempt were not run again.

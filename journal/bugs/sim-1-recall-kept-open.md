@@ -29,3 +29,6 @@ A cheat can cause a replay with three runs. It could already do so with one, by 
 ## Attempt to break it
 
 An independent tester, on 01e1124, read the change, and had it in [random entries](../runs/tester-break-ledger2.md). With sound trusted workers, no recall stayed open. It was not tried on real processes.
+
+Another, on 18ce5f0, ran real processes in which a mute cheat was the only third party. On ace4183 the recall took 16 of its runs before the replay, and here it took 3. The seed passes, and so do 1,500 new ones of that test.
+It read how the new offer meets a recall that is exhausted, parked or has had three failed replays, and found nothing.

@@ -29,3 +29,6 @@ Colluders that are convicted only after their root was refuted keep their other 
 ## Attempt to break it
 
 An independent tester, on 01e1124, read the change, and had it in [random entries](../runs/tester-break-ledger2.md). It was not tried on real processes. The older results of those other machines are the case of [break-ledger2-2](break-ledger2-2-report-believes-spared-owners.md).
+
+Another, on 18ce5f0, had an audit expose two real colluders. They were put in doubt. With a new machine each they got none of six more jobs accepted, and all four machines were convicted. Nobody was suspended after being reinstated.
+That run had no verdict on an accepted root. The seed passes, and so do 2,000 new ones. The rule that is left, for a verdict that comes *before* the refutation (`hasWrongStep`), has no test in the ledger's package: all pass without it.

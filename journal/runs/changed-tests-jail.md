@@ -44,3 +44,23 @@ and the new one is as strict ([flaky-8](../bugs/flaky-8-lie-missed-the-output.md
 
 An independent tester read the changes of these two tables to `internal/sandbox` and to `compare.txtar`, on e68189ea, and found none weaker. `LUCKY` is stricter, since only a flaw of the program now excuses a missing answer.
 It did not read those to the ledger's tests. For break-jail2-1 to 4 it only added cases, to `as_in_linux`, `unnamed_settings` and one more test.
+
+## The check of the last two tables
+
+Another read these changes on 18ce5f0, and did not run them.
+
+| test | verdict |
+| --- | --- |
+| the case `LUCKY` | Stricter. It has the same 100 tries, another machine judges, and only a failure of the program is passed over, where any error was. |
+| `TestARestartAloneExcusesNoWrongStep` | As strict. It still wants no excuse for a resumed run that is wrong. |
+| the two that were removed | They cannot hold with the new rule. But they were not wrong: they kept one lab from taking workers and the pool from the others. That now rests on no honest worker ever being convicted, which break-jail2-1 broke once more. **Weaker**, by design. |
+| `TestAConvictionReachesEveryLab` | As strict, for more builds. `TestEnrollingAgainDoesNotWashAConviction` does have the other ways to enrol. |
+| the helper, and `convicted` for `lab-fault` | As strict. A new test has the recall after a suspension in one lab. |
+| `break-labs-2.sh` | The ledger's tests have its case, and an accomplice that was not exposed. No script has it on real processes any more. |
+| the two renamed tests, and the two with a mode | As strict. No assertion has changed. |
+| the three other scripts | The cases of the first two are in `as_in_linux`, which is stricter, since it wants the output where a failure used to pass. The third is now a test of the kernel alone, and adds `select`. |
+| `jail-4.sh`, `compare.txtar` | As strict. The first still stages what is left, and the second has the same checks. |
+| `corpus/roots.txt` | The roots were not derived again. |
+
+`as_in_linux.txtar` is not listed. It only gains cases.
+Nor are two later changes. The known bug of the x87's codes is now a case of `TestACheckedStepStopsAtAllThatMayDifferBetweenMachines`, and `jail-4.sh` reads from a copy of the environment, which is what is left of that bug. Both are as strict.

@@ -109,4 +109,15 @@ The test of known-29 wants the same recall, one move later. The tests in `convic
 Two tests had counted on the suspension to take their colluders off work. `TestNoRoleOfOneLabReachesAnotherLab` then failed in 16 runs of 40, and now suspends them. Python's `test_an_output_with_an_alarm...` left two liars with nearly all the
 weight in the cluster that later tests share. That failed in none of three runs, but it now suspends them as it ends.
 
-On an overloaded machine, the first also failed once in seven runs because its liar had two verdicts, on two attempts. It wanted that owner to see exactly one. It now wants at least one, and none of another owner. Nobody else has checked that change.
+On an overloaded machine, the first also failed once in seven runs because its liar had two verdicts, on two attempts. It wanted that owner to see exactly one. It now wants at least one, and none of another owner.
+An independent tester read these three changes. The two suspensions only restore the setting. The count of one was wrong, since a liar can be given its job again. The test is about what an owner can see, and is as strict about that.
+
+## The fix of sim-2
+
+| test | change | why |
+| --- | --- | --- |
+| `TestOwnersAreSuspendedOnceAVerdictShowsThatTheirRootWasNoDrift` | Replaced by `TestAVerdictAfterTheRefutationConvictsTheWorkersAndSuspendsNobody`, which wants the opposite on the same moves. | Its rule is gone. |
+
+An independent tester read it on 18ce5f0. The new test is as exact, but it asks for **less protection**. The old one was not wrong: owners whose accepted root is proved to be a lie were suspended, on ace4183 too, and now are only in doubt.
+[The fix](../bugs/sim-2-later-suspension.md) lists that as its cost. No test of the package now fails without `hasWrongStep`. The tester also read the changes for known-20 and known-29 above, and agrees with their check.
+With the suspension taken out, the changed tests of the ledger that still want one do fail.
