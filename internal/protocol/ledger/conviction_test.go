@@ -186,3 +186,20 @@ func TestAConvictionInOneLabRecallsResultsOfBatchesThatHaveEnded(t *testing.T) {
 		}
 	}
 }
+
+// Lost and late runs can bring every party into one job. In a fleet of two that is the rule, but here it is rare.
+func TestARecallOfAResultThatEveryPartyVouchedForGetsAReplay(t *testing.T) {
+	y := newYard(t)
+	north, south, east := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join("east", "e", truthful)
+	pool := y.join(ledger.Referee, "pool", truthful)
+	job := y.start(north, south)
+	y.do(&ledgerpb.Miss{Attempt: job.Attempts[1].Id})
+	if y.finish(job, east); len(y.job(1).Result.GetOwners()) != 3 {
+		t.Fatal(Describe(job))
+	}
+	y.Cast(y.Horizon(), Player{Kind: Flip, Step: 5})
+	y.finish(y.startIn("", Platform, north, south))
+	if y.drain(south, east, pool); y.job(1).Recall != pb.Recall_RECALL_CONFIRMED {
+		t.Error(Describe(y.job(1)))
+	}
+}

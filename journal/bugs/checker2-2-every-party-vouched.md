@@ -1,0 +1,31 @@
+# A recall was blocked for good because every honest party had vouched
+
+Ids: checker2-2
+State: fixed
+Found by: the kit in check/, on 59d899d (`parties`, seed 73002)
+
+## How it showed
+
+Under faults, one job was run by all four honest parties and a volunteer before it was accepted. The volunteer was convicted, and the result was recalled. The recall
+stayed blocked beside four honest parties and idle trusted workers, so `wait` and `receipt` exited 3 until somebody ran `audit`. The output was right.
+
+## Cause
+
+Only a party that has not vouched may end a recall. A trusted worker stood in for it only for a stronger reason than an exposed voucher, since in a fleet of two parties
+one bad machine would send it hundreds of jobs. That rule did not foresee that late runs can use up the parties of a larger fleet.
+
+## Fix
+
+A trusted worker also stands in if three or more parties vouched for the result.
+
+## Test
+
+`TestARecallOfAResultThatEveryPartyVouchedForGetsAReplay`. Without the fix the recall was blocked. The kit's timing does not repeat, so a rerun of that seed shows little.
+
+## Cost
+
+A trusted replay for each such job.
+
+## Attempt to break it
+
+Not yet made.
