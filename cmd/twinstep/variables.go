@@ -29,6 +29,22 @@ const harmlessVariables = `^(\w+_(NUM|MAX)_THREADS|(G?OMP|KMP|MKL|OPENBLAS|GOTO|
 	`(NO|FORCE)_COLOR|COLUMNS|LINES|TERMINFO\w*|MPLBACKEND|VIRTUAL_ENV|CONDA_\w+|` +
 	`PYTHON(UNBUFFERED|FAULTHANDLER|STARTUP|WARNINGS|NOUSERSITE|PYCACHEPREFIX|BREAKPOINT)|GFORTRAN_UNBUFFERED_\w+|RUST_(LIB_)?BACKTRACE)$`
 
+// harmfulVariables look like those, and change results.
+var harmfulVariables = []string{"LD_PRELOAD", "NPY_PROMOTION_STATE"}
+
+// standsForSession is true of a variable that libraries read when one of the session's is missing, as it is in a job.
+// The value tells it from a model's own setting of that name.
+func standsForSession(name string) bool {
+	switch value := os.Getenv(name); name {
+	case "TMP", "TEMP":
+		info, err := os.Stat(value)
+		return strings.HasPrefix(value, "/") && err == nil && info.IsDir()
+	case "USERNAME":
+		return value == os.Getenv("USER")
+	}
+	return name == "WAYLAND_DISPLAY"
+}
+
 // stayingHere has the names of the variables that are set here, and that a job does not get. It says which are set for every user.
 func stayingHere(tree *home.Tree) (isCommon map[string]bool) {
 	isSession, isName := regexp.MustCompile(sessionVariables), regexp.MustCompile(`^_*[A-Za-z]\w*$`)
@@ -48,7 +64,7 @@ func unreadable(tree *home.Tree) (names []string) {
 	const longestName = 255
 	for name, common := range stayingHere(tree) {
 		isJails := slices.ContainsFunc(kernel.Environment, func(v string) bool { return strings.HasPrefix(v, name+"=") })
-		if !common && !isJails && os.Getenv(name) != "" && len(name) <= longestName {
+		if !common && !isJails && !standsForSession(name) && os.Getenv(name) != "" && len(name) <= longestName {
 			names = append(names, name)
 		}
 	}
@@ -75,7 +91,7 @@ func (c *executableCheck) withheldVariables() (all, settings []string) {
 	c.eachGiven(searchOwn)
 	for _, path := range tree.Sent() {
 		data := tree.Entries[path].Data
-		if home.IsLabsOwn(path) {
+		if home.IsLabsOwn(path) && !tree.IsWatchedPython(path) {
 			searchOwn(path, 0, data)
 			continue
 		}
@@ -89,7 +105,7 @@ func (c *executableCheck) withheldVariables() (all, settings []string) {
 	// What the trial has read may matter to a later member, whether the model has read it or installed software.
 	isHarmless := regexp.MustCompile(harmlessVariables)
 	for _, name := range c.recorder.ReadVariables {
-		if found[name] = true; !slices.Contains(settings, name) && (!isHarmless.MatchString(name) || name == "LD_PRELOAD") {
+		if found[name] = true; !slices.Contains(settings, name) && (!isHarmless.MatchString(name) || slices.Contains(harmfulVariables, name)) {
 			settings = append(settings, name)
 		}
 	}

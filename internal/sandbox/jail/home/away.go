@@ -85,9 +85,24 @@ func (r *Recorder) noteAway(dir string, isOutput func(name string) bool) {
 	slices.Sort(r.Away.Tried)
 }
 
-// isSoftwaresOwn is true of a cache, and of a directory such as ~/.local, which every Python looks for. Any other file may hold settings.
+// isSoftwaresOwn is true of a cache, and of a directory such as ~/.local, which every Python looks for. It is also true of
+// the files about the network that netCDF reads whenever it starts. Any other file may hold settings.
 func isSoftwaresOwn(below string, info os.FileInfo) bool {
-	return Within(".cache", below) || strings.HasPrefix(below, ".") && (info.IsDir() || info.Size() == 0)
+	return Within(".cache", below) || Within(".aws", below) || below == ".dodsrc" || below == ".daprc" ||
+		strings.HasPrefix(below, ".") && (info.IsDir() || info.Size() == 0)
+}
+
+// soughtInVain reports whether the trial has looked for something below a name of the lab's home, and the lab has none of that either.
+func (r *Recorder) soughtInVain(dir, name string) (sought bool) {
+	for below := range r.askedAtHome {
+		if Within(name, below) {
+			if _, err := os.Stat(path.Join(dir, below)); err == nil {
+				return false
+			}
+			sought = true
+		}
+	}
+	return sought
 }
 
 // IsHome reports whether a path, as the program has spelled it, was made from HOME and leads to that directory itself.

@@ -41,7 +41,15 @@ del _twinstep
 
 const pythonsFirstPackage = "/encodings/"
 
-func (t *Tree) runsPython() bool { return strings.HasPrefix(path.Base(t.Executable), "python3") }
+func (t *Tree) runsPython() bool {
+	name := path.Base(t.Executable)
+	return name == "python" || strings.HasPrefix(name, "python3")
+}
+
+// IsWatchedPython is true of the interpreter and its library, wherever they are installed, if the trial has run those lines.
+func (t *Tree) IsWatchedPython(name string) bool {
+	return t.Python && (name == t.Executable || strings.HasPrefix(path.Base(name), "libpython3"))
+}
 
 // IsInPythonsFirstPackage is true of that module, and of its compiled form, which Python then takes to be stale.
 func (t *Tree) IsInPythonsFirstPackage(name string) bool {

@@ -339,6 +339,8 @@ func (r *Recorder) noteHome(isOutput func(name string) bool) {
 		counts := usesHome || strings.HasPrefix(name, ".")
 		if e := r.Entries[inFolder]; e != nil {
 			counts = usesHome && e.Kind == Missing && slices.ContainsFunc(own, func(text []byte) bool { return bytes.Contains(text, []byte(name)) })
+			// A Python outside /usr counts as the lab's own, and names ~/.local.
+			counts = counts && !(name == ".local" && r.runsPython() && r.soughtInVain(dir, name))
 		}
 		if counts && !isOutput(inFolder) && !r.Hides(path.Join(dir, name)) {
 			r.AtHome = append(r.AtHome, checksum(name))
