@@ -28,7 +28,7 @@ the trial used, if that is missing at home too or begins with a dot (`home/away.
 That still missed a program that drops the slash, by `realpath` or `chdir`, and a file with a dot that the trial looks for too.
 
 **The third fix** remembers that a program has gone to its home, or opened it, and takes the paths that start there as made from `HOME`. `/etc/passwd` gives the same
-directory as `HOME`. Of the paths with a dot that the lab has, only directories, empty files and those in `~/.cache` may be missing. To fail for those would turn away every Python whose user has a `~/.local`.
+directory as `HOME`. Of the paths with a dot that the lab has, only directories, empty files, those in `~/.cache` and [netCDF's files about the network](break-jail3-1-ordinary-logins.md) may be missing. To fail for those would turn away every Python whose user has a `~/.local`.
 
 ## What is left
 
@@ -56,3 +56,6 @@ The second fix: an independent tester, on e68189ea, reran the reproduction, whic
 turned away for it, NetCDF and numpy among them. No new way to miss a file there was tried.
 
 The third fix: the same tester, just after c21428b5, only confirmed its cost. With a line in `~/.ncrc`, NetCDF in Fortran and in Python is refused by name, and ran at ace4183.
+
+Another independent tester, on 52313435, ran models in C, Fortran, MPI and Python with a usual home. netCDF and pyenv [were turned away](break-jail3-1-ordinary-logins.md).
+The parts about `chdir` and `/etc/passwd` were only read.

@@ -48,3 +48,5 @@ The states of every program with shared libraries differ.
 
 An independent tester, on e68189ea, reran the script, which passes. Copies in C, C++, Rust, Go and Python were as at home, and so were `statx`, `renameat2` and a repeated `dlopen`. Five copies that Linux refuses were
 carried out ([break-jail2-4](break-jail2-4-copies-and-pages.md)). Python's `socket.sendfile` ran at ace4183, and now fails by name ([break-jail2-5](break-jail2-5-what-a-trial-left.md)).
+
+Another independent tester reran that script, which passes. The later answers to rare calls and to those of MPI were only read, on 52313435, and nothing was found.

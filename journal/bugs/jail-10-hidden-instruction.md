@@ -89,4 +89,4 @@ The worker's half: another tester, on e68189ea, reran the reproduction, which pa
 within seconds: [break-jail2-1](break-jail2-1-error-function.md) and [break-jail2-3](break-jail2-3-store-overwrites-itself.md). With those fixed, both programs still leave all four
 `limited` for their timeouts. A lie and a flip were named at their steps in Fortran, and in C++ with exceptions and `powl`. A `cancel` ended a long batch of slow steps. No hostile whole executable was run.
 
-The sync of the note: Not yet made.
+The sync of the note: an independent tester only read it, on 52313435, and found nothing. The reproduction still passes. No worker was crashed.

@@ -41,7 +41,7 @@ a variable that installed software read in the trial still brought only a warnin
 
 ## What is left
 
-A model may make its own copy, as `dict(os.environ)` and Go do, or go through the list. So may a Python that is embedded in another program, or has its modules in an archive. What it
+A model may make its own copy, as `dict(os.environ)` and Go do, or go through the list. So may Python 2, or a Python that is embedded in another program, or has its modules in an archive. What it
 then does is ordinary computing on its own memory. The only safe courses are to send every value, or to refuse every such model.
 
 To refuse for the variables on that list was built and run. A script that only imports NumPy was turned away for `OMP_NUM_THREADS`, `OPENBLAS_CORETYPE` and `PYTHONUNBUFFERED`.
@@ -78,3 +78,8 @@ The second fix turned none away that ace4183 ran. The first does: [break-jail2-5
 
 The third fix: the same tester, just after c21428b5, ran 13 of those programs again, and one with SciPy and NetCDF. None was newly refused. Of 15 members in Python that use `os.environ`, the eight that look a withheld name up
 failed by name. `os.environ.copy()` and `posix.environ.get` silently lack it, as said above of copies. One that pickles `os.environ._data` now fails. `NETCDF` being set refuses a script that holds `NETCDF3_CLASSIC`, by the first fix.
+
+Another independent tester, on 52313435, ran models in C, Fortran, MPI, Python, NumPy, pandas and netCDF with about 100 variables set by hand, as a desktop, conda, modules, Slurm and CI set them.
+That found [new refusals of ordinary models](break-jail3-1-ordinary-logins.md), [two silent misses](break-jail3-2-two-variables-missed.md) and [a third](break-jail3-3-many-variables.md). The reproduction passes with the fixes for those.
+A later member's reading was caught in a venv and in pyenv's 3.6 and 3.13, but not in 2.7. `PYTHONPATH`, `PYTHONHASHSEED`, `PYTHONUTF8` and `PYTHONIOENCODING` now need `--env`.
+As at ace4183, a static executable is refused for `TZ`, `FC`, `LD`, `CPATH`, `LIBRARY_PATH` and `NLSPATH`, which its C library seems to mention. No real conda or Slurm was used.

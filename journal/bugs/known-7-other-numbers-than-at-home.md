@@ -56,4 +56,6 @@ States differ, within the commitment's format 5. An executable input has another
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 52313435 and a little later, found nothing. About 20 functions of `long double` and those of `fenv.h`, on ten ordinary and special values, printed the same as at home, also when static with `-mfpmath=387`.
+So did Fortran's `real(10)` with the IEEE modules. For the dynamic ones, both runs of each job agreed, and so did the referee's check, on one kind of processor.
+Given files, alone and in a directory, were executable as at home after a rename, a copy, an append, a cut and `chmod`. The Python client's half, and the ctimes, were only read.
