@@ -71,6 +71,21 @@ func TestAReinstatedPoolMakesItsOwnReplayAgain(t *testing.T) {
 	}
 }
 
+// Such a run belongs to no party, so nobody can stake anything on it.
+func TestAPoolThatIsBarredAndThenCannotAnswerStopsNoNode(t *testing.T) {
+	y := newYard(t)
+	pool := y.join(ledger.Referee, "pool", truthful)
+	job := y.open(&pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 99, 400))
+	y.finish(y.finish(job, y.join("north", "n", truthful)), y.join("south", "s", truthful))
+	replay := y.give(job, pool)
+	y.Do(y.Run(replay))
+	y.measure(pool, pb.Action_ACTION_QUARANTINE)
+	y.do(&ledgerpb.Answered{Attempt: replay.Id, Serial: replay.Serial, Finding: &pb.Finding{Excuse: "the program failed"}})
+	if y.drain(y.join(ledger.Referee, "second", truthful)); !replay.Unanswerable || replay.Staked || !ledger.Agreed(job) {
+		t.Error(Describe(job))
+	}
+}
+
 func TestAReportStillDoubtsWhatAWorkerDidBeforeItWasReinstated(t *testing.T) {
 	for name, interrupt := range map[string]func(*yard, *ledger.Worker){
 		"quarantined": func(y *yard, w *ledger.Worker) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -98,6 +99,18 @@ func TestAWrongResultOfALabsNativeStepFunctionSuspendsItsOwnersThereOnly(t *test
 	}
 	y.do(&ledgerpb.SetOwner{Name: "north", Suspended: new(false)})
 	y.want(other, "")
+}
+
+func TestAReportStillDoubtsWhatAnOwnerDidBeforeItsSuspensionInOneLabWasLifted(t *testing.T) {
+	m := newMill(t, 1)
+	m.finish(m.begin(m.join("north", "old", colluder)), m.join("east", "e", colluder))
+	m.jobs = 1
+	m.pass(25 * time.Hour)
+	m.exposeInIce()
+	m.do(&ledgerpb.SetOwner{Name: "north", Suspended: new(false)})
+	if r := report.Gather(m.Store, ledger.ReadBatchByID(m.Store, 1)); r.Doubtful != 1 {
+		t.Error("nothing is said of", Describe(m.job(1)))
+	}
 }
 
 func TestColludersThatOneLabHasExposedGetNothingAcceptedInAnother(t *testing.T) {

@@ -78,7 +78,8 @@ func (t *tx) doubtProgram(h Held) {
 func (t *tx) stakeReplay(job *ledgerpb.Job) {
 	var stakers []*ledgerpb.Attempt
 	for _, a := range job.Attempts {
-		if defeated(a) && !trusted(a) && t.Party(a.Party).ReplayDebt+replayStake <= maxReplayDebt &&
+		// The replay of a pool that has been barred is no longer trusted, and still has no party.
+		if p := t.Party(a.Party); defeated(a) && !trusted(a) && p != nil && p.ReplayDebt+replayStake <= maxReplayDebt &&
 			(stakers == nil || len(stakers) == 1 && t.Independent(stakers[0].Party, a.Party)) {
 			stakers = append(stakers, a)
 		}

@@ -81,7 +81,8 @@ func (t *tx) review(id uint32) {
 			t.raise(w, &w.ReplaysFrom, t.Horizon())
 		}
 	}
-	if w.Hold == pb.Hold_HOLD_CONVICTED || w.Hold == pb.Hold_HOLD_QUARANTINED || t.Owner(w.Owner).GetSuspended() {
+	suspended := t.Owner(w.Owner).GetSuspended() || len(t.Owner(w.Owner).GetSuspendedIn()) > 0
+	if w.Hold == pb.Hold_HOLD_CONVICTED || w.Hold == pb.Hold_HOLD_QUARANTINED || suspended {
 		t.raise(w, &w.BelievedFrom, t.Horizon())
 	}
 	for _, h := range slices.Clone(w.Held) {
