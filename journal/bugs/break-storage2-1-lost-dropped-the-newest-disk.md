@@ -27,4 +27,5 @@ If a node has no machine, the operator must leave a running node out of the list
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on c713481f, reran the script, which passed. Three nodes also kept the newest disk when one was empty, one was killed while it waited, and one had the list as `3,2,1,1`.
+So did two with `--lost 2,3`, when the third had no machine. All then ran without the flag. But [with five nodes, the new advice lost the newest disk](break-storage3-3-advice-for-five-nodes.md).

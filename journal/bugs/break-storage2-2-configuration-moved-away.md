@@ -28,4 +28,5 @@ If there is no other folder, the node makes the one that was moved away again.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on c713481f, reran the script, which passed. When the folder was brought back with `cp -rp` and the disk was old, the node refused it.
+But [with `cp -r` it served](break-storage3-1-old-note-copied-back.md). The outage was only read.

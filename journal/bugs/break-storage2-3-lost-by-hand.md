@@ -27,4 +27,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on c713481f, reran the script with the old disk, which passed, and read the change beside the service file and the manifest. Nothing was found. Neither systemd nor Kubernetes was run.

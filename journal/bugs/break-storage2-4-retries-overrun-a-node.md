@@ -27,4 +27,5 @@ The estimate is high. So on a node of 2 GB, a retry of over about 6,000 jobs is 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on c713481f, reran the script, which peaked at 1,671 MiB. Four retries of 300,000 jobs at once ended within 17 s, with the node at 1,118 MiB at most.
+Small submissions beside them were all confirmed, and waited 3 s at most. Nothing was found.

@@ -30,4 +30,4 @@ On a small node, large submissions are handled one after another. Each is read o
 
 An independent tester, on 8c6bdd84, reran the script, which peaked at 1,529 MiB. Four valid batches of a million jobs at once peaked at 1,584 MiB, and all were confirmed. So were four of half
 that size, when the node was stopped and started while they were handled. But [four retries overran the node](break-storage2-4-retries-overrun-a-node.md).
-By reading, a large submission keeps one of the four turns while it waits, so four of them still hold up a small one. `program add` and `audit` were not tried.
+By reading, a large submission keeps one of the four turns while it waits, so four of them still hold up a small one. Another tester [tried that, `program add` and `audit`](../runs/tester-break-storage3.md), and none overran the node.

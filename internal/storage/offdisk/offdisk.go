@@ -21,6 +21,9 @@ const sectorBytes = 512
 
 const noteSuffix = ".note"
 
+// A file's last line says when it was written, since a copy need not keep its time.
+const stampFormat = "\nwritten 2006-01-02T15:04:05.000000000Z"
+
 // Notes are one node's files. They are written in one folder, and looked for
 // in all, since the node may have been run by another user before.
 type Notes struct {
@@ -32,9 +35,18 @@ type Notes struct {
 }
 
 // Find takes the first of the folders that can be written and is not in dataDir.
+// Those that a reboot would empty, while the data stays, come last.
 func Find(folders []string, dataDir, name string) *Notes {
 	n := &Notes{texts: map[string][]byte{}}
+	var lasting, fleeting []string
 	for _, folder := range folders {
+		if inMemory(folder) && !inMemory(dataDir) {
+			fleeting = append(fleeting, folder)
+		} else {
+			lasting = append(lasting, folder)
+		}
+	}
+	for _, folder := range slices.Concat(lasting, fleeting) {
 		if inside(folder, dataDir) {
 			continue
 		}
@@ -121,14 +133,26 @@ func (n *Notes) ReadFile(suffix string) (newest []byte, _ error) {
 			return nil, err
 		}
 		info, err := os.Stat(path + suffix)
-		if text = bytes.TrimSpace(text); err == nil && len(text) > 0 && (newest == nil || info.ModTime().After(written)) {
-			newest, written = text, info.ModTime()
+		if err != nil {
+			continue
+		}
+		if text, at := unstamp(bytes.TrimSpace(text), info.ModTime()); len(text) > 0 && (newest == nil || at.After(written)) {
+			newest, written = text, at
 		}
 	}
 	if newest != nil {
 		n.texts[suffix] = newest
 	}
 	return newest, nil
+}
+
+// unstamp returns a file's text and when it was written. One that is blank or damaged has no stamp.
+func unstamp(text []byte, modified time.Time) ([]byte, time.Time) {
+	end := max(0, len(text)-len(stampFormat))
+	if at, err := time.Parse(stampFormat, string(text[end:])); err == nil {
+		return text[:end], at
+	}
+	return text, modified
 }
 
 // WriteFile durably replaces the file that has this suffix. If the folder fails, as when
@@ -165,6 +189,7 @@ func (n *Notes) writeAll(path string) error {
 }
 
 func write(path, suffix string, text []byte) error {
+	text = time.Now().UTC().AppendFormat(slices.Clone(bytes.TrimSpace(text)), stampFormat)
 	if suffix == noteSuffix {
 		return overwrite(path+suffix, text)
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestANoteIsKeptInTheFirstFolderThatOutlivesTheDisk(t *testing.T) {
@@ -32,5 +33,23 @@ func TestANoteIsKeptInTheFirstFolderThatOutlivesTheDisk(t *testing.T) {
 	// A better folder can now be written, and has no note yet.
 	if text, err := Find([]string{beside, home}, data, "n").Read(); string(text) != "short" || err != nil {
 		t.Errorf("it reads %q, %v", text, err)
+	}
+}
+
+func TestAnOldFileThatIsCopiedBackDoesNotHideANewerOne(t *testing.T) {
+	for _, suffix := range []string{noteSuffix, ".list"} {
+		data, beside, home := t.TempDir(), t.TempDir(), t.TempDir()
+		if err := Find([]string{beside}, data, "n").WriteFile(suffix, []byte("old\n")); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(50 * time.Millisecond) // some clocks are coarse
+		copied := time.Now().Add(time.Hour)
+		err := errors.Join(Find([]string{home}, data, "n").WriteFile(suffix, []byte("new\n")), os.Chtimes(filepath.Join(beside, "n"+suffix), copied, copied))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if text, err := Find([]string{beside, home}, data, "n").ReadFile(suffix); string(text) != "new" || err != nil {
+			t.Errorf("%s reads %q, %v", suffix, text, err)
+		}
 	}
 }

@@ -111,7 +111,7 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them with this version of twinstep, on an empty disk if need be, or declare them lost"}
 	// To name every node gives up only what no disk has. It does not say that the silent ones are gone.
 	case len(silent) > 0 && namesAll(override, nodes):
-		return ruling{waitingFor: silent, why: "their disks may be the newest; start them, on an empty disk if need be, or leave a running node that has data out of --lost"}
+		return ruling{waitingFor: silent, why: "their disks may be the newest; start them, on an empty disk if need be, or leave a running node that has data out of --lost, and start that one last"}
 	case len(silent) > nodes/2 || len(silent) > 0 && r.history == "":
 		return ruling{waitingFor: silent, why: "even an override needs a majority to be running, and some node to have data"}
 	case majorityLost && len(unexcused(empty)) > 0:

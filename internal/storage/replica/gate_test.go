@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -188,5 +189,20 @@ func TestTheFloorCoversEveryReportAndBarsEveryEarlierTerm(t *testing.T) {
 		if f.admitsPreVote(test.last) != test.preVote || f.admitsVote(test.term, test.last) != test.vote {
 			t.Errorf("floor %+v misjudges %+v", f, test)
 		}
+	}
+}
+
+func TestTheAdviceForANodeWithNoMachineKeepsTheNewestOfFiveDisks(t *testing.T) {
+	old, newest := report{History: "h", Last: store.Position{Term: 1, Index: 5}}, report{History: "h", Last: store.Position{Term: 2, Index: 9}}
+	all := map[int]report{1: old, 2: old, 3: old, 4: newest}
+	if why := judge(1, 5, all, []int{1, 2, 3, 4, 5}).why; !strings.Contains(why, "start that one last") {
+		t.Errorf("the advice gives no order: %s", why)
+	}
+	lost := []int{2, 3, 4, 5}
+	if r := judge(2, 5, map[int]report{2: old, 3: old, 4: newest}, lost); !slices.Equal(r.waitingFor, []int{1}) {
+		t.Errorf("a majority waits for %v", r.waitingFor)
+	}
+	if r := judge(2, 5, all, lost); r.waitingFor != nil || r.floor.Last != newest.Last {
+		t.Errorf("with the last node: %+v", r)
 	}
 }

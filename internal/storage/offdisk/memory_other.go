@@ -1,0 +1,5 @@
+//go:build !linux
+
+package offdisk
+
+func inMemory(string) bool { return false }

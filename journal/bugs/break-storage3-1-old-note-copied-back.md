@@ -1,0 +1,30 @@
+# An old note that was copied back hid the newer one
+
+Ids: break-storage3-1
+State: fixed
+Found by: an independent tester, who tried to break the fix of break-storage2-2, on c713481f
+
+## How it showed
+
+A lone node's configuration was put away while it ran, so its notes moved. The folder was brought back with `cp -r`, and the node was started on an old disk.
+It served without a confirmed batch, to a caller who had no mark. It showed in 2 runs of 2. With `cp -rp`, the node refused the disk.
+
+## Cause
+
+Of the notes in several folders, the node took the file that was modified last. A copy is modified when it is made.
+
+## Fix
+
+The note and the node's list of revoked tokens each end with the time at which they were written, and that decides. The list was not seen to fail on real processes.
+
+## Test
+
+`TestAnOldFileThatIsCopiedBackDoesNotHideANewerOne`. Without the fix: `it reads "old"`. The tester's script prints `the node refuses the old disk`.
+
+## Cost
+
+One more line in each file. No release has written them. As before, the choice between two folders relies on the machine's clock.
+
+## Attempt to break it
+
+Not yet made.

@@ -1,0 +1,30 @@
+# A note beside a configuration on a tmpfs was gone after a reboot
+
+Ids: break-storage3-2
+State: fixed
+Found by: an independent tester, who tried to break the fix of known-44, on c713481f
+
+## How it showed
+
+A lone node's configuration was put on a new tmpfs at each start, as secrets often are. Started on an old disk, it served without a confirmed batch, to a caller who had no mark.
+It showed in 2 runs of 2. With that tmpfs read-only, the node refused the disk.
+
+## Cause
+
+The node took the first folder that it could write, though it had another that would last. Only the documents said that the folder must outlive a reboot.
+
+## Fix
+
+On Linux, a folder on a tmpfs or ramfs comes last, unless the data is on one too.
+
+## Test
+
+`TestAFolderThatARebootEmptiesIsTheLastChoice` fails without the fix. The tester's script prints `the node refuses the old disk`.
+
+## Cost
+
+None. A node that has no lasting folder, such as one in a container with no volume for its notes, is [as a new machine](known-44-notes-off-the-disk.md#what-is-left) at each start.
+
+## Attempt to break it
+
+Not yet made.
