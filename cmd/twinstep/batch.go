@@ -435,11 +435,19 @@ So the command waits between them. If it is interrupted, the same command carrie
 				return cli.WithHint(err, client.ErrExists, "Choose another name with --batch.")
 			}
 			sitOutOutages(command, c)
+			endedBadly := b.EndedMs != 0 && (b.Alarms > 0 || b.Accepted < b.Jobs)
+			if endedBadly {
+				if good, err := isMadeGood(ctx, c, b.Name); err != nil {
+					return err
+				} else if good {
+					continue
+				}
+			}
 			asked := b.Options
 			if made = append(made, b); b.RetryOf == ended.Id || labs.Short(b.Name) == labs.Short(cmp.Or(name, args[0]+"-retry")) {
 				asked = &pb.BatchOptions{Priority: ended.Options.GetPriority(), TrustedShare: ended.Options.GetTrustedShare(), DrawShare: ended.Options.GetDrawShare()}
 			}
-			if again := b.Alarms > 0 || b.Accepted < b.Jobs; again && b.EndedMs != 0 && !wait {
+			if endedBadly && !wait {
 				spent = cli.Exit(fmt.Errorf("%s has ended already, and some of its jobs have no sound output; nothing was run again", b.Name),
 					cli.ExitNotAccepted, fmt.Sprintf("`twinstep retry %s` runs those.", b.Name))
 			} else if wait { // but only once the whole chain has been submitted
@@ -456,4 +464,15 @@ So the command waits between them. If it is interrupted, the same command carrie
 		}
 		return cmp.Or(err, spent)
 	})
+}
+
+// isMadeGood reports whether every job of a batch has a sound output, there or in a retry.
+func isMadeGood(ctx context.Context, c *client.Client, batch string) (bool, error) {
+	runs, err := c.BestRuns(ctx, batch)
+	for _, run := range runs {
+		if !run.IsSound() {
+			return false, nil
+		}
+	}
+	return len(runs) > 0, err
 }

@@ -113,7 +113,7 @@ func (e *execution) findDirectories(name, given string) error {
 func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 	r := e.recorder
 	// Outside the folder only a file's own name is changed, unless the arguments hold a path. /home/u1 says nothing about /home/u2.
-	common := e.commonDirectories(tried)
+	common, holdsPath := e.commonPaths(tried)
 	for _, path := range slices.Sorted(maps.Keys(r.Entries)) {
 		entry, isLarge, inFolder := r.Entries[path], slices.Contains(large, e.jobFile(path)), home.Within(r.Folder, path)
 		isData := entry.Sent && !entry.Library && path != r.Executable
@@ -125,9 +125,14 @@ func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 			fixed = r.Folder
 		case inFolder || home.Package(path) != "" || !isData && entry.Kind != home.Missing:
 			continue
-		case len(common) > 0: // but the numbers in the way to the command's own folder, or to one that all members name, are no member's
-			for !home.Within(fixed, r.Folder) && !slices.Contains(common, fixed) {
+		case holdsPath: // but the numbers in the way to the command's own folder are no member's
+			for !home.Within(fixed, r.Folder) {
 				fixed = filepath.Dir(fixed)
+			}
+		}
+		for _, named := range common { // nor are those in a path that all members name
+			if !isAwaited && len(named) > len(fixed) && home.Within(named, path) {
+				fixed = named
 			}
 		}
 		for i, m := range e.members {
@@ -158,8 +163,9 @@ func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 	return nil
 }
 
-// commonDirectories returns, for each argument that is a path and varies, the directory with which it begins for all members.
-func (e *execution) commonDirectories(tried ensemble.Member) (dirs []string) {
+// commonPaths returns the paths that all members name: each argument that is the same for all, and the directory with which
+// each other one begins. It also reports whether one that varies is a path.
+func (e *execution) commonPaths(tried ensemble.Member) (paths []string, holdsPath bool) {
 	for i, arg := range tried.Args {
 		common := arg
 		for _, m := range e.members {
@@ -167,11 +173,16 @@ func (e *execution) commonDirectories(tried ensemble.Member) (dirs []string) {
 				common = common[:len(common)-1]
 			}
 		}
-		if strings.Contains(arg, "/") && slices.ContainsFunc(e.members, func(m ensemble.Member) bool { return m.Args[i] != arg }) {
-			dirs = append(dirs, resolved(common[:strings.LastIndex(common, "/")+1]+"."))
+		if slices.ContainsFunc(e.members, func(m ensemble.Member) bool { return m.Args[i] != arg }) {
+			holdsPath = holdsPath || strings.Contains(arg, "/")
+			common = common[:strings.LastIndex(common, "/")+1] + "."
+		}
+		paths = append(paths, resolved(common))
+		if option, value, ok := strings.Cut(common, "="); ok && !strings.Contains(option, "/") {
+			paths = append(paths, resolved(value))
 		}
 	}
-	return dirs
+	return paths, holdsPath
 }
 
 // cure finds out which files some jobs lacked, by running them here to their end. It tries at least one, and more

@@ -28,4 +28,6 @@ A member that reads from a directory where the tried member found nothing needs 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 7f5ba05d. The first case sent its three files, also by way of a link. No directory was sent. `--hide` of a guessed file, of its directory or of a link's target kept it at home.
+Where the first member's directory was missing, the cure gave the right outputs: in `/tmp`, in the home directory, beside the folder, and among an earlier night's outputs on a cluster. With 12 such members a repeated `exec` ran nothing,
+and noticed a changed file. But single files of `n2` were still sent after `--in=`, inside the folder, and for an argument that does not vary: [break-client4-1](break-client4-1-guess-changed-a-named-path.md).

@@ -26,4 +26,5 @@ That of break-client2-4, for those calls too.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 7f5ba05d. These failed by name: renaming onto the file, renaming it or the link's target away, and replacing, writing or removing it in a member that the trial had not run.
+`realpath`, `lstat`, `rename` and `remove` of other files under both names still ran, with the answers that Linux gives. Nothing new was found.

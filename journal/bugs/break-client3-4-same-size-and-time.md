@@ -16,7 +16,10 @@ The fix of [break-client2-2](break-client2-2-own-path-counted-as-replacing.md) k
 
 ## Fix
 
-None has been built. `program add` would have to read every file below the folder, and send checksums of contents that do not travel. Or `submit` could tell the job that a file comes from its own path, which changes a format.
+One attempt was built and run, and not kept. It put each file's contents into its checksum. The job of the test was then refused, and one that was given the lab's own file still ran. But `program add` had to read every file below the folder:
+with an unused sparse file of 8 GiB it took 25 s in place of 1 s, on a busy machine. And workers would get a checksum of contents that the lab has never sent, against which they could test a guess.
+
+Not yet tried: `submit` could tell the job that a file comes from its own path, which changes a format.
 
 ## Test
 

@@ -28,4 +28,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 7f5ba05d, with a cluster. A repeat exited 0 while the retry ran, and 3 once that was cancelled, also with `--json` and `--batch`. The command that it names ran the jobs.
+But after that it still exited 3: [break-client4-2](break-client4-2-retry-that-was-made-good.md). An alarm was not tried.

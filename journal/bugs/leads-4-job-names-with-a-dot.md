@@ -28,4 +28,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 7f5ba05d, ran the jobs `.5`, `.x` and `1.5` on a cluster. Their folder matched the receipt. With `.5` changed or removed, `verify` exited 1. Nothing was found.

@@ -28,4 +28,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 7f5ba05d. `--bucket ''`, `--bucket=` and a space each exited 2 and wrote nothing, and `init` without the flag worked. No other flag falls under the new word. Nothing was found.

@@ -1,0 +1,32 @@
+# A guess changed a path that all members name, and sent another directory's files
+
+Ids: break-client4-1, a twin of break-client3-1
+State: fixed
+Found by: an independent tester of the fix of break-client3-1, on 7f5ba05d
+
+## How it showed
+
+`exec -- ./m '--in=../n1/{1..3}/r'` sent `../n2/2/r` and `../n3/3/r`, which no member read. So did `'n1/{1..3}/r'` inside the folder. `./m ../n1/grid '../d/{1..3}/r'` sent `../n2/grid` and `../n3/grid`.
+They were listed among what is sent, and the outputs were right. ace4183 did the same.
+
+## Cause
+
+The fix of [break-client3-1](break-client3-1-guess-sent-a-directory.md) spared only the beginning of a varying argument that is a bare path, and only outside the folder.
+
+## Fix
+
+A guess changes nothing in a path that all members name: an argument that does not vary, or the directory with which a varying one begins, with or without `option=` before it. What is awaited in `--out` is guessed as before.
+
+A guess can still send `grid_2` if all members read a `grid_1` that no argument names. One trial cannot tell that from `wind_1.nc`. It is listed among what is sent, and `--hide` keeps it at home.
+
+## Test
+
+Three more cases of the script `guessed_siblings`, which failed without the fix. The cases above now send no file of `n2` or `n3`.
+
+## Cost
+
+If an argument that does not vary happens to name the first member's own file, the others need a cure.
+
+## Attempt to break it
+
+Not yet made.
