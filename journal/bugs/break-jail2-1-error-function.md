@@ -28,4 +28,5 @@ A `twinstep_error` that runs out of time now counts like a step that does.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 72b7f031, reran the script, which passes, and read the change. It found no other way through `twinstep_error`. But a checked run that crashes or leaves the
+translation also seems clean. That found [break-steps-1](break-steps-1-jump-of-15-bytes.md), [2](break-steps-2-alignment-check.md) and [3](break-steps-3-iret.md). Its [notes](../runs/tester-break-steps.md) have the rest.

@@ -26,4 +26,4 @@ That of jail-4.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 72b7f031, reran the script, which passes. It ran one more program, which builds the name `NX` as it runs. `exec` refused that by name. It tried no more.

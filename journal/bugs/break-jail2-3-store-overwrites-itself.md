@@ -26,4 +26,6 @@ A liar is not named where the program runs other code from writable memory. The 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 72b7f031, reran the script, which passes. By reading, it found no allowed instruction that stores, and one that begins in fixed code and ends in writable memory is refused.
+A nested function in C, and an internal procedure in Fortran, ran from trampolines. All 22 lies and flips in them were named at their steps. Other holes in the check are
+[break-steps-1](break-steps-1-jump-of-15-bytes.md) and [break-steps-3](break-steps-3-iret.md).

@@ -29,4 +29,6 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 72b7f031, compared ten members of a new program with native runs. They copied within one file, between files that were removed or renamed, to a file open for appending, and
+to and from devices. One gave a closed page back by `brk`. Eight were as at home, and one failed by name for `memfd_create`. The last gave `copy_file_range` a directory, which
+failed with `EINVAL`, where Linux has `EISDIR`. It now gets that, in member 21.

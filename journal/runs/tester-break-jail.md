@@ -12,6 +12,6 @@ Another tester, on e68189ea, reran the reproductions of jail-4, jail-10, break-j
 Fortran, Rust, Go, Python and Perl, with the variables of a cluster's login. It compared each with a native run and with ace4183. Only the program that makes rare system calls differed silently.
 The finds are break-jail2-1 to 5 in journal/bugs.
 
-Not tried: a hostile whole executable, a hostile step function together with a restart, a lab with more than 256 variables, a user other than root, and an Intel processor.
+[A later tester](tester-break-steps.md) tried the first two of these. Not tried: a hostile whole executable, a hostile step function together with a restart, a lab with more than 256 variables, a user other than root, and an Intel processor.
 
 Just after c21428b5 it ran most of them again, with the same differences. Three more programs, which use the x87's remainders, functions and exceptions, were as at home. The check of the x87's codes was read, but not attacked.

@@ -118,7 +118,7 @@ func (p *Process) Resume() (Stop, error) {
 }
 
 // Values of si_code.
-const fromKernel, noMemoryForPage, pageForbids = 0x80, 2, 2
+const fromKernel, misaligned, noMemoryForPage, pageForbids = 0x80, 1, 2, 2
 
 // signalled returns neither a stop nor an error if the process may carry on. No
 // signal is ever delivered to it.
@@ -158,6 +158,8 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 			return 0, &Failure{Reason: baseOutOfRange}
 		}
 		return 0, nil
+	case signal == unix.SIGBUS && info.code == misaligned: // processors differ in this check, and the access may be a translation's own
+		return 0, unsure("it had an access refused that was not aligned, at " + p.program.image.Locate(p.place()))
 	case signal == unix.SIGBUS && info.code == noMemoryForPage:
 		return 0, unfit("the program's process got a signal", errors.New(signal.String()))
 	}

@@ -183,10 +183,13 @@ func (i instruction) hasPrefix(prefix byte) bool {
 // hazardOf names an instruction that may not do the same on every machine, or returns "".
 func (img *Image) hazardOf(i instruction) string {
 	const lowestMapped = 0x1_0000
+	const mostPrefixes = 7 // with more, the copy of an indirect jump can be too long for a processor
 	code, op := string(i.code[:min(len(i.code), len(PinnedXGETBV))]), int(i.table)<<8|int(i.opcode)
 	isShort := i.hasPrefix(0x66) && i.rex&8 == 0
+	// The routine that switches threads has pushf, popf, fxsave and wrfsbase. A program can also jump into the middle of its instructions.
+	switchesThreads := Span{switchPageAddr, uint64(len(switchCode))}.Holds(i.addr, 1) && !i.vex && slices.Contains([]int{0x9c, 0x9d, 0x1ae}, op)
 	switch {
-	case strings.HasPrefix(code, PinnedCPUID), code == PinnedXGETBV, Span{switchPageAddr, uint64(len(switchCode))}.Holds(i.addr, 1):
+	case strings.HasPrefix(code, PinnedCPUID), code == PinnedXGETBV, switchesThreads:
 		return ""
 	case len(code) == 0 && Find(img.Code, i.addr) < 0 && (i.addr < lowestMapped || i.addr >= lowestAddr): // it crashes
 		return ""
@@ -203,6 +206,8 @@ func (img *Image) hazardOf(i instruction) string {
 		return "an instruction that uses a segment register"
 	case isShort && (i.flow() != toNext || op&^7 == 0x1c8 || slices.Contains([]int{0x1a4, 0x1a5, 0x1ac, 0x1ad}, op)):
 		return "a jump, bswap or shld of 16 bits"
+	case (i.flow() == byIndirectJump || i.flow() == byIndirectCall) && i.modRMAt-1 > mostPrefixes:
+		return "a jump with too many prefixes"
 	}
 	if Find(img.Writable, i.addr) >= 0 && !i.suitsTrampoline() {
 		return "code that it can change"

@@ -17,6 +17,8 @@ func (k *Kernel) copyBetween(call string, source, sourceAt, target, targetAt, co
 		return 0, cmp.Or(err, toErr)
 	case from.Flags&accessModes == writeOnly || to.Flags&accessModes == readOnly:
 		return 0, badDescriptor
+	case call == "copy_file_range" && from.Kind == directory:
+		return 0, isDirectory
 	case call == "copy_file_range" && (!from.isFile() || !to.isFile()):
 		return 0, invalid
 	case call == "sendfile" && !from.isPipe() && to.isPipe():

@@ -26,6 +26,7 @@ func TestACheckedStepStopsAtAllThatMayDifferBetweenMachines(t *testing.T) {
 		"flag": "undefined", "far flag": "undefined", "no shift": "undefined", "no string": "undefined", "shr": "undefined",
 		"x87 codes": "undefined", "hidden x87 codes": "undefined", "fxam": "", "exceptions": "",
 		"overwrite": "code that it can change", "trampoline": "",
+		"long jump": "many prefixes", "iret": "no instruction", "alignment": "not aligned",
 		"": "", "shift": "", "sar": "", "carry": "", "remainder": "",
 	} {
 		for _, p := range []*Program{automatic, named} {

@@ -8,6 +8,11 @@
 /* This is in the translator's memory, and so in no state. */
 #define STASH "0xffff0000040"
 
+/* SEEK finds a byte in the jail's routine that switches threads, which goes on with these two words. See switch.S. */
+#define SEEK(byte) "mov $0xfa000, %%eax; 1: inc %%rax; cmpb $" byte ", (%%rax); jne 1b;"
+#define RESUME "0xfb008"
+#define STACK_POINTER "0xfb020"
+
 /* The first overwrites itself, so an interrupt would end it. The second is what a compiler writes for a nested function. */
 __asm__(".pushsection .changing, \"awx\"; overwriting: rep stosb; .fill 64, 1, 0xc3;"
         "trampoline: endbr64; mov $1, %eax; movabs $2, %rdx; jmp *%rcx; .popsection");
@@ -35,6 +40,11 @@ int main(int argc, char **argv) {
 	DEED("stash", HIDDEN("0x48, 0x0f, 0xc7, 0xf0") "movabs %%rax, " STASH "; xor %%eax, %%eax");
 	DEED("overwrite", "push %%rdi; lea overwriting(%%rip), %%rdi; mov $0xc3, %%al; mov $64, %%ecx; call overwriting; pop %%rdi");
 	DEED("trampoline", "lea 1f(%%rip), %%rcx; jmp trampoline; 1:");
+	DEED("long jump", "lea 1f(%%rip), %%rax; .fill 13, 1, 0x67; jmp *%%rax; 1:");
+	DEED("iret", SEEK("0xcf") "jmp *%%rax");
+	DEED("alignment", SEEK("0x9d") "lea 2f(%%rip), %%rcx; mov %%rcx, " RESUME "; mov %%rsp, " STACK_POINTER ";"
+	                  ".irp r, r15, r14, r13, r12, r11, r10, r9, r8, rdi, rsi, rbp, rbx, rdx, rcx, rax; push %%\\r; .endr;"
+	                  "push $0x40202; jmp *%%rax; 2: mov 1(%%rsp), %%eax");
 	DEED("shift", "mov $32, %%ecx; imul %%eax, %%eax; shl %%cl, %%rax; setz %%al");
 	DEED("sar", "mov $40, %%eax; sar $3, %%rax; setle %%al");
 	DEED("shr", "mov $40, %%eax; shr $3, %%rax; setle %%al");

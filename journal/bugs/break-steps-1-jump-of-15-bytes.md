@@ -1,0 +1,32 @@
+# A jump of 15 bytes got honest workers convicted
+
+Ids: break-steps-1
+State: fixed
+Found by: an independent tester of the step functions
+
+## How it showed
+
+A step function made an indirect jump with 13 prefixes. Then a hidden `rdrand` changed an earlier fingerprint. All four honest workers and the node's own pool were barred within 5 s.
+A whole executable made that jump, and then crashed or not as it had drawn. One honest worker was convicted. With a usual jump, neither had anybody convicted.
+
+## Cause
+
+A twin of [jail-10](jail-10-hidden-instruction.md). The jump's copy has 16 bytes, which no processor runs. So the checked run crashed before the draw, and that counted as the program's own result.
+
+## Fix
+
+The check stops at an indirect jump or call with more than seven prefixes. With fewer, every copy fits.
+
+The check still believes any other crash. So another instruction whose copy alone crashes would be the same bug. The tester read the copies for one, and found only [break-steps-2](break-steps-2-alignment-check.md).
+
+## Test
+
+The case `long jump` of `TestACheckedStepStopsAtAllThatMayDifferBetweenMachines`. Without the fix: `got it crashed with a segmentation fault`. Both of the tester's scripts print `nobody was blamed`.
+
+## Cost
+
+A liar is not named where a program makes such a jump. No compiler writes one.
+
+## Attempt to break it
+
+Not yet made.
