@@ -34,4 +34,5 @@ A liar that is refuted in a job which nobody can finish keeps the short reach.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on e194e56, read the change and reran the script, which passes with 1,732 recalls of 3,000. A step function with a value outside its state, on real processes, got nobody barred.
+But in long jobs it got honest workers suspected, on ace4183 too ([break-ledger3-3](break-ledger3-3-states-that-cannot-be-rebuilt.md)).

@@ -31,4 +31,5 @@ The earlier nights of honest drifters, and those that were built on them, are `c
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on e194e56, read the change and reran the script, which passes. It found no way to a `yes` but the one that is stated. That one is wide: the runbook also advises `workers reinstate --owner`
+to end a party's doubt, and on real processes a wrong output then had its `yes` back.

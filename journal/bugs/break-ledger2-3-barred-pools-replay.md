@@ -34,4 +34,4 @@ A recalled job that needed a replay, and had it from such a pool, needs another.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on e194e56, reran the script, which passes. The rule that took the place of these three could stop every node: [break-ledger3-1](break-ledger3-1-barred-pool-stops-the-nodes.md).

@@ -40,4 +40,4 @@ While a batch of a higher priority is new, workers have shorter queues. A slow w
 An independent tester, on 18ce5f0, played `steering` with the first seed, and **it still broke the rule**. The lower batch had started all 40 jobs when the higher had started 37. A build that logged its reasons played three more
 seeds, which held. In each of the 11 starts that it logged out of turn, the higher batch had passed the worker over as too slow or too risky. On ten like workers with no faults, no job went out of turn in eight tries.
 
-The second fix: Not yet made.
+The second fix: an independent tester only read it, on b29336c, and found nothing. It withholds no run that is owed, and ends when the higher batch stands still.

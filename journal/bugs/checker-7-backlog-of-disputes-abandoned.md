@@ -50,4 +50,4 @@ It found one twin, in a test of the scheduler. A delivery in a job with no dispu
 Real processes did not show it in three tries, in which the output's other holder could deliver. Such a question now has the waits of one in a dispute, and
 `TestADeliveryThatWaitsBehindABacklogOfDisputesIsNotTakenForSilent` fails without that.
 
-The second fix: Not yet made.
+The second fix: an independent tester only read it, on b29336c, and found nothing. The wait still has its upper limit, counted from when the question could be sent.

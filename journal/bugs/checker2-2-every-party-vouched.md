@@ -28,4 +28,5 @@ A trusted replay for each such job.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on b29336c, read it, and saw no panic and no job left open in 9,000 runs of [random entries](../runs/tester-break-ledger3.md). By reading, such a recall is now open and not blocked
+if no trusted worker can run it, so `wait` would wait where it exited 3. That was not tried.

@@ -36,4 +36,5 @@ A drop no longer frees the outlines of jobs with small inputs. For 200,000 steps
 
 An independent tester, on 010b547, read the change, and reran the mended reproduction, which passes. In [random entries](../runs/tester-break-ledger2.md), a faulty replay did refute true results of dropped batches.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on e194e56, read it and reran the reproduction, which passes. No job stayed open in [random entries](../runs/tester-break-ledger3.md) with drops and audits, whose trusted workers were sound.
+No drop was taken to its end on real processes, since that takes a day.

@@ -56,4 +56,5 @@ Results that are over a day old were not tried there.
 The second fix: An independent tester, on 010b547, tried a backlog on real processes. One lie lay behind 13,000 honest results, and its worker then flipped a bit. With no third party, `wait` exited 3. With three, and each of three nodes killed in turn,
 all 13,000 were confirmed and the lie got its alarm. The rule for a silent liar also caught honest workers: [break-ledger2-1](break-ledger2-1-bad-program-recalls-the-past.md).
 
-The third fix: Not yet made.
+The third fix: an independent tester, on e194e56, read it. No recall stayed open in [random entries](../runs/tester-break-ledger3.md) with late drifters. On real processes, three drifts at the first step recalled none of their worker's 700 results.
+A late drift was not tried there.

@@ -28,4 +28,4 @@ A worker that shares a drift is marked a little later, and not by a job that is 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on e194e56, read it, and found no order of verdict and refutation that leaves a sharer unmarked. Shared drifts in [random entries](../runs/tester-break-ledger3.md) showed nothing. No verdict was staged on real processes.

@@ -33,4 +33,4 @@ On small disks, such a batch has fewer first runs ready when the missing party r
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester only read it, on e194e56, and found nothing.

@@ -29,3 +29,5 @@ None.
 ## Attempt to break it
 
 An independent tester, on 7f5ba05d, ran the jobs `.5`, `.x` and `1.5` on a cluster. Their folder matched the receipt. With `.5` changed or removed, `verify` exited 1. Nothing was found.
+
+Another, on e194e56, found the same for `.5`, `.a.b` and `..x`, also with a stray `.DS_Store`. The names `.` and `..` are refused.

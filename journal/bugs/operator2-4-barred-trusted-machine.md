@@ -35,4 +35,5 @@ After any such gap in its trust, an audit makes a machine's earlier replays agai
 An independent tester, on 010b547, read the change, and reran the reproduction, which passes. It found [break-ledger2-3](break-ledger2-3-barred-pools-replay.md).
 In the ledger alone, a root that a lying replay has refuted stays refuted once that machine is barred. The recall then ends as blocked, with no alarm.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on e194e56, **broke it**: such a run could stop every node for good ([break-ledger3-1](break-ledger3-1-barred-pool-stops-the-nodes.md)). The reproduction passes. So did a night of 150 jobs with
+`--trusted-share 1` and a liar, during which the pool was quarantined and reinstated, and its audit.

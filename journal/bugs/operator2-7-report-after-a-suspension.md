@@ -36,4 +36,4 @@ A quarantine by mistake now takes an audit to undo in `report`, also for the nig
 
 An independent tester, on 010b547, read the change, and reran the reproduction, which passes. Its twin is [break-ledger2-2](break-ledger2-2-report-believes-spared-owners.md).
 
-The second fix: Not yet made.
+The second fix: an independent tester, on e194e56, reran the reproduction, which passes. It found a twin: the fix missed a suspension in one lab ([break-ledger3-2](break-ledger3-2-suspension-in-one-lab.md)).

@@ -4,4 +4,4 @@
 | --- | --- | --- |
 | the script `guessed_siblings` | Its model skips a leading `--in=` in its argument. The old cases have none, and want what they did. | A new case needs it. |
 
-Nobody else has checked this yet.
+An independent tester read this on dbe9849. It is as strict: no old command or check has changed, and the model opens the same path for each of them.

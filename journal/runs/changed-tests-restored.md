@@ -22,4 +22,19 @@
 
 ## Verdict of an independent check
 
-Not yet made.
+An independent tester read each change on e194e56. It ran the five named tests of the coordinator and the replica, and the scripts `program`, `lost_at_work`, `endless_flip` and `drill_disks`, once each, and they passed. It planted no bug.
+
+| test | verdict |
+| --- | --- |
+| `TestJobsOfUnknownLength` | Stricter. Three rows still allow replays that the first version forbade, as promise 2 requires. |
+| `program.txtar` | Stricter. It compares the liar's last grant with the verdict that the script has examined. |
+| `TestAProgramThatHangs...`, `matchesEach`, the three new tests | They only add. |
+| the transcripts | Stricter. No line was lost but the count of an unfinished batch, and each story now ends with the true root. |
+| the simulator's operator | Stricter. An owner that a fault has once had suspended is excused for the rest of the night, and a suspension in one lab is not looked at. |
+| B3 and B4 | Stricter, and each has a spoilt record. |
+| `drill chaos` | Stricter. A batch with a job that has no agreed result still excuses every refusal, which the table above leaves out. |
+| `drill disputes`, `drill disks` | Stricter. The first wave is withdrawn as before, and the new counts are the old ones and the added jobs. A clean stop's exit status is not checked. |
+| `TestDisksSlowerThanTheLeadersLeaseStillCommit` | The old one did depend on the machine's speed. The new one is stricter about the follower, whose disk now hangs. But it is **weaker about the leader**: the test sends the heartbeat itself, so it would miss a leader whose own heartbeats wait behind its appends. |
+| `TestTheLargerClusterWaits...` | As strict. Every old assertion follows, with all three new nodes linked. |
+| `TestAWorkerGetsNoExcuse...` | As strict. It is set up again only if the case was never reached, and cannot pass without reaching it. |
+| `TestNoRoleOfOneLabReachesAnotherLab` | As strict. It only restores its setting. |

@@ -85,6 +85,19 @@ func TestAnExposureRecallsItsWorkersResultsAndNotItsPartysEarlierOnes(t *testing
 	m.wantRecalls(3, "for one flaky machine")
 }
 
+func TestAnExposureWithNoVerdictYetRecallsOnlyAWorkersLatestResults(t *testing.T) {
+	m := newMill(t, 301)
+	w := m.join("cloud", "c", truthful)
+	m.work(w, 300)
+	m.Cast(m.Horizon(), Player{Kind: Mute, Step: 200})
+	job := m.commit(m.blind(w))
+	m.Do(m.Grant(ledger.IDOf(job), m.north.Id))
+	m.commit(job)
+	m.excuse(job.Attempts[0])
+	m.Do(m.Answer(ledger.Held{Attempt: job.Attempts[1], Job: job})) // as the witness
+	m.wantRecalls(256, "before its trace has gone")
+}
+
 func TestAnExposureRecallsAWorkersResultsHoweverOldButOnlySoManyAtOnce(t *testing.T) {
 	for _, c := range []struct {
 		kind              string
