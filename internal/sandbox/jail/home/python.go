@@ -57,6 +57,12 @@ func (t *Tree) IsInPythonsFirstPackage(name string) bool {
 	return found && t.runsPython() && strings.HasPrefix(path.Base(library), "python3")
 }
 
+// IsPythonsNewCache is true of the file in which Python tries to save that module again, if -I or -E makes it overlook
+// PYTHONDONTWRITEBYTECODE. Its name ends in an address, so no trial can foresee it.
+func (t *Tree) IsPythonsNewCache(name string) bool {
+	return strings.Contains(name, pythonsFirstPackage+"__pycache__/__init__.") && strings.Contains(path.Base(name), ".pyc.") && t.IsInPythonsFirstPackage(name)
+}
+
 // addPythonLines is for a file that has just been found. Its size must be the new one from the start.
 func (r *Recorder) addPythonLines(name string, e *Entry) {
 	if e.Kind != File || !r.IsInPythonsFirstPackage(name) || !strings.HasSuffix(name, pythonsFirstPackage+"__init__.py") {

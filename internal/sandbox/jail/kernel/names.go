@@ -51,6 +51,8 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 		return "", err
 	case name == "":
 		return "", noSuchFile
+	case k.Home.IsPythonsNewCache(name):
+		return "", denied
 	case path.IsAbs(name):
 		if err := k.Home.UsePath(name, false); err != nil {
 			return "", err
