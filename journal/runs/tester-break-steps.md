@@ -6,6 +6,11 @@ One hostile step function also stopped the node, with a nil pointer in `stakeRep
 **Real faults are still named.** Each of seven step functions ran 12 jobs, with a liar and a machine that flips bits. They were the example in the documents, the ocean as native code and as a module, Lorenz-96,
 C with a nested function and `longjmp`, C++ with exceptions and streams, and Fortran with an internal procedure and internal files. All 88 lies and flips were named at their steps, and no honest worker was.
 
+With the fixes, on c52084e1, the same again named all 70. The batch with the nested function had not ended within the script's 90 s then. Three more tries found it slow, at 6 to 15 s a run, and the one that was read was not stuck.
+
+**Restarts.** A slow step function misused the interface in six ways, one for each job: a static counter, the rounding mode, its place in the batch, and, only after a resumption, a forged mark, a hidden draw or a failure.
+Two of four workers were killed seven times each, and resumed ten times. There was no verdict. Three jobs were accepted and three ended unresolved. No whole executable was run with a restart.
+
 **Changed tests.** e194e56a only adds cases to existing tests, and the wider range of members in `as_in_linux` drops none.
 
 ## Leads that there was no time for
