@@ -10,6 +10,9 @@ In the ledger alone: about 34,000 runs of [the last tester's random moves](teste
 No job stayed open. About one run in 1,000 ended with a blocked recall, which had been given up or had lost three replays.
 The auditor complained in eight runs that a worker was not heard. In those that were read, that was a trusted replay which a recall turned into an ordinary run in the very entry of the acceptance, so the auditor was misled.
 
+In 40,000 more runs, on 5e90539, trusted workers cheated too, and pools were barred more often. Nothing panicked, and no job stayed open. The auditor made 175 complaints, most of them that an honest root was refuted.
+Those that were read had a trusted worker that lied. The rest were not examined.
+
 ## Leads
 
 These were only read.
