@@ -23,8 +23,9 @@ On Linux, a folder on a tmpfs or ramfs comes last, unless the data is on one too
 
 ## Cost
 
-None. A node that has no lasting folder, such as one in a container with no volume for its notes, is [as a new machine](known-44-notes-off-the-disk.md#what-is-left) at each start.
+None. A node that has no folder that lasts as long as its data, such as one in a container with no volume for its notes, is [as a new machine](known-44-notes-off-the-disk.md#what-is-left) at each start.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 657648a4, reran the script, which passed. The node also refused an old disk when the tmpfs was reached through a link, or was its working folder.
+But [a node whose home was new at each start lost its note](break-last2-1-note-in-a-container.md), which the tmpfs had kept before.

@@ -27,4 +27,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 657648a4, reran the script, which followed the new advice and kept the batch, and read the gate's rule. Nothing was found.

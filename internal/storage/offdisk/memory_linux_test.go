@@ -23,3 +23,20 @@ func TestAFolderThatARebootEmptiesIsTheLastChoice(t *testing.T) {
 		t.Errorf("with no other folder, it writes to %q", n.Path())
 	}
 }
+
+func TestAFolderInMemoryKeepsTheNotesOfAContainerWhoseHomeIsNew(t *testing.T) {
+	data := t.TempDir()
+	memory, err := os.MkdirTemp("/dev/shm", "notes")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(memory)
+	for _, suffix := range []string{noteSuffix, ".list"} {
+		if err := Find([]string{memory, t.TempDir()}, data, "n").WriteFile(suffix, []byte("confirmed")); err != nil {
+			t.Fatal(err)
+		}
+		if text, err := Find([]string{memory, t.TempDir()}, data, "n").ReadFile(suffix); string(text) != "confirmed" || err != nil {
+			t.Errorf("%s reads %q, %v", suffix, text, err)
+		}
+	}
+}

@@ -28,6 +28,8 @@ const stampFormat = "\nwritten 2006-01-02T15:04:05.000000000Z"
 // in all, since the node may have been run by another user before.
 type Notes struct {
 	paths []string // without a suffix
+	// One of them that is in memory, or "". It gets copies, since it may outlive a container whose own folders do not.
+	spare string
 
 	mu    sync.Mutex
 	own   string            // one of them, or "" if no folder can be written
@@ -53,6 +55,8 @@ func Find(folders []string, dataDir, name string) *Notes {
 		path := filepath.Join(folder, name)
 		if n.paths = append(n.paths, path); n.own == "" && reserve(path+noteSuffix) == nil {
 			n.own = path
+		} else if n.spare == "" && slices.Contains(fleeting, folder) && reserve(path+noteSuffix) == nil {
+			n.spare = path
 		}
 	}
 	return n
@@ -165,6 +169,9 @@ func (n *Notes) WriteFile(suffix string, text []byte) error {
 	}
 	n.texts[suffix] = text
 	err := write(n.own, suffix, text)
+	if n.spare != "" && n.spare != n.own {
+		_ = write(n.spare, suffix, text)
+	}
 	if err == nil {
 		return nil
 	}
