@@ -41,3 +41,8 @@ An independent tester, on 18ce5f0, played `steering` with the first seed, and **
 seeds, which held. In each of the 11 starts that it logged out of turn, the higher batch had passed the worker over as too slow or too risky. On ten like workers with no faults, no job went out of turn in eight tries.
 
 The second fix: an independent tester only read it, on b29336c, and found nothing. It withholds no run that is owed, and ends when the higher batch stands still.
+
+Another, on 657648a4, played `steering` once with the first seed, and the rule held. On three quick and two slow workers, a long batch then ran beside two of higher priorities,
+of which one was paused for a while and one claimed runs of an hour. It went on during the pause, and all three ended. With two quick workers killed, the higher ones ended, and the low one
+was still advancing, at 188 of 260 jobs, when the watch ended. No worker stayed idle.
+By reading, a batch's end is judged by the slots of the whole fleet and by one of its jobs. So slow workers may be idle for longer if most of its jobs fit only a few machines. That was not run.

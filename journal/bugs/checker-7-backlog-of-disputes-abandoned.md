@@ -51,3 +51,5 @@ Real processes did not show it in three tries, in which the output's other holde
 `TestADeliveryThatWaitsBehindABacklogOfDisputesIsNotTakenForSilent` fails without that.
 
 The second fix: an independent tester only read it, on b29336c, and found nothing. The wait still has its upper limit, counted from when the question could be sent.
+
+Another, on 657648a4, ran the script with the slow liar. When its 150 s ended, 1,753 of 3,000 lies had verdicts, and the rest were still open. A delivery behind a backlog was not tried on real processes.

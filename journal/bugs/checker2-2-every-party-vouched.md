@@ -30,3 +30,7 @@ A trusted replay for each such job.
 
 An independent tester, on b29336c, read it, and saw no panic and no job left open in 9,000 runs of [random entries](../runs/tester-break-ledger3.md). By reading, such a recall is now open and not blocked
 if no trusted worker can run it, so `wait` would wait where it exited 3. That was not tried.
+
+Another, on 657648a4, made the case on real processes: three parties were paused in turn during 500 jobs with `--both-at-once`, and one then lied and was convicted.
+With the fix taken out, 5 recalls were blocked, one for each result that those three alone had vouched for, and `wait` exited 3. With it, `wait` exited 0 in two runs that had 3 and 26 such results. Other runs had none, or no conviction.
+By the counts, results that the referee had vouched for were not recalled, so its voice adds no replays. Nothing was found. The coordinators could replay every job.
