@@ -22,7 +22,7 @@ A run with no party stakes nothing. The ledger's other look-ups of an attempt's 
 ## Test
 
 `TestAPoolThatIsBarredAndThenCannotAnswerStopsNoNode` in `internal/protocol/ledger` panics without the fix. With it, the tester's script reaches the case and the job ends.
-Eight of 10,300 runs of random entries had panicked, and none of 24,000 did afterwards.
+Eight of 10,300 runs of random entries had panicked, and none of 24,000 did afterwards. Those runs are now `TestNoOrderOfEntriesStopsANode`, and CI makes 10,000.
 
 ## Cost
 
