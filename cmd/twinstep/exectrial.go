@@ -177,9 +177,14 @@ func (e *execution) commonPaths(tried ensemble.Member) (paths []string, holdsPat
 			holdsPath = holdsPath || strings.Contains(arg, "/")
 			common = common[:strings.LastIndex(common, "/")+1] + "."
 		}
-		paths = append(paths, resolved(common))
+		names := []string{common}
 		if option, value, ok := strings.Cut(common, "="); ok && !strings.Contains(option, "/") {
-			paths = append(paths, resolved(value))
+			names = append(names, value)
+		}
+		for _, name := range names {
+			if strings.Trim(name, "0123456789") != "" { // --threads=1 does not name the first member's directory
+				paths = append(paths, resolved(name))
+			}
 		}
 	}
 	return paths, holdsPath
