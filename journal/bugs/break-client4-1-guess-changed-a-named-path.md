@@ -29,4 +29,5 @@ If an argument that does not vary happens to name the first member's own file, t
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on b7856093, compared 14 forms of arguments with ace4183: options, links, absolute paths, an empty argument, and constant paths. Every output was right, and no file of `n2` was sent.
+It found [break-final2-1](break-final2-1-number-taken-for-a-path.md).

@@ -27,4 +27,5 @@ To repeat a retry that has ended badly lists its results, and those of its retri
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on b7856093, only read the change. A batch counts as made good only if every job has a sound output, and an error in listing them is returned.
+The script `retry` passed on af9115a4.

@@ -36,4 +36,6 @@ A key that is not about the network, but stands in `~/.dodsrc` or `~/.daprc`, is
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change. On af9115a4, a Python model that imports `tempfile` and `getpass`, but calls neither, ran with `TEMP`, `TMP`, `USERNAME` and `WAYLAND_DISPLAY` set.
+On b7856093, pyenv's 2.7, 3.6 and 3.13 ran, as they do at ace4183. It did not run netCDF, or try a home with a `~/.local`.
+The script `ordinary_shells` passed on af9115a4.

@@ -27,4 +27,6 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on b7856093, looked for uses that the new name turns away. Two environments made with `venv --copies`, and pyenv's `python` of 2.7, 3.6 and 3.13, ran as at ace4183.
+It only read the change for `NPY_PROMOTION_STATE`, and did not run the two cases above again.
+The script `ordinary_shells` passed on af9115a4.

@@ -30,4 +30,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on b7856093, ran the first tester's script again. It reached the case, the node lived, and the job ended.
+The tester also searched for other look-ups of a party or owner whose result is used unchecked, and found none that a run of nobody reaches. It staged no new case.

@@ -29,4 +29,4 @@ If a lab's program has framed an owner, its earlier results in every lab are `ch
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on b7856093, ran the first tester's script again, and `report` said `check-first`. It read the change: only `report` reads that mark, so no job waits for it. It staged no new case.

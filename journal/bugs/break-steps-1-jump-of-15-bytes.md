@@ -29,4 +29,5 @@ A liar is not named where a program makes such a jump. No compiler writes one.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on b7856093, ran the first tester's script again, and nobody was blamed. It wrote no new hostile program.
+It read the change, which only makes the check stop at one more kind of instruction.

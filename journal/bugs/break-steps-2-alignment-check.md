@@ -27,4 +27,5 @@ Workers give such a job back, where they would have agreed on its failure.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on b7856093, ran the first tester's script again, and nobody was blamed. It wrote no new hostile program.
+It read the change. That affects only a `SIGBUS` with the code for alignment.

@@ -28,4 +28,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on b7856093, ran the first tester's script again, and nobody was blamed. It wrote no new hostile program.
+It read the change. That allows the whole opcode `0f ae` in the routine, so also `fxrstor`, which the routine needs. A jump to its `pushf` or `fxsave` is still allowed, and was not tried.

@@ -56,4 +56,5 @@ that a write waits on a hung disk, it failed in all three runs.
 repeated only on `unavailable`, the comparison of labs loses only the count of open recalls, and the race step still runs every package.
 These are as strict as before in what they are for.
 
-The last three tests: Not yet made.
+An independent tester read the changes to the last three tests, on b7856093, and did not run them. It agrees with [the check of the restored tests](../runs/changed-tests-restored.md#verdict-of-an-independent-check).
+The second and third are as strict, and the third is set up again only if it never reached its case. The first is stricter about the followers, but **weaker about the leader**, since the test sends the heartbeat itself.

@@ -27,4 +27,7 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on b7856093, compared `exec` with ace4183. It gave `-I` or `-E` to the system's Python, also with a module of the model's own and with `-X pycache_prefix`, to three virtual environments,
+and to pyenv's 2.7, 3.6 and 3.13. All ran on both.
+
+`-I -O` fails on both, where the standard library has no optimised compiled files: Python tries to save each of those in the same way. The job fails with that file's name, and gives no wrong output.

@@ -9,3 +9,5 @@
 | the script `built_on` | Tuesday and Wednesday take `restart.in=restart.out`. Every assertion is as it was. | Their jobs never opened the earlier output, which now makes `report` answer `check-first`, where the script needs a `Yes` to start from. |
 
 An independent tester read the changes to the two scripts, and found them as strict as before. `built_on` changes only its set-up, and `failures` has its old demand back. The first three rows were judged only by this table.
+
+Another independent tester read the changes of those three rows. They are as strict. `giveBucket` gives the same bucket to the same nodes, the statement's test only gains a check, and the literals only gain a zero.
