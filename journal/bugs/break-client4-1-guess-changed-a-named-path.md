@@ -1,7 +1,7 @@
 # A guess changed a path that all members name, and sent another directory's files
 
 Ids: break-client4-1, a twin of break-client3-1
-State: fixed
+State: fixed in part
 Found by: an independent tester of the fix of break-client3-1, on 7f5ba05d
 
 ## How it showed
@@ -17,7 +17,7 @@ The fix of [break-client3-1](break-client3-1-guess-sent-a-directory.md) spared o
 
 A guess changes nothing in a path that all members name: an argument that does not vary, or the directory with which a varying one begins, with or without `option=` before it. What is awaited in `--out` is guessed as before.
 
-A guess can still send `grid_2` if all members read a `grid_1` that no argument names. One trial cannot tell that from `wind_1.nc`. It is listed among what is sent, and `--hide` keeps it at home.
+A guess can still send `grid_2` if all members read a `grid_1` that no argument names. One trial cannot tell that from `wind_1.nc`. It is listed among what is sent, and `--hide` keeps it at home. `check/bugs/break-client4-1.sh` shows it.
 
 ## Test
 
