@@ -127,6 +127,12 @@ def other_version(w, upgrade):
     node, backup = w.nodes[0], w.folder / "backup.tar"
     ours, theirs = [shutil.copy(os.environ["OTHER"], w.folder / "other"), w.client.binary][::1 if upgrade else -1]
     w.wipe(node), shutil.rmtree(w.folder / "state", ignore_errors=True)
+    shutil.rmtree(node.home / ".local", ignore_errors=True)  # the notes of the kit's own first start
+    config, old_config = node.command[3], w.folder / "keys" / "old.conf"  # the older version does not know `found_by`
+    shutil.copy(config, old_config), os.chown(old_config, os.stat(config).st_uid, os.stat(config).st_gid)
+    old_config.write_text(json.dumps({k: v for k, v in json.loads(old_config.read_text()).items() if k != "found_by"}))
+    if upgrade:
+        node.command[3] = str(old_config)
     w.client.binary = node.command[0] = str(ours)
     w.start(node), w.cluster.leader()
     workers = [w.worker("ada"), w.worker("bob")]
@@ -148,7 +154,7 @@ def other_version(w, upgrade):
             w.may_exit(node, 0), node.signal(15), node.child.wait()
         w.kill(node)
         before = digest(node.data)
-        w.expect("D53", f"the status of its coordinator, after ours was {how}", status("coordinator", "--config", node.command[3], "--data", node.data), 1)
+        w.expect("D53", f"the status of its coordinator, after ours was {how}", status("coordinator", "--config", old_config, "--data", node.data), 1)
         w.expect("D53", f"the disk is as it was, after ours was {how}", digest(node.data) == before, True)
         w.start(node), w.cluster.leader()
     before = digest(backup)

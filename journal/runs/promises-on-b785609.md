@@ -44,7 +44,7 @@ These were read in the README and in journal/bugs, and were not reproduced.
 | B20 | **In part.** The binary's build record says Go, with no cgo. The source was not read. |
 | D59 | **In part.** One root under other cores, limits, address layouts and kernel names. The jail ran on one real processor only (known-35). |
 | D63 | **In part.** 40,000 outputs of 3 KB took 168 MB on a node and **183 MB in a backup, where 160 MB is still stated**. The scenario allows a quarter more. A node used 305 to 418 MB of memory. No speed was measured. |
-| D53 | Held for this build, in [a mended scenario](#two-scenarios-no-longer-run). It refuses the directory, backup and workers of 7d183a9, and changes no file. **7d183a9 itself still rewrites this build's directory** before it refuses it (checker2-1), and this build then served everything. |
+| D53 | Held for this build, in [a mended scenario](#two-scenarios-had-to-be-mended). It refuses the directory, backup and workers of 7d183a9, and changes no file. **7d183a9 itself still rewrites this build's directory** before it refuses it (checker2-1), and this build then served everything. |
 | B9 | Held, with 5,973 disputes open at the first crash, where the row says 6,000. |
 | D3 | Held: a pair with a fifth of the weight won 155 of 714 draws. No worker was hostile. The bound is by weight, so known-23 is not against it. |
 | D4, D52, D56, D57, D58 | Held, within the same limits as [before](promises-on-ace4183.md#each-row). |
@@ -72,13 +72,13 @@ Flaws were planted in the records, to show that the rules can fail. `rules.py` n
 Earlier, a developer made a whole pass on 59d899d, with the seed 73002 and 20,618 jobs. It broke only the rules of B6 and one more, that of a batch's receipt in `parties`, which became
 [checker2-2](../bugs/checker2-2-every-party-vouched.md). That rule held here, but the timing does not repeat, so this says little about the fix.
 
-## Two scenarios no longer run
+## Two scenarios had to be mended
 
-`other_version_older` and `other_version_newer` fail as they stand, through no fault of the system. In the first, the older build refuses the configuration's new field `found_by`.
+`other_version_older` and `other_version_newer` failed as they stood, through no fault of the system. In the first, the older build refuses the configuration's new field `found_by`.
 In the second, the node rightly waits, since the scenario empties its disk and leaves its note.
 
 The checker played a copy that removes the note of the kit's own first start, and gives the older build a configuration without that field. No expectation, time or job was changed.
-Nobody else has reviewed that copy, and **the kit still has the two as they were.**
+A developer who did not write that copy read it: it changes only the set-up, and both expectations are as they were. It is now the kit's.
 
 ## What changed in the kit
 
