@@ -27,4 +27,9 @@ One more write to memory for each note, on a node that has such a folder.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 0ad66644, reran the script, which passed, and failed on the commit before the fix. Those of break-storage3-1 and -2 passed. The node also refused an old disk
+after the tmpfs had filled up and it was killed. The fix changed no existing test, and the package's tests passed 20 times. Only lone nodes were run, and no real container. Three things were found:
+
+- The fix made [a rehearsal's notes reach the real node](break-last3-2-rehearsal-shares-the-notes.md), if they share a state folder on a tmpfs.
+- After a reboot, the tmpfs gets the note again, but [not the list of revoked tokens](break-last3-3-list-is-not-copied-again.md).
+- As before the fix, [a clock that is set back](break-last3-1-clock-set-back-between-notes.md) lets a note that was left in another folder hide a newer one.

@@ -29,3 +29,4 @@ One more line in each file. No release has written them. As before, the choice b
 
 An independent tester, on 657648a4, reran the script, which passed. With a revocation on each side of the move and the folder copied back, the node served from the right disk and found neither file damaged.
 It then refused an old disk, went on under `--lost 1`, and started again without that. A restore from the two lists, and a clock that is set back, were not tried. Nothing was found.
+Another set the clock back, and [the old note won](break-last3-1-clock-set-back-between-notes.md).

@@ -1,0 +1,24 @@
+# The list of revoked tokens is not copied again to a tmpfs that was emptied
+
+Ids: break-last3-3
+State: open
+Found by: an independent tester, who tried to break the fix of break-last2-1, on 0ad66644
+
+## How it showed
+
+A lone node with no bucket had its configuration on a tmpfs, and its state folder in what stood for a container. A token was revoked after a backup. The tmpfs was made again, as at a reboot, and the node ran on with
+the same state folder. It wrote its note to the tmpfs, but not the list. Later the backup was restored with a new state folder, by a user who did not have the file that `token revoke` keeps.
+The revoked token worked again, in 2 runs of 2. Without the reboot it stayed revoked. The commit before 6cbce3bc fails too. No real container was used.
+
+## Cause
+
+`Keeper.Save` writes the list only if it differs from what was read, from whichever folder. So a folder that lacks it does not get it until the list changes.
+By reading, that holds for a new state folder or a new `DIR-notes` too. A full tmpfs also got no copy of the list, and the revocation was confirmed.
+
+## Fix
+
+None yet. One to try: write the list once at each start, even if it is unchanged. Until then, give the notes a volume that lasts, and make a backup after each revocation.
+
+## Test
+
+None in the project yet. It was shown by a script, on real processes.
