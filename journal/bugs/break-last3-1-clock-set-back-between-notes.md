@@ -1,7 +1,7 @@
 # An old note hides a newer one if the clock was set back between them
 
 Ids: break-last3-1
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-last2-1, on 0ad66644
 
 ## How it showed
@@ -19,9 +19,16 @@ So it wins until a note is written after the clock has passed its stamp. By read
 
 ## Fix
 
-None yet. One to try: stamp each file with the later of the clock and a nanosecond after the latest stamp that was read or written.
-Until then, if the log's `noting what is confirmed` names a new folder, stop the node and move its `node-N.PIN.*` files out of the old one, once the new one has both.
+Each file is stamped with the later of the clock and a nanosecond after the latest stamp that was read or written.
 
 ## Test
 
-None in the project yet. It was shown by a script, on real processes.
+`TestANoteFromAClockThatWasAheadDoesNotHideLaterOnes` failed without the fix. The tester's script passes.
+
+## Cost
+
+None.
+
+## Attempt to break it
+
+Not yet made.

@@ -28,4 +28,4 @@ Until then, rehearse on another machine, or give the rehearsal its own `XDG_STAT
 
 ## Test
 
-None in the project yet. It was shown by a script, on real processes.
+`check/bugs/break-last3-2.sh`, which is expected to fail. The fixes that caused it are kept, since without them an old disk served silently.

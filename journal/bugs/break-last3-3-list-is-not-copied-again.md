@@ -1,7 +1,7 @@
 # The list of revoked tokens is not copied again to a tmpfs that was emptied
 
 Ids: break-last3-3
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-last2-1, on 0ad66644
 
 ## How it showed
@@ -17,8 +17,16 @@ By reading, that holds for a new state folder or a new `DIR-notes` too. A full t
 
 ## Fix
 
-None yet. One to try: write the list once at each start, even if it is unchanged. Until then, give the notes a volume that lasts, and make a backup after each revocation.
+When the list is read, as at each start, it is copied to the node's own folder and its spare one if they lack it. The copy keeps its stamp. A tmpfs that is full still gets no copy.
 
 ## Test
 
-None in the project yet. It was shown by a script, on real processes.
+`TestAFolderThatLacksAListGetsItWhenItIsRead` failed without the fix. The tester's script passes.
+
+## Cost
+
+None.
+
+## Attempt to break it
+
+Not yet made.

@@ -34,6 +34,8 @@ type Notes struct {
 	mu    sync.Mutex
 	own   string            // one of them, or "" if no folder can be written
 	texts map[string][]byte // by suffix, what was last read or written
+	// The latest stamp that was read or written. The next is later, whatever the clock says.
+	stamp time.Time
 }
 
 // Find takes the first of the folders that can be written and is not in dataDir.
@@ -131,6 +133,7 @@ func (n *Notes) ReadFile(suffix string) (newest []byte, _ error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var written time.Time
+	found := map[string]bool{}
 	for _, path := range n.paths {
 		text, err := os.ReadFile(path + suffix)
 		if err != nil && path == n.own && !errors.Is(err, fs.ErrNotExist) {
@@ -140,12 +143,22 @@ func (n *Notes) ReadFile(suffix string) (newest []byte, _ error) {
 		if err != nil {
 			continue
 		}
+		found[path] = true
 		if text, at := unstamp(bytes.TrimSpace(text), info.ModTime()); len(text) > 0 && (newest == nil || at.After(written)) {
 			newest, written = text, at
 		}
 	}
-	if newest != nil {
-		n.texts[suffix] = newest
+	if newest == nil {
+		return nil, nil
+	}
+	if n.texts[suffix] = newest; written.After(n.stamp) {
+		n.stamp = written
+	}
+	// The note is soon written again, but another file may not be for months.
+	for _, path := range []string{n.own, n.spare} {
+		if suffix != noteSuffix && path != "" && !found[path] {
+			_ = write(path, suffix, newest, written)
+		}
 	}
 	return newest, nil
 }
@@ -168,9 +181,13 @@ func (n *Notes) WriteFile(suffix string, text []byte) error {
 		return nil
 	}
 	n.texts[suffix] = text
-	err := write(n.own, suffix, text)
+	n.stamp = n.stamp.Add(time.Nanosecond)
+	if now := time.Now().Round(0); now.After(n.stamp) { // by the wall clock alone, as the stamps are
+		n.stamp = now
+	}
+	err := write(n.own, suffix, text, n.stamp)
 	if n.spare != "" && n.spare != n.own {
-		_ = write(n.spare, suffix, text)
+		_ = write(n.spare, suffix, text, n.stamp)
 	}
 	if err == nil {
 		return nil
@@ -189,14 +206,14 @@ func (n *Notes) writeAll(path string) error {
 	err := reserve(path + noteSuffix)
 	for suffix, text := range n.texts {
 		if err == nil {
-			err = write(path, suffix, text)
+			err = write(path, suffix, text, n.stamp)
 		}
 	}
 	return err
 }
 
-func write(path, suffix string, text []byte) error {
-	text = time.Now().UTC().AppendFormat(slices.Clone(bytes.TrimSpace(text)), stampFormat)
+func write(path, suffix string, text []byte, at time.Time) error {
+	text = at.UTC().AppendFormat(slices.Clone(bytes.TrimSpace(text)), stampFormat)
 	if suffix == noteSuffix {
 		return overwrite(path+suffix, text)
 	}

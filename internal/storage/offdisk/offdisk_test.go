@@ -53,3 +53,30 @@ func TestAnOldFileThatIsCopiedBackDoesNotHideANewerOne(t *testing.T) {
 		}
 	}
 }
+
+func TestANoteFromAClockThatWasAheadDoesNotHideLaterOnes(t *testing.T) {
+	left, now, data := t.TempDir(), t.TempDir(), t.TempDir()
+	if err := os.WriteFile(filepath.Join(left, "n.note"), []byte("old\nwritten 2200-01-01T00:00:00.000000000Z"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	n := Find([]string{now, left}, data, "n")
+	if _, err := n.Read(); err != nil || n.Write([]byte("new")) != nil {
+		t.Fatal(err)
+	}
+	if text, err := Find([]string{now, left}, data, "n").Read(); string(text) != "new" {
+		t.Errorf("got %q, %v", text, err)
+	}
+}
+
+func TestAFolderThatLacksAListGetsItWhenItIsRead(t *testing.T) {
+	emptied, lasted, data := t.TempDir(), t.TempDir(), t.TempDir()
+	if err := Find([]string{lasted}, data, "n").WriteFile(".revoked", []byte("token")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Find([]string{emptied, lasted}, data, "n").ReadFile(".revoked"); err != nil {
+		t.Fatal(err)
+	}
+	if text, err := Find([]string{emptied}, data, "n").ReadFile(".revoked"); string(text) != "token" {
+		t.Errorf("got %q, %v", text, err)
+	}
+}
