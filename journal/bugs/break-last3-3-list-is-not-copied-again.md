@@ -25,8 +25,11 @@ When the list is read, as at each start, it is copied to the node's own folder a
 
 ## Cost
 
-None.
+A list that is not the node's own is copied too. See below.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 019144e5, reran the script, which passed. Without the fix, the script and the new test failed. The fix changed no existing test. Only lone nodes were run, and no real container. Two things were found:
+
+- As before the fix, [a folder that has an older list](break-last4-2-older-list-is-not-replaced.md) does not get the newer one.
+- The fix makes [a rehearsal's list outlast the tmpfs](break-last4-3-rehearsals-list-is-copied.md) that it shared with the real node.

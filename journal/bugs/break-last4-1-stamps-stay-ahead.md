@@ -1,0 +1,27 @@
+# Stamps stay ahead after the clock is set right, and hide a newer note
+
+Ids: break-last4-1
+State: open
+Found by: an independent tester, who tried to break the fix of break-last3-1, on 019144e5
+
+## How it showed
+
+A lone node kept its notes in `DIR-notes`, and ran once with its clock two hours ahead. The clock was set right, and it confirmed another batch. For one run that folder was missing, as if a volume were
+not mounted, so the note of a third batch went beside the configuration. With the folder back, the node was started on a disk that lacked the third batch, and served a caller who had no mark. That showed in 3 runs of 3.
+If it was restored while the folder was missing, it refused its *right* disk once the folder was back, in 2 runs of 2.
+
+Neither showed with a right clock, nor without the fix of break-last3-1, so **that fix caused it**.
+
+## Cause
+
+The next stamp follows the latest that was read, even if that is in the file which is about to be replaced. So the stamps stay ahead until the clock has passed them. Before, the next note had the right time.
+A run that cannot see that folder stamps by the clock, and its notes lose.
+
+## Fix
+
+None yet. One to try: follow only the stamps in folders other than the node's own and its spare one. A trial build with that passed this script and that of break-last3-1, with and without a restore.
+Until then, if a node has run without its usual folder, stop it, and move its `node-N.PIN.*` files from the other folder into that one.
+
+## Test
+
+None in the project yet. It was shown by a script, on real processes.

@@ -1,0 +1,24 @@
+# An older list of revoked tokens is not replaced by the newer one
+
+Ids: break-last4-2
+State: open
+Found by: an independent tester, who tried to break the fix of break-last3-3, on 019144e5
+
+## How it showed
+
+A lone node with no bucket kept its notes in `DIR-notes`, which had a list of revoked tokens. After a backup, it ran once without that folder, and another token was revoked. The new list went beside the configuration.
+The node then ran with the folder again, and wrote its note there, but not the list. Later the configuration's folder was made again, as with a container, and the backup was restored by a user who did not have
+the file that `token revoke` keeps. The second token worked again, in 3 runs of 3. If `DIR-notes` had no list before, it stayed revoked. It also shows without the fix of break-last3-3.
+
+## Cause
+
+`offdisk.ReadFile` copies the newest list only to a folder that has none. One that has an older list keeps it until the list changes.
+
+## Fix
+
+None yet. One to try: copy it also where the stamp is older. A trial build with that passed this script and that of break-last3-3. But by reading, [a rehearsal's list](break-last4-3-rehearsals-list-is-copied.md) could then overwrite the real one.
+Until then, make a backup after each revocation.
+
+## Test
+
+None in the project yet. It was shown by a script, on real processes.
