@@ -83,6 +83,7 @@ func (s *site) newBucket() *agedBucket {
 func (s *site) runAndDrop(name string) {
 	s.await(s.submit(new(promise.Witness), name, 1, blobSide))
 	s.must(s.Coordinators[0].Restart())
+	s.healthy() // or it may store the output again as it is dropped, and then keeps that object for two hours
 	s.must(s.Until(s.t.Context(), "a drop", func() (bool, error) { _, err := s.try("drop", name); return err == nil, nil }))
 }
 
@@ -119,6 +120,7 @@ func TestADropFreesTheBucketEvenAfterARestart(t *testing.T) {
 	s.must(node.Start())
 	s.run("large", blobSide)
 	s.must(node.Restart())
+	s.healthy() // as in runAndDrop
 	s.twinstep("drop", "large")
 	s.must(s.Until(t.Context(), "the bucket to be empty", func() (bool, error) { return len(bucket.keys()) == 0, nil }))
 }
