@@ -1,7 +1,7 @@
 # Stamps stay ahead after the clock is set right, and hide a newer note
 
 Ids: break-last4-1
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-last3-1, on 019144e5
 
 ## How it showed
@@ -19,9 +19,16 @@ A run that cannot see that folder stamps by the clock, and its notes lose.
 
 ## Fix
 
-None yet. One to try: follow only the stamps in folders other than the node's own and its spare one. A trial build with that passed this script and that of break-last3-1, with and without a restore.
-Until then, if a node has run without its usual folder, stop it, and move its `node-N.PIN.*` files from the other folder into that one.
+A node follows only the stamps in folders other than its own and its spare one, since it writes over those two. The tester proposed it. A note from the fast clock that was left in a third folder still keeps the stamps ahead, as it must.
 
 ## Test
 
-None in the project yet. It was shown by a script, on real processes.
+`TestStampsComeBackOnceAClockIsSetRight` failed without the fix. The tester's script passes, and so does that of break-last3-1.
+
+## Cost
+
+None that we know of.
+
+## Attempt to break it
+
+Not yet made.

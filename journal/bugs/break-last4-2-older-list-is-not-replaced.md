@@ -21,4 +21,4 @@ Until then, make a backup after each revocation.
 
 ## Test
 
-None in the project yet. It was shown by a script, on real processes.
+`check/bugs/break-last4-2.sh`, which is expected to fail.

@@ -21,4 +21,4 @@ None yet. A fix of break-last3-2 should end it. Until then, rehearse on another 
 
 ## Test
 
-None in the project yet. It was shown by a script, on real processes.
+`check/bugs/break-last4-3.sh`, which is expected to fail. The fix that caused it is kept, since without it a revoked token worked again.

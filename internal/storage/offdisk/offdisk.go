@@ -34,7 +34,7 @@ type Notes struct {
 	mu    sync.Mutex
 	own   string            // one of them, or "" if no folder can be written
 	texts map[string][]byte // by suffix, what was last read or written
-	// The latest stamp that was read or written. The next is later, whatever the clock says.
+	// The latest stamp that was written, or read in a folder that is not written. The next is later, whatever the clock says.
 	stamp time.Time
 }
 
@@ -144,16 +144,18 @@ func (n *Notes) ReadFile(suffix string) (newest []byte, _ error) {
 			continue
 		}
 		found[path] = true
-		if text, at := unstamp(bytes.TrimSpace(text), info.ModTime()); len(text) > 0 && (newest == nil || at.After(written)) {
+		text, at := unstamp(bytes.TrimSpace(text), info.ModTime())
+		if len(text) > 0 && path != n.own && path != n.spare && at.After(n.stamp) { // those two will be written over
+			n.stamp = at
+		}
+		if len(text) > 0 && (newest == nil || at.After(written)) {
 			newest, written = text, at
 		}
 	}
 	if newest == nil {
 		return nil, nil
 	}
-	if n.texts[suffix] = newest; written.After(n.stamp) {
-		n.stamp = written
-	}
+	n.texts[suffix] = newest
 	// The note is soon written again, but another file may not be for months.
 	for _, path := range []string{n.own, n.spare} {
 		if suffix != noteSuffix && path != "" && !found[path] {

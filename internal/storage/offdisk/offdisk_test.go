@@ -80,3 +80,20 @@ func TestAFolderThatLacksAListGetsItWhenItIsRead(t *testing.T) {
 		t.Errorf("got %q, %v", text, err)
 	}
 }
+
+func TestStampsComeBackOnceAClockIsSetRight(t *testing.T) {
+	usual, other, data := t.TempDir(), t.TempDir(), t.TempDir()
+	if err := os.WriteFile(filepath.Join(usual, "n.note"), []byte("old\nwritten 2200-01-01T00:00:00.000000000Z"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, folder := range []string{usual, other} {
+		n := Find([]string{folder}, data, "n")
+		if _, err := n.Read(); err != nil || n.Write([]byte(folder)) != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(20 * time.Millisecond) // as some clocks are that coarse
+	}
+	if text, err := Find([]string{usual, other}, data, "n").Read(); string(text) != other {
+		t.Errorf("got %q, %v", text, err)
+	}
+}
