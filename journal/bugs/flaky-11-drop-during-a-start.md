@@ -29,4 +29,22 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent check read the change and the code behind it, and ran no test. It accepts the change. It does not find the cause proven.
+
+**The old test was wrong.** `FillBucket` asks the ledger and then the bucket, and a node takes a drop before it has done so. An object that is stored again then is new, and
+`docs/large-jobs.md` says that a blob stored in the last two hours stays. The test allowed two minutes.
+
+**The new test is as strict.** Its assertions, limits and workload are the same, and the process that sweeps is still not the one that stored. A node is not healthy until `Settle` has
+returned, so the wait closes this race. The second test no longer drops during a start. The first still does, with the batch `before`, and safely: an object stored again there goes after the next restart.
+
+**The one failure may have had another cause.** The race needs a whole drop and sweep within one listing of the bucket, and was shown only with the node held up. The wait does nothing about these two, of which neither was seen:
+
+- An output is judged a second time after the ledger has named it. Every object of this bucket looks a day old, so `deposit` stores a second one, with the new count of namings. Only the process that stored
+  it may delete that one, and the test restarts it. The check did not establish that this test can have an output judged twice. With a real bucket, too, an object that was stored in vain before a restart stays
+  until its blob is named and given up again. That is the rule of `Era`, and it costs space.
+- A sweep fails once, and the next comes after 15 minutes. The node then logs `cannot sweep unused blobs`.
+
+The ring of a drop is not lost: it is kept until the next wait, and the sweep cannot read the ledger in the middle of an entry. Each of these causes keeps an object too long. None deletes one, and the wait that failed
+would have ended if the real cluster's objects had gone. So the failure is no sign of lost data or a wrong answer.
+
+If it comes again, keep the node's log and the bucket's keys. A leftover key whose third part is 1 points to the second judgement.
