@@ -27,8 +27,12 @@ A node follows only the stamps in folders other than its own and its spare one, 
 
 ## Cost
 
-None that we know of.
+It brings back one case of break-last3-1. See below.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 141cd9e5, reran the script and that of break-last3-1. Both passed, with and without a restore. Without the fix, this bug's script failed. The fix changed no existing test,
+and the package's tests passed 20 times. Only lone nodes were run, with no load and no tmpfs.
+
+The fix misses [three like cases](break-last5-1-unseen-stamp-from-a-fast-clock.md), in one of which a revoked token works again. It also brings back [a case](break-last5-2-stamps-fall-behind-an-unseen-note.md)
+that the fix of break-last3-1 had ended. Each needs a clock that was ahead, and a later run that cannot see one of the folders.
