@@ -27,4 +27,4 @@ Until then, if a node has run without its usual folder, stop it, and move its `n
 
 ## Test
 
-None in the project yet. It was shown by scripts, on real processes.
+`check/bugs/break-last5-1.sh`, which is expected to fail.

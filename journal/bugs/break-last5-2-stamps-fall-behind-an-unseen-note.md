@@ -23,4 +23,4 @@ Until then, when a node's notes move to another folder, stop it and move the old
 
 ## Test
 
-None in the project yet. It was shown by a script, on real processes.
+`check/bugs/break-last5-2.sh`, which is expected to fail.
