@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
@@ -69,6 +70,26 @@ func TestAnInstructionThatASubmitterHasHiddenConvictsNobody(t *testing.T) {
 	}
 	if !strings.Contains(strings.Join(failures, ""), "no part of its state") {
 		t.Errorf("the referee found %q", failures)
+	}
+}
+
+func TestARerunOfAnExecutableIsUnsureIfItMayHaveAnotherResult(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	code := staticBuild(jailtest.Compile(t, "jail/whole/testdata/hides.c", "-static"))
+	l := labOf(t, &bundle.Bundle{Limits: bundle.Limits{MemoryBytes: 16 << 20, StepMs: 600_000, DiskBytes: 1 << 20}, Builds: map[string][]byte{bundle.Native: code}})
+	judge := l.machine()
+	for deed, want := range map[string]string{"rdrand": "it ran rdrand", "nothing": ""} {
+		spec := &pb.Spec{Program: l.spec.Program, Bundle: l.spec.Bundle, Steps: 100, Args: []string{deed}, Input: content.Of(nil)}
+		job := must(NewJob(t.Context(), judge, trace.Job{Task: &pb.Task{Spec: spec}, Disk: pack.MemoryDisk{}}, spec.Steps))
+		job.Task.Attempt = 1
+		layout, _ := trace.LayoutOf(job.Task.Spec)
+		liar := l.run(l.machine("lie:step=1"), job)
+		for _, q := range []*pb.Question{referee.Section(layout.Sections()[0]), referee.Delivery(job.Task.Spec, 3, true, 0)} {
+			f := liar.finding(judge, q)
+			if f.Summary == nil && f.FailedCheck == nil || !strings.Contains(f.Unsure, want) || want == "" && f.Unsure != "" {
+				t.Errorf("%s: the finding on %v is %v", deed, q, f)
+			}
+		}
 	}
 }
 

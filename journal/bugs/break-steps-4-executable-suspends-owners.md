@@ -1,7 +1,7 @@
-# One lab's hostile executable gets honest owners suspended in every lab
+# One lab's hostile executable got honest owners suspended in every lab
 
 Ids: break-steps-4
-State: open
+State: fixed
 Found by: an independent tester of the step functions
 
 ## How it showed
@@ -11,24 +11,33 @@ all four in the first run, and some again in each later one. Without the draw, n
 
 ## Cause
 
-Such a program has no one right result. Two honest workers often agree by chance, and a later run differs. The accepted root then counts as wrong, and its owners as colluders.
-[A suspension is confined to one lab](break-labs-2-exposed-colluders-go-on.md) only for a native step function.
+Such a program has no one right result. Two honest workers often agree by chance, and a later run differs. The accepted root then counted as wrong, and its owners as colluders.
+A verdict needed a run in the checking translation, but a refutation did not.
 
 ## Fix
 
-None is in place. Cancel the batch, and lift each suspension with `workers reinstate --owner`.
+The first attempt confined the suspension to the submitter's lab. It was left out, because it let real colluders go on in other labs, and did not help in that one.
 
-One attempt was built: `suspend` in the ledger confines it for an executable too. The ledger's short tests pass with that, but it was not run on real processes. It was left out, because it also lets real colluders
-go on working in other labs, behind trusted replays, and there was no time to attack that. It would not help in the submitter's own lab. A full fix would repeat the trusted replay in the checking translation before anybody is suspended.
+Now the referee takes the steps that refute an executable's root in the checking translation too: a witness's section, or a sampled stretch that differs. If that passes, those steps have one right
+result, and all is as before. The whole run need not be checked, since the state before them is under the refuted root.
+
+If the check stops, the job is **unsure**. Nobody is suspended for it, no wrong root is counted against an owner, and a refuted root earns no suspicion. An alarm names the instruction.
+
+The root is still refuted, its holders' results are still recalled, and their owners are doubted like those who may have drifted. Two other rules were weighed, and not built:
+
+- To end the job as failed would let one liar throw away any job of an ordinary program in which the check stops somewhere, such as at a `pushf`.
+- To recall nothing would let colluders gamble for nothing in that step. Two of them can also make any job unsure, with a state that they have made up.
 
 ## Test
 
-`check/bugs/break-steps-4.sh`, which is expected to fail.
+`TestARerunOfAnExecutableIsUnsureIfItMayHaveAnotherResult` in `internal/sandbox`, and the three tests of `unsure_test.go` in `internal/protocol/ledger`. All four failed without the referee's check; the first of the
+ledger's with `name:"ada" suspended:true`. `TestAnAuditOfAnExecutableSuspendsBothOwners` still passes for real colluders. The tester's script (`check/bugs/break-steps-4.sh` at 00d50ebd) prints `ok`, with four alarms that name `rdrand`.
 
 ## Cost
 
-None.
+The referee runs such a section once more, in translation. That was not timed. Colluders whose job is unsure are doubted, and not suspended. `Finding` has a new field, and `ledger.StateVersion` rose.
+A hostile program can still have honest workers' results run again ([break-ledger2-1](break-ledger2-1-bad-program-recalls-the-past.md)).
 
 ## Attempt to break it
 
-There is no fix to attack.
+Not yet made.

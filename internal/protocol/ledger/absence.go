@@ -103,7 +103,7 @@ func (t *tx) witnessed(h Held, hash []byte) {
 		outline := t.outline(h.Job, a).Whole(h.Job.Spec)
 		if outline != nil && outline.Shared(witness) >= i && !bytes.Equal(outline.Section(i), hash) {
 			// A dispute with the replay will say whether an overruled root was a drift.
-			spared := h.Job.Result == nil && overruled(h.Job, a) && !unresponsive(a)
+			spared := unsure(h.Job) || h.Job.Result == nil && overruled(h.Job, a) && !unresponsive(a)
 			if t.refute(Held{a, h.Job}, stepsOf(section)); !spared {
 				t.suspect(a.Worker, reputation.ForLostRoot)
 			}
@@ -143,7 +143,7 @@ func (t *tx) refuteOverruled(job *ledgerpb.Job, winner *ledgerpb.Attempt) {
 	for _, a := range job.Attempts {
 		if h := (Held{a, job}); refutable(job, a) && differ(a, winner) && !stands(job, a) {
 			t.refute(h, t.whereWrong(h, Held{winner, job}))
-			if unresponsive(a) { // otherwise a dispute will say whether it was drift
+			if unresponsive(a) && !unsure(job) { // otherwise a dispute will say whether it was drift
 				t.suspect(a.Worker, reputation.ForLostRoot)
 			}
 		}

@@ -31,6 +31,9 @@ func (t *tx) condemn(job *ledgerpb.Job, reason string) {
 	job.Doubted, job.Audited = false, false
 	t.reconsider(job)
 	alarm := &pb.Alarm{Reason: reason}
+	if unsure(job) {
+		alarm.Reason += "; nobody is blamed, since the job may have no one right result: " + job.Unsure
+	}
 	for _, id := range Vouchers(job) {
 		alarm.Workers = append(alarm.Workers, t.Worker(id).Owner+"/"+t.Worker(id).Name)
 	}

@@ -183,7 +183,7 @@ func Spent(h Held) bool {
 func (t *tx) freeTrace(c *ledgerpb.FreeTrace) {
 	if h, ok := t.attempts[c.Attempt]; ok && Spent(h) {
 		if slices.Contains(sharersOfWrongRoots(h.Job), h.Attempt) { // which would otherwise be done as the job closes
-			t.warnOf([]*ledgerpb.Attempt{h.Attempt})
+			t.warnOf(h.Job, []*ledgerpb.Attempt{h.Attempt})
 		}
 		if unjudged(h) {
 			t.recallOfUnjudged(h.Attempt)

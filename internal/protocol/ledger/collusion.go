@@ -19,15 +19,19 @@ func (t *tx) suspendVoucher(h Held) {
 	if owner.Name == Referee {
 		return
 	}
-	owner.WrongResults++
-	t.dirtyOwners.add(owner)
-	if owner.Suspended && owner.WrongResults > 1 {
-		return
+	if !unsure(h.Job) {
+		owner.WrongResults++
 	}
-	if t.mayBeSharedDrift(h) {
+	t.dirtyOwners.add(owner)
+	switch {
+	case unsure(h.Job):
+		owner.SparedAt = t.counters.Statements
+	case owner.Suspended && owner.WrongResults > 1:
+		return
+	case t.mayBeSharedDrift(h):
 		owner.SparedAt = t.counters.Statements
 		t.markDrifter(t.Worker(h.Worker))
-	} else {
+	default:
 		t.suspend(owner, h.Job)
 	}
 	t.recallOfFaulty(t.Worker(h.Worker))
@@ -41,6 +45,11 @@ func (t *tx) suspendVoucher(h Held) {
 		t.recallFrom(former.Latest, recalledOfParty, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfParty, anyVoucher)
 	}
 }
+
+// unsure reports whether the referee has found that a job may have more than one right result. A root that it refutes
+// may then be an honest one, so nothing is counted against its holders. All that keeps results right still follows: their
+// results are recalled, and they are doubted. Otherwise colluders could gamble for nothing on such a program.
+func unsure(job *ledgerpb.Job) bool { return job.Unsure != "" }
 
 // mayBeSharedDrift reports whether an attempt's wrong root, which was accepted, must be taken for an honest drift. The
 // traces are usually gone by now, so the step cannot be judged. In a step function it then must, unless that very worker has
@@ -66,7 +75,7 @@ func awaitsVerdict(h Held) bool {
 
 // heldWrongResult reports whether an owner has vouched for a wrong result, and is still suspended or in doubt.
 func (l *Ledger) heldWrongResult(owner *ledgerpb.Owner) bool {
-	return owner.GetWrongResults() > 0 && (owner.Suspended || len(owner.SuspendedIn) > 0 || l.Party(owner.Party) != nil && l.Party(owner.Party).InDoubt())
+	return (owner.GetWrongResults() > 0 || owner.GetSparedAt() > 0) && (owner.Suspended || len(owner.SuspendedIn) > 0 || l.Party(owner.Party) != nil && l.Party(owner.Party).InDoubt())
 }
 
 // restsOnColluders reports whether every owner that vouched for a job has held a
@@ -106,9 +115,9 @@ func sharersOfWrongRoots(job *ledgerpb.Job) (sharers []*ledgerpb.Attempt) {
 
 // warnOf counts shared wrong roots against their owners, for the operator to see. A hardware fault cannot explain a
 // shared wrong root, so it puts a party in doubt even if that party was only the checker.
-func (t *tx) warnOf(sharers []*ledgerpb.Attempt) {
+func (t *tx) warnOf(job *ledgerpb.Job, sharers []*ledgerpb.Attempt) {
 	for _, a := range sharers {
-		if owner := t.Owner(t.Worker(a.Worker).Owner); owner.Name != Referee {
+		if owner := t.Owner(t.Worker(a.Worker).Owner); owner.Name != Referee && !unsure(job) {
 			owner.SharedWrongRoots++
 			t.dirtyOwners.add(owner)
 		}

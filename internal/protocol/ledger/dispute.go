@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -89,6 +90,7 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 		return
 	}
 	t.reconsider(h.Job)
+	h.Job.Unsure = cmp.Or(h.Job.Unsure, c.Finding.GetUnsure())
 	switch f := c.Finding; {
 	case f.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_BAD_PROOF:
 		t.badProof(h, f.Ruling)

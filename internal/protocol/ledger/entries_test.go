@@ -31,6 +31,17 @@ func TestNoOrderOfEntriesStopsANode(t *testing.T) {
 	}
 }
 
+const firstUnsureSeed = 1 << 32
+
+func TestNoOrderOfEntriesStopsANodeWhoseRefereeIsUnsure(t *testing.T) {
+	for seed := range *entrySeeds / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			playRandomEntries(t, firstUnsureSeed+seed)
+		})
+	}
+}
+
 func playRandomEntries(t *testing.T, seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	y := &yard{t: t, Table: NewTable(func(error) {})}
@@ -77,6 +88,9 @@ func playRandomEntries(t *testing.T, seed uint64) {
 			}
 			y.Cast(h, p)
 		}
+	}
+	if seed >= firstUnsureSeed {
+		y.Program = gambler{}
 	}
 	var pending []*ledgerpb.Command
 	lazy := r.Float64() * 0.6

@@ -60,7 +60,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 		escaped := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !unjudged(Held{a, job}) })
 		t.credit(job)
 		t.close(job)
-		t.warnOf(sharers)
+		t.warnOf(job, sharers)
 		t.recallOfUnjudged(escaped...)
 	}
 }

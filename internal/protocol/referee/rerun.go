@@ -2,7 +2,6 @@ package referee
 
 import (
 	"context"
-	"errors"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,15 +13,21 @@ import (
 // blames nobody: it need not be the trace's first, so it names no step.
 func (h *hearing) checkReruns(ctx context.Context, q *pb.Question) (f *pb.Finding, output []byte, err error) {
 	f, output, err = h.rerun(ctx, q)
-	if f.GetFailedCheck() != nil {
-		// A mismatch still refutes the attempt, so run again to make sure that the referee's own machine made no
-		// error.
-		first := f.FailedCheck
-		if f, output, err = h.rerun(ctx, q); f.GetFailedCheck() != nil && !proto.Equal(f.FailedCheck, first) {
-			return nil, nil, errors.New("the referee cannot repeat its own run")
-		}
+	if f.GetFailedCheck() == nil {
+		return f, output, err
 	}
-	return f, output, err
+	// A mismatch still refutes the attempt, so run again to make sure that the referee's own machine made no error.
+	first := f.FailedCheck
+	if f, output, err = h.rerun(ctx, q); f.GetFailedCheck() == nil {
+		return f, output, err
+	} else if !proto.Equal(f.FailedCheck, first) {
+		return nil, nil, errCannotRepeat
+	}
+	f.Unsure, err = h.check(func(h *hearing) (bool, error) {
+		checked, _, err := h.rerun(ctx, q)
+		return proto.Equal(checked.GetFailedCheck(), first), err
+	})
+	return f, nil, err
 }
 
 // rerun finds whether every stretch of q's reruns is as the trace has it, and

@@ -438,6 +438,8 @@ type Job struct {
 	GivenUp bool `protobuf:"varint,150,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// Chance gave its check to the referee: in place of parties that were away, or by a trusted share below 1.
 	StoodIn bool `protobuf:"varint,151,opt,name=stood_in,json=stoodIn,proto3" json:"stood_in,omitempty"`
+	// As in the first Finding on it that had one.
+	Unsure string `protobuf:"bytes,230,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// As in a NewJob.
 	Copied        []*v1.Mount `protobuf:"bytes,113,rep,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -647,6 +649,13 @@ func (x *Job) GetStoodIn() bool {
 		return x.StoodIn
 	}
 	return false
+}
+
+func (x *Job) GetUnsure() string {
+	if x != nil {
+		return x.Unsure
+	}
+	return ""
 }
 
 func (x *Job) GetCopied() []*v1.Mount {
@@ -2079,7 +2088,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\xe4\a\n" +
+	"\x14_unstarted_statement\"\xfd\a\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2107,7 +2116,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\asampled\x18\xb5\x01 \x01(\bR\asampled\x12\x1d\n" +
 	"\tcancelled\x18\xc8\x01 \x01(\bR\tcancelled\x12\x1a\n" +
 	"\bgiven_up\x18\x96\x01 \x01(\bR\agivenUp\x12\x1a\n" +
-	"\bstood_in\x18\x97\x01 \x01(\bR\astoodIn\x12*\n" +
+	"\bstood_in\x18\x97\x01 \x01(\bR\astoodIn\x12\x17\n" +
+	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12*\n" +
 	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copiedB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
 	"\x10_alarm_statement\"]\n" +

@@ -717,7 +717,9 @@ type Finding struct {
 	LastState []byte `protobuf:"bytes,180,opt,name=last_state,json=lastState,proto3" json:"last_state,omitempty"`
 	// Set if the trace ends in a failure of the program: the step that failed, or 0 for
 	// its start. There is an output only if the program has files.
-	FailedStep    *uint64 `protobuf:"varint,140,opt,name=failed_step,json=failedStep,proto3,oneof" json:"failed_step,omitempty"`
+	FailedStep *uint64 `protobuf:"varint,140,opt,name=failed_step,json=failedStep,proto3,oneof" json:"failed_step,omitempty"`
+	// Why the steps that the referee re-ran may have more than one right result. To differ from them is then no ground for blame.
+	Unsure        string `protobuf:"bytes,230,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +829,13 @@ func (x *Finding) GetFailedStep() uint64 {
 		return *x.FailedStep
 	}
 	return 0
+}
+
+func (x *Finding) GetUnsure() string {
+	if x != nil {
+		return x.Unsure
+	}
+	return ""
 }
 
 // Steps are those from first to last, both included. Step 0 is the start.
@@ -1120,7 +1129,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +
-	"lastDigest\"\xac\x03\n" +
+	"lastDigest\"\xc5\x03\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
@@ -1135,7 +1144,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\n" +
 	"last_state\x18\xb4\x01 \x01(\fR\tlastState\x12%\n" +
 	"\vfailed_step\x18\x8c\x01 \x01(\x04H\x00R\n" +
-	"failedStep\x88\x01\x01B\x0e\n" +
+	"failedStep\x88\x01\x01\x12\x17\n" +
+	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsureB\x0e\n" +
 	"\f_failed_step\"1\n" +
 	"\x05Steps\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +

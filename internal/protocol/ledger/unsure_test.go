@@ -1,0 +1,82 @@
+package ledger_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// gambler is the toy with a hidden draw, as the referee has it. Runs that drew otherwise look like lies.
+type gambler struct{ Toy }
+
+func (g gambler) Start(job program.Job) (program.Instance, error) {
+	if job.Checking {
+		return nil, fmt.Errorf("it ran rdrand, so %w", program.ErrUnrepeatable)
+	}
+	return g.Toy.Start(job)
+}
+
+var unlucky = Player{Kind: Lie, Step: 20}
+
+func (y *yard) gamble(workers ...*ledger.Worker) *ledgerpb.Job {
+	y.Program = gambler{}
+	return y.finish(y.open(nil, AsExecutable(Spec(Lasting, uint16(y.jobs), 70), nearBound, 70)), workers...)
+}
+
+func (y *yard) wantNothingAgainst(workers ...*ledger.Worker) {
+	y.t.Helper()
+	for _, w := range workers {
+		if o := y.Owner(w.Owner); !y.MayWork(w) || w.SharesDrift || w.SuspicionMilli+o.WrongResults+o.SharedWrongRoots > 0 {
+			y.t.Errorf("the record of %v is %v", o, w.Worker)
+		}
+	}
+}
+
+func TestAnExecutableWithNoOneRightResultGetsAnAlarmAndSuspendsNobody(t *testing.T) {
+	y := newYard(t)
+	a, b := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky)
+	y.gamble(a, b)
+	y.again(y.audit(1), y.join(ledger.Referee, "pool", truthful))
+	var reasons string
+	for _, alarm := range ledger.ReadAlarms(y.Store, nil, nil) {
+		reasons += alarm.Reason
+	}
+	if !strings.Contains(reasons, "it ran rdrand") {
+		t.Errorf("the alarms are %q, for %s", reasons, Describe(y.job(1)))
+	}
+	y.wantNothingAgainst(a, b)
+}
+
+func TestOwnersThatShareSuchARootBeforeAcceptanceAreNotTakenForColluders(t *testing.T) {
+	y := newYard(t)
+	a, b, pool := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky), y.join(ledger.Referee, "pool", truthful)
+	y.Program = gambler{}
+	job := y.open(nil, AsExecutable(Spec(Lasting, 1, 70), nearBound, 70))
+	for _, w := range []*ledger.Worker{a, b, pool} {
+		y.give(job, w)
+	}
+	y.commit(job)
+	if y.drain(y.join("north", "n", truthful), y.join("south", "s", truthful), pool); job.Result == nil || job.Attempts[0].Refuted == nil {
+		t.Fatal(Describe(job))
+	}
+	y.wantNothingAgainst(a, b)
+}
+
+// Nobody can tell them from those honest owners.
+func TestColludersWhoLieWhereTheCheckStopsAreStillRecalledAndDoubted(t *testing.T) {
+	y := newYard(t)
+	a, b, pool := y.join("bonnie", "b", unlucky), y.join("clyde", "c", unlucky), y.join(ledger.Referee, "pool", truthful)
+	y.gamble(a, b)
+	y.gamble(a, b)
+	if y.again(y.audit(1), pool); !y.job(1).Alarm || !y.again(2, pool).Alarm {
+		t.Error(Describe(y.job(1)), Describe(y.job(2)))
+	}
+	if job := y.gamble(a, b); job.Result != nil || !y.Needs(job).Replay {
+		t.Error("their word is still enough:", Describe(job))
+	}
+}
