@@ -105,6 +105,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The log holds facts, and the ledger decides](ledger.md) | By argument: a verdict and its effects are then one entry. |
 | [hashicorp/raft, on Pebble](log-engine.md) | It catches up from an old disk, where two of four engines panic. |
 | [A node that restarts does not vote until it knows how far the log went](vote-gate.md) | All four engines lost a confirmed write without this. |
+| [A node's notes are joined, and never ordered by a clock](joining-notes.md) | Three patches to the order each moved the bug. |
 | [Followers listen for the leader's hang-up](failover.md) | 25 ms from a crash to a confirmed write, with long timeouts. |
 | [A node with a slow disk stands aside](slow-disks.md) | The median submit took 0.06 s, against 1.07. |
 | [A node with a damaged ledger starts again empty](damaged-disks.md) | None of 1,593 flipped bits lost or changed data. |

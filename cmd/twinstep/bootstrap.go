@@ -112,7 +112,10 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 					return cli.BadInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(cfg.Nodes)))
 				}
 			}
-			cfg.Lost, cfg.Programs, cfg.NoteFolders = lost, programs, noteFolders(cfg, configFile, dataDir)
+			cfg.Lost, cfg.Programs, cfg.NoteFolders = lost, programs, noteFolders(configFile, dataDir)
+			if path := cli.StateFile(cfg.CA.Pin(), ""); path != "" {
+				cfg.StateFolder = filepath.Dir(path)
+			}
 			ctx, stop := cli.Interruptible(cmd.Context())
 			defer stop()
 			context.AfterFunc(ctx, stop) // so that a second signal kills at once
@@ -168,14 +171,10 @@ func startAgain(log *slog.Logger, damage error) {
 
 // noteFolders lists where a node may keep its notes, the best first. The service's folder is
 // known by its name, so that a start by hand, which lacks the service's variables, uses the same notes.
-func noteFolders(cfg *config.Config, configFile, dataDir string) (folders []string) {
+func noteFolders(configFile, dataDir string) (folders []string) {
 	dataDir, _ = filepath.Abs(dataDir)
 	if info, err := os.Stat(dataDir + "-notes"); err == nil && info.IsDir() {
 		folders = append(folders, filepath.Join(dataDir+"-notes", "twinstep"))
 	}
-	folders = append(folders, filepath.Dir(configFile))
-	if path := cli.StateFile(cfg.CA.Pin(), ""); path != "" {
-		folders = append(folders, filepath.Dir(path))
-	}
-	return folders
+	return append(folders, filepath.Dir(configFile))
 }

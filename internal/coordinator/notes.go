@@ -30,9 +30,12 @@ const (
 
 // findNotes needs dataDir to exist.
 func findNotes(cfg *config.Config, dataDir string, log *slog.Logger) *offdisk.Notes {
-	notes := offdisk.Find(cfg.NoteFolders, dataDir, fmt.Sprintf("node-%d.%.16s", cfg.Node, cfg.CA.Pin().String()))
+	notes := offdisk.Find(offdisk.Node{
+		Name: fmt.Sprintf("node-%d.%.16s", cfg.Node, cfg.CA.Pin().String()), DataDir: dataDir, Folders: cfg.NoteFolders,
+		Shared: cfg.StateFolder, Address: cfg.Nodes[cfg.Node-1], Moved: cfg.Moves[cfg.Node-1] != 0,
+	})
 	if notes.Path() == "" {
-		log.Warn("this node can write nothing outside its data directory, so it cannot notice if every disk is old; set XDG_STATE_HOME", "tried", cfg.NoteFolders)
+		log.Warn("this node can write nothing outside its data directory, so it cannot notice if every disk is old; set XDG_STATE_HOME", "tried", cfg.NoteFolders, "and", cfg.StateFolder)
 	} else {
 		log.Info("noting what is confirmed", "in", notes.Path())
 	}

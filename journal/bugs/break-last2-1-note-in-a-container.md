@@ -15,7 +15,7 @@ The fix of break-storage3-2 took any folder on a disk to outlast one in memory. 
 
 ## Fix
 
-The first folder in memory gets a copy of each note, and of the list of revoked tokens. The newest is read, as before. If the copy fails, the node goes on.
+The first folder in memory gets a copy of each note, and of the list of revoked tokens. [All copies are read](../joining-notes.md). If the copy fails, the node goes on.
 
 ## Test
 

@@ -21,6 +21,8 @@ So it wins until a note is written after the clock has passed its stamp. By read
 
 Each file is stamped with the later of the clock and a nanosecond after the latest stamp that was read or written.
 
+**That fix has since been replaced.** [The notes are now joined, and no clock orders them](../joining-notes.md). The test is now `TestNoFileHidesAnotherWhateverItsTimeOrItsOldStamp`, and the tester's script still passes.
+
 ## Test
 
 `TestANoteFromAClockThatWasAheadDoesNotHideLaterOnes` failed without the fix. The tester's script passes.
@@ -33,3 +35,5 @@ After a clock that was ahead is set right, the stamps stay ahead until it has pa
 
 An independent tester, on 019144e5, reran the script, which passed with and without a restore. Without the fix, the script and the new test failed. The fix changed no existing test,
 and the package's tests passed 20 times. Only lone nodes were run. The fix causes [a new bug](break-last4-1-stamps-stay-ahead.md), if the clock was once ahead and the node later runs without its usual folder.
+
+The second fix: Not yet made.

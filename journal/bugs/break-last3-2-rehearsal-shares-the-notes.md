@@ -1,7 +1,7 @@
 # A rehearsal on a node's machine writes notes that the real node reads
 
 Ids: break-last3-2
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-last2-1, on 0ad66644
 
 ## How it showed
@@ -23,9 +23,16 @@ By reading, the real node is spared if it writes a note after the rehearsal's la
 
 ## Fix
 
-None yet. One to try: put the node's address in each file, and leave out those of another address that are in the state folder. A node that is moved to a new address must still find its own.
-Until then, rehearse on another machine, or give the rehearsal its own `XDG_STATE_HOME`.
+In the state folder, a file's name now has a digest of the node's address. A node takes no token from another address's files, and no note of another history. That is part of [one new rule for all the notes](../joining-notes.md).
 
 ## Test
 
-`check/bugs/break-last3-2.sh`, which is expected to fail. The fixes that caused it are kept, since without them an old disk served silently.
+`TestARehearsalThatWritesInTheNodesStateFolderChangesNothingForTheNode`. Without the fix, the real node never serves. The tester's script passes in both settings.
+
+## Cost
+
+See [the rule](../joining-notes.md#cost).
+
+## Attempt to break it
+
+Not yet made.

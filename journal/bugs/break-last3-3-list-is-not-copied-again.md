@@ -19,6 +19,8 @@ By reading, that holds for a new state folder or a new `DIR-notes` too. A full t
 
 When the list is read, as at each start, it is copied to the node's own folder and its spare one if they lack it. The copy keeps its stamp. A tmpfs that is full still gets no copy.
 
+**That fix has since been replaced.** [The notes are now joined, and no clock orders them](../joining-notes.md). The test is now `TestTheListsOfRevokedTokensInAllFoldersAreJoinedAndCopiedToEach`, and the tester's script still passes.
+
 ## Test
 
 `TestAFolderThatLacksAListGetsItWhenItIsRead` failed without the fix. The tester's script passes.
@@ -33,3 +35,5 @@ An independent tester, on 019144e5, reran the script, which passed. Without the 
 
 - As before the fix, [a folder that has an older list](break-last4-2-older-list-is-not-replaced.md) does not get the newer one.
 - The fix makes [a rehearsal's list outlast the tmpfs](break-last4-3-rehearsals-list-is-copied.md) that it shared with the real node.
+
+The second fix: Not yet made.

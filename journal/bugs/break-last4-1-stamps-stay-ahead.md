@@ -21,6 +21,8 @@ A run that cannot see that folder stamps by the clock, and its notes lose.
 
 A node follows only the stamps in folders other than its own and its spare one, since it writes over those two. The tester proposed it. A note from the fast clock that was left in a third folder still keeps the stamps ahead, as it must.
 
+**That fix has since been replaced.** [The notes are now joined, and no clock orders them](../joining-notes.md). The test is now `TestANoteFromBeforeARestoreDoesNotStopTheRestoredDiskWhenItsFolderReturns`, and the tester's script still passes.
+
 ## Test
 
 `TestStampsComeBackOnceAClockIsSetRight` failed without the fix. The tester's script passes, and so does that of break-last3-1.
@@ -36,3 +38,5 @@ and the package's tests passed 20 times. Only lone nodes were run, with no load 
 
 The fix misses [three like cases](break-last5-1-unseen-stamp-from-a-fast-clock.md), in one of which a revoked token works again. It also brings back [a case](break-last5-2-stamps-fall-behind-an-unseen-note.md)
 that the fix of break-last3-1 had ended. Each needs a clock that was ahead, and a later run that cannot see one of the folders.
+
+The second fix: Not yet made.

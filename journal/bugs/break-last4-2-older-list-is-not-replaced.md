@@ -1,7 +1,7 @@
 # An older list of revoked tokens is not replaced by the newer one
 
 Ids: break-last4-2
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-last3-3, on 019144e5
 
 ## How it showed
@@ -16,9 +16,16 @@ the file that `token revoke` keeps. The second token worked again, in 3 runs of 
 
 ## Fix
 
-None yet. One to try: copy it also where the stamp is older. A trial build with that passed this script and that of break-last3-3. But by reading, [a rehearsal's list](break-last4-3-rehearsals-list-is-copied.md) could then overwrite the real one.
-Until then, make a backup after each revocation.
+Each start joins the lists of all folders, and writes the result to each ([the rule](../joining-notes.md)). An earlier trial copied the newest list over older ones, and was dropped, since a rehearsal's list could then have replaced the real one.
 
 ## Test
 
-`check/bugs/break-last4-2.sh`, which is expected to fail.
+`TestTheListsOfRevokedTokensInAllFoldersAreJoinedAndCopiedToEach/volume`. Without the fix, the token works. The tester's script passes.
+
+## Cost
+
+See [the rule](../joining-notes.md#cost).
+
+## Attempt to break it
+
+Not yet made.

@@ -1,7 +1,7 @@
 # A rehearsal's list of revoked tokens is copied into the real node's folder
 
 Ids: break-last4-3
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-last3-3, on 019144e5
 
 ## How it showed
@@ -17,8 +17,16 @@ A node copies the newest list that it finds into its own folder, if that has non
 
 ## Fix
 
-None yet. A fix of break-last3-2 should end it. Until then, rehearse on another machine, or give the rehearsal its own `XDG_STATE_HOME`.
+That of [break-last3-2](break-last3-2-rehearsal-shares-the-notes.md). The real node no longer reads the rehearsal's list.
 
 ## Test
 
-`check/bugs/break-last4-3.sh`, which is expected to fail. The fix that caused it is kept, since without it a revoked token worked again.
+The test of break-last3-2 goes on to a real restore, after which the token must work. The tester's script passes.
+
+## Cost
+
+See [the rule](../joining-notes.md#cost).
+
+## Attempt to break it
+
+Not yet made.

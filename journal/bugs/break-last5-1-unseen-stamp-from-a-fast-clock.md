@@ -1,7 +1,7 @@
 # A file from a fast clock hides one that was written while its folder was away
 
 Ids: break-last5-1
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-last4-1, on 141cd9e5
 
 ## How it showed
@@ -22,9 +22,17 @@ and no other folder has a stamp that is ahead. The list of revoked tokens is wri
 
 ## Fix
 
-None yet. One to try: choose among the files by what they say, and not by a time.
-Until then, if a node has run without its usual folder, stop it, and move its `node-N.PIN.*` files from the other folder into that one. That advice was not tried. Make a backup after each revocation.
+[The notes are now joined, and no clock orders them](../joining-notes.md).
 
 ## Test
 
-`check/bugs/break-last5-1.sh`, which is expected to fail.
+`TestANoteFromAFastClockDoesNotHideOneThatWasWrittenWhileItsFolderWasAway` and `TestTheListsOfRevokedTokensInAllFoldersAreJoinedAndCopiedToEach/both`. Without the fix: `a node serves from the wrong disk`, and the token works.
+`TestNoOrderOfFoldersRestoresAndOldDisksHidesANote` checks the rule. The tester's scripts pass in all three cases.
+
+## Cost
+
+See [the rule](../joining-notes.md#cost).
+
+## Attempt to break it
+
+Not yet made.

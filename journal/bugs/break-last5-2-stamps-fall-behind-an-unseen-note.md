@@ -1,7 +1,7 @@
 # Stamps fall behind an old note from a fast clock, in a run that cannot see it
 
 Ids: break-last5-2
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-last4-1, on 141cd9e5
 
 ## How it showed
@@ -18,9 +18,16 @@ the old note stamps by the clock, and the old note wins once it is seen again.
 
 ## Fix
 
-None yet. It has the same root as [break-last5-1](break-last5-1-unseen-stamp-from-a-fast-clock.md). Undoing the fix of break-last4-1 would only trade one case for the other.
-Until then, when a node's notes move to another folder, stop it and move the old files there too. That advice was not tried.
+[The notes are now joined, and no clock orders them](../joining-notes.md). Undoing the fix of break-last4-1 would only have traded one case for the other.
 
 ## Test
 
-`check/bugs/break-last5-2.sh`, which is expected to fail.
+Those of [break-last5-1](break-last5-1-unseen-stamp-from-a-fast-clock.md), in which an old note with a later stamp is seen again. The tester's script passes.
+
+## Cost
+
+See [the rule](../joining-notes.md#cost).
+
+## Attempt to break it
+
+Not yet made.

@@ -17,6 +17,8 @@ Of the notes in several folders, the node took the file that was modified last. 
 
 The note and the node's list of revoked tokens each end with the time at which they were written, and that decides. The list was not seen to fail on real processes.
 
+**That fix has since been replaced.** [The notes are now joined, and no clock orders them](../joining-notes.md). The test is now `TestNoFileHidesAnotherWhateverItsTimeOrItsOldStamp`, and the tester's script still passes.
+
 ## Test
 
 `TestAnOldFileThatIsCopiedBackDoesNotHideANewerOne`. Without the fix: `it reads "old"`. The tester's script prints `the node refuses the old disk`.
@@ -30,3 +32,5 @@ One more line in each file. No release has written them. As before, the choice b
 An independent tester, on 657648a4, reran the script, which passed. With a revocation on each side of the move and the folder copied back, the node served from the right disk and found neither file damaged.
 It then refused an old disk, went on under `--lost 1`, and started again without that. A restore from the two lists, and a clock that is set back, were not tried. Nothing was found.
 Another set the clock back, and [the old note won](break-last3-1-clock-set-back-between-notes.md).
+
+The second fix: Not yet made.

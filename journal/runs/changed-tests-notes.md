@@ -20,3 +20,14 @@ A second tester read these changes on e68189ea, and ran the seven tests of `mark
 workload has changed. Without that, the notes would stop the node first, and a broken mark or list would go unseen. `notes_test.go` does have old and empty disks, on one node and on three, a growth and a restore.
 `empty_disk_and_bucket` still has a node serve from an empty disk beside the bucket, which is its case. The test that replaces `blobs-9.sh` requires the first new machine to refuse, which is stricter.
 `blobs-7.sh` went in another commit, and its replacement was not read.
+
+## When the notes [ceased to be ordered](../joining-notes.md)
+
+`offdisk` no longer picks one file, so its tests of that choice could not stay. Nobody else has checked these changes yet.
+
+| test | change |
+| --- | --- |
+| `TestANoteIsKeptInTheFirstFolder...`, and the two of `memory_linux_test.go` | They use the new signatures, and assert the same. |
+| `TestAnOldFileThatIsCopiedBack...`, `TestANoteFromAClockThatWasAhead...`, `TestStampsComeBack...` | Removed. `TestNoFileHidesAnother...` has the same file time and stamp, and requires both texts. `book_test.go` and `cmd/twinstep/folders_test.go` check what the node makes of them. |
+| `TestAFolderThatLacksAListGetsItWhenItIsRead` | Removed, since `revoked.Open` now makes the copy. `TestTheListsOfRevokedTokens...` checks that on a real node, also for a folder with no list. |
+| `check/bugs/break-last3-2.sh`, `4-2`, `4-3`, `5-1`, `5-2` | All passed, and the tests in `folders_test.go` have taken their place. |

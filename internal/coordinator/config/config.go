@@ -72,6 +72,8 @@ type Config struct {
 
 	// NoteFolders are where the node may keep what must outlive its disk, the best first.
 	NoteFolders []string `json:"-"`
+	// StateFolder is the user's, which comes after those. A rehearsal may share it.
+	StateFolder string `json:"-"`
 
 	// OnDamage, if set, is called when the node has found its ledger damaged. The next
 	// start rebuilds it, so OnDamage may start the process again.

@@ -47,13 +47,22 @@ type Keeper struct {
 	saved uint64 // the changes that it covers
 }
 
-// Open reads the node's list. A damaged one is begun again from the ledger.
+// Open joins the node's lists from all its folders. A damaged one is begun again from the ledger.
 func Open(cfg *config.Config, notes *offdisk.Notes, l Ledger, log *slog.Logger) (k *Keeper, err error) {
 	k = &Keeper{cfg: cfg, ledger: l, notes: notes, log: log, list: List{}}
-	if k.text, err = notes.ReadFile(Suffix); err != nil {
+	texts, err := notes.ReadFiles(Suffix)
+	if err != nil {
 		return nil, err
 	}
-	k.addText(k.list, k.text)
+	for _, text := range texts {
+		k.addText(k.list, text)
+	}
+	if len(k.list) > 0 {
+		if k.text, err = k.list.Format(cfg.CA.Pin()); err != nil {
+			return nil, err
+		}
+		_ = notes.WriteFile(Suffix, k.text) // a folder may lack some of it, and the list may not change for months
+	}
 	if cfg.Bucket != nil {
 		k.shelf, err = openShelf(cfg)
 	}

@@ -16,10 +16,10 @@ func TestAFolderThatARebootEmptiesIsTheLastChoice(t *testing.T) {
 	if !inMemory(memory) || inMemory(data) {
 		t.Skip("this needs /dev/shm in memory, and temporary files on a disk")
 	}
-	if n := Find([]string{memory, filepath.Join(memory, "new"), home}, data, "n"); filepath.Dir(n.Path()) != home {
+	if n := find(data, memory, filepath.Join(memory, "new"), home); filepath.Dir(n.Path()) != home {
 		t.Errorf("it writes to %q", n.Path())
 	}
-	if n := Find([]string{memory}, data, "n"); filepath.Dir(n.Path()) != memory {
+	if n := find(data, memory); filepath.Dir(n.Path()) != memory {
 		t.Errorf("with no other folder, it writes to %q", n.Path())
 	}
 }
@@ -32,11 +32,11 @@ func TestAFolderInMemoryKeepsTheNotesOfAContainerWhoseHomeIsNew(t *testing.T) {
 	}
 	defer os.RemoveAll(memory)
 	for _, suffix := range []string{noteSuffix, ".list"} {
-		if err := Find([]string{memory, t.TempDir()}, data, "n").WriteFile(suffix, []byte("confirmed")); err != nil {
+		if err := find(data, memory, t.TempDir()).WriteFile(suffix, []byte("confirmed")); err != nil {
 			t.Fatal(err)
 		}
-		if text, err := Find([]string{memory, t.TempDir()}, data, "n").ReadFile(suffix); string(text) != "confirmed" || err != nil {
-			t.Errorf("%s reads %q, %v", suffix, text, err)
+		if text := own(t, find(data, memory, t.TempDir()), suffix); text != "confirmed" {
+			t.Errorf("%s reads %q", suffix, text)
 		}
 	}
 }

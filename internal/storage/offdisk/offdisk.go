@@ -1,17 +1,21 @@
 // Package offdisk keeps a node's small notes outside its data directory, where they
 // outlive a disk that is emptied, left unmounted or put back from a copy.
+//
+// Folders come and go, so a node may find several files of one kind. This package
+// never chooses among them. It returns all, and the caller joins what they say.
 package offdisk
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/storage/durable"
 )
@@ -21,47 +25,86 @@ const sectorBytes = 512
 
 const noteSuffix = ".note"
 
-// A file's last line says when it was written, since a copy need not keep its time.
-const stampFormat = "\nwritten 2006-01-02T15:04:05.000000000Z"
+// Earlier builds ended each file with such a line, which is ignored.
+const oldStamp = "\nwritten "
+
+// A Node says whose notes are wanted, and where they may be.
+type Node struct {
+	Name    string
+	DataDir string
+	Folders []string // its own, the best first
+	// Shared comes after those, unless it is "". A rehearsal may use it under the same name, so there the files also name the address.
+	Shared  string
+	Address string
+	Moved   bool // it has had another address
+}
 
 // Notes are one node's files. They are written in one folder, and looked for
 // in all, since the node may have been run by another user before.
 type Notes struct {
-	paths []string // without a suffix
-	// One of them that is in memory, or "". It gets copies, since it may outlive a container whose own folders do not.
+	// All paths lack their suffix.
+	paths  []string // where it may write
+	former []string // its own too, but only read
+	others []string // of another address
+	// One of paths that is in memory, or "". It gets copies, since it may outlive a container whose own folders do not.
 	spare string
 
 	mu    sync.Mutex
-	own   string            // one of them, or "" if no folder can be written
-	texts map[string][]byte // by suffix, what was last read or written
-	// The latest stamp that was written, or read in a folder that is not written. The next is later, whatever the clock says.
-	stamp time.Time
+	own   string              // one of paths, or "" if no folder can be written
+	texts map[string][]byte   // by suffix, what was last written
+	found map[string][]string // by suffix, the paths that had a file
 }
 
-// Find takes the first of the folders that can be written and is not in dataDir.
+// Find takes the first of the folders that can be written and is not in the data directory.
 // Those that a reboot would empty, while the data stays, come last.
-func Find(folders []string, dataDir, name string) *Notes {
-	n := &Notes{texts: map[string][]byte{}}
-	var lasting, fleeting []string
-	for _, folder := range folders {
-		if inMemory(folder) && !inMemory(dataDir) {
-			fleeting = append(fleeting, folder)
-		} else {
-			lasting = append(lasting, folder)
+func Find(node Node) *Notes {
+	n := &Notes{texts: map[string][]byte{}, found: map[string][]string{}}
+	var paths, lasting, fleeting []string
+	for _, folder := range node.Folders {
+		paths = append(paths, filepath.Join(folder, node.Name))
+	}
+	if node.Shared != "" {
+		paths = append(paths, filepath.Join(node.Shared, fmt.Sprintf("%s.%.8x", node.Name, sha256.Sum256([]byte(node.Address)))))
+	}
+	for _, path := range paths {
+		switch folder := filepath.Dir(path); {
+		case inside(folder, node.DataDir):
+		case inMemory(folder) && !inMemory(node.DataDir):
+			fleeting = append(fleeting, path)
+		default:
+			lasting = append(lasting, path)
 		}
 	}
-	for _, folder := range slices.Concat(lasting, fleeting) {
-		if inside(folder, dataDir) {
-			continue
-		}
-		path := filepath.Join(folder, name)
-		if n.paths = append(n.paths, path); n.own == "" && reserve(path+noteSuffix) == nil {
+	n.paths = slices.Concat(lasting, fleeting)
+	if node.Shared != "" && !inside(node.Shared, node.DataDir) {
+		n.findShared(node)
+	}
+	for _, path := range n.paths {
+		if n.own == "" && reserve(path+noteSuffix) == nil {
 			n.own = path
-		} else if n.spare == "" && slices.Contains(fleeting, folder) && reserve(path+noteSuffix) == nil {
+		} else if n.spare == "" && slices.Contains(fleeting, path) && reserve(path+noteSuffix) == nil {
 			n.spare = path
 		}
 	}
 	return n
+}
+
+// findShared sorts the other files in the shared folder. Earlier builds named no address there.
+func (n *Notes) findShared(node Node) {
+	if plain := filepath.Join(node.Shared, node.Name); !slices.Contains(n.paths, plain) {
+		n.former = []string{plain}
+	}
+	entries, _ := os.ReadDir(node.Shared)
+	for _, entry := range entries {
+		name, isNote := strings.CutSuffix(entry.Name(), noteSuffix)
+		if path := filepath.Join(node.Shared, name); isNote && strings.HasPrefix(name, node.Name+".") && !slices.Contains(n.paths, path) {
+			n.others = append(n.others, path)
+		}
+	}
+	// A node that has moved, and finds no other note, left these itself.
+	if node.Moved && len(readAll(slices.Concat(n.paths, n.former), noteSuffix)) == 0 {
+		n.former, n.others = append(n.former, n.others...), nil
+	}
 }
 
 // inside goes by what the folders are, since links give them many names.
@@ -97,18 +140,21 @@ func reserve(path string) error {
 		return err
 	}
 	_ = durable.SyncDir(filepath.Dir(folder)) // in case the folder is new; it need not be ours to read
-	return errors.Join(overwrite(path, nil), durable.SyncDir(folder))
+	return errors.Join(overwrite(path, padded(nil)), durable.SyncDir(folder))
 }
 
-func overwrite(path string, text []byte) error {
-	if len(text) >= sectorBytes {
-		return fmt.Errorf("%d bytes do not fit in %s", len(text), path)
-	}
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+// padded makes the first line fill a sector.
+func padded(text []byte) []byte {
+	first, rest, _ := bytes.Cut(text, []byte("\n"))
+	return fmt.Appendf(nil, "%-*s\n%s", sectorBytes-1, first, rest)
+}
+
+func overwrite(path string, sector []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(f, "%-*s\n", sectorBytes-1, text)
+	_, err = f.Write(sector)
 	return errors.Join(err, f.Sync(), f.Close())
 }
 
@@ -122,59 +168,51 @@ func (n *Notes) Path() string {
 	return n.own + noteSuffix
 }
 
-// Read returns what Write was last given, or nil.
-func (n *Notes) Read() ([]byte, error) { return n.ReadFile(noteSuffix) }
+// Read returns this node's notes from every folder, and those of another address, which may be a rehearsal's.
+func (n *Notes) Read() (own, others [][]byte, err error) {
+	own, err = n.ReadFiles(noteSuffix)
+	return own, readAll(n.others, noteSuffix), err
+}
 
-// Write durably replaces the note, which is short. It costs one fsync.
+// Write durably replaces the note. If only its first line has changed, and that is short, it costs one fsync.
 func (n *Notes) Write(text []byte) error { return n.WriteFile(noteSuffix, text) }
 
-// ReadFile returns the newest file that has this suffix and is not blank, or nil.
-func (n *Notes) ReadFile(suffix string) (newest []byte, _ error) {
+// ReadFiles returns each of this node's files that has this suffix and is not blank.
+func (n *Notes) ReadFiles(suffix string) (texts [][]byte, _ error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	var written time.Time
-	found := map[string]bool{}
+	n.found[suffix] = nil
 	for _, path := range n.paths {
-		text, err := os.ReadFile(path + suffix)
+		text, err := read(path + suffix)
 		if err != nil && path == n.own && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		info, err := os.Stat(path + suffix)
-		if err != nil {
-			continue
-		}
-		found[path] = true
-		text, at := unstamp(bytes.TrimSpace(text), info.ModTime())
-		if len(text) > 0 && path != n.own && path != n.spare && at.After(n.stamp) { // those two will be written over
-			n.stamp = at
-		}
-		if len(text) > 0 && (newest == nil || at.After(written)) {
-			newest, written = text, at
+		if text != nil {
+			texts, n.found[suffix] = append(texts, text), append(n.found[suffix], path)
 		}
 	}
-	if newest == nil {
-		return nil, nil
-	}
-	n.texts[suffix] = newest
-	// The note is soon written again, but another file may not be for months.
-	for _, path := range []string{n.own, n.spare} {
-		if suffix != noteSuffix && path != "" && !found[path] {
-			_ = write(path, suffix, newest, written)
-		}
-	}
-	return newest, nil
+	return append(texts, readAll(n.former, suffix)...), nil
 }
 
-// unstamp returns a file's text and when it was written. One that is blank or damaged has no stamp.
-func unstamp(text []byte, modified time.Time) ([]byte, time.Time) {
-	end := max(0, len(text)-len(stampFormat))
-	if at, err := time.Parse(stampFormat, string(text[end:])); err == nil {
-		return text[:end], at
+func readAll(paths []string, suffix string) (texts [][]byte) {
+	for _, path := range paths {
+		if text, _ := read(path + suffix); text != nil {
+			texts = append(texts, text)
+		}
 	}
-	return text, modified
+	return texts
 }
 
-// WriteFile durably replaces the file that has this suffix. If the folder fails, as when
+// read returns nil for a blank file.
+func read(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if text, _, _ = bytes.Cut(text, []byte(oldStamp)); len(bytes.TrimSpace(text)) == 0 {
+		return nil, err
+	}
+	return bytes.TrimRight(text, " \n"), err
+}
+
+// WriteFile durably replaces the file that has this suffix. The text must cover all that was read. If the folder fails, as when
 // the operator has put the configuration away, all the files move to the next one that works.
 func (n *Notes) WriteFile(suffix string, text []byte) error {
 	n.mu.Lock()
@@ -183,13 +221,12 @@ func (n *Notes) WriteFile(suffix string, text []byte) error {
 		return nil
 	}
 	n.texts[suffix] = text
-	n.stamp = n.stamp.Add(time.Nanosecond)
-	if now := time.Now().Round(0); now.After(n.stamp) { // by the wall clock alone, as the stamps are
-		n.stamp = now
-	}
-	err := write(n.own, suffix, text, n.stamp)
-	if n.spare != "" && n.spare != n.own {
-		_ = write(n.spare, suffix, text, n.stamp)
+	err := write(n.own, suffix, text)
+	for _, path := range n.paths {
+		// A note is written too often to keep its old copies up to date.
+		if path != n.own && (path == n.spare || suffix != noteSuffix && slices.Contains(n.found[suffix], path)) {
+			_ = write(path, suffix, text)
+		}
 	}
 	if err == nil {
 		return nil
@@ -208,16 +245,24 @@ func (n *Notes) writeAll(path string) error {
 	err := reserve(path + noteSuffix)
 	for suffix, text := range n.texts {
 		if err == nil {
-			err = write(path, suffix, text, n.stamp)
+			err = write(path, suffix, text)
 		}
 	}
 	return err
 }
 
-func write(path, suffix string, text []byte, at time.Time) error {
-	text = at.UTC().AppendFormat(slices.Clone(bytes.TrimSpace(text)), stampFormat)
-	if suffix == noteSuffix {
-		return overwrite(path+suffix, text)
+func write(path, suffix string, text []byte) error {
+	path += suffix
+	old, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return errors.Join(durable.Replace(path+suffix, text, 0o600), durable.SyncDir(filepath.Dir(path)))
+	if suffix == noteSuffix {
+		if text = padded(text); len(old) == len(text) && bytes.Equal(old[sectorBytes:], text[sectorBytes:]) {
+			return overwrite(path, text[:sectorBytes])
+		}
+	} else if bytes.Equal(old, text) {
+		return durable.SyncDir(filepath.Dir(path)) // which may have failed before
+	}
+	return errors.Join(durable.Replace(path, text, 0o600), durable.SyncDir(filepath.Dir(path)))
 }

@@ -1,12 +1,30 @@
 package offdisk
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
+
+func find(data string, folders ...string) *Notes {
+	return Find(Node{Name: "n", DataDir: data, Folders: folders})
+}
+
+// own returns the node's texts, sorted and with commas between them.
+func own(t *testing.T, n *Notes, suffix string) string {
+	t.Helper()
+	texts, err := n.ReadFiles(suffix)
+	if err != nil {
+		t.Fatal(err)
+	}
+	slices.SortFunc(texts, bytes.Compare)
+	return string(bytes.Join(slices.CompactFunc(texts, bytes.Equal), []byte(",")))
+}
 
 func TestANoteIsKeptInTheFirstFolderThatOutlivesTheDisk(t *testing.T) {
 	root := t.TempDir()
@@ -19,11 +37,11 @@ func TestANoteIsKeptInTheFirstFolderThatOutlivesTheDisk(t *testing.T) {
 		link = data
 	}
 	useless := []string{data, filepath.Join(link, "new", "keys"), blocked}
-	if n := Find(useless, data, "n"); n.Path() != "" || n.Write([]byte("a")) != nil {
+	if n := find(data, useless...); n.Path() != "" || n.Write([]byte("a")) != nil {
 		t.Errorf("it writes to %q", n.Path())
 	}
-	n := Find(append(useless, home), data, "n")
-	if text, err := n.Read(); text != nil || err != nil || filepath.Dir(n.Path()) != home {
+	n := find(data, append(useless, home)...)
+	if text, _, err := n.Read(); text != nil || err != nil || filepath.Dir(n.Path()) != home {
 		t.Fatalf("%s has %q, %v", n.Path(), text, err)
 	}
 	if err := errors.Join(n.Write([]byte("a long one")), n.Write([]byte("short"))); err != nil {
@@ -31,69 +49,62 @@ func TestANoteIsKeptInTheFirstFolderThatOutlivesTheDisk(t *testing.T) {
 	}
 
 	// A better folder can now be written, and has no note yet.
-	if text, err := Find([]string{beside, home}, data, "n").Read(); string(text) != "short" || err != nil {
-		t.Errorf("it reads %q, %v", text, err)
+	if text := own(t, find(data, beside, home), noteSuffix); text != "short" {
+		t.Errorf("it reads %q", text)
 	}
 }
 
-func TestAnOldFileThatIsCopiedBackDoesNotHideANewerOne(t *testing.T) {
+func TestNoFileHidesAnotherWhateverItsTimeOrItsOldStamp(t *testing.T) {
 	for _, suffix := range []string{noteSuffix, ".list"} {
 		data, beside, home := t.TempDir(), t.TempDir(), t.TempDir()
-		if err := Find([]string{beside}, data, "n").WriteFile(suffix, []byte("old\n")); err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(50 * time.Millisecond) // some clocks are coarse
-		copied := time.Now().Add(time.Hour)
-		err := errors.Join(Find([]string{home}, data, "n").WriteFile(suffix, []byte("new\n")), os.Chtimes(filepath.Join(beside, "n"+suffix), copied, copied))
+		old, copied := filepath.Join(beside, "n"+suffix), time.Now().Add(time.Hour)
+		err := errors.Join(os.WriteFile(old, []byte("old\nwritten 2200-01-01T00:00:00.000000000Z   \n"), 0o600),
+			find(data, home).WriteFile(suffix, []byte("new\n")), os.Chtimes(old, copied, copied))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if text, err := Find([]string{beside, home}, data, "n").ReadFile(suffix); string(text) != "new" || err != nil {
-			t.Errorf("%s reads %q, %v", suffix, text, err)
+		for _, n := range []*Notes{find(data, beside, home), find(data, home, beside), Find(Node{Name: "n", DataDir: data, Folders: []string{home}, Shared: beside})} {
+			if text := own(t, n, suffix); text != "new,old" {
+				t.Errorf("%s reads %q", suffix, text)
+			}
 		}
 	}
 }
 
-func TestANoteFromAClockThatWasAheadDoesNotHideLaterOnes(t *testing.T) {
-	left, now, data := t.TempDir(), t.TempDir(), t.TempDir()
-	if err := os.WriteFile(filepath.Join(left, "n.note"), []byte("old\nwritten 2200-01-01T00:00:00.000000000Z"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	n := Find([]string{now, left}, data, "n")
-	if _, err := n.Read(); err != nil || n.Write([]byte("new")) != nil {
-		t.Fatal(err)
-	}
-	if text, err := Find([]string{now, left}, data, "n").Read(); string(text) != "new" {
-		t.Errorf("got %q, %v", text, err)
-	}
-}
-
-func TestAFolderThatLacksAListGetsItWhenItIsRead(t *testing.T) {
-	emptied, lasted, data := t.TempDir(), t.TempDir(), t.TempDir()
-	if err := Find([]string{lasted}, data, "n").WriteFile(".revoked", []byte("token")); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := Find([]string{emptied, lasted}, data, "n").ReadFile(".revoked"); err != nil {
-		t.Fatal(err)
-	}
-	if text, err := Find([]string{emptied}, data, "n").ReadFile(".revoked"); string(text) != "token" {
-		t.Errorf("got %q, %v", text, err)
-	}
-}
-
-func TestStampsComeBackOnceAClockIsSetRight(t *testing.T) {
-	usual, other, data := t.TempDir(), t.TempDir(), t.TempDir()
-	if err := os.WriteFile(filepath.Join(usual, "n.note"), []byte("old\nwritten 2200-01-01T00:00:00.000000000Z"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	for _, folder := range []string{usual, other} {
-		n := Find([]string{folder}, data, "n")
-		if _, err := n.Read(); err != nil || n.Write([]byte(folder)) != nil {
+func TestANoteMayGrowAndShrinkPastASector(t *testing.T) {
+	data, folder := t.TempDir(), t.TempDir()
+	n, long := find(data, folder), strings.Repeat("x", 2*sectorBytes)
+	for _, text := range []string{"a", "a\n" + long, "b\n" + long, long + "\nc", long + "\nd", "e"} {
+		if err := n.Write([]byte(text)); err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(20 * time.Millisecond) // as some clocks are that coarse
+		if got := own(t, find(data, folder), noteSuffix); !slices.Equal(strings.Fields(got), strings.Fields(text)) {
+			t.Errorf("%q reads %q", text, got)
+		}
 	}
-	if text, err := Find([]string{usual, other}, data, "n").Read(); string(text) != other {
-		t.Errorf("got %q, %v", text, err)
+}
+
+func TestOnlyANodeThatHasMovedAndHasNoNoteTakesTheFilesOfAnotherAddress(t *testing.T) {
+	data, shared := t.TempDir(), t.TempDir()
+	at := func(address string, moved bool) *Notes {
+		return Find(Node{Name: "n", DataDir: data, Shared: shared, Address: address, Moved: moved})
+	}
+	if err := errors.Join(at("a", false).Write([]byte("a")), at("a", false).WriteFile(".list", []byte("a"))); err != nil {
+		t.Fatal(err)
+	}
+	if mine, others, _ := at("b", false).Read(); mine != nil || len(others) != 1 || own(t, at("b", false), ".list") != "" {
+		t.Errorf("another node has %q, and sees %q", mine, others)
+	}
+	moved := at("b", true)
+	if own(t, moved, noteSuffix) != "a" || own(t, moved, ".list") != "a" {
+		t.Error("a node that has moved lacks its files")
+	}
+	if err := errors.Join(moved.Write([]byte("b")), moved.WriteFile(".list", []byte("b"))); err != nil {
+		t.Fatal(err)
+	}
+	for _, address := range []string{"a", "b"} {
+		if n := at(address, true); own(t, n, noteSuffix) != address || own(t, n, ".list") != address {
+			t.Errorf("%s reads the files of the other", address)
+		}
 	}
 }

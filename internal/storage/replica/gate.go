@@ -82,7 +82,7 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 			if r.history = report.History; report.Used {
 				members = max(members, report.WrittenBy)
 			}
-			r.floor.Term = max(r.floor.Term, report.Term)
+			r.floor.Term = max(r.floor.Term, report.Term, report.WaivedTerm)
 			r.floor.Last, r.committed = r.floor.Last.Max(report.Last), r.committed.Max(report.Committed)
 		}
 	}
@@ -125,7 +125,7 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	}
 	growing := 0 < members && members < nodes
 	r.givesUp = majorityLost || commitLost
-	if nodes > 1 || reports[self].Noted.Nodes == 1 {
+	if nodes > 1 || (book{notes: reports[self].notes()}).of(r.history).Nodes == 1 {
 		r.floor.Term = max(r.floor.Term, noted.Term) // so that a log that is given up never reaches a later note
 	}
 	// If every disk is old or empty, no report may show the loss that the operator is giving up. A lone

@@ -78,10 +78,12 @@ type report struct {
 	Refill    store.Position // see [store.Identity]; zero once the log has reached it
 	Committed store.Position // as far as it knows; its own log may not reach that
 
-	Noted     note   // off the disk
-	Founded   bool   // see [Config]
-	HasBucket bool   // likewise
-	Kept      []byte // likewise; only until its log is used
+	Noted      note   // off the disk
+	AlsoNoted  []note // of other histories
+	WaivedTerm uint64 // the log goes on above it, so that no waiver names what comes later
+	Founded    bool   // see [Config]
+	HasBucket  bool   // likewise
+	Kept       []byte // likewise; only until its log is used
 
 	Voting     bool // it is past the gate, and Raft is running
 	Leading    bool
@@ -100,7 +102,8 @@ func (r *Replica) report() report {
 	if !own.Last.Reaches(id.Refill) {
 		own.Refill = id.Refill
 	}
-	own.Noted, own.Founded, own.HasBucket = r.noted(), r.cfg.Founded, r.cfg.HasBucket
+	own.setNotes(r.noted(), len(r.cfg.Peers))
+	own.Founded, own.HasBucket = r.cfg.Founded, r.cfg.HasBucket
 	own.WrittenBy = writtenBy(id, own.Last)
 	own.Used = own.Last.Index > id.Origin
 	own.Restored = id.Origin > 0 && !own.Used

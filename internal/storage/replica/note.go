@@ -1,8 +1,10 @@
 package replica
 
 import (
-	"encoding/json"
+	"bytes"
+	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
@@ -12,95 +14,96 @@ import (
 // all old or empty. So a node notes how far the log has come in a file that is not on its disk, before it
 // shows that to anybody. At the gate, the note counts as a commit that some log must reach.
 
-// A Notebook holds one short text, somewhere else than on the node's disk.
+// A Notebook keeps a short text, somewhere else than on the node's disk.
 type Notebook interface {
-	Read() ([]byte, error)
+	// Read returns, in any order, the texts of this node that are left, and those that may be a rehearsal's.
+	Read() (own, others [][]byte, _ error)
 	Write([]byte) error
-}
-
-// A note is what a machine has confirmed.
-type note struct {
-	History   string
-	Committed store.Position
-	Nodes     int
-	// Chosen is another history that the operator has put on the disk since, and in which nothing has been
-	// changed yet. Until then either may run, so a restore can be rehearsed and taken back.
-	Chosen string `json:",omitempty"`
 }
 
 type noting struct {
 	writing sync.Mutex
 	mu      sync.Mutex // a report must not wait for an fsync
-	note    note
+	book    book       // its slices are never changed
 }
 
-func (r *Replica) noted() note {
+func (r *Replica) noted() book {
 	r.noting.mu.Lock()
 	defer r.noting.mu.Unlock()
-	return r.noting.note
+	return r.noting.book
 }
 
 func (r *Replica) loadNote() error {
 	if r.cfg.Notebook == nil {
 		return nil
 	}
-	text, err := r.cfg.Notebook.Read()
-	if err == nil && text != nil && json.Unmarshal(text, &r.noting.note) != nil {
-		r.noting.note = note{}
-		r.cfg.Log.Warn("the note of what this node has confirmed is damaged, so it cannot show whether the disk is old")
+	own, others, err := r.cfg.Notebook.Read()
+	var damaged bool
+	if r.noting.book, damaged = readBooks(own, others, r.History()); damaged {
+		r.cfg.Log.Warn("a note of what this node has confirmed is damaged, so it may not show that the disk is old")
 	}
 	return err
 }
 
-// changeNote writes what change makes of the note, if that is different.
-func (r *Replica) changeNote(change func(*note)) error {
+// readBooks joins the texts for a disk of some history. A rehearsal has another history, so what the
+// others say of this one is true, whoever wrote it. If the disk is empty, they show that the cluster has run.
+func readBooks(own, others [][]byte, history string) (_ book, damaged bool) {
+	var books []book
+	for i, text := range slices.Concat(own, others) {
+		b, err := parseBook(text)
+		if damaged = damaged || err != nil; i >= len(own) {
+			b = book{notes: slices.DeleteFunc(b.notes, func(n note) bool { return history != "" && n.History != history })}
+			for i := range b.notes {
+				b.notes[i].Chosen = ""
+			}
+		}
+		books = append(books, b)
+	}
+	return join(books), damaged
+}
+
+// changeNote writes what change makes of the book, if that is different. It gives change an id for a waiver.
+func (r *Replica) changeNote(change func(b book, id string) book) error {
 	if r.cfg.Notebook == nil {
 		return nil
 	}
 	r.noting.writing.Lock()
 	defer r.noting.writing.Unlock()
 	before := r.noted()
-	after := before
-	if change(&after); after == before {
+	after := change(before, rand.Text()[:12])
+	text := after.text()
+	if bytes.Equal(text, before.text()) {
 		return nil
 	}
-	text, _ := json.Marshal(after) // it has only plain fields
 	if err := r.cfg.Notebook.Write(text); err != nil {
 		return fmt.Errorf("cannot note what this node has confirmed: %w", err)
 	}
 	r.noting.mu.Lock()
 	defer r.noting.mu.Unlock()
-	r.noting.note = after
+	r.noting.book = after
 	return nil
 }
 
 // Note returns once the notebook covers all that this node had applied before the call. Callers share
-// an fsync. The note of another history is replaced only if changed says that this one now holds something new.
+// an fsync. The note of another history is waived only if changed says that this one now holds something new.
 func (r *Replica) Note(changed bool) error {
-	applied, history := r.disk.State.Applied(), r.History()
-	covers := func(n note) bool {
-		return history == "" || n.History == history && n.Committed.Reaches(applied) || n.Chosen == history && !changed
-	}
-	if covers(r.noted()) {
+	n := note{History: r.History(), Committed: r.disk.State.Applied(), Nodes: len(r.cfg.Peers)}
+	if n.History == "" || r.noted().covers(n, changed) {
 		return nil
 	}
-	return r.changeNote(func(n *note) {
-		if !covers(*n) {
-			*n = note{History: history, Committed: r.disk.State.Applied(), Nodes: len(r.cfg.Peers)}
+	return r.changeNote(func(b book, id string) book {
+		if b.covers(n, changed) {
+			return b
 		}
+		n.Committed = r.disk.State.Applied()
+		return b.with(id, n)
 	})
 }
 
 // noteRuling notes what the operator has chosen, or given up, before the disk shows it.
 func (r *Replica) noteRuling(verdict ruling, history string) error {
-	return r.changeNote(func(n *note) {
-		switch {
-		case n.History == "":
-		case n.History != history:
-			n.Chosen = history
-		case verdict.givesUp && !verdict.floor.Last.Reaches(n.Committed):
-			n.Committed = verdict.floor.Last
-		}
+	return r.changeNote(func(b book, id string) book {
+		return b.ruled(id, verdict, history, len(r.cfg.Override) >= r.majority())
 	})
 }
 
@@ -109,15 +112,27 @@ func (r *Replica) noteRuling(verdict ruling, history string) error {
 // they show that the cluster's data is in another.
 func weighNotes(history string, reports map[int]report) (committed store.Position, elsewhere bool) {
 	for _, report := range reports {
-		switch n := report.Noted; {
-		case history == "":
-			elsewhere = elsewhere || report.Founded || n.History != ""
-		case n.History == history:
-			committed = committed.Max(n.Committed)
-		// A node notes its choice before it gives an empty disk a history. So this disk is from before the note.
-		case n.History != "" && n.Chosen != history && report.History == history && !report.Restored:
-			elsewhere = true
+		for _, n := range report.notes() {
+			switch {
+			case history == "":
+				elsewhere = elsewhere || report.Founded || n.History != ""
+			case n.History == history:
+				committed = committed.Max(n.Committed)
+			// A node notes its choice before it gives an empty disk a history. So this disk is from before the note.
+			case n.History != "" && n.Chosen != history && report.History == history && !report.Restored:
+				elsewhere = true
+			}
 		}
 	}
 	return committed, elsewhere
+}
+
+// notes has at least one, which may be the zero note.
+func (r report) notes() []note { return append([]note{r.Noted}, r.AlsoNoted...) }
+
+func (r *report) setNotes(b book, nodes int) {
+	r.WaivedTerm = b.waivedTerm(r.History, nodes)
+	if len(b.notes) > 0 {
+		r.Noted, r.AlsoNoted = b.notes[0], b.notes[1:]
+	}
 }

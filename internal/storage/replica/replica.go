@@ -7,7 +7,7 @@
 //
 //   - gate.go keeps a node that returns with an old or empty disk from helping to
 //     elect a leader that lacks a confirmed write, which plain Raft would.
-//   - note.go lets the gate see that every disk is old or empty.
+//   - note.go lets the gate see that every disk is old or empty, and book.go says which notes count.
 //   - propose.go and commit.go are a write, and sync.go a linearizable read.
 //   - election.go follows the leader, and replaces a dead one at once.
 //   - slow.go takes a node out of service while its disk is far slower than the others'.

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/testbed/local"
+)
+
+// withVolume restarts a lone node with its notes in DIR-notes. It returns what takes that folder away, and brings it back.
+func (s *site) withVolume() (node *local.Process, unmount, mount func() error) {
+	s.north.Kill()
+	s.south.Kill()
+	node = s.Coordinators[0]
+	volume := node.Disk() + "-notes"
+	node.Kill()
+	s.must(s.loseNotes(), os.Mkdir(volume, 0o700), node.Start(), s.write(s.Client))
+	return node, func() error { node.Kill(); return os.Rename(volume, volume+"-away") }, func() error { node.Kill(); return os.Rename(volume+"-away", volume) }
+}
+
+// stampAhead makes files look as if an earlier build had written them, under a fast clock.
+func (s *site) stampAhead(pattern string) {
+	paths, _ := filepath.Glob(pattern)
+	if paths == nil {
+		s.t.Fatalf("nothing matches %s", pattern)
+	}
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		body, _, _ := strings.Cut(string(text), "\nwritten ")
+		s.must(err, os.WriteFile(path, []byte(strings.TrimSpace(body)+"\nwritten 2200-01-01T00:00:00.000000000Z"), 0o600))
+	}
+}
+
+func (s *site) expectRevoked(token string, want bool) {
+	s.t.Helper()
+	if output, err := s.try("verdicts", "--token", token); strings.Contains(output, "has been revoked") != want || !want && err != nil {
+		s.t.Errorf("a token that should be revoked (%v) gets: %s", want, output)
+	}
+}
+
+func TestANoteFromAFastClockDoesNotHideOneThatWasWrittenWhileItsFolderWasAway(t *testing.T) {
+	s := newSite(t, 1)
+	node, unmount, mount := s.withVolume()
+	s.must(unmount(), node.CopyDisk(), node.Start(), s.write(s.Client), mount())
+	s.stampAhead(node.Disk() + "-notes/*/*.note")
+	s.must(node.RollBack(), node.Start())
+	s.awaitRefusal("the disks are old")
+}
+
+func TestANoteFromBeforeARestoreDoesNotStopTheRestoredDiskWhenItsFolderReturns(t *testing.T) {
+	s := newSite(t, 1)
+	node, unmount, mount := s.withVolume()
+	s.must(unmount(), node.Start(), s.write(s.Client))
+	s.twinstep("backup", "backup.tar")
+	node.Kill()
+	s.must(node.CopyDisk(), node.Wipe())
+	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.must(node.Start(), s.write(s.stranger()), mount())
+	s.stampAhead(node.Disk() + "-notes/*/*.note")
+	s.must(node.Start(), s.write(s.stranger()), node.RollBack(), node.Start())
+	s.awaitRefusal("the disks are old")
+}
+
+func TestTheListsOfRevokedTokensInAllFoldersAreJoinedAndCopiedToEach(t *testing.T) {
+	for _, left := range []string{"both", "volume", "new volume", "configuration"} {
+		t.Run(left, func(t *testing.T) {
+			s := newSite(t, 1)
+			node, unmount, mount := s.withVolume()
+			east, west := s.joinToken("east"), s.joinToken("west")
+			s.twinstep("backup", "backup.tar")
+			s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"), unmount(), node.Start(), s.Client.RevokeOwnerTokens(t.Context(), "west"), mount())
+			switch left {
+			case "both", "configuration":
+				s.stampAhead(node.Disk() + "-notes/*/*.revoked")
+			case "new volume":
+				s.must(os.RemoveAll(filepath.Join(node.Disk()+"-notes", "twinstep")))
+			}
+			if left != "both" {
+				s.must(node.Start(), s.write(s.Client))
+			}
+			switch s.must(node.Wipe()); left {
+			case "volume", "new volume":
+				s.must(s.loseNotes())
+			case "configuration":
+				s.must(unmount())
+			}
+			s.twinstep("restore", "backup.tar", "--data", node.Disk())
+			s.must(node.Start())
+			s.expectRevoked(east, true)
+			s.expectRevoked(west, true)
+		})
+	}
+}
+
+func TestARehearsalThatWritesInTheNodesStateFolderChangesNothingForTheNode(t *testing.T) {
+	s := newSite(t, 1)
+	home, trial := filepath.Join(s.dir, "home"), filepath.Join(s.dir, "trial")
+	node, east := s.withStateHome(home), s.joinToken("east")
+	s.twinstep("backup", "backup.tar")
+	node.Kill()
+
+	// Its configuration is in its data directory, so its notes go to the state folder.
+	rehearsal := local.Command("env", trial, "", "XDG_STATE_HOME="+home, "twinstep", "coordinator", "--config", filepath.Join(trial, "data", "node-1.conf"))
+	t.Cleanup(rehearsal.Kill)
+	s.twinstep("restore", "backup.tar", "--data", rehearsal.Disk())
+	for _, name := range []string{"node-1.conf", "admin.token"} {
+		text, err := os.ReadFile(filepath.Join(s.dir, "config", name))
+		s.must(err, os.WriteFile(filepath.Join(rehearsal.Disk(), name), text, 0o600))
+	}
+	addresses, err := local.FreeAddresses(1)
+	s.must(err)
+	s.twinstep("cluster", "nodes", rehearsal.Disk(), addresses[0])
+	c, err := client.New(at(s, s.Token, addresses[0]))
+	s.must(err)
+	defer c.Close()
+	s.must(rehearsal.Start(), c.RevokeOwnerTokens(t.Context(), "east"))
+	rehearsal.Kill()
+	if lists, _ := filepath.Glob(filepath.Join(home, "twinstep", "node-1.*.revoked")); lists == nil {
+		t.Fatal("the rehearsal wrote elsewhere")
+	}
+
+	s.must(node.Start(), s.write(s.Client), node.Wipe())
+	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.must(node.Start())
+	s.expectRevoked(east, false)
+}
