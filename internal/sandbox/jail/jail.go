@@ -78,12 +78,16 @@ type Failure struct {
 	BadAddress bool
 	// Page is zero unless that was for the page's [Protection]. The process can then be resumed with another.
 	Page uint64
+	// MayBeTheCopys says that a checking translation has crashed, where the program's own code might not have.
+	MayBeTheCopys bool
 }
 
 func (f *Failure) Error() string { return f.Reason }
 
-// Is keeps a failure that depends on the machine's speed from becoming a job's result.
-func (f *Failure) Is(target error) bool { return f.OutOfTime && target == program.ErrUnrepeatable }
+// Is keeps a failure that depends on the machine's speed, or on a translation, from becoming a job's result.
+func (f *Failure) Is(target error) bool {
+	return (f.OutOfTime || f.MayBeTheCopys) && target == program.ErrUnrepeatable
+}
 
 func outOfTime(limit time.Duration) *Failure {
 	return &Failure{Reason: fmt.Sprintf("one step took more than its %v, and may never end; if it is only slow, raise --step-limit", limit), OutOfTime: true}

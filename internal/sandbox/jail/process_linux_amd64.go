@@ -163,7 +163,7 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 	case signal == unix.SIGBUS && info.code == noMemoryForPage:
 		return 0, unfit("the program's process got a signal", errors.New(signal.String()))
 	}
-	err := p.crash(signal, info.code != fromKernel && info.addr < setupAddr)
+	err := p.doubtCopy(p.crash(signal, info.code != fromKernel && info.addr < setupAddr))
 	if failure, ok := err.(*Failure); ok && signal == unix.SIGSEGV && info.code == pageForbids {
 		failure.Page = info.addr &^ (image.PageBytes - 1)
 	}

@@ -54,9 +54,18 @@ func (p *Process) trapped() (Stop, error) {
 	case image.Refused:
 		return 0, unsure(p.translator.Refusal(r.Rip))
 	case image.Crashed:
-		return 0, p.crash(unix.SIGSEGV, false)
+		return 0, p.doubtCopy(p.crash(unix.SIGSEGV, false))
 	}
 	return 0, nil
+}
+
+// doubtCopy marks a crash that a checking translation may have brought about.
+func (p *Process) doubtCopy(crash error) error {
+	if failure, ok := crash.(*Failure); ok && p.translator != nil && !p.translator.VouchesForCrash(p.Regs.Rip) {
+		failure.MayBeTheCopys = true
+		failure.Reason += ", in an instruction that the check has to rewrite"
+	}
+	return crash
 }
 
 // OwnTime returns the processor time that the process has used, or more. It leaves out its parent's.

@@ -1,6 +1,7 @@
 package image
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 //   - A test of a flag that the manuals leave undefined. The copies keep track of those, and of the x87's (x87codes.go).
 //   - A use of the usual translator's memory. This translator lies elsewhere, so that faults.
 //   - Code in writable memory, other than a trampoline's. An instruction that overwrites itself goes on until the next interrupt, but its copy does not notice.
+//   - A crash in an instruction that is not the program's own, byte for byte.
 
 // checkingAddr is between the heap and the stack. A program that touches it crashes on every worker.
 const checkingAddr = heapAddr + 8*maxMemoryBytes
@@ -282,6 +284,21 @@ func (r *run) storeFlags() {
 		}
 	}
 	r.defined, r.undefined = 0, 0
+}
+
+// VouchesForCrash reports whether a crash at this address is the program's own, for all that a checking translation can tell.
+//
+// A crash ends the check, so one that only the copy has would hide all that the program does afterwards. Therefore it is believed
+// only of the program's own instruction, or of a copy that has the very same bytes and does not depend on its address.
+func (t *Translator) VouchesForCrash(addr uint64) bool {
+	if !t.isChecking() || !t.img.Translation.Holds(addr, 1) {
+		return true
+	}
+	origin := t.Origin(addr)
+	code, _ := t.codeFrom(origin)
+	i := instructionAt(origin, code)
+	_, relative := i.relativeOperand()
+	return i.length > 0 && i.flow() == toNext && !relative && bytes.HasPrefix(t.memory[addr-t.base:], code[:i.length])
 }
 
 // DefineFlags is for a parent that has set the process's flags itself.

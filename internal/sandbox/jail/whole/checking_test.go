@@ -46,6 +46,27 @@ func TestACheckedStepStopsAtAllThatMayDifferBetweenMachines(t *testing.T) {
 	}
 }
 
+// A copy that crashed where its original does not would end the check early, and seem to have passed it.
+func TestACheckedCrashIsBelievedOnlyOfTheProgramsOwnInstruction(t *testing.T) {
+	t.Parallel()
+	named := compileThreaded(t, "testdata/hides.c")
+	for deed, believed := range map[string]bool{
+		"bad call": false, "bad return": false, "bad table": false, "bad constant": false,
+		"null": true, "null function": true, "wild function": true, "division": true, "illegal": true,
+	} {
+		for _, p := range []*Program{withAutomaticSteps(named, quickPace), named} {
+			job := newJob(chunk.Map{}, deed)
+			plain := finish(start(t, p, job))
+			job = newJob(chunk.Map{}, deed)
+			job.Checking = true
+			checked := finish(start(t, p, job))
+			if plain == nil || errors.Is(plain, program.ErrUnrepeatable) || checked == nil || errors.Is(checked, program.ErrUnrepeatable) == believed {
+				t.Errorf("%s: got %v, and %v when it is checked", deed, plain, checked)
+			}
+		}
+	}
+}
+
 func TestAProgramCannotChangeItsTranslation(t *testing.T) {
 	p := withAutomaticSteps(compileThreaded(t, "testdata/hides.c"), quickPace)
 	if err := finish(start(t, p, newJob(chunk.Map{}, "change"))); err == nil || !strings.Contains(err.Error(), "segmentation fault") {

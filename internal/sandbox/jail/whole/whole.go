@@ -223,6 +223,9 @@ func (m *instance) resumeOnce() (jail.Stop, error) {
 			return stop, err
 		}
 		if isVariable, refusal := m.kernel.ReadsVariable(failure.Page); !isVariable || refusal != nil {
+			if failure.MayBeTheCopys {
+				return stop, err
+			}
 			return stop, cmp.Or(refusal, m.kernel.ExplainCrash(m.process.Regs.Rsp), err)
 		}
 	}

@@ -45,6 +45,15 @@ int main(int argc, char **argv) {
 	DEED("alignment", SEEK("0x9d") "lea 2f(%%rip), %%rcx; mov %%rcx, " RESUME "; mov %%rsp, " STACK_POINTER ";"
 	                  ".irp r, r15, r14, r13, r12, r11, r10, r9, r8, rdi, rsi, rbp, rbx, rdx, rcx, rax; push %%\\r; .endr;"
 	                  "push $0x40202; jmp *%%rax; 2: mov 1(%%rsp), %%eax");
+	DEED("bad call", "xor %%esp, %%esp; call advance");
+	DEED("bad return", "xor %%esp, %%esp; ret");
+	DEED("bad table", "xor %%eax, %%eax; jmp *(%%rax)");
+	DEED("bad constant", "movb $0, advance(%%rip)");
+	DEED("null", "xor %%eax, %%eax; mov (%%rax), %%eax");
+	DEED("null function", "xor %%eax, %%eax; call *%%rax");
+	DEED("wild function", "movabs $0x4141414141414141, %%rax; call *%%rax");
+	DEED("division", "xor %%ecx, %%ecx; div %%ecx");
+	DEED("illegal", "ud2");
 	DEED("shift", "mov $32, %%ecx; imul %%eax, %%eax; shl %%cl, %%rax; setz %%al");
 	DEED("sar", "mov $40, %%eax; sar $3, %%rax; setle %%al");
 	DEED("shr", "mov $40, %%eax; shr $3, %%rax; setle %%al");
