@@ -1,8 +1,8 @@
-# A step function with a value outside its state gets honest workers suspected
+# A step function with a value outside its state got honest workers suspected
 
 Ids: break-ledger3-3
 
-State: open
+State: fixed
 
 Found by: an independent tester of the last fixes to the ledger, on e194e56
 
@@ -14,21 +14,29 @@ Jobs of 200 steps end after a few runs, with the advice to look for a static.
 
 ## Cause
 
-By reading: a sampled check needs states that the worker rebuilds from a checkpoint, without that value. They do not match its root, so `Reply` in `internal/protocol/trace` says that it has no answer.
-It gives no excuse, so that counts as silence, and not toward the trusted replay that would blame the program and take the suspicion back.
+A sampled check needs states that the worker rebuilds from a checkpoint, without that value. They do not match its root, so `Reply` in `internal/protocol/trace` said that it had no answer.
+It gave no excuse, so that counted as silence, and not toward the trusted replay that would blame the program and take the suspicion back.
 
 ## Fix
 
-None was tried. A lead is to give an excuse when rebuilt states do not match.
+The worker now gives an excuse if states that it has rebuilt do not match, or if the program fails while it rebuilds them. So two parties bring about a trusted replay. If that has the same excuse, the job ends
+with it, and the suspicion is taken back.
+
+An executable that hides a random draw has the same effect, but its replay often passes by chance. So suspicion for a missing answer is also taken back in a job that is [unsure](break-steps-4-executable-suspends-owners.md).
+
+A program that misbehaves only in some runs can still earn workers suspicion in jobs where the referee never sees it do so. That is what any timeout earns, and it fades.
 
 ## Test
 
-`check/bugs/break-ledger3-3.sh` is expected to fail. It passes with a program that keeps nothing outside its state.
+`TestAWorkerThatCannotRebuildAStateSaysSo` in `internal/protocol/trace`, and `TestAWorkerThatCannotRepeatSuchAJobKeepsNoSuspicion` in `internal/protocol/ledger`. Each fails without its half.
+
+The tester's script (`check/bugs/break-ledger3-3.sh` at 00d50ebd) prints `ok`. Its 300 jobs took 2.2 s, the 13 that failed said `look for a static or a SAVE`, and every worker ended with a suspicion of 0.
+With the script of break-steps-4, the four workers ended with 15 to 30 before the second half. In two runs after it, seven ended below 2, and one with 6.4.
 
 ## Cost
 
-None.
+Two workers with damaged trace files can cause a trusted replay, within the limit on those. A hostile worker could always give that excuse.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

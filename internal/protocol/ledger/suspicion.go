@@ -60,7 +60,7 @@ func (t *tx) credit(job *ledgerpb.Job) {
 		case a.Released:
 		case a.State == failed && (!Agreed(job) || unfinishable(job) != nil): // nothing shows that any machine could have finished
 			t.repay(a, reputation.ForGivingBack)
-		case a.Unanswerable && !Agreed(job) && unfinishable(job) != nil:
+		case a.Unanswerable && !Agreed(job) && unfinishable(job) != nil, a.Silent && unsure(job):
 			t.repay(a, reputation.ForTimeout)
 		case !Agreed(job), refuted(a):
 		case a.State == failed:

@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // gambler is the toy with a hidden draw, as the referee has it. Runs that drew otherwise look like lies.
@@ -79,4 +80,19 @@ func TestColludersWhoLieWhereTheCheckStopsAreStillRecalledAndDoubted(t *testing.
 	if job := y.gamble(a, b); job.Result != nil || !y.Needs(job).Replay {
 		t.Error("their word is still enough:", Describe(job))
 	}
+}
+
+func TestAWorkerThatCannotRepeatSuchAJobKeepsNoSuspicion(t *testing.T) {
+	y := newYard(t)
+	y.Program = gambler{}
+	a, north, south := y.join("ada", "a", unlucky), y.join("north", "n", truthful), y.join("south", "s", truthful)
+	job := y.open(nil, AsExecutable(Spec(Lasting, 1, 70), nearBound, 70))
+	first := y.give(job, a)
+	y.give(job, north)
+	y.commit(job)
+	y.do(&ledgerpb.Answered{Attempt: first.Id, Serial: first.Serial, Finding: &pb.Finding{Unavailable: true, Excuse: "it gave other states"}})
+	if y.finish(y.finish(job), south); !ledger.Agreed(job) {
+		t.Fatal(Describe(job))
+	}
+	y.wantNothingAgainst(a)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"math"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -191,6 +192,18 @@ func TestAWorkerDoesNotSignStatesFromAReplayThatWentAstray(t *testing.T) {
 		ask := &pb.Ask{Root: r.root, Question: question(step, 15, 15)}
 		if answer, _, err := Honest(shaky{}).Reply(t.Context(), r.job, ask, r.traceFile); err != nil || !answer.Unavailable {
 			t.Errorf("with fingerprints of %d bytes it answered: %v", fingerprintBytes, err)
+		}
+	}
+}
+
+// Without an excuse, a program that does this on every machine would go from worker to worker.
+func TestAWorkerThatCannotRebuildAStateSaysSo(t *testing.T) {
+	r := newRun(t, laidOut(1000, 10, 4))
+	g := layoutOf(r.job)
+	for _, q := range []*pb.Question{question(step, 505, 505), question(delivery, 0, g.steps, g.Stretch(25), g.Ending())} {
+		answer, _, _ := Honest(shaky{}).Reply(t.Context(), r.job, &pb.Ask{Root: r.root, Question: q}, r.traceFile)
+		if !answer.Unavailable || !strings.Contains(answer.Excuse, "a static or a SAVE") {
+			t.Errorf("to %v it answers %.99v", q, answer)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-var errCannotReproduce = errors.New("the replay differs from the trace")
+var errCannotReproduce = errors.New("steps that it took again gave other states: look for a static or a SAVE that is outside the program's state")
 
 // A replay rebuilds the states of a finished trace, going forward only. It steps
 // with the sums on the trace file, so it need not add in the same order again.

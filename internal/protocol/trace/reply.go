@@ -3,6 +3,7 @@ package trace
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,14 +15,21 @@ func (h honest) Reply(ctx context.Context, job Job, ask *pb.Ask, traceFile File)
 	answer := &pb.Answer{Attempt: ask.GetAttempt(), Serial: ask.GetSerial()}
 	states, err := h.compose(ctx, job, ask.GetQuestion(), traceFile, answer)
 	if err == nil {
-		_, err = Check(job.Task.Spec, ask, answer, states)
+		if _, err = Check(job.Task.Spec, ask, answer, states); errors.Is(err, ErrBadProof) && len(states) > 0 {
+			err = errCannotReproduce
+		}
 	}
 	switch {
 	case ctx.Err() != nil:
 		return nil, nil, ctx.Err()
 	case err != nil:
 		// Having no answer costs a little suspicion. A wrong one would be a fault.
-		return &pb.Answer{Attempt: answer.Attempt, Serial: answer.Serial, Unavailable: true}, nil, nil
+		none := &pb.Answer{Attempt: answer.Attempt, Serial: answer.Serial, Unavailable: true}
+		// If that is the program's doing, every other run will meet it too. A trusted replay decides.
+		if errors.Is(err, errCannotReproduce) || errors.Is(err, ErrProgram) {
+			none.Excuse = strings.ToValidUTF8(err.Error(), "?")
+		}
+		return none, nil, nil
 	}
 	return answer, states, nil
 }
