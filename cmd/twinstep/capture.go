@@ -56,8 +56,6 @@ type capturing struct {
 	withheld, withheldSettings []string
 	// tookInput says that our own standard input has been read.
 	tookInput bool
-	// knowsJobs says that all jobs are given files as the trial is, and that one which needs more gets a trial of its own.
-	knowsJobs bool
 }
 
 func (c *capturing) addFlags(command *cobra.Command) {
@@ -356,9 +354,6 @@ func (c *executableCheck) captureOnce(ctx context.Context, patience time.Duratio
 		}
 	}
 	seen, err := whole.Capture(ctx, c.recorder, newJob, roomy.MemoryBytes, patience, tick)
-	if err == nil && (!c.knowsJobs || len(c.paths) > 0) {
-		err = whole.TimeTrial{Recorder: c.recorder, Seen: seen, NewJob: newJob, MemoryBytes: roomy.MemoryBytes, Tick: tick, ForAnyJob: !c.knowsJobs}.Run(ctx)
-	}
 	if _, isRefusal := errors.AsType[*home.Refusal](err); err != nil && !isRefusal && ctx.Err() == nil {
 		err = cli.Exit(fmt.Errorf("in its trial in the jail, %w", err), cli.ExitFailed,
 			"If it needs a variable of your environment, such as HOME, name that with --env. docs/port-your-model.md has the other reasons, and what to do.")
@@ -502,6 +497,9 @@ func (c *executableCheck) announce() {
 	c.withheld, c.withheldSettings = c.withheldVariables()
 	c.warnOfVariables()
 	c.say("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.limits.memoryMiB, c.limits.diskMiB)
+	if c.seen.Doubt != nil {
+		c.say("Warning: %s.", tree.Explain(c.seen.Doubt, "so a job runs twice, with either as the newer, and fails if its outputs differ"))
+	}
 	if c.seen.Exited && len(c.seen.Scratch) > 0 {
 		c.say("Warning: it leaves files in /tmp, which are not outputs and are lost when the job ends: %.500s.", strings.Join(c.seen.Scratch, ", "))
 	}

@@ -115,7 +115,7 @@ what is in the way, and the members of earlier commands, move into a hidden fold
 		},
 	}
 	e.say, e.takesAdvice, e.lenient, e.maxInputBytes = terminal.Note, true, true, maxFolderInputBytes
-	e.limits.temporary, e.knowsJobs = true, true
+	e.limits.temporary = true
 	e.addFlags(e.cobra)
 	flags := e.cobra.Flags()
 	flags.SetInterspersed(false) // the command's own flags are not ours, even with no "--"

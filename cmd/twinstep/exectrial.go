@@ -68,6 +68,13 @@ func (e *execution) declare() error {
 	if err := cmp.Or(e.checkJob(), e.noteTheRest()); err != nil {
 		return err
 	}
+	for _, flag := range e.paths {
+		f := batchfile.ParseFile(flag)
+		if info, err := os.Stat(f.Path); err == nil && !info.IsDir() {
+			f.Name = cmp.Or(f.Name, filepath.Base(f.Path))
+		}
+		e.noteGiven(filepath.Join(e.recorder.Folder, f.Name), f.Path)
+	}
 	if e.announce(); e.input+e.inputFile != "" {
 		terminal.Note("Its standard input is sent too.")
 	}
@@ -105,6 +112,18 @@ func (e *execution) findDirectories(name, given string) error {
 		err = e.findDirectories(filepath.Join(name, inside[i].Name()), given+"/"+inside[i].Name())
 	}
 	return err
+}
+
+// noteGiven follows the last new entry, since any of those may be a file that some member replaces.
+func (e *execution) noteGiven(name, given string) {
+	if info, err := os.Stat(given); err == nil && !info.IsDir() {
+		e.recorder.NoteGiven(name, info)
+		return
+	}
+	inside, _ := os.ReadDir(given)
+	for _, entry := range inside {
+		e.noteGiven(filepath.Join(name, entry.Name()), given+"/"+entry.Name())
+	}
 }
 
 // provideFor gives each member its own version of the files that one member has asked for: if member 1 reads

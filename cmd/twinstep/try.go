@@ -80,7 +80,7 @@ func (c *executableCheck) fit(ctx context.Context) (*whole.Trial, error) {
 	}
 	defer c.warnOfChance(t)
 	if c.limits.function == "" {
-		c.limits.captured.Pace, c.limits.expectedSteps = t.Pace, t.StepsTaken
+		c.limits.captured.Pace, c.limits.expectedSteps = t.Pace, c.runs()*t.StepsTaken
 		if !c.given("step-limit") {
 			c.limits.step = t.StepLimit(uint64(c.limits.memoryMiB) << 20)
 		}
@@ -90,9 +90,17 @@ func (c *executableCheck) fit(ctx context.Context) (*whole.Trial, error) {
 	if c.takesAdvice && !c.given("every") {
 		c.limits.every = t.Every()
 	}
-	c.limits.expectedSteps = t.Steps(c.limits.every)
+	c.limits.expectedSteps = c.runs() * t.Steps(c.limits.every)
 	c.warn(t)
 	return t, nil
+}
+
+// runs returns how often the job of the trial runs its program.
+func (c *executableCheck) runs() uint64 {
+	if c.seen != nil && c.seen.Doubt != nil {
+		return 2
+	}
+	return 1
 }
 
 // examine fits the program, and checks it.
@@ -108,7 +116,7 @@ func (c *executableCheck) examine(ctx context.Context) error {
 	defer release()
 	steps, isShort := uint64(trace.DefaultBound), c.seen.Exited
 	if c.limits.function != "" {
-		steps = t.Steps(c.limits.every)
+		steps = c.runs() * t.Steps(c.limits.every)
 		isShort = t.Exited && time.Duration(steps)*t.Commitment < c.patience
 	}
 	if isShort {
@@ -171,7 +179,7 @@ func (c *executableCheck) advise(t *whole.Trial) {
 func (c *executableCheck) warn(t *whole.Trial) {
 	every := c.limits.every
 	if t.Exited {
-		c.say(`With --every %d, this job has "steps": %d.`, every, t.Steps(every))
+		c.say(`With --every %d, this job has "steps": %d.`, every, c.runs()*t.Steps(every))
 	} else {
 		c.say(`With --every %d, a job's "steps" are its number of calls divided by %[1]d, rounded up.`, every)
 	}

@@ -19,7 +19,7 @@ The rule of times-1 passed over the lab's `.py` files and directories, since Pyt
 
 ## Fix
 
-If the lab's own code can ask for a time ([times-2](times-2-only-a-later-member-compares.md)), its `.py` files and the directories below its folder count, and so does a rename. An installed library that does the same remains under times-2.
+If the lab's own code can ask for a time ([times-2](times-2-only-a-later-member-compares.md)), its `.py` files and the directories below its folder count, and so does a rename. Since the last fix of times-2 they count for every model, and bring a second run in place of a refusal.
 
 ## Test
 

@@ -1,7 +1,7 @@
 # The lab's own code compares times, and is not recognised as able to
 
 Ids: break-client3-3
-State: open
+State: fixed
 Found by: an independent tester of the last fixes to the lab's commands, on 68ac7950
 
 ## How it showed
@@ -16,21 +16,21 @@ ace4183 gave member 2 its own answer in all five. With `libl.so` in the folder, 
 
 ## Cause
 
-`home/asks.go` looks for the means to ask in the executable, in a library of the folder whose name ends in `.so`, and for some words in Python. Otherwise the trial of the first member decides.
+`home/asks.go` looked for the means to ask in the executable, in a library of the folder whose name ends in `.so`, and for some words in Python. Otherwise the trial of the first member decided.
 
 ## Fix
 
-None has been built. To count every library outside the system's directories would close the first, but would also count copies of libgfortran and all of a conda environment, and so refuse plain models.
-A static Fortran executable holds `stat` whether or not the lab's code calls it. It is part of what is left of times-2, and the same `touch` avoids it.
+A wider guess was considered, and not built. To count every library outside the system's directories would also count copies of libgfortran and all of a conda environment, and so refuse plain models.
+The guess is deleted. A job that has seen both times [runs with both orders](times-2-only-a-later-member-compares.md#fix), whoever's code has asked.
 
 ## Test
 
-`check/bugs/break-client3-3.sh` has the first case, and is expected to fail.
+The script `times_both_ways` has a library with a version in its name. Without the fix: `got exit status 0, want exit status 3`. The tester's script prints `ok: it was refused`.
 
 ## Cost
 
-None.
+That of times-2.
 
 ## Attempt to break it
 
-There is no fix to attack.
+Not yet made.

@@ -34,7 +34,7 @@ it has two more passes, in which every two files change places. A member of `exe
 `fstat` counts only if some two passes have differed, since glibc calls it for every file. A module of Python is not taken for a cache.
 An earlier output that a job takes from the cluster never counts as replacing. At first it did, and a night that read its own saved outputs failed until it was cured
 (`TestLastNightsOutputDoesNotCountAsReplacingItsCopyInTheFolder`).
-What the trial cannot show is [times-2](times-2-only-a-later-member-compares.md). Since its fix, a trial clears nothing if the lab's own code can ask for a time.
+What the trial cannot show is [times-2](times-2-only-a-later-member-compares.md). Its fix has replaced these trials, and their costs below, with a second run of each job that is in doubt.
 
 ## Test
 

@@ -1,7 +1,7 @@
 # A member uses the lab's cache, if the trial asked for the same times and did not compare them
 
 Ids: times-2
-State: open, but fixed where the lab's own code is seen to be able to compare
+State: fixed
 Found by: the developer who fixed times-1, looking for what that fix cannot see
 
 ## How it showed
@@ -16,31 +16,39 @@ So may one whose two choices are alike only in the trial, though it must then re
 
 ## Fix
 
-The first attempt was the fix of [times-1](times-1-given-cache-seems-fresh.md). A kernel cannot see a comparison, so to be sure, every such member would have to run to its end in both orders.
+Two attempts came first. [times-1](times-1-given-cache-seems-fresh.md) repeated the trial with its files in opposite orders. The second cleared nothing if the lab's own code imported `stat`, or
+held words such as `st_mtime`. That guess failed both ways. It missed installed libraries, calls by number and the code of [break-client3-3](break-client3-3-own-code-that-is-not-recognised.md). And it refused
+Fortran with `-static-libgfortran`, C that takes sizes from `fstat`, static C++ with `std::filesystem::exists`, Perl that only opens its namelist, and Python with an unused `getmtime`. Both are deleted.
 
-But code that has no means to ask for a time compares none, in any member. So a trial now clears nothing if the lab's own code has those means (`home/asks.go`), and the job fails by name:
+Now each job decides for itself (`home/doubt.go`, `whole/times.go`):
 
-- An executable other than Python, or a `.so` in the folder, has them if it imports `stat`, one of its relatives, or Fortran's `STAT`. With `fstat`, open files count too.
-- A static executable has them, unless it is Fortran without `STAT`.
-- Python has them if one of the lab's files that travel holds `st_mtime`, `getmtime` or the like.
+1. The kernel notes every time that a job learns, by name, by `fstat` or through a rename.
+2. If a replacing file was no newer than one of the lab's, the job's exit is not its end. It starts again, with all its given files later by one amount, so that they keep their own order.
+3. It fails by name unless the second run exits with the same names and contents. The result has the first run's order in time.
 
-## What is left
+So an accepted output is the model's answer both after `cp -p` and after `cp`. The second run is part of the job's trace. Both workers commit to it, the referee can judge it, and `submit` and the
+clients get it as `exec` does. Its steps fall as the first run's did, so a model that prints the time prints the same.
 
-The trial still decides for installed libraries, for code that `--file` or `-c` gives, for a system call made by number, for `fstat` in a static executable, and for the code of break-client3-3. A comparison there that matters only to a later
-member is missed. Python asks by name in every `os.path.exists`, so to clear nothing would refuse most Python models whose members' files are older than any other that they test.
+Not counted: the times of installed software, and of the directories that hold the command's folder, which change with every run.
+
+A twin: a later member's file passed for the lab's own by its size and second, if the program had an entry for that one but no digest. `exec` now takes the digest.
 
 ## Test
 
-The script `times_own_code` has the first case, which exited 0 without the fix. `check/bugs/times-2.sh` is now that case with the call made by number, and is expected to fail.
+The script `times_both_ways`. Without the fix: `got exit status 0, want exit status 3`. `TestASecondRunHasTheSameStatesHoweverTheyAreReached` restores and rebuilds the states around the first exit.
+By hand, Python with NumPy, a replaced `params.py`, `copy2` and an unused `getmtime`, and Fortran with `-static-libgfortran`, ran twice and were accepted. Both printed the date and their elapsed time.
 
 ## Cost
 
-A model with such code is refused, until the lab touches its members' files, if it asks by name about an older replacing file and a newer one of the lab's. That is so even if it wants only their
-sizes, and for interpreters such as Perl and R, whose executables import `stat`. The files must be newer by a whole second. Plain Fortran and Python are not affected, unless the Fortran is linked with `-static-libgfortran`.
-If the executable imports `fstat`, it is enough to open both files. An independent tester saw these refused: that Fortran, C that takes sizes from `fstat`, static C++ with `std::filesystem::exists`,
-a Perl script that only opens its namelist, and Python with an unused `getmtime`. For the last two, the newer file was the script itself. Programs have one more field, within this round's format.
+- **A job in doubt takes twice the time and twice the steps.** glibc calls `fstat` on every file, so it is enough to read an older replacing file and a newer file of the lab's, such as the script.
+  `exec` and `program add` warn if their trial does. To `touch` the members' files ends it. A job's own bound on `"steps"` must allow for both runs.
+- A long model that does compare is refused after its two runs, and no longer at its trial.
+- A model that prints or stores a given file's time is refused. So is one that compares it with the clock or its own outputs, if the second run has moved it past those.
+- A trial no longer runs up to four more times. The commitment's format is 6.
 
 ## Attempt to break it
 
-An independent tester, on 68ac7950, ran the case with the comparison in eight kinds of the lab's own code. Three were refused, and five gave the wrong answer: [break-client3-3](break-client3-3-own-code-that-is-not-recognised.md).
-Of models that compare no times, dynamic and static Fortran, dynamic C++, `sh` and `bash` still ran. Five that ran at ace4183 were refused, and are now under the cost.
+Of the guess by imports: an independent tester, on 68ac7950, ran the case with the comparison in eight kinds of the lab's own code. Three were refused, and five gave the wrong answer: [break-client3-3](break-client3-3-own-code-that-is-not-recognised.md).
+Of models that compare no times, dynamic and static Fortran, dynamic C++, `sh` and `bash` still ran. Five that ran at ace4183 were refused, and are named under the fix.
+
+The second fix: Not yet made.

@@ -74,11 +74,7 @@ func (f *Folder) touch(e *entry) {
 
 // SetTime gives a file or a directory another time. An input then counts as changed.
 func (f *Folder) SetTime(name string, time int64) error {
-	label := uint64(time)
-	if f.Untimed {
-		label = 0
-	}
-	return f.relabel(name, label, func(e *entry) { e.time, e.status.Time = time, 0 })
+	return f.relabel(name, uint64(time), func(e *entry) { e.time, e.status.Time = time, 0 })
 }
 
 // SetID gives a file or a directory a number that it keeps when it is changed or renamed. An input then counts as changed.
@@ -107,11 +103,7 @@ func (e *entry) statusIn(mount uint64) Status {
 
 // SetStatus is like [Folder.SetID]. A change to the contents clears the time.
 func (f *Folder) SetStatus(name string, s Status) error {
-	label := uint64(s.Mode) << 32
-	if !f.Untimed {
-		label ^= uint64(s.Time)
-	}
-	return f.relabel(name, label, func(e *entry) { e.status = s })
+	return f.relabel(name, uint64(s.Mode)<<32^uint64(s.Time), func(e *entry) { e.status = s })
 }
 
 func (f *Folder) relabel(name string, label uint64, change func(*entry)) error {

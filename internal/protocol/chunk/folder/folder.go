@@ -68,8 +68,6 @@ type Mount struct {
 type Folder struct {
 	// Clock, if set, is asked for the time of each change.
 	Clock func() int64
-	// Untimed keeps the times that are set out of the fingerprint. It is for trials that are compared with each other, and for no job.
-	Untimed bool
 
 	store    chunk.Store
 	mounts   []mounted // the one that takes precedence first

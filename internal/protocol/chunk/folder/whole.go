@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"maps"
@@ -78,11 +79,39 @@ func Read(_ string, _ uint64, contents io.Reader) error {
 // EachOutput visits the job's outputs, in the order of their names.
 func (f *Folder) EachOutput(visit Visitor) error { return f.own.eachFile(f.maxBytes, visit) }
 
+func (f *Folder) outputs() ([]*entry, error) {
+	entries, err := f.own.all()
+	return slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return e.kind != file || isScratch(e.name) }), err
+}
+
+// DescribeOutputs returns a digest of their names and contents, and their [Folder.Ranks] in the order of their names. It reads none of them.
+func (f *Folder) DescribeOutputs() (digest, order []byte, err error) {
+	entries, err := f.outputs()
+	ranks, _ := f.Ranks() // it needs the same chunks
+	hash := sha256.New()
+	for _, e := range entries {
+		ref, _ := e.contents.Save(false) // this stores nothing, so it cannot fail
+		hash.Write(ref.Append(fmt.Appendf(nil, "%q ", e.name)))
+		order = binary.AppendUvarint(order, uint64(ranks[e.name]))
+	}
+	return hash.Sum(nil), order, err
+}
+
+// Reorder gives the outputs times that have an order from [Folder.DescribeOutputs], which may be hostile.
+func (f *Folder) Reorder(order []byte) error {
+	entries, err := f.outputs()
+	for i := 0; i < len(entries) && err == nil; i++ {
+		rank, n := binary.Uvarint(order)
+		order, err = order[max(n, 0):], f.SetTime(entries[i].name, int64(rank))
+	}
+	return err
+}
+
 // Ranks numbers the job's outputs from 1, in the order in which they were last changed. Those with no time are left out.
 // An output keeps this order for a job that goes on from its newest restart file. It does not keep the times, which are not real.
 func (f *Folder) Ranks() (map[string]int64, error) {
-	entries, err := f.own.all()
-	entries = slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return e.kind != file || isScratch(e.name) || e.time == 0 })
+	entries, err := f.outputs()
+	entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.time == 0 })
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.time, b.time) })
 	ranks, rank := map[string]int64{}, int64(0)
 	for i, e := range entries {

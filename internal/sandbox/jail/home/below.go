@@ -14,7 +14,7 @@ import (
 func knownMark(dir string) string            { return dir + "//" }
 func countMark(dir string, count int) string { return knownMark(dir) + strconv.Itoa(count) }
 
-// NoteBelow fills in [Tree.Below] and [TimeTrials.Stamps], from the top down, for as long as there is room.
+// NoteBelow fills in [Tree.Below] and [Tree.Stamps], from the top down, for as long as there is room.
 func (r *Recorder) NoteBelow() {
 	const maxBelow = 1 << 16
 	r.Below = []uint32{checksum(r.Folder)}
@@ -35,8 +35,8 @@ func (r *Recorder) NoteBelow() {
 		}
 		for _, entry := range inside {
 			name := path.Join(dirs[0], entry.Name())
-			if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && r.Entries[name] == nil && len(r.Times.Stamps) < maxBelow {
-				r.Times.Stamps = append(r.Times.Stamps, stamp(name, uint64(info.Size()), info.ModTime().UnixNano()))
+			if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && r.Entries[name] == nil && len(r.Stamps) < maxBelow {
+				r.Stamps = append(r.Stamps, stamp(name, uint64(info.Size()), info.ModTime().UnixNano()))
 			}
 			if !entry.Type().IsRegular() && r.Entries[name] == nil {
 				dirs, name = append(dirs, name), name+"/"
@@ -47,7 +47,7 @@ func (r *Recorder) NoteBelow() {
 		}
 	}
 	slices.Sort(r.Below)
-	slices.Sort(r.Times.Stamps)
+	slices.Sort(r.Stamps)
 }
 
 func (t *Tree) isBelow(text string) bool {

@@ -131,8 +131,8 @@ type Tree struct {
 	Away *Away `json:"away,omitzero"`
 	// LeavesScratch says that the trial has ended with data in /tmp or /dev/shm.
 	LeavesScratch bool `json:"leaves_scratch,omitzero"`
-	// Times says whether the order of its files' times matters.
-	Times TimeTrials `json:"times,omitzero"`
+	// Stamps has, in order, a checksum of the path, size and time of each file in the folder that has no entry.
+	Stamps []uint32 `json:"stamps,omitzero"`
 
 	recorder *Recorder // nil but in a trial
 }

@@ -270,6 +270,8 @@ func (r *Recorder) Anticipate() error {
 	return nil
 }
 
+var digits = regexp.MustCompile(`[0-9]+`)
+
 // NoteUnsent makes a job fail if it asks for something that the folder or /tmp has here, and that does not travel.
 //
 // Fortran looks at each file before it replaces it, so every member with an old output would fail. Therefore a name that

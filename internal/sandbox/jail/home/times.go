@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ func (t *Tree) TimeOf(name string, given folder.Info) (int64, Role) {
 	}
 	real, e, err := t.labsAt(name)
 	if _, unasked := err.(Unasked); unasked {
-		if _, isLabs := slices.BinarySearch(t.Times.Stamps, stamp(name, given.Size, changed)); isLabs {
+		if _, isLabs := slices.BinarySearch(t.Stamps, stamp(name, given.Size, changed)); isLabs {
 			return changed, Labs
 		}
 		return changed, Replacing
@@ -59,6 +60,16 @@ func (t *Tree) TimeOf(name string, given folder.Info) (int64, Role) {
 		return (changed/second + 1) * second, Replacing
 	}
 	return changed, Labs
+}
+
+// NoteGiven is told of a file that a job other than the trial's is given at a path. It sees to it that [Tree.TimeOf] can tell that from the lab's.
+func (r *Recorder) NoteGiven(name string, given os.FileInfo) {
+	real, err := filepath.EvalSymlinks(name)
+	if e := r.Entries[real]; err == nil && e != nil && !e.Sent && e.Digest == nil && e.Size == uint64(given.Size()) && e.Time/int64(time.Second) == given.ModTime().Unix() {
+		if labs, err := os.Stat(real); err == nil && !os.SameFile(labs, given) {
+			e.Digest = DescribeFile(real).Contents.Append(nil)
+		}
+	}
 }
 
 // A job of a batch file may be given one of the lab's files at its own path, though the trial never asked for it. That replaces nothing.

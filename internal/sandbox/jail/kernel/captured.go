@@ -259,6 +259,9 @@ func (k *Kernel) takeOver(abs string, fate contents) error {
 	if fate == removed && slices.ContainsFunc(k.Open, func(f *openFile) bool { return f.isCaptured(abs) }) {
 		fate = moved // it can still be read
 	}
+	if fate == moved { // under its new name, nothing says whose time it has
+		k.timeOf(&openFile{Kind: library, Name: []byte(abs)}, true)
+	}
 	k.moveMappings(abs, name)
 	var status folder.Status
 	if mode := k.permissionsOf(&openFile{Kind: library, Name: []byte(abs)}); mode != usualFileMode || len(k.Modes) > 0 {

@@ -315,9 +315,6 @@ func (k *Kernel) transferEach(f *openFile, write bool, vector, count uint64, off
 }
 
 func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
-	if k.Trial != nil {
-		k.Trial.Use(string(f.Name))
-	}
 	switch f.Kind {
 	case regular:
 		name, size := string(f.Name), uint64(len(to))
@@ -370,7 +367,7 @@ func (k *Kernel) writeAt(f *openFile, data []byte, offset *uint64) (err error) {
 	if err := k.mayWrite(f, *offset); err != nil || f.Kind != regular {
 		return err
 	}
-	if stream != 0 && k.Print != nil {
+	if stream != 0 && k.Print != nil && k.Again == nil {
 		k.Print(stream, *offset, data)
 	}
 	name, size := string(f.Name), uint64(len(data))
@@ -435,10 +432,7 @@ func (k *Kernel) describe(f *openFile, to uint64, byName bool) error {
 	if err != nil {
 		return err
 	}
-	changed, err := k.timeOf(f, byName)
-	if err != nil {
-		return err
-	}
+	changed := k.timeOf(f, byName)
 	s := stat{
 		Accessed: changed, Modified: changed, Changed: k.timeOfStatus(f, changed),
 		Device: uint64(f.Kind) + 1, Inode: 1, Links: 1, Mode: regularMode | 0o644, User: user, Group: user,

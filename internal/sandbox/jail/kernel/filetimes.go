@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"bytes"
 	"cmp"
 	"path"
 	"strings"
@@ -47,42 +48,42 @@ func (k *Kernel) touchParent(abs string) error {
 }
 
 // timeOf gives a device, a pipe or a file of the system the time at which the job began.
-func (k *Kernel) timeOf(f *openFile, byName bool) (timespec, error) {
-	l := home.Look{Path: []byte(k.pathOf(string(f.Name))), Time: k.Home.Began}
-	if e := k.Home.Entries[string(f.Name)]; e != nil {
-		if l.Time = e.Time; f.Kind == library {
-			l.Role = home.Labs
-		}
-	}
-	name, mayBeOwn := string(f.Name), f.Kind == regular
+func (k *Kernel) timeOf(f *openFile, byName bool) timespec {
+	abs, name, mayBeOwn := k.pathOf(string(f.Name)), string(f.Name), f.Kind == regular
 	if f.Kind == directory {
 		name, mayBeOwn = k.folderName(name)
 	}
+	changed, isLabs := k.Home.Began, f.Kind == library || f.Kind == directory
+	if e := k.Home.Entries[string(f.Name)]; e != nil {
+		changed = e.Time
+	}
 	if name == "." && k.FolderTime != 0 {
-		l.Time = k.FolderTime
+		changed = k.FolderTime
 	} else if mayBeOwn {
-		if info, err := k.Files.Stat(name); err == nil && info.Given {
-			l.Path = []byte(k.pathOf(strings.TrimPrefix(name, folder.AsGiven)))
-			l.Time, l.Role = k.Home.TimeOf(string(l.Path), info)
-			l.Mount = info.Mount
-		} else if err == nil {
-			l.Time = info.Time
-		} else if f.Kind == directory && k.Home.MayBeCompared(string(l.Path)) {
-			l.Role = home.Labs
+		labs := changed
+		if info, err := k.Files.Stat(name); err == nil {
+			changed = k.timeOfOwn(name, info)
 		}
+		isLabs = isLabs && changed == labs // a directory of the job's may lie over the lab's, and have its time
 	}
-	var err error
-	switch {
-	case l.Role == 0 || f.Kind == library && !k.Home.MayBeData(string(l.Path)):
-	case k.Trial != nil:
-		l.Time = k.Trial.Look(l)
-	case byName || k.Home.Times.Heeded: // glibc calls fstat on every file that it reads
-		if k.Looks, err = k.Home.Remember(k.Looks, l); err != nil {
-			return timespec{}, failure("%v", err)
-		}
+	if isLabs && k.Home.MayBeCompared(abs, byName) {
+		k.Looks.Add(home.Look{Path: []byte(abs), Time: changed, Role: home.Labs})
 	}
-	t := time.Unix(0, l.Time)
-	return timespec{uint64(t.Unix()), uint64(t.Nanosecond())}, nil
+	t := time.Unix(0, changed)
+	return timespec{uint64(t.Unix()), uint64(t.Nanosecond())}
+}
+
+// timeOfOwn is for what the job's folder holds.
+func (k *Kernel) timeOfOwn(name string, info folder.Info) int64 {
+	if !info.Given {
+		return info.Time
+	}
+	l := home.Look{Path: []byte(k.pathOf(strings.TrimPrefix(name, folder.AsGiven))), Mount: info.Mount}
+	if l.Time, l.Role = k.Home.TimeOf(string(l.Path), info); k.Again != nil {
+		l.Time = k.Again.TimeOf(l)
+	}
+	k.Looks.Add(l)
+	return l.Time
 }
 
 // keepTime is for a file that is about to be renamed. One that the job was given has a time that can depend on its name.
@@ -91,8 +92,39 @@ func (k *Kernel) keepTime(name string) error {
 	if err != nil || !info.Given {
 		return err
 	}
-	changed, _ := k.Home.TimeOf(k.pathOf(name), info)
-	return k.Files.SetTime(name, changed)
+	return k.Files.SetTime(name, k.timeOfOwn(name, info))
+}
+
+// A SecondRun is what a job in doubt keeps of its first.
+type SecondRun struct {
+	home.Doubt
+	// Outputs is a digest of their names and contents, and Order is theirs in time, which the result keeps.
+	Outputs, Order []byte
+	// Steps is how many it took.
+	Steps uint64
+}
+
+// Conclude follows an exit with status 0. It returns nil and no error if the job's files are its result.
+func (k *Kernel) Conclude() (*SecondRun, error) {
+	doubt := k.Looks.Doubt()
+	if doubt == nil && k.Again == nil || k.image.Experiment != "" { // an experiment is only compared with a job that has ended well
+		return nil, nil
+	}
+	outputs, order, err := k.Files.DescribeOutputs()
+	switch {
+	case err != nil:
+		return nil, err
+	case k.Again == nil:
+		return &SecondRun{Doubt: *doubt, Outputs: outputs, Order: order}, nil
+	case doubt != nil || !bytes.Equal(outputs, k.Again.Outputs): // it can be in a new doubt only if it has taken another way
+		return nil, k.HeedsTimes()
+	}
+	return nil, k.Files.Reorder(k.Again.Order)
+}
+
+// HeedsTimes is the failure of a job whose second run has not ended as the first did.
+func (k *Kernel) HeedsTimes() error {
+	return failure("%s", k.Home.Explain(&k.Again.Doubt, "and its result depends on that"))
 }
 
 // setTime answers utime, utimes and utimensat. Each has a time of access, which no file has here, before that of the change.

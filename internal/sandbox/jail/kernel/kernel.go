@@ -47,14 +47,6 @@ type Config struct {
 	Home *home.Tree
 	// Print, unless it is nil, is told of each write to "stdout" or "stderr", as stream 1 or 2. It changes no state.
 	Print func(stream int, offset uint64, data []byte)
-	// Trial is nil but while a program is being captured.
-	Trial Trial
-}
-
-// A Trial is told of each path that the program opens or reads, and says which time a file is to have.
-type Trial interface {
-	Use(path string)
-	Look(home.Look) int64
 }
 
 // A Kernel serves one process.
@@ -101,8 +93,9 @@ type tables struct {
 	// Made counts the files and directories that it has made. FolderTime is when it last changed a name at the top of its folder.
 	Made       uint64 `json:",omitempty"`
 	FolderTime int64  `json:",omitempty"`
-	// Looks are what [home.Tree.Remember] has kept.
-	Looks []home.Look `json:",omitempty"`
+	// Looks decide whether the job runs twice. Again is set in the second run.
+	Looks home.Looks `json:",omitempty"`
+	Again *SecondRun `json:",omitempty"`
 
 	EpollSets uint64 `json:",omitempty"` // how many there have been
 

@@ -194,9 +194,6 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 	if n, ok := descriptorAt(abs); ok {
 		return k.reopen(abs, n, flags)
 	}
-	if k.Trial != nil {
-		k.Trial.Use(abs)
-	}
 	if flags&noFollow != 0 && k.endsInLink(from, addr) {
 		return 0, tooManyLinks
 	}
@@ -505,14 +502,7 @@ func (k *Kernel) renameFile(abs, newAbs string) (err error) {
 	if f, err := k.find(newAbs); err == nil && f.Kind == directory {
 		return isDirectory
 	}
-	if f, err := k.find(abs); err == nil && k.Home.Times.Asks { // under its new name, nothing says whose time it has
-		if _, err := k.timeOf(f, true); err != nil {
-			return err
-		}
-	}
-	if err = k.takeOver(abs, moved); err == nil {
-		err = k.keepTime(name)
-	}
+	err = k.takeOver(abs, moved)
 	if err == nil {
 		err = k.takeOver(newAbs, removed)
 	}
@@ -532,7 +522,7 @@ func (k *Kernel) unlink(name string) error {
 
 // move renames a file, and takes its inode and its descriptors with it.
 func (k *Kernel) move(name, newName string) error {
-	if err := cmp.Or(k.needTail(name, maxOffset), k.Files.SetID(name, k.inodeOf(name)), k.Files.Rename(name, newName)); err != nil {
+	if err := cmp.Or(k.keepTime(name), k.needTail(name, maxOffset), k.Files.SetID(name, k.inodeOf(name)), k.Files.Rename(name, newName)); err != nil {
 		return err
 	}
 	k.moveMappings(newName, "")

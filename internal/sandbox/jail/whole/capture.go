@@ -24,8 +24,8 @@ type Captured struct {
 	Written, Scratch []string
 	// ReadInput says that it has read its standard input.
 	ReadInput bool
-
-	looks map[string]home.Look
+	// Doubt is set if a job that does the same will run twice.
+	Doubt *home.Doubt
 }
 
 // Capture runs a job in the jail, to its exit or for this long, while r answers its questions about files
@@ -41,7 +41,7 @@ func Capture(ctx context.Context, r *home.Recorder, newJob func() (program.Job, 
 			return nil, err
 		}
 		r.Changed = false
-		c, err := capturePass(ctx, r, job, memoryBytes, patience, tick, newWatch(nil))
+		c, err := capturePass(ctx, r, job, memoryBytes, patience, tick)
 		_, refused := errors.AsType[*home.Refusal](err)
 		// A long job that has reached its end has asked for all that it needs, and is not worth running twice.
 		const long = time.Minute
@@ -51,7 +51,7 @@ func Capture(ctx context.Context, r *home.Recorder, newJob func() (program.Job, 
 	}
 }
 
-func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryBytes uint64, patience time.Duration, tick func(time.Duration), w *watch) (*Captured, error) {
+func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryBytes uint64, patience time.Duration, tick func(time.Duration)) (*Captured, error) {
 	defer r.EndPass()
 	p := &Program{build: &Build{Files: r.Code(), Home: r.Tree}}
 	var err error
@@ -67,17 +67,16 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 		return nil, err
 	}
 	defer m.Close()
-	m.kernel.Trial = w
 	if err := m.process.SetFloats(m.Floats); err != nil {
 		return nil, err
 	}
 
 	// A pass that will be repeated ends early, once its start-up seems over.
 	const slice, quiet, startUp = 100 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second
-	c, began := &Captured{looks: w.looks}, time.Now()
+	c, began := new(Captured), time.Now()
 	for known, learned := 0, time.Duration(0); !c.Exited; {
 		m.process.Allow(slice)
-		err := m.answerCalls(c, w)
+		err := m.answerCalls(c)
 		c.ReadInput = m.kernel.ReadInput
 		if exit, ok := errors.AsType[*kernel.Exit](err); ok && exit.Status == 0 {
 			c.Exited = true
@@ -93,7 +92,7 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 		tick(c.Took)
 	}
 	c.MemoryBytes = m.neededMemory()
-	c.Scratch = m.kernel.LeftInScratch()
+	c.Scratch, c.Doubt = m.kernel.LeftInScratch(), m.kernel.Looks.Doubt()
 	return c, errors.Join(ctx.Err(), job.Files.EachOutput(func(name string, _ uint64, _ io.Reader) error {
 		c.Written = append(c.Written, name)
 		return nil
@@ -101,7 +100,7 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 }
 
 // answerCalls runs the process until it ends, fails or has used the time that it was allowed.
-func (m *instance) answerCalls(c *Captured, w *watch) error {
+func (m *instance) answerCalls(c *Captured) error {
 	for {
 		stop, err := m.resumeOnce()
 		if err != nil {
@@ -114,6 +113,5 @@ func (m *instance) answerCalls(c *Captured, w *watch) error {
 			return err
 		}
 		c.DiskBytes = max(c.DiskBytes, m.job.Files.UsedBytes())
-		w.noteFiles(m.job.Files.Fingerprint())
 	}
 }

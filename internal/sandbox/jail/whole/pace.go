@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"strings"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 )
 
 // This file makes the steps of a build that names no function. A step has a budget, which follows
@@ -118,8 +120,9 @@ type progress struct {
 
 // An origin is the last state that an instance can rebuild.
 type origin struct {
-	// state is nil for state 0, for which files has the folder's.
-	state, files []byte
+	// state is nil for the start of a run. If that is the second, again is what the first has left.
+	state []byte
+	again *kernel.SecondRun
 }
 
 // runPaced takes the step after the header's state.
@@ -148,7 +151,7 @@ var errTooLong = errors.New("the step took too long to be sure of its state")
 func (m *instance) attempt() error {
 	pace := m.build.Pace
 	m.stepBegan = m.Elapsed
-	budget := pace.budget(m.Steps, m.stateBytes())
+	budget := pace.budget(m.runSteps(), m.stateBytes())
 	patience := pace.patience(budget, m.image.MemoryBytes)
 	weight, instructions := pace.instructions(budget), mostInstructionsPerNanosecond*patience.Nanoseconds()
 	counted := m.Counted || len(pace.Meters) == 0
@@ -161,7 +164,7 @@ func (m *instance) attempt() error {
 		return err
 	}
 	var translator *image.Translator
-	checksMeters := !counted && (m.Steps%stepsPerCheck == 0 || m.needsExcess())
+	checksMeters := !counted && (m.runSteps()%stepsPerCheck == 0 || m.needsExcess())
 	if counted || checksMeters || m.translateFor > 0 {
 		m.translateFor, translator = max(m.translateFor-1, 0), m.process.Translate(false)
 		translator.Allow(instructions)
@@ -194,7 +197,7 @@ func (m *instance) attempt() error {
 	m.Elapsed += budget
 	m.Counted = m.Counted || stop == jail.Counted
 	m.setCounter(0)
-	return m.settleUnlessEndless(m.Steps)
+	return m.settleUnlessEndless(m.runSteps())
 }
 
 // doublingsFor returns those that suit a step in which the meters took this weight for this many instructions.
@@ -240,13 +243,7 @@ func (m *instance) stateBytes() (size uint64) {
 // rebuild brings the instance to the state after this many steps, which it has been in before.
 // The meters ended each of those steps, so they need not be timed.
 func (m *instance) rebuild(steps uint64) error {
-	from := m.origin
-	err := m.reboot()
-	if err == nil && from.state != nil {
-		err = m.Restore(bytes.NewReader(from.state))
-	} else if err == nil {
-		err = m.job.Files.Restore(from.files)
-	}
+	err := m.returnTo(m.origin)
 	m.rebuilding = true
 	for err == nil && m.Steps != steps {
 		if err = m.attempt(); m.job.Rebuilt != nil {
@@ -255,6 +252,18 @@ func (m *instance) rebuild(steps uint64) error {
 	}
 	m.rebuilding = false
 	return err
+}
+
+// returnTo puts a new process in the state of an origin.
+func (m *instance) returnTo(o origin) error {
+	if err := m.reboot(); err != nil {
+		return err
+	} else if o.state != nil {
+		return m.Restore(bytes.NewReader(o.state))
+	} else if o.again != nil {
+		m.Steps, m.kernel.Again = o.again.Steps, o.again
+	}
+	return m.job.Files.Restore(m.firstFiles)
 }
 
 // function names the one in which the last step ended.
@@ -272,6 +281,11 @@ func (m *instance) Place() string {
 	when := fmt.Sprintf("about %v into the run", m.stepBegan.Round(unit))
 	if m.stepBegan == 0 {
 		when = "at the start of the run"
+	}
+	if m.runSteps() == 0 {
+		return "as the program exited for the first time"
+	} else if m.kernel.Again != nil {
+		when = strings.Replace(when, "the run", "the second run", 1)
 	}
 	if function := m.function(); m.Exited {
 		return when + ", as the program exited"

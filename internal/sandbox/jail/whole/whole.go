@@ -83,7 +83,7 @@ func (p *Program) start(job program.Job) (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &instance{Program: p, job: job, origin: origin{files: files}}
+	m := &instance{Program: p, job: job, firstFiles: files}
 	if job.Checking {
 		checked := *p
 		if checked.jail, err = p.jail.ForChecking(); err != nil {
@@ -126,6 +126,7 @@ type instance struct {
 	process *jail.Process
 	kernel  *kernel.Kernel
 	header
+	firstFiles []byte // the folder's state 0
 
 	// These say how automatic steps are computed here, and are no part of the state. See pace.go.
 	origin     origin
@@ -155,11 +156,9 @@ func (m *instance) Step() error {
 	if err := run(); err == nil {
 		return nil
 	} else if !isCleanExit(err) {
-		return m.explain(err)
+		return m.blame(err)
 	}
-	m.header = header{Steps: m.Steps, Exited: true}
-	m.clearMemory()
-	return program.ErrExited
+	return m.conclude()
 }
 
 // begin sets the process up for a step. It does that from the header, so that nothing outside the state can last.
@@ -172,7 +171,7 @@ func (m *instance) begin() error {
 
 // runCalls takes a step of a build that names a function. An experiment that names none runs to its exit.
 func (m *instance) runCalls() error {
-	begun := min(m.Steps, 1) // every state but the first is at the start of a call
+	begun := min(m.runSteps(), 1) // every state but the first is at the start of a call
 	if err := m.begin(); err != nil {
 		return err
 	}

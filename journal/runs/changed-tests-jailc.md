@@ -1,0 +1,7 @@
+# Tests that were changed with the fixes of times-2 and of the lab's variables
+
+| test | change | reason |
+| --- | --- | --- |
+| the scripts `times_in_doubt` (four cases), `times_own_code` (two) and `replaced_in_order` (one) | `exec` exits 3 and not 1, and the reason is in its results. Each also checks that member 2 has no output. | Member 1 has the same answer with either order, so its trial no longer stops the command. Member 2 fails by name. |
+| `times_own_code` | The reason ends in other words. | It no longer speaks of the model's code. |
+| `check/bugs/times-2.sh`, `break-client3-3.sh` | Removed. | The bugs are fixed, and the script `times_both_ways` has both cases. |
