@@ -28,8 +28,15 @@ func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bo
 	exposed := func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).BarredSomewhere() }
 	return slices.ContainsFunc(attempts, exposed) && !slices.ContainsFunc(attempts, trusted) ||
 		all(func(a *ledgerpb.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
-		all(func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).SharesDrift }) ||
+		all(func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).seenToDrift(job.Spec) }) ||
 		all(func(a *ledgerpb.Attempt) bool { return l.mayHaveColluded(l.Owner(a.Owner)) })
+}
+
+// seenToDrift reports whether a worker has had a drift verdict, or has failed an admission test of this step function.
+// A machine that drifts only on some inputs passes a later test. A failure counts for that program alone, since a hostile
+// one could make every worker fail.
+func (w *Worker) seenToDrift(spec *pb.Spec) bool {
+	return w.SharesDrift || !trace.Chunked(spec) && w.Admission(spec.Program).GetHasFailed()
 }
 
 // noteSharedDrift follows a drift verdict. Its worker may drift like any other that has drifted. So the results that

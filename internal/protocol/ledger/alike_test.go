@@ -116,13 +116,65 @@ func TestAnOwnerThatHasMovedToAnotherPartyEscapesNoRecall(t *testing.T) {
 }
 
 // The accepted trace is wrong on the way, and ends right. A third cheat then makes the recall's run.
-func TestKnownBugOnePartysWordCanRaiseAFalseAlarm(t *testing.T) {
+func TestOnePartysWordRaisesNoFalseAlarm(t *testing.T) {
+	p := newPlot(t, Forgetful)
+	p.catchBonnie()
+	buck := p.join("buck", "third", Player{Kind: Fail, Step: 300})
+	p.again(1, buck)
+	if p.drain(p.north, p.pool); p.job(1).Alarm || p.job(1).Recall != pb.Recall_RECALL_REFUTED || buck.Faults != 1 {
+		t.Error(Describe(p.job(1)))
+	}
+}
+
+func TestKnownBugWithNoTrustedWorkerAnAlarmCanBeFalse(t *testing.T) {
 	known.Failing(t, "known-34")
 	p := newPlot(t, Forgetful)
 	p.catchBonnie()
-	p.again(1, p.join("buck", "third", Player{Kind: Fail, Step: 300}))
-	if p.drain(p.north, p.pool); p.job(1).Alarm {
-		t.Error(Describe(p.job(1)))
+	p.measure(p.pool, pb.Action_ACTION_DRAIN)
+	if job := p.again(1, p.join("buck", "third", Player{Kind: Fail, Step: 300})); job.Alarm {
+		t.Error(Describe(job))
+	}
+}
+
+func TestAnAlarmIsRaisedWithoutTheReplayThatCannotBeHad(t *testing.T) {
+	for name, fail := range map[string]func(plot){
+		"the leader stops waiting": func(p plot) { p.do(&ledgerpb.GiveUp{Batch: 1, After: 3}) },
+		"three replays fail": func(p plot) {
+			for range 3 {
+				p.Do(p.Grant(ledger.JobID{Batch: 1}, p.pool.Id))
+				p.do(&ledgerpb.Fail{Attempt: p.Horizon() - 1, InProgram: true})
+			}
+		},
+	} {
+		p := newPlot(t, Lasting)
+		p.catchBonnie()
+		if job := p.again(1, p.north); job.Alarm || !ledger.Recalled(job) {
+			t.Fatal(Describe(job))
+		}
+		if fail(p); !p.job(1).Alarm {
+			t.Error(name, Describe(p.job(1)))
+		}
+	}
+	p := newPlot(t, Lasting)
+	p.catchBonnie()
+	if p.measure(p.pool, pb.Action_ACTION_DRAIN); !p.again(1, p.north).Alarm {
+		t.Error("with no trusted worker:", Describe(p.job(1)))
+	}
+}
+
+func TestWorkersThatHaveEachFailedAnAdmissionTestAreNotEnough(t *testing.T) {
+	y := newYard(t)
+	ada, bob, north := y.join("ada", "a", drifter), y.join("bob", "b", drifter), y.join("north", "n", truthful)
+	for _, w := range []*ledger.Worker{ada, bob} {
+		for _, passed := range []bool{false, true} {
+			y.do(&ledgerpb.Tested{Worker: w.Id, Program: []byte("toy"), Passed: passed, AfterMs: w.Admissions[0].TestedMs})
+		}
+	}
+	if job := y.play(Lasting, ada, bob); job.Result != nil || !y.Needs(job).Replay {
+		t.Error(Describe(job))
+	}
+	if y.Cast(y.Horizon(), truthful); !ledger.Agreed(y.play(Lasting, ada, north)) {
+		t.Error("beside a sound worker:", Describe(y.job(y.jobs)))
 	}
 }
 

@@ -112,7 +112,7 @@ func TestADriftersOwnerIsNotSuspendedForItsPartnersFault(t *testing.T) {
 	s := newSlope(t)
 	s.play(Lasting, s.ada, s.bob)
 	s.convictAndReinstate(s.ada)
-	if !s.again(1, s.north).Alarm || s.Owner("bob").Suspended {
+	if !s.replayForAlarm(s.again(1, s.north), s.pool).Alarm || s.Owner("bob").Suspended {
 		t.Error(Describe(s.job(1)), s.Owner("bob"))
 	}
 }
@@ -122,7 +122,7 @@ func TestADrifterThatFlipsABitIsNotSuspendedOnceEitherHasBeenSeenToDrift(t *test
 	s.play(Lasting, s.ada, s.bob)
 	s.seeDrift(s.bob)
 	s.convictAndReinstate(s.ada)
-	if !s.again(1, s.north).Alarm || s.Owner("ada").Suspended {
+	if !s.replayForAlarm(s.again(1, s.north), s.pool).Alarm || s.Owner("ada").Suspended {
 		t.Error(Describe(s.job(1)), s.Owner("ada"))
 	}
 }
@@ -182,7 +182,7 @@ func TestAnOwnerThatIsSparedClearsNoRecall(t *testing.T) {
 		if p.again(p.audit(1), p.pool); !before {
 			confirm()
 		}
-		if job := p.job(hidden); len(job.Attempts) != 3 || !ledger.Recalled(job) || !p.again(hidden, p.north).Alarm {
+		if job := p.job(hidden); len(job.Attempts) != 3 || !ledger.Recalled(job) || !p.replayForAlarm(p.again(hidden, p.north), p.pool).Alarm {
 			t.Error(before, Describe(p.job(hidden)))
 		}
 	}

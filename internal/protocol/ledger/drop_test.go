@@ -99,7 +99,7 @@ func TestADroppedResultIsStillRecalledAndItsAlarmReachesWhatWasBuiltOnIt(t *test
 		}
 		p.measure(p.north, action)
 	}
-	if !p.again(1, p.north).Alarm || !p.job(3).Alarm || ledger.NextDrop(p.Store, p.NowMs) != 1 {
+	if !p.replayForAlarm(p.again(1, p.north), p.pool).Alarm || !p.job(3).Alarm || ledger.NextDrop(p.Store, p.NowMs) != 1 {
 		t.Error(Describe(p.job(1)), Describe(p.job(3)))
 	}
 }

@@ -52,6 +52,9 @@ func Debts(job *ledgerpb.Job) (debts []Debt) {
 			debts = append(debts, Debt{Party: d.Party, Draw: d})
 		}
 	}
+	if contradicted(job) {
+		debts = append(debts, Debt{Party: Referee})
+	}
 	return debts
 }
 

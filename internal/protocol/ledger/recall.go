@@ -98,6 +98,8 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 		t.endRecall(job)
 	case t.recallLacks(job) != Need{} || inProgress && !t.Parked(job.Spec):
 		t.setRecall(job, recallOpen)
+	case contradicted(job) && job.Doubted:
+		t.condemn(job, anotherOutput)
 	case overturned(job) && job.Doubted:
 		// The output may still be right, but no run that stands supports it.
 		t.condemn(job, "the referee refuted its root, and no other run was finished")

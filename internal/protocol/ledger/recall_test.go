@@ -49,6 +49,15 @@ func (y *yard) job(batch uint32) *ledgerpb.Job {
 	return ledger.ReadJob(y.Store, ledger.JobID{Batch: batch})
 }
 
+// replayForAlarm makes the trusted replay that an alarm waits for. A party must have refuted the job's root, and given another output.
+func (y *yard) replayForAlarm(job *ledgerpb.Job, pool *ledger.Worker) *ledgerpb.Job {
+	y.t.Helper()
+	if job.OverturnedMs == 0 || !slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetOtherOutput) || !y.Needs(job).Replay {
+		y.t.Fatal("no alarm waits for a replay:", Describe(job))
+	}
+	return y.again(job.Batch, pool)
+}
+
 // catchBonnie has both results recalled.
 func (p plot) catchBonnie() {
 	if p.play(Lasting, p.bonnie, p.north); !ledger.Recalled(p.job(1)) || !ledger.Recalled(p.job(2)) {
@@ -96,7 +105,7 @@ func TestAnAuditRaisesNoAlarmOnAWrongTraceWithTheRightOutput(t *testing.T) {
 func TestAnAlarmNamesOnlyThoseWhoVouchedForTheWrongRoot(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.catchBonnie()
-	p.again(1, p.north)
+	p.replayForAlarm(p.again(1, p.north), p.pool)
 	for _, alarm := range ledger.ReadAlarms(p.Store, nil, nil) {
 		if !slices.Equal(alarm.Workers, []string{"bonnie/b", "clyde/c"}) {
 			t.Errorf("got %v", alarm)
@@ -141,7 +150,7 @@ func TestARefutedOutputGetsItsAlarmEvenIfItsBatchIsCancelled(t *testing.T) {
 	}
 	p.do(&ledgerpb.Stop{Batch: 1, Recalls: true})
 	p.do(&ledgerpb.Stop{Batch: 2, Recalls: true})
-	if !p.finish(job).Alarm || p.job(2).Alarm || !ledger.Recalled(p.job(2)) {
+	if !p.replayForAlarm(p.finish(job), p.pool).Alarm || p.job(2).Alarm || !ledger.Recalled(p.job(2)) {
 		t.Error(Describe(job), Describe(p.job(2)))
 	}
 }
@@ -169,7 +178,7 @@ func TestAWorkerThatIsNoLongerTrustedNeitherConfirmsItsOwnResultNorOverrulesAnot
 	if !ledger.Recalled(p.job(batch)) || !p.Barred(p.job(batch), "lab") {
 		t.Fatal(p.job(batch).Recall, Describe(p.job(batch)))
 	}
-	if job := p.again(batch, p.north); !job.Alarm || job.Attempts[2].Refuted != nil {
+	if job := p.replayForAlarm(p.again(batch, p.north), p.pool); !job.Alarm || job.Attempts[2].Refuted != nil {
 		t.Error(Describe(job))
 	}
 }
@@ -393,7 +402,7 @@ func TestABlockedRecallOpensWhicheverWayAThirdPartyComes(t *testing.T) {
 		if comeAndGo(p, false); p.job(1).Recall != pb.Recall_RECALL_BLOCKED || p.Batch(1) != nil || len(p.clyde.Held) > 0 {
 			t.Errorf("before it is %s: %s", way, Describe(p.job(1)))
 		}
-		if comeAndGo(p, true); p.Needs(p.job(1)).Runs != 1 || !p.again(1, p.north).Alarm {
+		if comeAndGo(p, true); p.Needs(p.job(1)).Runs != 1 || !p.replayForAlarm(p.again(1, p.north), p.pool).Alarm {
 			t.Errorf("once it is %s: %s", way, Describe(p.job(1)))
 		}
 	}

@@ -110,7 +110,7 @@ func TestTheOldReplayOfAPoolThatWasBarredCountsForNothingInARecall(t *testing.T)
 	if p.play(Lasting, p.bonnie, p.join("south", "s", truthful)); !ledger.Recalled(p.job(1)) || !ledger.MayStandIn(p.job(1), nil) {
 		t.Error("no other pool may stand in for weight that is away:", Describe(p.job(1)))
 	}
-	if job := p.again(1, p.north); !job.Alarm {
+	if job := p.replayForAlarm(p.again(1, p.north), p.pool); !job.Alarm {
 		t.Error("it has overruled an honest run:", Describe(job))
 	}
 }

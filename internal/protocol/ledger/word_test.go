@@ -26,7 +26,7 @@ func TestWhatAnExposedWorkerConfirmedIsRecalledAgain(t *testing.T) {
 		p, cyd := confirmByAccomplice(t)
 		p.Cast(p.Horizon(), Player{Kind: kind, Step: 100})
 		p.play(Lasting, cyd, p.north, p.pool)
-		if cyd.Barred() || !ledger.Recalled(p.job(1)) || !p.again(1, p.north).Alarm {
+		if cyd.Barred() || !ledger.Recalled(p.job(1)) || !p.replayForAlarm(p.again(1, p.north), p.pool).Alarm {
 			t.Error(kind, Describe(p.job(1)))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -188,10 +189,43 @@ func TestDeliveryGivesTheTrueOutput(t *testing.T) {
 func TestADeliveryCostsTheRefereeASmallShareOfTheRun(t *testing.T) {
 	for _, steps := range []uint64{100, 200, 1000, 5000} {
 		taken := uint64(0)
-		counting := tampered{model, func(uint64, program.Instance) { taken++ }}
-		s := commit(honest, oceanJob(2, steps))
-		if f := examineWith(counting, s.answer(Delivery(s.job.Task.Spec, s.job.Task.Spec.Steps, false, 0))); f.Output == nil || taken > 3*steps/100 {
-			t.Errorf("the referee took %d of %d steps, and found %v", taken, steps, f)
+		for _, p := range []program.Program{withoutSums{model}, model} {
+			most := 3 * steps / 100
+			if _, none := p.(withoutSums); !none && steps < 600 {
+				most += uint64(math.Sqrt(float64(steps))) // its second stretch
+			}
+			taken = 0
+			counting := tampered{p, func(uint64, program.Instance) { taken++ }}
+			s := commit(trace.Honest(p), oceanJob(2, steps))
+			if f := examineWith(counting, s.answer(Delivery(s.job.Task.Spec, s.job.Task.Spec.Steps, false, 0))); f.Output == nil || taken > most {
+				t.Errorf("the referee took %d of %d steps, and found %v", taken, steps, f)
+			}
+		}
+	}
+}
+
+// withoutSums is a program that declares none.
+type withoutSums struct{ program.Program }
+
+type noSums struct{ program.Instance }
+
+func (noSums) Sums() []byte { return nil }
+
+func (m noSums) StepWith([]byte) (bool, error) { return true, m.Step() }
+
+func (p withoutSums) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
+	return noSums{m}, err
+}
+
+// With these seeds, the other order gives the same sum in the first and the last step of 149.
+func TestADeliveryOfAShortRunRefusesASteadyDrift(t *testing.T) {
+	for _, seed := range []int{11, 47, 131, 200, 323, 585, 734, 849, 871} {
+		job := jobOf(fmt.Sprintf("nx=16 ny=16 seed=%d wind=100", seed), 149)
+		for draw := range uint64(4) {
+			if f, _ := deliver(t, commit(misbehaving("reorder"), job), draw > 0, draw-1); f.FailedCheck == nil {
+				t.Errorf("seed %d passes", seed)
+			}
 		}
 	}
 }

@@ -56,6 +56,11 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (f *pb.Finding, out
 			}
 			s = stretch.Last + 1
 		}
+		if q.Kind == delivery && r.FirstState == 0 {
+			if failed, err := h.retakeSecondStretch(ctx, m, q); failed != nil || err != nil {
+				return failed, nil, err
+			}
+		}
 	}
 	switch {
 	case q.Kind != delivery:
@@ -65,6 +70,27 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (f *pb.Finding, out
 		return f, nil, err
 	}
 	return h.deliverState(m)
+}
+
+// Another order often gives the same sum in one step, and hardly ever in this many.
+const fewestStepsWithSums = 8
+
+// retakeSecondStretch goes on from a first stretch that is too short to show a drift, if the program declares sums.
+// The answer needs nothing more for that, since the second leaf is on the path from the first to the root.
+// It returns nil if the stretch is as the trace has it, or is re-run anyway.
+func (h *hearing) retakeSecondStretch(ctx context.Context, m *trace.Machine, q *pb.Question) (*pb.Finding, error) {
+	first := q.Reruns[0]
+	if len(m.Sums()) == 0 || first.LastState >= fewestStepsWithSums || len(q.Reruns) == 1 || q.Reruns[1].FirstState == first.LastState+1 {
+		return nil, nil
+	}
+	second, claimed := h.disclosed.SecondStretch()
+	if second.First != first.LastState+1 {
+		return nil, nil
+	}
+	if hash, err := h.disclosed.Layout.RerunSection(ctx, m, second); err != nil || hash == claimed {
+		return nil, err
+	}
+	return &pb.Finding{FailedCheck: &pb.Steps{First: second.First, Last: second.Last}}, nil
 }
 
 // contradictsEnd reports whether an executable's last state says that the run had ended by the end of a

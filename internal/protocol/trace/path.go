@@ -23,6 +23,9 @@ func (d *Disclosure) PathToEnd() []byte {
 	return slices.Insert(path, 0, marks[:]...)
 }
 
+// SecondStretch returns the states and the hash of a trace's second leaf. The answer must have opened the first, and the trace must have more.
+func (d *Disclosure) SecondStretch() (Span, Hash) { return d.Layout.states(1), d.subtrees[Span{1, 1}] }
+
 // EndsIn reports whether a path from [Disclosure.PathToEnd] proves that the trace with
 // this root ends in the state with this digest.
 func EndsIn(root, digest, path []byte) bool {

@@ -899,6 +899,8 @@ type Attempt struct {
 	EarlierOfParty  *Voucher `protobuf:"bytes,65,opt,name=earlier_of_party,json=earlierOfParty,proto3" json:"earlier_of_party,omitempty"`
 	// In a recall: its root differs from the accepted one, and its output does not.
 	SameOutput bool `protobuf:"varint,67,opt,name=same_output,json=sameOutput,proto3" json:"same_output,omitempty"`
+	// In a recall: its output differs too, and a trusted replay is to say which is right.
+	OtherOutput bool `protobuf:"varint,68,opt,name=other_output,json=otherOutput,proto3" json:"other_output,omitempty"`
 	// When it earned its owner pay.
 	ConfirmedMs int64 `protobuf:"varint,70,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
 	// As in its Commit. The worker may have another key by now.
@@ -1185,6 +1187,13 @@ func (x *Attempt) GetEarlierOfParty() *Voucher {
 func (x *Attempt) GetSameOutput() bool {
 	if x != nil {
 		return x.SameOutput
+	}
+	return false
+}
+
+func (x *Attempt) GetOtherOutput() bool {
+	if x != nil {
+		return x.OtherOutput
 	}
 	return false
 }
@@ -2134,7 +2143,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xbd\v\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xe0\v\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2174,6 +2183,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x10earlier_of_party\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfParty\x12\x1f\n" +
 	"\vsame_output\x18C \x01(\bR\n" +
 	"sameOutput\x12!\n" +
+	"\fother_output\x18D \x01(\bR\votherOutput\x12!\n" +
 	"\fconfirmed_ms\x18F \x01(\x03R\vconfirmedMs\x12\x1c\n" +
 	"\tsignature\x18P \x01(\fR\tsignature\x12\x10\n" +
 	"\x03key\x18Q \x01(\fR\x03key\x12\x1d\n" +

@@ -1844,7 +1844,9 @@ type Admission struct {
 	Failures uint32 `protobuf:"varint,3,opt,name=failures,proto3" json:"failures,omitempty"`
 	TestedMs int64  `protobuf:"varint,4,opt,name=tested_ms,json=testedMs,proto3" json:"tested_ms,omitempty"`
 	// The share of its recent runs that drifted, in thousandths.
-	DriftMilli    uint32 `protobuf:"varint,5,opt,name=drift_milli,json=driftMilli,proto3" json:"drift_milli,omitempty"`
+	DriftMilli uint32 `protobuf:"varint,5,opt,name=drift_milli,json=driftMilli,proto3" json:"drift_milli,omitempty"`
+	// It has failed a test of this program at some time.
+	HasFailed     bool `protobuf:"varint,6,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1912,6 +1914,13 @@ func (x *Admission) GetDriftMilli() uint32 {
 		return x.DriftMilli
 	}
 	return 0
+}
+
+func (x *Admission) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
 }
 
 type Owner struct {
@@ -2481,14 +2490,16 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"admissions\x18\x0e \x03(\v2\x16.twinstep.v1.AdmissionR\n" +
 	"admissions\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
-	"\aremoved\x18) \x01(\bR\aremoved\"\xa4\x01\n" +
+	"\aremoved\x18) \x01(\bR\aremoved\"\xc3\x01\n" +
 	"\tAdmission\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12#\n" +
 	"\rpasses_needed\x18\x02 \x01(\rR\fpassesNeeded\x12\x1a\n" +
 	"\bfailures\x18\x03 \x01(\rR\bfailures\x12\x1b\n" +
 	"\ttested_ms\x18\x04 \x01(\x03R\btestedMs\x12\x1f\n" +
 	"\vdrift_milli\x18\x05 \x01(\rR\n" +
-	"driftMilli\"\xb4\x02\n" +
+	"driftMilli\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18\x06 \x01(\bR\thasFailed\"\xb4\x02\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
