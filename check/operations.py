@@ -223,12 +223,14 @@ def empty_disk_and_bucket(w):
     w.submit("tuesday", [ocean(n, 20, size=64) for n in range(5)]), w.take("tuesday", 60)
     w.kill(*workers), w.kill(node, kind="wipe")
     store.objects.update({key: (data, stored - 10 * 3600) for key, (data, stored) in store.objects.items()})
-    staged("the bucket has the ten outputs", len(store.objects) >= 10)
+    staged("the bucket has the ten outputs", sum("/note." not in key for key in store.objects) >= 10)
     node.data.rename(node.home / "own")
     notes = node.home / ".local"
     notes.rename(node.home / "own-notes")  # the empty disk is in a new machine, or the node would not serve from it
+    copies = {key: store.objects.pop(key) for key in list(store.objects) if "/note." in key}  # nor if the bucket had its note
     for restored in (False, True):
         if restored:
+            store.objects.update(copies)
             shutil.rmtree(notes), (node.home / "own-notes").rename(notes)
             w.insist("restore", backup, "--data", node.data, offline=True, patience=0)
         w.start(node), until("the node serves", lambda: ready(w, node)), time.sleep(20), w.kill(node), node.wipe()

@@ -156,7 +156,7 @@ def rotten_bucket(w):
     store = bucket.Bucket()
     w.worker("ada"), w.worker("bob"), w.worker("cy")
     w.submit("night", [ocean(w.seed + n, 300, size=64) for n in range(12)]), w.take("night", 90)
-    staged("the bucket has the outputs", len(store.objects) >= 12)
+    staged("the bucket has the outputs", sum("/note." not in key for key in store.objects) >= 12)
     w.kill(*w.nodes, kind="lose-copies")
     for n, (key, (data, stored)) in enumerate(sorted(store.objects.items())):
         if n % 3 == 0:

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -80,7 +81,7 @@ const ballastBytes = 48 << 20
 func coordinatorCommand() *cobra.Command {
 	var (
 		configFile, dataDir string
-		lost                []int
+		lost, noMachine     []int
 		programs            sandbox.Config
 		logs                cli.Logging
 	)
@@ -112,7 +113,12 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 					return cli.BadInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(cfg.Nodes)))
 				}
 			}
-			cfg.Lost, cfg.Programs, cfg.NoteFolders = lost, programs, noteFolders(configFile, dataDir)
+			for _, node := range noMachine {
+				if !slices.Contains(lost, node) {
+					return cli.BadInput(fmt.Errorf("--no-machine: node %d must also be in --lost", node))
+				}
+			}
+			cfg.Lost, cfg.NoMachine, cfg.Programs, cfg.NoteFolders = lost, noMachine, programs, noteFolders(configFile, dataDir)
 			if path := cli.StateFile(cfg.CA.Pin(), ""); path != "" {
 				cfg.StateFolder = filepath.Dir(path)
 			}
@@ -150,6 +156,9 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 	// then lost. Turn it on for one start, once you are sure that they will not come back. The gain was not measured. See
 	// journal/vote-gate.md.
 	command.Flags().IntSliceVar(&lost, "lost", nil, "for this start, give up on the data of `NODE,...`")
+	// Lets a cluster whose disks are all old go on without one of its machines. It is off because that machine's disk may be the newest.
+	// Turn it on beside --lost, when the nodes ask for it. See journal/bugs/break-storage3-3-advice-for-five-nodes.md.
+	command.Flags().IntSliceVar(&noMachine, "no-machine", nil, "with --lost: do not wait for `NODE,...`, which can never start")
 	command.MarkFlagRequired("config")
 	command.MarkFlagRequired("data")
 	cli.AddSandboxFlags(command, &programs)

@@ -40,7 +40,12 @@ type agedBucket struct {
 func (*agedBucket) Now() time.Time                    { return time.Now().Add(-24 * time.Hour) }
 func (b *agedBucket) Since(t time.Time) time.Duration { return b.Now().Sub(t) }
 
-func (b *agedBucket) keys() (keys []string) {
+// keys leaves out the notes of what is confirmed.
+func (b *agedBucket) keys() []string { return slices.DeleteFunc(b.allKeys(), isNote) }
+
+func isNote(key string) bool { return strings.Contains(key, "/note.") }
+
+func (b *agedBucket) allKeys() (keys []string) {
 	list, _ := b.backend.ListBucket("lab", nil, gofakes3.ListBucketPage{})
 	for _, o := range list.Contents {
 		keys = append(keys, o.Key)

@@ -1,6 +1,10 @@
 package main
 
 import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -126,4 +130,61 @@ func TestARehearsalThatWritesInTheNodesStateFolderChangesNothingForTheNode(t *te
 	s.twinstep("restore", "backup.tar", "--data", node.Disk())
 	s.must(node.Start())
 	s.expectRevoked(east, false)
+}
+
+// awaitBucketNote waits until the bucket's note covers all that the leader has applied.
+func (s *site) awaitBucketNote(b *agedBucket) {
+	var applied uint64
+	for _, node := range s.Client.Nodes(s.t.Context()) {
+		applied = max(applied, node.Status.GetApplied())
+	}
+	s.must(s.Until(s.t.Context(), "the bucket to have the note", func() (bool, error) {
+		for _, key := range b.allKeys() {
+			if object, err := b.backend.GetObject("lab", key, nil); err == nil && isNote(key) {
+				var note struct{ Committed struct{ Index uint64 } }
+				signed, err := io.ReadAll(object.Contents)
+				err = errors.Join(err, json.Unmarshal(signed[sha256.Size:], &note))
+				return note.Committed.Index >= applied, err
+			}
+		}
+		return false, nil
+	}))
+}
+
+func TestTheBucketShowsThatWholeMachinesAreOldImagesOrNew(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes int
+		spoil func(*local.Process) error
+		why   string
+	}{
+		"one old": {1, (*local.Process).RollBack, "the disks are old"}, "three old": {3, (*local.Process).RollBack, "the disks are old"},
+		"three empty": {3, (*local.Process).Wipe, "every disk is empty"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, c.nodes)
+			s.north.Kill()
+			s.south.Kill()
+			s.must(s.write(s.Client))
+			s.startEveryNode()
+			s.healthy() // so every disk has all that is in any copy
+			bucket := s.giveBucket()
+			s.onEveryNode((*local.Process).CopyDisk)
+			s.startEveryNode()
+			s.must(s.write(s.Client))
+			s.awaitBucketNote(bucket)
+			s.onEveryNode(func(node *local.Process) error { node.Kill(); return nil })
+			s.onEveryNode(c.spoil)
+			s.must(s.loseNotes())
+			s.startEveryNode()
+			s.awaitRefusal(c.why)
+
+			bucket.refusesPuts.Store(true) // so the old note stays
+			s.startEveryNode("--lost", "1,2,3"[:2*c.nodes-1])
+			s.must(s.write(s.stranger()))
+			s.onEveryNode(func(node *local.Process) error { node.Kill(); return nil })
+			s.must(s.loseNotes())
+			s.startEveryNode()
+			s.must(s.write(s.stranger()))
+		})
+	}
 }

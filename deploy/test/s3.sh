@@ -13,7 +13,7 @@ start_store() {
 		posix --sidecar "$work/metadata" "$work/store" >>store.log 2>&1 &
 	store=$!
 }
-objects() { find store/outputs -type f -not -path '*/.sgwtmp/*' | wc -l; }
+objects() { find store/outputs -type f -not -path '*/.sgwtmp/*' -not -name 'note.*' | wc -l; }
 metric_is() {
 	curl --silent --cacert keys/ca.pem --header "Authorization: Bearer $TWINSTEP_TOKEN" "https://127.0.0.1:$port/metrics" |
 		grep --line-regexp "twinstep_$1 $2" >/dev/null

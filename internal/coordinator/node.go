@@ -13,6 +13,7 @@
 //	outage    what this node cannot do just now, through no fault of a worker
 //	mark      how nodes learn that all of their disks are old or empty
 //	revoked   how a revocation outlives a restore
+//	shelf     the bucket's copies of the notes, and of the lists of revoked tokens
 //	monitor   metrics, health checks and the event log
 //
 // Requests reach them through serve.go. They propose commands, and statemachine.go tells
@@ -50,7 +51,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/blob"
-	"github.com/twinstep/twinstep/internal/storage/offdisk"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	"github.com/twinstep/twinstep/internal/storage/replica/peer"
@@ -77,7 +77,7 @@ type node struct {
 
 	guard    *auth.Guard
 	marks    *mark.Keeper
-	notes    *offdisk.Notes
+	notes    notebook
 	revoked  *revoked.Keeper
 	issuer   *receipt.Issuer
 	fleet    *fleet.Fleet
@@ -97,8 +97,10 @@ func assemble(cfg *config.Config, dataDir string, programs *sandbox.Sandbox, pee
 	if n.marks, err = mark.Open(cfg, dataDir, noLedger != nil, n.record); err != nil {
 		return nil, err
 	}
-	n.notes = findNotes(cfg, dataDir, log)
-	if n.revoked, err = revoked.Open(cfg, n.notes, n.record, log); err != nil {
+	if n.notes, err = openNotebook(cfg, dataDir, log); err != nil {
+		return nil, err
+	}
+	if n.revoked, err = revoked.Open(cfg, n.notes.Notes, n.record, log); err != nil {
 		return nil, err
 	}
 	if n.issuer, err = receipt.NewIssuer(cfg.CA); err != nil {
@@ -144,10 +146,11 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	if err != nil {
 		return err
 	}
+	n.notes.readBucket(ctx, log)
 	n.monitor.CertificateEnds = time.Now().Add(identity.NodeLifetime)
 	n.record.replica, err = replica.Open(replica.Config{
 		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Moves: cfg.Moves, Dir: filepath.Join(dataDir, ledgerDir),
-		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, StateVersion: ledger.StateVersion,
+		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, NoMachine: cfg.NoMachine, StateVersion: ledger.StateVersion,
 		OnDamage: cfg.OnDamage, Notebook: n.notes, Founded: time.Now().After(cfg.FoundBy),
 		HasBucket: cfg.Bucket != nil, Kept: n.revoked.Text(), AmendRestored: n.revokeAgain(dataDir),
 	}, (*stateMachine)(n))
@@ -165,7 +168,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 		n.fleet.DrainOutbox, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.TendPins, n.blobSync.ProbeBucket,
 		n.leader.PruneDropped, n.blobSync.ReportLosses, n.blobSync.Settle, n.monitor.LogEvents, n.monitor.TellReadiness,
 		func(ctx context.Context) { n.outages.Run(ctx, log) },
-		n.leader.RelayHeartbeats, n.keepNotes, n.keepShelved,
+		n.leader.RelayHeartbeats, n.keepNotes, n.keepShelved, n.keepBucketNote,
 		func(ctx context.Context) { n.leader.TimeBatches(ctx, n.verifier.Time) },
 		func(ctx context.Context) { n.verifier.SetTests(ctx, n.fleet.WakeAll) },
 	} {

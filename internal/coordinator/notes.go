@@ -15,6 +15,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
+	"github.com/twinstep/twinstep/internal/coordinator/shelf"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/offdisk"
@@ -26,7 +27,43 @@ const (
 	noteGap = time.Second
 	// A revocation must not wait for a bucket that is down, so after this it is copied there in the background.
 	shelvePatience = 2 * time.Second
+	// Nor must a start.
+	startPatience = 10 * time.Second
+	// Providers charge for each object that is stored.
+	bucketNoteGap = 5 * time.Second
 )
+
+// A notebook is a node's notes, and the bucket's copy for each history. That copy is a little late, but no
+// image of the machines rolls it back. It may be a rehearsal's, so it counts as a note of another address.
+type notebook struct {
+	*offdisk.Notes
+	shelf   *shelf.Shelf // nil without a bucket
+	shelved [][]byte     // what that had at the start
+}
+
+func openNotebook(cfg *config.Config, dataDir string, log *slog.Logger) (b notebook, err error) {
+	if b.Notes = findNotes(cfg, dataDir, log); cfg.Bucket != nil {
+		b.shelf, err = shelf.Open(cfg, "note.")
+	}
+	return b, err
+}
+
+func (b *notebook) readBucket(ctx context.Context, log *slog.Logger) {
+	if b.shelf == nil {
+		return
+	}
+	var err error
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	if b.shelved, err = b.shelf.All(ctx, func(string) bool { return true }); err != nil {
+		log.Warn("cannot read the bucket's note of what is confirmed, so this start goes by the machines' own", "error", err)
+	}
+}
+
+func (b notebook) Read() (own, others [][]byte, err error) {
+	own, others, err = b.Notes.Read()
+	return own, append(others, b.shelved...), err
+}
 
 // findNotes needs dataDir to exist.
 func findNotes(cfg *config.Config, dataDir string, log *slog.Logger) *offdisk.Notes {
@@ -99,6 +136,16 @@ func (n *node) keepShelved(ctx context.Context) {
 	for notify.Sleep(ctx, noteGap) {
 		if n.record.Ready() && n.revoked.Shelve(ctx) != nil {
 			notify.Sleep(ctx, 10*noteGap)
+		}
+	}
+}
+
+// keepBucketNote has the leader copy its note to the bucket. No answer waits for that.
+func (n *node) keepBucketNote(ctx context.Context) {
+	for n.notes.shelf != nil && notify.Sleep(ctx, noteGap) {
+		if n.record.Ready() && n.record.Status().State == replica.Leader {
+			_ = n.notes.shelf.Put(ctx, n.record.History(), n.record.replica.NoteText)
+			notify.Sleep(ctx, bucketNoteGap-noteGap)
 		}
 	}
 }

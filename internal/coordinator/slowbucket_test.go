@@ -75,7 +75,8 @@ func TestASubmissionMakesItsTemporaryProgramDurableLikeAnInput(t *testing.T) {
 	code := must(os.ReadFile("../sandbox/wasm/testdata/ocean.wasm"))
 	program := must(r.AddProgram(r.ctx, "mine", client.Program{Builds: map[string][]byte{"wasm": code}, StepLimit: time.Hour, Temporary: true}))
 	objects := func() []*gofakes3.Content {
-		return must(backend.ListBucket("lab", nil, gofakes3.ListBucketPage{})).Contents
+		all := must(backend.ListBucket("lab", nil, gofakes3.ListBucketPage{})).Contents
+		return slices.DeleteFunc(all, func(o *gofakes3.Content) bool { return strings.Contains(o.Key, "/note.") })
 	}
 	must(backend.DeleteObject("lab", objects()[0].Key))
 	must(r.Submit(r.ctx, "night", []client.Job{{Name: "j", Program: program.Name, Steps: 9, Input: []byte("nx=2 ny=2 seed=0 wind=0")}}, nil))

@@ -23,7 +23,7 @@ A list that names every node excuses no silence. The nodes wait for each other, 
 
 ## Cost
 
-If a node has no machine, the operator must leave a running node out of the list. The nodes say so.
+If a node has no machine, the operator must [name it in `--no-machine`](break-storage3-3-advice-for-five-nodes.md). The nodes say so.
 
 ## Attempt to break it
 

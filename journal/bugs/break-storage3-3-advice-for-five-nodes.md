@@ -15,16 +15,22 @@ That list excuses the silence of every node but the one that is left out, and th
 
 ## Fix
 
-The nodes and docs/recovery.md now say to start that node last. The others must wait for it, so every disk is compared. The rule is unchanged: a node that is named and silent counts as lost.
+At first only the advice changed, to start the node that is left out last. That was no fix: any other order still lost the batch, and three nodes with `--lost 2,3` had the same flaw.
+
+`--lost` said two things at once: give up what no disk has, and do not wait for these nodes. Now a list that names a majority, of which one is running with data, says only the first. The nodes wait for
+every silent one, in whatever order they start, unless it is also named in the new flag `--no-machine`. A list of nodes that are all empty or silent means what it did.
 
 ## Test
 
-`TestTheAdviceForANodeWithNoMachineKeepsTheNewestOfFiveDisks` fails on the old advice. The tester's script, which now follows the order that is advised, prints `the batch that one disk had is there`.
+`TestNoOrderOfStartsGivesUpTheNewestDiskWhileANodeHasNoMachine`. Under the old rule, the first nodes go on alone. In the tester's script, with the order that lost the batch, the nodes now wait.
+A copy of it that follows the new advice keeps the batch in that order.
 
 ## Cost
 
-None.
+One flag. An operator who names an old disk and a dead machine, and so a majority, must add it. The nodes say so.
 
 ## Attempt to break it
 
 An independent tester, on 657648a4, reran the script, which followed the new advice and kept the batch, and read the gate's rule. Nothing was found.
+
+The second fix: Not yet made.

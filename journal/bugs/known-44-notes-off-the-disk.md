@@ -1,7 +1,7 @@
 # Nodes that all had old or empty disks served a caller who had no mark
 
 Ids: known-44, known-26, checker-2
-State: fixed unless the machines' notes are lost or rolled back too
+State: fixed unless the machines' notes are lost or rolled back too, and no bucket has a later one
 Found by: the review of 7d183a9, in its reading of the known limits; and the independent check of the promises
 
 ## How it showed
@@ -25,15 +25,21 @@ enough. The file is in `DIR-notes` if that exists, or beside the configuration, 
 `--lost` with a majority overrules all three. The code is in `internal/storage/replica/note.go`.
 
 Two other designs were weighed, and not built. A flag or a file that founding uses up would also close the first day. But a service file and a Kubernetes secret
-would keep it for ever, and one command would no longer serve every start. A note in the bucket would outlive the machines. But it proves something only if it is stored before the answer,
-so every write would wait for the bucket, and none could be made while that is down.
+would keep it for ever, and one command would no longer serve every start. A note that is stored in the bucket before each answer would make every write wait for the bucket, and none could be made while that is down.
+
+**A second fix** copies the note there in the background. The leader stores it every 5 s if it has changed, signed, as `note.HISTORY`. Each node reads those at its start, and heeds them as it does
+[notes of another address](../joining-notes.md). So old images of whole machines, and old or empty disks in new ones, now wait for the operator if the cluster has a bucket.
 
 ## What is left
 
-If the disks *and* the notes of all nodes are rolled back together, and the caller has no mark, then every byte that the nodes can read is as it was in a sound
-cluster on that earlier day. That cluster had to serve, so this one does. The same holds for old disks in new machines, which look like disks that were moved, and for new machines on the first day, which look like
-the first start. No fix can tell these apart without a witness outside the machines. The first caller with a mark still stops such a cluster.
-A node with no folder to write in has no note, and says so.
+Suppose that the disks *and* the notes of all nodes are rolled back together, that no bucket shows more, and that the caller has no mark. Then every byte that the nodes can read is as it would be if a sound
+cluster had been switched off when the images were made. That cluster must start by itself, so this one does. The same holds for old disks in new machines, which look like disks that were moved, and for new machines on the first day, which look like
+the first start. **No fix can tell these apart.** The first caller with a mark still stops such a cluster. A node with no folder to write in has no note, and says so.
+
+A bucket shows no more if the images lack only the last few seconds, or if it was down during the writes that they lack, or is down at the start. In each case the argument is the same.
+
+The clock does not help, since it reads the same in both cases. To wait for the operator when every note is over a day old would stop *every* cluster that was off for a weekend, and would still
+pass last night's images. To wait until the bucket answers would likewise stop every cluster that restarts during an outage of its bucket. Each gives up the start with no operator, and detects nothing. Neither was built.
 
 ## Test
 
@@ -41,9 +47,11 @@ A node with no folder to write in has no note, and says so.
 `TestKnownBugAnOldImageOfTheWholeMachine...` and `TestKnownBugACopyOfTheLoneNode...` remove the notes, and show what is left.
 The reproduction of known-2 writes to a restored ledger with the real configuration file, and then goes back to the real disk, which now waits. A copy of it that
 rehearses with a copy of that file passes, for a restored disk and for an empty one.
+`TestTheBucketShowsThatWholeMachinesAreOldImagesOrNew` is that of the second fix. Without it: `a node serves from the wrong disk`.
 
 ## Cost
 
+The second fix stores up to one small object in 5 s, and delays a start by up to 10 s if the bucket does not answer.
 An answer that shows a new entry waits for one more fsync, which callers share. That was not measured. A node that cannot write its note answers no call.
 A cluster must be started within a day of `init`, and one with older files, or with none of this version, takes `--lost` to be founded. So does starting afresh with the same files, and going back
 to the real disks after a rehearsal that used their files and wrote something. Older builds refuse the configuration's new field, `found_by`.
@@ -67,3 +75,5 @@ Another read the argument in "What is left", on 18ce5f0. **It holds for a cluste
 - The nodes can also read the bucket, which is a witness outside the machines. A note there need not be stored before the answer to be of use. One that is copied in the background, as the list of revoked tokens is, proves that the disks are
   old whenever it is ahead of them. That would catch every image that is over a few seconds old, and old or empty disks in new machines, and no write would wait. A start would wait for the bucket.
 - They can also read the clock. If every note is over a day old, the nodes could wait for the operator, as empty disks do. That would stop last week's images, and would cost one command after a real outage of that length.
+
+The first of those has since been built, and "What is left" answers the other. The second fix: Not yet made.

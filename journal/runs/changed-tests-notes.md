@@ -31,3 +31,13 @@ workload has changed. Without that, the notes would stop the node first, and a b
 | `TestAnOldFileThatIsCopiedBack...`, `TestANoteFromAClockThatWasAhead...`, `TestStampsComeBack...` | Removed. `TestNoFileHidesAnother...` has the same file time and stamp, and requires both texts. `book_test.go` and `cmd/twinstep/folders_test.go` check what the node makes of them. |
 | `TestAFolderThatLacksAListGetsItWhenItIsRead` | Removed, since `revoked.Open` now makes the copy. `TestTheListsOfRevokedTokens...` checks that on a real node, also for a folder with no list. |
 | `check/bugs/break-last3-2.sh`, `4-2`, `4-3`, `5-1`, `5-2` | All passed, and the tests in `folders_test.go` have taken their place. |
+
+## When the bucket got a note, and `--lost` got `--no-machine`
+
+Nobody else has checked these changes yet.
+
+| test | change |
+| --- | --- |
+| `agedBucket.keys` in `bucket_test.go`, `TestASubmissionMakesItsTemporaryProgram...`, `deploy/test/s3.sh`, `rotten_bucket` and `empty_disk_and_bucket` | They count the bucket's objects, and now leave the notes out. So they count what they did before. |
+| `empty_disk_and_bucket` | It needs a node that serves from an empty disk, so it also moves the bucket's note aside for that one start. |
+| `TestTheAdviceForANodeWithNoMachine...` | It checked a piece of advice, and one order of starts. `TestNoOrderOfStartsGivesUpTheNewestDisk...` has its reports and lists, and requires the newest disk in the order that lost it. |

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -25,6 +26,9 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+// A bundle of up to this size is left to the garbage collector.
+const maxGarbageBytes = 64 << 20
+
 var errProgramLost = errors.New("this node cannot read the program just now")
 
 var errBuildsUnknown = errors.New("a node has yet to say whether it can referee executables")
@@ -33,6 +37,16 @@ func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (_ *pb.A
 	if req.Name, err = newName(ctx, "program", req.Name); err != nil {
 		return nil, err
 	}
+	release, err := s.Memory.Take(ctx, int64(min(req.Bundle.GetSize(), bundle.MaxBytes)))
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if req.Bundle.GetSize() > maxGarbageBytes {
+			debug.FreeOSMemory() // or the next bundle would come on top of this one's garbage
+		}
+		release()
+	}()
 	b, err := s.checkProgram(ctx, req)
 	if err != nil {
 		return nil, err

@@ -77,3 +77,23 @@ func TestALargeRetryWaitsForMemoryBeforeItReadsItsJobs(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeProgramWaitsForMemoryBeforeItIsRead(t *testing.T) {
+	lab := Lab{Memory: &limit.Large{MaxBytes: 1000}}
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	add := func() error {
+		_, err := lab.AddProgram(anOperator{impatient}, &pb.AddProgramRequest{Name: "large", Bundle: &pb.Content{Size: 1 << 20}})
+		return err
+	}
+	release, _ := lab.Memory.Take(t.Context(), 1000)
+	if err := add(); !errors.Is(err, context.Canceled) {
+		t.Errorf("it has not waited: %v", err)
+	}
+	release()
+	for range 2 { // the first gives its room back
+		if err := add(); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("with room, a bundle with no digest got %v", err)
+		}
+	}
+}

@@ -69,6 +69,8 @@ type Config struct {
 	// Lost lists the nodes that the operator declares gone for good. It is an
 	// order for one start, and so never part of the file.
 	Lost []int `json:"-"`
+	// NoMachine lists those of them that can never start.
+	NoMachine []int `json:"-"`
 
 	// NoteFolders are where the node may keep what must outlive its disk, the best first.
 	NoteFolders []string `json:"-"`

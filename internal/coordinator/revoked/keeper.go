@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/coordinator/shelf"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/offdisk"
@@ -36,7 +37,7 @@ type Keeper struct {
 	cfg    *config.Config
 	ledger Ledger
 	notes  *offdisk.Notes
-	shelf  *shelf // nil without a bucket
+	shelf  *shelf.Shelf // a list for each address of each history; nil without a bucket
 	log    *slog.Logger
 
 	changes atomic.Uint64 // counts what may have changed the ledger's tokens
@@ -64,7 +65,7 @@ func Open(cfg *config.Config, notes *offdisk.Notes, l Ledger, log *slog.Logger) 
 		_ = notes.WriteFile(Suffix, k.text) // a folder may lack some of it, and the list may not change for months
 	}
 	if cfg.Bucket != nil {
-		k.shelf, err = openShelf(cfg)
+		k.shelf, err = shelf.Open(cfg, "revoked.")
 	}
 	return k, err
 }
@@ -143,7 +144,7 @@ func (k *Keeper) Shelve(ctx context.Context) error {
 	if k.shelf == nil {
 		return nil
 	}
-	return k.shelf.put(ctx, k.ledger.History()+"."+tag(k.cfg.Nodes[k.cfg.Node-1]), k.Text)
+	return k.shelf.Put(ctx, k.ledger.History()+"."+tag(k.cfg.Nodes[k.cfg.Node-1]), k.Text)
 }
 
 func tag(address string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(address))) }
@@ -163,7 +164,7 @@ func (k *Keeper) isOwn(name, origin string) bool {
 // Gather joins the nodes' lists and the bucket's. It waits for the bucket, unless the operator has given data up.
 func (k *Keeper) Gather(ctx context.Context, origin string, texts [][]byte) (List, error) {
 	for warned := false; k.shelf != nil; warned = true {
-		shelved, err := k.shelf.all(ctx, func(name string) bool { return k.isOwn(name, origin) })
+		shelved, err := k.shelf.All(ctx, func(name string) bool { return k.isOwn(name, origin) })
 		if err == nil || len(k.cfg.Lost) > 0 {
 			texts = append(texts, shelved...)
 			break

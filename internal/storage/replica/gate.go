@@ -61,8 +61,8 @@ type ruling struct {
 	why        string
 }
 
-// judge decides from this start's reports, by node, the node's own included.
-func judge(self, nodes int, reports map[int]report, override []int) ruling {
+// judge decides from this start's reports, by node, the node's own included. For the last two, see [Config].
+func judge(self, nodes int, reports map[int]report, override []int, noMachine ...int) ruling {
 	var r ruling
 	var silent, otherSize, strangers, empty []int
 	members := 0 // the size of the cluster at the latest write that any report knows of
@@ -102,6 +102,7 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	majorityLost, commitLost := len(empty) > members/2, !r.floor.Last.Reaches(r.committed)
 	noted, elsewhere := weighNotes(r.history, reports)
 	notedLost := elsewhere || !r.floor.Last.Reaches(noted)
+	awaited := slices.DeleteFunc(slices.Clone(silent), func(node int) bool { return slices.Contains(noMachine, node) })
 	switch {
 	case len(otherSize) > 0: // they may be serving, so no override passes them
 		return ruling{waitingFor: slices.Concat(otherSize, silent), why: "the cluster is growing; restart each old node on its own disk, with its new configuration"}
@@ -109,9 +110,8 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 		return ruling{waitingFor: strangers, why: whyStrangers(nodes, reports)}
 	case len(unexcused(silent)) > 0:
 		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them with this version of twinstep, on an empty disk if need be, or declare them lost"}
-	// To name every node gives up only what no disk has. It does not say that the silent ones are gone.
-	case len(silent) > 0 && namesAll(override, nodes):
-		return ruling{waitingFor: silent, why: "their disks may be the newest; start them, on an empty disk if need be, or leave a running node that has data out of --lost, and start that one last"}
+	case len(awaited) > 0 && namesOldDisks(override, nodes, reports):
+		return ruling{waitingFor: awaited, why: "their disks may be the newest; start them, on an empty disk if need be, or name in --no-machine those that can never start"}
 	case len(silent) > nodes/2 || len(silent) > 0 && r.history == "":
 		return ruling{waitingFor: silent, why: "even an override needs a majority to be running, and some node to have data"}
 	case majorityLost && len(unexcused(empty)) > 0:
@@ -142,8 +142,11 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	return r
 }
 
-func namesAll(override []int, nodes int) bool {
-	return len(slices.Compact(slices.Sorted(slices.Values(override)))) == nodes
+// namesOldDisks reports whether an override names every node, or a majority of which one is running with data. That
+// is no list of disks that are gone. It gives up only what no disk has, and does not say that the silent nodes will stay so.
+func namesOldDisks(override []int, nodes int, reports map[int]report) bool {
+	named := slices.Compact(slices.Sorted(slices.Values(override)))
+	return len(named) == nodes || len(named) > nodes/2 && slices.ContainsFunc(named, func(node int) bool { return reports[node].Used })
 }
 
 func whyNoted(history string, nodes int) string {
@@ -192,7 +195,7 @@ func (r *Replica) passGate() error {
 		if err := cmp.Or(r.refuseIfStranger(fresh), r.refuseWithoutBucket(fresh)); err != nil {
 			return err
 		}
-		verdict := judge(r.cfg.Node, len(r.cfg.Peers), reports, r.cfg.Override)
+		verdict := judge(r.cfg.Node, len(r.cfg.Peers), reports, r.cfg.Override, r.cfg.NoMachine...)
 		if verdict.waitingFor == nil && r.rebuilding && !slices.Contains(r.cfg.Override, r.cfg.Node) {
 			verdict = r.awaitLeader()
 		}
@@ -310,7 +313,7 @@ func (r *Replica) reviewFloor() {
 		if !r.leaderless() {
 			continue
 		}
-		verdict, before := judge(r.cfg.Node, len(r.cfg.Peers), r.poll(r.ctx), r.cfg.Override), r.floor.Load()
+		verdict, before := judge(r.cfg.Node, len(r.cfg.Peers), r.poll(r.ctx), r.cfg.Override, r.cfg.NoMachine...), r.floor.Load()
 		if verdict.waitingFor == nil && !verdict.givesUp && !verdict.floor.Last.Reaches(before.Last) {
 			r.cfg.Log.Warn("a disk that had the longest log has been lost; the others hold every confirmed write")
 			r.disk.Log.SetIdentity(r.afterRuling(verdict))

@@ -192,17 +192,27 @@ func TestTheFloorCoversEveryReportAndBarsEveryEarlierTerm(t *testing.T) {
 	}
 }
 
-func TestTheAdviceForANodeWithNoMachineKeepsTheNewestOfFiveDisks(t *testing.T) {
-	old, newest := report{History: "h", Last: store.Position{Term: 1, Index: 5}}, report{History: "h", Last: store.Position{Term: 2, Index: 9}}
-	all := map[int]report{1: old, 2: old, 3: old, 4: newest}
-	if why := judge(1, 5, all, []int{1, 2, 3, 4, 5}).why; !strings.Contains(why, "start that one last") {
-		t.Errorf("the advice gives no order: %s", why)
+func TestNoOrderOfStartsGivesUpTheNewestDiskWhileANodeHasNoMachine(t *testing.T) {
+	old, newest := report{History: "h", Used: true, Last: store.Position{Term: 1, Index: 5}}, report{History: "h", Used: true, Last: store.Position{Term: 2, Index: 9}}
+	for _, lost := range [][]int{{1, 2, 3, 4, 5}, {2, 3, 4, 5}, {3, 4, 5}, {1, 2, 3}, {2, 3}} {
+		nodes, early := lost[len(lost)-1], map[int]report{1: old, 2: old, 3: old}
+		late, absent := nodes-1, nodes
+		if nodes == 3 {
+			delete(early, late)
+			absent = 0
+		}
+		if r := judge(1, nodes, early, lost); !slices.Contains(r.waitingFor, late) || !strings.Contains(r.why, "--no-machine") {
+			t.Errorf("--lost %v: %+v", lost, r)
+		}
+		if r := judge(1, nodes, early, lost, absent); !slices.Equal(r.waitingFor, []int{late}) {
+			t.Errorf("--lost %v waits for %v", lost, r.waitingFor)
+		}
+		early[late] = newest
+		if r := judge(1, nodes, early, lost, absent); r.waitingFor != nil || r.floor.Last != newest.Last {
+			t.Errorf("--lost %v, with the last node: %+v", lost, r)
+		}
 	}
-	lost := []int{2, 3, 4, 5}
-	if r := judge(2, 5, map[int]report{2: old, 3: old, 4: newest}, lost); !slices.Equal(r.waitingFor, []int{1}) {
-		t.Errorf("a majority waits for %v", r.waitingFor)
-	}
-	if r := judge(2, 5, all, lost); r.waitingFor != nil || r.floor.Last != newest.Last {
-		t.Errorf("with the last node: %+v", r)
+	if r := judge(1, 5, map[int]report{1: old, 2: old, 3: {}}, []int{3, 4, 5}); r.waitingFor != nil {
+		t.Errorf("a list of disks that are gone is not enough: %+v", r)
 	}
 }

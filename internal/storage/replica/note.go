@@ -87,7 +87,7 @@ func (r *Replica) changeNote(change func(b book, id string) book) error {
 // Note returns once the notebook covers all that this node had applied before the call. Callers share
 // an fsync. The note of another history is waived only if changed says that this one now holds something new.
 func (r *Replica) Note(changed bool) error {
-	n := note{History: r.History(), Committed: r.disk.State.Applied(), Nodes: len(r.cfg.Peers)}
+	n := r.applied()
 	if n.History == "" || r.noted().covers(n, changed) {
 		return nil
 	}
@@ -98,6 +98,13 @@ func (r *Replica) Note(changed bool) error {
 		n.Committed = r.disk.State.Applied()
 		return b.with(id, n)
 	})
+}
+
+// NoteText returns a note of all that this node has applied, as a [Notebook] may return among the others.
+func (r *Replica) NoteText() []byte { return book{notes: []note{r.applied()}}.text() }
+
+func (r *Replica) applied() note {
+	return note{History: r.History(), Committed: r.disk.State.Applied(), Nodes: len(r.cfg.Peers)}
 }
 
 // noteRuling notes what the operator has chosen, or given up, before the disk shows it.

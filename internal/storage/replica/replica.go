@@ -57,6 +57,8 @@ type Config struct {
 	// This start does not wait for their word, and accepts that writes which
 	// only they held are lost. Never leave it in a configuration.
 	Override []int
+	// NoMachine lists those of them that will never answer. It is needed if Override also names nodes for their old disks.
+	NoMachine []int
 
 	// Notebook, if set, is where [Replica.Note] writes.
 	Notebook Notebook
