@@ -58,14 +58,13 @@ func (l *Ledger) mayBeSharedDrift(h Held) bool {
 	drifts := func(id uint32) bool {
 		return l.Worker(id).Drifts > 0 || slices.ContainsFunc(l.Worker(id).Held, awaitsVerdict)
 	}
-	return !trace.Chunked(h.Job.Spec) && !hasWrongStep(h.Job) && (l.Worker(h.Worker).Faults == 0 || slices.ContainsFunc(Vouchers(h.Job), drifts))
+	return !trace.Chunked(h.Job.Spec) && !hasWrongStep(h.Attempt) && (l.Worker(h.Worker).Faults == 0 || slices.ContainsFunc(Vouchers(h.Job), drifts))
 }
 
-// hasWrongStep reports whether a verdict has found a step of a job's accepted root that no drift explains.
-func hasWrongStep(job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return holdsAccepted(job, a) && a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP
-	})
+// hasWrongStep reports whether a verdict has found a step of this very attempt that no drift explains. One on another
+// holder of its root would not do: a cheat can lose on purpose, with a root that a hostile program gives to everybody.
+func hasWrongStep(a *ledgerpb.Attempt) bool {
+	return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP
 }
 
 // awaitsVerdict reports whether an attempt is refuted, and its worker is still there to be judged at the step.

@@ -96,3 +96,25 @@ func TestAWorkerThatCannotRepeatSuchAJobKeepsNoSuspicion(t *testing.T) {
 	}
 	y.wantNothingAgainst(a)
 }
+
+// A cheat can lose on purpose with any root, such as one that a hostile step function gives every honest worker.
+func TestAWrongStepInAnAcceptedRootSuspendsOnlyTheOwnerThatWasConvictedForIt(t *testing.T) {
+	s := newSlope(t)
+	eve, ada, bob := s.join("eve", "e", colluder), s.join("ann", "a", colluder), s.join("ben", "b", colluder)
+	s.seeDrift(eve) // so that a fault in another job would not do
+	job := s.open(nil, Spec(Lasting, 99, 400))
+	s.give(job, ada)
+	convicted := s.give(job, eve)
+	s.Do(s.Run(convicted))
+	s.do(&ledgerpb.Miss{Attempt: job.Attempts[0].Id})
+	s.Do(s.Run(s.give(job, s.join("mal", "m", Player{Kind: Lie, Step: colluder.Step, Seed: 7}))))
+	s.answerAll(job)
+	if s.finish(s.finish(job), bob); convicted.Verdict == 0 || !s.again(s.audit(job.Batch), s.pool).Alarm {
+		t.Fatal(Describe(s.job(job.Batch)))
+	}
+	for owner, want := range map[string]bool{"eve": true, "ann": false, "ben": false} {
+		if s.Owner(owner).Suspended != want || !s.PartyOf(owner).InDoubt() {
+			t.Errorf("%v, after %s", s.Owner(owner), Describe(s.job(job.Batch)))
+		}
+	}
+}
