@@ -25,7 +25,17 @@ So the suspension stays in its lab, and elsewhere no result rests on such an own
 accepted, even if its partner was never exposed (`mayErrAlike`). A colluder is then convicted, and an owner that was framed keeps its work. Its workers also
 lose the operator's trust.
 
+**The second fix** is for the cost. Since [known-20](known-20-drifters-suspended.md), a step function had an owner suspended in two cases. One was a wrong step that a verdict had found in *any* attempt with the accepted root.
+A cheat can lose on purpose with a root that it shares with honest workers, so now only the owner of that very attempt is suspended. The other holders are doubted, as after any audit.
+
+## What is left
+
+The other case is an owner whose own machine has had a fault. The rule of [break-steps-4](break-steps-4-executable-suspends-owners.md) cannot help there: a step function's state is not all that it has, so a checked section
+shows nothing, and a checked run from the start shows nothing about one that was resumed. To suspend nobody in that case was the third attempt at known-20.
+
 ## Test
+
+`TestAWrongStepInAnAcceptedRootSuspendsOnlyTheOwnerThatWasConvictedForIt` is for the second fix. Without it, all three owners were suspended. With `hasWrongStep` taken out, none was, and it fails too. This was not tried on real processes.
 
 `TestColludersThatOneLabHasExposedGetNothingAcceptedInAnother`. Without the fix: `with south, no replay is awaited`. Also
 `TestAnOwnerThatOneLabHasSuspendedIsTrustedInNone`, which failed too, and `TestAnOwnerThatOneLabHasFramedStillGetsResultsAcceptedInAnother`. The tester's script passes.
@@ -39,3 +49,5 @@ A hostile submitter who has owners suspended in its own lab makes other labs' jo
 An independent tester, on f797134, found that such an owner could still [clear a recall](core2-5-exposed-colluder-clears-a-recall.md).
 
 An independent tester, on 010b547, read the change, and had it in [random entries](../runs/tester-break-ledger2.md). Its own script was not run again.
+
+The second fix: Not yet made.

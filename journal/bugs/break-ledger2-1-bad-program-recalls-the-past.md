@@ -23,6 +23,9 @@ Neither follows if two parties and a trusted replay could not finish the job. Th
 **Still open:** a hostile program that misbehaves only in some runs, or whose job is cancelled before its replay. The ledger then has what it has on a liar that keeps silent. To spare every worker of a native step function would bring
 known-29 and core2-1 back, which gave wrong answers. This one costs runs and time. `workers reinstate` lets such a worker end recalls again, but does not give up its backlog.
 
+The check of [break-steps-4](break-steps-4-executable-suspends-owners.md) does not cure it, and an executable can do the same. That check shows only that an honest worker *might* have that root. Colluders could lie in the same step,
+so a rule that spared the one would let the others gamble for nothing.
+
 ## Test
 
 `TestAJobThatNoMachineCanFinishRecallsNoOldResults` in `internal/protocol/ledger` fails without the fix. The tester's script, with 3,000 earlier results, had 3,550 recalls. In four runs with the fix it had 1,144 to 1,752, and ace4183 had 515 in one.

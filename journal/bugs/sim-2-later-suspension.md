@@ -32,3 +32,4 @@ An independent tester, on 01e1124, read the change, and had it in [random entrie
 
 Another, on 18ce5f0, had an audit expose two real colluders. They were put in doubt. With a new machine each they got none of six more jobs accepted, and all four machines were convicted. Nobody was suspended after being reinstated.
 That run had no verdict on an accepted root. The seed passes, and so do 2,000 new ones. The rule that is left, for a verdict that comes *before* the refutation (`hasWrongStep`), has no test in the ledger's package: all pass without it.
+It has [one now](break-labs-2-exposed-colluders-go-on.md#test).

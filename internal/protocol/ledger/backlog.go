@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -32,6 +34,30 @@ func (t *tx) recallLater(w *Worker) {
 	}
 }
 
+// recallUnlessSpared is for the older results of a worker that is exposed, and has no verdict yet. All will be recalled, unless
+// its program is found to be the cause. The worker can put that off by going away, so meanwhile they are a provisional backlog.
+func (t *tx) recallUnlessSpared(w *Worker, rest *ledgerpb.Voucher) {
+	b := cmp.Or(t.takeBacklog(w.Id), &ledgerpb.Backlog{Worker: w.Id, Provisional: true, YieldsUntilMs: t.ClockMs() + longestYieldMs})
+	b.Next, b.OnlyReplays = rest, false
+	t.counters.Backlogs = append(t.counters.Backlogs, b)
+}
+
+// reviewBacklogs takes up each provisional backlog whose worker can no longer be spared, and gives up those whose worker has been.
+// One whose worker has had its verdict, or has let its trace go, has been replaced already.
+func (t *tx) reviewBacklogs() {
+	// Others have finished the job, and no verdict can say that this build only differs from the one that decides.
+	unspared := func(h Held) bool { return unjudged(h) && Agreed(h.Job) && platform.Decides(h.Platform, h.Job.Spec) }
+	for _, b := range slices.Clone(t.counters.Backlogs) {
+		switch w := t.Worker(b.Worker); {
+		case !b.Provisional:
+		case slices.ContainsFunc(w.Held, unspared):
+			t.recallOfFaulty(w)
+		case !slices.ContainsFunc(w.Held, unjudged):
+			t.takeBacklog(w.Id)
+		}
+	}
+}
+
 // recallReplays follows the finding that a worker drifts.
 func (t *tx) recallReplays(w *Worker) {
 	t.recallAll(&ledgerpb.Backlog{Worker: w.Id, Next: w.Latest, OnlyReplays: true})
@@ -45,7 +71,7 @@ func (t *tx) recallAll(b *ledgerpb.Backlog) {
 	b.Next = t.recallFrom(b.Next, recalledAtOnce, anyAge, (*ledgerpb.Attempt).GetEarlierOfWorker, func(h Held) bool {
 		return t.voidReplay(h) || !b.OnlyReplays
 	})
-	if b.YieldsUntilMs = 0; b.Next != nil {
+	if b.YieldsUntilMs, b.Provisional = 0, false; b.Next != nil {
 		t.counters.Backlogs = append(t.counters.Backlogs, b)
 	}
 }
@@ -71,7 +97,7 @@ func (l *Ledger) MayRecallMore(r Reader) bool {
 
 func (l *Ledger) dueBacklog() *ledgerpb.Backlog {
 	for _, b := range l.counters.Backlogs {
-		if l.ClockMs() >= b.YieldsUntilMs || !slices.ContainsFunc(l.Batches(), func(b *Batch) bool { return Working(b.Batch) }) {
+		if l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !slices.ContainsFunc(l.Batches(), func(b *Batch) bool { return Working(b.Batch) }) {
 			return b
 		}
 	}

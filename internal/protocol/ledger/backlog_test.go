@@ -115,3 +115,70 @@ func TestOtherWorkHoldsUpABacklogOnlyForAnHour(t *testing.T) {
 		m.pass(time.Hour)
 	}
 }
+
+func TestNoBatchIsWholeWhileItsRefutedVoucherIsAway(t *testing.T) {
+	const honest = 300
+	m := newMill(t, honest)
+	eve := m.join("eve", "e", truthful)
+	m.Cast(m.Horizon(), colluder)
+	won := m.finish(m.commit(m.blind(eve)), m.join("mal", "m", colluder))
+	m.work(eve, honest)
+	m.Cast(m.Horizon(), colluder)
+	lost := m.commit(m.blind(eve))
+	liar, witness := lost.Attempts[0], m.give(lost, m.north)
+	m.commit(lost)
+	m.do(&ledgerpb.Bypass{Attempt: liar.Id, Serial: liar.Serial})
+	if m.Do(m.Answer(witness)); !liar.Exposed || m.holds(won.Batch, report.Open) == 0 {
+		t.Error("nothing holds back its older lie, after", Describe(lost))
+	}
+	third := m.give(lost, m.join(ledger.Referee, "pool", truthful))
+	m.Do(m.Run(third))
+	m.Do(m.Answer(third))
+	if !ledger.Agreed(lost) || !ledger.Awaited(liar) || !ledger.Recalled(m.job(won.Batch)) {
+		t.Error(Describe(lost), Describe(m.job(won.Batch)))
+	}
+}
+
+func TestAWorkerThatItsProgramHasFramedHoldsUpNoOldBatchAfterwards(t *testing.T) {
+	m, _, pool, job := frame(t)
+	m.leaderRecallsMore()
+	held := m.holds(1, report.Open)
+	for _, w := range []*ledger.Worker{m.south, pool} {
+		m.Do(m.Grant(ledger.IDOf(job), w.Id))
+		m.do(&ledgerpb.Fail{Attempt: m.Horizon() - 1, InProgram: true})
+	}
+	if held != 1 || m.holds(1, report.Open) != 0 {
+		t.Errorf("it had %d open recalls, and now has %d", held, m.holds(1, report.Open))
+	}
+}
+
+func TestBlockedRecallsOpenWhenTheirVouchersAreFoundToHaveHeldAWrongResult(t *testing.T) {
+	y := newYard(t)
+	a, b, pool := y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder), y.join(ledger.Referee, "pool", truthful)
+	y.play(Lasting, a, b)
+	y.play(Lasting, a, b)
+	y.Cast(y.Horizon(), Player{Kind: Mute, Step: 200})
+	y.Cast(y.Horizon()+1, truthful)
+	if y.play(Lasting, a, b, pool); y.job(2).Recall != pb.Recall_RECALL_BLOCKED {
+		t.Fatal(Describe(y.job(2)))
+	}
+	if !y.again(y.audit(1), pool).Alarm || !ledger.Recalled(y.job(2)) || !y.again(2, pool).Alarm {
+		t.Error(Describe(y.job(1)), Describe(y.job(2)))
+	}
+}
+
+func TestAConvictionReachesTheNamesThatItsKeyHadBefore(t *testing.T) {
+	m := newMill(t, 2)
+	day := m.join("eve", "day", truthful)
+	m.work(day, 1)
+	night := m.join("eve", "night", truthful)
+	m.enrol("eve", "night", "day", night.Token)
+	m.do(&ledgerpb.Tested{Worker: night.Id, Program: []byte("toy"), Passed: true})
+	m.Cast(m.Horizon(), Player{Kind: Flip, Step: 200})
+	m.finish(m.work(night, 1), m.south)
+	m.want(night, "convicted")
+	m.want(m.enrol("eve", "day", "day", day.Token), "quarantined")
+	if m.leaderRecallsMore(); m.Batch(1).GetOpenRecalls() != 1 || m.PartyOf("eve").Weight() != 0 {
+		t.Errorf("its owner has the weight %d, and its earlier result is %s", m.PartyOf("eve").Weight(), Describe(m.job(1)))
+	}
+}

@@ -23,6 +23,7 @@ func (t *tx) suspendVoucher(h Held) {
 		owner.WrongResults++
 	}
 	t.dirtyOwners.add(owner)
+	t.recallsStale = true // those that rest on such owners may now have a trusted replay
 	switch {
 	case unsure(h.Job):
 		owner.SparedAt = t.counters.Statements

@@ -45,9 +45,11 @@ func (t *tx) expose(h Held) {
 	h.Exposed = true
 	w := t.Worker(h.Worker)
 	t.raise(w, &w.ConfirmsFrom, t.Horizon())
-	t.recallFrom(w.Latest, recalledOfWorker, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
+	rest := t.recallFrom(w.Latest, recalledOfWorker, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
 	if trace.Chunked(h.Job.Spec) { // an executable cannot drift, so this needs no verdict
 		t.recallOfFaulty(w)
+	} else if rest != nil && h.Verdict == 0 {
+		t.recallUnlessSpared(w, rest)
 	}
 	t.recallOfDrifter(h)
 	if p := t.PartyOf(w.Owner); p != nil && !p.Invited && wasChecked(h) {
@@ -62,6 +64,9 @@ func (t *tx) expose(h Held) {
 // spend one worker after another on such lies, to keep a batch from ending. So after the second it ranks last for recalls.
 func (t *tx) recallOfConvict(h Held) {
 	w := t.Worker(h.Worker)
+	for _, other := range w.OtherNames() {
+		t.recallLater(t.Worker(other.Id))
+	}
 	if h.Exposed {
 		t.recallOfFaulty(w)
 		return
@@ -127,7 +132,7 @@ func wasChecked(h Held) bool {
 // many honest results. It goes on from where it last stopped, so one period of doubt reads each result once.
 func (t *tx) doubt(p *Party, within reach) {
 	if p.Doubt == 0 {
-		p.Unsearched = p.Latest
+		p.Unsearched, t.recallsStale = p.Latest, true
 	}
 	p.Unsearched = t.recallFrom(p.Unsearched, math.MaxInt, within, (*ledgerpb.Attempt).GetEarlierOfParty, wasChecked)
 	p.Doubt = resultsPerGamble

@@ -140,6 +140,8 @@ func (l *Ledger) Apply(w Writer, e Entry) Changes {
 	if len(t.lostOrFound) > 0 {
 		t.reviewParking()
 	}
+	t.settleAll()
+	t.reviewBacklogs()
 	for t.settleAll(); t.recallsStale; t.settleAll() {
 		t.recallsStale = false
 		t.reviewRecalls()

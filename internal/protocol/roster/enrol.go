@@ -133,6 +133,16 @@ func (m *Member) resembles(other *Member) bool {
 	return bytes.Equal(m.Key, other.HeldKey) || bytes.Equal(m.Key, other.Key)
 }
 
+// OtherNames returns the other workers of m's owner that have its key, and so are the same machine.
+func (m *Member) OtherNames() (others []*Member) {
+	for _, other := range m.roster.byOwner[m.Owner] {
+		if other != m && m.Owner != Referee && len(m.Key) > 0 && bytes.Equal(other.Key, m.Key) {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
 // Removing a worker only frees its place under its owner's limit, and takes it off
 // the lists. Its record stays: verdicts still name it, what it has committed still
 // counts, and if it returns it has its standing again, a conviction too.

@@ -141,6 +141,12 @@ func (e Editor) detain(m *Member, hold pb.Hold) {
 	if len(m.HeldKey) == 0 && len(m.Key) > 0 {
 		m.HeldKey, e.marked = m.Key, append(e.marked, m)
 	}
+	for _, other := range m.OtherNames() {
+		if !other.detained() {
+			e.detain(other, pb.Hold_HOLD_QUARANTINED)
+			e.review(other)
+		}
+	}
 	if !slices.ContainsFunc(e.byOwner[m.Owner], func(other *Member) bool { return !other.detained() }) {
 		e.withdraw(m.owner, true)
 	}

@@ -1884,6 +1884,8 @@ type Backlog struct {
 	OnlyReplays bool `protobuf:"varint,3,opt,name=only_replays,json=onlyReplays,proto3" json:"only_replays,omitempty"`
 	// Until this time by the cluster's clock, it waits while any batch has other work.
 	YieldsUntilMs int64 `protobuf:"varint,4,opt,name=yields_until_ms,json=yieldsUntilMs,proto3" json:"yields_until_ms,omitempty"`
+	// The program may yet turn out to be the cause, and it is then given up. It waits until that time even if no batch has other work.
+	Provisional   bool `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1944,6 +1946,13 @@ func (x *Backlog) GetYieldsUntilMs() int64 {
 		return x.YieldsUntilMs
 	}
 	return 0
+}
+
+func (x *Backlog) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 // Moment dates an event with no wall clock, since those may leap or go back.
@@ -2264,12 +2273,13 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x124\n" +
 	"\tlisted_at\x18\x05 \x01(\v2\x17.twinstep.ledger.MomentR\blistedAt\x12\x1f\n" +
 	"\vnewer_batch\x18\x06 \x01(\rR\n" +
-	"newerBatch\"\x9a\x01\n" +
+	"newerBatch\"\xbc\x01\n" +
 	"\aBacklog\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12,\n" +
 	"\x04next\x18\x02 \x01(\v2\x18.twinstep.ledger.VoucherR\x04next\x12!\n" +
 	"\fonly_replays\x18\x03 \x01(\bR\vonlyReplays\x12&\n" +
-	"\x0fyields_until_ms\x18\x04 \x01(\x03R\ryieldsUntilMs\"C\n" +
+	"\x0fyields_until_ms\x18\x04 \x01(\x03R\ryieldsUntilMs\x12 \n" +
+	"\vprovisional\x18\x05 \x01(\bR\vprovisional\"C\n" +
 	"\x06Moment\x12\x1e\n" +
 	"\n" +
 	"statements\x18\x01 \x01(\x03R\n" +
