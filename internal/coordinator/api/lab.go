@@ -128,7 +128,7 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 			if req.Outputs && job.Result.GetOutput() != nil && (!job.Alarm || req.AlarmedOutputs) {
 				job.Result.Output.Inline = ledger.ReadOutput(r, job)
 			}
-			hold := recalls.Holds[job.Index]
+			hold := recalls.Of(job)
 			result := &pb.JobResult{
 				Name: job.Name, Result: job.Result, Alarm: job.Alarm,
 				Recalled: hold != report.Free, RecallBlocked: hold == report.Blocked, Lost: recalls.Lost[job.Index],

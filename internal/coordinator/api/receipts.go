@@ -105,7 +105,7 @@ func (d *draft) addPage(r ledger.Reader, b *ledgerpb.Batch, page []byte) (next [
 				d.seen[string(s.key)] = true
 			}
 		}
-		if err := d.add(r, b, job, recalls.Holds[job.Index] != report.Free); err != nil {
+		if err := d.add(r, b, job, recalls.Of(job) != report.Free); err != nil {
 			return nil, err
 		}
 	}
@@ -135,7 +135,7 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 			err = apierror.NotFound("batch %q has no job %q", req.Batch, req.Job)
 		} else {
 			d.cover.First = job.Index
-			err = d.add(r, b, job, report.NewRecalls(r).In(b).Holds[job.Index] != report.Free)
+			err = d.add(r, b, job, report.NewRecalls(r).In(b).Of(job) != report.Free)
 		}
 		if err == nil {
 			size, hashes := ledger.ReadLog(r)

@@ -42,7 +42,16 @@ type BatchRecalls struct {
 	Holds map[uint32]Hold
 	Lost  map[uint32]bool
 	// The earlier batches from which jobs have inherited their holds.
-	sources map[uint32]bool
+	sources   map[uint32]bool
+	inBacklog func(*ledgerpb.Job) bool // or nil
+}
+
+// Of returns the hold on one job.
+func (in BatchRecalls) Of(job *ledgerpb.Job) Hold {
+	if in.inBacklog != nil && in.inBacklog(job) {
+		return max(in.Holds[job.Index], in.Holds[noJob])
+	}
+	return in.Holds[job.Index]
 }
 
 // NewRecalls reads nothing until it is asked.
@@ -74,6 +83,7 @@ func (x *Recalls) In(b *ledgerpb.Batch) BatchRecalls {
 	// Which jobs a backlog will reach is not known yet, so it counts as one recall more.
 	if reaches, blocked := ledger.ReadBacklog(x.store, b); reaches {
 		in.Holds[noJob] = holdOf(&ledgerpb.PendingRecall{Blocked: blocked})
+		in.inBacklog = ledger.InBacklog(x.store)
 	}
 	if b.DroppedMs == 0 {
 		in.Lost = x.lost()[b.Id]

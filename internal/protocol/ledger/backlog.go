@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // Some findings recall all of a worker's results, however old. Every node holds an open recall in memory, so they are
@@ -131,6 +132,20 @@ func ReadBacklog(r Reader, batch *ledgerpb.Batch) (reaches, blocked bool) {
 		return batch.BuiltOnOthers || batch.Id <= newestBatch(b.Next)
 	})
 	return reaches, reaches && manyRecalls(r, (*ledgerpb.PendingRecall).GetBlocked)
+}
+
+// InBacklog returns a test for the jobs of a batch that [ReadBacklog] reaches. It holds of a result that
+// a backlog's worker had a part in, and of one that was built on any other.
+func InBacklog(r Reader) func(*ledgerpb.Job) bool {
+	backlogs := get[ledgerpb.Counters](r, counters.key()).GetBacklogs()
+	ofABacklog := func(a *ledgerpb.Attempt) bool {
+		return slices.ContainsFunc(backlogs, func(b *ledgerpb.Backlog) bool { return b.Worker == a.Worker })
+	}
+	isOutput := func(m *pb.Mount) bool { return m.OutputOf != "" }
+	return func(job *ledgerpb.Job) bool {
+		return Agreed(job) && !job.Alarm &&
+			(slices.ContainsFunc(job.Attempts, ofABacklog) || slices.ContainsFunc(slices.Concat(job.Spec.GetFiles(), job.Copied), isOutput))
+	}
 }
 
 // newestBatch returns the highest id among the batches of a voucher and of its worker's earlier ones.

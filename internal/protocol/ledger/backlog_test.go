@@ -72,6 +72,25 @@ func TestABacklogBehindBlockedRecallsIsBlockedUntilItsWorkerIsReinstated(t *test
 	}
 }
 
+// Downloads and receipts go by the hold on each job, and not by the batch's counts.
+func TestAResultInABacklogIsNotFinal(t *testing.T) {
+	m := newMill(t, 3)
+	eve := m.join("eve", "e", colluder)
+	won := ledger.IDOf(m.finish(m.begin(eve), m.join("mal", "m", colluder)))
+	others := ledger.IDOf(m.finish(m.work(m.join("cloud", "bad", colluder), 1), m.south))
+	m.finish(m.finish(m.work(m.join("cloud", "good", truthful), 1), eve), m.south)
+	m.want(eve, "convicted")
+	holdOn := func(id ledger.JobID) report.Hold {
+		return report.NewRecalls(m.Store).In(ledger.ReadBatchByID(m.Store, id.Batch)).Of(ledger.ReadJob(m.Store, id))
+	}
+	if ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+		t.Fatal("the lie is in no backlog")
+	}
+	if holdOn(won) != report.Open || holdOn(others) != report.Free {
+		t.Errorf("the lie has the hold %d, and a result of other workers %d", holdOn(won), holdOn(others))
+	}
+}
+
 func TestAConvictionInARecallRecallsItsWorkersResults(t *testing.T) {
 	m := newMill(t, 3)
 	eve := m.join("eve", "e", colluder)
