@@ -66,7 +66,7 @@ worker at fault, with evidence that anyone can check.`,
 	cobra.EnableCommandSorting = false
 	watch, insist := a.WatchHistory, a.InsistOnHistory
 	heading("To run your model:",
-		drills.Demo(), insist(execCommand(a)), watch(statusCommand(a)), insist(waitCommand(a)), logsCommand(a), insist(jobCommand(a)), insist(resultsCommand(a)), dashboardCommand(a))
+		drills.Demo(), insist(execCommand(a)), watch(statusCommand(a)), insist(waitCommand(a)), insist(logsCommand(a)), insist(jobCommand(a)), insist(resultsCommand(a)), dashboardCommand(a))
 	heading("To write and steer batches:",
 		programCommand(a), sweepCommand(a), watch(submitCommand(a)), pauseCommand(a), resumeCommand(a), cancelCommand(a), watch(retryCommand(a)), runCommand(a))
 	heading("To check results:",
