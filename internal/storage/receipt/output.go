@@ -110,18 +110,35 @@ type candidate struct {
 }
 
 // likeness says how well a path names a candidate: by its job and name, else by its job, else by its name.
-func (c candidate) likeness(whole string) (score int) {
+func (c candidate) likeness(whole string, inFolderOf map[string]bool) (score int) {
 	const byName, byJob, byBoth = 1, 2, 4
 	if strings.HasSuffix(whole, "/"+path.Join(c.Job, c.name)) {
 		return byBoth
 	}
-	if path.Base(path.Dir(whole)) == c.Job {
+	if inFolderOf[c.Job] {
 		score += byJob
 	}
 	if strings.HasSuffix(whole, "/"+c.name) {
 		score += byName
 	}
 	return score
+}
+
+// foldersAround returns the names that a path gives to the job's folder in which a file may lie: that of its
+// directory, and those further up from which the way down is a directory in some job's output.
+func (r *Receipt) foldersAround(whole string, jobs []Entry) map[string]bool {
+	dir := path.Dir(whole)
+	names := map[string]bool{path.Base(dir): true}
+	for _, e := range jobs {
+		for name := range r.outputs(e).files() {
+			for inside := path.Dir(name); inside != "." && inside != "/"; inside = path.Dir(inside) {
+				if above, found := strings.CutSuffix(dir, "/"+inside); found {
+					names[path.Base(above)] = true
+				}
+			}
+		}
+	}
+	return names
 }
 
 // checkOneFile requires a file to be one of the outputs that its whole path names best.
@@ -131,9 +148,9 @@ func (r *Receipt) checkOneFile(local, whole string, jobs []Entry) (Match, error)
 		return Match{}, err
 	}
 	var likeliest []candidate
-	best, doubt := 0, ""
+	best, doubt, inFolderOf := 0, "", r.foldersAround(whole, jobs)
 	consider := func(c candidate) {
-		if score := c.likeness(whole); score > best {
+		if score := c.likeness(whole, inFolderOf); score > best {
 			best, likeliest = score, []candidate{c}
 		} else if score == best {
 			likeliest = append(likeliest, c)
@@ -150,7 +167,7 @@ func (r *Receipt) checkOneFile(local, whole string, jobs []Entry) (Match, error)
 	}
 	for _, e := range jobs {
 		listing, output := r.outputs(e), e.Subject[0].Digest
-		if listing == nil {
+		if listing == nil || inFolderOf[e.Job] && path.Base(whole) != e.Job { // so that a job with no files counts too
 			consider(candidate{e, "", hex.EncodeToString(output.SHA256)})
 		}
 		if listing == nil && output.DirHash != nil {

@@ -47,3 +47,22 @@ func TestAJobWhoseNameBeginsWithADotIsCheckedLikeAnyOther(t *testing.T) {
 		t.Error("a forged output passes")
 	}
 }
+
+func TestAFileInASubfolderMustBeThatOfTheJobThatItsPathNames(t *testing.T) {
+	r, dir := &Receipt{Cover: Cover{Files: map[string]Listing{}}}, t.TempDir()
+	for _, job := range [][2]string{{"m7", "sst"}, {"m8", "diag/tipping"}} {
+		line := fmt.Sprintf("%x  %s", sha256.Sum256([]byte(job[0])), job[1])
+		listing := sha256.Sum256([]byte(line + "\n"))
+		result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: &pb.Files{Sha256: listing[:]}}
+		r.Entries = append(r.Entries, Entry{Statement: statement.OfResult("mon", job[0], &pb.Spec{Input: content.Of(nil)}, result)})
+		r.Files[fmt.Sprintf("%x", listing)] = Listing{line}
+	}
+	for name, passes := range map[string]bool{"m7/diag/tipping": false, "m7/diag/renamed": false, "m8/diag/tipping": true, "m8/diag/renamed": true, "m7/paper/tipping": true} {
+		path := filepath.Join(dir, name)
+		must(0, os.MkdirAll(filepath.Dir(path), 0o777))
+		must(0, os.WriteFile(path, []byte("m8"), 0o666))
+		if err := check(r, path); (err == nil) != passes {
+			t.Errorf("%s got %v", name, err)
+		}
+	}
+}
