@@ -24,6 +24,7 @@ const (
 	delayedAfter   = 2 * time.Second
 	minTryTimeout  = 30 * time.Second
 	minBytesPerSec = 32 << 10
+	maxBroken      = 8       // long transfers of one call, after which its timeout runs on
 	pageBytes      = 4 << 20 // a guess, which only sets a timeout
 )
 
@@ -56,6 +57,7 @@ func write[Q, A any](ctx context.Context, c *Client, method func(*node, context.
 // A try is one call's standing with one node.
 type try struct {
 	running  bool
+	began    time.Time
 	engaged  atomic.Bool // the node has begun to answer, so there is no need to hedge
 	hopeless bool
 	err      error // the latest
@@ -84,6 +86,7 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 		next     = int(c.preferred.Load())
 		since    = time.Now()
 		failures int
+		broken   int
 		told     bool
 	)
 	timer := time.NewTimer(0)
@@ -106,8 +109,10 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 				return none, err
 			}
 			t := &tries[a.node]
-			if failures++; failures == 1 && t.engaged.Load() {
-				since = time.Now() // a long transfer that breaks deserves a second go
+			// A long transfer that breaks deserves another go, since a node was serving it until now.
+			long := s.bytes > pageBytes && time.Since(t.began) > min(delayedAfter, c.Timeout)
+			if failures++; t.engaged.Load() && (failures == 1 || long && broken < maxBroken) {
+				since, broken = time.Now(), broken+1
 			}
 			t.running, t.hopeless, t.err = false, hopeless(a.err), cause(a.err)
 			// A node that calls a blob lost has asked the others, so one try at each is enough.
@@ -135,7 +140,7 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 				if t.running || t.hopeless {
 					continue
 				}
-				t.running = true
+				t.running, t.began = true, time.Now()
 				t.engaged.Store(false)
 				running.Go(func() {
 					ctx, cancel := s.watch(ctx, t, &taker, id, c.Addresses())

@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"errors"
+	"net/http/httptrace"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -110,6 +113,27 @@ func TestACallSitsOutAnElection(t *testing.T) {
 	}
 	if err := writeOnce(t.Context(), c); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestALongTransferThatBreaksGoesOnThoughOthersBrokeBefore(t *testing.T) {
+	t.Parallel()
+	for breaks, want := range map[int32]error{3: nil, 100: ErrUnavailable} {
+		c, _ := fakeCluster(t, 1)
+		c.Timeout = 30 * time.Second
+		var tries atomic.Int32
+		synctest.Test(t, func(t *testing.T) {
+			_, err := call(t.Context(), c, shape{bytes: 1 << 30}, func(ctx context.Context, _ *node) (bool, error) {
+				httptrace.ContextClientTrace(ctx).GotFirstResponseByte()
+				if time.Sleep(time.Minute); tries.Add(1) <= breaks {
+					return false, connect.NewError(connect.CodeUnavailable, errors.New("restarting"))
+				}
+				return true, nil
+			})
+			if !errors.Is(err, want) {
+				t.Errorf("after %d tries: %v", tries.Load(), err)
+			}
+		})
 	}
 }
 
