@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
+	"strings"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -18,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/secret"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -129,6 +132,9 @@ func (s *submission) add(job Job) error {
 	if index == batchfile.MaxJobs {
 		return fmt.Errorf("a batch holds at most %d jobs: split it into several", batchfile.MaxJobs)
 	}
+	if why := cmp.Or(secret.In("", job.Input), secret.In("", []byte(strings.Join(job.Args, " ")))); why != "" {
+		return fmt.Errorf("what the job is given %s, and every worker could read it", why)
+	}
 	input, err := s.input(job)
 	if err != nil {
 		return err
@@ -174,6 +180,9 @@ func (s *submission) input(job Job) (*pb.Content, error) {
 		return nil, err
 	}
 	defer file.Close()
+	if err := secret.Refuse(job.InputFile, io.NewSectionReader(file, 0, math.MaxInt64)); err != nil {
+		return nil, err
+	}
 	head, err := io.ReadAll(io.LimitReader(file, content.MaxInlineBytes+1))
 	if err != nil {
 		return nil, err

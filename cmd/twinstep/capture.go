@@ -30,6 +30,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/secret"
 )
 
 const (
@@ -228,7 +229,7 @@ func (c *capturing) namedVariables() (variables []string, err error) {
 		if !utf8.ValidString(v) {
 			return nil, fmt.Errorf("--env: %q is not UTF-8, and would reach the jobs changed", name)
 		}
-		if why := home.SecretVariable(v); why != "" {
+		if why := secret.Variable(v); why != "" {
 			return nil, fmt.Errorf("--env: %s %s, and every worker could read it", name, why)
 		}
 		variables = append(variables, v)
@@ -435,7 +436,7 @@ func eachFile(path string, visit func(path string, size uint64, file io.Reader) 
 // checkJob refuses a job that would carry a secret, or a file that the lab has hidden.
 func (c *executableCheck) checkJob() error {
 	input, err := c.readInput()
-	if why := cmp.Or(home.SecretIn("", []byte(strings.Join(c.arguments, " "))), home.SecretIn("", input)); why != "" {
+	if why := cmp.Or(secret.In("", []byte(strings.Join(c.arguments, " "))), secret.In("", input)); why != "" {
 		err = fmt.Errorf("what the command is given %s, and every worker could read it", why)
 	}
 	if c.inputFile != "" {
@@ -443,7 +444,7 @@ func (c *executableCheck) checkJob() error {
 	}
 	for _, flag := range c.paths {
 		err = cmp.Or(err, eachFile(batchfile.ParseFile(flag).Path, func(path string, _ uint64, file io.Reader) error {
-			why, err := home.SecretInAll(file)
+			why, err := secret.InAll(file)
 			if why != "" {
 				err = fmt.Errorf("--file: %s %s, and every worker could read it", realPath(path), why)
 			}
@@ -459,7 +460,7 @@ func (c *executableCheck) checkJob() error {
 // checkNames refuses a file for any name that it has on the way to it, since a link is only another name.
 func (c *capturing) checkNames(flag, path string) error {
 	for _, name := range hostpath.Names(path) {
-		if why := home.SecretIn(name, nil); why != "" {
+		if why := secret.In(name, nil); why != "" {
 			return fmt.Errorf("%s: %s %s, and every worker could read it", flag, name, why)
 		} else if c.recorder != nil && c.recorder.Hides(name) {
 			return fmt.Errorf("%s would send %s, which --hide withholds: name the other files one by one", flag, name)

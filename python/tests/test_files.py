@@ -2,7 +2,9 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from twinstep.errors import Invalid
 from twinstep.files import Pack
+from twinstep.inputs import Input
 
 
 class Packs(unittest.TestCase):
@@ -12,3 +14,11 @@ class Packs(unittest.TestCase):
             file.write_bytes(b"x")
             file.chmod(0o755)
             self.assertEqual(Pack(file).sha256, "b9e950cc194bef4a07b98d140159c91f492a8e39a5747953cf9c63d2895ab714")
+
+    def test_a_token_is_refused_wherever_it_lies_in_a_file(self):
+        for offset in (0, (1 << 20) - 50):
+            with tempfile.TemporaryDirectory() as folder:
+                file = Path(folder, "a")
+                file.write_text(" " * offset + "twinstep1_" + "a" * 120)
+                for read, source in ((Pack, Path(folder)), (Pack, file.read_text()), (Input, file), (Input, file.read_bytes())):
+                    self.assertRaisesRegex(Invalid, "twinstep token", read, source)

@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path, PureWindowsPath
 
-from . import ensemble, files, memory
+from . import ensemble, files, memory, secret
 from .cluster import Cluster, Unmet
 from .errors import Damaged, Incomplete, Invalid, Lost, NotFound, Rewritten, Unavailable
 from .files import File, Output
@@ -180,6 +180,7 @@ class Client:
                 blobs[source.sha256] = source
             if isinstance(job.args, str) or not all(isinstance(arg, str) for arg in job.args):
                 raise Invalid(f"the args of {job.name} must be a list of strings")
+            secret.refuse(f"an argument of {job.name}", " ".join(job.args).encode(errors="replace"))
             messages[-1].update(args=list(job.args), files=[files.mount(item, pack_of) for item in job.files])
         blobs.update((pack.sha256, pack) for pack in pack_of.all if pack.is_blob)
         options = {

@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path, PurePosixPath
 
+from . import secret
 from .errors import Damaged, Invalid
 from .inputs import MAX_INLINE_BYTES
 
@@ -100,7 +101,7 @@ class Pack:
             leaves, start = [], offset
             if source is not None:
                 with source.open("rb") if isinstance(source, Path) else io.BytesIO(source) as file:
-                    while piece := file.read(_CHUNK_BYTES):
+                    for piece in secret.checked(source, file, _CHUNK_BYTES):
                         leaves.append(hashlib.sha256(piece).digest())
                         places[leaves[-1]] = offset, len(piece)
                         offset += len(piece)

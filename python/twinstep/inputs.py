@@ -5,6 +5,7 @@ import hashlib
 import io
 from pathlib import Path
 
+from . import secret
 from .errors import Damaged, Invalid
 
 MAX_INLINE_BYTES = 32 << 10
@@ -19,10 +20,10 @@ class Input:
             raise Invalid(f"the input {source} is not a regular file")
         self._source = source.encode() if isinstance(source, str) else source
         with self._open() as file:
-            head = file.read(MAX_INLINE_BYTES + 1)
-            digest = hashlib.sha256(head)
-            while chunk := file.read(1 << 20):
-                digest.update(chunk)
+            head, digest = b"", hashlib.sha256()
+            for piece in secret.checked(self._source, file, 1 << 20):
+                head = head or piece
+                digest.update(piece)
             self.size = file.tell()
         self.sha256 = digest.hexdigest()
         self.is_blob = self.size > MAX_INLINE_BYTES

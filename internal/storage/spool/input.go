@@ -2,9 +2,11 @@ package spool
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/secret"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -97,10 +100,13 @@ func (p *Input) append(next part, size int64) {
 	p.parts = append(p.parts, next)
 }
 
-func (p *packer) add(name string, where part, size int64, contents io.Reader) error {
+func (p *packer) add(name string, where part, size int64, contents io.ReaderAt) error {
 	offset := p.size
 	p.append(where, size)
-	return p.catalogue.AddFile(name, uint64(size), uint64(offset), io.TeeReader(contents, p.hash))
+	if err := secret.Refuse(cmp.Or(where.path, "a file of the job"), io.NewSectionReader(contents, 0, size)); err != nil {
+		return err
+	}
+	return p.catalogue.AddFile(name, uint64(size), uint64(offset), io.TeeReader(io.NewSectionReader(contents, 0, math.MaxInt64), p.hash))
 }
 
 func (p *packer) addPath(name, local string) error {

@@ -19,6 +19,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/onerank"
+	"github.com/twinstep/twinstep/internal/storage/secret"
 )
 
 // A Recorder answers a trial's questions from this machine, and keeps the answers in its tree.
@@ -148,7 +149,7 @@ func (r *Recorder) read(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if why := cmp.Or(SecretIn(name, data), r.secretByLink(name, maxAliasDepth)); why != "" {
+	if why := cmp.Or(secret.In(name, data), r.secretByLink(name, maxAliasDepth)); why != "" {
 		return nil, &Refusal{Path: name, Why: why}
 	}
 	if r.MaxInputBytes > 0 && uint64(len(data)) > r.MaxInputBytes && Within(r.Folder, name) && !bytes.HasPrefix(data, []byte(elf.ELFMAG)) {
@@ -162,7 +163,7 @@ func (r *Recorder) read(name string) ([]byte, error) {
 	return data, nil
 }
 
-// The longest of the secretPlaces has this many elements, each of which may be a link.
+// The longest of the places for secrets has this many elements, each of which may be a link.
 const maxAliasDepth = 3
 
 // secretByLink says why a file must not be sent under one of the names that links give it, or returns "".
@@ -170,7 +171,7 @@ func (r *Recorder) secretByLink(name string, depth int) string {
 	for link, end := range r.links {
 		if depth > 0 && Within(end, name) {
 			alias := path.Join(link, strings.TrimPrefix(name, end))
-			if why := SecretIn(alias, nil); why != "" {
+			if why := secret.In(alias, nil); why != "" {
 				return fmt.Sprintf("%s, as %s", why, alias)
 			} else if why := r.secretByLink(alias, depth-1); why != "" {
 				return why

@@ -1,4 +1,4 @@
-package home
+package secret
 
 import (
 	"strings"
@@ -27,12 +27,12 @@ func TestCredentialsAreToldFromWhatOnlyMentionsThem(t *testing.T) {
 		{"/lab/notes", "a token starts with twinstep1_", false},
 		{"/lab/settings", "aws_secret_access_key = " + body, true},
 	} {
-		if why := SecretIn(c.path, []byte(c.text)); (why != "") != c.secret {
+		if why := In(c.path, []byte(c.text)); (why != "") != c.secret {
 			t.Errorf("%s with %.40q: %q", c.path, c.text, why)
 		}
 	}
 	for variable, secret := range map[string]bool{"HF_TOKEN=a": true, "cds_api_key=a": true, "TOKENIZERS_PARALLELISM=0": false, "A=ghp_" + strings.Repeat("a", 36): true} {
-		if why := SecretVariable(variable); (why != "") != secret {
+		if why := Variable(variable); (why != "") != secret {
 			t.Errorf("%s: %q", variable, why)
 		}
 	}
@@ -41,7 +41,7 @@ func TestCredentialsAreToldFromWhatOnlyMentionsThem(t *testing.T) {
 func TestASecretIsFoundAnywhereInALargeFile(t *testing.T) {
 	for _, offset := range []int{0, 256<<10 - 20, 1<<20 - 2, 3 << 20} {
 		text := strings.Repeat(" ", offset) + "ghp_" + strings.Repeat("a", 36) + strings.Repeat(" ", 1<<20)
-		if why, err := SecretInAll(strings.NewReader(text)); why == "" || err != nil {
+		if why, err := InAll(strings.NewReader(text)); why == "" || err != nil {
 			t.Errorf("at byte %d: %q, %v", offset, why, err)
 		}
 	}

@@ -1,8 +1,10 @@
-package home
+// Package secret tells what looks like a key or a token, so that it is not sent to the workers.
+package secret
 
 import (
 	"bytes"
 	"debug/elf"
+	"fmt"
 	"io"
 	"path"
 	"path/filepath"
@@ -37,8 +39,8 @@ var secretTexts = []struct{ what, start, rest string }{
 	{"a Slack token", "xoxb-", `\d{10}`},
 }
 
-// SecretIn says why a file with these contents must not be sent, or returns "".
-func SecretIn(name string, data []byte) string {
+// In says why a file with these contents must not be sent, or returns "".
+func In(name string, data []byte) string {
 	name = filepath.ToSlash(name)
 	for _, place := range secretPlaces {
 		named, _ := path.Match(place, path.Base(name))
@@ -49,8 +51,8 @@ func SecretIn(name string, data []byte) string {
 	return secretText(data, bytes.HasPrefix(data, []byte(elf.ELFMAG)))
 }
 
-// SecretInAll is like [SecretIn] for contents of any size.
-func SecretInAll(contents io.Reader) (why string, err error) {
+// InAll is like [In] for contents of any size.
+func InAll(contents io.Reader) (why string, err error) {
 	const pieceBytes, overlapBytes = 256 << 10, 4 << 10
 	var piece bytes.Buffer
 	for first, isCode := true, false; why == "" && err == nil; first = false {
@@ -63,6 +65,15 @@ func SecretInAll(contents io.Reader) (why string, err error) {
 		err = nil
 	}
 	return why, err
+}
+
+// Refuse returns an error if the contents of what is named must not be sent.
+func Refuse(name string, contents io.Reader) error {
+	why, err := InAll(contents)
+	if why != "" {
+		return fmt.Errorf("%s %s, and every worker could read it", name, why)
+	}
+	return err
 }
 
 func secretText(data []byte, isCode bool) string {
@@ -84,11 +95,11 @@ func secretText(data []byte, isCode bool) string {
 	return ""
 }
 
-// SecretVariable says why a variable, as NAME=VALUE, must not be sent, or returns "".
-func SecretVariable(variable string) string {
+// Variable says why a variable, as NAME=VALUE, must not be sent, or returns "".
+func Variable(variable string) string {
 	name, _, _ := strings.Cut(variable, "=")
 	if regexp.MustCompile(`(^|_)(TOKEN|SECRET|PASSWORD|PASSWD|CREDENTIALS|API_?KEY|ACCESS_KEY|PRIVATE_KEY)($|_)`).MatchString(strings.ToUpper(name)) {
 		return "is named like a key or a token"
 	}
-	return SecretIn("", []byte(variable))
+	return In("", []byte(variable))
 }
