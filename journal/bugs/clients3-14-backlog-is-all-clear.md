@@ -13,7 +13,7 @@ a repeated `exec`, Python's `download`, `receipt` and `verify` all exited 0 on t
 
 ## Cause
 
-[The backlog](known-29-older-results.md) counted as one recall more for the batch, and as none for any job. Those commands go by each job's own flag.
+[The backlog](known-29-older-lies-not-recalled.md) counted as one recall more for the batch, and as none for any job. Those commands go by each job's own flag.
 
 ## Fix
 
