@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -34,10 +35,17 @@ type agedBucket struct {
 	url         string
 	backend     *s3mem.Backend
 	refusesPuts atomic.Bool
+	young       atomic.Bool  // see [site.runAndAge]
 	sweeps      atomic.Int64 // those that have begun
 }
 
-func (*agedBucket) Now() time.Time                    { return time.Now().Add(-24 * time.Hour) }
+func (b *agedBucket) Now() time.Time {
+	if b.young.Load() {
+		return time.Now()
+	}
+	return time.Now().Add(-24 * time.Hour)
+}
+
 func (b *agedBucket) Since(t time.Time) time.Duration { return b.Now().Sub(t) }
 
 // keys leaves out the notes of what is confirmed.
@@ -85,9 +93,24 @@ func (s *site) newBucket() *agedBucket {
 	return b
 }
 
-func (s *site) runAndDrop(name string) {
-	s.await(s.submit(new(promise.Witness), name, 1, blobSide))
-	s.must(s.Coordinators[0].Restart())
+// runAndAge lets objects have their true dates during run. It then kills the node, and makes all a day old. An output may be judged twice,
+// and a node rightly stores it again if its object looks old. Only the process that stored that copy may delete it.
+func (s *site) runAndAge(b *agedBucket, run func()) {
+	b.young.Store(true)
+	run()
+	s.Coordinators[0].Kill()
+	b.young.Store(false)
+	for _, key := range b.keys() {
+		object, err := b.backend.GetObject("lab", key, nil)
+		s.must(err)
+		_, err = b.backend.PutObject("lab", key, object.Metadata, object.Contents, object.Size, nil)
+		s.must(err)
+	}
+}
+
+func (s *site) runAndDrop(b *agedBucket, name string) {
+	s.runAndAge(b, func() { s.await(s.submit(new(promise.Witness), name, 1, blobSide)) })
+	s.must(s.Coordinators[0].Start())
 	s.healthy() // or it may store the output again as it is dropped, and then keeps that object for two hours
 	s.must(s.Until(s.t.Context(), "a drop", func() (bool, error) { _, err := s.try("drop", name); return err == nil, nil }))
 }
@@ -97,9 +120,11 @@ func TestARehearsedRestoreDeletesNothingFromTheRealClustersBucket(t *testing.T) 
 	s := newSite(t, 1)
 	node, bucket := s.Coordinators[0], s.giveBucket()
 	s.must(node.Start())
-	s.await(s.submit(new(promise.Witness), "before", 1, blobSide))
-	s.twinstep("backup", "backup.tar")
-	s.await(s.submit(new(promise.Witness), "after", 1, blobSide))
+	s.runAndAge(bucket, func() {
+		s.await(s.submit(new(promise.Witness), "before", 1, blobSide))
+		s.twinstep("backup", "backup.tar")
+		s.await(s.submit(new(promise.Witness), "after", 1, blobSide))
+	})
 	real := bucket.keys()
 
 	s.must(node.Wipe())
@@ -110,7 +135,7 @@ func TestARehearsedRestoreDeletesNothingFromTheRealClustersBucket(t *testing.T) 
 	s.twinstep("drop", "before")
 	// A node makes one sweep at a time, so the first has ended once the second begins.
 	s.must(s.Until(t.Context(), "a sweep", func() (bool, error) { return bucket.sweeps.Load() > 0, nil }))
-	s.runAndDrop("rehearsal")
+	s.runAndDrop(bucket, "rehearsal")
 	s.must(s.Until(t.Context(), "the rehearsal's own objects to go", func() (bool, error) {
 		return bucket.sweeps.Load() > 1 && len(bucket.keys()) <= len(real), nil
 	}))
@@ -123,8 +148,8 @@ func TestADropFreesTheBucketEvenAfterARestart(t *testing.T) {
 	s := newSite(t, 1)
 	node, bucket := s.Coordinators[0], s.giveBucket()
 	s.must(node.Start())
-	s.run("large", blobSide)
-	s.must(node.Restart())
+	s.runAndAge(bucket, func() { s.run("large", blobSide) })
+	s.must(node.Start())
 	s.healthy() // as in runAndDrop
 	s.twinstep("drop", "large")
 	s.must(s.Until(t.Context(), "the bucket to be empty", func() (bool, error) { return len(bucket.keys()) == 0, nil }))
@@ -221,5 +246,24 @@ func TestANewMachineWhoseFileLacksTheBucketDoesNotJoin(t *testing.T) {
 		t.Fatalf("the node ended with %v", err)
 	}
 	s.must(s.Reconfigure(node, bucket.use), node.Restart())
+	s.healthy()
+}
+
+func TestANewMachineWhoseBucketLacksTheBlobsIsRecoveringUntilTheyAreKnownToBeLost(t *testing.T) {
+	s := newSite(t, 1)
+	node := s.Coordinators[0]
+	s.giveBucket()
+	s.must(node.Start())
+	s.run("large", blobSide)
+	s.giveBucket()
+	s.must(os.RemoveAll(filepath.Join(node.Disk(), "blobs")), node.Start())
+	s.must(s.Until(t.Context(), "the node to doubt its bucket", func() (bool, error) {
+		status := s.Client.Nodes(t.Context())[0].Status
+		if status.GetState() == pb.NodeState_NODE_STATE_LEADER {
+			return false, errors.New("it passes for ready")
+		}
+		return strings.Contains(status.GetWaitingBecause(), "the right bucket"), nil
+	}))
+	s.try("backup", "backup.tar")
 	s.healthy()
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 )
 
@@ -186,5 +187,22 @@ func TestTheBucketShowsThatWholeMachinesAreOldImagesOrNew(t *testing.T) {
 			s.startEveryNode()
 			s.must(s.write(s.stranger()))
 		})
+	}
+}
+
+func TestKnownBugARehearsalAtARetiredAddressConfirmsAWriteOfACallerWhoNeverHeardOfTheMove(t *testing.T) {
+	known.Failing(t, "operator3-1")
+	s := newSite(t, 1)
+	s.twinstep("backup", "backup.tar")
+	addresses, err := local.FreeAddresses(1)
+	node, retired := s.Coordinators[0], filepath.Join(t.TempDir(), "node-1.conf")
+	text, readErr := os.ReadFile(filepath.Join(s.dir, "config", "node-1.conf"))
+	s.must(err, readErr, os.WriteFile(retired, text, 0o600))
+	s.twinstep("cluster", "nodes", "config", addresses[0])
+	rehearsal := local.Command("twinstep", filepath.Join(s.dir, "rehearsal"), "", "coordinator", "--config", retired)
+	t.Cleanup(rehearsal.Kill)
+	s.twinstep("restore", "backup.tar", "--data", rehearsal.Disk())
+	if s.must(node.Restart(), rehearsal.Start()); s.write(s.stranger()) == nil {
+		t.Error("the rehearsal confirmed a write that the cluster will never have")
 	}
 }

@@ -328,3 +328,33 @@ func TestKnownBugARestoreOnNewMachinesBringsARevokedTokenBack(t *testing.T) {
 		t.Error("the revoked token works")
 	}
 }
+
+func TestANodeOfThreeThatAMarkHasStoppedStopsAgainUntilTheOperatorDecides(t *testing.T) {
+	s := newSite(t, 3)
+	s.north.Kill()
+	s.south.Kill()
+	s.must(s.write(s.Client))
+	s.startEveryNode()
+	s.healthy() // so every disk has all that is in any copy
+	s.onEveryNode((*local.Process).CopyDisk)
+	s.must(s.write(s.Client))
+	s.onEveryNode((*local.Process).RollBack)
+	s.must(s.loseNotes())
+	s.startEveryNode()
+	s.healthy()
+	s.Client.Timeout = time.Second
+	stopped := func(what string, c *client.Client) {
+		err := s.Until(t.Context(), what, func() (bool, error) { return c != nil && s.write(c) == nil, nil })
+		if err == nil || !strings.Contains(err.Error(), "it and the others") {
+			t.Fatalf("it ended with %v", err)
+		}
+	}
+	stopped("a node to stop", s.Client)
+	s.startEveryNode()
+	stopped("a node to stop with no caller", nil)
+
+	s.startEveryNode("--lost", "1,2,3")
+	s.must(s.write(s.stranger()))
+	s.startEveryNode()
+	s.healthy()
+}

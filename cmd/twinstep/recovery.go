@@ -84,7 +84,7 @@ any node's machine or the bucket is still the same. Otherwise copy
 			}
 			var revoked string
 			manifest, err := coordinator.RestoreWith(cmd.Context(), cfg, dataDir, bufio.NewReader(file), func(m client.Manifest, w ledger.Writer) (err error) {
-				revoked, err = revokeAgain(w, m.CA, revokedFiles)
+				revoked, err = revokeAgain(w, m.CA, m.History, revokedFiles)
 				return err
 			})
 			if errors.Is(err, config.ErrBad) {

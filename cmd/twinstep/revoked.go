@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,16 +16,29 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/coordinator/mark"
 	"github.com/twinstep/twinstep/internal/coordinator/revoked"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/durable"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // Whoever revokes a token keeps the records of all tokens in a file, in case every node's machine is lost too. See package revoked.
 
-const revokedSuffix = revoked.Suffix
+const (
+	revokedSuffix = revoked.Suffix
+	homeSuffix    = ".home" // its file has the addresses of the ledger that began with no restore
+)
+
+// listFile returns the user's file for a history, or "". A restored ledger may be a rehearsal, so each has its own.
+func listFile(pin identity.Pin, history string) string {
+	if replica.WasRestored(history) {
+		return cli.StateFile(pin, "."+filepath.Base(history)+revokedSuffix)
+	}
+	return cli.StateFile(pin, revokedSuffix)
+}
 
 // readTokens returns the cluster's pin, and the records.
 func readTokens(path string) (pin string, tokens []*pb.Token, _ error) {
@@ -46,7 +60,23 @@ func rememberRevoked(ctx context.Context, c *client.Client, id string) {
 
 // saveTokens adds what the cluster lists to the file. id is the token or the owner that was just revoked, which may be the caller's own.
 func saveTokens(ctx context.Context, c *client.Client, id string) error {
-	path := cli.StateFile(c.Pin(), revokedSuffix)
+	var denied error
+	listed := revoked.List{}
+	for t, err := range c.Tokens(ctx) {
+		if errors.Is(err, client.ErrDenied) {
+			denied = err
+			break
+		} else if err != nil {
+			return err
+		}
+		listed.Add(t)
+	}
+	// A restored ledger at the very addresses of the first one is no rehearsal.
+	history, home, addresses := mark.HistoryOf(c.Mark()), cli.StateFile(c.Pin(), homeSuffix), identity.FormatNodes(c.Addresses())
+	path := listFile(c.Pin(), history)
+	if first, _ := os.ReadFile(home); string(first) == addresses {
+		path = listFile(c.Pin(), "")
+	}
 	if path == "" {
 		return errors.New("there is no home folder")
 	}
@@ -58,21 +88,20 @@ func saveTokens(ctx context.Context, c *client.Client, id string) error {
 	if _, err := lock.TryLockContext(ctx, 10*time.Millisecond); err != nil {
 		return err
 	}
+	if history != "" && !replica.WasRestored(history) {
+		_ = durable.Replace(home, []byte(addresses), 0o600) // without it, a restore asks
+	}
 	_, tokens, err := readTokens(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	byID := revoked.List{}
 	byID.Add(tokens...)
-	listed := revoked.List{}
-	for t, err := range c.Tokens(ctx) {
-		if errors.Is(err, client.ErrDenied) && byID[id].GetRole() == pb.Role_ROLE_OPERATOR {
-			byID[id].Revoked = true
-			break
-		} else if err != nil {
-			return err
+	if denied != nil {
+		if byID[id].GetRole() != pb.Role_ROLE_OPERATOR {
+			return denied
 		}
-		listed.Add(t)
+		byID[id].Revoked = true
 	}
 	for _, t := range listed {
 		// A volunteer is listed as revoked for as long as its invitation is, but another invitation brings it back.
@@ -88,17 +117,18 @@ func saveTokens(ctx context.Context, c *client.Client, id string) error {
 }
 
 // revokeAgain ends the tokens that this user's own file, or any of the others, shows as ended. It returns a line for the operator.
-func revokeAgain(w ledger.Writer, ca string, others []string) (string, error) {
+func revokeAgain(w ledger.Writer, ca, history string, others []string) (string, error) {
 	pin, err := identity.ParsePin(ca)
 	if err != nil {
 		return "", err
 	}
 	var read []string
 	notes := revoked.List{}
-	for i, path := range append([]string{cli.StateFile(pin, revokedSuffix)}, others...) {
+	own := slices.Compact([]string{listFile(pin, ""), listFile(pin, history)})
+	for i, path := range slices.Concat(own, others) {
 		of, tokens, err := readTokens(path)
 		switch {
-		case i == 0 && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)):
+		case i < len(own) && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)):
 			continue
 		case err != nil:
 			return "", err
@@ -108,9 +138,30 @@ func revokeAgain(w ledger.Writer, ca string, others []string) (string, error) {
 		notes.Add(tokens...)
 		read = append(read, path)
 	}
+	ids := notes.Amend(w)
+	if err := refuseUndecided(w, pin, read); err != nil {
+		return "", err
+	}
 	if read == nil {
 		return "This user has noted no revocations. The nodes will add those that their machines or the bucket have noted. If all of those are new, see --revoked.", nil
 	}
-	ids := notes.Amend(w)
 	return fmt.Sprintf("Ended %s again, by the list in %s.", terminal.Count(len(ids), "token"), strings.Join(read, " and ")), nil
+}
+
+// refuseUndecided fails if the user has a list that was not read, and that would end a token. It is of a ledger that was restored
+// earlier, and only the operator knows whether that was the real cluster or a rehearsal.
+func refuseUndecided(w ledger.Writer, pin identity.Pin, read []string) error {
+	folder := filepath.Dir(listFile(pin, ""))
+	entries, _ := os.ReadDir(folder)
+	for _, entry := range entries {
+		path := filepath.Join(folder, entry.Name())
+		if !strings.HasPrefix(entry.Name(), pin.String()+".") || !strings.HasSuffix(path, revokedSuffix) || slices.Contains(read, path) {
+			continue
+		}
+		if _, tokens, err := readTokens(path); err == nil && ledger.Load(w).ToRevokeAgain(tokens, time.Now().UnixMilli()) != nil {
+			return cli.Exit(fmt.Errorf("%s lists tokens that you revoked after an earlier restore", path), cli.ExitBadInput,
+				"If that was the real cluster, give the file to --revoked. If it was a rehearsal, delete the file.")
+		}
+	}
+	return nil
 }

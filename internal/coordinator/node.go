@@ -211,6 +211,11 @@ func (n *node) watch(ctx context.Context) error {
 		if n.record.Ready() {
 			continue
 		}
+		if status.State != replica.Recovering {
+			if err := n.marks.CheckDoubt(); err != nil {
+				return err
+			}
+		}
 		if now := n.blobSync.Missing(); now != missing || status.State == replica.Recovering {
 			missing, fetchedAt = now, time.Now()
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
@@ -108,7 +109,7 @@ func (r *record) ProposeNow(ctx context.Context, commands ...*ledgerpb.Command) 
 type callersRecord struct{ *record }
 
 func (r callersRecord) ProposeNow(ctx context.Context, commands ...*ledgerpb.Command) error {
-	return r.write(ctx, r.replica.ProposeNow, &ledgerpb.Proposal{Commands: commands, Call: auth.CallOf(ctx)})
+	return r.write(ctx, r.replica.ProposeNow, &ledgerpb.Proposal{Commands: commands, Call: auth.CallOf(ctx), TokenDigest: auth.TokenDigestOf(ctx)})
 }
 
 // ProposeIn also makes the commands void unless they are logged in the term, if that is not 0.
@@ -125,8 +126,12 @@ func (r *record) write(ctx context.Context, propose func(context.Context, []byte
 	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
 	defer prometheus.NewTimer(r.logWrites).ObserveDuration()
-	if _, err := propose(ctx, data); err != nil {
+	result, err := propose(ctx, data)
+	if err != nil {
 		return apierror.Unavailable("node %d could not write to the log: %w", r.node, err)
+	}
+	if string(result) == disowned {
+		return connect.NewError(connect.CodeUnauthenticated, auth.ErrRevoked)
 	}
 	return nil
 }

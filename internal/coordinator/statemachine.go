@@ -16,6 +16,9 @@ import (
 // triggered from here, so nothing is shown to anyone before it is committed.
 type stateMachine node
 
+// disowned is the result of a proposal whose token has been revoked. Others have none.
+const disowned = "disowned"
+
 func (m *stateMachine) Load(r replica.Reader) error {
 	m.record.ledger = ledger.Load(r)
 	m.leader.Resign()
@@ -36,6 +39,9 @@ func (m *stateMachine) Apply(w replica.Writer, e replica.Entry) []byte {
 	if proposal.StateVersion != ledger.StateVersion { // the replica keeps state versions apart, so this is the last guard
 		panic(fmt.Sprintf("entry %d of the log needs state version %d of the rules, and this twinstep has state version %d: run one version on every node",
 			e.Index, proposal.StateVersion, ledger.StateVersion))
+	}
+	if m.record.ledger.Disowns(&proposal) {
+		return []byte(disowned)
 	}
 	changes := m.record.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: &proposal})
 	for _, c := range changes.Blobs {

@@ -10,7 +10,7 @@ Found by: a developer, on 019144e, beside a run of CI
 
 ## Cause
 
-It is likely, and not proven. The test restarts its node and drops a batch at once. A node that starts gives the bucket each named blob that it lacks. If the drop and its sweep
+There were two. The second is proven, and is [below](#the-second-cause). The first is likely, and not proven. The test restarts its node and drops a batch at once. A node that starts gives the bucket each named blob that it lacks. If the drop and its sweep
 come between the two questions, the node stores the output again, and keeps that new object for two hours, as it does any upload that nothing names. Nothing is lost.
 
 With the node held up between the two questions, the test hung in 3 runs of 3. A plain delay of 2.5 s did not do it, since the test then saw the bucket before the object came back.
@@ -26,6 +26,18 @@ The test itself. With the node held up in the same way, it now passed in 3 runs 
 ## Cost
 
 None.
+
+## The second cause
+
+With ten copies of the test on four cores, it failed in the same way in 3 runs of 748, after the first fix. Each time one object was left, and the third part of its key was 1. So it was stored for an output that the ledger had named already, as the check below had feared.
+When a node was made to store each output a second time, just after it had been named, the test failed in 3 runs of 3.
+
+- **The test was wrong again.** Its bucket dates a new object a day back. A node must not count on so old an object, so it stores another, which only that process may delete. The test then restarts it.
+  A real bucket would have shown the first as new. Now the objects have their true dates while a batch runs, and are all made a day old before the restart. No assertion, limit or workload has changed.
+- **The node had a small race too.** It read the count of namings after it had listed the bucket. If the blob was stored and named in between, the second copy outlived a drop that came after a restart. It now reads the count first.
+  `TestACopyThatWasStoredWhileAnotherWasNamedGoesWithThatOneAfterARestart` fails without that.
+
+With the forced second store, the test now passed in 3 runs of 3.
 
 ## Attempt to break it
 
@@ -48,3 +60,5 @@ The ring of a drop is not lost: it is kept until the next wait, and the sweep ca
 would have ended if the real cluster's objects had gone. So the failure is no sign of lost data or a wrong answer.
 
 If it comes again, keep the node's log and the bucket's keys. A leftover key whose third part is 1 points to the second judgement.
+
+The second fix: Not yet made.

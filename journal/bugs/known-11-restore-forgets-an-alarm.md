@@ -30,8 +30,8 @@ ever serves the token. A node that is started with `--lost` logs the revocations
 ## What is left
 
 If every node's machine is lost, there is no bucket, and `restore` is given no list, then the revocation is in nothing that still exists. The restored cluster is then, byte for byte, one
-in which the token was never revoked. `TestKnownBugARestoreOnNewMachinesBringsARevokedTokenBack` shows it. The bucket may lack a revocation that was made while it was down, or
-took over 2 s. After a lost majority, a node whose list lacks a revocation may serve that token until the one that has it is ready.
+in which the token was never revoked, and which must accept it. So no fix is possible. `TestKnownBugARestoreOnNewMachinesBringsARevokedTokenBack` shows it. The bucket may lack a revocation that was made while it was down, or
+took over 2 s. After a lost majority, a node that finds a revocation neither in its list nor [in the bucket](operator3-4-lost-majority-revives-a-token.md) may serve that token until the one that has it is ready.
 
 Two other ways were weighed, and not built. Refusing every token after every restore would shut out every worker and volunteer, and the
 operator. Marks could carry the latest revocations, but only a few, and the token would work until the first such mark came.

@@ -385,6 +385,18 @@ class Failover(Case):
         self.run_batch(client, "paused", ocean(3))
 
 
+class Moves(Case):
+    def test_an_address_that_the_cluster_has_left_is_no_longer_dialled(self):
+        token = token_for(["127.0.0.1:1", *rig.addresses[1:]])
+        first = self.connect(token)
+        self.assertRaises(twinstep.NotFound, first.status, "unknown")
+        for client in (first, self.connect(token)):
+            with mock.patch.object(cluster.Node, "call", autospec=True, side_effect=twinstep.Unavailable("down")) as call:
+                client.timeout_s = 0
+                self.assertRaises(twinstep.Unavailable, client.status, "unknown")
+            self.assertEqual({c.args[0].address for c in call.call_args_list}, set(rig.addresses))
+
+
 class LostHistory(Case):
     def setUp(self):
         self.rig = Rig(self.addCleanup, nodes=1)

@@ -41,10 +41,10 @@ class Unmet(Error):
 class Node:
     """One coordinator, and the connection to it."""
 
-    def __init__(self, address, token, mark):
+    def __init__(self, address, token, mark, known):
         self.address = address
         self.call_id = None  # the same at every node for one call, so that only one of its tries takes effect
-        self._token, self._mark = token, mark
+        self._token, self._mark, self._known = token, mark, known
         self._connection = self._trust = None
 
     def close(self):
@@ -60,6 +60,7 @@ class Node:
         self._connection.request(method, path, body, {**always, **(headers or {})})
         response = self._connection.getresponse()
         self._mark.learn(response.getheader("Twinstep-Mark"))
+        self._known.learn(response.getheader("Twinstep-Nodes"))
         return response
 
     def call(self, method, request, work_bytes=0, service="LabService"):
@@ -67,7 +68,7 @@ class Node:
         body = json.dumps(request).encode()
         path = f"/twinstep.v1.{service}/{method}"
         # A node that lists only the first of these is a copy from before the cluster grew, and refuses the call.
-        headers = {"Content-Type": "application/json", "Twinstep-Known-Nodes": ",".join(self._token.nodes)}
+        headers = {"Content-Type": "application/json", "Twinstep-Known-Nodes": ",".join(self._known.latest)}
         if self.call_id:
             headers["Twinstep-Call"] = self.call_id
         response = self._request("POST", path, body, headers, work_bytes + len(body))
@@ -129,9 +130,16 @@ class Cluster:
     """The nodes, with the one that answered last in front."""
 
     def __init__(self, token):
-        mark = memory.Mark(token.pin)
-        self._nodes = [Node(address, token, mark) for address in token.nodes]
+        self._token, self._mark, self._known, self._nodes = token, memory.Mark(token.pin), memory.Nodes(token), []
+        self._follow_moves()
         random.shuffle(self._nodes)
+
+    def _follow_moves(self):
+        for node in [n for n in self._nodes if n.address not in self._known.latest]:
+            node.close()
+            self._nodes.remove(node)
+        dialled = {node.address for node in self._nodes}
+        self._nodes += [Node(address, self._token, self._mark, self._known) for address in self._known.latest if address not in dialled]
 
     def close(self):
         for node in self._nodes:
@@ -139,6 +147,7 @@ class Cluster:
 
     def on_any(self, do, timeout_s):
         """Runs do(node) on one node after another, until it succeeds or fails for good."""
+        self._follow_moves()
         failures, hopeless = {}, set()
         since, backoff_s, told = None, 0.02, False
         call_id = secrets.token_hex(16)

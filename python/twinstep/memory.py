@@ -69,6 +69,30 @@ def _later(held, come):
     return held if old else ""
 
 
+class Nodes:
+    """The cluster's addresses. After a move, the one in an old token may be a rehearsal's, so it is no longer dialled."""
+
+    def __init__(self, token):
+        digest = hashlib.sha256(",".join(token.nodes).encode()).hexdigest()
+        self._note = _Note(f"{token.pin.hex()}.{digest[:16]}.nodes")
+        remembered = _addresses(self._note.read())
+        moved = len(remembered) == len(token.nodes) and set(remembered) & set(token.nodes)
+        self.latest = remembered if moved or len(remembered) > len(token.nodes) else token.nodes
+
+    def learn(self, text):
+        """If most of the addresses are new, a rehearsal may have answered, which must not draw later calls."""
+        told = _addresses(text or "")
+        same = sum(new == old for new, old in zip(told, self.latest))
+        if told != self.latest and len(told) == len(self.latest) and same > len(told) // 2:
+            self.latest = told
+            self._note.write(text)
+
+
+def _addresses(text):
+    addresses = text.split(",")
+    return addresses if all(re.fullmatch(r"\S+:\d+", address) for address in addresses) else []
+
+
 class History:
     """The latest checkpoint of the receipt log. The next one must extend it."""
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,6 +23,9 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
+
+// ErrRevoked is why a call is refused, also one that had begun before.
+var ErrRevoked = errors.New("the token has been revoked")
 
 // A Ledger is where a guard looks tokens up.
 type Ledger interface {
@@ -55,6 +59,8 @@ func NewGuard(l Ledger, adminDigest string) *Guard {
 type Caller struct {
 	Token *pb.Token
 	Peer  identity.Peer
+
+	digest []byte // of the token's secret
 }
 
 // Lab returns the lab that the caller is confined to, or [labs.All].
@@ -72,6 +78,12 @@ type callerKey struct{}
 
 // CallerOf returns who made a call that [Guard.Procedures] has let through.
 func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
+
+// TokenDigestOf returns the digest of the secret of a call's token, or nil.
+func TokenDigestOf(ctx context.Context) []byte {
+	c, _ := ctx.Value(callerKey{}).(Caller)
+	return c.digest
+}
 
 // Procedures turns callers away before a byte of their request is read.
 func (g *Guard) Procedures(next http.Handler) http.Handler {
@@ -99,7 +111,11 @@ func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 			return
 		}
 		serve := func() {
-			next.ServeHTTP(w, r.WithContext(context.WithValue(withCall(r.Context(), r, c.Token), callerKey{}, c)))
+			r := r.WithContext(context.WithValue(withCall(r.Context(), r, c.Token), callerKey{}, c))
+			if c.Token != nil {
+				r.Body = &watchedBody{r.Body, g, c.digest}
+			}
+			next.ServeHTTP(w, r)
 		}
 		if rule.ownersInTurn && c.Owner() != "" {
 			g.inOwnersTurn(r.Context(), cmp.Or(c.Token.Invitation, c.Owner()), serve)
@@ -107,6 +123,26 @@ func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 			serve()
 		}
 	})
+}
+
+// A watchedBody fails once this node knows that its token is revoked. Otherwise a caller could hold a
+// request back, and be answered long after. A write does not rest on this: the ledger judges it in the log.
+type watchedBody struct {
+	io.ReadCloser
+	guard  *Guard
+	digest []byte
+}
+
+func (b *watchedBody) Read(p []byte) (n int, err error) {
+	if n, err = b.ReadCloser.Read(p); err != io.EOF {
+		return n, err
+	}
+	b.guard.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		if l.TokenRevoked(l.Token(b.digest)) {
+			n, err = 0, connect.NewError(connect.CodeUnauthenticated, ErrRevoked)
+		}
+	})
+	return n, err
 }
 
 // Page guards what is not a procedure, and refuses in plain HTTP.
@@ -149,7 +185,7 @@ func (g *Guard) admit(r *http.Request, rule Rule) (Caller, error) {
 	case token == nil:
 		err = errors.New("this cluster does not know the token")
 	case token.Revoked:
-		err = errors.New("the token has been revoked")
+		err = ErrRevoked
 	case roster.Expired(token, time.Now().UnixMilli()):
 		err = errors.New("the token has expired")
 	case !slices.Contains(rule.roles, token.Role):
@@ -160,7 +196,8 @@ func (g *Guard) admit(r *http.Request, rule Rule) (Caller, error) {
 		if !enrols(token) { // a fleet shares one, and enrolling is brief
 			limit.Recognised(r.Context(), limit.Holder{Name: "token " + token.Id, Party: "token " + token.Id, Connections: connectionsPerToken})
 		}
-		return Caller{Token: token}, nil
+		digest := secret.Digest()
+		return Caller{Token: token, digest: digest[:]}, nil
 	}
 	return Caller{}, connect.NewError(connect.CodeUnauthenticated, err)
 }

@@ -2,6 +2,7 @@ package blobsync
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ func (d *Syncer) Unsettled() string {
 	switch {
 	case d.settled.Load():
 		return ""
+	case d.nowhere.Load() > 0:
+		return fmt.Sprintf("neither the bucket nor any node has %d of the blobs; if this is the right bucket, `twinstep backup` has them marked as lost", d.nowhere.Load())
 	case d.inBucket:
 		return "putting its blobs in the bucket"
 	}
@@ -47,11 +50,16 @@ func (d *Syncer) Settle(ctx context.Context) {
 
 func (d *Syncer) fillBucket(ctx context.Context) {
 	for warned := false; ; warned = true {
+		began := time.Now()
 		err := d.cluster.FillBucket(ctx, d.Names)
 		if err == nil {
 			err = d.completeBucket(ctx)
 		}
-		if err == nil || !notify.Sleep(ctx, fillRetryGap) {
+		gap := fillRetryGap
+		if d.nowhere.Load() > 0 { // which may last for days
+			gap = max(gap, min(10*time.Since(began), time.Minute))
+		}
+		if err == nil || !notify.Sleep(ctx, gap) {
 			return
 		}
 		if !warned {
@@ -73,9 +81,9 @@ func (d *Syncer) completeBucket(ctx context.Context) error {
 		return err
 	}
 	nowhere, err := d.cluster.CompleteBucket(ctx, named, func(digest blob.Digest) bool { return d.Names(digest) && !d.isLost(digest) })
-	if err == nil && nowhere > 0 {
+	if d.nowhere.Store(nowhere); err == nil && nowhere > 0 {
 		// They are not reported as lost, or one wrong address would have every old output computed again.
-		d.log.Error("neither the bucket nor any node has some of the blobs; is this the right bucket?", "blobs", nowhere, "of", len(named))
+		return fmt.Errorf("neither the bucket nor any node has %d of the %d blobs; is this the right bucket?", nowhere, len(named))
 	}
 	return err
 }

@@ -4,33 +4,76 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// checkInCluster stops the node if the whole cluster lacks what a claim shows. Nothing is
-// noted on the disk, since the cure may be another node's disk.
+// doubtFile has a claim that the ledger did not bear out. The cure may be another node's disk,
+// so the file does not stop the node. Each start judges the claim again.
+const doubtFile = "doubt"
+
+// checkInCluster stops the node if the whole cluster lacks what a claim shows.
 func (k *Keeper) checkInCluster(ctx context.Context, c claim) error {
 	if c.History == "" || k.ledger.Ready() && k.clusterLacks(c) == "" {
 		return nil
 	}
 	// This node may only lag. Once it has caught up, it has all that was committed when the mark was made.
 	if err := k.ledger.CatchUp(ctx); err != nil {
+		if k.ledger.Ready() { // perhaps the others have just stopped for this very claim
+			k.doubted.Do(func() { k.keepDoubt(c) })
+		}
 		return err
 	}
+	return k.judge(c)
+}
+
+// judge needs a ledger that has caught up since the claim was made.
+func (k *Keeper) judge(c claim) error {
 	if c.Era != "" {
 		if e := k.lastGivenUp(); e != nil && e.Subject != c.Era && c.BeganMs <= e.AtMs {
 			return nil // it is from before the cluster grew, and the operator gave that era up
 		}
 	}
-	why := k.clusterLacks(c)
-	k.mu.Lock()
-	k.era.Behind = cmp.Or(k.era.Behind, why)
-	k.mu.Unlock()
+	if why := k.clusterLacks(c); why != "" {
+		k.proven.Do(func() {
+			k.doubted.Do(func() {}) // so that no mere doubt replaces the proof
+			k.keepDoubt(c)
+		})
+		k.mu.Lock()
+		k.era.Behind = cmp.Or(k.era.Behind, why)
+		k.mu.Unlock()
+	}
 	return k.Err()
+}
+
+func (k *Keeper) doubtPath() string { return filepath.Join(filepath.Dir(k.path), doubtFile) }
+
+// keepDoubt may fail. Callers then show the claim again at the next start.
+func (k *Keeper) keepDoubt(c claim) {
+	text, _ := json.Marshal(c) // it has only plain fields
+	_ = errors.Join(durable.Replace(k.doubtPath(), text, 0o600), durable.SyncDir(filepath.Dir(k.path)))
+}
+
+// CheckDoubt is for a node that has caught up, before it serves. It fails if the cluster still lacks what an earlier start was shown.
+func (k *Keeper) CheckDoubt() error {
+	text, err := os.ReadFile(k.doubtPath())
+	if err != nil || k.lone() {
+		return nil
+	}
+	var c claim
+	if json.Unmarshal(text, &c) == nil && k.judge(c) != nil {
+		return k.Err()
+	}
+	_ = os.Remove(k.doubtPath()) // if it stays, it is judged again
+	return nil
 }
 
 // clusterLacks is [Keeper.refutedBy] for a cluster of several nodes.

@@ -84,7 +84,8 @@ type Keeper struct {
 	key    []byte
 	path   string
 
-	lastGivenUp func() *pb.HistoryEntry // see [Keeper.NoteGivenUp]
+	lastGivenUp     func() *pb.HistoryEntry // see [Keeper.NoteGivenUp]
+	doubted, proven sync.Once               // each writes doubtFile
 
 	mu        sync.Mutex
 	era       era
@@ -218,6 +219,15 @@ func (k *Keeper) open(mark string) (c claim, signed bool) {
 	mac, text := data[:sha256.Size], data[sha256.Size:]
 	signed = hmac.Equal(mac, k.mac(text)) && json.Unmarshal(text, &c) == nil
 	return c, signed
+}
+
+// HistoryOf returns the history that a mark names, or "". It does not check the signature.
+func HistoryOf(mark string) string {
+	var c claim
+	if data, err := base64.RawURLEncoding.DecodeString(mark[strings.LastIndex(mark, ".")+1:]); err == nil && len(data) > sha256.Size {
+		_ = json.Unmarshal(data[sha256.Size:], &c)
+	}
+	return c.History
 }
 
 func (k *Keeper) mac(text []byte) []byte {

@@ -23,7 +23,11 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const retryGap = time.Second
+const (
+	retryGap = time.Second
+	// A start with --lost goes on without a bucket that takes longer.
+	bucketPatience = 20 * time.Second
+)
 
 // A Ledger is the node's own copy.
 type Ledger interface {
@@ -183,11 +187,24 @@ func (k *Keeper) Gather(ctx context.Context, origin string, texts [][]byte) (Lis
 	return list, nil
 }
 
-// RevokeAgain ends, through the log, the tokens that this node's list shows as ended. It is for a ledger that has given up writes.
+// RevokeAgain ends, through the log, the tokens that this node's list, or one of this history in the bucket, shows as ended.
+// It is for a ledger that has given up writes.
 func (k *Keeper) RevokeAgain(ctx context.Context) error {
 	k.mu.Lock()
-	tokens := k.list.Sorted()
+	list := maps.Clone(k.list)
 	k.mu.Unlock()
+	if k.shelf != nil {
+		reading, cancel := context.WithTimeout(ctx, bucketPatience)
+		defer cancel()
+		texts, err := k.shelf.All(reading, func(name string) bool { return strings.HasPrefix(name, k.ledger.History()+".") })
+		if err != nil {
+			k.log.Warn("cannot read the bucket's lists of revoked tokens; revoke again those that only the lost nodes knew of", "error", err)
+		}
+		for _, text := range texts {
+			k.addText(list, text)
+		}
+	}
+	tokens := list.Sorted()
 	var commands []*ledgerpb.Command
 	k.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { commands = l.ToRevokeAgain(tokens, time.Now().UnixMilli()) })
 	if commands == nil {

@@ -148,6 +148,8 @@ func playRandomEntries(t *testing.T, seed uint64) {
 			case 21:
 				if r.IntN(3) == 0 {
 					do(&ledgerpb.RevokeTokens{Owner: w.Owner})
+				} else { // a volunteer's, as a restore brings it back
+					y.do(&pb.Token{SecretDigest: fmt.Append(nil, n), Role: pb.Role_ROLE_JOIN, Holder: []string{w.Owner, "nobody"}[n%2], Invitation: "gone", Revoked: true})
 				}
 			case 22:
 				keys++

@@ -121,7 +121,7 @@ func (l *Ledger) Apply(w Writer, e Entry) Changes {
 	if term := e.Proposal.Term; term != 0 && term != e.Term {
 		return Changes{} // decided by a leader that has since been deposed
 	}
-	if !admitCall(w, e.Proposal.Call) {
+	if l.Disowns(e.Proposal) || !admitCall(w, e.Proposal.Call) {
 		return Changes{}
 	}
 	watched := &watchedWriter{Writer: w}
@@ -153,6 +153,9 @@ func (l *Ledger) Apply(w Writer, e Entry) Changes {
 	}
 	return changes
 }
+
+// Disowns reports whether a proposal is void because its token has been revoked since the call began.
+func (l *Ledger) Disowns(p *ledgerpb.Proposal) bool { return l.TokenRevoked(l.Token(p.TokenDigest)) }
 
 func (t *tx) settleAll() {
 	for len(t.unsettled) > 0 {

@@ -49,6 +49,8 @@ func (l *Ledger) ToRevokeAgain(later []*pb.Token, nowMs int64) (commands []*ledg
 	for _, t := range later {
 		if own := l.TokenByID(t.Id); revived(t) {
 			revoke("revoke tokens", &ledgerpb.RevokeTokens{Id: t.Id})
+		} else if own == nil && t.Revoked && t.Invitation != "" {
+			add(t) // a volunteer draws its own secret, and would bring the same one again
 		} else if own.GetRole() == pb.Role_ROLE_INVITATION && !own.Revoked && t.ExpiresMs != own.ExpiresMs && t.ExpiresMs != 0 && !roster.Expired(own, nowMs) {
 			revoke("close invitation", &ledgerpb.RevokeTokens{Id: t.Id, KeepVolunteers: true})
 		}

@@ -38,6 +38,7 @@ func tokenID(secretDigest []byte) string {
 }
 
 // AddToken records a token. A join token registers its owner, or brings back one that was withdrawn.
+// A volunteer's revoked token has no owner, and only keeps that secret from joining.
 func (e Editor) AddToken(c *pb.Token) {
 	token := &pb.Token{
 		Id: tokenID(c.SecretDigest), SecretDigest: c.SecretDigest, Role: c.Role, Holder: c.Holder, Lab: c.Lab,
@@ -46,9 +47,12 @@ func (e Editor) AddToken(c *pb.Token) {
 	if e.tokens[token.Id] != nil || token.Role == pb.Role_ROLE_INVITATION && !e.Invited(token.Holder) {
 		return
 	}
+	if c.Revoked && c.Invitation != "" {
+		token.Revoked, token.Invitation = true, c.Invitation
+	}
 	e.tokens[token.Id] = token
 	e.Changed(token)
-	if token.Role == pb.Role_ROLE_JOIN {
+	if token.Role == pb.Role_ROLE_JOIN && !token.Revoked {
 		e.withdraw(e.register(token.Holder, token.Holder), false)
 	}
 }

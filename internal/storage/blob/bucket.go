@@ -110,6 +110,8 @@ func (c *Cluster) hasSoundObject(ctx context.Context, d Digest) (bool, error) {
 func (c *Cluster) deposit(ctx context.Context, d Digest, size int64, data io.ReaderAt) error {
 	// Another node may delete what it has stored in vain, or what the ledger has once given up.
 	onlyOwn := c.Staying != nil && c.Staying(d) && !c.store.Named(d)
+	// This is read before the listing. If another call stores and names d meanwhile, this copy then goes with that one.
+	before := c.EraOf(d)
 	has, err := c.bucketHas(ctx, d, func(o Object) bool {
 		_, era, suffix, _ := o.parse()
 		if time.Since(o.Stored) > reusableAge || onlyOwn && (!strings.HasPrefix(suffix, c.process) || era.Namings < c.EraOf(d).Namings) {
@@ -122,7 +124,7 @@ func (c *Cluster) deposit(ctx context.Context, d Digest, size int64, data io.Rea
 	if has || err != nil {
 		return err
 	}
-	return c.putObject(ctx, d, c.EraOf(d), size, data)
+	return c.putObject(ctx, d, before, size, data)
 }
 
 // putObject stores a new copy of d. It does not take the bucket's word for that,

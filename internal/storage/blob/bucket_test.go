@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"iter"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -65,5 +66,33 @@ func TestALongSubmissionDoesNotCountOnAnObjectThatAnotherNodeMayDelete(t *testin
 	must(t, first.SweepBucket(t.Context(), first.store.Named, time.Now().Add(time.Hour)))
 	if has, err := second.hasSoundObject(t.Context(), b.digest); !has {
 		t.Errorf("the node of the first try has deleted the only object: %v", err)
+	}
+}
+
+// An overtakenBucket calls meanwhile when it has made a listing, and before it returns that.
+type overtakenBucket struct {
+	Bucket
+	meanwhile func()
+}
+
+func (b overtakenBucket) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {
+	defer b.meanwhile()
+	return b.Bucket.List(ctx, prefix)
+}
+
+func TestACopyThatWasStoredWhileAnotherWasNamedGoesWithThatOneAfterARestart(t *testing.T) {
+	b, era := newSample(1, 1000), Era{}
+	c, bucket := inBucket(newStore(t), 0)
+	c.UseBucket(overtakenBucket{bucket, func() { era.Namings = 1 }})
+	c.EraOf = func(Digest) Era { return era }
+	must(t, c.store.Put(b.digest, b.size, b.reader()))
+	must(t, c.Spread(t.Context(), b.digest, b.size))
+
+	restarted, _ := inBucket(newStore(t), 0)
+	restarted.UseBucket(bucket)
+	restarted.EraOf = c.EraOf
+	must(t, restarted.SweepBucket(t.Context(), func(Digest) bool { return false }, time.Now().Add(time.Hour)))
+	if len(bucket.objects) > 0 {
+		t.Error("the object has outlived the drop")
 	}
 }

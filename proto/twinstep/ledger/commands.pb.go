@@ -34,7 +34,9 @@ type Proposal struct {
 	// The state version of the ledger's rules on the node that proposed it.
 	StateVersion uint32 `protobuf:"varint,3,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// The client's call that the commands belong to, if it has an id.
-	Call          *Call `protobuf:"bytes,32,opt,name=call,proto3" json:"call,omitempty"`
+	Call *Call `protobuf:"bytes,32,opt,name=call,proto3" json:"call,omitempty"`
+	// The digest of the secret of the token that asked for them, if one did. They are void if it has been revoked.
+	TokenDigest   []byte `protobuf:"bytes,33,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,13 @@ func (x *Proposal) GetStateVersion() uint32 {
 func (x *Proposal) GetCall() *Call {
 	if x != nil {
 		return x.Call
+	}
+	return nil
+}
+
+func (x *Proposal) GetTokenDigest() []byte {
+	if x != nil {
+		return x.TokenDigest
 	}
 	return nil
 }
@@ -3216,12 +3225,13 @@ var File_twinstep_ledger_commands_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x1btwinstep/ledger/state.proto\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xa4\x01\n" +
+	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x1btwinstep/ledger/state.proto\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc7\x01\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12#\n" +
 	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\x12)\n" +
-	"\x04call\x18  \x01(\v2\x15.twinstep.ledger.CallR\x04call\"D\n" +
+	"\x04call\x18  \x01(\v2\x15.twinstep.ledger.CallR\x04call\x12!\n" +
+	"\ftoken_digest\x18! \x01(\fR\vtokenDigest\"D\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\fR\x03try\x12\x1a\n" +

@@ -14,6 +14,7 @@ import (
 
 // Each user remembers the addresses of each cluster in a file. So a token from before
 // the cluster grew reaches the new nodes too, and never writes to an old copy of the first.
+// After a move it no longer dials the old address, which may now be a rehearsal's.
 //
 // A restored copy of the cluster has the same pin, so there is a file for each list of addresses that a token came with.
 
@@ -23,24 +24,31 @@ func nodesFile(token identity.Token) string {
 
 func rememberedNodes(token identity.Token) []string {
 	text, err := os.ReadFile(nodesFile(token))
+	overlaps := func(nodes []string) bool {
+		return slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(token.Nodes, node) })
+	}
 	if err == nil {
-		return identity.ParseNodes(string(text))
+		// A token that shares no address with a cluster of its size goes through a tunnel.
+		if nodes := identity.ParseNodes(string(text)); len(nodes) > len(token.Nodes) || overlaps(nodes) {
+			return nodes
+		}
+		return nil
 	}
 	// Earlier versions kept one file for all. It is this cluster's if it has one of the token's addresses.
 	text, _ = os.ReadFile(StateFile(token.Pin, ".nodes"))
-	if nodes := identity.ParseNodes(string(text)); slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(token.Nodes, node) }) {
+	if nodes := identity.ParseNodes(string(text)); len(nodes) > len(token.Nodes) && overlaps(nodes) {
 		return nodes
 	}
 	return nil
 }
 
-// withRememberedNodes returns the token with the remembered addresses, if those are more than its own.
+// withRememberedNodes returns the token with the remembered addresses, unless those are fewer than its own.
 func withRememberedNodes(text string) string {
 	token, err := identity.ParseToken(text)
 	if err != nil {
 		return text // for the client to refuse
 	}
-	if nodes := rememberedNodes(token); len(nodes) > len(token.Nodes) {
+	if nodes := rememberedNodes(token); len(nodes) >= len(token.Nodes) {
 		token.Nodes = nodes
 	}
 	return token.String()
@@ -53,7 +61,24 @@ func rememberNodes(c *client.Client, text string) {
 	if path == "" || len(nodes) < max(2, len(before)) || slices.Equal(nodes, before) {
 		return
 	}
+	if before == nil {
+		before = token.Nodes
+	}
+	if len(nodes) == len(before) && !mostlySame(nodes, before) {
+		return
+	}
 	if os.MkdirAll(filepath.Dir(path), 0o700) == nil {
 		_ = durable.Replace(path, []byte(identity.FormatNodes(nodes)), 0o666)
 	}
+}
+
+// mostlySame reports whether a majority of the nodes have kept their addresses. If not, a rehearsal may have answered, which must not draw later calls.
+func mostlySame(nodes, before []string) bool {
+	same := 0
+	for i := range nodes {
+		if nodes[i] == before[i] {
+			same++
+		}
+	}
+	return same > len(nodes)/2
 }

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/testbed/local"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func TestACallThatWasHeldBackGetsNoAnswerAfterItsTokenIsRevoked(t *testing.T) {
+	s := newSite(t, 1)
+	text, err := s.Client.CreateToken(t.Context(), pb.Role_ROLE_OPERATOR, "thief", 0)
+	s.must(err)
+	thief, err := identity.ParseToken(text)
+	s.must(err)
+	transport := &http.Transport{TLSClientConfig: identity.ClientTLS(thief.Pin, nil), ForceAttemptHTTP2: true, ExpectContinueTimeout: 1 << 62}
+	defer transport.CloseIdleConnections()
+	body, send := io.Pipe()
+	request, err := http.NewRequestWithContext(t.Context(), "POST", "https://"+thief.Nodes[0]+"/twinstep.v1.OperatorService/ListTokens", body)
+	s.must(err)
+	request.Header = http.Header{"Authorization": {"Bearer " + text}, "Content-Type": {"application/json"}, "Expect": {"100-continue"}}
+	status := make(chan int, 1)
+	go func() {
+		defer close(status)
+		if response, err := transport.RoundTrip(request); err == nil {
+			status <- response.StatusCode
+			response.Body.Close()
+		}
+	}()
+	_, err = io.WriteString(send, "{") // which returns once the node has let the call in
+	s.must(err)
+	for token, err := range s.Client.Tokens(t.Context()) {
+		if s.must(err); token.Holder == "thief" {
+			s.twinstep("token", "revoke", token.Id)
+		}
+	}
+	io.WriteString(send, "}")
+	if send.Close(); <-status == http.StatusOK {
+		t.Error("it was answered")
+	}
+}
+
+func TestATokenThatOnlyTheBucketListsStaysRevokedAfterALostMajority(t *testing.T) {
+	s := newSite(t, 3)
+	east, bucket, survivor := s.joinToken("east"), s.giveBucket(), s.Coordinators[2]
+	s.startEveryNode()
+	s.healthy()
+	survivor.Kill()
+	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"))
+	s.must(s.Until(t.Context(), "the bucket to have a list", func() (bool, error) { return len(bucket.keys()) > 0, nil }))
+	s.must(s.Coordinators[0].Wipe(), s.Coordinators[1].Wipe(), s.loseNotes())
+	s.startEveryNode("--lost", "1,2")
+	s.expectRevoked(east, true)
+}
+
+func TestARestoreKeepsOutTheRevokedSecretOfAVolunteerWhoJoinedAfterTheBackup(t *testing.T) {
+	s := newSite(t, 1)
+	node, home := s.Coordinators[0], filepath.Join(s.dir, "attic")
+	invitation := strings.TrimSpace(s.twinstep("owner", "invite", "home", "--slots", "2"))
+	s.twinstep("backup", "backup.tar")
+	volunteer := local.Command("twinstep", home, invitation[strings.LastIndex(invitation, "\n")+1:], "worker", "--name", "attic", "--slots", "1")
+	t.Cleanup(volunteer.Kill)
+	joined := func() (bool, error) {
+		_, err := s.try("verdicts", "--token-file", filepath.Join(home, "data", "owner.token"))
+		return err == nil || volunteer.Crash() != nil, nil
+	}
+	s.must(volunteer.Start(), s.Until(t.Context(), "the volunteer to join", joined))
+	volunteer.Kill()
+	for token, err := range s.Client.Tokens(t.Context()) {
+		if s.must(err); token.Invitation != "" {
+			s.must(s.Client.RevokeOwnerTokens(t.Context(), token.Holder))
+		}
+	}
+	s.must(node.Wipe())
+	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.must(node.Start(), volunteer.Start(), s.Until(t.Context(), "the volunteer to join or give up", joined))
+	leaked, err := os.ReadFile(filepath.Join(home, "data", "owner.token"))
+	s.must(err)
+	s.expectRevoked(strings.TrimSpace(string(leaked)), true)
+	s.twinstep("workers")
+	s.twinstep("token")
+}
+
+func TestARestoreAsksWhetherTheUsersListFromAnEarlierRestoreWasARehearsals(t *testing.T) {
+	s := newSite(t, 1)
+	node, east := s.Coordinators[0], s.joinToken("east")
+	restore := func(backup string, flags ...string) error {
+		s.must(node.Wipe(), s.loseNotes())
+		if output, err := s.try(append([]string{"restore", backup, "--data", node.Disk()}, flags...)...); err != nil {
+			return errors.New(output)
+		}
+		return node.Start()
+	}
+	s.twinstep("backup", "first.tar")
+	s.must(restore("first.tar"))
+	s.twinstep("backup", "second.tar")
+	s.twinstep("token", "revoke", "--owner", "east")
+	s.must(restore("second.tar")) // which is of that very ledger
+	s.expectRevoked(east, true)
+	s.twinstep("backup", "third.tar")
+	s.must(restore("third.tar")) // which has nothing to learn from the list
+
+	err := restore("first.tar")
+	lists, _ := filepath.Glob(filepath.Join(s.dir, "twinstep", "*.*.revoked"))
+	if err == nil || len(lists) != 1 || !strings.Contains(err.Error(), lists[0]) {
+		t.Fatalf("with the lists %v, the restore ended with %v", lists, err)
+	}
+	s.must(restore("first.tar", "--revoked", lists[0]))
+	s.expectRevoked(east, true)
+	s.must(os.Remove(lists[0]), restore("first.tar"))
+	s.expectRevoked(east, false)
+}
