@@ -201,3 +201,22 @@ func TestAConvictionReachesTheNamesThatItsKeyHadBefore(t *testing.T) {
 		t.Errorf("its owner has the weight %d, and its earlier result is %s", m.PartyOf("eve").Weight(), Describe(m.job(1)))
 	}
 }
+
+func TestAnAuditEndsIfItsJobInheritsAnAlarmAndIsWrongItself(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.jobs++
+	spec := Spec(Lasting, 99, 400)
+	stage := Stage("tue", nil, spec)
+	stage.Jobs[0].Copied = []*pb.Mount{{OutputOf: "batch1/batch10"}}
+	p.do(stage)
+	id := ledger.JobID{Batch: p.jobs}
+	p.Do(p.Grant(id, 0))
+	p.finish(p.Job(id), p.join("ada", "a", colluder), p.join("cyd", "c", colluder))
+	p.audit(id.Batch)
+	if p.again(p.audit(1), p.pool); !p.job(id.Batch).Alarm || !ledger.Recalled(p.job(id.Batch)) {
+		t.Fatal(Describe(p.job(id.Batch)))
+	}
+	if job := p.again(id.Batch, p.pool); job.Recall != pb.Recall_RECALL_REFUTED {
+		t.Error(Describe(job))
+	}
+}

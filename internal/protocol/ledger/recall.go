@@ -39,7 +39,8 @@ func recallPending(job *ledgerpb.Job) bool { return Recalled(job) || job.Recall 
 
 // recall has an accepted job checked by a third party, unless that could show nothing new.
 func (t *tx) recall(job *ledgerpb.Job) {
-	if t.recallable(job) && !job.Doubted && !t.cleared(job, t.recheckers(job)) {
+	// A job may inherit an alarm while it is audited. If its replay then differs, only this lets the audit end.
+	if (t.recallable(job) || job.Audited && Recalled(job)) && !job.Doubted && !t.cleared(job, t.recheckers(job)) {
 		job.Doubted = true
 		countAfresh(job)
 		t.openRecall(job)
