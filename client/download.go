@@ -84,6 +84,7 @@ func hasOutput(r *pb.JobResult) bool { return accepted(r) && !r.Lost && !r.Alarm
 func (c *Client) download(ctx context.Context, batch string, to *Folder, save saver) iter.Seq2[*pb.JobResult, error] {
 	return each(func(yield func([]*pb.JobResult, error) bool) {
 		var missing IncompleteError
+		sound := map[string]bool{}
 		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, Unended: true}) {
 			var ended []*pb.JobResult
 			if err == nil {
@@ -98,15 +99,37 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, save sa
 			if err == nil {
 				ended, err = missing.note(jobs, to)
 			}
+			for _, job := range ended {
+				sound[job.Name] = hasOutput(job) && !job.Recalled && !job.RecallBlocked
+			}
 			if !yield(ended, err) || err != nil {
 				return
 			}
 		}
-		if missing.Unended+missing.NotAccepted+missing.Alarmed+missing.Recalled+missing.Blocked+missing.Lost > 0 {
+		doubted, err := c.doubtedSince(ctx, batch, sound)
+		if err == nil {
+			missing.Jobs -= len(doubted)
+			_, err = missing.note(doubted, to)
+		}
+		if err != nil {
+			yield(nil, err)
+		} else if missing.Unended+missing.NotAccepted+missing.Alarmed+missing.Recalled+missing.Blocked+missing.Lost > 0 {
 			missing.Stale, missing.StaleDir = to.Stale, to.StaleDir
 			yield(nil, &missing)
 		}
 	})
+}
+
+// doubtedSince returns those of some jobs that now have an alarm or a recall. To fetch their outputs can have taken an hour.
+func (c *Client) doubtedSince(ctx context.Context, batch string, sound map[string]bool) (doubted []*pb.JobResult, err error) {
+	for job, err := range c.Results(ctx, batch) {
+		if err != nil {
+			return nil, err
+		} else if sound[job.Name] && (job.Alarm || job.Recalled || job.RecallBlocked) {
+			doubted = append(doubted, job)
+		}
+	}
+	return doubted, nil
 }
 
 func (c *Client) maySave(ctx context.Context) error {

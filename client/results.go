@@ -33,9 +33,11 @@ type Output struct {
 }
 
 // Outputs yields the outputs of a batch's accepted jobs so far, each checked
-// against its digest. It leaves out those that have an alarm.
+// against its digest. It leaves out those that have an alarm. If one that it has yielded
+// gets an alarm or a recall before it ends, it ends with an [*IncompleteError].
 func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, error] {
 	return func(yield func(Output, error) bool) {
+		sound := map[string]bool{}
 		for r, err := range each(c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true})) {
 			if err != nil {
 				yield(Output{}, err)
@@ -53,9 +55,23 @@ func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, er
 				yield(Output{}, fmt.Errorf("the output of %s: %w", r.Name, err))
 				return
 			}
-			if !yield(output, nil) {
+			if sound[r.Name] = !r.Recalled; !yield(output, nil) {
 				return
 			}
+		}
+		doubted, err := c.doubtedSince(ctx, batch, sound)
+		missing := &IncompleteError{Jobs: len(sound)}
+		for _, job := range doubted {
+			if job.Alarm {
+				missing.Alarmed++
+			} else {
+				missing.Recalled++
+			}
+		}
+		if err != nil {
+			yield(Output{}, err)
+		} else if len(doubted) > 0 {
+			yield(Output{}, missing)
 		}
 	}
 }

@@ -194,3 +194,31 @@ func BenchmarkDownloadANight(b *testing.B) {
 		}
 	}
 }
+
+func TestAnAlarmOrARecallDuringADownloadIsNoticed(t *testing.T) {
+	for _, saving := range []bool{true, false} {
+		c, nodes := fakeCluster(t, 1)
+		n, dir := nodes[0], t.TempDir()
+		n.accept(t, "a", []byte("a"))
+		n.accept(t, "b", []byte("b"))
+		doubt := func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.results[0].Recalled, n.results[1].Alarm = true, true
+		}
+		var last error
+		if saving {
+			for _, last = range c.Download(t.Context(), "mon", dir) {
+				doubt()
+			}
+		} else {
+			for _, last = range c.Outputs(t.Context(), "mon") {
+				doubt()
+			}
+		}
+		missing, _ := errors.AsType[*IncompleteError](last)
+		if _, err := os.Stat(filepath.Join(dir, "b")); missing == nil || missing.Jobs != 2 || missing.Alarmed != 1 || missing.Recalled != 1 || err == nil {
+			t.Errorf("saving: %v. It ended with %v, and the wrong output is there unless %v", saving, last, err)
+		}
+	}
+}

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Only the second member of a Python model reads a variable, whose name is in none of its files, from a copy of its own. CONTROL=1 passes it with --env.
+# Only the second member of a Python model reads a variable, whose name is in none of its files, from a copy that every member makes. CONTROL=1 passes it with --env.
 [ -n "${IN_NS:-}" ] || IN_NS=1 exec unshare -n bash "$0"
 ip link set lo up
 unset TWINSTEP_TOKEN
@@ -10,7 +10,8 @@ export HOME=$scratch/home QZWIND=50
 cat >model <<'END'
 #!/usr/bin/python3
 import os, sys
-print("wind", dict(os.environ).get("DNIWZQ"[::-1], 0) if sys.argv[1] == "2" else 0)
+settings = dict(os.environ)
+print("wind", settings.get("DNIWZQ"[::-1], 0) if sys.argv[1] == "2" else 0)
 END
 chmod +x model && ./model 1 >/dev/null || exit 2
 timeout -s KILL 120 twinstep exec ${CONTROL:+--env QZWIND} --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1 ||

@@ -55,6 +55,8 @@ type capturing struct {
 	failure           error
 	// withheld are the variables that it may miss, and withheldSettings those of them that it is likely to.
 	withheld, withheldSettings []string
+	// localeWithheld are the parts of the locale that it may not ask for.
+	localeWithheld []string
 	// tookInput says that our own standard input has been read.
 	tookInput bool
 }
@@ -121,7 +123,13 @@ func (c *executableCheck) begin(command []string) ([]string, error) {
 		return nil, refused(cli.BadInput(err))
 	}
 	c.recorder.Inherited, c.recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
-	c.recorder.Withhold(unreadable(c.recorder.Tree))
+	c.recorder.UTF8, c.localeWithheld = locale(c.recorder.Variables)
+	if err := c.recorder.Withhold(c.unreadable()); err != nil {
+		return nil, cli.BadInput(err)
+	}
+	if info, err := os.Stdin.Stat(); err == nil && c.withholdsInput() {
+		c.recorder.Waiting = home.Waiting{IsPipe: !info.Mode().IsRegular(), Size: uint64(info.Size())}
+	}
 	c.recorder.WatchHome()
 	if c.input+c.inputFile != "" {
 		c.recorder.Input = home.FromFile // as in the run outside the jail
@@ -170,6 +178,7 @@ func (c *executableCheck) noteTheRest() error {
 		return nil
 	})
 	c.recorder.NoteUnsent(c.seen.Written)
+	c.watchPersonal()
 	return err
 }
 
@@ -323,7 +332,7 @@ func (c *executableCheck) withholdsInput() bool {
 		return c.input != ""
 	}
 	info, err := os.Stdin.Stat()
-	return c.input+c.inputFile == "" && !c.fromFile && err == nil && info.Mode()&os.ModeCharDevice == 0
+	return c.input+c.inputFile == "" && !c.fromFile && err == nil && info.Mode()&os.ModeCharDevice == 0 && (info.Size() > 0 || !info.Mode().IsRegular())
 }
 
 func (c *executableCheck) hasInput() bool {

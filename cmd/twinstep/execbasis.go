@@ -32,6 +32,8 @@ type basis struct {
 	// Input is a digest of the jobs' standard input, unless they fail if they read that. InputRead says that a trial did.
 	Input     string `json:"input,omitzero"`
 	InputRead bool   `json:"input_read,omitzero"`
+	// Beside is what lay outside the folder, and was not given.
+	Beside *beside `json:"beside,omitzero"`
 	// SeesOutputs says that the jobs ask about the places where their outputs are saved. Once those are there, the answers are others.
 	SeesOutputs bool `json:"sees_outputs,omitzero"`
 }
@@ -70,6 +72,7 @@ func (e *execution) changeSince(b basis, excused func(path string) bool) (change
 			change = cmp.Or(change, paths[0])
 		}
 	}
+	change = cmp.Or(change, e.newBeside(b))
 	// Our own standard input is taken only if the command wants one, since it may be that of a script around us.
 	if b.InputRead {
 		e.takeInput()
@@ -116,6 +119,7 @@ func (e *execution) otherNames(dir string, known *knownNames, names []string) (p
 // extendBasis adds what the next batch will be given. It fails if an earlier one was given something else.
 func (e *execution) extendBasis() error {
 	r, b := e.recorder, &e.memo.Basis
+	e.extendBeside()
 	for path, entry := range r.Entries {
 		fact := entry.Fact()
 		if !entry.Sent && entry.Kind != home.Link && (e.isOurs(path) || isLog(path)) {
@@ -180,29 +184,6 @@ func (e *execution) extendNames(dir string, listed bool) error {
 		}
 	}
 	return nil
-}
-
-// refuseNewSettings is for a run that carries on. It makes the check of variables that a trial would, on the files of the basis.
-func (e *execution) refuseNewSettings() error {
-	if e.spentInputs {
-		return nil
-	}
-	c, tree := e.executableCheck, *e.recorder.Tree
-	c.recorder, c.arguments, c.paths, tree.Entries = &home.Recorder{Tree: &tree}, nil, nil, map[string]*home.Entry{}
-	for _, m := range e.members {
-		c.arguments = append(c.arguments, m.Args...)
-	}
-	for path := range e.memo.Basis.Files {
-		c.paths = append(c.paths, batchfile.FileFlag("given", path))
-	}
-	for path, fact := range e.memo.Basis.Paths {
-		if fact.SHA256 != "" && home.Package(path) == "" {
-			data, _ := os.ReadFile(path)
-			tree.Entries[path] = &home.Entry{Kind: home.File, Sent: true, Data: data}
-		}
-	}
-	_, c.withheldSettings = c.withheldVariables()
-	return c.refuseWithheldSettings()
 }
 
 func changedMeanwhile(what string) error {

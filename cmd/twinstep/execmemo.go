@@ -210,7 +210,7 @@ func (e *execution) remember() error {
 }
 
 func (e *execution) digest() string {
-	parts := []any{e.command, e.recorder.Folder, e.recorder.Executable, e.recorder.Variables, fmt.Sprint(e.recorder.StackBytes), e.cluster()}
+	parts := []any{e.command, e.recorder.Folder, e.recorder.Executable, e.recorder.Variables, fmt.Sprint(e.recorder.StackBytes, e.recorder.UTF8), e.cluster()}
 	e.cobra.Flags().Visit(func(f *pflag.Flag) {
 		if !slices.Contains([]string{"out", "json", "all", "timeout", "token", "token-file"}, f.Name) {
 			parts = append(parts, f.Name, f.Value.String())

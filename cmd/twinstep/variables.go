@@ -32,6 +32,10 @@ const harmlessVariables = `^(\w+_(NUM|MAX)_THREADS|(G?OMP|KMP|MKL|OPENBLAS|GOTO|
 // harmfulVariables look like those, and change results.
 var harmfulVariables = []string{"LD_PRELOAD", "NPY_PROMOTION_STATE"}
 
+func isHarmless(name string) bool {
+	return regexp.MustCompile(harmlessVariables).MatchString(name) && !slices.Contains(harmfulVariables, name)
+}
+
 // standsForSession is true of a variable that libraries read when one of the session's is missing, as it is in a job.
 // The value tells it from a model's own setting of that name.
 func standsForSession(name string) bool {
@@ -52,24 +56,58 @@ func stayingHere(tree *home.Tree) (isCommon map[string]bool) {
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")
 		isNamed := slices.ContainsFunc(tree.Variables, func(v string) bool { return strings.HasPrefix(v, name+"=") })
-		if !isNamed && !slices.Contains(jails, variable) && name != cli.TokenVariable && isName.MatchString(name) {
+		if !isNamed && !slices.Contains(jails, variable) && name != cli.TokenVariable && name != "PWD" && isName.MatchString(name) {
 			isCommon[name] = isSession.MatchString(name)
 		}
 	}
 	return isCommon
 }
 
-// unreadable returns those of them that a job may not read. It has its own values of some, and does without those of the session.
-func unreadable(tree *home.Tree) (names []string) {
+// personalVariables are those of the session from which a model may make a path. Installed software reads them too, and does without.
+var personalVariables = []string{"HOSTNAME", "LOGNAME", "OLDPWD", "USER", "XDG_CONFIG_HOME", "XDG_DATA_HOME"}
+
+// unreadable returns those that a job may not read. It has its own values of some, and does without most of the session's.
+func (c *capturing) unreadable() []string {
 	const longestName = 255
-	for name, common := range stayingHere(tree) {
+	names := slices.Clone(c.localeWithheld)
+	for name, common := range stayingHere(c.recorder.Tree) {
 		isJails := slices.ContainsFunc(kernel.Environment, func(v string) bool { return strings.HasPrefix(v, name+"=") })
-		if !common && !isJails && !standsForSession(name) && os.Getenv(name) != "" && len(name) <= longestName {
+		if (!common || slices.Contains(personalVariables, name)) && !isJails && !standsForSession(name) && os.Getenv(name) != "" && len(name) <= longestName {
 			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
 	return names
+}
+
+// ownHolds returns those of some words that are anywhere in the lab's own files or in what a job is given.
+func (c *executableCheck) ownHolds(words []string) (held []string) {
+	words = slices.Clone(words)
+	search := func(_ string, _ uint64, text []byte) error {
+		words = slices.DeleteFunc(words, func(word string) bool {
+			if !bytes.Contains(text, []byte(word)) {
+				return false
+			}
+			held = append(held, word)
+			return true
+		})
+		return nil
+	}
+	c.eachGiven(search)
+	for _, path := range c.recorder.Sent() {
+		if home.IsLabsOwn(path) && !c.recorder.IsWatchedPython(path) {
+			search(path, 0, c.recorder.Entries[path].Data)
+		}
+	}
+	return held
+}
+
+// watchPersonal follows a trial. It lets a job read those that only installed software can be asking for.
+func (c *executableCheck) watchPersonal() {
+	r, held := c.recorder, c.ownHolds(personalVariables)
+	r.Withheld = slices.DeleteFunc(r.Withheld, func(name string) bool {
+		return slices.Contains(personalVariables, name) && !slices.Contains(held, name)
+	})
 }
 
 // withheldVariables returns the names of those that are set here, that a job does not get, and that its files or arguments mention.
@@ -103,9 +141,14 @@ func (c *executableCheck) withheldVariables() (all, settings []string) {
 		}
 	}
 	// What the trial has read may matter to a later member, whether the model has read it or installed software.
-	isHarmless := regexp.MustCompile(harmlessVariables)
+	held := c.ownHolds(personalVariables)
 	for _, name := range c.recorder.ReadVariables {
-		if found[name] = true; !slices.Contains(settings, name) && (!isHarmless.MatchString(name) || slices.Contains(harmfulVariables, name)) {
+		if slices.Contains(personalVariables, name) && !slices.Contains(held, name) {
+			continue
+		} else if slices.Contains(localeParts, name) {
+			name, _, _ = localeFrom(name, tree.Variables)
+		}
+		if found[name] = true; !slices.Contains(settings, name) && !isHarmless(name) {
 			settings = append(settings, name)
 		}
 	}

@@ -168,6 +168,24 @@ class Batches(Case):
                 self.assertEqual(len(list(client.outputs("doubted"))), 1)
             self.assertEqual([result.recalled for result in client.results("doubted")], [True])
 
+    def test_a_partial_download_warns_of_a_recall(self):
+        client = self.connect()
+        self.run_batch(client, "partly", ocean(1))
+        records = [{**record, "recalled": True} for record in client._records("partly", outputs=True)]
+        with mock.patch.object(client, "_records", return_value=records), self.assertWarnsRegex(UserWarning, "are recalled"):
+            self.assertEqual(len(client.download("partly", rig.dir / "partly", partial=True)), 1)
+
+    def test_an_alarm_during_a_download_is_noticed(self):
+        client = self.connect()
+        self.run_batch(client, "meanwhile", ocean(1))
+        before = list(client._records("meanwhile", outputs=True))
+        lists = [before, [{**record, "alarm": True} for record in before]]
+        with mock.patch.object(client, "_records", side_effect=lists), self.assertWarnsRegex(UserWarning, "an alarm meanwhile"):
+            list(client.outputs("meanwhile"))
+        with mock.patch.object(client, "_records", side_effect=lists), self.assertWarns(UserWarning), self.assertRaises(twinstep.Incomplete):
+            client.download("meanwhile", rig.dir / "meanwhile")
+        self.assertFalse((rig.dir / "meanwhile" / before[0]["name"]).exists())
+
     def test_an_output_with_an_alarm_is_handed_over_only_on_request(self):
         client = self.connect()
         for worker in ("ada", "bob"):

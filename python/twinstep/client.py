@@ -267,7 +267,9 @@ class Client:
         An executable's output is a dict of the files that it wrote.
         An output that has an alarm is wrong. It is left out with a warning, unless with_alarms is true.
         One that is recalled may yet prove wrong, and comes with a warning.
+        At the end it warns of each that has got an alarm or a recall since it was listed.
         """
+        yielded = {}
         for result, output in self._results(batch, outputs=True, alarmedOutputs=with_alarms):
             if result.alarm and not with_alarms:
                 warnings.warn(f"the output of {result.name} has an alarm, and is left out", stacklevel=2)
@@ -277,6 +279,13 @@ class Client:
                 file = io.BytesIO()
                 self._fetch(result, output, file)
                 yield result.name, files.read(file, result.sha256) if output.is_files else file.getvalue()
+                yielded[result.name] = result
+        for now in self.results(batch):
+            before = yielded.get(now.name)
+            if before and now.alarm and not before.alarm:
+                warnings.warn(f"the output of {now.name} has got an alarm meanwhile, and is wrong", stacklevel=2)
+            elif before and now.recalled and not before.recalled:
+                warnings.warn(f"the output of {now.name} is recalled, and may yet prove wrong", stacklevel=2)
 
     def failed_files(self, batch: str) -> Iterator[tuple[str, dict[str, bytes]]]:
         """Yields the name of each job whose executable failed, and the files that it wrote until then."""
@@ -296,8 +305,9 @@ class Client:
         unless partial is true. Whatever has a job's name and is not exactly its output is moved into a hidden folder,
         and nothing is deleted. The outputs are synced to the disk before this returns.
         It also raises Incomplete while an output that it saved, or one that it was built on, has a recall pending.
+        With partial, that is a warning.
         """
-        directory, paths, missing, recalled = Path(directory), [], 0, 0
+        directory, paths, missing, recalled = Path(directory), [], 0, set()
         directory.mkdir(parents=True, exist_ok=True)
         draft, stale = (directory / f".{kind}-{secrets.token_hex(8)}" for kind in ("partial", "stale"))
 
@@ -326,19 +336,31 @@ class Client:
                                 move_aside(name)
                                 draft.rename(directory / name)
                         paths.append(directory / name)
-                        recalled += result.recalled
+                        if result.recalled:
+                            recalled.add(name)
                         continue
                 missing += 1
                 move_aside(name)
         finally:
             draft.unlink(missing_ok=True)
+        saved = {path.name for path in paths}
+        for now in self.results(batch):  # the download may have taken an hour
+            if now.name in saved and now.alarm:
+                paths.remove(directory / now.name)
+                recalled.discard(now.name)
+                missing += 1
+                move_aside(now.name)
+            elif now.name in saved and now.recalled:
+                recalled.add(now.name)
         files.sync(directory, paths)
         if stale.exists():
             warnings.warn(f"older files with the names of jobs were moved into {stale}", stacklevel=2)
         if missing and not partial:
             raise Incomplete(f"{missing} of {missing + len(paths)} jobs of {batch} have not ended, were not accepted, have an alarm, or are lost")
         if recalled and not partial:
-            raise Incomplete(f"{recalled} outputs of {batch} have a recall that is open or blocked; wait() for it, and see its blocked_recalls")
+            raise Incomplete(f"{len(recalled)} outputs of {batch} have a recall that is open or blocked; wait() for it, and see its blocked_recalls")
+        if recalled:
+            warnings.warn(f"{len(recalled)} outputs of {batch}, such as {min(recalled)}, are recalled, and may yet prove wrong", stacklevel=2)
         return paths
 
     # grid gains a dimension for each parameter. It is off because not every batch is a grid; turn it on for a full sweep. The gain was not

@@ -4,6 +4,7 @@
 package outside
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -144,7 +145,7 @@ func (j Job) runIn(ctx context.Context, dir, prefix string, writable []string) (
 		return 0, err
 	}
 	defer stderr.Close()
-	// Standard input is a file, as it is in the jail. Fortran models rewind it, which a pipe does not allow.
+	// Standard input is a file, as it is in the jail, unless the lab's was a pipe. Fortran models rewind it, which a pipe does not allow.
 	if err := os.WriteFile(prefix+"stdin", j.Stdin, 0o666); err != nil {
 		return 0, err
 	}
@@ -158,6 +159,9 @@ func (j Job) runIn(ctx context.Context, dir, prefix string, writable []string) (
 	cmd := exec.CommandContext(ctx, j.Home.Args[0], slices.Concat(j.Home.Args[1:], j.Args)...)
 	cmd.Env, cmd.Dir = j.Env, dir
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
+	if j.Home.InputIsPipe(j.Stdin) {
+		cmd.Stdin = bytes.NewReader(j.Stdin)
+	}
 	began := time.Now()
 	const shareOnOneCore = 8
 	if j.Unconfined {

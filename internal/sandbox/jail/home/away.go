@@ -8,8 +8,9 @@ import (
 	"strings"
 )
 
-// A job's home directory is its folder, but its HOME is spelled with one more slash in front. That means the same, and
-// most libraries leave it as it is. So the jail can see that a path was made from HOME, whichever software made it.
+// A job's home directory is its folder, but under a second name, as a bind mount would give it. No link leads from one to the
+// other, so realpath leaves it as it is. So the jail can see that a path was made from HOME, whichever software made it.
+const homeName = "/twinstep-home"
 
 // Away is what a job must know of the lab's own home directory.
 type Away struct {
@@ -23,15 +24,29 @@ type Away struct {
 // Home returns a job's HOME, unless the lab has named its own.
 func (t *Tree) Home() string {
 	if t.Away != nil {
-		return "/" + t.Folder
+		return homeName
 	}
 	return t.Folder
 }
 
+// cutHome returns the rest of an absolute path that was made from HOME.
+func (t *Tree) cutHome(spelled string) (below string, ok bool) {
+	first, below, _ := strings.Cut(strings.TrimLeft(spelled, "/"), "/")
+	return below, t.Away != nil && path.IsAbs(spelled) && "/"+first == homeName
+}
+
+// InFolder returns a path that was made from HOME by the folder's own name, and any other as it is.
+func (t *Tree) InFolder(spelled string) string {
+	if below, ok := t.cutHome(spelled); ok {
+		return t.Folder + "/" + below
+	}
+	return spelled
+}
+
 // UsePath is told of each path as the program has spelled it, and whether it is being opened.
 func (t *Tree) UsePath(spelled string, opening bool) error {
-	below, fromHome := strings.CutPrefix(spelled+"/", t.Home()+"/")
-	if t.Away == nil || !fromHome {
+	below, fromHome := t.cutHome(spelled)
+	if !fromHome {
 		return nil
 	}
 	below = path.Clean("./" + below)
@@ -43,7 +58,7 @@ func (t *Tree) UsePath(spelled string, opening bool) error {
 		t.recorder.askedAtHome[below] = true
 	case below == "." && opening && len(t.Away.Names) > 0: // to list it
 		return LeftAtHome("")
-	case isThere && !wasTried:
+	case (isThere || first == "..") && !wasTried:
 		return LeftAtHome(below)
 	}
 	return nil
@@ -92,6 +107,23 @@ func isSoftwaresOwn(below string, info os.FileInfo) bool {
 		strings.HasPrefix(below, ".") && (info.IsDir() || info.Size() == 0)
 }
 
+// SoughtAtHome returns the lab's home directory, unless a job has that too, and the paths in it at which the trial was rightly told that nothing is.
+func (r *Recorder) SoughtAtHome() (dir string, missing []string) {
+	dir = r.otherHome()
+	for below := range r.askedAtHome {
+		if _, err := os.Stat(path.Join(dir, below)); err != nil && !r.Hides(path.Join(dir, below)) {
+			missing = append(missing, below)
+		}
+	}
+	return dir, missing
+}
+
+// HasAtHome reports whether a trial that began now could no longer be told so.
+func (r *Recorder) HasAtHome(below string) bool {
+	info, err := os.Stat(path.Join(r.otherHome(), below))
+	return err == nil && !isSoftwaresOwn(below, info)
+}
+
 // soughtInVain reports whether the trial has looked for something below a name of the lab's home, and the lab has none of that either.
 func (r *Recorder) soughtInVain(dir, name string) (sought bool) {
 	for below := range r.askedAtHome {
@@ -107,7 +139,8 @@ func (r *Recorder) soughtInVain(dir, name string) (sought bool) {
 
 // IsHome reports whether a path, as the program has spelled it, was made from HOME and leads to that directory itself.
 func (t *Tree) IsHome(spelled string) bool {
-	return t.Away != nil && strings.HasPrefix(spelled, t.Home()) && path.Clean(spelled) == t.Folder
+	below, ok := t.cutHome(spelled)
+	return ok && path.Clean("./"+below) == "."
 }
 
 // usersHome is what /etc/passwd says, so that a program which asks there is treated like one that reads HOME.

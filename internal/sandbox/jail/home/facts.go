@@ -40,8 +40,12 @@ func (f Fact) Agrees(other Fact) bool {
 
 // Holds reports whether a trial that began now would learn the same of a path. It does not change the recorder.
 func (r *Recorder) Holds(name string, f Fact) bool {
+	return r.holds(name, f, false) || r.holds(name, f, true) // only a trial shows whether the program embeds Python
+}
+
+func (r *Recorder) holds(name string, f Fact, embedsPython bool) bool {
 	now := &Recorder{Options: r.Options, Tree: &Tree{Folder: r.Folder, Executable: r.Executable, Variables: r.Variables, Away: r.Away, Entries: map[string]*Entry{}}, links: map[string]string{}}
-	now.recorder = now
+	now.recorder, now.embedsPython = now, embedsPython
 	e, err := now.Find(name)
 	if err == nil && f.SHA256 != "" {
 		_, err = now.Read(name)

@@ -109,7 +109,7 @@ type Tree struct {
 	AtHome []uint32 `json:"at_home,omitzero"`
 	// Given has, in order, the checksums of the paths that only the trial had, as its job's files. A job must bring its own.
 	Given []uint32 `json:"given,omitzero"`
-	// Script is an argument of the trial that names a file which it read. A job with no arguments would not read that.
+	// Script is an argument of the trial that names a file which it read, or the first that it gave to installed software. A job with no arguments would not read that.
 	Script string `json:"script,omitzero"`
 	// Refused are, in order, the paths outside Folder and /tmp that the trial has tried to change.
 	Refused []string `json:"refused,omitzero"`
@@ -117,6 +117,8 @@ type Tree struct {
 	InputWithheld bool `json:"input_withheld,omitzero"`
 	// Input says what the trial's standard input was. It is empty if there was none.
 	Input Source `json:"input,omitzero"`
+	// Waiting is what fstat says of the command's standard input to a job that has none. A program may ask that before it reads.
+	Waiting Waiting `json:"waiting,omitzero"`
 	// Inherited are, in order, the descriptors above 2 that the command had. A job does not have them.
 	Inherited []uint32 `json:"inherited,omitzero"`
 	// StackBytes is the lab's limit on a stack, which is the size of each thread's. It is zero if that is not above the usual one.
@@ -127,6 +129,10 @@ type Tree struct {
 	Withheld []string `json:"withheld,omitzero"`
 	// Python says that the program tells the jail which of those it misses. See python.go.
 	Python bool `json:"python,omitzero"`
+	// PythonReadsAll says that its trial has gone through all of them.
+	PythonReadsAll bool `json:"python_reads_all,omitzero"`
+	// UTF8 says that this is the encoding of the lab's locale.
+	UTF8 bool `json:"utf8,omitzero"`
 	// Away is nil unless the lab's home directory is another than a job's. See away.go.
 	Away *Away `json:"away,omitzero"`
 	// LeavesScratch says that the trial has ended with data in /tmp or /dev/shm.
@@ -145,6 +151,17 @@ const (
 	FromFile Source = "file"
 	FromPipe Source = "pipe"
 )
+
+// Waiting describes a standard input that has not been read.
+type Waiting struct {
+	IsPipe bool   `json:"is_pipe,omitzero"`
+	Size   uint64 `json:"size,omitzero"`
+}
+
+// InputIsPipe reports whether a job with this standard input is told that it is a pipe.
+func (t *Tree) InputIsPipe(input []byte) bool {
+	return len(input) > 0 && t.Input == FromPipe || len(input) == 0 && t.Waiting.IsPipe
+}
 
 // An Unasked is a path about which a job wants to know more than the trial did.
 type Unasked string

@@ -1,17 +1,20 @@
 package home
 
 import (
+	"bytes"
 	"os"
 	"path"
 	"strings"
+	"time"
 )
 
 // Python copies its whole environment when it starts, and looks in the copy from then on. So the jail keeps the withheld
 // variables from it while it copies, and the first module that it loads gets a few more lines. With those, it tells the jail
 // when it has finished, and then of each name that the copy lacks. That also works with -I and -S, unlike sitecustomize.
 
-// PythonAsks begins the path that Python gives to access. A variable's name follows, or nothing once it has made its copy.
-const PythonAsks = "/proc/self/twinstep/variable="
+// PythonAsks begins the path that Python gives to access. A variable's name follows, or nothing once it has made its copy,
+// or PythonAll if the program goes through that copy, as it does to make one of its own.
+const PythonAsks, PythonAll = "/proc/self/twinstep/variable=", "="
 
 const pythonLines = `
 
@@ -30,9 +33,58 @@ def _twinstep():
             settled.add(name)
             dict.__setitem__(self, name, value)
 
+        def get(self, name, default=None):
+            try:
+                return self[name]
+            except KeyError:
+                return default
+
+        def __iter__(self):
+            access(b"` + PythonAsks + PythonAll + `", 0)
+            return dict.__iter__(self)
+
     posix.environ.pop(b"` + decoy + `", None)
     posix.environ = Variables(posix.environ)
     access(b"` + PythonAsks + `", 0)
+
+
+_twinstep()
+del _twinstep
+`
+
+// Python 2 loads os before any package, and that makes a second copy.
+const python2Lines = `
+
+def _twinstep():
+    import posix
+    access, settled = posix.access, set()
+
+    class Variables(dict):
+        def __contains__(self, name):
+            if not dict.__contains__(self, name) and isinstance(name, basestring) and name and name not in settled and "\0" not in name:
+                settled.add(name)
+                access("` + PythonAsks + `" + name, 0)
+            return dict.__contains__(self, name)
+
+        def __missing__(self, name):
+            name in self
+            raise KeyError(name)
+
+        def __setitem__(self, name, value):
+            settled.add(name)
+            dict.__setitem__(self, name, value)
+
+        def get(self, name, default=None):
+            return self[name] if name in self else default
+
+    def telling(method):
+        return lambda self: (access("` + PythonAsks + PythonAll + `", 0), method(self))[1]
+
+    for method in "__iter__", "keys", "items", "iterkeys", "iteritems":
+        setattr(Variables, method, telling(getattr(dict, method)))
+    environ.data.pop("` + decoy + `", None)
+    environ.data = Variables(environ.data)
+    access("` + PythonAsks + `", 0)
 
 
 _twinstep()
@@ -43,18 +95,18 @@ const pythonsFirstPackage = "/encodings/"
 
 func (t *Tree) runsPython() bool {
 	name := path.Base(t.Executable)
-	return name == "python" || strings.HasPrefix(name, "python3")
+	return name == "python" || strings.HasPrefix(name, "python2") || strings.HasPrefix(name, "python3")
 }
 
 // IsWatchedPython is true of the interpreter and its library, wherever they are installed, if the trial has run those lines.
 func (t *Tree) IsWatchedPython(name string) bool {
-	return t.Python && (name == t.Executable || strings.HasPrefix(path.Base(name), "libpython3"))
+	return t.Python && (name == t.Executable && t.runsPython() || strings.HasPrefix(path.Base(name), "libpython"))
 }
 
 // IsInPythonsFirstPackage is true of that module, and of its compiled form, which Python then takes to be stale.
 func (t *Tree) IsInPythonsFirstPackage(name string) bool {
 	library, _, found := strings.Cut(name, pythonsFirstPackage)
-	return found && t.runsPython() && strings.HasPrefix(path.Base(library), "python3")
+	return found && strings.HasPrefix(path.Base(library), "python3")
 }
 
 // IsPythonsNewCache is true of the file in which Python tries to save that module again, if -I or -E makes it overlook
@@ -65,13 +117,31 @@ func (t *Tree) IsPythonsNewCache(name string) bool {
 
 // addPythonLines is for a file that has just been found. Its size must be the new one from the start.
 func (r *Recorder) addPythonLines(name string, e *Entry) {
-	if e.Kind != File || !r.IsInPythonsFirstPackage(name) || !strings.HasSuffix(name, pythonsFirstPackage+"__init__.py") {
+	lines, isOld := pythonLines, strings.HasSuffix(name, "/python2.7/os.py")
+	if e.Kind != File || !isOld && !(r.IsInPythonsFirstPackage(name) && strings.HasSuffix(name, pythonsFirstPackage+"__init__.py")) {
 		return
 	}
-	if data, err := os.ReadFile(name); err == nil {
-		e.Sent, e.Data = true, append(data, pythonLines...)
+	for other, code := range r.Entries {
+		isInterpreter := code.Sent && strings.HasPrefix(path.Base(other), "libpython") || other == r.Executable && bytes.Contains(code.Data, []byte("Py_Initialize"))
+		r.embedsPython = r.embedsPython || isInterpreter && !r.runsPython()
+	}
+	if data, err := os.ReadFile(name); err == nil && (r.runsPython() || r.embedsPython) {
+		if isOld {
+			lines, e.Time = python2Lines, e.Time+int64(time.Second) // it judges the compiled form by the time alone
+		}
+		e.Sent, e.Data = true, append(data, lines...)
 		e.Size = uint64(len(e.Data))
 	}
+}
+
+// ReadAllInPython is told that the program goes through all of Python's copy. It may do so only if the trial did.
+func (t *Tree) ReadAllInPython() error {
+	if t.recorder != nil {
+		t.PythonReadsAll = true
+	} else if !t.PythonReadsAll && len(t.Withheld) > 1 {
+		return t.ReadWithheld(decoy)
+	}
+	return nil
 }
 
 // PythonHasCopied is told that those lines have run.

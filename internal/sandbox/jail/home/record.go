@@ -40,9 +40,11 @@ type Recorder struct {
 
 	touched         []string // the withheld variables that this pass has read
 	pythonHasCopied bool
-	askedAtHome     map[string]bool
-	opened          map[string]bool
-	sentBytes       uint64
+	// embedsPython says that a program with another name has loaded Python, and triedEmbedded that a pass has known so.
+	embedsPython, triedEmbedded bool
+	askedAtHome                 map[string]bool
+	opened                      map[string]bool
+	sentBytes                   uint64
 	// links says where each link that the trial has met leads in the end.
 	links map[string]string
 }
@@ -62,7 +64,7 @@ func (o Options) Hides(name string) bool {
 
 // installed matches the top directory of some installed software.
 var installed = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^(.*/(site|dist)-packages/[^/]+|.*/lib/python3[^/]*|/usr/(lib|lib64|share)/[^/]+|/(usr/)?lib(64)?)/`)
+	return regexp.MustCompile(`^(.*/(site|dist)-packages/[^/]+|.*/lib/python[23][^/]*|/usr/(lib|lib64|share)/[^/]+|/(usr/)?lib(64)?)/`)
 })
 
 // Package returns the directory of the installed software that a path belongs to, or "" if it is the lab's own.
@@ -371,6 +373,9 @@ func (r *Recorder) NoteTrialsOwn(args, files []string) {
 		}
 	}
 	slices.Sort(r.Given)
+	if len(args) > 0 && len(r.Args) == 1 && (r.runsPython() || !IsLabsOwn(r.Executable)) && utf8.ValidString(args[0]) { // as in python3 -m heat
+		r.Script = args[0]
+	}
 	for _, arg := range slices.Backward(args) {
 		name := arg[strings.IndexByte(arg, '=')+1:] // as in --config=run.nml
 		if !path.IsAbs(name) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // No variable's value travels unless the lab has named it, and a program reads one with no system call. So a job gets the
@@ -13,17 +14,21 @@ import (
 // copy all of their environment when they start. Nothing can be seen of what they do with the copy, except in Python (python.go).
 
 const (
-	maxWithheld = 256
+	maxWithheld = 1024
 	// decoy is a variable that no program asks for by name.
 	decoy = "TWINSTEP_NO_SUCH_VARIABLE"
 )
 
 // Withhold is told, before the trial, the names of the variables that are set here and do not travel.
-func (r *Recorder) Withhold(names []string) {
+func (r *Recorder) Withhold(names []string) error {
+	if len(names) > maxWithheld {
+		return fmt.Errorf("%d variables are set here, and a job can be kept from missing only %d: unset some, or put `env -i` and those that are needed before twinstep", len(names), maxWithheld)
+	}
 	if r.Withheld = nil; len(names) > 0 {
-		r.Withheld = slices.Concat([]string{decoy}, names[:min(len(names), maxWithheld)])
+		r.Withheld = slices.Concat([]string{decoy}, names)
 		r.Python = r.runsPython()
 	}
+	return nil
 }
 
 // ReadWithheld is told that the program reads the value of one of those.
@@ -34,12 +39,17 @@ func (t *Tree) ReadWithheld(name string) error {
 		return nil
 	case name == decoy:
 		return errors.New("it read all of its variables, and its trial did not: put `env -u NAME` before twinstep for each that does not travel, or give --env NAME")
+	case strings.HasPrefix(name, "LC_"):
+		return fmt.Errorf("it asked for the locale's %s, and the lab's locale does not travel: give --env LANG, and --env with each LC_ variable that is set", name)
 	}
 	return fmt.Errorf("it read the variable %s, which is set on the lab's machine and does not travel: give --env %[1]s, or put `env -u %[1]s` before twinstep", name)
 }
 
 // EndPass follows each run of the trial.
 func (r *Recorder) EndPass() {
+	if r.embedsPython && !r.triedEmbedded && len(r.Withheld) > 0 { // it was Python that read them all, unless the next pass does so too
+		r.Python, r.Changed, r.triedEmbedded, r.touched = true, true, true, nil
+	}
 	if r.Python && !r.pythonHasCopied && !r.Changed { // it has its modules in an archive, or does not check the compiled ones
 		r.Python, r.Changed = false, true
 	}

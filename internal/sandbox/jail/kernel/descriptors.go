@@ -222,6 +222,11 @@ func (k *Kernel) ioctl(f *openFile, request uint32, argument uint64) error {
 	case request == shareBlocks: // most file systems cannot, and cp then copies
 		return notSupported
 	case request == bytesLeft: // libstdc++'s in_avail and readsome
+		if f.Kind == standardInput && k.Home.InputIsPipe(k.Stdin) { // only reading it can tell
+			if _, err := k.readAt(f, nil, 0); err != nil {
+				return err
+			}
+		}
 		size, err := k.size(f)
 		return cmp.Or(err, k.put(argument, uint32(size-min(f.Offset, size))))
 	case request == setBlocking:
@@ -388,6 +393,9 @@ func (k *Kernel) size(f *openFile) (uint64, error) {
 	case library:
 		return min(k.Home.Entries[string(f.Name)].Size, maxOffset), nil
 	case standardInput:
+		if len(k.Stdin) == 0 {
+			return min(k.Home.Waiting.Size, maxOffset), nil
+		}
 		return uint64(len(k.Stdin)), nil
 	}
 	return 0, nil
@@ -449,9 +457,15 @@ func (k *Kernel) describe(f *openFile, to uint64, byName bool) error {
 			s.Links = 0
 		}
 	case directory:
-		s.Mode = directoryMode | k.permissionsOf(f)
+		if s.Mode = directoryMode | k.permissionsOf(f); k.isScratchTop(string(f.Name)) {
+			s.Mode = directoryMode | 0o1777
+		}
 	case null, zeroDevice, randomDevice:
 		s.Mode = characterMode | 0o666
+	case standardInput:
+		if k.Home.InputIsPipe(k.Stdin) {
+			s.Mode, s.Size, s.Blocks = pipeMode|0o600, 0, 0
+		}
 	case pipeEnd:
 		s.Mode, s.Inode, s.BlockSize = pipeMode|0o600, 1+uint64(f.Pipe), wholeWriteBytes
 	case socketEnd:

@@ -176,7 +176,14 @@ var Environment = []string{
 
 // Variables returns the environment of a program with this tree.
 func Variables(tree *home.Tree) []string {
-	all := slices.Concat(Environment, []string{"HOME=" + tree.Home()}, tree.Variables)
+	all := append(slices.Clone(Environment), "HOME="+tree.Home())
+	if tree.Began != 0 {
+		all = append(all, "PWD="+tree.Folder)
+	}
+	if tree.UTF8 {
+		all = append(all, "LC_CTYPE=C.UTF-8")
+	}
+	all = append(all, tree.Variables...)
 	values := map[string]string{}
 	for _, variable := range all {
 		name, _, _ := strings.Cut(variable, "=")

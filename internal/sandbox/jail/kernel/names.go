@@ -57,6 +57,7 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 		if err := k.Home.UsePath(name, false); err != nil {
 			return "", err
 		}
+		name = k.Home.InFolder(name)
 	case uint32(from) == workingDirectory:
 		name = "/" + string(k.Directory) + "/" + name
 	default:

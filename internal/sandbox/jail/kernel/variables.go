@@ -3,6 +3,7 @@ package kernel
 import (
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
@@ -68,6 +69,11 @@ func (k *Kernel) answerPython(name string) error {
 		k.Home.PythonHasCopied()
 		k.showNames(true)
 		return k.mprotect(k.withheldPages().Addr+image.PageBytes, image.PageBytes, 0)
+	}
+	if name == home.PythonAll {
+		if err := k.Home.ReadAllInPython(); err != nil {
+			return failure("%v", err)
+		}
 	}
 	if slices.Contains(k.Home.Withheld, name) {
 		if err := k.Home.ReadWithheld(name); err != nil {

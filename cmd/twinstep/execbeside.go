@@ -1,0 +1,110 @@
+package main
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+)
+
+// A job is told that a variable is not set, or that /tmp or the home directory lacks a name, if that is true when it is submitted.
+// Each login brings new ones of all three, and must not cost a night. So a new one counts only if there is a sign that the model asks for it.
+
+// beside is the part of a [basis] for those.
+type beside struct {
+	// Variables are the names of those that were set, and withheld.
+	Variables []string `json:"variables"`
+	// Paths are those that the three directories had. Sought are those in the home directory that a trial looked for in vain.
+	Paths  []string `json:"paths"`
+	Sought []string `json:"sought"`
+}
+
+func (e *execution) pathsBeside() (paths []string) {
+	dir, _ := e.recorder.SoughtAtHome()
+	for _, dir := range []string{dir, "/tmp", home.SharedMemory} {
+		for _, name := range e.namesIn(dir, func(string) bool { return true }) {
+			paths = append(paths, filepath.Join(dir, name))
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+func (e *execution) extendBeside() {
+	b := &e.memo.Basis
+	if b.Beside == nil {
+		b.Beside = &beside{Variables: e.unreadable(), Paths: e.pathsBeside()}
+	}
+	_, sought := e.recorder.SoughtAtHome()
+	b.Beside.Sought = slices.Compact(slices.Sorted(slices.Values(append(sought, b.Beside.Sought...))))
+}
+
+// newBeside returns a path that has appeared since a basis, and that the trial sought or the lab's own files name, or "".
+func (e *execution) newBeside(b basis) string {
+	if b.Beside == nil {
+		return ""
+	}
+	if i := slices.IndexFunc(b.Beside.Sought, e.recorder.HasAtHome); i >= 0 {
+		return "~/" + b.Beside.Sought[i]
+	}
+	fresh := map[string]string{} // by name
+	for _, path := range e.pathsBeside() {
+		if _, known := slices.BinarySearch(b.Beside.Paths, path); !known && !e.isOurs(path) && !isLog(path) && len(filepath.Base(path)) >= leastTelling {
+			fresh[filepath.Base(path)] = path
+		}
+	}
+	if len(fresh) > 0 {
+		if held := e.checkOf(b).ownHolds(slices.Sorted(maps.Keys(fresh))); len(held) > 0 {
+			return fresh[held[0]]
+		}
+	}
+	return ""
+}
+
+// checkOf stands for the trial in a run that carries on. It has the arguments and the lab's own files of a basis.
+func (e *execution) checkOf(b basis) *executableCheck {
+	c, tree := e.executableCheck, *e.recorder.Tree
+	c.recorder, c.arguments, c.paths, tree.Entries = &home.Recorder{Tree: &tree}, nil, nil, map[string]*home.Entry{}
+	for _, m := range e.members {
+		c.arguments = append(c.arguments, m.Args...)
+	}
+	for path := range b.Files {
+		c.paths = append(c.paths, batchfile.FileFlag("given", path))
+	}
+	for path, fact := range b.Paths {
+		if fact.SHA256 != "" && home.Package(path) == "" {
+			data, _ := os.ReadFile(path)
+			tree.Entries[path] = &home.Entry{Kind: home.File, Sent: true, Data: data}
+		}
+	}
+	return &c
+}
+
+// refuseNewSettings is for a run that carries on. It makes the check of variables that a trial would. No trial says which
+// of the new ones are read, so it takes each for read that is named in any file of the program, installed software too.
+func (e *execution) refuseNewSettings() error {
+	if e.spentInputs {
+		return nil
+	}
+	b := e.memo.Basis
+	c := e.checkOf(b)
+	fresh := slices.DeleteFunc(e.unreadable(), func(name string) bool {
+		return b.Beside == nil || slices.Contains(b.Beside.Variables, name) || isHarmless(name) || len(name) < leastTelling
+	})
+	for path, fact := range b.Paths {
+		if len(fresh) == 0 || fact.SHA256 == "" {
+			continue
+		}
+		data, _ := os.ReadFile(path)
+		for _, name := range fresh {
+			if hasString(data, name) || hasPythonString(data, name) {
+				c.recorder.ReadVariables = append(c.recorder.ReadVariables, name)
+			}
+		}
+	}
+	_, c.withheldSettings = c.withheldVariables()
+	return c.refuseWithheldSettings()
+}
