@@ -34,6 +34,8 @@ type File struct {
 	// From picks one file or directory of that output. Together with Path, the two say what that is
 	// a copy of, so that alarms and recalls are passed on although the output has been dropped.
 	OutputOf, From string
+	// Time, if set, dates an output that stays in the cluster. Its files follow that, a second apart, in the order in which they were written.
+	Time time.Time
 }
 
 // A packed is some input files of a submission, and how many jobs use them.
@@ -49,7 +51,11 @@ type packKey struct{ path, data, without string }
 func (s *submission) mount(f File, index int) (*pb.Mount, error) {
 	if f.Path == "" && f.OutputOf != "" {
 		from := cmp.Or(f.From, ".")
-		return &pb.Mount{Name: cmp.Or(f.Name, from), OutputOf: f.OutputOf, From: from}, nil
+		m := &pb.Mount{Name: cmp.Or(f.Name, from), OutputOf: f.OutputOf, From: from}
+		if !f.Time.IsZero() {
+			m.ChangedNs = f.Time.UnixNano()
+		}
+		return m, nil
 	}
 	key := packKey{f.Path, string(f.Data), f.Without}
 	p := s.packs[key]

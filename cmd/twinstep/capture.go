@@ -124,11 +124,13 @@ func (c *executableCheck) begin(command []string) ([]string, error) {
 	}
 	c.recorder.Inherited, c.recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
 	c.recorder.UTF8, c.localeWithheld = locale(c.recorder.Variables)
-	if err := c.recorder.Withhold(c.unreadable()); err != nil {
+	if err := c.recorder.Withhold(c.unreadable(), isEmptyVariable); err != nil {
 		return nil, cli.BadInput(err)
 	}
 	if info, err := os.Stdin.Stat(); err == nil && c.withholdsInput() {
 		c.recorder.Waiting = home.Waiting{IsPipe: !info.Mode().IsRegular(), Size: uint64(info.Size())}
+	} else if err == nil {
+		c.recorder.Waiting.IsDevice = info.Mode()&os.ModeCharDevice != 0
 	}
 	c.recorder.WatchHome()
 	if c.input+c.inputFile != "" {

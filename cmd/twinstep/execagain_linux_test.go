@@ -179,6 +179,15 @@ func TestLastNightsOutputDoesNotCountAsReplacingItsCopyInTheFolder(t *testing.T)
 	}
 }
 
+func TestASavedOutputHasTheTimeOfTheLabsCopy(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `printf '#include <sys/stat.h>\n#include <stdio.h>\nint main(void) { struct stat s; return stat("restart", &s) || printf("%%ld", s.st_mtime) < 0; }' | cc -o dates -x c -`)
+	d.sh(0, execInto+"runs -- ./model '{1..2}'")
+	d.sh(0, "touch -d '1 hour' runs/1/result.txt; for f in runs/2/*; do touch -r $f -d '1 hour' $f; done")
+	d.sh(0, execInto+"../next --file 'restart=runs/{1..2}/result.txt' -- ./dates")
+	d.sh(0, "for i in 1 2; do test $(cat ../next/$i/stdout) = $(stat -c %Y runs/$i/result.txt) || exit 1; done")
+}
+
 func TestAMemberIsBuiltOnTheTriedMembersOutputThoughItHasItsOwn(t *testing.T) {
 	e := &execution{origins: map[string][]origin{"/lab/runs/1/restart": {{batch: "mon", job: "1", name: "."}}}}
 	e.recorder = &home.Recorder{Tree: &home.Tree{Folder: "/lab"}}

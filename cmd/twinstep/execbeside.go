@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -15,8 +16,9 @@ import (
 
 // beside is the part of a [basis] for those.
 type beside struct {
-	// Variables are the names of those that were set, and withheld.
+	// Variables are the names of those that were set, and withheld. Empty are those that the jobs got because they were empty.
 	Variables []string `json:"variables"`
+	Empty     []string `json:"empty"`
 	// Paths are those that the three directories had. Sought are those in the home directory that a trial looked for in vain.
 	Paths  []string `json:"paths"`
 	Sought []string `json:"sought"`
@@ -38,17 +40,26 @@ func (e *execution) extendBeside() {
 	if b.Beside == nil {
 		b.Beside = &beside{Variables: e.unreadable(), Paths: e.pathsBeside()}
 	}
+	for _, variable := range e.recorder.Variables {
+		if name, ok := strings.CutSuffix(variable, "="); ok && isEmptyVariable(name) && !slices.Contains(b.Beside.Empty, name) {
+			b.Beside.Empty = append(b.Beside.Empty, name)
+		}
+	}
 	_, sought := e.recorder.SoughtAtHome()
 	b.Beside.Sought = slices.Compact(slices.Sorted(slices.Values(append(sought, b.Beside.Sought...))))
 }
 
-// newBeside returns a path that has appeared since a basis, and that the trial sought or the lab's own files name, or "".
+// newBeside returns a path that has appeared since a basis, and that the trial sought or the lab's own files name,
+// or a variable that is no longer empty, or "".
 func (e *execution) newBeside(b basis) string {
 	if b.Beside == nil {
 		return ""
 	}
 	if i := slices.IndexFunc(b.Beside.Sought, e.recorder.HasAtHome); i >= 0 {
 		return "~/" + b.Beside.Sought[i]
+	}
+	if i := slices.IndexFunc(b.Beside.Empty, func(name string) bool { return !isEmptyVariable(name) }); i >= 0 {
+		return "The variable " + b.Beside.Empty[i]
 	}
 	fresh := map[string]string{} // by name
 	for _, path := range e.pathsBeside() {

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
@@ -27,6 +29,8 @@ type origin struct {
 	batch, job string
 	// from is the part's name in the output, and name is that in the input, where "." is all of it.
 	from, name string
+	// dir is the folder in which the output was saved.
+	dir string
 }
 
 func (o origin) outputOf() string { return o.batch + "/" + o.job }
@@ -57,7 +61,7 @@ func (e *execution) originOf(local string, files digests.Files) (o origin, ok bo
 		if e.memos[dir] == nil {
 			continue
 		}
-		o = origin{job: filepath.Base(below), from: cmp.Or(strings.TrimPrefix(real[len(below):], "/"), "."), name: "."}
+		o = origin{job: filepath.Base(below), from: cmp.Or(strings.TrimPrefix(real[len(below):], "/"), "."), name: ".", dir: below}
 		if _, isMember := e.memos[dir].Folders[o.job]; isMember && dir != e.realDir && e.mixed[dir] {
 			e.mixedInput = dir
 		}
@@ -177,10 +181,12 @@ type linker struct {
 	// linked counts the files that name an output, and unlinked is the path of one that cannot.
 	linked   int
 	unlinked string
+	// dates are by the folder of a saved output.
+	dates map[string]time.Time
 }
 
 func (e *execution) newLinker(usable map[string]bool, plain bool) *linker {
-	l := &linker{execution: e, usable: usable, plain: plain, fixed: slices.Clone(e.described)}
+	l := &linker{execution: e, usable: usable, plain: plain, fixed: slices.Clone(e.described), dates: map[string]time.Time{}}
 	for _, local := range e.recorder.Sent() {
 		switch entry := e.recorder.Entries[local]; {
 		case len(e.origins[local]) == 0:
@@ -296,13 +302,42 @@ func (l *linker) links(name, local string) (files []client.File) {
 		if isKept, known := l.usable[o.outputOf()]; !known {
 			l.unlinked = local
 			continue
-		} else if !isKept {
+		} else if f.Time = l.timeOf(o); !isKept || f.Time.IsZero() {
 			f.Path = strings.TrimSuffix(local+"/"+o.name, "/.")
 		}
 		l.linked++
 		files = append(files, f)
 	}
 	return files
+}
+
+// timeOf returns the time with which the cluster's copy of an output is dated as the lab's is. It returns zero if the lab's files
+// are no longer a second apart, as they were saved. The job must then get the lab's own copy.
+func (l *linker) timeOf(o origin) time.Time {
+	if known, ok := l.dates[o.dir]; ok {
+		return known
+	}
+	l.dates[o.dir] = time.Time{}
+	var times, streams []int64
+	for name := range l.memos[filepath.Dir(o.dir)].Folders[o.job].Files {
+		info, err := os.Stat(filepath.Join(o.dir, name))
+		if err != nil {
+			return time.Time{}
+		} else if name == "stdout" || name == "stderr" {
+			streams = append(streams, info.ModTime().UnixNano())
+		} else {
+			times = append(times, info.ModTime().UnixNano())
+		}
+	}
+	times = append(times, slices.Compact(streams)...) // a job makes those two at once
+	slices.Sort(times)
+	for i, changed := range times {
+		if changed != times[0]+int64(i)*int64(time.Second) {
+			return time.Time{}
+		}
+	}
+	l.dates[o.dir] = time.Unix(0, times[0]).Add(-time.Second)
+	return l.dates[o.dir]
 }
 
 func (l *linker) warn() {

@@ -171,6 +171,8 @@ func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 			if theirs != path {
 				if info, err := os.Stat(theirs); err != nil || !info.Mode().IsRegular() || r.Hides(theirs) {
 					theirs = path
+				} else if real := resolved(theirs); real != theirs && home.Within(r.Folder, real) && r.NoteLinks(theirs) == nil {
+					theirs = real // the program has the link, and the job what that leads to
 				}
 			}
 			if (theirs != path || isLarge) && !slices.Contains(m.Files, e.jobFile(theirs)) {

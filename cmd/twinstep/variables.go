@@ -72,12 +72,17 @@ func (c *capturing) unreadable() []string {
 	names := slices.Clone(c.localeWithheld)
 	for name, common := range stayingHere(c.recorder.Tree) {
 		isJails := slices.ContainsFunc(kernel.Environment, func(v string) bool { return strings.HasPrefix(v, name+"=") })
-		if (!common || slices.Contains(personalVariables, name)) && !isJails && !standsForSession(name) && os.Getenv(name) != "" && len(name) <= longestName {
+		if (!common || slices.Contains(personalVariables, name)) && !isJails && !standsForSession(name) && len(name) <= longestName {
 			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
 	return names
+}
+
+func isEmptyVariable(name string) bool {
+	value, isSet := os.LookupEnv(name)
+	return isSet && value == ""
 }
 
 // ownHolds returns those of some words that are anywhere in the lab's own files or in what a job is given.

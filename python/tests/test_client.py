@@ -342,6 +342,19 @@ class Datasets(unittest.TestCase):
     def test_two_parameters_of_one_name_are_refused(self):
         self.assertRaisesRegex(twinstep.Invalid, "DT", self.combine, {"DT=600,DT=60": 1.0, "DT=1200,DT=60": 2.0})
 
+    def test_members_with_other_variables_or_units_are_refused(self):
+        import xarray
+
+        def member(units, **more):
+            return xarray.Dataset({"tas": ("t", [1.0]), **more}, {"t": ("t", [0], {"units": units + " of the run"})})
+
+        for word, second in {"ice": member("hours", ice=("t", [7.0])), "units": member("days")}.items():
+            folders = [rig.dir / word / name for name in ("seed=1", "seed=2")]
+            for folder, dataset in zip(folders, (member("hours"), second)):
+                folder.mkdir(parents=True)
+                dataset.to_netcdf(folder / "out.nc")
+            self.assertRaisesRegex(twinstep.Invalid, word, ensemble.combine, folders, "*.nc", None, False, None)
+
     def test_members_that_were_packed_differently_keep_their_values_when_saved(self):
         import xarray
 

@@ -29,6 +29,11 @@ def combine(outputs, file, parameters, grid, preprocess):
             members.append((preprocess(member) if preprocess else member).load())
     if taken := [name for name in ["job", *names] if name in members[0].variables or name in members[0].dims]:
         raise Invalid(f"the files already have something called {taken[0]}: rename it with preprocess=")
+    for path, member in zip(outputs, members):
+        if odd := sorted(set(member.variables) ^ set(members[0].variables)):
+            raise Invalid(f"only one of {outputs[0].name} and {path.name} has {odd[0]}: add it or drop it with preprocess=")
+        if odd := [name for name in member.variables if _units(member[name]) != _units(members[0][name])]:
+            raise Invalid(f"{odd[0]} has other units in {path.name} than in {outputs[0].name}: convert it with preprocess=")
     # Members whose axes differ are an error, and never padded with NaN.
     dataset = xarray.concat(members, "job", data_vars="all", coords="different", compat="equals", join="exact", combine_attrs="drop_conflicts")
     _unpack_where_members_differ(dataset, members)
@@ -39,6 +44,11 @@ def combine(outputs, file, parameters, grid, preprocess):
     if len(names) == 1:
         return dataset.swap_dims(job=names[0]).sortby(names)
     return dataset.set_index(job=names).unstack("job").sortby(names)
+
+
+def _units(variable):
+    """A time that xarray has decoded has none left, and can be joined with any other."""
+    return [str(variable.attrs.get(key)) for key in ("units", "calendar")]
 
 
 def _parameters_in(job):

@@ -80,7 +80,7 @@ class Pack:
         if name is None:
             name = "." if self._is_directory else self._source.name
         mount = {"name": name, "pack": self.content, "root": _text(self._root), "from": "." if self._is_directory else "file"}
-        return {**mount, "changedNs": str(self._source.stat().st_mtime_ns)} if self._is_file else mount
+        return {**mount, "changedNs": str(_stored_time(self._source))} if self._is_file else mount
 
     def upload(self, node):
         with tempfile.TemporaryFile() as file:
@@ -155,13 +155,13 @@ def _walk(name, source):
     """Yields each name below the top, with its source (None for a directory) and its time (0 for bytes)."""
     if isinstance(source, Path) and source.is_dir():
         if name != ".":
-            yield name, None, source.stat().st_mtime_ns
+            yield name, None, _stored_time(source)
         for inside in sorted(source.iterdir()):
             yield from _walk(str(PurePosixPath(name, inside.name)), inside)
     elif isinstance(source, Path) and not source.is_file():
         raise Invalid(f"the input {source} is not a regular file")
     else:
-        yield name, source, source.stat().st_mtime_ns if isinstance(source, Path) else 0
+        yield name, source, _stored_time(source) if isinstance(source, Path) else 0
 
 
 def _keep(trees, piece):
@@ -299,3 +299,9 @@ def _sync(path):
             raise
     finally:
         os.close(descriptor)
+
+
+def _stored_time(path):
+    """As folder.StoredTime: a time in the first hours of 1970 would pass for the rank of an output, or for none."""
+    changed = path.stat().st_mtime_ns
+    return changed - 2**62 if 0 <= changed <= 2**16 * 10**9 else changed

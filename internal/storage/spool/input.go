@@ -11,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"sort"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
@@ -114,9 +115,9 @@ func (p *packer) addPath(name, local string) error {
 	if err == nil && name != "." && os.SameFile(info, p.without) {
 		return nil
 	} else if err == nil && p.from == singleName {
-		p.changedNs = info.ModTime().UnixNano()
+		p.changedNs = folder.StoredTime(info.ModTime())
 	} else if err == nil {
-		p.catalogue.SetTime(name, info.ModTime()) // a model may go on from its newest restart file
+		p.catalogue.SetTime(name, time.Unix(0, folder.StoredTime(info.ModTime()))) // a model may go on from its newest restart file
 	}
 	switch p.entries++; {
 	case err != nil:

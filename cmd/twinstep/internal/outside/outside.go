@@ -161,6 +161,8 @@ func (j Job) runIn(ctx context.Context, dir, prefix string, writable []string) (
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
 	if j.Home.InputIsPipe(j.Stdin) {
 		cmd.Stdin = bytes.NewReader(j.Stdin)
+	} else if len(j.Stdin) == 0 && j.Home.Waiting.IsDevice {
+		cmd.Stdin = nil // which is /dev/null
 	}
 	began := time.Now()
 	const shareOnOneCore = 8

@@ -126,6 +126,25 @@ func (f *Folder) Ranks() (map[string]int64, error) {
 // IsRank reports whether the time of an input, in nanoseconds since 1970, stands for one of those. A pack has them as seconds.
 func IsRank(changed int64) bool { return changed > 0 && changed <= MaxEntries*int64(time.Second) }
 
+// A real time in the first hours of 1970 would pass for a rank, or for none. An input has it this far earlier.
+const earlyOffset = -1 << 62
+
+// StoredTime returns the time that an input has for a real one.
+func StoredTime(changed time.Time) int64 {
+	if n := changed.UnixNano(); n == 0 || IsRank(n) {
+		return n + earlyOffset
+	}
+	return changed.UnixNano()
+}
+
+// RealTime is the reverse of [StoredTime], in nanoseconds since 1970.
+func RealTime(stored int64) int64 {
+	if n := stored - earlyOffset; n == 0 || IsRank(n) {
+		return n
+	}
+	return stored
+}
+
 // EachInput visits the files that [Build] stored, unless they have more than maxBytes.
 //
 // A receipt says that a job was given the files that this visits. So it refuses an index that Build would not make,

@@ -80,14 +80,20 @@ func (r *Recorder) WatchHome() {
 	}
 }
 
+// noteAway spares a name that is like one which the trial has written, if the trial went there by way of HOME.
 func (r *Recorder) noteAway(dir string, isOutput func(name string) bool) {
 	if r.Away == nil {
 		return
 	}
 	r.Away = new(Away)
+	asked := map[string]bool{}
+	for below := range r.askedAtHome {
+		first, _, _ := strings.Cut(below, "/")
+		asked[digits.ReplaceAllString(first, "0")] = true
+	}
 	inside, _ := os.ReadDir(dir)
 	for _, entry := range inside {
-		if name := entry.Name(); !isOutput(path.Join(r.Folder, name)) && !r.Hides(path.Join(dir, name)) {
+		if name := entry.Name(); !(isOutput(path.Join(r.Folder, name)) && asked[digits.ReplaceAllString(name, "0")]) && !r.Hides(path.Join(dir, name)) {
 			r.Away.Names = append(r.Away.Names, checksum(name))
 		}
 	}

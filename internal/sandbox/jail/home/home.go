@@ -154,8 +154,9 @@ const (
 
 // Waiting describes a standard input that has not been read.
 type Waiting struct {
-	IsPipe bool   `json:"is_pipe,omitzero"`
-	Size   uint64 `json:"size,omitzero"`
+	IsPipe   bool   `json:"is_pipe,omitzero"`
+	IsDevice bool   `json:"is_device,omitzero"`
+	Size     uint64 `json:"size,omitzero"`
 }
 
 // InputIsPipe reports whether a job with this standard input is told that it is a pipe.

@@ -40,6 +40,7 @@ type Recorder struct {
 
 	touched         []string // the withheld variables that this pass has read
 	pythonHasCopied bool
+	isEmpty         func(variable string) bool
 	// embedsPython says that a program with another name has loaded Python, and triedEmbedded that a pass has known so.
 	embedsPython, triedEmbedded bool
 	askedAtHome                 map[string]bool
@@ -225,6 +226,12 @@ func (r *Recorder) locate(name string) (string, *Entry, error) {
 	}
 	e, err := r.Find(found)
 	return found, e, err
+}
+
+// NoteLinks records the way to a path.
+func (r *Recorder) NoteLinks(name string) error {
+	_, _, err := r.locate(name)
+	return err
 }
 
 // Include records all that a program could ask about a path, and about everything below it.

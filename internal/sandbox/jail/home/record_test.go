@@ -40,3 +40,10 @@ func TestNoLinkMayLeadAJobPastTheFilesThatItIsGiven(t *testing.T) {
 		}
 	}
 }
+
+func TestInstalledSoftwareIsNotRunBareIfItsTrialHadArguments(t *testing.T) {
+	r := &Recorder{Tree: &Tree{Folder: t.TempDir(), Executable: "/usr/bin/python3.11", Args: []string{"python3"}}}
+	if r.NoteTrialsOwn([]string{"-m", "heat"}, nil); r.Script == "" {
+		t.Error("a job with no arguments would run only the interpreter")
+	}
+}

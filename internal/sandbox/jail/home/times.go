@@ -27,6 +27,7 @@ func (t *Tree) TimeOf(name string, given folder.Info) (int64, Role) {
 	if changed == 0 || folder.IsRank(changed) { // another job's output is a fresh copy, made in the order of its files
 		changed += t.Epoch()
 	}
+	changed = folder.RealTime(changed)
 	if given.Dir {
 		if e, _ := t.Find(name); e != nil && e.Kind == Directory && given.Time == 0 {
 			changed = e.Time
@@ -114,7 +115,7 @@ func DescribeFile(path string) folder.Info {
 	if err != nil {
 		return folder.Info{}
 	}
-	info := folder.Info{Dir: stat.IsDir(), Time: stat.ModTime().UnixNano(), Given: true}
+	info := folder.Info{Dir: stat.IsDir(), Time: folder.StoredTime(stat.ModTime()), Given: true}
 	if !stat.Mode().IsRegular() {
 		return info
 	}

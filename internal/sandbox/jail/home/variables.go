@@ -20,7 +20,9 @@ const (
 )
 
 // Withhold is told, before the trial, the names of the variables that are set here and do not travel.
-func (r *Recorder) Withhold(names []string) error {
+// One that is empty has no value to keep, so it travels if the trial reads it.
+func (r *Recorder) Withhold(names []string, isEmpty func(name string) bool) error {
+	r.isEmpty = isEmpty
 	if len(names) > maxWithheld {
 		return fmt.Errorf("%d variables are set here, and a job can be kept from missing only %d: unset some, or put `env -i` and those that are needed before twinstep", len(names), maxWithheld)
 	}
@@ -53,7 +55,16 @@ func (r *Recorder) EndPass() {
 	if r.Python && !r.pythonHasCopied && !r.Changed { // it has its modules in an archive, or does not check the compiled ones
 		r.Python, r.Changed = false, true
 	}
-	if slices.Contains(r.touched, decoy) {
+	readsAll := slices.Contains(r.touched, decoy)
+	r.Withheld = slices.DeleteFunc(r.Withheld, func(name string) bool {
+		travels := r.isEmpty(name) && (readsAll || r.PythonReadsAll || slices.Contains(r.touched, name))
+		if travels {
+			r.Variables, r.Changed = append(r.Variables, name+"="), true
+			r.touched = slices.DeleteFunc(r.touched, func(read string) bool { return read == name })
+		}
+		return travels
+	})
+	if readsAll {
 		r.Withheld, r.touched = nil, nil
 	}
 	r.Withheld = slices.DeleteFunc(r.Withheld, func(name string) bool { return slices.Contains(r.touched, name) })

@@ -15,7 +15,7 @@ import (
 // harmless are the calls that get a fixed answer, each with the reason why no result can depend on that.
 var harmless = map[string]error{
 	// Nothing that is written can be lost.
-	"fsync": nil, "fdatasync": nil, "sync": nil, "syncfs": nil, "sync_file_range": nil, "msync": nil,
+	"fsync": nil, "fdatasync": nil, "sync": nil, "syncfs": nil, "sync_file_range": nil,
 	// Threads never run at the same time.
 	"membarrier": nil,
 	// They affect only speed.
@@ -31,8 +31,6 @@ var harmless = map[string]error{
 	"flistxattr": notSupported, "setxattr": notSupported, "lsetxattr": notSupported, "fsetxattr": notSupported,
 	// This is the answer of a kernel without NUMA.
 	"get_mempolicy": notImplemented, "set_mempolicy": notImplemented, "mbind": notImplemented,
-	// Some file systems lack it, and glibc then writes zeros.
-	"fallocate": notSupported,
 }
 
 // workingDirectory is AT_FDCWD, where a call takes a directory's descriptor.
@@ -80,11 +78,18 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return k.mremap(a[0], a[1], a[2], a[3])
 	case "munmap":
 		return 0, k.munmap(a[0], a[1])
+	case "msync": // this dates the file
+		for _, m := range k.Shared {
+			if err := k.store(m.part(a[0], a[0]+a[1])); err != nil {
+				return 0, err
+			}
+		}
+		return 0, nil
 	case "madvise":
 		return 0, k.madvise(a[0], a[1], a[2])
 
 	// Open files.
-	case "read", "write", "pread64", "pwrite64", "readv", "writev", "preadv", "pwritev", "lseek", "ftruncate", "fstat", "fstatfs",
+	case "read", "write", "pread64", "pwrite64", "readv", "writev", "preadv", "pwritev", "lseek", "ftruncate", "fallocate", "fstat", "fstatfs",
 		"getdents64", "fchmod", "fchdir", "close", "dup", "dup2", "dup3", "fcntl", "flock", "ioctl", "epoll_ctl", "epoll_wait", "epoll_pwait":
 		return k.onDescriptor(call, a)
 	case "poll", "ppoll": // no handler ever runs, so a mask of signals changes nothing

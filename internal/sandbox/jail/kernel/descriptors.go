@@ -172,6 +172,8 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 			return 0, cmp.Or[error](err, invalid)
 		}
 		return 0, k.resize(string(f.Name), a[1])
+	case "fallocate":
+		return 0, k.fallocate(f, uint32(a[1]), a[2], a[3])
 	case "fstat":
 		return 0, k.describe(f, a[1], false)
 	case "fstatfs":
@@ -440,6 +442,11 @@ func (k *Kernel) describe(f *openFile, to uint64, byName bool) error {
 	if err != nil {
 		return err
 	}
+	if f.Kind == regular { // a write through a mapping dates it too
+		if err := k.store(k.mappingsOf(string(f.Name), 0, maxOffset)...); err != nil {
+			return err
+		}
+	}
 	changed := k.timeOf(f, byName)
 	s := stat{
 		Accessed: changed, Modified: changed, Changed: k.timeOfStatus(f, changed),
@@ -465,6 +472,8 @@ func (k *Kernel) describe(f *openFile, to uint64, byName bool) error {
 	case standardInput:
 		if k.Home.InputIsPipe(k.Stdin) {
 			s.Mode, s.Size, s.Blocks = pipeMode|0o600, 0, 0
+		} else if len(k.Stdin) == 0 && k.Home.Waiting.IsDevice {
+			s.Mode = characterMode | 0o666
 		}
 	case pipeEnd:
 		s.Mode, s.Inode, s.BlockSize = pipeMode|0o600, 1+uint64(f.Pipe), wholeWriteBytes

@@ -57,7 +57,7 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 		if err := k.Home.UsePath(name, false); err != nil {
 			return "", err
 		}
-		name = k.Home.InFolder(name)
+		name = k.throughProc(k.Home.InFolder(name))
 	case uint32(from) == workingDirectory:
 		name = "/" + string(k.Directory) + "/" + name
 	default:
@@ -72,6 +72,8 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 	}
 	if name, err = k.follow(name, follow); name == ownExecutable && follow {
 		name = k.Home.Executable
+	} else if name == ownDirectory && follow {
+		name = string(k.Directory)
 	} else if err == nil && !follow {
 		name = k.behindLink(name)
 		err = k.checkLastTwins(name)
@@ -82,7 +84,7 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 	return name, err
 }
 
-const ownExecutable = "/proc/self/exe"
+const ownExecutable, ownDirectory = "/proc/self/exe", "/proc/self/cwd"
 
 // folderName returns what the job's folder calls a path, if it can hold it.
 func (k *Kernel) folderName(abs string) (name string, ok bool) {
@@ -165,7 +167,15 @@ func (k *Kernel) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 		return k.fileAt(abs, n)
 	}
 	f, err := k.find(abs)
+	if spelled, _ := k.spelled(from, addr); k.isOnlyInFolder(f, spelled) {
+		return nil, noSuchFile
+	}
 	return f, k.orFree(abs, err)
+}
+
+// isOnlyInFolder reports whether a path that was made from HOME has led to one of the lab's files, which at home it does not.
+func (k *Kernel) isOnlyInFolder(f *openFile, spelled string) bool {
+	return f != nil && f.Kind == library && k.Home.InFolder(spelled) != spelled
 }
 
 func (k *Kernel) endsInLink(from, addr uint64) bool {
@@ -199,6 +209,11 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 		return 0, tooManyLinks
 	}
 	f, err := k.find(abs)
+	if k.isOnlyInFolder(f, spelled) && flags&create == 0 {
+		return 0, noSuchFile
+	} else if k.isOnlyInFolder(f, spelled) && flags&truncate == 0 {
+		return 0, failure("it opened %.100q in its home, which is its folder, where the lab has another file of that name: give --env HOME", path.Base(abs))
+	}
 	_, inFolder := k.folderName(abs)
 	// Fortran opens its inputs with O_CREAT too. Only if the file is emptied does it not matter whether the lab has one.
 	if _, unasked := err.(home.Unasked); unasked && inFolder && flags&(create|truncate|exclusive) == create|truncate && k.Home.IsReplaceable(abs) {
@@ -269,7 +284,9 @@ func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
 		return 0, err
 	}
 	target := k.Home.Executable
-	if abs != ownExecutable {
+	if linked, ok := k.procLink(abs); ok {
+		target = linked
+	} else if abs != ownExecutable {
 		f, err := k.lookUp(from, addr, keepLink)
 		if err != nil {
 			return 0, err

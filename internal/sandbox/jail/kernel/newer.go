@@ -57,6 +57,26 @@ func (k *Kernel) copyBetween(call string, source, sourceAt, target, targetAt, co
 	return done, cmp.Or(err, k.putIfAsked(sourceAt, *offsets[0]), k.putIfAsked(targetAt, *offsets[1]))
 }
 
+// fallocate can only make a file longer, as some file systems can.
+func (k *Kernel) fallocate(f *openFile, mode uint32, offset, length uint64) error {
+	switch {
+	case int64(offset) < 0 || int64(length) <= 0:
+		return invalid
+	case f.Flags&accessModes == readOnly:
+		return badDescriptor
+	case mode != 0 || f.Kind != regular && f.Kind != library:
+		return notSupported
+	}
+	size, err := k.size(f)
+	if err != nil || offset+length <= size {
+		return err
+	}
+	if err := k.mayWrite(f, offset+length); err != nil {
+		return err
+	}
+	return k.resize(string(f.Name), offset+length)
+}
+
 func (f *openFile) isFile() bool {
 	return f.Kind == regular || f.Kind == library || f.Kind == standardInput
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
@@ -35,6 +36,35 @@ func descriptorAt(abs string) (uint64, bool) {
 	dir, name := path.Split(abs)
 	n, err := strconv.ParseUint(name, 10, 32)
 	return n, err == nil && (dir == "/dev/fd/" || dir == "/proc/self/fd/")
+}
+
+// procLink returns where a link in /proc leads, if it stands for the working directory, or for an open file that has a name.
+func (k *Kernel) procLink(abs string) (target string, ok bool) {
+	if abs == ownDirectory {
+		return string(k.Directory), true
+	}
+	n, ok := descriptorAt(abs)
+	f, err := k.file(n)
+	if !ok || err != nil || path.Dir(abs) == "/dev" {
+		return "", false
+	}
+	name := string(f.Name)
+	hasName := f.Kind == directory || f.Kind == library || f.Kind == regular && !k.isStream(name) && !isUnlinked(name)
+	return k.pathOf(strings.TrimPrefix(name, folder.AsGiven)), hasName
+}
+
+// throughProc replaces such a link where a path goes on beyond it.
+func (k *Kernel) throughProc(name string) string {
+	const longest = len("/proc/self/fd/4294967295")
+	for i := range min(len(name), longest+1) {
+		if name[i] != '/' || !home.IsMadeUp(name[:i]) {
+			continue
+		}
+		if target, ok := k.procLink(name[:i]); ok {
+			return target + name[i:]
+		}
+	}
+	return name
 }
 
 // fileAt is for such a path. One that a shell makes was meant to be there, even if the trial had no such descriptor.

@@ -9,7 +9,7 @@ import (
 
 // What a program prints is kept in its folder, as the outputs "stdout" and "stderr". At home it has no such files,
 // so it does not see these. It may make a file of its own under either name, if it prints nothing on that stream.
-// It can read a given file of either name. Every earlier output has both, so no listing shows them.
+// It can read a given file of either name, and a listing shows that.
 
 const stdoutName, stderrName = "stdout", "stderr"
 
