@@ -19,6 +19,9 @@ The fix of [break-client2-2](break-client2-2-own-path-counted-as-replacing.md) k
 One attempt was built and run, and not kept. It put each file's contents into its checksum. The job of the test was then refused, and one that was given the lab's own file still ran. But `program add` had to read every file below the folder:
 with an unused sparse file of 8 GiB it took 25 s in place of 1 s, on a busy machine. And workers would get a checksum of contents that the lab has never sent, against which they could test a guess.
 
+The second run of [times-2](times-2-only-a-later-member-compares.md) does not cure it, since this job is in no doubt. To put every such file in doubt was not built. Most jobs of batch files would run twice, with no way out,
+and the last case of the script `times_beyond_doubt` would be refused.
+
 Not yet tried: `submit` could tell the job that a file comes from its own path, which changes a format.
 
 ## Test

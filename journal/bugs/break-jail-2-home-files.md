@@ -1,7 +1,7 @@
 # Files in the lab's home directory were still said to be missing
 
 Ids: break-jail-2
-State: fixed for paths that are made from HOME without `realpath`; for others, if the lab's own files speak of a home directory
+State: fixed, but for directories
 Found by: an independent tester of the jail
 
 ## How it showed
@@ -30,21 +30,24 @@ That still missed a program that drops the slash, by `realpath` or `chdir`, and 
 **The third fix** remembers that a program has gone to its home, or opened it, and takes the paths that start there as made from `HOME`. `/etc/passwd` gives the same
 directory as `HOME`. Of the paths with a dot that the lab has, only directories, empty files, those in `~/.cache` and [netCDF's files about the network](break-jail3-1-ordinary-logins.md) may be missing. To fail for those would turn away every Python whose user has a `~/.local`.
 
+That still missed `realpath`, after which the path was the folder's own, byte for byte. To drop the first fix's condition was built and run. It failed a member that made `./data`, because the lab had a `~/data`.
+
+**The fourth fix** replaces the slash. A job's `HOME` is `/twinstep-home`, which is its folder under a second name, as a bind mount would give it. It is no link, so `realpath` leaves it alone, and what a model writes to `~` is still its output.
+
 ## What is left
 
-After `realpath`, the path is the folder's own, byte for byte. Then only the first fix applies, so a name with no dot is silently missing unless the lab's own files speak of a home.
-To drop that condition was built and run. It failed a member that made `./data`, because the lab had a `~/data`. A home that is really another directory would lose what models write to `~`.
+One of the lab's directories in the folder also seems to be in the home, though its files do not ([clients3-10](clients3-10-home-is-the-folder.md)). To hide it would fail a model that makes that directory in `~` for its outputs.
 A directory with a dot that the trial looks for, such as Python's own packages in `~/.local`, is still said to be missing.
 
 ## Test
 
 The script `home_files`. Without the fix: `got exit status 0, want exit status 3`. A part of `unnamed_settings` is for the second fix, and has the tester's case below.
-Its members 8 to 10 and `.basinrc` are for the third, and it failed at member 8 without that. `check/bugs/break-jail-2.sh` shows what is left, and is expected to fail.
+Its members 8 to 10 and `.basinrc` are for the third, and it failed at member 8 without that. The script `session` has `realpath`, and the earlier script for that no longer succeeds in `exec`. `check/bugs/break-jail-2.sh` shows what is left, and is expected to fail.
 
 ## Cost
 
 For such a model, workers get checksums of all the names in the lab's home. If it looks in its own folder for a name that only the home
-has, it fails by name until the lab gives `--env HOME` or `--hide`. With the second fix they get those checksums for every model, and one that prints `HOME` shows the slash.
+has, it fails by name until the lab gives `--env HOME` or `--hide`. With the second fix they get those checksums for every model, and one that prints `HOME` shows another path.
 With the third, a lab whose libraries read a file such as `~/.ncrc` must give `--env HOME` or `--hide`.
 
 ## Attempt to break it
@@ -59,3 +62,5 @@ The third fix: the same tester, just after c21428b5, only confirmed its cost. Wi
 
 Another independent tester, on 52313435, ran models in C, Fortran, MPI and Python with a usual home. netCDF and pyenv [were turned away](break-jail3-1-ordinary-logins.md).
 The parts about `chdir` and `/etc/passwd` were only read.
+
+The fourth fix: Not yet made.

@@ -1,7 +1,7 @@
 # Four rare differences from Linux, and two needless refusals
 
 Ids: break-jail2-5
-State: open
+State: open, but for the mode of `/tmp`
 Found by: an independent tester of the jail
 
 ## How it showed
@@ -26,7 +26,7 @@ The jail protects only pages of the heap, counts the time of the whole process, 
 ## Fix
 
 To fail a job that has both mappings of one page was built. It turned away the corpus's `mapped`, which is right today, and was undone.
-Nothing was tried for the others. To fail for `mprotect` outside the heap would turn away every dynamic executable, whose linker calls it. A job's clocks are not real in any case, and `exec` warns of that.
+`/tmp` and `/dev/shm` now have the mode 1777, which member 10 of the script `later_members` checks. Nothing was tried for the others. To fail for `mprotect` outside the heap would turn away every dynamic executable, whose linker calls it. A job's clocks are not real in any case, and `exec` warns of that.
 
 ## Test
 
@@ -38,4 +38,4 @@ None.
 
 ## Attempt to break it
 
-There is no fix to attack.
+Not yet made.

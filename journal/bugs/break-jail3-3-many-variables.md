@@ -1,7 +1,7 @@
 # Only 256 of the lab's variables are watched
 
 Ids: break-jail3-3
-State: open
+State: fixed
 Found by: an independent tester of the jail's later fixes
 
 ## How it showed
@@ -10,20 +10,20 @@ With 300 other variables set, as many environment modules would set them, member
 
 ## Cause
 
-A job gets the first 256 names in the order of the alphabet ([jail-4](jail-4-absent-settings.md)), and the rest are dropped with no word. One that the model's own files mention is still refused.
+A job got the first 256 names in the order of the alphabet ([jail-4](jail-4-absent-settings.md)), and the rest were dropped with no word. One that the model's own files mention was still refused.
 
 ## Fix
 
-None was tried, for want of time. Each name takes 8 KiB of a job's memory, and one of its 4,096 forbidden ranges, so the limit can rise to about 1,000 and `exec` refuse beyond that.
+A job gets up to 1,024 names. With more, `exec` and `program add` refuse to run.
 
 ## Test
 
-`check/bugs/break-jail3-3.sh` is expected to fail.
+The script `session` has 300 other variables, and then 1,100. The tester's script, which showed the wrong answer, no longer succeeds in `exec`.
 
 ## Cost
 
-None yet.
+Each name takes 8 KiB of a job's memory, and one of its 4,096 forbidden ranges. A lab with over 1,024 must unset some.
 
 ## Attempt to break it
 
-There is no fix to attack.
+Not yet made.

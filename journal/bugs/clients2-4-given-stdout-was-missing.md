@@ -15,7 +15,8 @@ The job's own streams took those two names, and the fix of jail-15 hid them.
 ## Fix
 
 The program finds the given file under that name, and can read it while it prints. If it changes the file, that becomes its own, as if it had made it: it then fails by name if it also prints on that stream.
-Every earlier output has both names, so a listing still shows neither. That would bring jail-15 back for every chain of nights.
+At first a listing showed neither, since every earlier output has both names. It now shows a given one, as it does at home in a copy of that output. The job's own streams stay hidden.
+Member 8 of the script `later_members` differed from a native run without that.
 
 ## Test
 

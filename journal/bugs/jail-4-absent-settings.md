@@ -1,7 +1,7 @@
 # The lab's variables and home directory were silently absent
 
 Ids: jail-4
-State: fixed, except for a model's own copy of its environment, and variables about speed
+State: fixed, except for a copy of the environment that the trial makes too, and variables about speed
 Found by: the review of 7d183a9, of the jail
 
 ## How it showed
@@ -39,9 +39,12 @@ a variable that installed software read in the trial still brought only a warnin
 
 `exec` now refuses for any variable that the trial reads, whoever reads it, unless it is on a list of those about speed, terminals and the network.
 
+**The fourth fix** gives those lines to a Python that another program embeds, and others to Python 2.7's `os`. They also tell the jail when the model goes through `os.environ`, as `dict(os.environ)` does.
+A member that does so fails by name if the trial did not, as one in C does.
+
 ## What is left
 
-A model may make its own copy, as `dict(os.environ)` and Go do, or go through the list. So may Python 2, or a Python that is embedded in another program, or has its modules in an archive. What it
+The trial too may make a copy, as Go always does, or go through the list. So does a Python that has its modules in an archive. What it
 then does is ordinary computing on its own memory. The only safe courses are to send every value, or to refuse every such model.
 
 To refuse for the variables on that list was built and run. A script that only imports NumPy was turned away for `OMP_NUM_THREADS`, `OPENBLAS_CORETYPE` and `PYTHONUNBUFFERED`.
@@ -55,6 +58,7 @@ names `PACIFIC_DRAG`.
 The script `unnamed_settings` is for the second fix. Without it: `got exit status 0, want exit status 3`. The tester's script in C passes.
 
 The script `python_settings` is for the third fix, and failed in the same words. The end of `unnamed_settings` has a variable that the C library reads.
+The script `other_pythons` is for the fourth, and failed in the same words. Its part for Python 2 needs one, and was run with 2.7.18.
 `check/bugs/jail-4.sh` and `jail-4-tuning.sh` show what is left, and are expected to fail.
 
 ## Cost
@@ -62,7 +66,7 @@ The script `python_settings` is for the third fix, and failed in the same words.
 A lab that has such a variable set, and does not need it, must unset it. Workers get checksums of the names with a leading dot in the
 lab's home.
 
-With the second fix they learn the names of up to 256 of the lab's variables. Each takes 8 KiB of a job's memory, and a trial may need one more run. A member that
+With the second fix they learn the names of up to 1,024 of the lab's variables. Each takes 8 KiB of a job's memory, and a trial may need one more run. A member that
 copies its environment fails by name if the trial did not copy it.
 
 With the third fix, a lab that has `PYTHONPATH` or the like set must give `--env` or unset it, even if its model ran without. Python compiles one small module at each start.
@@ -83,3 +87,5 @@ Another independent tester, on 52313435, ran models in C, Fortran, MPI, Python, 
 That found [new refusals of ordinary models](break-jail3-1-ordinary-logins.md), [two silent misses](break-jail3-2-two-variables-missed.md) and [a third](break-jail3-3-many-variables.md). The reproduction passes with the fixes for those.
 A later member's reading was caught in a venv and in pyenv's 3.6 and 3.13, but not in 2.7. `PYTHONPATH`, `PYTHONHASHSEED`, `PYTHONUTF8` and `PYTHONIOENCODING` now need `--env`.
 As at ace4183, a static executable is refused for `TZ`, `FC`, `LD`, `CPATH`, `LIBRARY_PATH` and `NLSPATH`, which its C library seems to mention. No real conda or Slurm was used.
+
+The fourth fix: Not yet made.

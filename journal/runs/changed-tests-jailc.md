@@ -5,3 +5,5 @@
 | the scripts `times_in_doubt` (four cases), `times_own_code` (two) and `replaced_in_order` (one) | `exec` exits 3 and not 1, and the reason is in its results. Each also checks that member 2 has no output. | Member 1 has the same answer with either order, so its trial no longer stops the command. Member 2 fails by name. |
 | `times_own_code` | The reason ends in other words. | It no longer speaks of the model's code. |
 | `check/bugs/times-2.sh`, `break-client3-3.sh` | Removed. | The bugs are fixed, and the script `times_both_ways` has both cases. |
+| `check/bugs/break-jail3-3.sh` | Removed. | The bug is fixed, and the script `session` has its case. |
+| `check/bugs/jail-4.sh`, `break-jail-2.sh` | Each now shows what is left. | Their old cases are fixed, and are in the scripts `other_pythons` and `session`. |

@@ -48,9 +48,9 @@ These were seen on ace4183 or 66b669e, unless another commit is named, and some 
 - A model that only lists a saved output's folder got no alarm from it. That was seen once, on ee6649e.
   **Since then:** fixed with clients2-11, in 8c6bdd8.
 - After the fix of clients2-4, a listing of the folder still lacks a given `stdout`, by the code.
-  **Since then:** the code still does that. It was not run or changed, and is among the README's known issues.
+  **Since then:** reproduced and fixed: member 8 of the script `later_members`.
 - A file that `exec` guesses for a member is a plain file even if the lab's is a link, so its `realpath` is another.
-  **Since then:** not run, and not changed. It is among the known issues too.
+  **Since then:** reproduced, and fixed for a link that leads to a file in the folder: member 9 of that script. One that leads out of it is still a plain file, if the tried member's is.
 - Members of two batches of one `exec`, as after a cure, can begin in the same second, and the warning about equal outputs looks at one batch at a time.
   **Since then:** not run, and not changed. It is among the known issues too.
 - If the job of `mon-retry` gets an alarm, `retry mon` says "Submitted" and exits 0, and runs nothing.

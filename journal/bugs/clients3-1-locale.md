@@ -1,0 +1,32 @@
+# A job ran in the C locale, whatever the lab had
+
+Ids: clients3-1
+State: fixed
+Found by: an independent tester of the clients, on 00d50ebd
+
+## How it showed
+
+With `LANG=C.UTF-8`, member 2 read `Tromsø`. A C model and `sed` counted its columns in bytes, and gave -3 for -3.5. `exec` exited 0, and never named `LANG`.
+
+## Cause
+
+The variables of the locale counted as those of the session, which are neither sent nor watched.
+
+## Fix
+
+The locale's name still stays at home. If its encoding is UTF-8, a job gets the jail's own `LC_CTYPE=C.UTF-8`. If the order of texts, numbers, money, dates or another encoding may differ from C's,
+the variable of that part is withheld, as in [jail-4](jail-4-absent-settings.md). A program that asks for it is refused until the lab gives `--env LANG`. A locale that is not installed counts as C, as it does at home.
+
+To withhold `LANG` itself was not built. Python's `argparse` reads it for its messages, so most Python models would be refused.
+
+## Test
+
+The script `session`. Without the fix, member 2 differs from the native run. The tester's script gives -3.5 for both programs.
+
+## Cost
+
+In a locale such as `en_US.UTF-8`, a program that calls `setlocale(LC_ALL, "")`, as `sed`, `bash` and Perl do, now needs `--env LANG`. Workers learn whether the lab uses UTF-8. Messages are never translated.
+
+## Attempt to break it
+
+Not yet made.

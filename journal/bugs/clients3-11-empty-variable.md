@@ -1,0 +1,29 @@
+# A variable that was set and empty was unset in a job
+
+Ids: clients3-11
+State: fixed
+Found by: an independent tester of the clients, on 00d50ebd
+
+## How it showed
+
+With `SKIP_SEA_ICE=` exported, member 2 ran with that switch off, and `exec` exited 0.
+
+## Cause
+
+Empty variables were neither withheld nor sent.
+
+## Fix
+
+They are withheld like any other, so a job sees that they are set. One that the trial reads travels, since it has no value to keep at home. A repeated `exec` notices if that one has got a value.
+
+## Test
+
+The script `later_members`. The tester's script now has the native answer.
+
+## Cost
+
+A later member that reads the value of one fails by name. An empty variable that has travelled is among those that `verify --program` shows.
+
+## Attempt to break it
+
+Not yet made.

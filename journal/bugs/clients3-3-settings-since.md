@@ -1,0 +1,34 @@
+# A repeated `exec` kept its outputs after a setting had appeared
+
+Ids: clients3-3
+State: fixed, but for names that are short or in no file
+Found by: an independent tester of the clients, on 00d50ebd
+
+## How it showed
+
+After a finished `exec`, the lab exported `GFORTRAN_CONVERT_UNIT`, made `~/.modelrc`, or made a file in `/tmp` that member 2 looks for. Each time the same command said that it already had the outputs.
+
+## Cause
+
+The memo did not keep what jobs had been told of variables, the home directory and `/tmp`.
+
+## Fix
+
+It now keeps the names of all three (`execbeside.go`). A new variable is refused if any file of the program names it, installed software too. All members run again if a path appears that a trial sought in the home directory,
+or a name there or in `/tmp` that the lab's own files or arguments hold.
+
+## What is left
+
+A new name that is built at run time, or has under five letters, is not noticed. Only the job knows that it asked, and its result has no place to say so. To count every new name would cost a night for each new login, since each brings new variables and files in `/tmp`.
+
+## Test
+
+The script `settings_since`. Without the fix: `got exit status 0, want exit status 2`. The tester's three cases pass. `check/bugs/clients3-3.sh` shows what is left, and is expected to fail.
+
+## Cost
+
+The memo holds those names. A repeat with a new variable reads the program's files once more, and may be refused for one that a library names and never reads. One under a locale with another encoding runs all members again.
+
+## Attempt to break it
+
+Not yet made.

@@ -1,0 +1,31 @@
+# A download handed over an output that had got an alarm meanwhile
+
+Ids: clients3-4, clients3-9
+State: fixed
+Found by: an independent tester of the clients, on 00d50ebd
+
+## How it showed
+
+An audit gave a job an alarm after `results --out`, `submit --out` and Python's `download` and `outputs` had begun. Each then fetched that output, and ended with no word (clients3-4).
+With `partial=True`, Python's `download` and `dataset` returned six recalled outputs with no warning (clients3-9).
+
+## Cause
+
+Each read a page of results once, however long it then took. And `partial` turned off the check for recalls, with nothing in its place.
+
+## Fix
+
+Each lists the results again at its end. A download moves an output aside that has got an alarm, and fails for that or for a new recall. Go's `Outputs` ends with an `IncompleteError`, and Python's `outputs` warns.
+With `partial`, a recall is a warning.
+
+## Test
+
+`TestAnAlarmOrARecallDuringADownloadIsNoticed`, `test_an_alarm_during_a_download_is_noticed` and `test_a_partial_download_warns_of_a_recall`. Each failed without the fix.
+
+## Cost
+
+One more listing for each download.
+
+## Attempt to break it
+
+Not yet made.
