@@ -1,6 +1,7 @@
 package main
 
 import (
+	"hash/crc32"
 	"maps"
 	"os"
 	"path/filepath"
@@ -17,11 +18,27 @@ import (
 // beside is the part of a [basis] for those.
 type beside struct {
 	// Variables are the names of those that were set, and withheld. Empty are those that the jobs got because they were empty.
-	Variables []string `json:"variables"`
-	Empty     []string `json:"empty"`
+	Variables checksums `json:"variables"`
+	Empty     []string  `json:"empty"`
 	// Paths are those that the three directories had. Sought are those in the home directory that a trial looked for in vain.
-	Paths  []string `json:"paths"`
-	Sought []string `json:"sought"`
+	Paths  checksums `json:"paths"`
+	Sought []string  `json:"sought"`
+}
+
+// checksums stand for names, in order. The memo travels with a folder of outputs that a later job is given, and the names must not.
+type checksums []uint32
+
+func checksumsOf(names []string) (sums checksums) {
+	for _, name := range names {
+		sums = append(sums, crc32.ChecksumIEEE([]byte(name)))
+	}
+	slices.Sort(sums)
+	return sums
+}
+
+func (sums checksums) have(name string) bool {
+	_, found := slices.BinarySearch(sums, crc32.ChecksumIEEE([]byte(name)))
+	return found
 }
 
 func (e *execution) pathsBeside() (paths []string) {
@@ -31,14 +48,13 @@ func (e *execution) pathsBeside() (paths []string) {
 			paths = append(paths, filepath.Join(dir, name))
 		}
 	}
-	slices.Sort(paths)
 	return paths
 }
 
 func (e *execution) extendBeside() {
 	b := &e.memo.Basis
 	if b.Beside == nil {
-		b.Beside = &beside{Variables: e.unreadable(), Paths: e.pathsBeside()}
+		b.Beside = &beside{Variables: checksumsOf(e.unreadable()), Paths: checksumsOf(e.pathsBeside())}
 	}
 	for _, variable := range e.recorder.Variables {
 		if name, ok := strings.CutSuffix(variable, "="); ok && isEmptyVariable(name) && !slices.Contains(b.Beside.Empty, name) {
@@ -63,7 +79,7 @@ func (e *execution) newBeside(b basis) string {
 	}
 	fresh := map[string]string{} // by name
 	for _, path := range e.pathsBeside() {
-		if _, known := slices.BinarySearch(b.Beside.Paths, path); !known && !e.isOurs(path) && !isLog(path) && len(filepath.Base(path)) >= leastTelling {
+		if !b.Beside.Paths.have(path) && !e.isOurs(path) && !isLog(path) && len(filepath.Base(path)) >= leastTelling {
 			fresh[filepath.Base(path)] = path
 		}
 	}
@@ -103,7 +119,7 @@ func (e *execution) refuseNewSettings() error {
 	b := e.memo.Basis
 	c := e.checkOf(b)
 	fresh := slices.DeleteFunc(e.unreadable(), func(name string) bool {
-		return b.Beside == nil || slices.Contains(b.Beside.Variables, name) || isHarmless(name) || len(name) < leastTelling
+		return b.Beside == nil || b.Beside.Variables.have(name) || isHarmless(name) || len(name) < leastTelling
 	})
 	for path, fact := range b.Paths {
 		if len(fresh) == 0 || fact.SHA256 == "" {

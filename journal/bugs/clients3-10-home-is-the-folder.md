@@ -6,7 +6,7 @@ Found by: an independent tester of the clients, on 00d50ebd
 
 ## How it showed
 
-`~/data/tuning` was missing because the trial had written in `./data`. `~/../shared/tuning` was missing. And `~/example.cfg`, which did not exist, was the lab's `./example.cfg`. `exec` exited 0.
+`~/data/tuning` was missing because the trial had written in `./data`. `~/../group/tuning` was missing. And `~/example.cfg`, which did not exist, was the lab's `./example.cfg`. `exec` exited 0.
 
 ## Cause
 

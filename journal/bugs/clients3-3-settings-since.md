@@ -14,7 +14,7 @@ The memo did not keep what jobs had been told of variables, the home directory a
 
 ## Fix
 
-It now keeps the names of all three (`execbeside.go`). A new variable is refused if any file of the program names it, installed software too. All members run again if a path appears that a trial sought in the home directory,
+It now keeps checksums of the names of all three (`execbeside.go`). At first it kept the names, and a job that was given the whole folder of outputs was then refused for mentioning them. A new variable is refused if any file of the program names it, installed software too. All members run again if a path appears that a trial sought in the home directory,
 or a name there or in `/tmp` that the lab's own files or arguments hold.
 
 ## What is left
@@ -27,7 +27,7 @@ The script `settings_since`. Without the fix: `got exit status 0, want exit stat
 
 ## Cost
 
-The memo holds those names. A repeat with a new variable reads the program's files once more, and may be refused for one that a library names and never reads. One under a locale with another encoding runs all members again.
+The memo holds those checksums. A repeat with a new variable reads the program's files once more, and may be refused for one that a library names and never reads. One under a locale with another encoding runs all members again.
 
 ## Attempt to break it
 
