@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -131,6 +132,10 @@ func (c *Client) createToken(ctx context.Context, request *pb.CreateTokenRequest
 	request.SecretDigest, request.ExpiresAfterMs = digest[:], lifetime.Milliseconds()
 	if _, err := write(ctx, c, (*node).CreateToken, request); err != nil {
 		return "", err
+	}
+	// The caller's token may be from before a growth or a move. If it shares no address with the cluster, it goes through a tunnel.
+	if told := c.Addresses(); slices.ContainsFunc(told, func(address string) bool { return slices.Contains(token.Nodes, address) }) {
+		token.Nodes = told
 	}
 	return token.String(), nil
 }

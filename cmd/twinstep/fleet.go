@@ -76,6 +76,9 @@ of these. The tokens that it printed before stay valid.`,
 		if err := identity.CheckName("owner", args[0]); err != nil {
 			return cli.BadInput(err)
 		}
+		if *workers == 0 && command.Flags().Changed("workers") {
+			return cli.BadInput(errors.New("--workers must be at least 1"))
+		}
 		expires, err := lifetime()
 		if err != nil {
 			return err

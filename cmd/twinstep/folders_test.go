@@ -11,8 +11,10 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // withVolume restarts a lone node with its notes in DIR-notes. It returns what takes that folder away, and brings it back.
@@ -204,5 +206,82 @@ func TestKnownBugARehearsalAtARetiredAddressConfirmsAWriteOfACallerWhoNeverHeard
 	s.twinstep("restore", "backup.tar", "--data", rehearsal.Disk())
 	if s.must(node.Restart(), rehearsal.Start()); s.write(s.stranger()) == nil {
 		t.Error("the rehearsal confirmed a write that the cluster will never have")
+	}
+}
+
+func TestALoneNodeThatIsRestoredAtANewAddressKeepsTheListInItsStateFolder(t *testing.T) {
+	s := newSite(t, 1)
+	home, east := filepath.Join(s.dir, "home"), s.joinToken("east")
+	s.twinstep("backup", "backup.tar")
+	node, keys := s.withStateHome(home), filepath.Join(s.dir, "config")
+	s.must(os.Rename(keys, keys+"-safe"), s.Client.RevokeOwnerTokens(t.Context(), "east"), node.Wipe(), os.Rename(keys+"-safe", keys), s.loseNotes())
+	addresses, err := local.FreeAddresses(1)
+	s.must(err)
+	s.twinstep("cluster", "nodes", "config", addresses[0])
+	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.must(node.Start())
+	s.expectRevoked(at(s, east, addresses[0]), true)
+}
+
+// restoredBeside restores a cluster of three while its first two nodes run on. The third keeps its address if inReach is set.
+func restoredBeside(t *testing.T, inReach bool) *site {
+	s := newSite(t, 3)
+	s.north.Kill()
+	s.south.Kill()
+	s.twinstep("backup", "backup.tar")
+	s.healthy()
+	addresses, err := local.FreeAddresses(3)
+	s.must(err, os.CopyFS(filepath.Join(s.dir, "new"), os.DirFS(filepath.Join(s.dir, "config"))))
+	old := s.configuredNodes()
+	s.Coordinators[2].Kill()
+	s.twinstep("cluster", "nodes", "new", strings.Join([]string{addresses[0], old[1], old[2]}, ","))
+	s.twinstep("cluster", "nodes", "new", strings.Join([]string{addresses[0], addresses[1], old[2]}, ","))
+	if !inReach {
+		s.twinstep("cluster", "nodes", "new", strings.Join(addresses, ","))
+	}
+	for _, name := range []string{"node-3", "node-1", "node-2"} {
+		node := local.Command("twinstep", filepath.Join(s.dir, "new", name), "", "coordinator", "--config", filepath.Join(s.dir, "new", name+".conf"))
+		if t.Cleanup(node.Kill); name == "node-3" {
+			s.twinstep("restore", "backup.tar", "--data", node.Disk())
+		}
+		s.must(node.Start())
+	}
+	return s
+}
+
+func TestKnownBugAMajorityThatReachesNoRestoredNodeConfirmsAWrite(t *testing.T) {
+	known.Failing(t, "operator3-12")
+	s := restoredBeside(t, false)
+	s.twinstep("owner", "add", "east", "--token-file", filepath.Join("new", "admin.token"))
+	if s.write(s.stranger()) == nil {
+		t.Error("it confirmed a write that the restored cluster will never have")
+	}
+}
+
+func TestAMajorityThatMissedARestoreStopsWhenItReachesTheRestoredNode(t *testing.T) {
+	s := restoredBeside(t, true)
+	err := s.Until(t.Context(), "an old node to stop", func() (bool, error) { return false, nil })
+	if !strings.Contains(err.Error(), "has been restored from a backup") {
+		t.Fatal(err)
+	}
+	s.twinstep("status", "--token-file", filepath.Join("new", "admin.token"))
+}
+
+func TestATokenThatIsMadeAfterAGrowthListsEveryNode(t *testing.T) {
+	s := newSite(t, 1)
+	addresses, err := local.FreeAddresses(2)
+	s.must(err)
+	c := s.stranger()
+	s.growOnto(addresses)
+	text, err := c.CreateToken(t.Context(), pb.Role_ROLE_READER, "anna", 0)
+	s.must(err)
+	if token, err := identity.ParseToken(text); len(token.Nodes) != 3 {
+		t.Errorf("it lists %v, %v", token.Nodes, err)
+	}
+}
+
+func TestALimitOfNoWorkersIsRefused(t *testing.T) {
+	if output, err := newSite(t, 1).try("owner", "add", "east", "--workers", "0"); err == nil || !strings.Contains(output, "at least 1") {
+		t.Errorf("it says %s", output)
 	}
 }

@@ -69,7 +69,8 @@ func (b notebook) Read() (own, others [][]byte, err error) {
 func findNotes(cfg *config.Config, dataDir string, log *slog.Logger) *offdisk.Notes {
 	notes := offdisk.Find(offdisk.Node{
 		Name: fmt.Sprintf("node-%d.%.16s", cfg.Node, cfg.CA.Pin().String()), DataDir: dataDir, Folders: cfg.NoteFolders,
-		Shared: cfg.StateFolder, Address: cfg.Nodes[cfg.Node-1], Moved: cfg.Moves[cfg.Node-1] != 0,
+		Shared: cfg.StateFolder, Address: cfg.Nodes[cfg.Node-1],
+		Moved: cfg.Moves[cfg.Node-1] != 0 || len(cfg.Nodes) == 1, // nothing counts the moves of a lone node
 	})
 	if notes.Path() == "" {
 		log.Warn("this node can write nothing outside its data directory, so it cannot notice if every disk is old; set XDG_STATE_HOME", "tried", cfg.NoteFolders, "and", cfg.StateFolder)

@@ -36,7 +36,7 @@ type Node struct {
 	// Shared comes after those, unless it is "". A rehearsal may use it under the same name, so there the files also name the address.
 	Shared  string
 	Address string
-	Moved   bool // it has had another address
+	Moved   bool // it may have had another address
 }
 
 // Notes are one node's files. They are written in one folder, and looked for

@@ -47,6 +47,8 @@ type reply struct {
 	Refused string      // why nothing was done
 	Failed  string      // why the outcome is unknown
 	Seats   store.Seats // zero from a node of another history or size
+	// Superseded tells the caller to stop. See [Replica.supersedes].
+	Superseded bool
 
 	Report    report
 	WriteTime time.Duration
@@ -175,6 +177,10 @@ func (l *link) call(ctx context.Context, q *request, body func(io.Writer) error)
 		return nil, fmt.Errorf("node %d: %w: %w", l.node, errRefused, err)
 	case err != nil:
 		return nil, fmt.Errorf("node %d: %w", l.node, err)
+	case answer.Superseded: // nothing is stored, in case that is a rehearsal; while it runs, the gate holds this node back
+		err = fmt.Errorf("node %d has been restored from a backup, and %w", l.node, ErrUnseated)
+		l.replica.fail(err)
+		return nil, err
 	case answer.Refused != "":
 		return nil, fmt.Errorf("node %d: %w: %s", l.node, errRefused, answer.Refused)
 	case answer.Failed != "":

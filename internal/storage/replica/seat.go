@@ -101,10 +101,20 @@ func (r *Replica) replaced(node int, told store.Seats) bool {
 	return told[node-1].Before(r.disk.Log.Seats()[node-1])
 }
 
+// supersedes reports whether a node of another history wants this one to follow it, though this is a restored cluster that
+// runs, and has since started that node on another machine. The caller was then out of reach during the restore.
+func (r *Replica) supersedes(q *request) bool {
+	return (q.Append != nil || q.PreVote != nil || q.Vote != nil) && q.To == r.cfg.Node && 1 <= q.From && q.From <= len(r.cfg.Peers) &&
+		q.History != r.History() && WasRestored(r.History()) && r.caughtUp.Load() && r.replaced(q.From, q.Seats)
+}
+
 // answerUnlessReplaced answers only if both machines hold their seats.
 func (r *Replica) answerUnlessReplaced(q *request, answer func() (reply, error)) (reply, error) {
 	own := r.disk.Log.Identity().History
 	if q.To != r.cfg.Node || q.From < 1 || q.From > len(q.Seats) || q.Nodes != len(r.cfg.Peers) || own != "" && q.History != "" && q.History != own {
+		if r.supersedes(q) {
+			return reply{Superseded: true}, nil
+		}
 		return answer() // it is of another cluster, such as the rehearsal of a restore, and unseats nobody
 	}
 	r.learnSeats(q.Seats)

@@ -1,0 +1,36 @@
+# Two nodes that thawed after a restore went on as a second cluster
+
+Ids: operator3-12
+State: fixed if the old nodes can reach a restored one
+Found by: an independent tester of the operator's procedures, on 00d50ebd
+
+## How it showed
+
+Machines 1 and 2 froze. The operator moved both nodes, and restored a backup on machine 3. When the two thawed, they confirmed most of a lab's batches, which the restored cluster never had. It showed in 3 runs of 3.
+
+## Cause
+
+A node looked for another history only at the gate. A running node took a request of another history for a rehearsal's, and only refused it.
+
+## Fix
+
+A restored node that has caught up tells such a caller to stop, if that asks it to follow or to vote, and the restored cluster has started the same node later or at a later address.
+The caller exits with status 2, and stores nothing. If it is started again, the gate holds it back for as long as the restored node answers.
+
+## What is left
+
+An old majority that reaches no restored node sees only that its minority is down, and must serve. So no fix is possible there. A mark of the restored history cannot stop it, since a rehearsal makes the same marks.
+By reading, the old nodes can also confirm a write in the moment between their thaw and that first answer.
+
+## Test
+
+`TestAMajorityThatMissedARestoreStopsWhenItReachesTheRestoredNode`. Without the fix, no node stops. The tester's script prints `the restored cluster has all 20`.
+`TestKnownBugAMajorityThatReachesNoRestoredNode...` shows what is left.
+
+## Cost
+
+One field between nodes. A rehearsal at the *present* address of a real node that is down now stops the real nodes, until it is switched off and they are started again. It looks the same as this restore.
+
+## Attempt to break it
+
+Not yet made.
