@@ -139,7 +139,12 @@ func TestARehearsedRestoreDeletesNothingFromTheRealClustersBucket(t *testing.T) 
 	s.must(s.Until(t.Context(), "the rehearsal's own objects to go", func() (bool, error) {
 		return bucket.sweeps.Load() > 1 && len(bucket.keys()) <= len(real), nil
 	}))
-	if left := bucket.keys(); len(real) != 2 || !slices.Equal(left, real) {
+	blobs := map[string]bool{} // two judgements at once may each store a copy
+	for _, key := range real {
+		blob, _, _ := strings.Cut(key, ".")
+		blobs[blob] = true
+	}
+	if left := bucket.keys(); len(blobs) != 2 || !slices.Equal(left, real) {
 		t.Errorf("of the objects %v, the bucket has %v", real, left)
 	}
 }

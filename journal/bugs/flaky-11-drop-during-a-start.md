@@ -37,7 +37,8 @@ When a node was made to store each output a second time, just after it had been 
 - **The node had a small race too.** It read the count of namings after it had listed the bucket. If the blob was stored and named in between, the second copy outlived a drop that came after a restart. It now reads the count first.
   `TestACopyThatWasStoredWhileAnotherWasNamedGoesWithThatOneAfterARestart` fails without that.
 
-With the forced second store, the test now passed in 3 runs of 3.
+With the forced second store, the test now passed in 3 runs of 3. Under the same load as before, no object was left in over 670 runs. But one run failed in another way: a real output had been
+stored twice at once, which is allowed, and the test required exactly two objects. It now requires two blobs, and still that every one of their objects stays.
 
 ## Attempt to break it
 

@@ -41,5 +41,5 @@ Nobody else has checked these changes yet.
 | `agedBucket.keys` in `bucket_test.go`, `TestASubmissionMakesItsTemporaryProgram...`, `deploy/test/s3.sh`, `rotten_bucket` and `empty_disk_and_bucket` | They count the bucket's objects, and now leave the notes out. So they count what they did before. |
 | `empty_disk_and_bucket` | It needs a node that serves from an empty disk, so it also moves the bucket's note aside for that one start. |
 | `TestTheAdviceForANodeWithNoMachine...` | It checked a piece of advice, and one order of starts. `TestNoOrderOfStartsGivesUpTheNewestDisk...` has its reports and lists, and requires the newest disk in the order that lost it. |
-| `TestARehearsedRestoreDeletesNothing...`, `TestADropFreesTheBucketEvenAfterARestart` | The objects are made a day old after each batch, and not as they are stored ([flaky-11](../bugs/flaky-11-drop-during-a-start.md#the-second-cause)). Every sweep that is checked still sees only old ones. |
+| `TestARehearsedRestoreDeletesNothing...`, `TestADropFreesTheBucketEvenAfterARestart` | The objects are made a day old after each batch, and not as they are stored ([flaky-11](../bugs/flaky-11-drop-during-a-start.md#the-second-cause)). Every sweep that is checked still sees only old ones. The first counts two real blobs, and not two objects, and still requires every object to stay. |
 | `TestNoOrderOfEntriesStopsANode` | It also adds volunteers' revoked tokens, in a branch that did nothing. It draws the same random numbers. |
