@@ -108,7 +108,7 @@ func (l *Ledger) dueBacklog() *ledgerpb.Backlog {
 func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {
 	n := 0
 	for _, recall := range ReadPendingRecalls(r, 0) {
-		if counts(recall) {
+		if counts(recall) && !recall.OnlyAudited { // audits have their own limit, and can take days
 			if n++; n >= recalledAtOnce {
 				return true
 			}

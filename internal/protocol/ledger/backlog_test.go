@@ -220,3 +220,23 @@ func TestAnAuditEndsIfItsJobInheritsAnAlarmAndIsWrongItself(t *testing.T) {
 		t.Error(Describe(job))
 	}
 }
+
+func TestALargeAuditHoldsUpNoBacklog(t *testing.T) {
+	t.Parallel()
+	const audited = 4096
+	m := newMill(t, audited+3)
+	m.work(m.south, audited)
+	audit := &ledgerpb.Audit{Batch: 1}
+	for index := range uint32(audited) {
+		audit.Jobs = append(audit.Jobs, index)
+	}
+	m.do(audit)
+	eve := m.join("eve", "e", colluder)
+	won := ledger.IDOf(m.finish(m.begin(eve), m.join("mal", "m", colluder)))
+	m.finish(m.work(m.join("cloud", "bad", colluder), 1), m.south)
+	m.finish(m.finish(m.work(m.join("cloud", "good", truthful), 1), eve), m.south) // it is convicted in a recall
+	m.pass(time.Hour)
+	if m.leaderRecallsMore(); m.Batch(1).OpenRecalls < audited || !ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+		t.Error(m.Batch(1).OpenRecalls, Describe(ledger.ReadJob(m.Store, won)))
+	}
+}

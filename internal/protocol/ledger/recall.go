@@ -138,7 +138,9 @@ func (t *tx) setRecall(job *ledgerpb.Job, state pb.Recall) {
 		t.callOff(job)
 	}
 	if k := pendingRecalls.key().job(IDOf(job)); recallPending(job) {
-		put(t.store, k, &ledgerpb.PendingRecall{Blocked: !Recalled(job), Checking: job.Doubted || job.Audited, Replay: t.recallLacks(job).Replay})
+		put(t.store, k, &ledgerpb.PendingRecall{
+			Blocked: !Recalled(job), Checking: job.Doubted || job.Audited, Replay: t.recallLacks(job).Replay, OnlyAudited: job.Audited && !job.Doubted,
+		})
 	} else {
 		t.store.Delete(k)
 	}

@@ -672,7 +672,9 @@ type PendingRecall struct {
 	// The result is in question. Otherwise its output is only lost.
 	Checking bool `protobuf:"varint,2,opt,name=checking,proto3" json:"checking,omitempty"`
 	// Only a trusted replay can take it further.
-	Replay        bool `protobuf:"varint,3,opt,name=replay,proto3" json:"replay,omitempty"`
+	Replay bool `protobuf:"varint,3,opt,name=replay,proto3" json:"replay,omitempty"`
+	// It is audited, and nothing is known against it.
+	OnlyAudited   bool `protobuf:"varint,4,opt,name=only_audited,json=onlyAudited,proto3" json:"only_audited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +726,13 @@ func (x *PendingRecall) GetChecking() bool {
 func (x *PendingRecall) GetReplay() bool {
 	if x != nil {
 		return x.Replay
+	}
+	return false
+}
+
+func (x *PendingRecall) GetOnlyAudited() bool {
+	if x != nil {
+		return x.OnlyAudited
 	}
 	return false
 }
@@ -2138,11 +2147,12 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12*\n" +
 	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copiedB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
-	"\x10_alarm_statement\"]\n" +
+	"\x10_alarm_statement\"\x80\x01\n" +
 	"\rPendingRecall\x12\x18\n" +
 	"\ablocked\x18\x01 \x01(\bR\ablocked\x12\x1a\n" +
 	"\bchecking\x18\x02 \x01(\bR\bchecking\x12\x16\n" +
-	"\x06replay\x18\x03 \x01(\bR\x06replay\"\xd4\x01\n" +
+	"\x06replay\x18\x03 \x01(\bR\x06replay\x12!\n" +
+	"\fonly_audited\x18\x04 \x01(\bR\vonlyAudited\"\xd4\x01\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
 	"\x06checks\x18\x02 \x01(\x04R\x06checks\x12\x18\n" +
