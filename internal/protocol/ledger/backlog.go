@@ -97,8 +97,9 @@ func (l *Ledger) MayRecallMore(r Reader) bool {
 }
 
 func (l *Ledger) dueBacklog() *ledgerpb.Backlog {
+	hasWork := func(b *Batch) bool { return Starting(b.Batch) || b.OpenRecalls > 0 } // one that is paused has none
 	for _, b := range l.counters.Backlogs {
-		if l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !slices.ContainsFunc(l.Batches(), func(b *Batch) bool { return Working(b.Batch) }) {
+		if l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !slices.ContainsFunc(l.Batches(), hasWork) {
 			return b
 		}
 	}

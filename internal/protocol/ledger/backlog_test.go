@@ -240,3 +240,17 @@ func TestALargeAuditHoldsUpNoBacklog(t *testing.T) {
 		t.Error(m.Batch(1).OpenRecalls, Describe(ledger.ReadJob(m.Store, won)))
 	}
 }
+
+func TestAPausedBatchHoldsUpNoBacklog(t *testing.T) {
+	m := newMill(t, 4)
+	eve := m.join("eve", "e", colluder)
+	won := ledger.IDOf(m.finish(m.begin(eve), m.join("mal", "m", colluder)))
+	m.finish(m.work(m.join("cloud", "bad", colluder), 1), m.south)
+	m.finish(m.finish(m.work(m.join("cloud", "good", truthful), 1), eve), m.south)
+	for _, want := range []bool{false, true} {
+		if m.leaderRecallsMore(); ledger.Recalled(ledger.ReadJob(m.Store, won)) != want {
+			t.Error(want, Describe(ledger.ReadJob(m.Store, won)))
+		}
+		m.do(&ledgerpb.Pause{Batch: 1, Reason: "ada asked for it"})
+	}
+}
