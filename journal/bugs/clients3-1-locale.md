@@ -1,7 +1,7 @@
 # A job ran in the C locale, whatever the lab had
 
 Ids: clients3-1
-State: fixed
+State: fixed, but for a program that copies all its variables
 Found by: an independent tester of the clients, on 00d50ebd
 
 ## How it showed
@@ -19,13 +19,18 @@ the variable of that part is withheld, as in [jail-4](jail-4-absent-settings.md)
 
 To withhold `LANG` itself was not built. Python's `argparse` reads it for its messages, so most Python models would be refused.
 
+## What is left
+
+Perl copies all its variables as it starts, so nothing can be withheld from it ([jail-4](jail-4-absent-settings.md#what-is-left)). Such a program has the lab's encoding, and C for the rest.
+
 ## Test
 
-The script `session`. Without the fix, member 2 differs from the native run. The tester's script gives -3.5 for both programs.
+The script `session`. Without the fix, member 2 differs from the native run. The tester's script gives -3.5 for both programs. By hand, in a real `en_US.UTF-8`, `sort` was refused for `LANG`, and was right with `--env LANG`.
+Fortran, `sh`, Perl, and Python with xarray and pandas ran as before.
 
 ## Cost
 
-In a locale such as `en_US.UTF-8`, a program that calls `setlocale(LC_ALL, "")`, as `sed`, `bash` and Perl do, now needs `--env LANG`. Workers learn whether the lab uses UTF-8. Messages are never translated.
+In a locale such as `en_US.UTF-8`, a program that calls `setlocale(LC_ALL, "")`, as `sed` and `sort` do, now needs `--env LANG`. Workers learn whether the lab uses UTF-8. Messages are never translated.
 
 ## Attempt to break it
 
