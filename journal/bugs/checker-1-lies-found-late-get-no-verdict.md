@@ -19,6 +19,8 @@ None was built, because the step cannot be known without the liar's help ([the a
 To keep traces for longer, or to have their workers run the job again, gains nothing here. An accepted root is held by two parties, and hardware faults do not agree. So a wrong one is a shared drift, which is not blamed, or the
 work of colluders. They can say that the trace is gone, and an honest machine that has left says the same.
 
+A verdict without a step, for an executable, was not built either. It would not mend this bug, which is that no step is named. The owners of such a root are suspended already, so it would only add a new kind of evidence.
+
 What can be known is used. The record names the workers and the refuted steps, an executable's owners are suspended, and the workers' other results are recalled.
 
 ## Test

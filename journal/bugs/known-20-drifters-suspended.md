@@ -2,7 +2,7 @@
 
 Ids: known-20
 
-State: fixed, but for a drifter that is convicted before any drift is seen
+State: fixed, but for a drifter that is convicted, before any drift is seen, for a fault that does not look like an accident
 
 Found by: the review of 7d183a9, the known limits
 
@@ -24,22 +24,28 @@ has been seen to drift. So no owner is suspended for its partner's fault, which 
 What takes the suspension's place blames nobody. The machine is marked as one that drifts, all its results are recalled, and its party is in doubt. While that lasts, a job on which only such
 owners agree needs a trusted replay, which convicts real colluders. Nor does such an owner's run end a recall. The first form lacked that, and the reproduction of core2-5 showed it.
 
-**Still open:** a machine that drifted with another, and then flips a bit before either has had a drift verdict. The ledger then has exactly what it has on a colluder that won one gamble and lost the next.
-To tell them apart, the holders would have to run the job again, as for checker-1. That was not built.
+That left a machine that drifted with another, and then flipped a bit before either had had a drift verdict.
 
 **A third attempt** suspended nobody in a step function unless a verdict had found a wrong step in that very root. The known test passed. But the traces are nearly always gone by then, so a convicted colluder's owner
 kept its weight and its other machines, and seven other tests of the ledger failed. It was undone. The owner that is suspended here does have a faulty machine that vouched for a wrong output, and one command resumes it.
 
+**The fourth fix** counts no fault that looks like an accident. A machine that flipped a bit cannot make its wrong state again, so it gives the referee only that state's fingerprint. A worker with only such faults is treated as one with none.
+It is convicted all the same. A colluder can feign an accident, but gains only what silence gave it already.
+
+**Still open:** the same machine, if its fault can be made again, or falls in the last state of a stretch, whose digest is under the root. That is one flip in 447 in the night's runs. The ledger then has exactly what it has on a colluder that won one gamble and lost the next.
+
 ## Test
 
 In `internal/protocol/ledger`, `TestMachinesThatAreKnownToDriftAreNotSuspendedForASharedRoot` and `TestDriftersAreNotSuspendedJustBeforeTheirFirstVerdict` fail without the first fix. The reproduction passes.
-`TestAnAuditSuspendsNoDriftersThatWereNeverInADispute`, `TestADriftersOwnerIsNotSuspendedForItsPartnersFault` and `TestADrifterThatFlipsABitIsNotSuspendedOnceEitherHasBeenSeenToDrift` fail without the second.
-Four tests beside them guard what still stops colluders. `TestKnownBugADrifterThatFlipsABitFirstIsSuspended` shows the rest.
+`TestAnAuditSuspendsNoDriftersThatWereNeverInADispute`, `TestADriftersOwnerIsNotSuspendedForItsPartnersFault` and `TestADrifterWithAFaultIsNotSuspendedOnceEitherHasBeenSeenToDrift` fail without the second.
+Four tests beside them guard what still stops colluders. `TestADrifterThatFlipsABitFirstIsNotSuspended` fails without the fourth. `TestKnownBugADrifterThatFlipsABitInTheLastStateOfAStretchIsSuspended` shows the rest.
+Since the second fix of [known-19](known-19-drifting-alike.md), the reproduction's jobs are refused at delivery, so it no longer reaches its case.
 
 ## Cost
 
 Colluders in a step function are put in doubt, and are not suspended, until a machine of theirs has a fault. They keep their weight, and can be the accomplice of a party that has not been exposed.
 They could have that before, by staging a drift. [Some tests changed](../runs/changed-tests-ledger.md#the-second-fix-of-known-20).
+The fourth fix adds a count to each worker's record, and [changed one test's set-up](../runs/changed-tests-proto.md).
 
 ## Attempt to break it
 
@@ -47,3 +53,5 @@ An independent tester, on 7214b2c, reran the reproduction, which passes, and aud
 No fix was tried. One would have the holders run the job again, so that the step can be judged before anybody is suspended.
 
 The second fix: An independent tester, on 010b547, read the change, and reran the reproduction, which passes. It found that `report` now believed both owners of a refuted root: [break-ledger2-2](break-ledger2-2-report-believes-spared-owners.md).
+
+The fourth fix: Not yet made.

@@ -25,6 +25,9 @@ The odds are no bug of the draw. With no sizes declared, colluders' share is the
 **An attempt on the odds.** With no sizes to go by, the draw was held among all of the owners, and not among the better half. Colluders then cannot win *every* draw, but ten beside five honest owners still win 9 in 14.
 At a tenth of the size, `never-declared-night` went from a ratio of 1.34 to 5.81, and its trusted replays from 8% to 22%. `deserted-night` went from 1.39 to 4.96. That was not committed. A lab can have it with `--draw-share 1`.
 
+**To require `--slots`** was weighed again, and not built. It would turn away every script that adds an owner without it, 38 of our own tests among them. Nor can a refusal wait until it is needed: while owners are added, nothing shows whether they are equal.
+An operator who answers it with `--slots 1` has the same odds as now, and smaller budgets.
+
 No rule can make the odds follow sizes that it has not been told. Ten colluders with one machine each can claim whatever ten large honest owners would. All else that the coordinators see of an owner is its confirmed work, and weights by that were beaten.
 
 ## Test

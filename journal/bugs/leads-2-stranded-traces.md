@@ -2,7 +2,7 @@
 
 Ids: leads-2, a twin of liveness-3
 
-State: fixed, but for a disk that one trace fills
+State: fixed, but for a fleet whose disks are all filled by older traces, or by one from each of several such batches
 
 Found by: an independent tester of the core
 
@@ -20,12 +20,14 @@ A stranded root was limited by its owner's budget, and not by its worker's disk.
 While no root of a batch can be checked, it starts no job that would leave a worker less than half of its disk. It may always have one trace there, so that the referee has a root to stand in for.
 `status` names disks that are full of traces.
 
-**Still open:** a disk on which that one trace, or one from each such batch, leaves no room to start a job. Traces from before the party went away stay too. Other batches then wait for the trusted workers or for a `cancel`.
+**The second fix** allows that one trace only until the batch has one for each trusted slot, or one in all. So with no trusted worker it fills one small disk, and other batches start on the rest.
+
+**Still open:** as many such batches as there are small disks, or traces from before the party went away. Other batches then wait for the trusted workers or for a `cancel`.
 No root can give its trace up, since an honest one must be able to answer.
 
 ## Test
 
-`TestABatchThatCannotBeCheckedLeavesDiskForOthers` and `TestABatchIsToldThatTracesFillTheDisks` in `internal/testbed/sim` fail without the fix. `TestKnownBugOneStrandedTraceFillsATinyDisk` shows the rest.
+`TestABatchThatCannotBeCheckedLeavesDiskForOthers` and `TestABatchIsToldThatTracesFillTheDisks` in `internal/testbed/sim` fail without the fix. `TestABatchThatCannotBeCheckedFillsOnlyOneTinyDisk` fails without the second. `TestKnownBugSeveralStrandedBatchesFillEveryTinyDisk` shows the rest.
 
 ## Cost
 
@@ -34,3 +36,5 @@ On small disks, such a batch has fewer first runs ready when the missing party r
 ## Attempt to break it
 
 An independent tester only read it, on e194e56, and found nothing.
+
+The second fix: Not yet made.

@@ -1,9 +1,11 @@
-# Tests that the fixes to false alarms and shared drift changed
+# Tests that the fixes to false alarms, shared drift and stranded traces changed
 
 | test | change | why |
 | --- | --- | --- |
-| In `internal/protocol/ledger`: `TestADriftersOwnerIsNotSuspendedForItsPartnersFault`, `TestADrifterThatFlipsABitIsNotSuspendedOnceEitherHasBeenSeenToDrift`, `TestAnOwnerThatIsSparedClearsNoRecall`, `TestADroppedResultIsStillRecalledAndItsAlarmReachesWhatWasBuiltOnIt`, `TestAnAlarmNamesOnlyThoseWhoVouchedForTheWrongRoot`, `TestARefutedOutputGetsItsAlarmEvenIfItsBatchIsCancelled`, `TestAWorkerThatIsNoLongerTrustedNeitherConfirmsItsOwnResultNorOverrulesAnother`, `TestABlockedRecallOpensWhicheverWayAThirdPartyComes`, `TestTheOldReplayOfAPoolThatWasBarredCountsForNothingInARecall`, `TestWhatAnExposedWorkerConfirmedIsRecalledAgain` | `replayForAlarm` makes one trusted replay before the alarm is wanted. It first requires that the party's own run has refuted the root, and has given another output. | known-34: they required an alarm on one party's word. |
+| In `internal/protocol/ledger`: `TestADriftersOwnerIsNotSuspendedForItsPartnersFault`, `TestADrifterWithAFaultIsNotSuspendedOnceEitherHasBeenSeenToDrift`, `TestAnOwnerThatIsSparedClearsNoRecall`, `TestADroppedResultIsStillRecalledAndItsAlarmReachesWhatWasBuiltOnIt`, `TestAnAlarmNamesOnlyThoseWhoVouchedForTheWrongRoot`, `TestARefutedOutputGetsItsAlarmEvenIfItsBatchIsCancelled`, `TestAWorkerThatIsNoLongerTrustedNeitherConfirmsItsOwnResultNorOverrulesAnother`, `TestABlockedRecallOpensWhicheverWayAThirdPartyComes`, `TestTheOldReplayOfAPoolThatWasBarredCountsForNothingInARecall`, `TestWhatAnExposedWorkerConfirmedIsRecalledAgain` | `replayForAlarm` makes one trusted replay before the alarm is wanted. It first requires that the party's own run has refuted the root, and has given another output. | known-34: they required an alarm on one party's word. |
 | the transcript `recalling` | Two stories have one more move, the replay. | The same. |
 | `TestADeliveryCostsTheRefereeASmallShareOfTheRun` | A run of under 600 steps with sums may take its second stretch beyond the 3%. Longer runs keep the limit, and so does a program with no sums, which is a new case. | known-19: that is the cost of the fix. |
+| the helper `convictAndReinstate` in `internal/protocol/ledger` | The fault is a lie, and was a flip. One test that uses it is renamed to match. | known-20: six tests need a fault that suspends. For the two that want no suspension, a lie is the harder case. |
+| `TestABatchIsToldThatTracesFillTheDisks` | Two batches are stranded, where one was. | leads-2: one no longer fills the disks, so the test would have checked nothing. |
 
 No independent check has been made yet.

@@ -47,6 +47,6 @@ Nothing was needed for `accepted`, which three scripts use and only to set up; f
 Both have sizes undeclared (known-23), and neither is played by CI.
 
 - `neglected-night` fails with `-shrink 10 -seed 4`. After 12 hours the night is still going, and `status` gives no advice. It ends unharmed after 14 hours, with a ratio of 1.97.
-  Seeds 2 and 3 pass. The test expects a night at a stand. We did not find out whether `status` ought to speak of one that is only slow.
+  Seeds 2 and 3 pass. The test expects a night at a stand. It was [a bug](../bugs/neglected-1-advice-stops-early.md), and is fixed.
 - With no size declared, `lying-colluders` on a tenth of the slots have 48% of the weight. They had 2,746 of 4,000 outputs accepted wrongly. Each got its alarm, and the referee's checks just passed
   their limit of 1%. That is no sabotage, so `TestEverySabotageWithNoSizeDeclared` leaves the colluders out.

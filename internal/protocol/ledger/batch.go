@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -94,7 +96,7 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 		switch {
 		case b == nil || FullyStaged(b.Batch):
 			return nil
-		case bytes.Equal(b.Digest, c.Batch.Digest):
+		case sameSubmission(b.Batch, c.Batch):
 			return b
 		case c.First == 0:
 			t.discard(b)
@@ -116,6 +118,13 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 	t.store.Set(liveBatches.key().u32(b.Id), nil)
 	t.dirtyBatches.add(b)
 	return b
+}
+
+// sameSubmission reports whether one call may complete what another began. The earlier was never confirmed, so nothing of it may
+// last that the later has not asked for.
+func sameSubmission(a, b *ledgerpb.Batch) bool {
+	sameProgram := func(p, q *pb.Program) bool { return p.Name == q.Name && bytes.Equal(p.Digest, q.Digest) }
+	return bytes.Equal(a.Digest, b.Digest) && proto.Equal(a.Options, b.Options) && a.RetryOf == b.RetryOf && slices.EqualFunc(a.Temporary, b.Temporary, sameProgram)
 }
 
 func (t *tx) discard(b *Batch) {

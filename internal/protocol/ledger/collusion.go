@@ -54,12 +54,15 @@ func unsure(job *ledgerpb.Job) bool { return job.Unsure != "" }
 
 // mayBeSharedDrift reports whether an attempt's wrong root, which was accepted, must be taken for an honest drift. The
 // traces are usually gone by now, so the step cannot be judged. In a step function it then must, unless that very worker has
-// been found at fault, and none of the root's holders has been ruled to drift or is about to be judged.
+// been found at fault, and none of the root's holders has been ruled to drift or is about to be judged. A fault that
+// looks like a flipped bit does not count, since two machines do not share one. A liar can feign that, but it gains
+// only what silence would have given it.
 func (l *Ledger) mayBeSharedDrift(h Held) bool {
 	drifts := func(id uint32) bool {
 		return l.Worker(id).Drifts > 0 || slices.ContainsFunc(l.Worker(id).Held, awaitsVerdict)
 	}
-	return !trace.Chunked(h.Job.Spec) && !hasWrongStep(h.Attempt) && (l.Worker(h.Worker).Faults == 0 || slices.ContainsFunc(Vouchers(h.Job), drifts))
+	w := l.Worker(h.Worker)
+	return !trace.Chunked(h.Job.Spec) && !hasWrongStep(h.Attempt) && (w.Faults == w.Accidents || slices.ContainsFunc(Vouchers(h.Job), drifts))
 }
 
 // hasWrongStep reports whether a verdict has found a step of this very attempt that no drift explains. One on another

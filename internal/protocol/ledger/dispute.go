@@ -232,7 +232,10 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 		for _, state := range evidenceContent(ruling) {
 			t.useBlob(state, t.batches[h.Job.Batch].Name)
 		}
-		t.convict(t.Worker(h.Worker))
+		if unrepeated(ruling) {
+			w.Accidents++
+		}
+		t.convict(w)
 	} else {
 		t.edit.Drifted(w.Member, h.Job.Spec.Program)
 		if !ruling.BuildsDiffer { // which is the program's doing
@@ -280,6 +283,11 @@ func disputeOf(h Held) *pb.Dispute {
 }
 
 func isFault(r *pb.Ruling) bool { return r != nil && r.Kind != pb.VerdictKind_VERDICT_KIND_DRIFT }
+
+// unrepeated reports whether a worker could not make its own wrong state again, so that it gave only a fingerprint of it.
+func unrepeated(r *pb.Ruling) bool {
+	return r.Kind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP && len(r.Claimed) < len(r.Correct)
+}
 
 // evidenceContent returns what a ruling's evidence needs, besides the job's input and program.
 func evidenceContent(r *pb.Ruling) []*pb.Content {

@@ -100,9 +100,9 @@ func TestATrustedWorkerThatHasDriftedStillReplaysExecutables(t *testing.T) {
 	}
 }
 
-// convictAndReinstate puts a fault on a worker's record.
+// convictAndReinstate puts a fault on a worker's record that is no accident.
 func (y *yard) convictAndReinstate(w *ledger.Worker) {
-	y.Cast(y.Horizon(), Player{Kind: Flip, Step: 200})
+	y.Cast(y.Horizon(), Player{Kind: Lie, Step: 200})
 	y.play(Lasting, w, y.join("witness", w.Name, truthful), y.join("second-witness", w.Name, truthful))
 	y.want(w, "convicted")
 	y.measure(w, pb.Action_ACTION_REINSTATE)
@@ -117,7 +117,7 @@ func TestADriftersOwnerIsNotSuspendedForItsPartnersFault(t *testing.T) {
 	}
 }
 
-func TestADrifterThatFlipsABitIsNotSuspendedOnceEitherHasBeenSeenToDrift(t *testing.T) {
+func TestADrifterWithAFaultIsNotSuspendedOnceEitherHasBeenSeenToDrift(t *testing.T) {
 	s := newSlope(t)
 	s.play(Lasting, s.ada, s.bob)
 	s.seeDrift(s.bob)
@@ -127,12 +127,22 @@ func TestADrifterThatFlipsABitIsNotSuspendedOnceEitherHasBeenSeenToDrift(t *test
 	}
 }
 
-func TestKnownBugADrifterThatFlipsABitFirstIsSuspended(t *testing.T) {
+func TestADrifterThatFlipsABitFirstIsNotSuspended(t *testing.T) {
+	wantDrifterSpared(t, 200)
+}
+
+// The digest of a stretch's last state is under the root, so the worker need not make that state again.
+func TestKnownBugADrifterThatFlipsABitInTheLastStateOfAStretchIsSuspended(t *testing.T) {
 	known.Failing(t, "known-20")
+	wantDrifterSpared(t, 205)
+}
+
+func wantDrifterSpared(t *testing.T, flipAt int) {
 	s := newSlope(t)
 	s.play(Lasting, s.ada, s.bob)
-	s.convictAndReinstate(s.ada)
-	if s.again(1, s.north); s.Owner("ada").Suspended {
+	s.Cast(s.Horizon(), Player{Kind: Flip, Step: flipAt})
+	s.play(Lasting, s.ada, s.north, s.join("south", "s", truthful))
+	if s.want(s.ada, "convicted"); !s.replayForAlarm(s.again(1, s.north), s.pool).Alarm || s.Owner("ada").Suspended {
 		t.Error(Describe(s.job(1)))
 	}
 }

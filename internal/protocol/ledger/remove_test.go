@@ -45,3 +45,14 @@ func TestRemovalLiftsNoHoldFromANameOrAKey(t *testing.T) {
 		}
 	}
 }
+
+// A Slurm site's machines all expire by day. To quarantine one of them must not take the site out of the next night's draws.
+func TestAnOwnerWhoseOtherMachinesAreAwayKeepsItsWeight(t *testing.T) {
+	y := newYard(t)
+	bad, sound := y.join("north", "bad", truthful), y.join("north", "sound", truthful)
+	y.do(&ledgerpb.Remove{Workers: []uint32{bad.Id, sound.Id}})
+	y.measure(bad, pb.Action_ACTION_QUARANTINE)
+	if y.do(&ledgerpb.Arrive{Worker: sound.Id}); y.PartyOf("north").Weight() == 0 {
+		t.Error(y.Owner("north"))
+	}
+}

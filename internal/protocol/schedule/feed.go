@@ -306,13 +306,16 @@ func (s *Scheduler) mayBegin(q *queue, job *ledgerpb.Job, w *worker) bool {
 }
 
 // wouldStrandDisk reports whether a batch that cannot be checked at present must leave the rest of w's disk to others.
-// Its traces stay for as long as that lasts. It may always have one there, so that the referee has a root to check.
+// Its traces stay for as long as that lasts. It may have one there, so that the referee has a root to check, but only
+// until it has one for each trusted slot, or one in all.
 func (s *Scheduler) wouldStrandDisk(q *queue, job *ledgerpb.Job, w *worker) bool {
 	disk := w.capacity.GetDiskBytes()
 	if disk == 0 || q.batch.Options.GetBothAtOnce() || s.ranked(q, job).checkable > 0 || w.used.DiskBytes+toJoin(job, w.capacity).DiskBytes <= disk/2 {
 		return false
 	}
-	return w.grantedAt == s.now || slices.ContainsFunc(w.Held, func(h ledger.Held) bool { return h.Job.Batch == job.Batch })
+	b := q.batch
+	begun := int(b.Started+q.starting) - int(b.Accepted+b.BothWrong+b.Unresolved) - len(q.untried.entries)
+	return begun >= max(s.trustedSlots, 1) || w.grantedAt == s.now || slices.ContainsFunc(w.Held, func(h ledger.Held) bool { return h.Job.Batch == job.Batch })
 }
 
 // prospect returns how long a run would take on w, with a deadline's time for each miss that it risks.

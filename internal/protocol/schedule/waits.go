@@ -57,6 +57,9 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 		if reason == "" && still {
 			reason = s.whyNothingRuns(q, next)
 		}
+		if reason == "" && ahead == nil && len(q.undrawn.entries) > 0 { // every job has started, and the draws set the pace
+			reason = s.undersized(q)
+		}
 		if reason != "" {
 			reasons[q.batch.Name] = reason
 		}

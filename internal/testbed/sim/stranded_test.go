@@ -13,9 +13,12 @@ import (
 
 // besideStranded runs a batch after one that cannot be checked, on workers that have the disk for so many traces.
 // No trusted worker stands in.
-func besideStranded(traces uint64) *Night {
+func besideStranded(traces uint64, moreStranded ...string) *Night {
 	n := New(*seed)
 	careful := n.Submit(Batch{Name: "careful", Jobs: 40, Run: time.Second, Options: &pb.BatchOptions{DrawShare: 1}})
+	for _, name := range moreStranded {
+		n.Submit(Batch{Name: name, Jobs: 40, Run: time.Second, Options: &pb.BatchOptions{DrawShare: 1}})
+	}
 	limits := Limits{DiskBytes: traces * resources.ToRun(ledger.ReadJob(n.Store, ledger.JobID{Batch: careful}).Spec, &pb.Capacity{DiskBytes: 1}).DiskBytes}
 	n.AddLimited(Machine{Slots: 2}, limits)
 	n.AddLimited(Machine{Slots: 2}, limits)
@@ -36,15 +39,21 @@ func TestABatchThatCannotBeCheckedLeavesDiskForOthers(t *testing.T) {
 }
 
 func TestABatchIsToldThatTracesFillTheDisks(t *testing.T) {
-	n := besideStranded(2)
+	n := besideStranded(2, "second")
 	if got := n.Scheduler().Waits(n.Store)["after"]; n.Took("after") == Forever && !strings.Contains(got, "traces") {
 		t.Errorf("the reason is %q", got)
 	}
 }
 
-func TestKnownBugOneStrandedTraceFillsATinyDisk(t *testing.T) {
-	known.Failing(t, "leads-2")
+func TestABatchThatCannotBeCheckedFillsOnlyOneTinyDisk(t *testing.T) {
 	if n := besideStranded(2); n.Took("after") == Forever {
+		t.Errorf("status gives the reasons %q", n.waits())
+	}
+}
+
+func TestKnownBugSeveralStrandedBatchesFillEveryTinyDisk(t *testing.T) {
+	known.Failing(t, "leads-2")
+	if n := besideStranded(2, "second"); n.Took("after") == Forever {
 		t.Errorf("status gives the reasons %q", n.waits())
 	}
 }

@@ -1300,7 +1300,9 @@ type Worker struct {
 	// Accepted jobs that it vouched for.
 	Vouched uint64 `protobuf:"varint,9,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	Faults  uint32 `protobuf:"varint,10,opt,name=faults,proto3" json:"faults,omitempty"`
-	Drifts  uint32 `protobuf:"varint,11,opt,name=drifts,proto3" json:"drifts,omitempty"`
+	// Those of its faults that look like accidents: it could not make the wrong state again.
+	Accidents uint32 `protobuf:"varint,152,opt,name=accidents,proto3" json:"accidents,omitempty"`
+	Drifts    uint32 `protobuf:"varint,11,opt,name=drifts,proto3" json:"drifts,omitempty"`
 	// In thousandths of a timeout. It fades with good work, and is never blame.
 	SuspicionMilli uint32 `protobuf:"varint,12,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
 	// Its last outage covers the attempts below this id.
@@ -1472,6 +1474,13 @@ func (x *Worker) GetVouched() uint64 {
 func (x *Worker) GetFaults() uint32 {
 	if x != nil {
 		return x.Faults
+	}
+	return 0
+}
+
+func (x *Worker) GetAccidents() uint32 {
+	if x != nil {
+		return x.Accidents
 	}
 	return 0
 }
@@ -2214,7 +2223,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aexcused\x18\x97\x01 \x01(\bR\aexcused\x12 \n" +
 	"\vkey_changes\x18\x98\x01 \x01(\rR\n" +
 	"keyChangesB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xde\x06\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xfd\x06\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2236,7 +2245,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\rbelieved_from\x18\xc2\x01 \x01(\x04R\fbelievedFrom\x12\x18\n" +
 	"\avouched\x18\t \x01(\x04R\avouched\x12\x16\n" +
 	"\x06faults\x18\n" +
-	" \x01(\rR\x06faults\x12\x16\n" +
+	" \x01(\rR\x06faults\x12\x1d\n" +
+	"\taccidents\x18\x98\x01 \x01(\rR\taccidents\x12\x16\n" +
 	"\x06drifts\x18\v \x01(\rR\x06drifts\x12'\n" +
 	"\x0fsuspicion_milli\x18\f \x01(\rR\x0esuspicionMilli\x12%\n" +
 	"\x0eoutage_horizon\x18\r \x01(\x04R\routageHorizon\x12 \n" +
