@@ -2,10 +2,12 @@ package ledger_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -138,7 +140,15 @@ func TestKnownBugWithNoTrustedWorkerAnAlarmCanBeFalse(t *testing.T) {
 
 func TestAnAlarmIsRaisedWithoutTheReplayThatCannotBeHad(t *testing.T) {
 	for name, fail := range map[string]func(plot){
-		"the leader stops waiting": func(p plot) { p.do(&ledgerpb.GiveUp{Batch: 1, After: 3}) },
+		"the pool is offline for two hours": func(p plot) {
+			leader := schedule.New(p.Ledger, schedule.Timeouts{}, [32]byte{})
+			for range 2 * time.Hour / schedule.MaxTick {
+				if giveUps := slices.DeleteFunc(leader.Plan(p.Store, schedule.MaxTick, p.NowMs), func(c *ledgerpb.Command) bool { return c.GetGiveUp() == nil }); len(giveUps) > 0 {
+					p.Do(giveUps...)
+					return
+				}
+			}
+		},
 		"three replays fail": func(p plot) {
 			for range 3 {
 				p.Do(p.Grant(ledger.JobID{Batch: 1}, p.pool.Id))
