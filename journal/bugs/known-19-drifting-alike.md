@@ -42,6 +42,7 @@ A lab that has such machines can give `--trusted-share 1`.
 `TestKnownBugTwoWorkersThatDriftAlikeForTheFirstTimeAreBelieved` shows the rest.
 
 The reproduction showed after the first fix, and passes after the second: its 6 accepted outputs are true. The other 3 jobs wait, since no worker of that cluster gets them right.
+With the two jobs of 15 steps that still pass a delivery (`nx=2 ny=2 seed=7424` and `nx=3 ny=3 seed=21204`, with `wind=100`), it still shows on real processes.
 
 ## Cost
 

@@ -7,5 +7,6 @@
 | `TestADeliveryCostsTheRefereeASmallShareOfTheRun` | A run of under 600 steps with sums may take its second stretch beyond the 3%. Longer runs keep the limit, and so does a program with no sums, which is a new case. | known-19: that is the cost of the fix. |
 | the helper `convictAndReinstate` in `internal/protocol/ledger` | The fault is a lie, and was a flip. One test that uses it is renamed to match. | known-20: six tests need a fault that suspends. For the two that want no suspension, a lie is the harder case. |
 | `TestABatchIsToldThatTracesFillTheDisks` | Two batches are stranded, where one was. | leads-2: one no longer fills the disks, so the test would have checked nothing. |
+| `drill attack`, `owedReplays` | The one replay of a job with an alarm is counted apart, as those for unheard workers are. The limit of 1% stays for all others, and the odds still limit the alarms. | known-34. The drill passed without this change, at up to 0.72% with two alarms. But each adds 0.09%, so colluders with ordinary luck would have failed it now and then. |
 
 No independent check has been made yet.

@@ -94,7 +94,7 @@ type Damage struct {
 	Ratio    float64 `json:"ratio"`
 	Slowdown float64 `json:"slowdown"`
 	// TrustedShare is the steps that the coordinators took, over two runs of each job. It leaves out
-	// OwedShare, the replays that promise 2 requires in place of a worker that was not heard.
+	// OwedShare, the replays that promise 2 requires in place of a worker that was not heard, and those that alarms wait for.
 	TrustedShare float64 `json:"trusted_share"`
 	OwedShare    float64 `json:"owed_share"`
 }
@@ -277,14 +277,14 @@ func (d *Damage) survey(ctx context.Context, r *rehearsal, b *promise.Batch) err
 }
 
 // owedReplays counts a job's finished replays, up to one, if a worker was late, gave no root, or was
-// refuted before any conviction.
+// refuted before any conviction, or if the job has an alarm, which waits for one.
 func owedReplays(job *pb.Job) int {
 	unheard := func(a *pb.Attempt) bool {
 		convicted := a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
 		return a.Owner != ledger.Referee && (a.Late || !convicted && (len(a.Root) == 0 || !bytes.Equal(a.Root, job.Result.GetRoot())) || convicted && a.Refuted != nil)
 	}
 	finished := func(a *pb.Attempt) bool { return a.Owner == ledger.Referee && len(a.Root) > 0 }
-	if slices.ContainsFunc(job.Attempts, unheard) && slices.ContainsFunc(job.Attempts, finished) {
+	if (job.Alarm || slices.ContainsFunc(job.Attempts, unheard)) && slices.ContainsFunc(job.Attempts, finished) {
 		return 1
 	}
 	return 0
