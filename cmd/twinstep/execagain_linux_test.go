@@ -49,6 +49,21 @@ func TestNoCommandGoesOnFromHalfOfAnInterruptedRun(t *testing.T) {
 	}
 }
 
+func TestNoCommandGoesOnFromAnOutputThatAnInterruptedRunDidNotRecord(t *testing.T) {
+	d := newDesk(t).staffed()
+	const first, next = execInto + "runs -- ./model '{1..2}'", execInto + "../next --file 'last=runs/{1..2}/result.txt' -- ./model day last"
+	d.sh(0, "twinstep workers drain ada; twinstep workers drain bob")
+	run := d.start(first)
+	d.awaitBatch(1)
+	d.sh(0, "cp runs/.twinstep-exec.json ../memo; twinstep workers reinstate ada; twinstep workers reinstate bob")
+	run.exits(0)
+	d.sh(0, `sed 's/"folders":/"saving":true,&/' ../memo >runs/.twinstep-exec.json`)
+	if said := d.sh(3, next); !strings.Contains(said, "interrupted") {
+		t.Error(said)
+	}
+	d.sh(0, first+" && "+next)
+}
+
 func TestAnAlarmReachesTheExecThatHadTheOutputAsItsStandardInput(t *testing.T) {
 	d := rigged(t, "", execInto+"runs"+inDays+"-- ./model '{1..2}'")
 	first, commands := d.lastBatch().Name, map[string]string{}

@@ -167,7 +167,7 @@ func (e *execution) refuseHalfSaved() error {
 }
 
 func halfReplaced(dir string) error {
-	return cli.Exit(fmt.Errorf("it goes on from %s, where a run that was interrupted has replaced only some of the members", dir),
+	return cli.Exit(fmt.Errorf("it goes on from %s, where a run that was interrupted has saved only some of the members", dir),
 		cli.ExitNotAccepted, "First repeat that command, just as it was given.")
 }
 
@@ -182,6 +182,15 @@ func (m *memo) isReplacing() bool {
 		}
 	}
 	return false
+}
+
+// isUnrecorded reports whether a member's output is in dir, and its run was interrupted before it could note that. No alarm would follow such a file.
+func (m *memo) isUnrecorded(dir, name string) bool {
+	if m.Folders[name].Batch != "" || m.Batches[name] == "" {
+		return false
+	}
+	_, err := os.Lstat(filepath.Join(dir, name))
+	return err == nil
 }
 
 func (e *execution) lock() (err error) {

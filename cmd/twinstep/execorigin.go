@@ -62,7 +62,7 @@ func (e *execution) originOf(local string, files digests.Files) (o origin, ok bo
 			continue
 		}
 		o = origin{job: filepath.Base(below), from: cmp.Or(strings.TrimPrefix(real[len(below):], "/"), "."), name: ".", dir: below}
-		if _, isMember := e.memos[dir].Folders[o.job]; isMember && dir != e.realDir && e.mixed[dir] {
+		if _, isMember := e.memos[dir].Folders[o.job]; isMember && dir != e.realDir && (e.mixed[dir] || e.memos[dir].isUnrecorded(dir, o.job)) {
 			e.mixedInput = dir
 		}
 		saved, part := e.memos[dir].Folders[o.job], digests.Files{}

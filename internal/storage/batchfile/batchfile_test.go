@@ -72,7 +72,7 @@ func TestAJobNameIsOneSafePathElementEverywhere(t *testing.T) {
 	}
 	for _, name := range []string{
 		"", ".", "..", "../x", "/x", "a/b", `a\b`, "c:x", "a?", "a.", "a ", "a\x00", "a\n", "\x1b[2J", "\u202ea", "\xff",
-		"NUL", "nul.txt", "Com1", "lpt².x", "aux .x", strings.Repeat("x", 201),
+		"NUL", "nul.txt", "Com1", "lpt².x", "aux .x", ".twinstep-lock", ".Twinstep-exec.json", strings.Repeat("x", 201),
 	} {
 		if CheckJobName(name) == nil {
 			t.Errorf("%q passed", name)

@@ -22,6 +22,8 @@ func CheckJobName(name string) error {
 		return fmt.Errorf("the job name %.20q... has %d bytes; the limit is %d", name, len(name), maxJobNameBytes)
 	case !utf8.ValidString(name):
 		return fmt.Errorf("the job name %q is not UTF-8", name)
+	case strings.HasPrefix(strings.ToLower(name), ".twinstep-"):
+		return fmt.Errorf("the job name %q is like those that twinstep itself uses in a folder of outputs", name)
 	}
 	for _, r := range name {
 		if !unicode.IsPrint(r) || strings.ContainsRune(`/\:*?"<>|`, r) {
