@@ -41,5 +41,6 @@ func TestAnAuditCountsTheJobsWhoseInputsWereDropped(t *testing.T) {
 			t.Errorf("got {%v}, and want %d left out", a.AuditResponse, wantLeftOut)
 		}
 		table.NowMs += (24 * time.Hour).Milliseconds()
+		table.Do(Command(&ledgerpb.Tick{ClockMs: table.NowMs}))
 	}
 }

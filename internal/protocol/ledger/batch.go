@@ -196,7 +196,7 @@ func (t *tx) cancelJob(id JobID) {
 // tally notes that a batch's counts have changed.
 func (t *tx) tally(b *Batch) {
 	if b.EndedMs == 0 && b.Accepted+b.BothWrong+b.Unresolved == b.Jobs {
-		b.EndedMs, b.Paused = t.nowMs, ""
+		b.EndedMs, b.EndedClockMs, b.Paused = t.nowMs, t.ClockMs(), ""
 	}
 	t.dirtyBatches.add(b)
 }

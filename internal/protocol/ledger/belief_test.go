@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -13,7 +14,7 @@ import (
 // dropAll takes the drop of a batch to its end.
 func (y *yard) dropAll(batch uint32) {
 	y.do(&ledgerpb.Drop{Batch: batch})
-	y.NowMs += dayMs
+	y.pass(24 * time.Hour)
 	if y.do(&ledgerpb.Drop{Batch: batch}); ledger.ReadBatchByID(y.Store, batch).PrunedInputs == 0 {
 		y.t.Fatal("the drop has not ended")
 	}

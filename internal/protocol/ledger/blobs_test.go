@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -166,7 +167,7 @@ func TestEveryRecordKeepsItsBlobsForAsLongAsItNeedsThem(t *testing.T) {
 	y.do(&ledgerpb.Drop{Batch: 1})
 	want("after a drop", false, "calm output")
 	want("while a recall may need them", true, "calm input", "calm files", "calm program")
-	y.NowMs += dayMs
+	y.pass(24 * time.Hour)
 	y.do(&ledgerpb.Drop{Batch: 1})
 	want("a day after a drop", false, "calm input", "calm files", "calm program")
 	want("after a drop of another batch", true, "shared files", "disputed input", "disputed files", "disputed output")

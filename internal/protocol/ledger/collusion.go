@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -27,7 +29,10 @@ func (t *tx) suspendVoucher(h Held) {
 	switch {
 	case unsure(h.Job):
 		owner.SparedAt = t.counters.Statements
-	case owner.Suspended && owner.WrongResults > 1:
+	case owner.Suspended && owner.WrongResults > 1: // its party has been searched, but perhaps not this machine
+		if w := t.Worker(h.Worker); !proto.Equal(w.Searched, w.Latest) {
+			t.recallOfColluder(w)
+		}
 		return
 	case t.mayBeSharedDrift(h):
 		owner.SparedAt = t.counters.Statements
@@ -35,7 +40,7 @@ func (t *tx) suspendVoucher(h Held) {
 	default:
 		t.suspend(owner, h.Job)
 	}
-	t.recallOfFaulty(t.Worker(h.Worker))
+	t.recallOfColluder(t.Worker(h.Worker))
 	// Every accepted result has at least one voucher from a party that is not invited. Searching the lists of those
 	// parties finds all the wrong results, so the results of an invited party need no search.
 	if p := t.PartyOf(owner.Name); !p.Invited {
@@ -45,6 +50,13 @@ func (t *tx) suspendVoucher(h Held) {
 	for _, former := range t.formerParties(owner) {
 		t.recallFrom(former.Latest, recalledOfParty, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfParty, anyVoucher)
 	}
+}
+
+// recallOfColluder notes the search, since each of a machine's many wrong results would otherwise begin it again.
+func (t *tx) recallOfColluder(w *Worker) {
+	w.Searched = w.Latest
+	t.dirtyWorkers.add(w)
+	t.recallOfFaulty(w)
 }
 
 // unsure reports whether the referee has found that a job may have more than one right result. A root that it refutes
@@ -85,6 +97,14 @@ func (l *Ledger) heldWrongResult(owner *ledgerpb.Owner) bool {
 // wrong result, or is a volunteer, whose name proves nothing. Such a job may well be wrong.
 func (l *Ledger) restsOnColluders(job *ledgerpb.Job) bool {
 	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool { return !l.mayHaveColluded(l.Owner(name)) })
+}
+
+// restsOnSuspended is the narrower case in which each of those owners is suspended for it, or is a volunteer. The operator can end that at any time.
+func (l *Ledger) restsOnSuspended(job *ledgerpb.Job) bool {
+	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool {
+		owner := l.Owner(name)
+		return !(owner.GetSuspended() && owner.WrongResults > 0) && !l.Invited(owner.GetParty())
+	})
 }
 
 func (l *Ledger) mayHaveColluded(owner *ledgerpb.Owner) bool {

@@ -31,9 +31,14 @@ func NextDrop(r Reader, nowMs int64) uint32 {
 	return 0
 }
 
+// beyondRecall needs a day on the cluster's clock too, which is what recalls go by. A wall clock may be wrong,
+// and no lie is exposed while the cluster is down.
 func beyondRecall(r Reader, b *ledgerpb.Batch, nowMs int64) bool {
 	_, live := r.Get(liveBatches.key().u32(b.Id))
-	return nowMs-b.EndedMs >= recallWithinMs && !live && readJobIDs(r, pendingRecalls.key().u32(b.Id)) == nil && !checksFrom(r, b.EndedMs)
+	c := get[ledgerpb.Counters](r, counters.key())
+	awaited := slices.ContainsFunc(c.GetBacklogs(), func(backlog *ledgerpb.Backlog) bool { return b.Id <= newestBatch(backlog.Next) })
+	return min(nowMs-b.EndedMs, c.GetClockMs()-b.EndedClockMs) >= recallWithinMs && !live && !awaited &&
+		readJobIDs(r, pendingRecalls.key().u32(b.Id)) == nil && !checksFrom(r, b.EndedMs)
 }
 
 // checksFrom reports whether a job that began by some time is still being checked. That may take days, and then

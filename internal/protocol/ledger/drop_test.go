@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -44,6 +48,7 @@ func TestALargeDropTakesManyShortEntriesAndSurvivesARestart(t *testing.T) {
 	if blobs() != jobs/2 {
 		t.Fatal("inputs have gone while a recall could need them")
 	}
+	do(Command(&ledgerpb.Tick{ClockMs: dayMs}))
 	for nowMs += dayMs; ledger.NextDrop(store, nowMs) != 0; {
 		if freed := len(do(drop).Blobs); freed == 0 || freed > jobs/4 {
 			t.Fatalf("one entry freed %d blobs", freed)
@@ -75,6 +80,7 @@ func TestATemporaryProgramGoesWithTheLastBatchThatRunsIt(t *testing.T) {
 			t.Fatalf("it has gone while a recall in batch %d could need it", id)
 		}
 		nowMs += dayMs
+		do(Command(&ledgerpb.Tick{ClockMs: nowMs}))
 		do(drop, drop)
 		if b := ledger.ReadBatchByID(store, id); ledger.InputsKept(b, ledger.ReadJob(store, ledger.JobID{Batch: id})) {
 			t.Errorf("an audit would try to run batch %d", id)
@@ -92,7 +98,7 @@ func TestADroppedResultIsStillRecalledAndItsAlarmReachesWhatWasBuiltOnIt(t *test
 	p.do(&ledgerpb.Drop{Batch: 1})
 	p.catchBonnie()
 	// The day ends while the recall is open, and then while it is blocked.
-	p.NowMs += dayMs
+	p.pass(24 * time.Hour)
 	for _, action := range []pb.Action{pb.Action_ACTION_DRAIN, pb.Action_ACTION_REINSTATE} {
 		if p.do(&ledgerpb.Drop{Batch: 1}); ledger.NextDrop(p.Store, p.NowMs) != 0 || ledger.ReadBatchByID(p.Store, 1).PrunedInputs > 0 {
 			t.Fatal("the inputs go while a recall needs them:", Describe(p.job(1)))
@@ -101,5 +107,81 @@ func TestADroppedResultIsStillRecalledAndItsAlarmReachesWhatWasBuiltOnIt(t *test
 	}
 	if !p.replayForAlarm(p.again(1, p.north), p.pool).Alarm || !p.job(3).Alarm || ledger.NextDrop(p.Store, p.NowMs) != 1 {
 		t.Error(Describe(p.job(1)), Describe(p.job(3)))
+	}
+}
+
+// dropALie has colluders win batch 2, whose program goes with it. Batch 3 is built on that, and batch 2 is dropped.
+func dropALie(t *testing.T) (m *mill, eve, mal *ledger.Worker, prune func() bool) {
+	m = newMill(t, 3)
+	eve, mal = m.join("eve", "e", colluder), m.join("mal", "m", colluder)
+	mon := Stage("mon", nil, Spec(Lasting, 9, 400))
+	mon.Batch.Temporary = []*pb.Program{{Name: "exec", Digest: fmt.Appendf(nil, "%032d", 1), Bundle: &pb.Bundle{}, Temporary: true}}
+	m.do(mon.Batch.Temporary[0])
+	m.do(mon)
+	m.again(2, eve, mal)
+	m.do(Stage("tue", nil, builtOn("mon/mon0")))
+	m.jobs = 3
+	m.do(&ledgerpb.Drop{Batch: 2})
+	return m, eve, mal, func() bool {
+		m.do(&ledgerpb.Drop{Batch: 2})
+		return !ledger.InputsKept(ledger.ReadBatchByID(m.Store, 2), m.job(2))
+	}
+}
+
+func TestAWrongWallClockDeletesNoInputThatARecallMayNeed(t *testing.T) {
+	m, _, _, prune := dropALie(t)
+	if m.NowMs += 2 * dayMs; prune() {
+		t.Fatal("the inputs have gone")
+	}
+}
+
+func TestAnIdleClustersClockGoesOnSoThatADropEnds(t *testing.T) {
+	y := newYard(t)
+	leader := schedule.New(y.Ledger, schedule.Timeouts{}, [32]byte{})
+	for range 61 * time.Minute / schedule.MaxTick {
+		if plan := leader.Plan(y.Store, schedule.MaxTick, y.NowMs); len(plan) > 0 {
+			y.Do(plan...)
+		}
+	}
+	if y.ClockMs() < time.Hour.Milliseconds() {
+		t.Errorf("after an hour it shows %d ms", y.ClockMs())
+	}
+}
+
+func TestADropWaitsForABacklogThatMayReachItsBatch(t *testing.T) {
+	m, eve, _, prune := dropALie(t)
+	m.finish(m.work(m.join("cloud", "bad", colluder), 1), m.south)
+	m.finish(m.finish(m.work(m.join("cloud", "good", truthful), 1), eve), m.south)
+	m.want(eve, "convicted")
+	if m.pass(25 * time.Hour); prune() {
+		t.Fatal("the inputs have gone")
+	}
+}
+
+func TestWhatWasBuiltOnADroppedResultOfSuspendedOwnersIsHeldUntilOneIsReinstated(t *testing.T) {
+	m, eve, mal, prune := dropALie(t)
+	if m.pass(25 * time.Hour); !prune() {
+		t.Fatal("the inputs are kept")
+	}
+	pool := m.join(ledger.Referee, "pool", truthful)
+	m.do(Stage("wed", nil, AsExecutable(Spec(Lasting, 4, 400), 400, 400)))
+	m.again(4, eve, mal)
+	if m.again(m.audit(4), pool); m.holds(3, report.Blocked) != 1 {
+		t.Fatal(Describe(m.job(2)))
+	}
+	m.Ledger = ledger.Load(m.Store)
+	if m.do(&ledgerpb.SetOwner{Name: "mal", Suspended: new(false)}); m.holds(2, report.Blocked)+m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 || m.job(2).Alarm {
+		t.Error(Describe(m.job(2)))
+	}
+}
+
+func TestKnownBugWhatWasBuiltOnADroppedLieOfOneConvictIsNotHeld(t *testing.T) {
+	known.Failing(t, "operator3-11")
+	m, eve, _, prune := dropALie(t)
+	m.pass(25 * time.Hour)
+	prune()
+	m.work(eve, 1)
+	if m.want(eve, "convicted"); m.holds(3, report.Blocked)+m.holds(3, report.Open) == 0 {
+		t.Error("nothing holds the next night")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,6 +39,18 @@ func TestNoOrderOfEntriesStopsANodeWhoseRefereeIsUnsure(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			playRandomEntries(t, firstUnsureSeed+seed)
+		})
+	}
+}
+
+// These seeds begin with two wrong results. One has lost its inputs to a drop, and the other is being audited.
+const firstDroppingSeed = 1 << 31
+
+func TestNoOrderOfEntriesStopsANodeThatDropsInputs(t *testing.T) {
+	for seed := range *entrySeeds / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			playRandomEntries(t, firstDroppingSeed+seed)
 		})
 	}
 }
@@ -120,6 +133,21 @@ func playRandomEntries(t *testing.T, seed uint64) {
 		}
 		return false
 	}
+	if seed&firstDroppingSeed != 0 {
+		for y.jobs < 2 {
+			y.jobs++
+			stage := Stage(fmt.Sprint("won", y.jobs), nil, AsExecutable(Spec(Lasting, uint16(y.jobs), 400), 400, 400))
+			stage.Batch.Temporary = []*pb.Program{{Name: "exec", Digest: blobNamed("exec").Sha256, Bundle: &pb.Bundle{}, Temporary: true}}
+			y.do(stage.Batch.Temporary[0])
+			y.do(stage)
+			for _, w := range ws[:2] {
+				y.Cast(y.Horizon(), colluder)
+				y.again(y.jobs, w)
+			}
+		}
+		y.dropAll(1)
+		y.audit(2)
+	}
 	keys := 0
 	for range 100 + r.IntN(400) {
 		w := ws[r.IntN(len(ws))]
@@ -159,7 +187,7 @@ func playRandomEntries(t *testing.T, seed uint64) {
 			case 4:
 				do(&ledgerpb.Stop{Batch: batch, Recalls: r.IntN(2) == 0})
 			case 5:
-				y.NowMs += 25 * 3600_000
+				y.pass(25 * time.Hour)
 				for range 3 {
 					do(&ledgerpb.Drop{Batch: batch})
 				}

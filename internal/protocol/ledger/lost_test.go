@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -128,7 +129,7 @@ func TestADroppedOutputIsComputedAgainOnlyWhileAJobUsesIt(t *testing.T) {
 	}
 	c.do(&ledgerpb.Stop{Batch: 2})
 	c.Applied = nil // each Drop is a further step, so it is no repeat
-	c.NowMs += dayMs
+	c.pass(24 * time.Hour)
 	c.do(&ledgerpb.Drop{Batch: 2})
 	if c.do(&ledgerpb.Drop{Batch: 2}); ledger.Recalled(c.job(1)) || ledger.ReadLost(c.Store) != nil {
 		t.Error(Describe(c.job(1)))
@@ -153,7 +154,7 @@ func TestDroppingALostOutputWhoseRecallIsBlockedReleasesItOnce(t *testing.T) {
 	c.Applied = nil // a drop goes further each time that it is applied
 	c.do(&ledgerpb.Stop{Batch: 2})
 	c.do(&ledgerpb.Drop{Batch: 2})
-	c.NowMs += dayMs
+	c.pass(24 * time.Hour)
 	c.do(&ledgerpb.Drop{Batch: 2})
 	c.setLost("restart", true)
 	c.setLost("forcing", true)

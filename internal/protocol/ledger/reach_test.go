@@ -124,3 +124,18 @@ func TestMachinesThatAreKnownToDriftAreNotSuspendedForASharedRoot(t *testing.T) 
 		t.Error("a wrong output has no alarm:", Describe(y.job(1)), Describe(y.job(2)))
 	}
 }
+
+func TestEachMachineThatHeldAWrongResultHasItsOlderOnesRecalled(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.pass(25 * time.Hour)
+	p.do(Stage("wed", nil, AsExecutable(Spec(Lasting, 3, 400), 400, 400)))
+	p.do(Stage("thu", nil, AsExecutable(Spec(Lasting, 4, 400), 400, 400)))
+	p.again(3, p.bonnie, p.clyde)
+	p.again(4, p.join("bonnie", "b2", colluder), p.join("clyde", "c2", colluder))
+	if p.again(p.audit(4), p.pool); ledger.Recalled(p.job(1)) || !ledger.Recalled(p.job(3)) {
+		t.Fatal(Describe(p.job(1)), Describe(p.job(3)))
+	}
+	if p.again(p.audit(3), p.pool); !ledger.Recalled(p.job(1)) {
+		t.Error(Describe(p.job(1)))
+	}
+}

@@ -39,9 +39,12 @@ func recallPending(job *ledgerpb.Job) bool { return Recalled(job) || job.Recall 
 
 // recall has an accepted job checked by a third party, unless that could show nothing new.
 func (t *tx) recall(job *ledgerpb.Job) {
+	// A job whose inputs are gone can never be cleared. So it is recalled only if nobody's word is left for it,
+	// or else one flipped bit would hold up a chain of nights for ever.
+	gone := Agreed(job) && !job.Alarm && !t.recallable(job) && t.restsOnSuspended(job) && !overturned(job)
 	// A job may inherit an alarm while it is audited. If its replay then differs, only this lets the audit end.
-	if (t.recallable(job) || job.Audited && Recalled(job)) && !job.Doubted && !t.cleared(job, t.recheckers(job)) {
-		job.Doubted = true
+	if (t.recallable(job) || gone || job.Audited && Recalled(job)) && !job.Doubted && !t.cleared(job, t.recheckers(job)) {
+		job.Doubted, job.InputsGone = true, gone
 		countAfresh(job)
 		t.openRecall(job)
 	}
@@ -88,6 +91,7 @@ func (t *tx) openRecall(job *ledgerpb.Job) {
 
 // settleRecall is settle for a job whose recall is open.
 func (t *tx) settleRecall(job *ledgerpb.Job) {
+	job.Doubted = job.Doubted && !t.believedAgain(job)
 	t.recheck(job)
 	t.askForLostOutput(job)
 	if job.AuditUnasked && !t.recallLacks(job).Replay {
@@ -107,6 +111,11 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 	default:
 		t.setRecall(job, recallBlocked)
 	}
+}
+
+// believedAgain reports whether the operator has taken back a suspension on which a recall that cannot be run rests.
+func (l *Ledger) believedAgain(job *ledgerpb.Job) bool {
+	return job.InputsGone && !l.restsOnSuspended(job)
 }
 
 func (l *Ledger) hasReason(job *ledgerpb.Job) bool {
@@ -166,7 +175,7 @@ func (t *tx) reviewRecalls() {
 	var stale []*ledgerpb.Job // the store cannot be written while it is scanned
 	for id, was := range ReadPendingRecalls(t.store, 0) {
 		job := t.findJob(id)
-		if lacks := t.recallLacks(job); was.Blocked != (lacks == Need{}) || was.Replay != lacks.Replay {
+		if lacks := t.recallLacks(job); was.Blocked != (lacks == Need{}) || was.Replay != lacks.Replay || t.believedAgain(job) {
 			stale = append(stale, job)
 		}
 	}

@@ -144,7 +144,7 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 // start short, so that deadlines come nearer even if no leader lasts for long.
 func (s *Scheduler) tick() {
 	due := len(s.queues) > 0 && s.now-s.tickedAt >= min(max(s.tickedAt, shortestTick), longestTick)
-	if len(s.plan) > 0 || due {
+	if len(s.plan) > 0 || due || s.now-s.tickedAt >= time.Hour { // a drop waits for this clock, even in an idle cluster
 		s.tickedAt = s.now
 		tick := &ledgerpb.Tick{ClockMs: (s.epoch + s.now).Milliseconds()}
 		s.plan = slices.Insert(s.plan, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_Tick{Tick: tick}})

@@ -115,6 +115,8 @@ type Batch struct {
 	Paused      string `protobuf:"bytes,141,opt,name=paused,proto3" json:"paused,omitempty"`
 	SubmittedMs int64  `protobuf:"varint,14,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
 	EndedMs     int64  `protobuf:"varint,15,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	// The same moment, on the cluster's clock.
+	EndedClockMs int64 `protobuf:"varint,250,opt,name=ended_clock_ms,json=endedClockMs,proto3" json:"ended_clock_ms,omitempty"`
 	// Why it was stopped early, if it was.
 	Stopped string `protobuf:"bytes,16,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// When the operator dropped its outputs, and the jobs so far whose outputs, and whose
@@ -305,6 +307,13 @@ func (x *Batch) GetEndedMs() int64 {
 	return 0
 }
 
+func (x *Batch) GetEndedClockMs() int64 {
+	if x != nil {
+		return x.EndedClockMs
+	}
+	return 0
+}
+
 func (x *Batch) GetStopped() string {
 	if x != nil {
 		return x.Stopped
@@ -436,6 +445,8 @@ type Job struct {
 	Cancelled bool `protobuf:"varint,200,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// It is owed a root, no trusted worker could run it, and the leader has stopped waiting.
 	GivenUp bool `protobuf:"varint,150,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// It is recalled, but a drop has deleted what is needed to run it.
+	InputsGone bool `protobuf:"varint,250,opt,name=inputs_gone,json=inputsGone,proto3" json:"inputs_gone,omitempty"`
 	// Chance gave its check to the referee: in place of parties that were away, or by a trusted share below 1.
 	StoodIn bool `protobuf:"varint,151,opt,name=stood_in,json=stoodIn,proto3" json:"stood_in,omitempty"`
 	// As in the first Finding on it that had one.
@@ -640,6 +651,13 @@ func (x *Job) GetCancelled() bool {
 func (x *Job) GetGivenUp() bool {
 	if x != nil {
 		return x.GivenUp
+	}
+	return false
+}
+
+func (x *Job) GetInputsGone() bool {
+	if x != nil {
+		return x.InputsGone
 	}
 	return false
 }
@@ -1297,6 +1315,8 @@ type Worker struct {
 	ConfirmsFrom uint64 `protobuf:"varint,193,opt,name=confirms_from,json=confirmsFrom,proto3" json:"confirms_from,omitempty"`
 	// It has been convicted, quarantined or suspended since its attempts below this id, so a report doubts them.
 	BelievedFrom uint64 `protobuf:"varint,194,opt,name=believed_from,json=believedFrom,proto3" json:"believed_from,omitempty"`
+	// Its latest voucher when a wrong result of its own last had all of them recalled.
+	Searched *Voucher `protobuf:"bytes,250,opt,name=searched,proto3" json:"searched,omitempty"`
 	// Accepted jobs that it vouched for.
 	Vouched uint64 `protobuf:"varint,9,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	Faults  uint32 `protobuf:"varint,10,opt,name=faults,proto3" json:"faults,omitempty"`
@@ -1462,6 +1482,13 @@ func (x *Worker) GetBelievedFrom() uint64 {
 		return x.BelievedFrom
 	}
 	return 0
+}
+
+func (x *Worker) GetSearched() *Voucher {
+	if x != nil {
+		return x.Searched
+	}
+	return nil
 }
 
 func (x *Worker) GetVouched() uint64 {
@@ -2085,7 +2112,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x9f\b\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc6\b\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2109,7 +2136,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x10failed_in_sample\x18\x8c\x01 \x01(\rR\x0efailedInSample\x12\x17\n" +
 	"\x06paused\x18\x8d\x01 \x01(\tR\x06paused\x12!\n" +
 	"\fsubmitted_ms\x18\x0e \x01(\x03R\vsubmittedMs\x12\x19\n" +
-	"\bended_ms\x18\x0f \x01(\x03R\aendedMs\x12\x18\n" +
+	"\bended_ms\x18\x0f \x01(\x03R\aendedMs\x12%\n" +
+	"\x0eended_clock_ms\x18\xfa\x01 \x01(\x03R\fendedClockMs\x12\x18\n" +
 	"\astopped\x18\x10 \x01(\tR\astopped\x12\x1d\n" +
 	"\n" +
 	"dropped_ms\x18\x12 \x01(\x03R\tdroppedMs\x12%\n" +
@@ -2124,7 +2152,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\xfd\a\n" +
+	"\x14_unstarted_statement\"\x9f\b\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2151,7 +2179,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"last_state\x18\xb4\x01 \x01(\fR\tlastState\x12\x19\n" +
 	"\asampled\x18\xb5\x01 \x01(\bR\asampled\x12\x1d\n" +
 	"\tcancelled\x18\xc8\x01 \x01(\bR\tcancelled\x12\x1a\n" +
-	"\bgiven_up\x18\x96\x01 \x01(\bR\agivenUp\x12\x1a\n" +
+	"\bgiven_up\x18\x96\x01 \x01(\bR\agivenUp\x12 \n" +
+	"\vinputs_gone\x18\xfa\x01 \x01(\bR\n" +
+	"inputsGone\x12\x1a\n" +
 	"\bstood_in\x18\x97\x01 \x01(\bR\astoodIn\x12\x17\n" +
 	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12*\n" +
 	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copiedB\x14\n" +
@@ -2223,7 +2253,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aexcused\x18\x97\x01 \x01(\bR\aexcused\x12 \n" +
 	"\vkey_changes\x18\x98\x01 \x01(\rR\n" +
 	"keyChangesB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xfd\x06\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xb4\a\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2242,7 +2272,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x10vouches_from_key\x18\xbf\x01 \x01(\rR\x0evouchesFromKey\x12\"\n" +
 	"\freplays_from\x18\xc0\x01 \x01(\x04R\vreplaysFrom\x12$\n" +
 	"\rconfirms_from\x18\xc1\x01 \x01(\x04R\fconfirmsFrom\x12$\n" +
-	"\rbelieved_from\x18\xc2\x01 \x01(\x04R\fbelievedFrom\x12\x18\n" +
+	"\rbelieved_from\x18\xc2\x01 \x01(\x04R\fbelievedFrom\x125\n" +
+	"\bsearched\x18\xfa\x01 \x01(\v2\x18.twinstep.ledger.VoucherR\bsearched\x12\x18\n" +
 	"\avouched\x18\t \x01(\x04R\avouched\x12\x16\n" +
 	"\x06faults\x18\n" +
 	" \x01(\rR\x06faults\x12\x1d\n" +
@@ -2381,17 +2412,18 @@ var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	9,  // 18: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
 	11, // 19: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
 	26, // 20: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	27, // 21: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	9,  // 22: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	9,  // 23: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	9,  // 24: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	11, // 25: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	9,  // 26: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 21: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	27, // 22: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	9,  // 23: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	9,  // 24: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	9,  // 25: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	11, // 26: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	9,  // 27: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }

@@ -1,0 +1,45 @@
+# A recall passes over a dropped night whose inputs are gone
+
+Ids: operator3-11
+
+State: open, but fixed where every voucher's owner is suspended
+
+Found by: an independent tester of the operator's tools, on 00d50eb
+
+## How it showed
+
+Colluders got night 1 of an `exec` wrong. Night 2 was built on it, night 1 was dropped, and two days passed. One colluder was convicted. Night 2 had wrong outputs and no alarm, and `wait`, `results --out`
+and night 3 exited 0. Only `report` said `check-first`.
+
+## Cause
+
+Since known-29 a conviction reaches back without limit, but a drop deletes a batch's inputs and its temporary program after a day. The recall skipped such a job, and left no mark.
+
+## Fix
+
+If every owner that vouched for such a job is suspended for a wrong result, or is a volunteer, its recall is now opened and stays blocked. All that was built on it then exits 3.
+`workers reinstate --owner` ends that, since only the operator can decide.
+
+## What is left
+
+The tester's own case, with one convict beside an owner against whom nothing is known. The ledger then holds just what it holds after one flipped bit on an honest machine, and the job cannot be run to tell the two apart.
+So a rule must treat both alike, and there are three choices:
+
+- Block both. Then the first flipped bit on any machine that took part in a chain stops that chain, though its outputs are right, and nothing but reinstating a bad machine lets it go on. That turns away what works today. It was not built.
+- Keep the inputs while anything is built on the batch. In a chain each night's inputs are the last one's outputs, so a drop would free nothing. A lab that wants this has it already, by not dropping.
+- Say it in `report`, as now.
+
+The search also meets such a job only through a machine that is convicted, exposed or has held a wrong result, and only if both owners are suspended by then.
+
+## Test
+
+`TestWhatWasBuiltOnADroppedResultOfSuspendedOwnersIsHeldUntilOneIsReinstated` fails without the fix. `TestNoOrderOfEntriesStopsANodeThatDropsInputs` plays random entries from that state; 2,000 seeds opened 2,202 such recalls.
+`TestKnownBugWhatWasBuiltOnADroppedLieOfOneConvictIsNotHeld` shows what is left. The tester's script moved the wall clock, so since [operator3-10](operator3-10-clock-leap-and-a-drop.md) it no longer reaches the case.
+
+## Cost
+
+A chain that rests on two suspended owners exits 3 until one is reinstated. 4,096 such recalls keep every backlog from moving until then. A job has a new field.
+
+## Attempt to break it
+
+Not yet made.
