@@ -1,6 +1,6 @@
 # A convicted machine worked on under a name that it had before
 
-Ids: core3-4, operator3-6
+Ids: core3-4, operator3-6, core3-9
 
 State: fixed
 
@@ -18,11 +18,12 @@ A key was compared with those of barred machines only when it was new to a name.
 
 A conviction or a quarantine now quarantines the owner's other workers with that key. A conviction also recalls what they vouched for.
 
-A record under another owner that already had the key is not reached. One owner's machine then cannot have another's barred, and a hostile one could use two keys anyway.
+**The second fix** reaches the records of other owners too, since an enrolment proves that it holds its key. Those owners keep their weight. A first form took that away, and failed `TestNoWorkerRaisesAWeightOrLowersAnotherPartys`.
 
 ## Test
 
 `TestAConvictionReachesTheNamesThatItsKeyHadBefore` in `internal/protocol/ledger` fails without the fix. Both testers' scripts print `ok`.
+`TestAConvictionReachesAKeyUnderItsEarlierOwnerButNotThatOwnersWeight` fails without the second fix, and the script of core3-9 prints `ok` with it.
 
 ## Cost
 
@@ -30,4 +31,6 @@ Machines that were cloned with one key are all quarantined for the fault of one.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on c96d8c91, had a convicted key work on for an owner that it had before (core3-9).
+
+The second fix: Not yet made.

@@ -254,3 +254,12 @@ func TestAPausedBatchHoldsUpNoBacklog(t *testing.T) {
 		m.do(&ledgerpb.Pause{Batch: 1, Reason: "ada asked for it"})
 	}
 }
+
+func TestAConvictionReachesAKeyUnderItsEarlierOwnerButNotThatOwnersWeight(t *testing.T) {
+	y := newYard(t)
+	lent := y.join("north", "machine", truthful) // its key is its name
+	y.convict("south", "machine")
+	if y.want(lent, "quarantined"); y.PartyOf("north").Weight() == 0 {
+		t.Error("its earlier owner has lost its weight")
+	}
+}

@@ -133,10 +133,10 @@ func (m *Member) resembles(other *Member) bool {
 	return bytes.Equal(m.Key, other.HeldKey) || bytes.Equal(m.Key, other.Key)
 }
 
-// OtherNames returns the other workers of m's owner that have its key, and so are the same machine.
+// OtherNames returns the other workers that have proved to hold m's key, and so are the same machine.
 func (m *Member) OtherNames() (others []*Member) {
-	for _, other := range m.roster.byOwner[m.Owner] {
-		if other != m && m.Owner != Referee && len(m.Key) > 0 && bytes.Equal(other.Key, m.Key) {
+	for _, other := range m.roster.members {
+		if other != m && m.Owner != Referee && other.Owner != Referee && len(m.Key) > 0 && bytes.Equal(other.Key, m.Key) {
 			others = append(others, other)
 		}
 	}

@@ -142,10 +142,15 @@ func (e Editor) detain(m *Member, hold pb.Hold) {
 		m.HeldKey, e.marked = m.Key, append(e.marked, m)
 	}
 	for _, other := range m.OtherNames() {
-		if !other.detained() {
-			e.detain(other, pb.Hold_HOLD_QUARANTINED)
-			e.review(other)
+		if other.detained() {
+			continue
 		}
+		if other.Owner == m.Owner {
+			e.detain(other, pb.Hold_HOLD_QUARANTINED)
+		} else { // no worker may lower another party's weight
+			other.Hold, other.Trusted = pb.Hold_HOLD_QUARANTINED, false
+		}
+		e.review(other)
 	}
 	if !slices.ContainsFunc(e.byOwner[m.Owner], func(other *Member) bool { return !other.detained() }) {
 		e.withdraw(m.owner, true)
