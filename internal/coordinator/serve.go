@@ -202,10 +202,11 @@ type inFlight struct{ mu sync.RWMutex }
 
 func (f *inFlight) track(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if f.mu.TryRLock() {
-			defer f.mu.RUnlock()
-			next.ServeHTTP(w, r)
+		if !f.mu.TryRLock() {
+			panic(http.ErrAbortHandler) // a handler that only returns has answered 200
 		}
+		defer f.mu.RUnlock()
+		next.ServeHTTP(w, r)
 	})
 }
 

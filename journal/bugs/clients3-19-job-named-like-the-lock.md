@@ -20,7 +20,7 @@ A job's name may not begin with `.twinstep-`, in any case.
 
 ## Test
 
-`TestAJobNameIsOneSafePathElementEverywhere` has two more names, and fails without the fix.
+`TestAJobNameIsOneSafePathElementEverywhere` has two more names, and fails without the fix. The tester's script now passes.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A member's folder appears before the memo records whose output it is. Tuesday to
 
 ## Test
 
-`TestNoCommandGoesOnFromAnOutputThatAnInterruptedRunDidNotRecord` fails without the fix.
+`TestNoCommandGoesOnFromAnOutputThatAnInterruptedRunDidNotRecord` fails without the fix. The tester's script now passes.
 
 ## Cost
 

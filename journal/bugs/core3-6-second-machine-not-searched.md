@@ -20,7 +20,7 @@ Each machine that held a wrong result is searched, unless it has been since its 
 
 ## Test
 
-`TestEachMachineThatHeldAWrongResultHasItsOlderOnesRecalled` fails without the fix.
+`TestEachMachineThatHeldAWrongResultHasItsOlderOnesRecalled` fails without the fix. The tester's script now passes.
 
 ## Cost
 

@@ -22,7 +22,7 @@ The day must pass on both clocks, and no backlog may still reach the batch. The 
 ## Test
 
 `TestAWrongWallClockDeletesNoInputThatARecallMayNeed`, `TestADropWaitsForABacklogThatMayReachItsBatch` and `TestAnIdleClustersClockGoesOnSoThatADropEnds` fail without the fix.
-[Tests that let a day pass](../runs/changed-tests-drops.md) now move both clocks.
+[Tests that let a day pass](../runs/changed-tests-drops.md) now move both clocks. The tester's script now passes.
 
 ## Cost
 
