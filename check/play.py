@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import hosts  # noqa: F401 (importing registers the scenarios)
+import known
 import operations  # noqa: F401
 import relapses  # noqa: F401
 import storage  # noqa: F401
@@ -32,4 +33,6 @@ def main(binary, folder, seed, name):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:]) if sys.argv[1:] else print(*[name for name in TRIALS if name not in ON_REQUEST])
+    names = [name for name in TRIALS if name not in ON_REQUEST]
+    controls = [f"{name}+control" for name in names if TRIALS[name][0].__module__ == known.__name__]
+    main(*sys.argv[1:]) if sys.argv[1:] else print(*names, *controls)
