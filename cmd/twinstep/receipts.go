@@ -189,11 +189,12 @@ func (c claims) doubt(r *receipt.Receipt, matches []receipt.Match) error {
 		return nil
 	}
 	// One library or one variable can make any executable write any output.
-	rest := slices.DeleteFunc(slices.Concat(r.Unchecked(matches), r.Variables()), func(name string) bool {
+	rest := slices.DeleteFunc(r.Unchecked(matches), func(name string) bool {
 		return slices.ContainsFunc(c.allowed, func(allowed string) bool {
 			return allowed != "" && strings.HasPrefix(name+"/", strings.TrimSuffix(allowed, "/")+"/")
 		})
 	})
+	rest = append(rest, slices.DeleteFunc(r.Variables(), func(name string) bool { return slices.Contains(c.allowed, name) })...)
 	if len(rest) == 0 {
 		return nil
 	}

@@ -4,10 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
+	"maps"
+	"path"
 	"slices"
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 )
 
@@ -20,7 +24,14 @@ type File struct {
 	Executable bool
 	// Command is that file's variables, and then the arguments that come before a job's own.
 	Command []string `json:",omitempty"`
+	// Step says how that file's steps are counted, if by the calls of a function.
+	Step string `json:",omitempty"`
+	// Other says what it is, if it is no file whose contents travel. It then has no digest.
+	Other string `json:",omitempty"`
 }
+
+// FolderListing is the name of what a program sees if it lists its own folder.
+const FolderListing = "./*"
 
 // List returns the files of a program. It needs no jail, because it runs none of them.
 func (h *Sandbox) List(ctx context.Context, b *bundle.Bundle) (files []File, err error) {
@@ -57,16 +68,65 @@ func (s *server) list(code []byte) ([][]byte, error) {
 	var files []File
 	if home := build.Home; home != nil {
 		for _, path := range home.Sent() {
-			name := strings.TrimPrefix(path, strings.TrimSuffix(home.Folder, "/")+"/")
-			f := File{Name: name, SHA256: sha256.Sum256(home.Entries[path].Data)}
+			f := File{Name: nameIn(home, path), SHA256: sha256.Sum256(home.Entries[path].Data)}
 			if path == home.Executable {
 				f.Executable, f.Command = true, slices.Concat(home.Variables, home.Args)
+				if build.Function != "" {
+					f.Step = fmt.Sprint(build.Every, " calls of ", build.Function)
+				}
 			}
 			files = append(files, f)
 		}
+		files = append(files, others(home)...)
 	} else {
-		files = append(files, File{Name: bundle.Native, SHA256: sha256.Sum256(build.Executable), Executable: true})
+		files = append(files, File{Name: bundle.Native, SHA256: sha256.Sum256(build.Executable), Executable: true, Step: fmt.Sprint(build.Every, " calls of ", build.Function)})
 	}
 	encoded, err := json.Marshal(files)
 	return [][]byte{encoded}, err
+}
+
+func nameIn(t *home.Tree, name string) string { return strings.TrimPrefix(name, t.Folder+"/") }
+
+// others returns all else that a job can find on the lab's machine. A link or a flag decides a result as surely as a file that is read.
+func others(t *home.Tree) (files []File) {
+	// A directory goes without saying if something in it is named, or if every job has it.
+	implied := map[string]bool{"/": true, t.Folder: true, path.Dir(t.Folder): true}
+	for name, e := range t.Entries {
+		if e.Kind != home.Missing {
+			implied[path.Dir(name)] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(t.Entries)) {
+		f := File{Name: nameIn(t, name)}
+		switch e := t.Entries[name]; {
+		case e.Kind == home.File && !e.Sent:
+			f.Other = fmt.Sprintf("a file of %d bytes that was not read", e.Size)
+		case e.Kind == home.Link && !isUsualLink(t, name):
+			f.Other = "a link to " + e.Target
+		case e.Kind == home.Forbidden:
+			f.Other = "a path that may not be looked at"
+		case e.Kind == home.Directory && e.Listing() != nil:
+			names, _ := json.Marshal(e.Listing()) // in order
+			f.Name, f.Other = path.Join(f.Name, "*"), fmt.Sprintf("a list of %d names, %.16x", len(e.Listing()), sha256.Sum256(names))
+			if name == t.Folder {
+				f.Name = FolderListing
+			}
+		case e.Kind == home.Directory && !implied[name] && !home.IsScratchTop(name):
+			f.Other = "a directory"
+		default:
+			continue
+		}
+		files = append(files, f)
+	}
+	return files
+}
+
+// isUsualLink reports whether a link is one of those by which a distribution leads to /usr, to the linker or to the executable.
+func isUsualLink(t *home.Tree, name string) bool {
+	target, err := home.Follow(name, true, t.Find)
+	if err != nil || home.Within(t.Folder, name) {
+		return false
+	}
+	return slices.Contains([]string{"/bin", "/sbin", "/lib", "/lib64"}, name) && home.Within("/usr", target) ||
+		(home.Within("/usr", name) || home.Within("/lib64", name)) && (target == t.Linker || target == t.Executable)
 }

@@ -1,7 +1,7 @@
-# A job's file is taken for the lab's own if it has the same size and time
+# A job's file was taken for the lab's own if it has the same size and time
 
 Ids: break-client3-4
-State: open
+State: fixed
 Found by: an independent tester of the last fixes to the lab's commands, on 68ac7950
 
 ## How it showed
@@ -16,22 +16,24 @@ The fix of [break-client2-2](break-client2-2-own-path-counted-as-replacing.md) k
 
 ## Fix
 
-One attempt was built and run, and not kept. It put each file's contents into its checksum. The job of the test was then refused, and one that was given the lab's own file still ran. But `program add` had to read every file below the folder:
+A mount now has the checksum of the real path that the client read it from (`Mount.origin`), which the workers sign. A file that no trial asked for is the lab's own only if
+it has the size and the time, and came from that very path. The Go and Python clients both send it.
+
+An earlier attempt was built and run, and not kept. It put each file's contents into its checksum. The job of the test was then refused, and one that was given the lab's own file still ran. But `program add` had to read every file below the folder:
 with an unused sparse file of 8 GiB it took 25 s in place of 1 s, on a busy machine. And workers would get a checksum of contents that the lab has never sent, against which they could test a guess.
 
 The second run of [times-2](times-2-only-a-later-member-compares.md) does not cure it, since this job is in no doubt. To put every such file in doubt was not built. Most jobs of batch files would run twice, with no way out,
 and the last case of the script `times_beyond_doubt` would be refused.
 
-Not yet tried: `submit` could tell the job that a file comes from its own path, which changes a format.
-
 ## Test
 
-`check/bugs/break-client3-4.sh` is expected to fail.
+The last case of the script `times_beyond_doubt` fails without the fix. The tester's script now passes.
 
 ## Cost
 
-None.
+What is signed and a receipt's statement change. A true copy of the lab's file, given from another path or by a client that sends no origin, counts as replacing it.
+Such a job may run twice, and fails by name if it compares the times.
 
 ## Attempt to break it
 
-There is no fix to attack.
+Not yet made.

@@ -13,6 +13,7 @@ import struct
 import tarfile
 import tempfile
 import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path, PurePosixPath
@@ -56,6 +57,7 @@ class Pack:
         self._is_directory = isinstance(source, Path) and source.is_dir()
         # The time of a single file is not in its pack, which is then the same for every copy of the file.
         self._is_file = isinstance(source, Path) and source.is_file()
+        self._origin = zlib.crc32(os.fsencode(os.path.realpath(source))) if isinstance(source, Path) else 0
         self._least_bytes, self._uses = 0, 0
         #: Shared by all its mounts, so that they change with it.
         self.content = {}
@@ -80,6 +82,8 @@ class Pack:
         if name is None:
             name = "." if self._is_directory else self._source.name
         mount = {"name": name, "pack": self.content, "root": _text(self._root), "from": "." if self._is_directory else "file"}
+        if self._origin:
+            mount["origin"] = self._origin
         return {**mount, "changedNs": str(_stored_time(self._source))} if self._is_file else mount
 
     def upload(self, node):

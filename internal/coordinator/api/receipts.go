@@ -128,6 +128,7 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 		d.cover = receipt.Cover{
 			Batch: b.Name, Jobs: b.Jobs, Digest: b.Digest, OneJob: req.Job != "", Issued: time.Now().UTC().Format(time.RFC3339),
 			Files: map[string]receipt.Listing{}, Executables: map[string]receipt.Listing{}, Commands: map[string][]string{},
+			Others: map[string]map[string]string{},
 		}
 		if req.Job == "" {
 			resp.NextPage, err = d.addPage(r, b, req.Page)
@@ -162,13 +163,20 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 func (d *draft) list(key string, files []sandbox.File) {
 	listedBytes := d.listedBytes
 	for _, f := range files {
-		listedBytes += digestBytes + len(f.Name)
+		listedBytes += digestBytes + len(f.Name) + len(f.Other)
 	}
 	if listedBytes > partListedBytes {
 		return
 	}
 	d.listedBytes, d.cover.Files[key] = listedBytes, receipt.Listing{}
 	for _, f := range files {
+		if f.Other != "" {
+			if d.cover.Others[key] == nil {
+				d.cover.Others[key] = map[string]string{}
+			}
+			d.cover.Others[key][f.Name] = f.Other
+			continue
+		}
 		onto := d.cover.Files
 		if f.Executable {
 			onto = d.cover.Executables

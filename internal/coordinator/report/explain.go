@@ -107,6 +107,13 @@ func (e explainer) answer() (Answer, string, Line) {
 			Text:    "Every output is what the program computes, but it may have begun from the start again. If it looks for a file under another name, rename the file.",
 			Command: "twinstep sweep --help",
 		}
+	case e.BuiltOnUnread != nil:
+		batch, _, _ := strings.Cut(e.BuiltOnUnread.Reason, "/")
+		return CheckFirst, fmt.Sprintf("Check what %s built on first.", count(e.BuiltOnUnread.Jobs, "result was", "results were")), Line{
+			Text: fmt.Sprintf("%s descends from %s, which never opened what it was given from an earlier job, and may have begun from the start again.",
+				e.BuiltOnUnread.FirstJob, e.BuiltOnUnread.Reason),
+			Command: "twinstep report " + batch,
+		}
 	case b.LostOutputs > 0:
 		return Partly, fmt.Sprintf("Partly. %s lost.", count(b.LostOutputs, "output is", "outputs are")), Line{
 			Text: "Nothing is known against any result, but a lost output cannot be computed again while an input or the program is lost too. " +

@@ -207,17 +207,17 @@ func (g gatherer) believes(worker uint32, job *ledgerpb.Job) bool {
 // noteUnread counts a job that has ignored an earlier job's output. Most likely it looked
 // for a restart file under another name, and silently began from the start again.
 func (g gatherer) noteUnread(job *ledgerpb.Job) {
-	for i, m := range job.Spec.Files {
-		if m.OutputOf == "" || job.Result.Files.GetMountsRead()&(1<<i) != 0 {
-			continue
-		}
+	if job.BuiltOnUnread != "" {
+		g.BuiltOnUnread = cmp.Or(g.BuiltOnUnread, &pb.Shortfall{Reason: job.BuiltOnUnread, FirstJob: job.Name})
+		g.BuiltOnUnread.Jobs++
+	}
+	if m := ledger.Unread(job); m != nil {
 		what := "any file of " + m.OutputOf
 		if m.From != "." {
 			what = fmt.Sprintf("%s, which is %s of %s", m.Name, m.From, m.OutputOf)
 		}
 		g.Unread = cmp.Or(g.Unread, &pb.Shortfall{Reason: what, FirstJob: job.Name})
 		g.Unread.Jobs++
-		return
 	}
 }
 

@@ -50,7 +50,7 @@ func (l *listings) keep(key listingKey, files []sandbox.File) {
 	}
 	l.kept[key], l.bytes = files, l.bytes+listedFileBytes
 	for _, f := range files {
-		l.bytes += listedFileBytes + len(f.Name) + len(strings.Join(f.Command, " "))
+		l.bytes += listedFileBytes + len(f.Name) + len(f.Other) + len(strings.Join(f.Command, " "))
 	}
 }
 

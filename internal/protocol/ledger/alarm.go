@@ -121,6 +121,31 @@ func (t *tx) sources(job *ledgerpb.StagedJob) (ids []JobID) {
 	return ids
 }
 
+// Unread returns an earlier job's output that an accepted job was given and never read, or nil.
+func Unread(job *ledgerpb.Job) *pb.Mount {
+	for i, m := range job.GetSpec().GetFiles() {
+		if m.OutputOf != "" && job.Result.GetFiles().GetMountsRead()&(1<<i) == 0 {
+			return m
+		}
+	}
+	return nil
+}
+
+// unreadAncestor names an ancestor that has left an output unread. Each job hands that on, since a chain can be too long to search.
+func (t *tx) unreadAncestor(job *ledgerpb.StagedJob) string {
+	for _, m := range slices.Concat(job.Spec.GetFiles(), job.Copied) {
+		if m.OutputOf == "" {
+			continue
+		}
+		if _, source := ReadSource(t.store, m); source.GetBuiltOnUnread() != "" {
+			return source.BuiltOnUnread
+		} else if Unread(source) != nil {
+			return m.OutputOf
+		}
+	}
+	return ""
+}
+
 // unfounded reports whether a job uses an output that has an alarm, or is no longer kept. The API has already
 // checked this, but the output's state may have changed since.
 func (t *tx) unfounded(job *ledgerpb.StagedJob) bool {

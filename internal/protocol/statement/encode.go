@@ -57,6 +57,9 @@ func (l line) mount(m Mount) line {
 	if l = l.text("from", m.From).optionalText("outputOf", m.OutputOf); m.ChangedNs != 0 {
 		l = l.text("changedNs", strconv.FormatInt(m.ChangedNs, 10))
 	}
+	if m.Origin != 0 {
+		l = l.number("origin", uint64(m.Origin))
+	}
 	return l.close("}")
 }
 

@@ -30,7 +30,8 @@ type Mount struct {
 	From     string  `json:"from"`
 	OutputOf string  `json:"outputOf,omitempty"`
 
-	ChangedNs int64 `json:"changedNs,omitempty,string"`
+	ChangedNs int64  `json:"changedNs,omitempty,string"`
+	Origin    uint32 `json:"origin,omitempty"`
 }
 
 // Layout is a [pb.Layout].
@@ -56,7 +57,7 @@ func specOf(p *pb.Spec) *Spec {
 		Steps: p.GetSteps(), Partial: p.GetPartial(), StateBytes: p.GetStateBytes(), Seed: p.GetSeed(),
 	}
 	for _, m := range p.GetFiles() {
-		s.Files = append(s.Files, Mount{m.Name, contentOf(m.Pack), m.Root, m.From, m.OutputOf, m.ChangedNs})
+		s.Files = append(s.Files, Mount{m.Name, contentOf(m.Pack), m.Root, m.From, m.OutputOf, m.ChangedNs, m.Origin})
 	}
 	if l := p.GetLayout(); l != nil {
 		s.Layout = &Layout{l.StretchStates, l.FingerprintBytes}
@@ -72,7 +73,7 @@ func contentOf(c *pb.Content) Content { return Content{c.GetSha256(), c.GetSize(
 func (s *Spec) proto() *pb.Spec {
 	p := &pb.Spec{Program: s.Program, Input: s.Input.proto(), Args: s.Args, Steps: s.Steps, Partial: s.Partial, StateBytes: s.StateBytes, Seed: s.Seed}
 	for _, m := range s.Files {
-		p.Files = append(p.Files, &pb.Mount{Name: m.Name, Pack: m.Pack.proto(), Root: m.Root, From: m.From, OutputOf: m.OutputOf, ChangedNs: m.ChangedNs})
+		p.Files = append(p.Files, &pb.Mount{Name: m.Name, Pack: m.Pack.proto(), Root: m.Root, From: m.From, OutputOf: m.OutputOf, ChangedNs: m.ChangedNs, Origin: m.Origin})
 	}
 	if l := s.Layout; l != nil {
 		p.Layout = &pb.Layout{StretchStates: l.StretchStates, FingerprintBytes: l.FingerprintBytes}

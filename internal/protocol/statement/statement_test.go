@@ -54,6 +54,7 @@ func TestStatementsNeverChangeTheirBytes(t *testing.T) {
 func TestAStatementHasEveryFieldOfASpec(t *testing.T) {
 	spec := fullSpec()
 	spec.Files[0].ChangedNs = 1<<62 + 1
+	spec.Files[0].Origin = 1<<31 + 1
 	if s, err := Decode(OfResult("mon", "a", spec, &pb.Result{Outcome: pb.Outcome_OUTCOME_BOTH_WRONG}).Encode()); err != nil || !bytes.Contains(s.Encode(), []byte(`"changedNs":"4611686018427387905"`)) {
 		t.Errorf("the time of an input does not come back: %v", err)
 	}

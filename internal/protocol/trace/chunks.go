@@ -71,7 +71,7 @@ func (job Job) ForProgram() program.Job {
 	if Chunked(spec) {
 		mounts := make([]folder.Mount, len(spec.Files))
 		for i, m := range spec.Files {
-			mounts[i] = folder.Mount{Name: m.Name, From: m.From, Time: m.ChangedNs}
+			mounts[i] = folder.Mount{Name: m.Name, From: m.From, Time: m.ChangedNs, Origin: m.Origin}
 			copy(mounts[i].Root[:], m.Root)
 		}
 		given.Chunks, given.Files = job.Chunks, folder.New(job.Chunks, mounts, spec.Bundle.DiskBytes)

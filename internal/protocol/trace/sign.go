@@ -91,7 +91,7 @@ func (m message) spec(s *pb.Spec) message {
 	}
 	for _, mount := range s.GetFiles() {
 		m = m.bytes([]byte(mount.Name)).content(mount.Pack).bytes(mount.Root).bytes([]byte(mount.From)).bytes([]byte(mount.OutputOf))
-		m = m.numbers(uint64(mount.ChangedNs))
+		m = m.numbers(uint64(mount.ChangedNs), uint64(mount.Origin))
 	}
 	return m.bundle(s.GetBundle()).numbers(s.GetSeed())
 }

@@ -188,7 +188,7 @@ func digestsOf(matches []Match) map[string]bool {
 }
 
 // Unchecked returns the names of the files that came with the jobs' programs and inputs, and that are none of the reader's.
-// Any of them can decide an output, since it may be a library, or a module that an interpreter loads.
+// Any of them can decide an output, since it may be a library, or a module that an interpreter loads. So can [Cover.Others], which no file can match.
 func (r *Receipt) Unchecked(matches []Match) (names []string) {
 	sources, checked := map[string]bool{}, digestsOf(matches)
 	for _, e := range r.started() {
@@ -203,9 +203,17 @@ func (r *Receipt) Unchecked(matches []Match) (names []string) {
 		}
 	}
 	for key := range sources {
+		names = slices.AppendSeq(names, maps.Keys(r.Others[key]))
 		listing, listed := r.Files[key]
 		if names = append(names, listing.namesBesides(checked)...); !listed { // a lab could drop a file in order to hide it
 			names = append(names, "whatever the receipt does not list")
+		}
+	}
+	// To take a variable on trust must not cover a file of its name.
+	variables := r.Variables()
+	for i, name := range names {
+		if slices.ContainsFunc(variables, func(v string) bool { return strings.HasPrefix(name+"/", v+"/") }) && !path.IsAbs(name) {
+			names[i] = "./" + name
 		}
 	}
 	slices.Sort(names)

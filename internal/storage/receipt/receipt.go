@@ -63,6 +63,8 @@ type Cover struct {
 	Executables map[string]Listing `json:"executables,omitempty"`
 	// Commands has each program's variables, and then the arguments that come before a job's own.
 	Commands map[string][]string `json:"commands,omitempty"`
+	// Others says, for each program and by name, what else its jobs can find: links, listings, and files that are there but are not read.
+	Others map[string]map[string]string `json:"others,omitempty"`
 }
 
 // A Receipt is some statements that have been found to be in a cluster's log: that of one job, or those of every job of a batch.
@@ -114,6 +116,7 @@ func (r *Receipt) join(next *Receipt) error {
 	maps.Copy(r.Files, next.Files)
 	maps.Copy(r.Executables, next.Executables)
 	maps.Copy(r.Commands, next.Commands)
+	maps.Copy(r.Others, next.Others)
 	return nil
 }
 

@@ -36,6 +36,7 @@ type Input struct {
 	size  int64
 	// The time of a single file is not in its pack, which is then the same for every copy of the file.
 	changedNs int64
+	origin    uint32
 }
 
 // A part is a file, or else some bytes.
@@ -89,10 +90,19 @@ func InputWithout(local, without string) (*Input, error) {
 	if info, err := os.Stat(local); err == nil && info.IsDir() {
 		return build(".", ".", func(p *packer) error {
 			p.without, _ = os.Stat(without)
+			p.origin = originOf(local)
 			return p.addPath(".", local)
 		})
 	}
-	return build(filepath.Base(local), singleName, func(p *packer) error { return p.addPath(singleName, local) })
+	return build(filepath.Base(local), singleName, func(p *packer) error {
+		p.origin = originOf(local)
+		return p.addPath(singleName, local)
+	})
+}
+
+func originOf(local string) uint32 {
+	names := hostpath.Names(local)
+	return folder.OriginOf(names[len(names)-1])
 }
 
 func (p *Input) append(next part, size int64) {
@@ -163,7 +173,7 @@ func (p *Input) Mount(name string) *pb.Mount {
 	if name == "" {
 		name = p.name
 	}
-	return &pb.Mount{Name: name, Pack: p.Content, Root: p.root, From: p.from, ChangedNs: p.changedNs}
+	return &pb.Mount{Name: name, Pack: p.Content, Root: p.root, From: p.from, ChangedNs: p.changedNs, Origin: p.origin}
 }
 
 // MakeBlob pads a small pack until it is a blob, which is stored once and not with

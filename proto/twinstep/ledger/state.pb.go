@@ -452,7 +452,9 @@ type Job struct {
 	// As in the first Finding on it that had one.
 	Unsure string `protobuf:"bytes,230,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// As in a NewJob.
-	Copied        []*v1.Mount `protobuf:"bytes,113,rep,name=copied,proto3" json:"copied,omitempty"`
+	Copied []*v1.Mount `protobuf:"bytes,113,rep,name=copied,proto3" json:"copied,omitempty"`
+	// An ancestor that never read what it was given from an earlier job, as BATCH/JOB, if it has one.
+	BuiltOnUnread string `protobuf:"bytes,140,opt,name=built_on_unread,json=builtOnUnread,proto3" json:"built_on_unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +683,13 @@ func (x *Job) GetCopied() []*v1.Mount {
 		return x.Copied
 	}
 	return nil
+}
+
+func (x *Job) GetBuiltOnUnread() string {
+	if x != nil {
+		return x.BuiltOnUnread
+	}
+	return ""
 }
 
 // PendingRecall is the entry in an index of a recall that is open or blocked.
@@ -2152,7 +2161,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\x9f\b\n" +
+	"\x14_unstarted_statement\"\xc8\b\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2184,7 +2193,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"inputsGone\x12\x1a\n" +
 	"\bstood_in\x18\x97\x01 \x01(\bR\astoodIn\x12\x17\n" +
 	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12*\n" +
-	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copiedB\x14\n" +
+	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12'\n" +
+	"\x0fbuilt_on_unread\x18\x8c\x01 \x01(\tR\rbuiltOnUnreadB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
 	"\x10_alarm_statement\"\x80\x01\n" +
 	"\rPendingRecall\x12\x18\n" +

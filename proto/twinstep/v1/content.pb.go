@@ -229,7 +229,10 @@ type Mount struct {
 	// When the files that have no time in the pack were last changed, in nanoseconds since 1970. An output's
 	// files follow it, a second apart. If a submission leaves it out, the coordinator fills in the time of the submission
 	// or, for an output, one that puts its files just before the end of its job.
-	ChangedNs     int64 `protobuf:"varint,230,opt,name=changed_ns,json=changedNs,proto3" json:"changed_ns,omitempty"`
+	ChangedNs int64 `protobuf:"varint,230,opt,name=changed_ns,json=changedNs,proto3" json:"changed_ns,omitempty"`
+	// Where the submitter has the pack's files: the CRC-32 (IEEE) of that absolute path, with no link in it. By this a job tells one of the
+	// lab's own files, given at its own path, from another of the same size and time. Zero means that it came from no path.
+	Origin        uint32 `protobuf:"fixed32,231,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +309,13 @@ func (x *Mount) GetChangedNs() int64 {
 	return 0
 }
 
+func (x *Mount) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 // Files describes an output that is a pack of files.
 type Files struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -315,8 +325,8 @@ type Files struct {
 	Sha256 []byte `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Count  uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	Size   uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	// Bit i is set if the job read, moved or changed any file of the i-th mount of its
-	// spec. Like the files, this is taken from the last state, which is under the root.
+	// Bit i is set if the job read any file of the i-th mount of its spec, or added to its only
+	// file. Like the files, this is taken from the last state, which is under the root.
 	MountsRead    uint64 `protobuf:"varint,140,opt,name=mounts_read,json=mountsRead,proto3" json:"mounts_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -623,7 +633,7 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\apartial\x18\b \x01(\bR\apartial\x12+\n" +
 	"\x06bundle\x18\n" +
 	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\x12\x12\n" +
-	"\x04seed\x18\v \x01(\x04R\x04seed\"\xaa\x01\n" +
+	"\x04seed\x18\v \x01(\x04R\x04seed\"\xc3\x01\n" +
 	"\x05Mount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04pack\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x04pack\x12\x12\n" +
@@ -631,7 +641,8 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x1b\n" +
 	"\toutput_of\x18\x05 \x01(\tR\boutputOf\x12\x1e\n" +
 	"\n" +
-	"changed_ns\x18\xe6\x01 \x01(\x03R\tchangedNs\"\x7f\n" +
+	"changed_ns\x18\xe6\x01 \x01(\x03R\tchangedNs\x12\x17\n" +
+	"\x06origin\x18\xe7\x01 \x01(\aR\x06origin\"\x7f\n" +
 	"\x05Files\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x14\n" +

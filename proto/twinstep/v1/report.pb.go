@@ -64,7 +64,9 @@ type BatchReport struct {
 	MoreAncestors bool `protobuf:"varint,114,opt,name=more_ancestors,json=moreAncestors,proto3" json:"more_ancestors,omitempty"`
 	// Its accepted jobs that never opened something that they were given from an earlier
 	// job. The reason says what the first of them left unread.
-	Unread        *Shortfall `protobuf:"bytes,140,opt,name=unread,proto3" json:"unread,omitempty"`
+	Unread *Shortfall `protobuf:"bytes,140,opt,name=unread,proto3" json:"unread,omitempty"`
+	// Its accepted jobs that descend from such a job, at any distance. The reason is that ancestor of the first of them, as BATCH/JOB.
+	BuiltOnUnread *Shortfall `protobuf:"bytes,141,opt,name=built_on_unread,json=builtOnUnread,proto3" json:"built_on_unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *BatchReport) GetMoreAncestors() bool {
 func (x *BatchReport) GetUnread() *Shortfall {
 	if x != nil {
 		return x.Unread
+	}
+	return nil
+}
+
+func (x *BatchReport) GetBuiltOnUnread() *Shortfall {
+	if x != nil {
+		return x.BuiltOnUnread
 	}
 	return nil
 }
@@ -567,7 +576,7 @@ var File_twinstep_v1_report_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinstep/v1/report.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\x97\a\n" +
+	"\x18twinstep/v1/report.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\xd8\a\n" +
 	"\vBatchReport\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.twinstep.v1.WorkerReportR\aworkers\x12*\n" +
@@ -592,7 +601,8 @@ const file_twinstep_v1_report_proto_rawDesc = "" +
 	"\x11built_on_doubtful\x18p \x01(\rR\x0fbuiltOnDoubtful\x12)\n" +
 	"\x10doubtful_sources\x18q \x03(\tR\x0fdoubtfulSources\x12%\n" +
 	"\x0emore_ancestors\x18r \x01(\bR\rmoreAncestors\x12/\n" +
-	"\x06unread\x18\x8c\x01 \x01(\v2\x16.twinstep.v1.ShortfallR\x06unread\"\xd4\x01\n" +
+	"\x06unread\x18\x8c\x01 \x01(\v2\x16.twinstep.v1.ShortfallR\x06unread\x12?\n" +
+	"\x0fbuilt_on_unread\x18\x8d\x01 \x01(\v2\x16.twinstep.v1.ShortfallR\rbuiltOnUnread\"\xd4\x01\n" +
 	"\fWorkerReport\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -646,13 +656,14 @@ var file_twinstep_v1_report_proto_depIdxs = []int32{
 	6, // 2: twinstep.v1.BatchReport.alarms:type_name -> twinstep.v1.Alarm
 	2, // 3: twinstep.v1.BatchReport.shortfalls:type_name -> twinstep.v1.Shortfall
 	2, // 4: twinstep.v1.BatchReport.unread:type_name -> twinstep.v1.Shortfall
-	4, // 5: twinstep.v1.Account.confirmed:type_name -> twinstep.v1.Work
-	4, // 6: twinstep.v1.Account.reversed:type_name -> twinstep.v1.Work
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 5: twinstep.v1.BatchReport.built_on_unread:type_name -> twinstep.v1.Shortfall
+	4, // 6: twinstep.v1.Account.confirmed:type_name -> twinstep.v1.Work
+	4, // 7: twinstep.v1.Account.reversed:type_name -> twinstep.v1.Work
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_report_proto_init() }

@@ -75,7 +75,8 @@ func reportJSON(r *pb.BatchReport, s report.Summary) any {
 		},
 		"on_trusted_replay": r.OnTrustedReplay, "on_three_owners": r.OnThreeOwners, "on_two_owners": r.OnTwoOwners,
 		"lost_outputs": b.LostOutputs, "ancestors": r.Ancestors, "built_on_doubtful": r.BuiltOnDoubtful, "with_unread_inputs": r.Unread.GetJobs(),
-		"doubtful": r.Doubtful, "blind_pairing": !b.Options.GetBothAtOnce(),
+		"built_on_unread": r.BuiltOnUnread.GetJobs(),
+		"doubtful":        r.Doubtful, "blind_pairing": !b.Options.GetBothAtOnce(),
 		"odds": map[string]any{"draws": b.Odds.GetDraws(), "second_draws": b.Odds.GetSecondDraws(), "least_weight": b.Odds.GetLeastWeight()},
 	}
 }

@@ -3,6 +3,7 @@ package folder
 import (
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 )
@@ -101,6 +102,28 @@ func (e *entry) statusIn(mount uint64) Status {
 	return e.status
 }
 
+// leftIn is all of a file that is still an input's.
+func (e *entry) leftIn(mount uint64) leftover {
+	switch {
+	case e.kind != file:
+		return leftover{}
+	case mount != 0:
+		return leftover{mount, 0, e.contents.Size()}
+	}
+	return e.left
+}
+
+// isOneFile reports whether a mount gives the job a single file.
+func (f *Folder) isOneFile(mount uint64) bool {
+	return slices.ContainsFunc(f.mounts, func(m mounted) bool {
+		if m.bit != mount || m.From == "." {
+			return false
+		}
+		e, _ := m.find(m.From)
+		return e != nil && e.kind == file
+	})
+}
+
 // SetStatus is like [Folder.SetID]. A change to the contents clears the time.
 func (f *Folder) SetStatus(name string, s Status) error {
 	return f.relabel(name, uint64(s.Mode)<<32^uint64(s.Time), func(e *entry) { e.status = s })
@@ -111,11 +134,8 @@ func (f *Folder) relabel(name string, label uint64, change func(*entry)) error {
 	if err != nil || name == "." {
 		return err
 	}
-	if e.kind == file {
-		f.read |= mount
-	}
 	f.note(name, label, nil)
-	e = &entry{name, e.kind, f.take(e, mount), e.time, e.id, e.statusIn(mount)}
+	e = &entry{name, e.kind, f.take(e, mount), e.time, e.id, e.statusIn(mount), e.leftIn(mount)}
 	change(e)
 	return f.put(name, e)
 }
@@ -169,23 +189,19 @@ func (f *Folder) Rename(from, to string) error {
 	if err := f.Remove(from); err != nil {
 		return err
 	}
-	f.read |= mount
-	return f.put(to, &entry{to, file, f.take(e, mount), e.time, e.id, e.statusIn(mount)})
+	return f.put(to, &entry{to, file, f.take(e, mount), e.time, e.id, e.statusIn(mount), e.leftIn(mount)})
 }
 
 // edit applies a change to a file. newSize gives the size that it will then have.
-func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(*chunk.Array) error) error {
+func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(*entry) error) error {
 	e, mount, err := f.lookUpFile(name)
 	if err != nil {
 		return err
 	}
-	if newSize(e.contents.Size()) > 0 {
-		f.read |= mount
-	}
 	if mount == 0 {
 		err = f.own.set(name, e)
 	} else {
-		e = &entry{name: name, kind: file, contents: f.take(e, mount), id: e.id, status: e.statusIn(mount)}
+		e = &entry{name: name, kind: file, contents: f.take(e, mount), id: e.id, status: e.statusIn(mount), left: e.leftIn(mount)}
 		err = f.put(name, e)
 	}
 	if err != nil {
@@ -196,7 +212,7 @@ func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(
 	}
 	f.touch(e)
 	before := e.contents.HeldBytes()
-	if err := change(e.contents); err != nil {
+	if err := change(e); err != nil {
 		return err
 	}
 	if f.heldBytes += e.contents.HeldBytes() - before; f.heldBytes > maxHeldBytes {
@@ -211,9 +227,15 @@ func (f *Folder) WriteAt(name string, p []byte, offset uint64) error {
 	for len(p) > 0 {
 		part := p[:min(len(p), maxHeldBytes/4)]
 		end := min(offset, chunk.MaxArrayBytes) + uint64(len(part))
-		err := f.edit(name, func(old uint64) uint64 { return max(old, end) }, func(a *chunk.Array) error {
+		err := f.edit(name, func(old uint64) uint64 { return max(old, end) }, func(e *entry) error {
 			f.note(name, offset, part)
-			_, err := a.WriteAt(part, int64(offset))
+			switch left := &e.left; {
+			case left.From == 0 && offset >= left.To && left.To > 0 && f.read&left.Mount == 0 && f.isOneFile(left.Mount):
+				f.read |= left.Mount // the lab has picked this very file, such as a log, and the job carries it on
+			case offset <= left.From:
+				left.From = min(max(left.From, end), left.To)
+			}
+			_, err := e.contents.WriteAt(part, int64(offset))
 			return err
 		})
 		if err != nil {
@@ -226,8 +248,9 @@ func (f *Folder) WriteAt(name string, p []byte, offset uint64) error {
 
 // Truncate cuts a file to a size, or pads it to that size with zeros.
 func (f *Folder) Truncate(name string, size uint64) error {
-	return f.edit(name, func(uint64) uint64 { return size }, func(a *chunk.Array) error {
+	return f.edit(name, func(uint64) uint64 { return size }, func(e *entry) error {
 		f.note(name, size, nil)
-		return a.Truncate(size)
+		e.left.From, e.left.To = min(e.left.From, size), min(e.left.To, size)
+		return e.contents.Truncate(size)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"path"
@@ -62,7 +63,12 @@ type Mount struct {
 	Root chunk.Digest // of the stored files
 	From string       // what they call it; "." is all of them
 	Time int64        // of those that were stored with none; ranks count from it
+	// Origin is [OriginOf] the path that the submitter read them from, or zero.
+	Origin uint32
 }
+
+// OriginOf returns the checksum of an absolute path with no link in it.
+func OriginOf(path string) uint32 { return crc32.ChecksumIEEE([]byte(path)) }
 
 // A Folder is the files of one instance. It is not safe for concurrent use.
 type Folder struct {
@@ -92,7 +98,7 @@ func (m mounted) dated(e *entry) *entry {
 	if e == nil || m.Time == 0 || e.time != 0 && !IsRank(e.time) {
 		return e
 	}
-	return &entry{e.name, e.kind, e.contents, m.Time + e.time, e.id, e.status}
+	return &entry{e.name, e.kind, e.contents, m.Time + e.time, e.id, e.status, e.left}
 }
 
 // New returns a folder that holds only the mounts. Where they overlap, the last one
@@ -176,6 +182,9 @@ type Info struct {
 	Contents chunk.Ref
 	// IsOutput says that it was given as part of an earlier job's output.
 	IsOutput bool
+	// Origin is that of its input, and Below its name within that. It is "." for an input that is one file.
+	Origin uint32
+	Below  string
 }
 
 // Stat describes what has this name.
@@ -187,15 +196,17 @@ func (f *Folder) Stat(name string) (Info, error) {
 	info := Info{Size: e.contents.Size(), Dir: e.kind == directory, Time: e.time, Given: mount != 0 || name == ".", ID: e.id, Status: e.statusIn(mount), Mount: mount}
 	if mount != 0 {
 		info.Contents, _ = e.contents.Save(false) // an input has no changes, so this cannot fail
-		info.IsOutput = f.isOutput(name, mount)
+		m := f.mounts[slices.IndexFunc(f.mounts, func(m mounted) bool { return m.bit == mount })]
+		name = strings.TrimPrefix(name, AsGiven)
+		info.IsOutput, info.Origin = m.isOutput(name), m.Origin
+		info.Below, _ = rebase(name, m.Name, ".")
 	}
 	return info, nil
 }
 
 // isOutput reports whether a mount has stored an input with a rank for its time.
-func (f *Folder) isOutput(name string, mount uint64) bool {
-	m := f.mounts[slices.IndexFunc(f.mounts, func(m mounted) bool { return m.bit == mount })]
-	theirs, inside := rebase(strings.TrimPrefix(name, AsGiven), m.Name, m.From)
+func (m mounted) isOutput(name string) bool {
+	theirs, inside := rebase(name, m.Name, m.From)
 	if !inside || theirs == "." {
 		return false
 	}
@@ -288,6 +299,9 @@ func (f *Folder) ReadAt(name string, p []byte, offset uint64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	if left := e.left; mount == 0 && max(offset, left.From) < min(offset+uint64(len(p)), left.To) {
+		mount = left.Mount
+	}
 	if f.read |= mount; offset >= e.contents.Size() {
 		return 0, nil
 	}
@@ -298,8 +312,8 @@ func (f *Folder) ReadAt(name string, p []byte, offset uint64) (int, error) {
 	return n, err
 }
 
-// MountsRead has bit i set if the job has read, moved or changed a file of mount i. To
-// look a file up, or to replace it, does not count.
+// MountsRead has bit i set if the job has read a file of mount i, under any name, or has added to
+// the end of its only file. To look a file up, to move it or to write over it does not count.
 func (f *Folder) MountsRead() uint64 { return f.read }
 
 // UsedBytes is the size of the files that the job has written.

@@ -51,7 +51,7 @@ func TestLaterMountsHideEarlierOnesAndOnlyChangesAreOutput(t *testing.T) {
 	store := chunk.Map{}
 	common := inputs(store, map[string]string{"data": "common", "grid/x": "x", "grid/y": "y", "old": "old", "log": "one"}, "empty")
 	night := inputs(store, map[string]string{"end/restart": "restart", "series": "series"})
-	f := New(store, []Mount{{".", common, ".", 0}, {"data", night, "series", 0}, {"in/last", night, "end", 0}}, 1<<20)
+	f := New(store, []Mount{{".", common, ".", 0, 0}, {"data", night, "series", 0, 0}, {"in/last", night, "end", 0, 0}}, 1<<20)
 	for name, want := range map[string]string{
 		"data": "series", "grid/x": "x", "in/last/restart": "restart", "series": string(ErrNotExist), "in": string(ErrIsDir), "../data": string(ErrBadName),
 	} {
@@ -184,11 +184,40 @@ func TestTheStateSaysWhichInputsTheJobHasUsed(t *testing.T) {
 	f := New(store, mounts, 1<<20)
 	must(f.Stat("looked-up"))
 	must(0, errors.Join(f.Rename("moved", "new"), f.WriteAt("added-to", []byte("!"), 9), f.Create("replaced"), f.Truncate("emptied", 0), f.Remove("removed")))
-	for _, name := range []string{"read", "replaced", "emptied"} {
+	for _, name := range []string{"read", "new", "replaced", "emptied"} {
 		read(f, name)
 	}
 	restored := New(store, mounts, 1<<20)
 	if must(0, restored.Restore(must(f.Save(true)))); restored.MountsRead() != 0b111 {
 		t.Errorf("got %b", restored.MountsRead())
+	}
+}
+
+func TestAnInputCountsAsUsedOnlyIfWhatItHeldIsRead(t *testing.T) {
+	store := chunk.Map{}
+	mounts := []Mount{{Name: ".", Root: inputs(store, map[string]string{"restart": "yesterday"}), From: "."}}
+	write := func(text string, offset uint64) func(*Folder) error {
+		return func(f *Folder) error { return f.WriteAt("restart", []byte(text), offset) }
+	}
+	for name, c := range map[string]struct {
+		change     func(*Folder) error
+		thenRead   string
+		holdsOlder bool
+	}{
+		"written over":     {write("a long new day", 0), "restart", false},
+		"written and cut":  {func(f *Folder) error { return errors.Join(write("new", 0)(f), f.Truncate("restart", 3)) }, "restart", false},
+		"given a new head": {write("Y", 0), "restart", true},
+		"added to":         {write("!", 9), "restart", true},
+		"touched":          {func(f *Folder) error { return f.SetTime("restart", 5) }, "restart", true},
+		"moved":            {func(f *Folder) error { return f.Rename("restart", "old") }, "old", true},
+	} {
+		f, restored := New(store, mounts, 1<<20), New(store, mounts, 1<<20)
+		if must(0, c.change(f)); f.MountsRead() != 0 {
+			t.Errorf("a file that was only %s counts as read", name)
+		}
+		must(0, restored.Restore(must(f.Save(true))))
+		if read(restored, c.thenRead); (restored.MountsRead() == 1) != c.holdsOlder {
+			t.Errorf("a file that was %s and then read gives %b", name, restored.MountsRead())
+		}
 	}
 }

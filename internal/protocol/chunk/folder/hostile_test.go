@@ -54,7 +54,7 @@ func TestSmallInputsCannotFillMemoryWithNames(t *testing.T) {
 	store := chunk.Map{}
 	var mounts []Mount
 	for variant := range 4 {
-		mounts = append(mounts, Mount{".", repeated(store, variant), ".", 0})
+		mounts = append(mounts, Mount{".", repeated(store, variant), ".", 0, 0})
 	}
 	f := New(store, mounts, 0)
 	if _, err := f.List("."); !errors.Is(err, chunk.ErrMalformed) {
@@ -62,7 +62,7 @@ func TestSmallInputsCannotFillMemoryWithNames(t *testing.T) {
 	}
 	expectHeapBelow(t, f, 128<<20)
 
-	same := New(store, []Mount{{"x", mounts[0].Root, ".", 0}, {"y", mounts[0].Root, ".", 0}}, 0)
+	same := New(store, []Mount{{"x", mounts[0].Root, ".", 0, 0}, {"y", mounts[0].Root, ".", 0, 0}}, 0)
 	if names, err := same.List("."); len(names) != 2 {
 		t.Errorf("an input that is mounted twice lists %q: %v", names, err)
 	}

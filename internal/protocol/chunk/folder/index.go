@@ -65,10 +65,15 @@ type entry struct {
 	time     int64  // of its last change, by [Folder.Clock]
 	id       uint64 // see [Folder.SetID]
 	status   Status
+	left     leftover
 }
 
-// hasTime, hasID and hasStatus are set in the kind of a stored entry in which that is not zero.
-const hasTime, hasID, hasStatus, wordBytes = 0x80, 0x40, 0x20, 8
+// A leftover is the part of one of the job's own files that may still hold what an input gave it, from one offset up to another.
+// To read that is to read the input. To write over it, or to move it, is not: a model that begins again does so to last night's files.
+type leftover struct{ Mount, From, To uint64 }
+
+// hasTime, hasID, hasStatus and hasLeftover are set in the kind of a stored entry in which that is not zero.
+const hasTime, hasID, hasStatus, hasLeftover, wordBytes = 0x80, 0x40, 0x20, 0x10, 8
 
 func openIndex(store chunk.Store, root chunk.Digest) *index {
 	return &index{store: store, root: &bucket{digest: root}, loadedBytes: new(int)}
@@ -104,7 +109,7 @@ func (x *index) load(b *bucket, depth int) error {
 	return nil
 }
 
-// An entry is its kind, the length of its name, the name, a [chunk.Ref], and perhaps a time, an id and a status.
+// An entry is its kind, the length of its name, the name, a [chunk.Ref], and perhaps a time, an id, a status and a leftover.
 func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 	const headBytes = 3
 	for len(data) > 0 {
@@ -115,7 +120,7 @@ func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 		if len(data) < end+chunk.RefBytes {
 			return nil, chunk.ErrMalformed
 		}
-		e := &entry{name: string(data[headBytes:end]), kind: kind(data[0] &^ (hasTime | hasID | hasStatus))}
+		e := &entry{name: string(data[headBytes:end]), kind: kind(data[0] &^ (hasTime | hasID | hasStatus | hasLeftover))}
 		ref, err := chunk.ParseRef(data[end:][:chunk.RefBytes])
 		if err != nil || e.kind > removed || !usableName(e.name) || len(entries) > 0 && entries[len(entries)-1].name >= e.name {
 			return nil, chunk.ErrMalformed
@@ -135,6 +140,12 @@ func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 		}
 		if data[0]&hasStatus != 0 {
 			n, err := binary.Decode(data[end:], binary.LittleEndian, &e.status)
+			if end += n; err != nil {
+				return nil, chunk.ErrMalformed
+			}
+		}
+		if data[0]&hasLeftover != 0 {
+			n, err := binary.Decode(data[end:], binary.LittleEndian, &e.left)
 			if end += n; err != nil {
 				return nil, chunk.ErrMalformed
 			}
@@ -263,6 +274,10 @@ func (x *index) save(b *bucket, keep bool) error {
 		if e.status != (Status{}) {
 			data[kindAt] |= hasStatus
 			data, _ = binary.Append(data, binary.LittleEndian, e.status)
+		}
+		if e.left != (leftover{}) {
+			data[kindAt] |= hasLeftover
+			data, _ = binary.Append(data, binary.LittleEndian, e.left)
 		}
 	}
 	b.digest, b.stale = chunk.Sum(data), false

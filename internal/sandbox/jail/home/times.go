@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
@@ -39,7 +40,7 @@ func (t *Tree) TimeOf(name string, given folder.Info) (int64, Role) {
 	}
 	real, e, err := t.labsAt(name)
 	if _, unasked := err.(Unasked); unasked {
-		if _, isLabs := slices.BinarySearch(t.Stamps, stamp(name, given.Size, changed)); isLabs {
+		if _, isLabs := slices.BinarySearch(t.Stamps, stamp(name, given.Size, changed)); isLabs && isFrom(name, given) {
 			return changed, Labs
 		}
 		return changed, Replacing
@@ -76,6 +77,11 @@ func (r *Recorder) NoteGiven(name string, given os.FileInfo) {
 // A job of a batch file may be given one of the lab's files at its own path, though the trial never asked for it. That replaces nothing.
 func stamp(name string, size uint64, changed int64) uint32 {
 	return checksum(fmt.Sprint(name, "/", size, "/", changed))
+}
+
+// isFrom reports whether a given file was read from this very path. Another may have the same size and time, as in an archive.
+func isFrom(name string, given folder.Info) bool {
+	return given.Origin == folder.OriginOf(strings.TrimSuffix(name, "/"+given.Below))
 }
 
 // ScriptLine returns the #! line of the lab's file at a path, with its end, or nil.
