@@ -36,3 +36,6 @@ None.
 There is no fix to break. An independent tester read the argument on 18ce5f0. **It holds against colluders**, who need only keep silent, so no fix is full.
 "Gains nothing" goes too far. Honest machines that drifted alike would run the job again if asked, and get a `drift` verdict at the step, which is what the rest of [known-20](known-20-drifters-suspended.md) lacks. So would machines that share a defect get theirs.
 That is left to try, and so is the verdict without a step for an executable. Neither would change an alarm.
+
+An independent tester, on 707707ae, read the argument again. **It holds for the step**, since colluders need only keep silent. "Suspended already" is not so if the job is [unsure](break-steps-4-executable-suspends-owners.md), but a verdict would be unsound there.
+To have honest machines run the job again is still untried. It would narrow the bug, and not end it.

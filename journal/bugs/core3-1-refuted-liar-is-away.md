@@ -29,4 +29,5 @@ no machine can finish the job, or the program's builds differ. To recall all at 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the change and reran the script, which passes. On three nodes that were killed in turn, a silent liar with 600 older results was switched off, beside a second liar and a machine that flipped bits.
+All 59 wrong outputs got alarms, none of the 541 right ones did, and `wait` ended. 36,000 seeds of random entries stopped no node. It did not wait out the hour.

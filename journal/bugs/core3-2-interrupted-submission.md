@@ -29,4 +29,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the change and reran the script, which passes. It raced two submissions of 60,000 jobs with one name and other options, three times, on three nodes.
+Each batch had the options of one call, no call hung, and the call that asked for more protection than the batch had was refused.

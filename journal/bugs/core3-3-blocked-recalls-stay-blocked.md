@@ -28,4 +28,4 @@ Each of those events reads the list of pending recalls.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the change and reran the script, which passes. It tried no new case.

@@ -33,4 +33,5 @@ Machines that were cloned with one key are all quarantined for the fault of one.
 
 An independent tester, on c96d8c91, had a convicted key work on for an owner that it had before (core3-9).
 
-The second fix: Not yet made.
+The second fix: An independent tester, on 707707ae, reran the three scripts, which pass, and read that an enrolment is signed with its key. One key had three names under two owners. A quarantine reached all three, and lasted through a restart of three nodes.
+Each name could be reinstated. By reading, that does not give up the backlog of an earlier name, which costs runs and nothing else.

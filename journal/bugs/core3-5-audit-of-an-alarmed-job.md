@@ -28,4 +28,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the change and reran the script, which passes. By reading, the recall of a lost output ends with an inherited alarm, so it has no such twin.

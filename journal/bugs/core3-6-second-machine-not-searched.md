@@ -28,4 +28,4 @@ More recalls after a suspension. A worker has a new field.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the change, and ran the script four times. Two runs passed. Two could not tell, since the colluders' last job was not accepted; in the one that was read, they had been caught before it was. It tried no new case.

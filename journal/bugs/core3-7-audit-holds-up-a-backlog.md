@@ -28,4 +28,4 @@ While a backlog is due, the leader reads past the audits each time that it count
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the change and reran the script, which passes. Another kind of recall held up backlogs in the same way: [break-ledger4-3](break-ledger4-3-held-drops-stop-backlogs.md).

@@ -28,4 +28,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the change and reran the script, which passes. It tried no new case.

@@ -58,4 +58,6 @@ Another read it on 18ce5f0. **It holds**: two such runs cannot be told from two 
 Two narrower things are left to try. A program that declares sums which depend on order could get that replay by default. Or each machine's first whole job of a program could get one, so that a steady drifter is seen before its word counts.
 The first would close the declared case, at the speed of the trusted workers. The second only shortens the odds.
 
-The second fix: Not yet made.
+The second fix: An independent tester, on 707707ae, had honest workers run ocean jobs of every length from 1 to 700 steps, and none was refuted. It found two faults in the rule on admission tests:
+[a test that was killed counted as a drift](break-ledger4-1-killed-test-counts-as-drift.md), and [a trusted machine that had failed one still confirmed others](break-ledger4-2-trusted-machine-failed-a-test.md).
+**The argument holds** for machines of which nothing has been seen: only a replay of every job is sure to take the step. It did not play the night with those replays again, so that cost rests on the figures above.

@@ -54,4 +54,4 @@ No fix was tried. One would have the holders run the job again, so that the step
 
 The second fix: An independent tester, on 010b547, read the change, and reran the reproduction, which passes. It found that `report` now believed both owners of a refuted root: [break-ledger2-2](break-ledger2-2-report-believes-spared-owners.md).
 
-The fourth fix: Not yet made.
+The fourth fix: An independent tester, on 707707ae, only read it, and found nothing. A colluder that feigns an accident is still convicted, doubted and searched.

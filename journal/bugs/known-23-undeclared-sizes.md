@@ -53,3 +53,6 @@ Another read the attempt on the odds, on 18ce5f0, and did not play its nights ag
 - One weighting by confirmed work was beaten, by colluders who confirmed each other. Weights by work that the referee has checked itself were not tried, though rented machines could earn those too.
 
 Also left to try: refuse an owner with no `--slots` unless the operator has said once that all owners are equal. That would turn away nobody who says so. Promise 2 does not depend on any of these.
+
+An independent tester, on 707707ae, read the argument against requiring `--slots`. No rule can know a size that it was not told, so **that part holds**.
+The case against requiring it is one of convenience, and not a proof: it would stop an operator from leaving sizes out by oversight.

@@ -44,4 +44,5 @@ One more field in an attempt's record. [Some tests changed](../runs/changed-test
 
 An independent tester, on 18ce5f0, found that the argument against the second attempt held only for the moment of the alarm.
 
-This fix: Not yet made.
+This fix: An independent tester, on 707707ae, had four outputs refuted on three nodes while the only trusted worker was offline. `status` said what they waited for, and `results --out` and `receipt` exited 3.
+Each node was then killed in turn, and the alarms came when the worker returned. In a run with nine kills of nodes, all 59 wrong outputs of 600 got alarms, and no right one did. It did not wait out the hour on real processes.

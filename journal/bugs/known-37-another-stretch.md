@@ -31,3 +31,5 @@ One more field in the record of an attempt whose delivery is sampled.
 An independent tester, on 5b4fefd, only read the change and ran its test, and found nothing.
 
 Another checked [the argument about the pay](protocol-6-left-open.md#attempt-to-break-it) on 18ce5f0. It holds, though replays of unusually long runs could still cap the gain.
+
+An independent tester, on 707707ae, read that argument again. **It holds.** The false length hangs on one step that nobody takes, and only a replay is sure to take it. It bears on pay, and is part of the gamble that the draw bounds.

@@ -37,4 +37,4 @@ On small disks, such a batch has fewer first runs ready when the missing party r
 
 An independent tester only read it, on e194e56, and found nothing.
 
-The second fix: Not yet made.
+The second fix: An independent tester, on 707707ae, only read it and ran its tests, and found nothing. A job that has lost its first run is not held by the new limit.

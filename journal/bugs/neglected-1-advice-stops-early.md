@@ -28,4 +28,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, only read it. It changes what `status` says, and no decision.

@@ -31,4 +31,5 @@ An idle cluster logs one entry an hour. A batch has a new field.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the change and reran the script: all four wrong outputs got alarms. It did not wait a day for a drop to end.
+By reading, an idle cluster whose leader changes more often than hourly logs no time, which only keeps inputs for longer.

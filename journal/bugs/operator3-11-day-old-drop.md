@@ -38,8 +38,12 @@ The search also meets such a job only through a machine that is convicted, expos
 
 ## Cost
 
-A chain that rests on two suspended owners exits 3 until one is reinstated. 4,096 such recalls keep every backlog from moving until then. A job has a new field.
+A chain that rests on two suspended owners exits 3 until one is reinstated. 4,096 such recalls keep the backlogs of suspended owners and of volunteers from moving until then. A job has a new field.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the change, and found two faults in tests of the ledger. A day of the cluster's clock could not be had on real processes, and the script indeed no longer reaches the case.
+Both are in [break-ledger4-3](break-ledger4-3-held-drops-stop-backlogs.md).
+
+**The argument holds only in part.** One convict does look like one flipped bit, so a rule must treat both alike. But that does not show that no fix is possible. The first two choices are each a full fix, and neither was built:
+the first costs availability, and the second disk. What it shows is that those costs would fall on every chain. Nor does it speak of a result whose vouchers are *both* convicted, with no owner suspended, which is not held either.

@@ -31,4 +31,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the argument, and agrees that being offline must not lower a weight. The script still shows the slow batch, and the batch ends.

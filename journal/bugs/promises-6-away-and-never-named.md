@@ -50,3 +50,6 @@ Another read the argument on 18ce5f0. **It holds for the step of a cheat that ne
 - The argument does not cover a machine that returns with its trace after 15 minutes. It could be told to keep a refuted trace, and be questioned against a trusted replay whenever it is back.
 
 Neither bears on any output. In four of seven runs of `steering`, six roots in all were refuted with no verdict. In each of the four that were read, the liar's disk had been wiped or rolled back before it had answered.
+
+An independent tester, on 707707ae, read it again. **It holds for a cheat that never answers**: an outline hides the step, and the cheat can make its hashes up.
+It still does not cover an honest machine that returns after 15 minutes, for which a fix is possible and was not tried. No output depends on that.

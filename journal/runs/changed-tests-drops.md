@@ -6,4 +6,5 @@
 
 ## Verdict
 
-Not yet given.
+An independent tester compared each with 00d50ebd, on 707707ae. **They are as strict.** No assertion changed, and the old ones relied on the bug, that a wall clock alone ends the day.
+The random entries now move the cluster's clock too, so their seeds play other stories than before. Without that they would prune nothing.

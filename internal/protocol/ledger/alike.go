@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/platform"
@@ -16,7 +17,7 @@ import (
 // confirm the machines that drift as it does, so it replays only executables, which cannot drift. The coordinators'
 // own pool stays trusted, since its run is the referee's own.
 func TrustedWith(w *ledgerpb.Worker, spec *pb.Spec) bool {
-	return w.Trusted && (!w.SharesDrift || w.Owner == Referee || trace.Chunked(spec))
+	return w.Trusted && (!seenToDrift(w, spec) || w.Owner == Referee || trace.Chunked(spec))
 }
 
 // mayErrAlike reports whether all of some attempts ran a build that does not decide, or are by workers that have
@@ -28,15 +29,24 @@ func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bo
 	exposed := func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).BarredSomewhere() }
 	return slices.ContainsFunc(attempts, exposed) && !slices.ContainsFunc(attempts, trusted) ||
 		all(func(a *ledgerpb.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
-		all(func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).seenToDrift(job.Spec) }) ||
+		all(func(a *ledgerpb.Attempt) bool { return seenToDrift(l.Worker(a.Worker).Worker, job.Spec) }) ||
 		all(func(a *ledgerpb.Attempt) bool { return l.mayHaveColluded(l.Owner(a.Owner)) })
 }
 
-// seenToDrift reports whether a worker has had a drift verdict, or has failed an admission test of this step function.
+// seenToDrift reports whether a worker has had a drift verdict, or has given another root in an admission test of this step function.
 // A machine that drifts only on some inputs passes a later test. A failure counts for that program alone, since a hostile
 // one could make every worker fail.
-func (w *Worker) seenToDrift(spec *pb.Spec) bool {
-	return w.SharesDrift || !trace.Chunked(spec) && w.Admission(spec.Program).GetHasFailed()
+func seenToDrift(w *ledgerpb.Worker, spec *pb.Spec) bool {
+	failed := func(a *pb.Admission) bool { return a.HasFailed && bytes.Equal(a.Program, spec.Program) }
+	return w.SharesDrift || !trace.Chunked(spec) && slices.ContainsFunc(w.Admissions, failed)
+}
+
+// tested records an admission test. A failure may take the trust from the worker's replays in jobs that are still undecided.
+func (t *tx) tested(c *ledgerpb.Tested) {
+	t.edit.Tested(c)
+	if w := t.Worker(c.Worker); w != nil && w.Trusted && !c.Passed && !c.Unfinished {
+		t.review(w.Id)
+	}
 }
 
 // noteSharedDrift follows a drift verdict. Its worker may drift like any other that has drifted. So the results that

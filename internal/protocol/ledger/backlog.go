@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -86,20 +87,24 @@ func (t *tx) takeBacklog(worker uint32) (b *ledgerpb.Backlog) {
 }
 
 func (t *tx) recallMore() {
-	if t.MayRecallMore(t.store) {
-		t.recallAll(t.dueBacklog())
+	if b := t.dueBacklog(t.store); b != nil {
+		t.recallAll(b)
 	}
 }
 
 // MayRecallMore reports whether there is a backlog, and room for its next part.
-func (l *Ledger) MayRecallMore(r Reader) bool {
-	return l.dueBacklog() != nil && !manyRecalls(r, func(*ledgerpb.PendingRecall) bool { return true })
-}
+func (l *Ledger) MayRecallMore(r Reader) bool { return l.dueBacklog(r) != nil }
 
-func (l *Ledger) dueBacklog() *ledgerpb.Backlog {
+func (l *Ledger) dueBacklog(r Reader) *ledgerpb.Backlog {
 	hasWork := func(b *Batch) bool { return Starting(b.Batch) || b.OpenRecalls > 0 } // one that is paused has none
+	full := sync.OnceValue(func() bool { return manyRecalls(r, func(*ledgerpb.PendingRecall) bool { return true }) })
+	fullOfRuns := sync.OnceValue(func() bool { return manyRecalls(r, func(p *ledgerpb.PendingRecall) bool { return !p.InputsGone }) })
 	for _, b := range l.counters.Backlogs {
-		if l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !slices.ContainsFunc(l.Batches(), hasWork) {
+		due := l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !slices.ContainsFunc(l.Batches(), hasWork)
+		// Recalls whose inputs are gone never end by themselves. So they hold up only the backlogs that could add more of them.
+		w := l.Worker(b.Worker)
+		mayAdd := l.Owner(w.Owner).GetSuspended() || w.BarredSomewhere() || l.Invited(w.Party())
+		if due && (!full() || !mayAdd && !fullOfRuns()) {
 			return b
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -99,11 +100,13 @@ func (l *Ledger) restsOnColluders(job *ledgerpb.Job) bool {
 	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool { return !l.mayHaveColluded(l.Owner(name)) })
 }
 
-// restsOnSuspended is the narrower case in which each of those owners is suspended for it, or is a volunteer. The operator can end that at any time.
+// restsOnSuspended is the narrower case in which each of those owners is suspended for it, in all labs or in the job's own,
+// or is a volunteer. The operator can end that at any time.
 func (l *Ledger) restsOnSuspended(job *ledgerpb.Job) bool {
 	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool {
 		owner := l.Owner(name)
-		return !(owner.GetSuspended() && owner.WrongResults > 0) && !l.Invited(owner.GetParty())
+		suspended := owner.GetSuspended() || len(owner.GetSuspendedIn()) > 0 && slices.Contains(owner.SuspendedIn, string(labs.Of(l.batchOf(job).GetName())))
+		return !(suspended && owner.WrongResults > 0) && !l.Invited(owner.GetParty())
 	})
 }
 

@@ -57,6 +57,34 @@ func TestATrustedWorkerThatHasDriftedConfirmsNoOtherDrifters(t *testing.T) {
 	}
 }
 
+// failOnce has a worker give another root in one admission test, and pass the next.
+func (y *yard) failOnce(w *ledger.Worker) {
+	for _, passed := range []bool{false, true} {
+		y.do(&ledgerpb.Tested{Worker: w.Id, Program: []byte("toy"), Passed: passed, AfterMs: w.Admission([]byte("toy")).GetTestedMs()})
+	}
+}
+
+func TestATrustedWorkerThatHasFailedATestConfirmsNoOtherDrifters(t *testing.T) {
+	for _, when := range []string{"before its replay", "during it", "after it"} {
+		s := newSlope(t)
+		s.failOnce(s.ada)
+		s.failOnce(s.bob)
+		job := s.finish(s.open(nil, Spec(Lasting, 99, 400)), s.ada, s.bob)
+		if when == "before its replay" {
+			s.failOnce(s.lab)
+			s.Do(s.Grant(ledger.IDOf(job), s.lab.Id))
+		} else {
+			if replay := s.give(job, s.lab); when == "after it" {
+				s.Do(s.Run(replay))
+			}
+			s.failOnce(s.lab)
+		}
+		if s.finish(job).Result != nil || !s.Needs(job).Replay {
+			t.Error(when, Describe(job))
+		}
+	}
+}
+
 func TestAReplayThatIsUnderWayStopsCountingWhenItsWorkerIsSeenToDrift(t *testing.T) {
 	for _, committed := range []bool{false, true} {
 		s := newSlope(t)

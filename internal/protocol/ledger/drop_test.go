@@ -175,6 +175,69 @@ func TestWhatWasBuiltOnADroppedResultOfSuspendedOwnersIsHeldUntilOneIsReinstated
 	}
 }
 
+func TestADroppedResultIsHeldIfItsOwnersAreSuspendedInItsOwnLab(t *testing.T) {
+	for lab, want := range map[string]uint32{"ice:": 1, "sea:": 0} {
+		m := newMill(t, 1)
+		m.finish(m.begin(m.join("east", "e", truthful)), m.join("west", "w", truthful))
+		mon := Stage(lab+"mon", nil, Spec(Lasting, 9, 400))
+		mon.Jobs[0].Spec.Files = []*pb.Mount{{Pack: blobNamed("forcing")}}
+		m.do(mon)
+		m.again(2, m.join("north", "a", colluder), m.join("south", "b", colluder))
+		m.jobs = 2
+		m.dropAll(2)
+		if m.exposeInIce(); m.holds(2, report.Blocked) != want {
+			t.Error(lab, Describe(m.job(2)))
+		}
+		if m.do(&ledgerpb.SetOwner{Name: "north", Suspended: new(false)}); m.holds(2, report.Blocked) != 0 {
+			t.Error("it is still held in", lab)
+		}
+	}
+}
+
+func TestDroppedResultsThatAreHeldKeepNoOtherConvictsLieFromItsAlarm(t *testing.T) {
+	t.Parallel()
+	const dropped = 4100
+	m := newMill(t, 3)
+	eve, mal := m.join("eve", "e", truthful), m.join("mal", "m", truthful)
+	specs := make([]*pb.Spec, dropped)
+	for i := range specs {
+		specs[i] = Spec(Lasting, uint16(i), 400)
+		specs[i].Files = []*pb.Mount{{Pack: blobNamed("forcing")}}
+	}
+	m.do(Stage("mon", nil, specs...))
+	for index := range uint32(dropped) {
+		id := ledger.JobID{Batch: 2, Index: index}
+		m.Do(m.Grant(id, eve.Id))
+		m.finish(m.Job(id), mal)
+	}
+	for m.pass(25 * time.Hour); ledger.ReadBatchByID(m.Store, 2).PrunedInputs < dropped; m.Applied = nil {
+		m.do(&ledgerpb.Drop{Batch: 2})
+	}
+	m.do(Stage("tue", nil, AsExecutable(Spec(Lasting, 4, 400), 400, 400)))
+	for _, w := range []*ledger.Worker{eve, mal} {
+		m.Cast(m.Horizon(), colluder)
+		m.again(3, w)
+	}
+	m.again(m.audit(3), m.join(ledger.Referee, "pool", truthful))
+
+	cyd := m.join("cyd", "c", colluder)
+	won := ledger.IDOf(m.finish(m.begin(cyd), m.join("dee", "d", colluder)))
+	m.finish(m.work(m.join("cloud", "bad", colluder), 1), m.south)
+	m.finish(m.finish(m.work(m.join("cloud", "good", truthful), 1), cyd), m.south) // it is convicted in a recall
+	m.want(cyd, "convicted")
+	m.pass(time.Hour)
+	for range 3 {
+		m.leaderRecallsMore()
+	}
+	if !ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+		t.Error(Describe(ledger.ReadJob(m.Store, won)))
+	}
+	// The suspended owners' own backlog still waits, which bounds how many such recalls there are. It counts as one.
+	if held := m.holds(2, report.Blocked); held != dropped+1 {
+		t.Errorf("%d are held", held)
+	}
+}
+
 func TestKnownBugWhatWasBuiltOnADroppedLieOfOneConvictIsNotHeld(t *testing.T) {
 	known.Failing(t, "operator3-11")
 	m, eve, _, prune := dropALie(t)

@@ -55,6 +55,18 @@ func TestNoOrderOfEntriesStopsANodeThatDropsInputs(t *testing.T) {
 	}
 }
 
+// With these seeds, workers fail admission tests along the way.
+const firstTestingSeed = 1 << 30
+
+func TestNoOrderOfEntriesStopsANodeWhoseWorkersFailTests(t *testing.T) {
+	for seed := range *entrySeeds / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			playRandomEntries(t, firstTestingSeed+seed)
+		})
+	}
+}
+
 func playRandomEntries(t *testing.T, seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	y := &yard{t: t, Table: NewTable(func(error) {})}
@@ -151,6 +163,13 @@ func playRandomEntries(t *testing.T, seed uint64) {
 	keys := 0
 	for range 100 + r.IntN(400) {
 		w := ws[r.IntN(len(ws))]
+		if seed&firstTestingSeed != 0 && r.IntN(30) == 0 {
+			if r.IntN(2) == 0 {
+				y.measure(w, pb.Action_ACTION_TRUST)
+			} else {
+				y.failOnce(w)
+			}
+		}
 		open := y.OpenJobs()
 		n := r.IntN(100)
 		if y.jobs < 7 && (len(open) == 0 || n < 2) {

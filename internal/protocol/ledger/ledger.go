@@ -237,7 +237,7 @@ func (t *tx) do(command *ledgerpb.Command) {
 	case *ledgerpb.Command_Remove:
 		t.edit.Remove(c.Remove)
 	case *ledgerpb.Command_Tested:
-		t.edit.Tested(c.Tested)
+		t.tested(c.Tested)
 	case *ledgerpb.Command_Grant:
 		t.grant(c.Grant)
 	case *ledgerpb.Command_Commit:

@@ -149,6 +149,7 @@ func (t *tx) setRecall(job *ledgerpb.Job, state pb.Recall) {
 	if k := pendingRecalls.key().job(IDOf(job)); recallPending(job) {
 		put(t.store, k, &ledgerpb.PendingRecall{
 			Blocked: !Recalled(job), Checking: job.Doubted || job.Audited, Replay: t.recallLacks(job).Replay, OnlyAudited: job.Audited && !job.Doubted,
+			InputsGone: job.InputsGone,
 		})
 	} else {
 		t.store.Delete(k)

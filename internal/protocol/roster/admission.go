@@ -56,7 +56,7 @@ func (e Editor) Tested(c *ledgerpb.Tested) {
 	case !c.Passed:
 		// After one failure, one pass admits the worker. After several, one pass could be luck, so it needs more.
 		a.Failures++
-		a.HasFailed = true
+		a.HasFailed = a.HasFailed || !c.Unfinished
 		a.PassesNeeded = max(a.PassesNeeded, min(a.Failures, passesAfterDrift))
 	case a.PassesNeeded == 1:
 		a.PassesNeeded, a.Failures, a.DriftMilli = 0, 0, a.DriftMilli/2

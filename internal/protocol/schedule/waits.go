@@ -70,11 +70,12 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 // awaitedReplays says how many of a batch's jobs wait for a trusted worker, or returns "".
 func (s *Scheduler) awaitedReplays(q *queue) string {
 	var jobs int
-	var possible bool
+	var possible, failedTest bool
 	for _, e := range slices.Concat(s.replays.entries, s.audits.entries) {
 		if e.job.Batch == q.batch.Id {
 			jobs++
 			possible = possible || s.canReplay(e.job)
+			failedTest = failedTest || slices.ContainsFunc(s.trusted, func(w *worker) bool { return !ledger.TrustedWith(w.Worker.Worker, e.job.Spec) })
 		}
 	}
 	reason := fmt.Sprintf("%d jobs are waiting for a trusted replay", jobs)
@@ -86,6 +87,8 @@ func (s *Scheduler) awaitedReplays(q *queue) string {
 	}
 	if drifted := func(w *worker) bool { return w.SharesDrift && w.Owner != ledger.Referee }; !possible && slices.ContainsFunc(s.trusted, drifted) {
 		reason += ", which no trusted worker that is online can make: one that has drifted replays only executables"
+	} else if !possible && failedTest {
+		reason += ", which no trusted worker that is online can make: one that has failed an admission test of the program does not replay it"
 	}
 	return reason
 }

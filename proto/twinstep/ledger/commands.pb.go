@@ -2010,7 +2010,9 @@ type Tested struct {
 	Program []byte                 `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
 	Passed  bool                   `protobuf:"varint,3,opt,name=passed,proto3" json:"passed,omitempty"`
 	// The time of the test before, so that this one counts once.
-	AfterMs       int64 `protobuf:"varint,4,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	AfterMs int64 `protobuf:"varint,4,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	// The worker or the node could not finish the run, so a failure says nothing of the worker's arithmetic.
+	Unfinished    bool `protobuf:"varint,5,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2071,6 +2073,13 @@ func (x *Tested) GetAfterMs() int64 {
 		return x.AfterMs
 	}
 	return 0
+}
+
+func (x *Tested) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
 }
 
 type Commit struct {
@@ -3368,12 +3377,15 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\"\"\n" +
 	"\x06Remove\x12\x18\n" +
-	"\aworkers\x18\x01 \x03(\rR\aworkers\"m\n" +
+	"\aworkers\x18\x01 \x03(\rR\aworkers\"\x8d\x01\n" +
 	"\x06Tested\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x16\n" +
 	"\x06passed\x18\x03 \x01(\bR\x06passed\x12\x19\n" +
-	"\bafter_ms\x18\x04 \x01(\x03R\aafterMs\"\xb2\x01\n" +
+	"\bafter_ms\x18\x04 \x01(\x03R\aafterMs\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x05 \x01(\bR\n" +
+	"unfinished\"\xb2\x01\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x15\n" +

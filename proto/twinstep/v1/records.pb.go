@@ -1845,7 +1845,7 @@ type Admission struct {
 	TestedMs int64  `protobuf:"varint,4,opt,name=tested_ms,json=testedMs,proto3" json:"tested_ms,omitempty"`
 	// The share of its recent runs that drifted, in thousandths.
 	DriftMilli uint32 `protobuf:"varint,5,opt,name=drift_milli,json=driftMilli,proto3" json:"drift_milli,omitempty"`
-	// It has failed a test of this program at some time.
+	// It has given another root in a test of this program at some time.
 	HasFailed     bool `protobuf:"varint,6,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -145,6 +145,6 @@ func (e *examiner) mark(worker uint32, results []*pb.ProbeResult, now time.Time)
 	e.marked, e.markedAt[string(e.test.Probe.Spec.Program)] = true, now
 	return &ledgerpb.Tested{
 		Worker: worker, Program: e.test.Probe.Spec.Program, AfterMs: e.afterMs,
-		Passed: bytes.Equal(results[i].Root, e.test.Root),
+		Passed: bytes.Equal(results[i].Root, e.test.Root), Unfinished: len(results[i].Root) == 0 || len(e.test.Root) == 0,
 	}
 }

@@ -224,6 +224,27 @@ func TestAWorkerThatPassesIsNotTestedOverAndOverWhateverTheClocksSay(t *testing.
 	}
 }
 
+func TestOnlyATestThatGaveAnotherRootCountsAsADrift(t *testing.T) {
+	for _, c := range []struct {
+		node, worker string
+		drift        bool
+	}{{"true", "another", true}, {"true", "", false}, {"", "true", false}} {
+		v := newVisit(t)
+		v.NowMs, v.now = v.NowMs+(24*time.Hour).Milliseconds(), v.now.Add(24*time.Hour)
+		v.tests = []nodeside.Test{{Probe: &pb.Probe{Spec: visitSpec}, Root: []byte(c.node), Job: visitSpec}}
+		v.report(&pb.Report{})
+		for _, orders := range v.ordersWithin(time.Second) {
+			for _, probe := range orders.Probes {
+				commands, _ := v.report(&pb.Report{ProbeResults: []*pb.ProbeResult{{Id: probe.Id, Root: []byte(c.worker)}}})
+				v.Do(commands...)
+			}
+		}
+		if a := v.Worker(1).Admission(visitSpec.Program); a.GetFailures() != 1 || a.HasFailed != c.drift {
+			t.Errorf("%+v: %v", c, a)
+		}
+	}
+}
+
 func TestAWorkerThatFailsIsBenchedAndTestedLessAndLess(t *testing.T) {
 	v := newVisit(t)
 	v.NowMs, v.now = v.NowMs+(24*time.Hour).Milliseconds(), v.now.Add(24*time.Hour)
