@@ -84,7 +84,7 @@ func hasOutput(r *pb.JobResult) bool { return accepted(r) && !r.Lost && !r.Alarm
 func (c *Client) download(ctx context.Context, batch string, to *Folder, save saver) iter.Seq2[*pb.JobResult, error] {
 	return each(func(yield func([]*pb.JobResult, error) bool) {
 		var missing IncompleteError
-		sound := map[string]bool{}
+		saved := map[string]recall{}
 		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, Unended: true}) {
 			var ended []*pb.JobResult
 			if err == nil {
@@ -100,15 +100,25 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, save sa
 				ended, err = missing.note(jobs, to)
 			}
 			for _, job := range ended {
-				sound[job.Name] = hasOutput(job) && !job.Recalled && !job.RecallBlocked
+				if hasOutput(job) {
+					saved[job.Name] = recallOf(job)
+				}
 			}
 			if !yield(ended, err) || err != nil {
 				return
 			}
 		}
-		doubted, err := c.doubtedSince(ctx, batch, sound)
+		doubted, err := c.doubtedSince(ctx, batch, saved)
 		if err == nil {
-			missing.Jobs -= len(doubted)
+			for _, job := range doubted { // it is counted anew
+				missing.Jobs--
+				switch saved[job.Name] {
+				case openRecall:
+					missing.Recalled--
+				case blockedRecall:
+					missing.Blocked--
+				}
+			}
 			_, err = missing.note(doubted, to)
 		}
 		if err != nil {
@@ -120,12 +130,31 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, save sa
 	})
 }
 
-// doubtedSince returns those of some jobs that now have an alarm or a recall. To fetch their outputs can have taken an hour.
-func (c *Client) doubtedSince(ctx context.Context, batch string, sound map[string]bool) (doubted []*pb.JobResult, err error) {
+// A recall is what was known against an output when it was handed over.
+type recall int
+
+const (
+	noRecall recall = iota + 1
+	openRecall
+	blockedRecall
+)
+
+func recallOf(job *pb.JobResult) recall {
+	switch {
+	case job.RecallBlocked:
+		return blockedRecall
+	case job.Recalled:
+		return openRecall
+	}
+	return noRecall
+}
+
+// doubtedSince returns those of some jobs that now have an alarm, or a new recall. To fetch their outputs can have taken an hour.
+func (c *Client) doubtedSince(ctx context.Context, batch string, handed map[string]recall) (doubted []*pb.JobResult, err error) {
 	for job, err := range c.Results(ctx, batch) {
 		if err != nil {
 			return nil, err
-		} else if sound[job.Name] && (job.Alarm || job.Recalled || job.RecallBlocked) {
+		} else if before, ok := handed[job.Name]; ok && job.Alarm || before == noRecall && recallOf(job) != noRecall {
 			doubted = append(doubted, job)
 		}
 	}

@@ -37,7 +37,7 @@ type Output struct {
 // gets an alarm or a recall before it ends, it ends with an [*IncompleteError].
 func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, error] {
 	return func(yield func(Output, error) bool) {
-		sound := map[string]bool{}
+		yielded := map[string]recall{}
 		for r, err := range each(c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true})) {
 			if err != nil {
 				yield(Output{}, err)
@@ -55,12 +55,12 @@ func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, er
 				yield(Output{}, fmt.Errorf("the output of %s: %w", r.Name, err))
 				return
 			}
-			if sound[r.Name] = !r.Recalled; !yield(output, nil) {
+			if yielded[r.Name] = recallOf(r); !yield(output, nil) {
 				return
 			}
 		}
-		doubted, err := c.doubtedSince(ctx, batch, sound)
-		missing := &IncompleteError{Jobs: len(sound)}
+		doubted, err := c.doubtedSince(ctx, batch, yielded)
+		missing := &IncompleteError{Jobs: len(yielded)}
 		for _, job := range doubted {
 			if job.Alarm {
 				missing.Alarmed++

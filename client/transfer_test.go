@@ -195,6 +195,34 @@ func BenchmarkDownloadANight(b *testing.B) {
 	}
 }
 
+func TestARecallThatEndsInAnAlarmDuringADownloadIsNoticed(t *testing.T) {
+	for _, saving := range []bool{true, false} {
+		c, nodes := fakeCluster(t, 1)
+		n, dir := nodes[0], t.TempDir()
+		n.accept(t, "a", []byte("a"))
+		n.results[0].Recalled = true
+		alarm := func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.results[0].Recalled, n.results[0].Alarm = false, true
+		}
+		var last error
+		if saving {
+			for _, last = range c.Download(t.Context(), "mon", dir) {
+				alarm()
+			}
+		} else {
+			for _, last = range c.Outputs(t.Context(), "mon") {
+				alarm()
+			}
+		}
+		missing, _ := errors.AsType[*IncompleteError](last)
+		if _, err := os.Stat(filepath.Join(dir, "a")); missing == nil || missing.Jobs != 1 || missing.Alarmed != 1 || missing.Recalled != 0 || err == nil {
+			t.Errorf("saving: %v. It ended with %v, and the wrong output is there unless %v", saving, last, err)
+		}
+	}
+}
+
 func TestAnAlarmOrARecallDuringADownloadIsNoticed(t *testing.T) {
 	for _, saving := range []bool{true, false} {
 		c, nodes := fakeCluster(t, 1)

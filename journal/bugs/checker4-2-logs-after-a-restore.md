@@ -28,4 +28,4 @@ It is now one of them, and fails until the new history is accepted.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f83be944, reran the script, which passes, and read the change. No other case was run.

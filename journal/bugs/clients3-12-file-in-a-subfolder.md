@@ -28,4 +28,4 @@ None that we know of.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f83be944, reran the script, which passes, and read the change. No other case was run. A file in a directory that no output has still counts as a renamed copy, by the code, and `verify` says whose it is.

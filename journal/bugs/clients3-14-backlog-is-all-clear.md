@@ -30,4 +30,4 @@ Those commands exit 3 for more jobs than the backlog will recall: for every job 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f83be944, reran the script, which passes, and read every use of a job's hold: all go through the one function. No other case was run.

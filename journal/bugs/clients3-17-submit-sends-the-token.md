@@ -29,4 +29,5 @@ Each input is searched once more before it is sent, which was not measured. A jo
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f83be944, reran the script, and gave `submit` a token deep in a folder and across two pieces of a file, as an input, an input file and an argument, a link to a node's configuration, and a worker's data folder.
+Each was refused by name. 300 MiB of random bytes were accepted, and took `submit` 0.9 s of user time. Python took 4 s to pack them. Its refusals were only read.

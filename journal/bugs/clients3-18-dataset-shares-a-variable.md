@@ -26,4 +26,5 @@ Such members need `preprocess=`.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f83be944, reran the script, which passes. Members with two calendars raised a `TypeError`, and those with dimensions in another order were joined rightly.
+A variable with fewer dimensions was repeated: [break-client5-2](break-client5-2-dataset-repeats-values.md).

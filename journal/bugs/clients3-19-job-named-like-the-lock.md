@@ -28,4 +28,4 @@ Such names are refused.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f83be944, reran the script, which passes. `.TwinStep-exec` was refused too, and so was a member `.twinstep-lock` of `exec`. The outputs of `.partial-x`, `.stale-y` and `.twinstep` were saved and kept. Nothing was found.

@@ -28,4 +28,4 @@ A second `exec` cannot go on from the first members of one that is still saving.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f83be944, reran the script, in which Tuesday is refused. A lab that fills a failed member's folder by hand can still go on from it. Nothing was found.

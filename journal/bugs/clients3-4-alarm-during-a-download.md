@@ -28,4 +28,6 @@ One more listing for each download.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f83be944, reran the script of clients3-4, which passes. An `exec` that was held while it saved, and whose members then got alarms, exited 3 and kept none.
+The script of clients3-9 could not tell, since its recalls are brief. With longer jobs, `download(partial=True)` warned of 24 recalled outputs.
+An output that was recalled at first, and had its alarm by the end, was missed in Go: [break-client5-1](break-client5-1-recall-ends-during-a-download.md).

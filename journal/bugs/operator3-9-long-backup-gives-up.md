@@ -28,4 +28,4 @@ A large transfer that can never succeed takes up to eight tries longer to fail.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f83be944, reran the script, in which the backup begins again and is whole, and read the change. No other case was run.

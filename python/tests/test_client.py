@@ -355,6 +355,15 @@ class Datasets(unittest.TestCase):
                 dataset.to_netcdf(folder / "out.nc")
             self.assertRaisesRegex(twinstep.Invalid, word, ensemble.combine, folders, "*.nc", None, False, None)
 
+    def test_a_variable_with_other_dimensions_is_refused(self):
+        import xarray
+
+        folders = [rig.dir / "dimensions" / name for name in ("seed=1", "seed=2")]
+        for folder, tas in zip(folders, (("t", [1.0, 2.0]), (("t", "z"), [[1.0, 2.0], [3.0, 4.0]]))):
+            folder.mkdir(parents=True)
+            xarray.Dataset({"tas": tas}).to_netcdf(folder / "out.nc")
+        self.assertRaisesRegex(twinstep.Invalid, "dimensions", ensemble.combine, folders, "*.nc", None, False, None)
+
     def test_members_that_were_packed_differently_keep_their_values_when_saved(self):
         import xarray
 

@@ -32,6 +32,9 @@ def combine(outputs, file, parameters, grid, preprocess):
     for path, member in zip(outputs, members):
         if odd := sorted(set(member.variables) ^ set(members[0].variables)):
             raise Invalid(f"only one of {outputs[0].name} and {path.name} has {odd[0]}: add it or drop it with preprocess=")
+        # xarray would repeat a member's values along a dimension that it lacks.
+        if odd := [name for name in member.variables if set(member[name].dims) != set(members[0][name].dims)]:
+            raise Invalid(f"{odd[0]} has other dimensions in {path.name} than in {outputs[0].name}: reshape it or drop it with preprocess=")
         if odd := [name for name in member.variables if _units(member[name]) != _units(members[0][name])]:
             raise Invalid(f"{odd[0]} has other units in {path.name} than in {outputs[0].name}: convert it with preprocess=")
     # Members whose axes differ are an error, and never padded with NaN.
