@@ -285,3 +285,99 @@ func TestALimitOfNoWorkersIsRefused(t *testing.T) {
 		t.Errorf("it says %s", output)
 	}
 }
+
+// restoreAside moves every disk to a folder, and starts the nodes on a backup. It returns what takes that back.
+func (s *site) restoreAside(backup string) (takeBack func()) {
+	s.onEveryNode(func(node *local.Process) error { node.Kill(); return os.Rename(node.Disk(), node.Disk()+".aside") })
+	s.twinstep("restore", backup, "--data", s.Coordinators[0].Disk())
+	s.startEveryNode()
+	s.healthy()
+	return func() {
+		s.onEveryNode(func(node *local.Process) error {
+			node.Kill()
+			return errors.Join(os.RemoveAll(node.Disk()), os.Rename(node.Disk()+".aside", node.Disk()))
+		})
+	}
+}
+
+// awaitBucketNotes waits until the bucket has so many notes with this text.
+func (s *site) awaitBucketNotes(b *agedBucket, count int, text string) {
+	s.must(s.Until(s.t.Context(), "the bucket to have the notes", func() (bool, error) {
+		found := 0
+		for _, key := range b.allKeys() {
+			if object, err := b.backend.GetObject("lab", key, nil); err == nil && isNote(key) {
+				if signed, _ := io.ReadAll(object.Contents); strings.Contains(string(signed), text) {
+					found++
+				}
+			}
+		}
+		return found >= count, nil
+	}))
+}
+
+// idleSiteWithBackup has no worker, and has stored its note in a bucket.
+func idleSiteWithBackup(t *testing.T, nodes int) (*site, *agedBucket) {
+	s := newSite(t, nodes)
+	s.north.Kill()
+	s.south.Kill()
+	bucket := s.giveBucket()
+	s.startEveryNode()
+	s.must(s.write(s.Client))
+	s.twinstep("backup", "backup.tar")
+	s.healthy()
+	s.awaitBucketNotes(bucket, 1, "History")
+	return s, bucket
+}
+
+func TestARestoreCanBeTakenBackWhateverHistoriesTheBucketHasSeen(t *testing.T) {
+	s, bucket := idleSiteWithBackup(t, 3)
+	for restores := 1; restores <= 2; restores++ {
+		takeBack := s.restoreAside("backup.tar")
+		s.awaitBucketNotes(bucket, 1+restores, "History")
+		takeBack()
+		s.startEveryNode()
+		s.healthy()
+	}
+}
+
+func TestTheBucketShowsThatMachinesAreImagesFromBeforeARestore(t *testing.T) {
+	for _, lost := range []string{"1", "1,2,3"} {
+		t.Run(lost, func(t *testing.T) {
+			s, bucket := idleSiteWithBackup(t, len(lost)/2+1)
+			takeBack := s.restoreAside("backup.tar")
+			s.must(s.write(s.stranger()))
+			s.awaitBucketNotes(bucket, 1, "Replaces")
+			s.startEveryNode() // the restored disks are not refused
+			s.healthy()
+			takeBack()
+			s.must(s.loseNotes())
+			s.startEveryNode()
+			s.awaitRefusal("the disks are old")
+
+			s.startEveryNode("--lost", lost)
+			s.healthy()
+			s.must(s.write(s.stranger()))
+			s.awaitBucketNotes(bucket, 2, "Replaces")
+			s.onEveryNode(func(node *local.Process) error { node.Kill(); return nil })
+			s.must(s.loseNotes())
+			s.startEveryNode()
+			s.must(s.write(s.stranger()))
+		})
+	}
+}
+
+func TestKnownBugAnImageFromBeforeARestoreServesIfThereIsNoBucket(t *testing.T) {
+	known.Failing(t, "operator3-19")
+	s := newSite(t, 1)
+	s.must(s.write(s.Client))
+	s.twinstep("backup", "backup.tar")
+	takeBack := s.restoreAside("backup.tar")
+	c := s.stranger()
+	s.must(s.write(c))
+	takeBack()
+	s.must(s.loseNotes())
+	s.startEveryNode()
+	if s.write(c) == nil {
+		t.Error("it confirmed a write on a disk that lacks the caller's last one")
+	}
+}

@@ -358,3 +358,28 @@ func TestANodeOfThreeThatAMarkHasStoppedStopsAgainUntilTheOperatorDecides(t *tes
 	s.startEveryNode()
 	s.healthy()
 }
+
+func TestOneOverrideIsEnoughForImagesFromBeforeAnEarlierOne(t *testing.T) {
+	s := newSite(t, 3)
+	s.north.Kill()
+	s.south.Kill()
+	s.must(s.write(s.Client))
+	s.startEveryNode()
+	s.healthy() // so every disk has all that is in any copy
+	s.onEveryNode((*local.Process).CopyDisk)
+	s.startEveryNode("--lost", "1,2,3")
+	s.must(s.write(s.Client))
+	s.onEveryNode((*local.Process).RollBack)
+	s.must(s.loseNotes())
+	s.startEveryNode()
+	s.healthy()
+	patience := s.Client.Timeout
+	s.Client.Timeout = time.Second
+	err := s.Until(t.Context(), "a node to stop", func() (bool, error) { return s.write(s.Client) == nil, nil })
+	if err == nil || !strings.Contains(err.Error(), "it and the others") {
+		t.Fatalf("it ended with %v", err)
+	}
+	s.Client.Timeout = patience
+	s.startEveryNode("--lost", "1,2,3")
+	s.must(s.write(s.Client))
+}

@@ -151,7 +151,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	n.record.replica, err = replica.Open(replica.Config{
 		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Moves: cfg.Moves, Dir: filepath.Join(dataDir, ledgerDir),
 		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, NoMachine: cfg.NoMachine, StateVersion: ledger.StateVersion,
-		OnDamage: cfg.OnDamage, Notebook: n.notes, Founded: time.Now().After(cfg.FoundBy),
+		SeenOverrides: n.marks.SeenOverrides(), OnDamage: cfg.OnDamage, Notebook: n.notes, Founded: time.Now().After(cfg.FoundBy),
 		HasBucket: cfg.Bucket != nil, Kept: n.revoked.Text(), AmendRestored: n.revokeAgain(dataDir),
 	}, (*stateMachine)(n))
 	if err != nil {

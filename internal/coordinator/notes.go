@@ -34,7 +34,7 @@ const (
 )
 
 // A notebook is a node's notes, and the bucket's copy for each history. That copy is a little late, but no
-// image of the machines rolls it back. It may be a rehearsal's, so it counts as a note of another address.
+// image of the machines rolls it back. It may be a rehearsal's, so it counts as a note of another address, unless it shows otherwise.
 type notebook struct {
 	*offdisk.Notes
 	shelf   *shelf.Shelf // nil without a bucket
@@ -145,7 +145,7 @@ func (n *node) keepShelved(ctx context.Context) {
 func (n *node) keepBucketNote(ctx context.Context) {
 	for n.notes.shelf != nil && notify.Sleep(ctx, noteGap) {
 		if n.record.Ready() && n.record.Status().State == replica.Leader {
-			_ = n.notes.shelf.Put(ctx, n.record.History(), n.record.replica.NoteText)
+			_ = n.notes.shelf.Put(ctx, n.record.History(), func() []byte { return n.record.replica.NoteText(n.progress() != n.readyAt) })
 			notify.Sleep(ctx, bucketNoteGap-noteGap)
 		}
 	}

@@ -44,6 +44,7 @@ func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*
 	}
 	err = s.Ledger.Backup(ctx, file, func(r ledger.Reader) error {
 		manifest.Statements, _ = ledger.ReadLog(r)
+		manifest.Commands = ledger.ReadProgress(r).Asked
 		for _, b := range ledger.ReadBatches(r, nil) {
 			if b.DroppedMs != 0 && !ledger.DropWaitsFor(r, b.Id, req.Id) {
 				manifest.DroppedBatches++

@@ -62,6 +62,16 @@ func (k *Keeper) keepDoubt(c claim) {
 	_ = errors.Join(durable.Replace(k.doubtPath(), text, 0o600), durable.SyncDir(filepath.Dir(k.path)))
 }
 
+// SeenOverrides returns how often the operator had given data up, by the claim that an earlier start has kept.
+// Old disks may count fewer, and then --lost alone would not make that claim void.
+func (k *Keeper) SeenOverrides() uint64 {
+	var c claim
+	if text, err := os.ReadFile(k.doubtPath()); err != nil || k.lone() || json.Unmarshal(text, &c) != nil {
+		return 0
+	}
+	return c.Overrides
+}
+
 // CheckDoubt is for a node that has caught up, before it serves. It fails if the cluster still lacks what an earlier start was shown.
 func (k *Keeper) CheckDoubt() error {
 	text, err := os.ReadFile(k.doubtPath())

@@ -194,3 +194,13 @@ func TestAProvenColludersResultsWithFreshVolunteersTakeMoreThanOneRecheck(t *tes
 		t.Error(Describe(other))
 	}
 }
+
+func TestAnInvitationThatWasClosedWhileTheClockWasAheadStaysClosed(t *testing.T) {
+	y := newYard(t)
+	closed := y.invite("home", "closed", 0, 0)
+	y.NowMs += 3600_000
+	y.do(&ledgerpb.RevokeTokens{Id: closed, KeepVolunteers: true})
+	if !roster.Expired(y.TokenByID(closed), y.NowMs-3600_000) {
+		t.Error("it is open again once the clock is right")
+	}
+}

@@ -22,6 +22,9 @@ func (r *Roster) Token(secretDigest []byte) *pb.Token {
 // TokenByID returns a token's record, or nil.
 func (r *Roster) TokenByID(id string) *pb.Token { return r.tokens[id] }
 
+// ClosedMs is the expiry of an invitation that has been closed. It has passed on any clock.
+const ClosedMs = 1
+
 // Expired reports whether a token has outlived its lifetime. The workers that enrolled with it go on working, but
 // no new one can enrol.
 func Expired(token *pb.Token, nowMs int64) bool {
@@ -75,7 +78,7 @@ func (e Editor) RevokeTokens(c *ledgerpb.RevokeTokens) {
 	for _, token := range chosen {
 		switch {
 		case c.KeepVolunteers && token.Role == pb.Role_ROLE_INVITATION:
-			token.ExpiresMs = min(cmp.Or(token.ExpiresMs, e.NowMs), e.NowMs)
+			token.ExpiresMs = ClosedMs
 			e.Changed(token)
 		case !c.KeepVolunteers && (operable || token.Role != pb.Role_ROLE_OPERATOR):
 			e.revoke(token)

@@ -44,6 +44,8 @@ type Manifest struct {
 	Taken time.Time `json:"taken"`
 	// Statements is the size of the receipt log, which grows with every outcome.
 	Statements int64 `json:"statements"`
+	// Commands counts what people have asked for, such as submissions. Earlier versions left it out.
+	Commands uint64 `json:"commands,omitempty"`
 	// DroppedBatches counts the batches whose outputs had been dropped, apart from those whose drops waited for this backup.
 	DroppedBatches int `json:"dropped_batches,omitempty"`
 	// LostBlobs counts the blobs that the ledger names, but no node had.

@@ -105,6 +105,9 @@ func (r *Replica) report() report {
 		own.Refill = id.Refill
 	}
 	own.setNotes(r.noted(), len(r.cfg.Peers))
+	if len(r.cfg.Override) >= r.majority() {
+		own.WaivedTerm = max(own.WaivedTerm, r.cfg.SeenOverrides*overrideTerms)
+	}
 	own.Founded, own.HasBucket = r.cfg.Founded, r.cfg.HasBucket
 	own.WrittenBy = writtenBy(id, own.Last)
 	own.Used = own.Last.Index > id.Origin

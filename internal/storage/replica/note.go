@@ -25,6 +25,8 @@ type noting struct {
 	writing sync.Mutex
 	mu      sync.Mutex // a report must not wait for an fsync
 	book    book       // its slices are never changed
+
+	own, others [][]byte // what the notebook had at the start
 }
 
 func (r *Replica) noted() book {
@@ -38,6 +40,8 @@ func (r *Replica) loadNote() error {
 		return nil
 	}
 	own, others, err := r.cfg.Notebook.Read()
+	own = append(own, successors(parseShared(others), r.History(), r.cfg.Peers[r.cfg.Node-1])...)
+	r.noting.own, r.noting.others = own, others
 	var damaged bool
 	if r.noting.book, damaged = readBooks(own, others, r.History()); damaged {
 		r.cfg.Log.Warn("a note of what this node has confirmed is damaged, so it may not show that the disk is old")
@@ -100,9 +104,6 @@ func (r *Replica) Note(changed bool) error {
 	})
 }
 
-// NoteText returns a note of all that this node has applied, as a [Notebook] may return among the others.
-func (r *Replica) NoteText() []byte { return book{notes: []note{r.applied()}}.text() }
-
 func (r *Replica) applied() note {
 	return note{History: r.History(), Committed: r.disk.State.Applied(), Nodes: len(r.cfg.Peers)}
 }
@@ -110,6 +111,9 @@ func (r *Replica) applied() note {
 // noteRuling notes what the operator has chosen, or given up, before the disk shows it.
 func (r *Replica) noteRuling(verdict ruling, history string) error {
 	return r.changeNote(func(b book, id string) book {
+		if r.History() == "" { // what the others say of other histories has done its work, and must not become this node's word
+			b, _ = readBooks(r.noting.own, r.noting.others, history)
+		}
 		return b.ruled(id, verdict, history, len(r.cfg.Override) >= r.majority())
 	})
 }

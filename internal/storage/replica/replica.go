@@ -59,6 +59,8 @@ type Config struct {
 	Override []int
 	// NoMachine lists those of them that will never answer. It is needed if Override also names nodes for their old disks.
 	NoMachine []int
+	// SeenOverrides is the highest [Status.Overrides] that a caller has shown. An override of a majority goes past it.
+	SeenOverrides uint64
 
 	// Notebook, if set, is where [Replica.Note] writes.
 	Notebook Notebook

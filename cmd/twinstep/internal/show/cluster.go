@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -85,7 +86,9 @@ var Tokens = View[*pb.Token]{
 	headers: []string{"ID", "ROLE", "HOLDER", "STATE", "CREATED", "EXPIRES", "LAB", "USES"},
 	cells: func(t *pb.Token) []any {
 		expires := ""
-		if t.ExpiresMs != 0 {
+		if t.ExpiresMs == roster.ClosedMs {
+			expires = "closed"
+		} else if t.ExpiresMs != 0 {
 			expires = terminal.Clock(t.ExpiresMs)
 		}
 		uses := ""
