@@ -15,7 +15,7 @@ It used to take the one with the latest time. Three patches to those times each 
 - A log goes on in a term above every waiver of its history, so no waiver names a later write.
 - The lists of revoked tokens are joined too. A token has ended if any list says so. Each start copies the joint list to the node's folder, and to each other one that has a list.
 - In the user's state folder, which a rehearsal may share, a file's name has a digest of the node's address. Of another address's notes, a node heeds only what they say of its own disk's history, which
-  is true whoever wrote it, and that the cluster has run. It takes none of their tokens. A node that has moved, or is alone and so may have, and that finds no other note, takes those files for its own.
+  is true whoever wrote it, and that the cluster has run. It takes none of their tokens. The bucket's notes count likewise, [unless one shows a restore at the node's address](bugs/operator3-19-image-from-before-a-restore.md). A node that has moved, or is alone and so may have, and that finds no other note, takes those files for its own.
 
 So a node never serves from a disk that lacks a write which a note in its sight shows, unless the operator has given something up since that write. The one exception is a write to a disk that had *already* been given up,
 in a run that could not see the waiver. That run was as [a new machine](bugs/known-44-notes-off-the-disk.md#what-is-left).

@@ -36,4 +36,4 @@ After a clock that was ahead is set right, the stamps stay ahead until it has pa
 An independent tester, on 019144e5, reran the script, which passed with and without a restore. Without the fix, the script and the new test failed. The fix changed no existing test,
 and the package's tests passed 20 times. Only lone nodes were run. The fix causes [a new bug](break-last4-1-stamps-stay-ahead.md), if the clock was once ahead and the node later runs without its usual folder.
 
-The second fix: Not yet made.
+The second fix: an independent tester only read it, on 707707ae, and found no fault.

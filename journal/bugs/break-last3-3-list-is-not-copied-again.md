@@ -36,4 +36,4 @@ An independent tester, on 019144e5, reran the script, which passed. Without the 
 - As before the fix, [a folder that has an older list](break-last4-2-older-list-is-not-replaced.md) does not get the newer one.
 - The fix makes [a rehearsal's list outlast the tmpfs](break-last4-3-rehearsals-list-is-copied.md) that it shared with the real node.
 
-The second fix: Not yet made.
+The second fix: an independent tester only read it, on 707707ae, and found no fault.

@@ -39,4 +39,4 @@ and the package's tests passed 20 times. Only lone nodes were run, with no load 
 The fix misses [three like cases](break-last5-1-unseen-stamp-from-a-fast-clock.md), in one of which a revoked token works again. It also brings back [a case](break-last5-2-stamps-fall-behind-an-unseen-note.md)
 that the fix of break-last3-1 had ended. Each needs a clock that was ahead, and a later run that cannot see one of the folders.
 
-The second fix: Not yet made.
+The second fix: an independent tester only read it, on 707707ae, and found no fault.

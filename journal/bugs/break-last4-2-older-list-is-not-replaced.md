@@ -28,4 +28,4 @@ See [the rule](../joining-notes.md#cost).
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the rule, and reran the script on 196fde08 with the fix of operator3-19. It passes. No other clock or set of folders was tried. [Their restores and restarts](../runs/tester-break-storage4.md) found one fault, with a bucket.

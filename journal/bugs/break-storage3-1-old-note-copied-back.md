@@ -33,4 +33,4 @@ An independent tester, on 657648a4, reran the script, which passed. With a revoc
 It then refused an old disk, went on under `--lost 1`, and started again without that. A restore from the two lists, and a clock that is set back, were not tried. Nothing was found.
 Another set the clock back, and [the old note won](break-last3-1-clock-set-back-between-notes.md).
 
-The second fix: Not yet made.
+The second fix: an independent tester only read it, on 707707ae, and found no fault.

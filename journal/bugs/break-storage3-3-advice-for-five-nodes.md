@@ -33,4 +33,4 @@ One flag. An operator who names an old disk and a dead machine, and so a majorit
 
 An independent tester, on 657648a4, reran the script, which followed the new advice and kept the batch, and read the gate's rule. Nothing was found.
 
-The second fix: Not yet made.
+The second fix: an independent tester read it, and reran the mended script on 196fde08, which passes. `--lost 1,2` on three nodes with two empty disks still needs no other flag. They found no fault.

@@ -31,4 +31,4 @@ One small file, which is also written once if a node is cut off while it lags be
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on 707707ae, which passes. `--lost` ends the refusal, and the file then goes. But images from before an earlier `--lost` [needed it twice](break-storage4-2-lost-given-twice.md).

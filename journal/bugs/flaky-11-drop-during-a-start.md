@@ -62,4 +62,4 @@ would have ended if the real cluster's objects had gone. So the failure is no si
 
 If it comes again, keep the node's log and the bucket's keys. A leftover key whose third part is 1 points to the second judgement.
 
-The second fix: Not yet made.
+The second fix: an independent tester read it and the changed tests on 707707ae, and ran those once. They found no fault.

@@ -76,4 +76,4 @@ Another read the argument in "What is left", on 18ce5f0. **It holds for a cluste
   old whenever it is ahead of them. That would catch every image that is over a few seconds old, and old or empty disks in new machines, and no write would wait. A start would wait for the bucket.
 - They can also read the clock. If every note is over a day old, the nodes could wait for the operator, as empty disks do. That would stop last week's images, and would cost one command after a real outage of that length.
 
-The first of those has since been built, and "What is left" answers the other. The second fix: Not yet made.
+The first of those has since been built, and "What is left" answers the other. The second fix: an independent tester [attacked it](../runs/tester-break-storage4.md) on 707707ae, and found [break-storage4-1](break-storage4-1-restore-taken-back.md). Another found [operator3-19](operator3-19-image-from-before-a-restore.md).

@@ -32,4 +32,4 @@ A token that differs from the cluster's list in a minority of its addresses, as 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and reran the script on 707707ae, which passes. They tried nothing else.

@@ -33,4 +33,4 @@ One field between nodes. A rehearsal at the *present* address of a real node tha
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and reran the script on 707707ae, which passes. A rehearsal at other addresses, which shared the bucket, stopped no real node. Nor did 24 faults stop a restored cluster under load.

@@ -15,7 +15,7 @@ Each call raises the node's number of moves, and a node goes by that number alon
 ## Fix
 
 None yet. The command cannot lower the number, since the files may have been used in between. A node cannot take the higher number while it runs, since another machine may have voted in its place.
-One to try: let a claim name its address, and let a node that has the same address start again and pass the gate with the higher number. Until then, start node 2 with its new file. Nothing is lost.
+One to try: let a claim name its address, and let a node that has the same address start again and pass the gate with the higher number. By reading, that would not do: with its old file the node cannot reach the new node 3, and would wait at the gate. It would have to keep its seat until a machine has really started with the higher number. Until then, start node 2 with its new file. Nothing is lost.
 
 ## Test
 

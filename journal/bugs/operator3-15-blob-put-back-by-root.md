@@ -26,4 +26,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the mended script on 196fde08, which passes. They tried nothing else.

@@ -26,4 +26,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and reran the script on 707707ae, which passes. They tried nothing else.

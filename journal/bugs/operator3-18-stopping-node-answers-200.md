@@ -28,4 +28,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change. The script showed the bug on 707707ae. On 196fde08 one run could not open its connections in time on a busy machine, and the next passed, with 799 submissions.

@@ -30,4 +30,4 @@ A download or a backup that is already being sent goes on, and so does a call wh
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and reran the script on 707707ae, which passes. They tried nothing else.

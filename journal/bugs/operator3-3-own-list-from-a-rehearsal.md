@@ -27,4 +27,4 @@ Such a restore must be run twice. What earlier builds have put in `PIN.revoked` 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change. On 707707ae the script stops at the refusal, and on 196fde08 its mended copy passes. Three restores in a row at the same addresses, with revocations before and between them, asked nothing.

@@ -26,4 +26,4 @@ A start with `--lost` waits up to 20 s for the bucket. It then goes on with a wa
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and reran the script on 707707ae, which passes. They tried nothing else.

@@ -26,4 +26,4 @@ A new rule in the ledger.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and reran the script on 707707ae, which passes. On three nodes with a bucket, a revoked volunteer stayed out after the same backup was restored twice, and another volunteer joined again.

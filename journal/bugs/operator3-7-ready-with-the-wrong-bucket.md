@@ -26,4 +26,4 @@ If the right bucket has lost a blob, a node that starts gives 503 at `/readyz` u
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and reran the script on 707707ae, which passes. Three nodes whose bucket had lost a program and an input said why they were recovering. They were ready after a `backup`, and after the next restart. Under load, with a frozen bucket and replaced disks, none stayed recovering.

@@ -27,4 +27,4 @@ On a node of 2 GiB, programs of over about 100 MiB are added one after another.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read it, and sent 300 calls on 707707ae that claim a bundle of 400 MB and upload none. Each is refused, but makes the node collect its garbage: 8 ms of processor time for a call, against 2 ms. That needs a submitter's token, and was left as it is.

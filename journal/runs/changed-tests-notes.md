@@ -23,7 +23,8 @@ workload has changed. Without that, the notes would stop the node first, and a b
 
 ## When the notes [ceased to be ordered](../joining-notes.md)
 
-`offdisk` no longer picks one file, so its tests of that choice could not stay. Nobody else has checked these changes yet.
+`offdisk` no longer picks one file, so its tests of that choice could not stay.
+An independent tester read these changes on 707707ae. The removed tests required one file to win, which was the bug. The new ones require every text, and leave no sleep. The five scripts pass. They are as strict as before.
 
 | test | change |
 | --- | --- |
@@ -34,7 +35,8 @@ workload has changed. Without that, the notes would stop the node first, and a b
 
 ## When the bucket got a note, and `--lost` got `--no-machine`
 
-Nobody else has checked these changes yet.
+An independent tester read these changes on 707707ae, and ran the Go tests. They are as strict as before. The counts leave out only notes, and `rotten_bucket` spoils the same blobs, since a note sorts after them.
+The test of the gate has the old case and four more lists. The test of a rehearsal still compares the exact keys, so a second copy of a blob hides no deletion. The Python and shell changes were only read.
 
 | test | change |
 | --- | --- |
