@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
@@ -154,8 +156,17 @@ func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 				fixed = named
 			}
 		}
+		name := strings.TrimPrefix(path[len(fixed):], "/")
+		namedBy := sync.OnceValue(func() []string { return e.filesThatName(name) })
 		for i, m := range e.members {
 			theirs := fixed + tried.Rename(path[len(fixed):], m)
+			// If a file that both members read spells out this name, and not the other, both probably read this one. If not, a cure finds out.
+			if theirs != path && (isData || isLarge) && slices.ContainsFunc(namedBy(), func(file string) bool {
+				below := strings.TrimPrefix(file, r.Folder)
+				return tried.Rename(below, m) == below && !bytes.Contains(r.Entries[file].Data, []byte(tried.Rename(name, m)))
+			}) {
+				theirs = path
+			}
 			if !inFolder {
 				if info, err := os.Stat(theirs); err == nil && info.IsDir() && !isAwaited { // nobody has named it, so only a trial may say what is needed of it
 					continue
@@ -182,6 +193,20 @@ func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 		}
 	}
 	return nil
+}
+
+// filesThatName returns the lab's own files in the program that hold a name, unless it is one that they could hold by chance.
+func (e *execution) filesThatName(name string) (files []string) {
+	const shortest = 5
+	if len(name) < shortest || strings.Trim(name, "0123456789./") == "" {
+		return nil
+	}
+	for file, entry := range e.recorder.Entries {
+		if isLabs := file == e.recorder.Executable || !entry.Library && home.Package(file) == ""; isLabs && bytes.Contains(entry.Data, []byte(name)) {
+			files = append(files, file)
+		}
+	}
+	return files
 }
 
 // commonPaths returns the paths that all members name: each argument that is the same for all, and the directory with which

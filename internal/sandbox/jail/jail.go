@@ -63,7 +63,7 @@ type FloatRegisters struct {
 // InitialFloats are those with which Linux starts a program.
 var InitialFloats = FloatRegisters{X87Control: 0x37f, MXCSR: 0x1f80}
 
-// A Protection has the pages of its heap that a process may not touch, and those that it may not write to.
+// A Protection has the pages of its memory that a process may not touch, and those that it may not write to.
 // Each list is in order and apart, and may have a few thousand spans.
 type Protection struct{ Forbidden, ReadOnly []image.Span }
 

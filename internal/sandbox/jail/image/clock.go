@@ -117,6 +117,22 @@ func (c ClockCall) Shift(m Memory, argument uint64) uint64 {
 	return -addTo(m, idleAddr, 0)
 }
 
+// LastPlainClock is the last of the clocks that a stub reads. The kernel answers for all others, and may refuse.
+const LastPlainClock = 9
+
+// callClock takes the place of a system call that reads a clock.
+func (a *assembler) callClock(i instruction) {
+	number := binary.LittleEndian.Uint32(i.code[1:])
+	c := ClockCalls[uint64(number)]
+	if c.Dates == realTimeClocks {
+		const callBytes = 5 + 2 + 2 + jumpBytes
+		a.emit(string([]byte{0x83, 0xff, LastPlainClock, 0x76, callBytes})) // cmp $last, %edi; jbe over
+		a.emit("\xb8").word(number).emit(syscall)                           // mov $number, %eax
+		a.emit("\x39\xc0").emit(jump).relative(i.end(), 0)                  // cmp %eax, %eax, since a switch of threads loses the flags
+	}
+	a.readClock(c)
+}
+
 // addShift adds that to %rax. It changes %rcx and the flags.
 func (a *assembler) addShift(c ClockCall) {
 	var add, unlessOwnTime assembler
@@ -126,6 +142,11 @@ func (a *assembler) addShift(c ClockCall) {
 		return
 	}
 	a.absolute("\x48\x2b", rax, idleAddr) // sub idle, %rax
+	if c.Own != 0 {
+		var own assembler
+		own.absolute("\x48\x8b", rcx, RunningAddr).emit("\x48\x2b\x81").word(uint32(WaitedOffset)) // mov running, %rcx; sub waited(%rcx), %rax
+		a.emit(string([]byte{0x83, 0xff, c.Own})).skip("\x75", own)                                // cmp $own, %edi; jne over
+	}
 	if c.Dates != 0 {
 		add.absolute("\x48\x03", rax, idleAddr)                          // add idle, %rax
 		unlessOwnTime.emit("\x8d\x4f\xfe\x83\xf9\x02").skip("\x72", add) // lea -2(%rdi), %ecx; cmp $2, %ecx; jb over
@@ -146,6 +167,8 @@ type ClockCall struct {
 	Unit, Fraction uint32
 	// Dates has a bit for each clock, named by the first argument, that gives a date. The other clocks begin at zero.
 	Dates uint32
+	// Own, unless it is zero, is the first argument that asks for the time of the calling thread alone.
+	Own byte
 }
 
 func (c ClockCall) laterTick() uint32 {
@@ -164,11 +187,11 @@ const (
 
 // ClockCalls are by number.
 var ClockCalls = map[uint64]ClockCall{
-	96:  {0, 16, second, microsecond, always}, // gettimeofday
-	98:  {1, 144, second, microsecond, 0},     // getrusage
-	100: {0, 32, second / 100, 0, 0},          // times
-	201: {0, 8, second, 0, always},            // time
-	228: {1, 16, second, 1, realTimeClocks},   // clock_gettime
+	96:  {0, 16, second, microsecond, always, 0}, // gettimeofday
+	98:  {1, 144, second, microsecond, 0, 1},     // getrusage
+	100: {0, 32, second / 100, 0, 0, 0},          // times
+	201: {0, 8, second, 0, always, 0},            // time
+	228: {1, 16, second, 1, realTimeClocks, 3},   // clock_gettime
 }
 
 // paced makes the other clock count only half of the time as the processor's, because models print that share.

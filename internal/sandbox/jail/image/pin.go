@@ -159,9 +159,7 @@ var (
 	cpuid  = &remedy{name: "cpuid", substitute: PinnedCPUID}
 	xgetbv = &remedy{name: "xgetbv", substitute: PinnedXGETBV}
 
-	clockCall = &remedy{name: "a call of a clock", stub: func(a *assembler, i instruction) {
-		a.readClock(ClockCalls[uint64(binary.LittleEndian.Uint32(i.code[1:]))])
-	}}
+	clockCall   = &remedy{name: "a call of a clock", stub: (*assembler).callClock}
 	rdtsc       = &remedy{name: "rdtsc", stub: (*assembler).readTimeStamp}
 	rdtscp      = &remedy{name: "rdtscp", stub: (*assembler).readTimeStamp}
 	rcpps       = &remedy{name: "rcpps", stub: (*assembler).reciprocal, inexact: true}

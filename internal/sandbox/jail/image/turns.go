@@ -3,6 +3,7 @@ package image
 import (
 	_ "embed"
 	"encoding/binary"
+	"unsafe"
 )
 
 // A program's threads take turns in the one real process. Each has a context, which holds its
@@ -55,7 +56,12 @@ type Context struct {
 	Lower      [256]byte
 	_          [96]byte
 	Upper      [256]byte
+	// Waited is the part of [ProcessorTime] that passed before the thread began, or while it waited. The routine leaves it alone.
+	Waited uint64
 }
+
+// WaitedOffset is the place of that field in a context.
+const WaitedOffset = uint64(unsafe.Offsetof(Context{}.Waited))
 
 // FutexBit gives each futex one of 64 bits. If its bit is clear, nobody waits at it.
 func FutexBit(addr uint64) uint64 { return 1 << (addr / 4 % 64) }

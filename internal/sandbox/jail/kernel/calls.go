@@ -297,12 +297,18 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 
 	// Time.
 	case "clock_gettime", "gettimeofday", "time", "times", "getrusage":
-		return k.readClock(image.ClockCalls[r.Orig_rax], a)
+		return k.readClock(call, image.ClockCalls[r.Orig_rax], a)
 	case "clock_getres":
+		if _, _, err := k.findClock(a[0]); err != nil {
+			return 0, err
+		}
 		return 0, k.putIfAsked(a[1], timespec{Nanoseconds: 1})
 	case "nanosleep":
 		return 0, k.sleep(k.timeAfter(a[0]))
 	case "clock_nanosleep":
+		if _, _, err := k.findClock(a[0]); err != nil {
+			return 0, err
+		}
 		if uint32(a[1]) != 0 {
 			return 0, k.sleep(k.timeAt(a[0], a[2]))
 		}

@@ -76,7 +76,7 @@ type tables struct {
 	FromFiles []image.Span `json:",omitempty"`
 	// Loaded are the addresses of the libraries that the dynamic linker has mapped, and not yet unmapped.
 	Loaded []uint64 `json:",omitempty"`
-	// Closed are the parts of it that the program has asked never to touch, in order of address.
+	// Closed are the parts of its memory that the program has asked never to touch, in order of address.
 	Closed []image.Span `json:",omitempty"`
 	// ReadOnly are those that it has asked never to write to. Kept is shared memory with no file, which MADV_DONTNEED does not clear.
 	ReadOnly, Kept []image.Span `json:",omitempty"`
@@ -124,6 +124,8 @@ type tables struct {
 	LastThread uint32
 	Tickets    uint64 // how many waits at a futex there have been
 	CallsLeft  uint64 // in this turn
+	// WaitsNoted is the processor's time up to which the threads' contexts say how long they have waited.
+	WaitsNoted uint64 `json:",omitempty"`
 	// Checks counts those since the last other call. Digest is that of memory at one of them, or zero.
 	Checks, Digest uint64
 
@@ -281,7 +283,7 @@ func (k *Kernel) Restore(saved []byte) error {
 	var t tables
 	// A few bytes of JSON make a much larger record, so those are counted first.
 	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+3*maxForbidden)+2*maxModes+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
-		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) || !t.soundPipes() ||
+		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image) || !k.soundFiles(&t) || !t.soundPipes() ||
 		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Loaded) > len(k.image.Libraries) || len(t.Limits) > limitKinds || max(len(t.Modes), len(t.ModeTimes)) > maxModes || len(t.Looks) > home.MaxLooks {
 		return errors.New("the state's tables of memory, files and threads make no sense")
 	}

@@ -291,8 +291,7 @@ func TestADirectoryCannotTakeThePlaceOfAFileThatStayedAtHome(t *testing.T) {
 	}
 }
 
-func TestKnownBugAClockThatDoesNotExistGivesATime(t *testing.T) {
-	known.Failing(t, "clients2-9")
+func TestAClockThatDoesNotExistIsRefused(t *testing.T) {
 	if result, _ := call(newKernel(t), "clock_gettime", 99, scratchBuffer); errno(-result) != invalid {
 		t.Errorf("it gave %d", int64(result))
 	}

@@ -14,9 +14,10 @@ import (
 
 const maxMapped = 1 << 16
 
-func (t *tables) soundMemory(heap image.Span) bool {
+func (t *tables) soundMemory(img *image.Image) bool {
+	heap := img.Heap
 	if !heap.Holds(t.Break, 0) || len(t.Mapped) > maxMapped || !t.soundMappings(heap) || len(t.FromFiles) > maxDescriptors ||
-		!soundPages(t.Closed, heap) || !soundPages(t.ReadOnly, heap) || !soundPages(t.Kept, heap) {
+		!soundPages(t.Closed, img) || !soundPages(t.ReadOnly, img) || !soundPages(t.Kept, img) {
 		return false
 	}
 	free := image.RoundUp(t.Break)

@@ -9,17 +9,24 @@ import (
 )
 
 // A program that touches memory which it has not been given crashes at home. If it read zeros here, or wrote over its
-// neighbour's stack, it would end well with a result that is made up. So the host forbids those pages of the heap.
+// neighbour's stack, it would end well with a result that is made up. So the host forbids those pages.
 // They follow from the tables alone, and so every machine faults alike.
 
 // The host has a limit on a process's mappings. Spans beyond this many stay open.
 const maxForbidden = 1 << 12
 
-// soundPages requires whole pages of the heap, in order and apart.
-func soundPages(spans []image.Span, heap image.Span) bool {
-	free := heap.Addr
+// protectable reports whether a span lies in the heap, or in one other part of the program's own memory that holds no code.
+func protectable(img *image.Image, s image.Span) bool {
+	i := image.Find(img.Writable, s.Addr)
+	return img.Heap.Holds(s.Addr, s.Size) ||
+		i >= 0 && img.Writable[i].Holds(s.Addr, s.Size) && !img.Writable[i].Executable && image.ProgramsMemory.Holds(s.Addr, s.Size)
+}
+
+// soundPages requires whole pages that are protectable, in order and apart.
+func soundPages(spans []image.Span, img *image.Image) bool {
+	var free uint64
 	for _, s := range spans {
-		if s.Addr < free || !heap.Holds(s.Addr, s.Size) || (s.Addr|s.Size)%image.PageBytes != 0 {
+		if s.Addr < free || !protectable(img, s) || (s.Addr|s.Size)%image.PageBytes != 0 {
 			return false
 		}
 		free = s.End()
@@ -45,12 +52,16 @@ func (k *Kernel) mprotect(addr, size uint64, protection uint32) error {
 	if addr%image.PageBytes != 0 {
 		return invalid
 	}
-	if size == 0 || !k.image.Heap.Holds(addr, size) {
+	if size == 0 || !image.ProgramsMemory.Holds(addr, size) {
 		return nil
 	}
-	span := image.Span{Addr: addr, Size: image.RoundUp(size)}
-	k.Closed = marked(k.Closed, span, protection == 0)
-	k.ReadOnly = marked(k.ReadOnly, span, protection != 0 && protection&mayWritePage == 0)
+	for _, s := range k.image.Writable {
+		from, to := max(addr, s.Addr), min(addr+image.RoundUp(size), s.End())
+		if span := (image.Span{Addr: from, Size: to - from}); from < to && protectable(k.image, span) {
+			k.Closed = marked(k.Closed, span, protection == 0)
+			k.ReadOnly = marked(k.ReadOnly, span, protection != 0 && protection&mayWritePage == 0)
+		}
+	}
 	k.forbidden = nil
 	return nil
 }
@@ -61,7 +72,7 @@ func (k *Kernel) mayUse(addr, size uint64, write bool) error {
 		i := sort.Search(len(spans), func(i int) bool { return spans[i].End() > addr })
 		return i < len(spans) && spans[i].Addr < addr+size
 	}
-	if size == 0 || !k.image.Heap.Holds(addr, size) || !meets(k.Forbidden()) && !(write && meets(k.ReadOnly)) {
+	if size == 0 || !image.ProgramsMemory.Holds(addr, size) || !meets(k.Forbidden()) && !(write && meets(k.ReadOnly)) {
 		return nil
 	}
 	if isVariable, err := k.ReadsVariable(addr); isVariable {
@@ -71,7 +82,7 @@ func (k *Kernel) mayUse(addr, size uint64, write bool) error {
 	return failure("it gave a system call a buffer that it may not use itself: look for a stray pointer, or a size that is too large")
 }
 
-// Forbidden returns the whole pages of the heap that the program may not touch, in order and apart.
+// Forbidden returns the whole pages that the program may not touch, in order and apart.
 func (k *Kernel) Forbidden() []image.Span {
 	if k.forbidden != nil {
 		return k.forbidden

@@ -74,7 +74,7 @@ func (k *Kernel) store(mappings ...mapping) error {
 				break
 			}
 			if err == nil && !bytes.Equal(page[:n], old[:n]) {
-				err = k.Files.WriteAt(string(m.Name), page[:n], m.Offset)
+				err = cmp.Or(k.showInPrivate(string(m.Name), page[:n], m.Offset), k.Files.WriteAt(string(m.Name), page[:n], m.Offset))
 			}
 			if m.Offset += image.PageBytes; err != nil {
 				return err

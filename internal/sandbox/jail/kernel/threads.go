@@ -95,11 +95,12 @@ func (k *Kernel) clone(r *jail.Registers, c cloneArguments) (uint64, error) {
 		return 0, err
 	}
 	k.Threads, k.LastThread = append(k.Threads, t), t.ID
+	k.WaitsNoted = image.ProcessorTime(k.memory)
 	context := image.Context{
 		ThreadPointer: r.Fs_base, Rsp: cmp.Or(c.Stack+c.StackBytes, r.Rsp), Rip: r.Rip,
 		Rcx: r.Rcx, Rdx: r.Rdx, Rbx: r.Rbx, Rbp: r.Rbp, Rsi: r.Rsi, Rdi: r.Rdi,
 		R8: r.R8, R9: r.R9, R10: r.R10, R12: r.R12, R13: r.R13, R14: r.R14, R15: r.R15,
-		X87Control: floats.X87Control, MXCSR: floats.MXCSR, Lower: floats.Lower, Upper: floats.Upper,
+		X87Control: floats.X87Control, MXCSR: floats.MXCSR, Lower: floats.Lower, Upper: floats.Upper, Waited: k.WaitsNoted,
 	}
 	if c.Flags&withThreadPointer != 0 {
 		context.ThreadPointer = c.ThreadPointer

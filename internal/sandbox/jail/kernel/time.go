@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,10 +16,62 @@ const realTimeClock, steadyClock = 0, 1
 
 type timespec struct{ Seconds, Nanoseconds uint64 }
 
-func (k *Kernel) readClock(c image.ClockCall, a arguments) (result uint64, err error) {
+// findClock refuses a clock that Linux does not have. It returns the plain clock that stands for it, and the thread whose time it counts, if any.
+func (k *Kernel) findClock(argument uint64) (clock uint64, of *thread, err error) {
+	const processClock, threadClock, atomicClock = 2, 3, 11
+	// A negative number holds the ID of a process or a thread, or zero for the caller's own.
+	const kinds, ofThread = 3, 4
+	n := int32(argument)
+	switch id := uint32(^(n >> 3)); {
+	case n == threadClock:
+		return threadClock, k.running, nil
+	case n >= 0 && (n <= image.LastPlainClock || n == atomicClock):
+		return uint64(n), nil, nil
+	case n >= 0 || n&kinds == kinds:
+	case n&ofThread != 0:
+		if i := slices.IndexFunc(k.Threads, func(t *thread) bool { return t.ID == cmp.Or(id, k.running.ID) }); i >= 0 {
+			return threadClock, k.Threads[i], nil
+		}
+	case id == 0 || id == k.processID() || id == k.running.ID:
+		return processClock, nil, nil
+	}
+	return 0, nil, invalid
+}
+
+// waited returns how much of the processor's time is not a thread's own.
+func (k *Kernel) waited(t *thread) (nanoseconds uint64) {
+	if t != nil {
+		k.get(t.Context+image.WaitedOffset, &nanoseconds)
+	}
+	return nanoseconds
+}
+
+// noteWaits comes before any wait begins or ends. The clock of a thread that is ready runs, since at home each may have a core.
+func (k *Kernel) noteWaits() {
+	if len(k.Threads) == 1 {
+		return
+	}
+	now := image.ProcessorTime(k.memory)
+	for _, t := range k.Threads {
+		if t.Wait != nil && now != k.WaitsNoted {
+			k.put(t.Context+image.WaitedOffset, k.waited(t)+now-k.WaitsNoted)
+		}
+	}
+	k.WaitsNoted = now
+}
+
+func (k *Kernel) readClock(call string, c image.ClockCall, a arguments) (result uint64, err error) {
+	clock, of := a[0], (*thread)(nil)
+	if call == "clock_gettime" {
+		if clock, of, err = k.findClock(a[0]); err != nil {
+			return 0, err
+		}
+	} else if c.Own != 0 && uint32(a[0]) == uint32(c.Own) {
+		of = k.running
+	}
 	words := make([]uint64, max(c.Bytes/8, 2))
 	now := k.image.Clock.ReadFor(k.memory, c)
-	if words[0], words[1] = k.image.Clock.Answer(c, a[0], now+c.Shift(k.memory, a[0])); c.ReturnsRealTime() {
+	if words[0], words[1] = k.image.Clock.Answer(c, clock, now+c.Shift(k.memory, clock)-k.waited(of)); c.ReturnsRealTime() {
 		result, _ = k.image.Clock.Answer(c, a[0], now)
 	} else if c.Fraction == 0 {
 		result = words[0]

@@ -59,6 +59,7 @@ func (k *Kernel) findRunning() error {
 		return failure("it wrote over the memory in which the jail keeps its threads: look for a stray pointer")
 	}
 	k.running = k.Threads[i]
+	k.noteWaits()
 	return k.checkStacks(k.running)
 }
 
@@ -145,6 +146,7 @@ func (k *Kernel) skipToTimeout(idle bool) bool {
 		image.PassIdleTime(k.memory, length)
 	default:
 		image.PassTime(k.memory, length)
+		k.noteWaits()
 	}
 	return first != never
 }
@@ -175,6 +177,7 @@ func (k *Kernel) deadlock() error {
 func (k *Kernel) check() error {
 	k.put(image.SwitchesLeftAddr, uint64(switchesPerCheck))
 	image.PassTime(k.memory, image.Tick)
+	k.noteWaits()
 	if k.Checks++; k.Checks%checksPerDigest == 0 {
 		previous := k.Digest
 		if k.Digest = k.digestOfMemory(); k.Digest == previous && !k.skipToTimeout(false) {

@@ -28,7 +28,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Commitment.
-const goldenDigest = "8a3ab9b7234ed9cf6a771d8e3b7d32f7"
+const goldenDigest = "5350dd53d3d74e3c65491d75ef57c853"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not. It tries once, and keeps its answer until [ProbeAgain] changes that.

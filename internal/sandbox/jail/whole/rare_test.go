@@ -1,0 +1,52 @@
+package whole
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/testbed/known"
+)
+
+const crash = "segmentation fault"
+
+// wantRare holds each deed of rare.c to what it prints in Linux, in one run and in one that is restored.
+func wantRare(t *testing.T, deeds map[string]string) {
+	p := compileThreaded(t, "testdata/rare.c")
+	for deed, want := range deeds {
+		store := chunk.Map{}
+		m, restored := start(t, p, newJob(store, deed)), start(t, p, newJob(store, deed))
+		must(0, m.Step())
+		must(0, restored.Restore(bytes.NewReader(save(t, m))))
+		for _, err := range []error{finish(m), finish(restored)} {
+			if (err != nil) != (want == crash) || err != nil && !strings.Contains(err.Error(), crash) {
+				t.Fatalf("%q: %v", deed, err)
+			}
+		}
+		if want != crash && read(t, m, "stdout") != want {
+			t.Errorf("%q: it printed %q, want %q", deed, read(t, m, "stdout"), want)
+		}
+	}
+}
+
+func TestAStaticVariableCanBeProtected(t *testing.T) {
+	wantRare(t, map[string]string{"read-only": crash, "closed": crash, "opened": ""})
+}
+
+func TestAThreadsClockStandsStillWhileItWaits(t *testing.T) {
+	wantRare(t, map[string]string{"threads": "1 1 1 1 1"})
+}
+
+func TestAProgramHasOnlyTheClocksOfLinux(t *testing.T) {
+	wantRare(t, map[string]string{"clocks": "-22 -22 -22 22 -1 1 1"})
+}
+
+func TestAPrivateMappingShowsWhatASharedOneHasStored(t *testing.T) {
+	wantRare(t, map[string]string{"synced": "7 1"})
+}
+
+func TestKnownBugAPrivateMappingMissesAWriteThatIsNotYetStored(t *testing.T) {
+	known.Failing(t, "break-jail2-5")
+	wantRare(t, map[string]string{"unsynced": "7 1"})
+}

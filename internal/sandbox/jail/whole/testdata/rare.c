@@ -1,0 +1,72 @@
+/* Its argument names a rare use of memory or of clocks. It prints what it sees, or crashes. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { PAGE = 4096 };
+static _Alignas(PAGE) volatile char table[2 * PAGE];
+static clockid_t first;
+
+__attribute__((noinline)) void advance(void) { fflush(stdout), fflush(stderr); }
+
+static double seconds(clockid_t clock) {
+	struct timespec t;
+	return clock_gettime(clock, &t) ? -errno : t.tv_sec + 1e-9 * t.tv_nsec;
+}
+
+static void *compute(void *nothing) {
+	usleep(1000);
+	double before = seconds(first);
+	while (seconds(CLOCK_THREAD_CPUTIME_ID) < 0.04) continue;
+	printf("%d ", before >= 0 && seconds(first) - before < 0.02);
+	return nothing;
+}
+
+static void *begin_late(void *nothing) { return printf("%d ", seconds(CLOCK_THREAD_CPUTIME_ID) < 0.02), nothing; }
+
+static void time_threads(void) {
+	pthread_t thread;
+	struct rusage used;
+	pthread_getcpuclockid(pthread_self(), &first);
+	pthread_create(&thread, 0, compute, 0), pthread_join(thread, 0), advance();
+	pthread_create(&thread, 0, begin_late, 0), pthread_join(thread, 0), advance();
+	getrusage(RUSAGE_THREAD, &used);
+	printf("%d %d %d", seconds(CLOCK_THREAD_CPUTIME_ID) < 0.02, used.ru_utime.tv_usec < 20000, seconds(CLOCK_PROCESS_CPUTIME_ID) >= 0.04);
+}
+
+static void name_clocks(void) {
+	struct timespec t = {0};
+	clockid_t own;
+	clock_getcpuclockid(getpid(), &own);
+	printf("%g %g %g %d ", seconds(10), seconds(99), seconds(-1), clock_nanosleep(99, 0, &t, 0));
+	printf("%d %d %d", clock_getres(99, &t), seconds(CLOCK_TAI) > 9e8, seconds(own) >= 0 && seconds(own) < 60);
+}
+
+static void map_twice(int sync) {
+	int file = open("field", O_RDWR | O_CREAT, 0644);
+	if (ftruncate(file, 2 * PAGE)) return;
+	volatile char *shared = mmap(0, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0), *own = mmap(0, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
+	own[PAGE] = 1, shared[0] = shared[PAGE] = 7;
+	if (sync) msync((void *)shared, 2 * PAGE, MS_SYNC);
+	printf("%d %d", own[0], own[PAGE]);
+}
+
+int main(int argc, char **argv) {
+	const char *deed = argc > 1 ? argv[1] : "";
+	if (!strcmp(deed, "read-only") || !strcmp(deed, "opened")) mprotect((void *)table, PAGE, PROT_READ);
+	if (!strcmp(deed, "closed")) mprotect((void *)table, PAGE, PROT_NONE);
+	advance(), advance();
+	if (!strcmp(deed, "threads")) time_threads();
+	if (!strcmp(deed, "clocks")) name_clocks();
+	if (!strcmp(deed, "synced") || !strcmp(deed, "unsynced")) map_twice(*deed == 's');
+	table[PAGE] = table[0];
+	if (!strcmp(deed, "opened")) mprotect((void *)table, PAGE, PROT_READ | PROT_WRITE);
+	if (strcmp(deed, "closed")) table[0] = 1;
+}
