@@ -17,17 +17,23 @@ The fix of [break-client3-1](break-client3-1-guess-sent-a-directory.md) spared o
 
 A guess changes nothing in a path that all members name: an argument that does not vary, or the directory with which a varying one begins, with or without `option=` before it. What is awaited in `--out` is guessed as before.
 
-A guess can still send `grid_2` if all members read a `grid_1` that no argument names. One trial cannot tell that from `wind_1.nc`. It is listed among what is sent, and `--hide` keeps it at home. `check/bugs/break-client4-1.sh` shows it.
+Nor is a guess made if a file that both members read, such as the executable or a namelist, spells out `grid_1` and not `grid_2`. If that was only an example, the other members fail by name,
+and the cure of one of them guesses for the rest.
+
+A guess can still send `grid_2` if the program puts the name `grid_1` together as it runs, or if the name has under five bytes or is only a number. One trial cannot tell that from `wind_1.nc`. It is listed among what is sent, and `--hide` keeps it at home. `check/bugs/break-client4-1.sh` shows it.
 
 ## Test
 
 Three more cases of the script `guessed_siblings`, which failed without the fix. The cases above now send no file of `n2` or `n3`.
+The script `named_for_all` failed without the second rule, with `unexpected match for` and `grid_2`. The old script in check/bugs had that case, and now hides the name.
 
 ## Cost
 
-If an argument that does not vary happens to name the first member's own file, the others need a cure.
+If an argument that does not vary happens to name the first member's own file, the others need a cure. So they do if a file that all read names only that one.
 
 ## Attempt to break it
 
 An independent tester, on b7856093, compared 14 forms of arguments with ace4183: options, links, absolute paths, an empty argument, and constant paths. Every output was right, and no file of `n2` was sent.
 It found [break-final2-1](break-final2-1-number-taken-for-a-path.md).
+
+The second fix: Not yet made.

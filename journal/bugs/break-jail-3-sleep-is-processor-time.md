@@ -31,4 +31,4 @@ States differ, so the commitment has a new version.
 ## Attempt to break it
 
 An independent tester, on e68189ea, reran the reproduction, which passes. Waits in `poll`, `select`, `usleep` and `pthread_join` were no processor time, also on the clocks from `clock_getcpuclockid`, and in Python.
-A thread's own clock does run while another thread computes: [break-jail2-5](break-jail2-5-what-a-trial-left.md).
+A thread's own clock did still run while another thread computes: [break-jail2-5](break-jail2-5-what-a-trial-left.md).

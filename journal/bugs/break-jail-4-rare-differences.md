@@ -43,4 +43,4 @@ States differ. Each mapping that is read-only costs one more stop. A program tha
 ## Attempt to break it
 
 An independent tester, on e68189ea, reran the reproduction, which passes, and compared about 20 members that map, grow, cut, replace or protect something with native runs. One that gave a read-only page back by `brk`
-crashed ([break-jail2-4](break-jail2-4-copies-and-pages.md)). A write to a static variable that was made read-only is still accepted ([break-jail2-5](break-jail2-5-what-a-trial-left.md)).
+crashed ([break-jail2-4](break-jail2-4-copies-and-pages.md)). A write to a static variable that was made read-only was still accepted ([break-jail2-5](break-jail2-5-what-a-trial-left.md)).

@@ -29,7 +29,7 @@ a second blob beside the contents, which every reader of a mount would have to l
 A smaller way was tried only as an experiment. From a copy with other times, and a list of the old ones, `pack.Catalogue` made the lost pack again, byte for byte, for 3 files and for 1,000.
 The list takes 8 bytes for each name. What is missing is a place for it that outlives the blob, such as the mount of the first job that has the pack, and the coordinator's part in storing the result.
 That changes the ledger's records and every task that holds such a mount, and was not built.
-`TestKnownBugALostDirectoryIsBroughtBackByACopyWithOtherTimes` shows it.
+`TestKnownBugALostDirectoryIsBroughtBackByACopyWithOtherTimes` shows it. What is left is a refusal by name: no output is wrong, and nothing of the lab's is lost.
 
 ## Test
 

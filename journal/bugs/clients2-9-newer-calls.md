@@ -1,7 +1,7 @@
 # `sendfile`, `copy_file_range` and `dlmopen` silently gave other results
 
 Ids: clients2-9
-State: fixed, but for two rare cases, and two that were seen once
+State: fixed, but for one rare case, and two that were seen once
 Found by: an independent tester of the clients
 
 ## How it showed
@@ -25,10 +25,14 @@ The tester also saw these once, with no script. Each was reproduced, and now get
 
 These fail the job by name: to rename a directory onto a file that stayed at home, and such a prefix with Open MPI.
 
+A clock that does not exist gave a time, because clocks are read by code inside the program. That code now reads only the clocks 0 to 9, and makes a system call for any other.
+`clock_gettime`, `clock_getres` and `clock_nanosleep` then refuse as Linux does.
+
 ## What is left
 
-- A clock that does not exist gives a time. Clocks are read by code inside the program, which cannot refuse. No fix was tried.
 - A linked folder in which a job is given a file is a directory. If it were a link, `realpath` would lead past the given file to the lab's own.
+  That was built and run. `lstat` then said "link", but a model that opens `realpath("input/nml")`, and is right today, failed with `which the lab's link makes the same as "input/nml"`. It was undone.
+  To fail at `lstat` or `readlink` would turn the same model away, since `realpath` calls those.
 - Open MPI's position after a read past a file's end was not looked into, nor a file that MPICH wrote through a view with gaps. In each, the tester reported a difference from only one of the two libraries.
 
 A direct `fallocate` is refused as on a file system that lacks it, which is an answer that Linux gives.
@@ -38,11 +42,11 @@ A direct `fallocate` is refused as on a file system that lacks it, which is an a
 Members 16, 17 and 18 of the script `as_in_linux`. Each differed from a native run without the fix, or was accepted. The tester's script passes.
 
 Member 19 has the rare calls, and differed in each of them. So did `TestItAnswersAsTheRealLibrariesDo` in those of MPI, and `TestADirectoryCannotTakeThePlaceOfAFileThatStayedAtHome` failed.
-`TestKnownBugAClockThatDoesNotExistGivesATime` and `TestKnownBugALinkedFolderWithAGivenFileIsNoLink` are expected to fail.
+`TestAProgramHasOnlyTheClocksOfLinux` failed without its fix, and `TestAClockThatDoesNotExistIsRefused` was expected to fail until then. `TestKnownBugALinkedFolderWithAGivenFileIsNoLink` is expected to fail.
 
 ## Cost
 
-The states of every program with shared libraries differ.
+The states of every program with shared libraries differ. To read `CLOCK_TAI`, or a clock that is named by a thread's or a process's ID, now stops the process.
 
 ## Attempt to break it
 
@@ -50,3 +54,5 @@ An independent tester, on e68189ea, reran the script, which passes. Copies in C,
 carried out ([break-jail2-4](break-jail2-4-copies-and-pages.md)). Python's `socket.sendfile` ran at ace4183, and now fails by name ([break-jail2-5](break-jail2-5-what-a-trial-left.md)).
 
 Another independent tester reran that script, which passes. The later answers to rare calls and to those of MPI were only read, on 52313435, and nothing was found.
+
+The fix of the clocks: Not yet made.

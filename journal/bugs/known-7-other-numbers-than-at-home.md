@@ -32,6 +32,13 @@ What is left has no one right answer. A `--file` stands for a copy that the lab 
 turn away a model that updates a restart file from a read-only archive. A ctime in a pack would keep any copy from bringing a lost input back (clients-15). The lab's own files could have
 their true ctimes, but those would then seem later than such a copy's, which at home is the latest. So for both, the ctime is the time of the contents.
 
+Two attempts were then built and run, and neither was kept:
+
+- The lab's files had their true ctimes. A model that compares two of those was right. But with the later one given by `--file`, it took the earlier for the later, which it does not today.
+  Nor can a job fail for asking, since every `stat` returns the ctime and the mode.
+- A file that is given at its own path had the mode that the trial saw there. A model then got 444 as at home, where it gets 644 today. But `chmod` changes neither size nor time, so by the code a file
+  that the lab has made writable since the trial would stay read-only. That is a new silent difference. The mode would have to travel with each given file, which changes the packs and both clients, and was not built.
+
 **known-35.** No Intel processor was at hand. `TestKeptBuilds` is the test to run on one. A difference in a flag or an instruction that
 the checking translation knows now blames nobody (jail-10). That now holds for step functions too.
 
