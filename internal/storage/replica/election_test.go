@@ -166,7 +166,19 @@ func (c *testCluster) delaySyncs(number int, delay func()) {
 // here, and the disks hang until a heartbeat has been answered, which makes them slower than any lease.
 func TestDisksSlowerThanTheLeadersLeaseStillCommit(t *testing.T) {
 	t.Parallel()
-	c := startWithoutTimeouts(t)
+	// If an append never times out, a heartbeat that waits behind it cannot slip through between two tries.
+	for _, appendTimeout := range []time.Duration{standard.appendTimeout, 10 * timeout} {
+		t.Run(appendTimeout.String(), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			c.tuning.silence, c.tuning.appendTimeout = 10*timeout, appendTimeout
+			c.start(c.all()...)
+			commitOnHangingDisks(t, c)
+		})
+	}
+}
+
+func commitOnHangingDisks(t *testing.T, c *testCluster) {
 	leader := c.nodes[c.settle()]
 	e, followers := leader.engine.Load(), c.others(leader.number)
 	hanging, release := context.WithCancel(t.Context())
@@ -191,6 +203,14 @@ func TestDisksSlowerThanTheLeadersLeaseStillCommit(t *testing.T) {
 			heartbeat := &raft.AppendEntriesRequest{RPCHeader: leader.raftHeader(), Term: e.CurrentTerm()}
 			return transport{leader.Replica, e}.AppendEntries(raft.ServerID(raftID(follower)), "", heartbeat, &response) == nil && response.Success
 		})
+	}
+	// This has Raft send its own heartbeats now. Their answers are what renews its lease.
+	var renewed atomic.Bool
+	for deadline := time.Now().Add(timeout); !renewed.Load(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the leader's own heartbeats wait for the followers' disks")
+		}
+		go func() { renewed.CompareAndSwap(false, e.VerifyLeader().Error() == nil) }()
 	}
 	release()
 	if err := <-committed; err != nil {

@@ -88,11 +88,13 @@ type tuning struct {
 	// A leader that is silent for this long is replaced. A leader whose process
 	// dies is replaced at once, so this can be generous.
 	silence time.Duration
+	// An append is repeated if it has no answer after this long, and more if it is large.
+	appendTimeout time.Duration
 	// The log is cut back each time this much has been applied.
 	windowBytes, windowEntries int
 }
 
-var standard = tuning{fs: vfs.Default, listen: peer.Listen, silence: time.Second, windowBytes: 64 << 20, windowEntries: 32 << 10}
+var standard = tuning{fs: vfs.Default, listen: peer.Listen, silence: time.Second, appendTimeout: callTimeout, windowBytes: 64 << 20, windowEntries: 32 << 10}
 
 // ErrClosed is what calls fail with after Close.
 var ErrClosed = errors.New("the node is shutting down")
