@@ -131,10 +131,11 @@ func (c *eventLog) tellEnd(b *ledgerpb.Batch) {
 // ownerNews is what the log has last said of an owner.
 type ownerNews struct {
 	wrongResults, sharedWrongRoots uint32
+	suspended                      bool
 }
 
 func newsOf(owner *ledgerpb.Owner) ownerNews {
-	return ownerNews{owner.WrongResults, owner.SharedWrongRoots}
+	return ownerNews{owner.WrongResults, owner.SharedWrongRoots, owner.Suspended || len(owner.SuspendedIn) > 0}
 }
 
 func (c *eventLog) tellOwners(r ledger.Reader) {
@@ -142,6 +143,8 @@ func (c *eventLog) tellOwners(r ledger.Reader) {
 		switch now, before := newsOf(owner), c.owners[owner.Name]; {
 		case now.wrongResults > before.wrongResults:
 			c.log.Error("an owner vouched for a wrong result, and is suspended unless drift may explain it; see `twinstep alarms`", "owner", owner.Name, "times", now.wrongResults)
+		case now.suspended && !before.suspended && owner.SparedAt > 0:
+			c.log.Error("an owner that vouched for a wrong result, and was spared at first, is now suspended; see `twinstep verdicts`", "owner", owner.Name)
 		case now.sharedWrongRoots > before.sharedWrongRoots:
 			c.log.Warn("an owner committed the same wrong root as another, and may be colluding", "owner", owner.Name, "times", now.sharedWrongRoots)
 		}

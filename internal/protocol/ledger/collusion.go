@@ -84,6 +84,15 @@ func hasWrongStep(a *ledgerpb.Attempt) bool {
 	return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP
 }
 
+// suspendSpared ends the benefit of the doubt, if such a verdict comes only after the accepted root was refuted.
+// It leaves alone an owner that the operator has resumed since then.
+func (t *tx) suspendSpared(h Held) {
+	owner := t.Owner(t.Worker(h.Worker).Owner)
+	if hasWrongStep(h.Attempt) && holdsAccepted(h.Job, h.Attempt) && h.Refuted != nil && !unsure(h.Job) && owner.SparedAt > 0 && !owner.Suspended {
+		t.suspend(owner, h.Job)
+	}
+}
+
 // awaitsVerdict reports whether an attempt is refuted, and its worker is still there to be judged at the step.
 func awaitsVerdict(h Held) bool {
 	return h.Refuted != nil && h.Verdict == 0 && !h.Silent && !holdsAccepted(h.Job, h.Attempt)

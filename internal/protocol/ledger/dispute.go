@@ -252,6 +252,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	}
 	if isFault(ruling) {
 		t.recallOfConvict(h)
+		t.suspendSpared(h)
 	}
 	put(t.store, verdicts.key().u32(h.Job.Batch).u64(h.Verdict), &pb.Verdict{
 		Id: h.Verdict, Batch: t.batches[h.Job.Batch].Name, Job: h.Job.Name, Attempt: h.Id,

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -188,14 +189,30 @@ func TestOwnersThatAreSparedGetNoMoreAcceptedTogetherWithoutAReplay(t *testing.T
 	}
 }
 
-func TestAVerdictAfterTheRefutationConvictsTheWorkersAndSuspendsNobody(t *testing.T) {
+func TestOwnersAreSuspendedOnceAVerdictShowsThatTheirRootWasNoDrift(t *testing.T) {
 	m := newMill(t, 2)
 	m.expose("eve", Lie)
 	job := m.finish(m.begin(m.join("eve", "e", colluder)), m.join("mal", "m", colluder)) // it is recalled at once, so the traces are kept
-	if m.finish(job, m.south); !job.Alarm || m.Owner("eve").Suspended || m.Owner("mal").Suspended || !m.PartyOf("mal").InDoubt() {
+	if m.finish(job, m.south); !job.Alarm || !m.Owner("eve").Suspended || !m.Owner("mal").Suspended || !m.PartyOf("mal").InDoubt() {
 		t.Error(Describe(job))
 	}
 	m.want(m.WorkerNamed("eve", "e"), "convicted")
+	m.want(m.WorkerNamed("mal", "m"), "convicted")
+}
+
+func TestALaterVerdictDoesNotSuspendAnOwnerThatTheOperatorHasResumed(t *testing.T) {
+	m := newMill(t, 2)
+	m.expose("eve", Lie)
+	job := m.finish(m.begin(m.join("eve", "e", colluder)), m.join("mal", "m", colluder))
+	m.give(job, m.south)
+	for m.commit(job); m.Owner("mal").SparedAt == 0; {
+		m.Do(m.Answer(ledger.Held{Attempt: job.Attempts[slices.IndexFunc(job.Attempts, ledger.Awaited)], Job: job}))
+	}
+	m.want(m.WorkerNamed("mal", "m"), "")
+	m.do(&ledgerpb.SetOwner{Name: "mal", Suspended: new(false)})
+	if m.finish(job); m.Owner("mal").Suspended || !m.Owner("eve").Suspended {
+		t.Error(Describe(job))
+	}
 	m.want(m.WorkerNamed("mal", "m"), "convicted")
 }
 
