@@ -32,6 +32,20 @@ func TestKnownBugScripts(t *testing.T) {
 	}
 }
 
+// The bugs of the scripts in fixed/ must not come back. Their other tests stop short of real processes.
+func TestScriptsOfFixedBugs(t *testing.T) {
+	if os.Getenv("TWINSTEP_THOROUGH") == "" {
+		t.Skip("set TWINSTEP_THOROUGH to play them")
+	}
+	scripts, _ := filepath.Glob("fixed/*.sh")
+	for _, script := range scripts {
+		t.Run(strings.TrimSuffix(filepath.Base(script), ".sh"), func(t *testing.T) {
+			t.Parallel()
+			play(t, "check/bugs/"+script)
+		})
+	}
+}
+
 func play(t *testing.T, script string) {
 	if runtime.GOOS != "linux" || os.Geteuid() != 0 {
 		t.Skip("the scripts need root on Linux")

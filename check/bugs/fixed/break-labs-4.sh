@@ -1,0 +1,10 @@
+#!/usr/bin/env bash
+[ -n "${IN_NS:-}" ] || IN_NS=1 exec unshare -n bash "$0"
+ip link set lo up; unset TWINSTEP_TOKEN; S=$(mktemp -d); trap "rm -rf $S" EXIT; mkdir $S/lab $S/home; export HOME=$S/home; cd $S/lab
+echo '#include <poll.h>
+#include <stdio.h>
+int main(int c, char **v) { struct pollfd f = {3, POLLIN}; if (*v[1] == 50) poll(&f, 1, 0); puts(f.revents & POLLIN ? "has input" : "defaults"); }' >m.c
+cc -w -o m m.c || exit 2; [ -n "${CONTROL:-}" ] || exec 3<m.c
+timeout -s KILL 120 twinstep exec --out $S/r -- ./m '{1..2}' </dev/null >$S/log 2>&1 || { grep -q 'descriptor 3' $S/log || exit 2; echo "ok: it failed by name"; exit 0; }
+[ "$(cat $S/r/2/stdout)" = "$(./m 2)" ] || { echo "BUG: poll told member 2 that descriptor 3 is closed"; exit 1; }
+echo "ok: as at home"
