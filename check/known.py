@@ -46,10 +46,10 @@ def barred(w, *but):
 
 
 def expect_a_copy_of_each(w, store):
-    """As in `in_a_bucket`, a second copy of an object may go."""
+    """As in `in_a_bucket`, a second copy of an object may go. The last may not, even if it is stored again later."""
     kept = {key.split(".")[0] for key in list(store.objects)}
     w.expect("D52", f"of {len(store.deleted)} objects that were deleted, those with no other copy",
-             [key for key in store.deleted if key.split(".")[0] not in kept], [])
+             [key for key in store.deleted if key.split(".")[0] not in kept or key in store.deleted_last], [])
 
 
 def turn(w, worker, misbehave):
