@@ -21,7 +21,7 @@ Those copies get Linux's errors, and `brk` drops the protection of what it gives
 
 ## Test
 
-Members 19 to 21 of the script `as_in_linux`. Without the fix, the copies differed. The crash of member 20 was seen in the tester's own program.
+Members 19 to 21 of the script `as_in_linux`. Without the fix, the copies differed. With `brk` keeping a page read-only, member 20 had no output, and the script failed.
 
 ## Cost
 

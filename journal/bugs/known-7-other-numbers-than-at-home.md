@@ -51,6 +51,7 @@ while they are not, or if a state would keep them (`image/x87codes.go`). Whether
 ## Test
 
 `TestAFileOfTheJobsKeepsItsMode`, `TestAFileThatIsReadOnlyCannotBeOpenedToBeWritten` and member 7 of the script `as_in_linux` failed without the modes. `TestALabsFileHasItsModeAndKeepsANewOne` is for the lab's files.
+Python's `test_an_executable_file_has_the_pack_that_the_command_line_makes` fails if the client leaves the bit out.
 
 The script `given_modes` and `TestChmodChangesTheCtimeOfALabsFile` failed without their fixes. So did `TestAProgramThatAsksForTheX87sExceptionsGetsNoUndefinedCodes`, with `it printed "504 504`,
 and two new cases of `TestACheckedStepStopsAtAllThatMayDifferBetweenMachines`.

@@ -20,7 +20,7 @@ It covers the flag.
 
 ## Test
 
-`cmd/twinstep/testdata/empty_bucket.txtar`. Without the fix, the same command exited 0.
+`cmd/twinstep/testdata/empty_bucket.txtar`. Without the fix: `got exit status 0, want exit status 2`.
 
 ## Cost
 

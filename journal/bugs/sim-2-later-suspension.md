@@ -16,15 +16,18 @@ The second fix of [known-20](known-20-drifters-suspended.md) suspended the holde
 
 ## Fix
 
-That rule is gone. An owner is suspended only as its wrong result is counted. A later verdict convicts its worker, and the party stays in doubt.
+**The first fix** took that rule out, and replaced its test with one that wanted the opposite. An independent tester found that the old test had not been wrong.
+
+**The second fix** brings the rule back, narrower. A later verdict for a wrong step suspends only the owner of that very attempt, and only if it was spared and the operator has not resumed it since. The node's log says so.
 
 ## Test
 
-That seed, and `TestAVerdictAfterTheRefutationConvictsTheWorkersAndSuspendsNobody` in `internal/protocol/ledger`. It replaces a test of the rule that is gone, which required the opposite on the same moves.
+That seed, among the 10,000 of `NightOfFaults`. In `internal/protocol/ledger`, `TestOwnersAreSuspendedOnceAVerdictShowsThatTheirRootWasNoDrift` is back, and fails without the rule.
+`TestALaterVerdictDoesNotSuspendAnOwnerThatTheOperatorHasResumed` fails if the rule ignores the operator. The log's new line has no test.
 
 ## Cost
 
-Colluders that are convicted only after their root was refuted keep their other machines at work, in doubt.
+The ledger applies a verdict differently, within state version 17. An operator who resumes a spared owner before the verdict comes keeps its other machines at work.
 
 ## Attempt to break it
 
@@ -33,3 +36,5 @@ An independent tester, on 01e1124, read the change, and had it in [random entrie
 Another, on 18ce5f0, had an audit expose two real colluders. They were put in doubt. With a new machine each they got none of six more jobs accepted, and all four machines were convicted. Nobody was suspended after being reinstated.
 That run had no verdict on an accepted root. The seed passes, and so do 2,000 new ones. The rule that is left, for a verdict that comes *before* the refutation (`hasWrongStep`), has no test in the ledger's package: all pass without it.
 It has [one now](break-labs-2-exposed-colluders-go-on.md#test).
+
+The second fix: Not yet made.

@@ -119,5 +119,5 @@ An independent tester read these three changes. The two suspensions only restore
 | `TestOwnersAreSuspendedOnceAVerdictShowsThatTheirRootWasNoDrift` | Replaced by `TestAVerdictAfterTheRefutationConvictsTheWorkersAndSuspendsNobody`, which wants the opposite on the same moves. | Its rule is gone. |
 
 An independent tester read it on 18ce5f0. The new test is as exact, but it asks for **less protection**. The old one was not wrong: owners whose accepted root is proved to be a lie were suspended, on ace4183 too, and now are only in doubt.
-[The fix](../bugs/sim-2-later-suspension.md) lists that as its cost. No test of the package now fails without `hasWrongStep`. The tester also read the changes for known-20 and known-29 above, and agrees with their check.
+[The fix](../bugs/sim-2-later-suspension.md) lists that as its cost. (The rule and the old test [are back](changed-tests-evidence3.md).) No test of the package now fails without `hasWrongStep`. The tester also read the changes for known-20 and known-29 above, and agrees with their check.
 With the suspension taken out, the changed tests of the ledger that still want one do fail.

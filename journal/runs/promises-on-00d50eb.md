@@ -84,7 +84,7 @@ Flaws were planted in the whole pass's records, to show that the rules can fail.
 
 ## The new scenarios were mended on the way
 
-Nobody but their author has read these changes.
+[A second reader](#the-second-readers-verdict) has checked these changes.
 
 - `false_alarm`, `forgotten_logs` and `mid_run_drift_flipped` did not bring their situations about at first. The first two now lie in the last step. The third has two jobs and not nine, since a sample often saw the drift first.
 - `jumping_clocks` first had executables, which a node refuses under the tool that moves its clock. It then restarted a node before the old one had freed its port.
@@ -96,3 +96,20 @@ Nobody but their author has read these changes.
 
 No older scenario has changed. One rule has: that of D4 compares two wall-clock stamps, and now skips a pair between which a scenario has set the clock back. Only `jumping_clocks` does that.
 The list has the new row D70, and its column *how* names the new scenarios.
+
+## The second reader's verdict
+
+An independent tester read these changes. The drafts were not kept, so it compared the final scenarios with the account above.
+
+| change | verdict |
+| --- | --- |
+| D4 skips a pair | Sound. It needs both a fault of the clock in the record and stamps that go back by over 500 s, so no older scenario is touched. A jump forward lets a pair pass unjudged too. So `jumping_clocks` says little about D4. |
+| `false_alarm`, `forgotten_logs`, `mid_run_drift_flipped` | Sound. Only the staging changed, and each says "could not tell" if its situation does not come about. |
+| `jumping_clocks` | Sound, but no executable meets a jumping clock. |
+| the scenarios with a bucket | The first form was wrong, since a second copy may go. But the new one was **weaker** than `in_a_bucket`, which also requires that no output was computed again. It would have missed a last copy that was deleted and then stored again. The bucket now notes that at the moment of each deletion. The two early failures stay unexplained. |
+| the control of `undeclared_sizes` | Sound. With a true share of 17%, 21 or more of 95 comes about once in nine runs. More draws under the same limit catch a real excess more surely. The control can still fail by chance, about once in 100 runs with 775 draws. |
+
+**The rule of D4 later failed twice,** in [`gamblers`](tester-core3.md) and in `in_a_bucket_one`. The rule was wrong. It took no run to be late within 3 s, but once every job of a batch has started, a run is late as soon as its worker has gone.
+Both records have the first run as late. In the second, the only node had been frozen six seconds before, and the other run began after 265 ms. The record of the first was not read again.
+D4 is about the draw, and a run beside a late one is no check until a draw falls on its party. That draw still follows the first root, as `pairing.txt` shows in the ledger's tests. The protocol's page did not name this case, and now does.
+[The new rule](changed-tests-evidence3.md) allows just that case.

@@ -41,7 +41,7 @@ The fix for the first has a price. An honest machine whose first drift comes in 
 
 **Power cuts while checkpoints are written over.** Each of 300 runs of the test program `logbook` was cut four times, with 1 to 8 checkpoints. A cut tore the last write, undid parts of up to 60 earlier ones, and
 sometimes shortened the file. Every run ended with the true root, and gave all four answers that it was asked for. After one more cut that followed the commitment, 1,012 of 1,200 answers were "unavailable",
-which is allowed: trace files are not synced. No answer was false. This test took 100 s and was not kept.
+which is allowed: trace files are not synced. No answer was false. This test took 100 s and was not kept. It has been [written again](weakened-tests.md).
 
 ## What was only read
 

@@ -20,6 +20,7 @@ The review of 7d183a9 listed the tests of faults that were weakened, removed or 
 | line-ups of two cheats | CI played 15 of 40. | It plays 40. |
 | planted bugs | They got 1,500 seeds, where they had 300. | Earlier: 300, with the nights of frozen disputes. One that no move can reach any more [is gone](changed-tests-ledger.md). |
 | `drill disks` | It passed with a node that forgets the edge of the receipt log. | With that bug planted it now fails, at both sizes that CI plays. |
+| power cuts while checkpoints are written over | The test was not kept. | `TestPowerCutsWhileCheckpointsAreWrittenOverChangeNoRootAndNoAnswer`. CI plays all 300 runs. |
 | `members.txtar` and others | The cases of known-25 were missing. | Earlier: `TestTheRunOutsideChangesOnlyItsOwnFiles`. |
 
 ## Restored in part
@@ -36,7 +37,6 @@ The review of 7d183a9 listed the tests of faults that were weakened, removed or 
 | --- | --- |
 | `drill attack`, "no wrong output without an alarm" | It cannot hold (known-54). |
 | the simulator's gangs | They still play none of the six attacks of [the second attack](second-attack.md), so the published odds leave those out. |
-| power cuts while checkpoints are written over | That test was not written again. |
 | `testbed/mutate` | It was not run on the draw, the roster, late runs, the scheduler or packs. |
 | what CI skips | `TestKeptBuilds` on Intel, `drill rehearsal` and the search `four` were not run for this list. |
 

@@ -1,0 +1,38 @@
+# Tests that were made as strict as they had been
+
+Nobody but their author has checked these changes yet.
+
+| test | change | seen to fail |
+| --- | --- | --- |
+| the kit's `d4_a_checker_starts_after_the_first_root` | The old rule [was wrong](promises-on-00d50eb.md#the-second-readers-verdict). A second run may now begin within 3 s of the first, but only if that one is marked late, every job of the batch has started, and a fault met its worker or a node in the minute before. After 3 s the old rule allowed any overlap. The new one wants a note on the first run, as a late one has, unless the scenario moves clocks. | With the old planted flaw, and two new ones in `spoil.py`. |
+| the kit's `expect_a_copy_of_each` | It also fails if an object had no other copy at the moment of its deletion. | No. |
+| `TestDisksSlowerThanTheLeadersLeaseStillCommit` | Raft's own heartbeats must be answered while the disks hang. In a second case no append times out, for which `tuning` has a new field. No lease runs, as before. | With heartbeats that wait behind appends. Only the new case failed. |
+| `times_beyond_doubt` | It has its first model again, which calls `stat` itself. The cases that were added since stay. Calls by number are in `times_both_ways`. | Its reviewer saw three of these cases refused under the old rule. |
+| `TestOwnersAreSuspendedOnceAVerdictShowsThatTheirRootWasNoDrift` | It is back, with [its rule](../bugs/sim-2-later-suspension.md), and keeps its replacement's checks of doubt and conviction. | Without the rule. |
+| `TestPowerCutsWhileCheckpointsAreWrittenOverChangeNoRootAndNoAnswer` | New, after [the account](second-attack.md#what-was-tried-and-failed) of the lost one. In half of the runs, the cut after the commitment damages only checkpoints, so that answers are given. In 300 runs, 903 of 1,200 cuts undid a write over a checkpoint. After the last cut 708 of 1,200 answers were unavailable, and none was false. | With each of three checks of chunks taken out of `chunkfile.go`. |
+
+`TestJobsOfUnknownLength`, `program.txtar` and the test of flaky-2 [had been mended already](changed-tests-restored.md), and checked.
+
+## The scripts that were deleted from check/bugs
+
+All 27 that were gone at 707707ae were played again as they last were. 23 printed `ok`. Those of times-1, break-final-1 and break-labs-3 could not tell, because their job is now refused by name, which their tests require.
+That of break-last-ledger-1 could not tell, because its jobs now wait for a sound trusted worker.
+
+Six are back, in `check/bugs/fixed`, and CI fails if one shows its bug. One that cannot tell is skipped, and says so. They were not played on the old code again.
+
+| back again | what its other tests left out |
+| --- | --- |
+| blobs-7 | That the output is computed again. It now waits 300 s and not 90, for a busy machine. With the bug it waits for ever. |
+| break-ledger3-3, break-steps-4, break-labs-2 | The way from a real worker or referee to the ledger. |
+| break-labs-4 | That `exec` tells the jail of the descriptor. |
+| break-last5-2 | A run with another copy of the configuration. |
+
+| not needed | since its case is in |
+| --- | --- |
+| break-jail-2, break-jail3-3 | the script `session` |
+| break-jail-3, break-jail-4 | `as_in_linux` |
+| times-2, break-client3-3 | `times_both_ways` |
+| times-1, break-final-1, break-labs-3 | `times_in_doubt` and `replaced_in_order`, which require the refusal |
+| break-final-2, break-final-3 | `times_beyond_doubt` |
+| blobs-9, replica-10, break-client-2, break-client-3, break-last3-2, break-last4-2, break-last4-3, break-last5-1 | the tests in `cmd/twinstep` that their files name, on real processes |
+| break-last-ledger-1, break-last-ledger-2 | three tests each of the ledger and of the simulator, which do not depend on the machine's speed. These were judged by their descriptions. |
