@@ -73,6 +73,29 @@ func TestAnInstructionThatASubmitterHasHiddenConvictsNobody(t *testing.T) {
 	}
 }
 
+// A worker that rebuilds the state before a step may get the other draw, and take that step for a fault of its own.
+func TestADrawThatChangesNoFingerprintConvictsNobody(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	code := staticBuild(jailtest.Compile(t, "jail/whole/testdata/draws.c", "-static"))
+	l := labOf(t, &bundle.Bundle{Limits: bundle.Limits{MemoryBytes: 16 << 20, StepMs: 600_000, DiskBytes: 1 << 20}, Builds: map[string][]byte{bundle.Native: code}})
+	judge := l.machine().(*guest)
+	for arg, shownAt := range map[string]uint64{"2": 3, "10": 11, "12": 13} { // in the first stretch, in the second, and at the exit
+		spec := &pb.Spec{Program: l.spec.Program, Bundle: l.spec.Bundle, Steps: 100, Args: []string{arg}, Input: content.Of(nil)}
+		job := must(NewJob(t.Context(), judge, trace.Job{Task: &pb.Task{Spec: spec}, Disk: pack.MemoryDisk{}}, spec.Steps))
+		job.Task.Attempt = 1
+		honest, refused := l.run(must(judge.buildFor(job.Task)), job), false
+		for try := 0; try < 64 && !refused; try++ {
+			f := honest.finding(honest.by, stepQuestion(shownAt))
+			if refused = strings.Contains(f.Excuse, "it ran rdrand"); wrongStep(f) {
+				t.Fatalf("an honest worker is convicted at step %d", shownAt)
+			}
+		}
+		if !refused {
+			t.Errorf("step %d: the worker never met the other draw", shownAt)
+		}
+	}
+}
+
 func TestARerunOfAnExecutableIsUnsureIfItMayHaveAnotherResult(t *testing.T) {
 	jailtest.Require(t, jail.Probe())
 	code := staticBuild(jailtest.Compile(t, "jail/whole/testdata/hides.c", "-static"))

@@ -50,4 +50,4 @@ An independent tester, on f797134, found that such an owner could still [clear a
 
 An independent tester, on 010b547, read the change, and had it in [random entries](../runs/tester-break-ledger2.md). Its own script was not run again.
 
-The second fix: Not yet made.
+The second fix: an independent tester only read it, on 707707ae, and found nothing. `hasWrongStep` now holds only for an attempt whose own worker has been convicted for it. It was not tried on real processes.

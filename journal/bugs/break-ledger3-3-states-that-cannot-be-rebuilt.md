@@ -39,4 +39,5 @@ Two workers with damaged trace files can cause a trusted replay, within the limi
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, ran the script again, with the native build and with the same source as a WebAssembly module. Both times no job used up its attempts, and all three workers ended with a suspicion of 0.
+By reading, an unsure job also takes back the suspicion of a timeout from a silent attempt that had earned none. That was not run.

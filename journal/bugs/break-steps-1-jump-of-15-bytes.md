@@ -40,4 +40,5 @@ Nor is it named at a step in which the program crashes in a call, a return, the 
 An independent tester, on b7856093, ran the first tester's script again, and nobody was blamed. It wrote no new hostile program.
 It read the change, which only makes the check stop at one more kind of instruction.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on 707707ae, ran the first script again, and nobody was blamed. It read the change, and found that [a job's second run dropped the doubt](break-blame-4-second-run-believes-a-copy.md).
+It did not look for another copy that crashes alone.

@@ -40,4 +40,8 @@ A hostile program can still have honest workers' results run again ([break-ledge
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, ran the first script again, and nobody was suspended. Two real colluders were audited on three jobs each of Fortran, C++ with threads and exceptions, Perl, and Python with NumPy.
+Both owners were suspended each time, and no alarm called a job unsure.
+
+Two new hostile executables had honest workers convicted: [break-blame-1](break-blame-1-going-back-draws-again.md) and [break-blame-2](break-blame-2-draw-that-changes-no-fingerprint.md). The first also shows that
+a checked section was not enough, since an honest trace could leap to another run. No suspension was seen to come of that.

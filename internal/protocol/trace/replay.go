@@ -38,7 +38,7 @@ func (p *replay) rebuild(prog program.Program, job Job, sh *shape) (states, dige
 	}
 	defer p.instance.Close()
 	if sh.wantsDigests() {
-		return p.testify(sh)
+		return p.testify(prog, job, sh)
 	}
 	for _, s := range sh.opened {
 		if err := p.seek(s); err != nil {
@@ -118,13 +118,21 @@ func (p *replay) isAtEndOf(stretch uint64) bool {
 // testify returns states and digests from inside the question's stretch. The root does not cover their digests, so
 // the worker must make sure that they belong to its trace before it signs them. It replays the whole stretch, from
 // the digest at one end to the digest at the other.
-func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
+func (p *replay) testify(prog program.Program, job Job, sh *shape) (states, digests [][]byte, err error) {
 	stretch := sh.stretch()
 	if err := p.seek(max(p.marks.states.First, 1) - 1); err != nil {
 		return nil, nil, err
 	}
 	if stretch > 0 && !p.isAtEndOf(stretch-1) {
 		return nil, nil, errCannotReproduce
+	}
+	// An executable's step that does not come out as committed is owned up to only after checkLeadUp.
+	hasLeadUp := sh.chunked && sh.kind == pb.QuestionKind_QUESTION_KIND_STEP && sh.about.First > max(p.marks.states.First, 1)
+	var start []byte
+	if hasLeadUp && stretch > 0 {
+		if start, err = p.instance.Save(true); err != nil {
+			return nil, nil, err
+		}
 	}
 	for s := p.marks.states.First; s <= p.marks.states.Last; s++ {
 		if s > 0 {
@@ -133,14 +141,25 @@ func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
 					return nil, nil, err
 				}
 			}
-			if err := p.step(p.marks); err != nil {
+			if hasLeadUp && s == sh.about.First && p.endedBy(s) && !p.endedBy(s-1) {
+				var same bool
+				if same, err = p.retakeEnd(); err == nil && !same {
+					err = p.checkLeadUp(prog, job, start, s-1, states[0])
+				}
+			} else {
+				err = p.step(p.marks)
+			}
+			if err != nil {
 				return nil, nil, err
 			}
 		}
 		if fingerprint, _ := p.marks.Of(s); !bytes.Equal(fingerprint, p.AppendFingerprint(nil, p.instance.Fingerprint())) {
 			// The run had a bit flip in this step. The states before it are still right.
 			if sh.kind == pb.QuestionKind_QUESTION_KIND_STEP && s >= sh.about.First {
-				return states, digests, nil
+				if hasLeadUp && s == sh.about.First {
+					err = p.checkLeadUp(prog, job, start, s-1, states[0])
+				}
+				return states, digests, err
 			}
 			return nil, nil, errCannotReproduce
 		}
@@ -157,4 +176,40 @@ func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
 		return nil, nil, errCannotReproduce
 	}
 	return states, digests, nil
+}
+
+// retakeEnd is step for the one that ended the run, which that would only read from the file. It reports whether it ends so again.
+func (p *replay) retakeEnd() (same bool, err error) {
+	m := p.instance
+	if err := m.Step(); err != nil {
+		return false, err
+	}
+	same = bytes.Equal(m.endState, p.padding.state)
+	return same, p.seek(m.at)
+}
+
+// checkLeadUp makes sure that an executable's run was in this state s too, before its worker owns up to a wrong step from it.
+// Only fingerprints say so, and a hostile program can hide a random draw from those. So the steps from the start of the
+// stretch, whose digest is under the root, are taken in a checking translation. That start is nil in the first stretch.
+func (p *replay) checkLeadUp(prog program.Program, job Job, start []byte, s uint64, state []byte) error {
+	job.Checking = true
+	m, err := Start(prog, job)
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	if start != nil {
+		err = m.Restore(p.marks.states.First-1, start)
+	}
+	for err == nil && m.at < s {
+		err = errors.Join(m.Step(), p.tick.ctx.Err())
+	}
+	if err != nil {
+		return err
+	}
+	checked, err := m.Save(false)
+	if err == nil && !bytes.Equal(checked, state) {
+		return errCannotReproduce
+	}
+	return err
 }

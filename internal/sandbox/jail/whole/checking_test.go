@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 )
@@ -65,6 +66,40 @@ func TestACheckedCrashIsBelievedOnlyOfTheProgramsOwnInstruction(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestASecondRunDoesNotMakeACopysCrashAResult(t *testing.T) {
+	job := newJob(chunk.Map{}, "bad call")
+	job.Checking = true
+	m := start(t, compileThreaded(t, "testdata/hides.c"), job)
+	m.kernel.Looks = home.Looks{{Time: int64(time.Hour), Role: home.Labs}, {Role: home.Replacing, Mount: 1}}
+	must(0, m.conclude())
+	if err := finish(m); m.kernel.Again == nil || !errors.Is(err, program.ErrUnrepeatable) {
+		t.Error(err)
+	}
+}
+
+// The program keeps 64 random bits. A trace that went on with others would be wrong at a step in which no check finds anything.
+func TestGoingBackDoesNotLeapToARunWithAnotherDraw(t *testing.T) {
+	t.Parallel()
+	p := withAutomaticSteps(compileThreaded(t, "testdata/hides.c"), quickPace)
+	for deed, leaps := range map[string]bool{"keep": true, "": false} {
+		m := start(t, p, newJob(chunk.Map{}, deed))
+		for range stepsOf(t, p, deed) / 2 {
+			must(0, m.Step())
+		}
+		must(m.Save(false))
+		must(0, m.Step())
+		if err := m.rebuild(m.Steps); errors.Is(err, program.ErrUnrepeatable) != leaps || !leaps && err != nil {
+			t.Errorf("%q: %v", deed, err)
+		}
+	}
+}
+
+func stepsOf(t *testing.T, p *Program, deed string) uint64 {
+	m := start(t, p, newJob(chunk.Map{}, deed))
+	must(0, finish(m))
+	return m.Steps
 }
 
 func TestAProgramCannotChangeItsTranslation(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
@@ -123,6 +124,12 @@ type origin struct {
 	// state is nil for the start of a run. If that is the second, again is what the first has left.
 	state []byte
 	again *kernel.SecondRun
+}
+
+// named is the last state after the origin that has been given a digest, if there is one.
+type named struct {
+	steps uint64
+	state []byte
 }
 
 // runPaced takes the step after the header's state.
@@ -242,17 +249,36 @@ func (m *instance) stateBytes() (size uint64) {
 
 // rebuild brings the instance to the state after this many steps, which it has been in before.
 // The meters ended each of those steps, so they need not be timed.
+//
+// A hidden instruction may draw another number this time. The trace would then leap from one run to another, at a step
+// in which no check finds anything. So the way must lead through the last state that the trace has a digest of. A draw
+// after that lies in the same stretch as the leap, and is checked with it.
 func (m *instance) rebuild(steps uint64) error {
+	through := m.named
 	err := m.returnTo(m.origin)
 	m.rebuilding = true
 	for err == nil && m.Steps != steps {
 		if err = m.attempt(); m.job.Rebuilt != nil {
 			m.job.Rebuilt(m.Steps)
 		}
+		if err == nil && through.state != nil && m.Steps == through.steps {
+			var state []byte
+			if state, err = m.Save(false); err == nil && !bytes.Equal(state, through.state) {
+				err = errAnotherRun
+			}
+		}
 	}
 	m.rebuilding = false
+	// It has got past these steps before, so no exit or failure in them is its result.
+	if _, exited := errors.AsType[*kernel.Exit](err); exited {
+		return errAnotherRun
+	} else if err != nil && !errors.Is(err, program.ErrUnrepeatable) {
+		return fmt.Errorf("%w, as it took steps again, so %w", err, program.ErrUnrepeatable)
+	}
 	return err
 }
+
+var errAnotherRun = fmt.Errorf("the program is not deterministic: steps that it took again gave other states, so %w", program.ErrUnrepeatable)
 
 // returnTo puts a new process in the state of an origin.
 func (m *instance) returnTo(o origin) error {
@@ -296,4 +322,6 @@ func (m *instance) Place() string {
 }
 
 // remember makes a state, all of whose chunks are in the job's store, the instance's origin.
-func (m *instance) remember(ref chunk.Ref) { m.origin = origin{state: ref.Append(nil)} }
+func (m *instance) remember(ref chunk.Ref) {
+	m.origin, m.named = origin{state: ref.Append(nil)}, named{}
+}

@@ -98,6 +98,8 @@ func (m *instance) Save(keep bool) ([]byte, error) {
 	ref, err := chunk.SaveBytes(m.job.Chunks, record, keep)
 	if keep && err == nil {
 		m.remember(ref)
+	} else if err == nil {
+		m.named = named{m.Steps, ref.Append(nil)}
 	}
 	return ref.Append(nil), err
 }

@@ -28,8 +28,8 @@ func (m *instance) conclude() error {
 
 // blame adds to an error of the program what will help its author. One that only the second run meets comes from the files' times.
 func (m *instance) blame(err error) error {
-	failure, failed := errors.AsType[*jail.Failure](err)
-	if _, exited := errors.AsType[*kernel.Exit](err); m.kernel.Again != nil && (exited || failed && !failure.OutOfTime) {
+	_, failed := errors.AsType[*jail.Failure](err)
+	if _, exited := errors.AsType[*kernel.Exit](err); m.kernel.Again != nil && (exited || failed) && !errors.Is(err, program.ErrUnrepeatable) {
 		return m.kernel.HeedsTimes()
 	}
 	return m.explain(err)

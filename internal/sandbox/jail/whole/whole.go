@@ -130,6 +130,7 @@ type instance struct {
 
 	// These say how automatic steps are computed here, and are no part of the state. See pace.go.
 	origin     origin
+	named      named
 	rebuilding bool
 	// translateFor is how many more steps are taken in translation, and caution is how many that was at first.
 	translateFor, caution int

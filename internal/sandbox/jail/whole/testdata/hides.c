@@ -28,6 +28,7 @@ int main(int argc, char **argv) {
 	unsigned long kept = 0;
 	advance();
 	DEED("rdrand", HIDDEN("0x48, 0x0f, 0xc7, 0xf0") "xor %%eax, %%eax");
+	if (!strcmp(deed, "keep")) __asm__ volatile(HIDDEN("0x48, 0x0f, 0xc7, 0xf0") : "=a"(kept) : : "cc");
 	DEED("cpuid", "push %%rbx;" HIDDEN("0x0f, 0xa2") "pop %%rbx");
 	DEED("pushf", "pushf; pop %%rax");
 	DEED("segment", "mov %%ds, %%eax");
