@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,7 @@ type Client struct {
 	mu         sync.Mutex
 	commitment string
 	addresses  []string
+	believed   []string // see [identity.Follow]
 	mark       string
 }
 
@@ -68,7 +70,7 @@ func New(token string) (*Client, error) {
 	if err != nil {
 		return nil, &failure{ErrInvalid, err.Error()}
 	}
-	c := &Client{Timeout: DefaultTimeout, token: t, addresses: t.Nodes}
+	c := &Client{Timeout: DefaultTimeout, token: t, addresses: t.Nodes, believed: t.Nodes}
 	c.transport = &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
@@ -138,17 +140,27 @@ func (c *Client) KeepMark(mark string) {
 	c.mark = identity.LaterMark(c.mark, mark)
 }
 
-// learn takes in the header of the response that ended a call. It is nil if the call sent no request.
-func (c *Client) learn(header *http.Header) {
+// learn takes in the header of the response that ended a call. There is none if the call sent no request.
+func (c *Client) learn(from *node) {
+	header := from.header.Load()
 	if header == nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.commitment = header.Get(identity.CommitmentHeader)
-	if told := identity.ParseNodes(header.Get(identity.NodesHeader)); len(told) >= len(c.addresses) {
+	told := identity.ParseNodes(header.Get(identity.NodesHeader))
+	if len(told) >= len(c.addresses) {
 		c.addresses = told
 	}
+	c.believed = identity.Follow(c.believed, from.address, told)
+}
+
+// hasLeft reports whether the cluster is known to have left a node's address.
+func (c *Client) hasLeft(n *node) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.Contains(c.believed, n.address)
 }
 
 // A node is one coordinator.

@@ -33,6 +33,7 @@ var betweenPasses = retry.Backoff{First: 15 * time.Millisecond, Max: 375 * time.
 
 var (
 	errNoAnswer  = errors.New("no answer")
+	errLeft      = errors.New("the cluster has left this address")
 	errOvertaken = errors.New("another node was ready sooner")
 )
 
@@ -99,7 +100,7 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 		case a := <-answers:
 			if a.err == nil {
 				c.preferred.Store(int32(a.node))
-				c.learn(c.nodes[a.node].header.Load())
+				c.learn(c.nodes[a.node])
 				return a.value, nil
 			}
 			if err := ctx.Err(); err != nil {
@@ -145,7 +146,10 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 				running.Go(func() {
 					ctx, cancel := s.watch(ctx, t, &taker, id, c.Addresses())
 					defer cancel()
-					value, err := do(ctx, c.nodes[i])
+					value, err := none, errLeft
+					if !c.hasLeft(c.nodes[i]) {
+						value, err = do(ctx, c.nodes[i])
+					}
 					taker.CompareAndSwap(t, nil)
 					answers <- answer{i, value, err}
 				})

@@ -44,6 +44,7 @@ type fake struct {
 	results  []*pb.JobResult
 	pageSize int
 	blobs    http.Handler
+	lists    []string // the cluster's addresses
 }
 
 func newCA(t testing.TB) *identity.CA {
@@ -105,6 +106,7 @@ func newFake(t testing.TB, ca *identity.CA) *fake {
 	}
 	f.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		f.admit(r.Context())
+		w.Header().Set(identity.NodesHeader, identity.FormatNodes(f.lists))
 		mux.ServeHTTP(w, r)
 	}))
 	f.server.Listener = pausableListener{f.server.Listener, f}

@@ -238,7 +238,7 @@ func (l *nodeLink) Send(r *pb.Report) error { return l.stream.Send(r) }
 func (l *nodeLink) Receive() (*pb.Orders, error) {
 	orders, err := l.stream.Receive()
 	if err == nil {
-		l.dialer.learn(l.stream.ResponseHeader().Get(identity.NodesHeader))
+		l.dialer.learn(l.node, l.stream.ResponseHeader().Get(identity.NodesHeader))
 		l.dialer.mark.learn(orders.Mark)
 		return orders, nil
 	}

@@ -1,7 +1,7 @@
 # A rehearsal on a retired node's machine confirmed the lab's submissions
 
 Ids: operator3-1
-State: fixed for the command line and Python, once they have heard of the move; open for other callers
+State: fixed for the command line, Python, the Go client and workers, once they have heard of the move; open for other callers
 Found by: an independent tester of the operator's procedures, on 00d50ebd
 
 ## How it showed
@@ -16,20 +16,31 @@ The command line had learnt the new addresses, but used a remembered list only i
 
 Both now remember a list of the same length too, in one file, and no longer dial an address that the cluster has left. They learn it only if most addresses are unchanged, so that a rehearsal which does answer draws no later calls.
 
+**The second fix** is for the Go client and workers, which still dialled every address of their token. Both now leave one out once a node has served them and listed the cluster without it (`identity.Follow`).
+That list must have most of the addresses that they believed, and the one at which they reached that node. So a rehearsal cannot draw their calls, and a tunnel that has just worked is kept.
+
 ## What is left
 
 A caller who has not reached the cluster since the move, or missed the moves of most of its nodes, still dials the old address. A rehearsal there is, byte for byte, a real restore on that machine, which must serve the old tokens. So no fix is possible for that caller.
-The Go client dials what its token lists, and keeps nothing between runs. A Go program must store `Addresses` itself, or refresh its token. Workers also go on dialling their token's addresses.
+The Go client keeps nothing between runs, so its first call may still go there. A Go program must store `Addresses` itself, or refresh its token. A worker also tries its token's addresses after each start.
+That is on purpose: it is how a worker finds a cluster that really was restored there.
+
+By reading, a node that has not yet been restarted with the new files still lists the old address, and a list does not say how old it is. A caller who last heard from such a node has not heard of the move.
+The command line then dials the old address even with a new token, until another node has answered it.
 
 ## Test
 
 `TestAnAddressThatTheClusterHasLeftIsNoLongerDialled`, and `Moves` in Python, fail without the fix. The tester's script prints `the cluster has all 30`.
+`TestAnAddressThatTheClusterHasLeftConfirmsNoWrite` in `client`, and `TestAWorkerStaysAwayFromAnAddressThatTheClusterHasLeft`, fail without the second fix. It was not tried with a real rehearsal.
 `TestKnownBugARehearsalAtARetiredAddress...` shows what is left.
 
 ## Cost
 
 A token that differs from the cluster's list in a minority of its addresses, as for a tunnel to one node, now dials the cluster's address for that node.
+A running worker or Go client that has heard of a move no longer finds a cluster that comes back at the old address alone. Restart it.
 
 ## Attempt to break it
 
 An independent tester read the change, and reran the script on 707707ae, which passes. They tried nothing else.
+
+The second fix: Not yet made.
