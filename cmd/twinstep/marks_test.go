@@ -197,6 +197,22 @@ func TestKnownBugAnOldImageOfTheWholeMachineConfirmsAWriteOfANewCaller(t *testin
 	}
 }
 
+func TestKnownBugAnOldImageOfTheWholeMachineBringsARevokedTokenBack(t *testing.T) {
+	known.Failing(t, "known-44")
+	s := newSite(t, 1)
+	s.north.Kill()
+	s.south.Kill()
+	token, node := s.joinToken("east"), s.Coordinators[0]
+	s.must(node.CopyDisk())
+	s.startEveryNode()
+	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"))
+	node.Kill()
+	s.must(node.RollBack(), s.loseNotes(), node.Start())
+	if _, err := s.try("verdicts", "--token", token); err == nil {
+		t.Error("the revoked token works")
+	}
+}
+
 func TestARestoreKeepsWhatTheOperatorHasRevokedSince(t *testing.T) {
 	s := newSite(t, 3)
 	east, west, node := s.joinToken("east"), s.joinToken("west"), s.Coordinators[1]

@@ -1,7 +1,7 @@
 # Colluders that one lab has exposed go on in the others
 
 Ids: break-labs-2
-State: fixed
+State: fixed, but for a part of its cost
 Found by: an independent tester of the latest fixes
 
 ## How it showed
@@ -39,6 +39,8 @@ shows nothing, and a checked run from the start shows nothing about one that was
 
 `TestColludersThatOneLabHasExposedGetNothingAcceptedInAnother`. Without the fix: `with south, no replay is awaited`. Also
 `TestAnOwnerThatOneLabHasSuspendedIsTrustedInNone`, which failed too, and `TestAnOwnerThatOneLabHasFramedStillGetsResultsAcceptedInAnother`. The tester's script passes.
+
+`TestKnownBugAHostileStepFunctionHasTheOwnerOfAMachineWithAnEarlierFaultSuspended` shows what is left.
 
 ## Cost
 

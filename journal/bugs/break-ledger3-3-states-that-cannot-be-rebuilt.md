@@ -33,6 +33,8 @@ A program that misbehaves only in some runs can still earn workers suspicion in 
 The tester's script (`check/bugs/break-ledger3-3.sh` at 00d50ebd) prints `ok`. Its 300 jobs took 2.2 s, the 13 that failed said `look for a static or a SAVE`, and every worker ended with a suspicion of 0.
 With the script of break-steps-4, the four workers ended with 15 to 30 before the second half. In two runs after it, seven ended below 2, and one with 6.4.
 
+The kit's `hidden_state` does the same with a WebAssembly module. On 00d50eb, 13 of its 300 jobs used up their attempts. With the fix none did, in one run.
+
 ## Cost
 
 Two workers with damaged trace files can cause a trusted replay, within the limit on those. A hostile worker could always give that excuse.

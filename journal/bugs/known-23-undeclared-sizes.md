@@ -28,6 +28,20 @@ At a tenth of the size, `never-declared-night` went from a ratio of 1.34 to 5.81
 **To require `--slots`** was weighed again, and not built. It would turn away every script that adds an owner without it, 38 of our own tests among them. Nor can a refusal wait until it is needed: while owners are added, nothing shows whether they are equal.
 An operator who answers it with `--slots 1` has the same odds as now, and smaller budgets.
 
+**A second attempt** left the draw alone, and had the referee replay a job if no owner that vouched for it had a declared size. Three such rules were built on f83be944, and played in the simulator with seed 1.
+There were 1,000 jobs, 6 trusted slots, six honest owners with 32 slots each, and one with 2. The gang was 20 owners with one slot each, who always lied. Each cell has the ratio without the gang, and then the wrong outputs that the gang had accepted. All of those got alarms.
+
+| such a job is replayed | no size is declared | only the small owner's is | only one large owner's is |
+| --- | --- | --- | --- |
+| never, as now | 1.17, 470 | 1.22, 455 | 2.43, 381 |
+| one time in 20 | 1.29, 438 | 1.46, 457 | 2.33, 450 |
+| if any party has a weight over 1 | 1.17, 470 | 16.2, 0 | 3.98, 0 |
+| always | 16.5, 0 | 16.2, 0 | 3.98, 0 |
+
+A sample gains nothing. The other two rules stop the wrong outputs where they apply, but only by moving the night to the trusted workers, as `--trusted-share 1` does. Neither was kept, because **honest batches that end today would never end**.
+With four honest owners, one declared, and a trusted worker with too little memory for the job, 50 jobs take 5 minutes now. With the milder rule, 41 still waited for a replay after 24 hours. To accept a job when no replay can be had would leave those jobs as they are now, and was not built.
+That rule also does nothing for a cluster that declares no size, and punishes the operator for declaring the first. The stricter one fails `never-declared-night`. Both pass `undeclared-night`, whose operator declares the large owners within an hour and a half.
+
 No rule can make the odds follow sizes that it has not been told. Ten colluders with one machine each can claim whatever ten large honest owners would. All else that the coordinators see of an owner is its confirmed work, and weights by that were beaten.
 
 ## Test

@@ -44,7 +44,7 @@ pass last night's images. To wait until the bucket answers would likewise stop e
 ## Test
 
 `cmd/twinstep/notes_test.go`. With the gate ignoring the notes, its four tests of the rules above fail with `a node serves from the wrong disk`. Both scenarios now pass, as they were.
-`TestKnownBugAnOldImageOfTheWholeMachine...` and `TestKnownBugACopyOfTheLoneNode...` remove the notes, and show what is left.
+`TestKnownBugAnOldImageOfTheWholeMachine...` and `TestKnownBugACopyOfTheLoneNode...` remove the notes, and show what is left. That includes a token that was revoked after the image was made, which works again.
 The reproduction of known-2 writes to a restored ledger with the real configuration file, and then goes back to the real disk, which now waits. A copy of it that
 rehearses with a copy of that file passes, for a restored disk and for an empty one.
 `TestTheBucketShowsThatWholeMachinesAreOldImagesOrNew` is that of the second fix. Without it: `a node serves from the wrong disk`.

@@ -31,7 +31,8 @@ The command line then dials the old address even with a new token, until another
 ## Test
 
 `TestAnAddressThatTheClusterHasLeftIsNoLongerDialled`, and `Moves` in Python, fail without the fix. The tester's script prints `the cluster has all 30`.
-`TestAnAddressThatTheClusterHasLeftConfirmsNoWrite` in `client`, and `TestAWorkerStaysAwayFromAnAddressThatTheClusterHasLeft`, fail without the second fix. It was not tried with a real rehearsal.
+`TestAnAddressThatTheClusterHasLeftConfirmsNoWrite` in `client`, and `TestAWorkerStaysAwayFromAnAddressThatTheClusterHasLeft`, fail without the second fix.
+On real processes, a node moved, a rehearsal took its address, and the real nodes were down for 15 s. All 6 running workers went over to the rehearsal before the second fix, and none after it. The Go client was not tried that way.
 `TestKnownBugARehearsalAtARetiredAddress...` shows what is left.
 
 ## Cost

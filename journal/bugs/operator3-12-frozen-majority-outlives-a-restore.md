@@ -20,6 +20,7 @@ The caller exits with status 2, and stores nothing. If it is started again, the 
 ## What is left
 
 An old majority that reaches no restored node sees only that its minority is down, and must serve. So no fix is possible there. A mark of the restored history cannot stop it, since a rehearsal makes the same marks.
+Nor can a caller who reaches both sides choose. With an old token, it sees one of its addresses answer with another history and other nodes, which is also [a rehearsal at that address](operator3-1-rehearsal-at-a-retired-address.md). There it must stay with the old majority.
 By reading, the old nodes can also confirm a write in the moment between their thaw and that first answer.
 
 ## Test

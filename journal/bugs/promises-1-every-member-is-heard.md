@@ -28,7 +28,7 @@ The first form forgot a debt if its worker was marked as trusted for a moment. A
 
 ## Cost
 
-Each run that is lost for good, each drift and each silent liar costs a trusted replay. A job that no trusted worker can run ends as unresolved after an hour or more. The ledger has new fields and one new command.
+Each run that is lost for good, each drift and each silent liar costs a trusted replay. A job that no trusted worker can run ends as unresolved after an hour or more. `TestKnownBugAWorkerThatVanishesEndsAJobThatNobodyCanReplay` shows that. The ledger has new fields and one new command.
 
 These are simulated nights of an eighth of the lab's, with one seed: `go test ./internal/testbed/sim -v -full -shrink 8 -trusted N -run WhatHearingCosts`. A cell has the ratio to the ideal time, and the replays.
 

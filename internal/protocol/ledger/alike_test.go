@@ -325,6 +325,24 @@ func TestAnAuditSuspendsNoDriftersThatWereNeverInADispute(t *testing.T) {
 	}
 }
 
+func TestKnownBugAWorkerThatVanishesEndsAJobThatNobodyCanReplay(t *testing.T) {
+	known.Failing(t, "promises-1")
+	a := newAmbush(t)
+	a.timeOut()
+	if a.do(&ledgerpb.GiveUp{Batch: 1, After: 2}); a.job.Result.GetOutcome() == pb.Outcome_OUTCOME_UNRESOLVED {
+		t.Error(Describe(a.job))
+	}
+}
+
+func TestKnownBugADriftThatAnAuditFindsGetsNoVerdict(t *testing.T) {
+	known.Failing(t, "checker-1")
+	s := newSlope(t)
+	s.play(Lasting, s.ada, s.bob)
+	if job := s.again(s.audit(1), s.pool); job.Attempts[0].VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT {
+		t.Error(Describe(job))
+	}
+}
+
 func TestKnownBugALieThatIsFoundAfterAcceptanceIsNeverNamed(t *testing.T) {
 	known.Failing(t, "checker-1")
 	p := newPlot(t, Lasting)

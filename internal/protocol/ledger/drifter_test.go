@@ -166,6 +166,22 @@ func TestKnownBugADrifterThatFlipsABitInTheLastStateOfAStretchIsSuspended(t *tes
 	wantDrifterSpared(t, 205)
 }
 
+// To the ledger, a step function that gives every worker other states than the referee looks like a shared lie.
+func TestKnownBugAHostileStepFunctionHasTheOwnerOfAMachineWithAnEarlierFaultSuspended(t *testing.T) {
+	known.Failing(t, "break-labs-2")
+	y := newYard(t)
+	framed := Player{Kind: Lie, Step: 200, Seed: 7}
+	ada, bob, pool := y.join("ada", "a", framed), y.join("bob", "b", framed), y.join(ledger.Referee, "pool", truthful)
+	y.convictAndReinstate(ada)
+	job := y.play(Lasting, bob, ada)
+	if y.audit(job.Batch); !y.again(job.Batch, pool).Alarm || y.Owner("bob").Suspended {
+		t.Skip("the case was not reached:", Describe(y.job(job.Batch)))
+	}
+	if y.Owner("ada").Suspended {
+		t.Error("an honest owner is suspended:", Describe(y.job(job.Batch)))
+	}
+}
+
 func wantDrifterSpared(t *testing.T, flipAt int) {
 	s := newSlope(t)
 	s.play(Lasting, s.ada, s.bob)
