@@ -2,7 +2,7 @@
 
 Ids: operator3-11
 
-State: open, but fixed where every voucher's owner is suspended
+State: open, but fixed where every voucher is convicted, or every voucher's owner suspended
 
 Found by: an independent tester of the operator's tools, on 00d50eb
 
@@ -20,25 +20,29 @@ Since known-29 a conviction reaches back without limit, but a drop deletes a bat
 If every owner that vouched for such a job is suspended for a wrong result, or is a volunteer, its recall is now opened and stays blocked. All that was built on it then exits 3.
 `workers reinstate --owner` ends that, since only the operator can decide.
 
+**The second fix** does the same if every machine that vouched is convicted, until one is reinstated.
+
 ## What is left
 
 The tester's own case, with one convict beside an owner against whom nothing is known. The ledger then holds just what it holds after one flipped bit on an honest machine, and the job cannot be run to tell the two apart.
 So a rule must treat both alike, and there are three choices:
 
-- Block both. Then the first flipped bit on any machine that took part in a chain stops that chain, though its outputs are right, and nothing but reinstating a bad machine lets it go on. That turns away what works today. It was not built.
+- Block both. Then the first flipped bit on any machine that took part in a chain stops that chain, though its outputs are right, and nothing but reinstating a bad machine lets it go on. That turns away what works today.
+  It was built and run in the ledger's tests. It held the lie, and it held a right night after one flipped bit just the same, so it was undone. The operator could only answer each such hold by reinstating the machine, lie or not.
 - Keep the inputs while anything is built on the batch. In a chain each night's inputs are the last one's outputs, so a drop would free nothing. A lab that wants this has it already, by not dropping.
 - Say it in `report`, as now.
 
-The search also meets such a job only through a machine that is convicted, exposed or has held a wrong result, and only if both owners are suspended by then.
+The search also meets such a job only through a machine that is convicted, exposed or has held a wrong result, and only if both are suspended or convicted by then.
 
 ## Test
 
 `TestWhatWasBuiltOnADroppedResultOfSuspendedOwnersIsHeldUntilOneIsReinstated` fails without the fix. `TestNoOrderOfEntriesStopsANodeThatDropsInputs` plays random entries from that state; 2,000 seeds opened 2,202 such recalls.
+`TestWhatWasBuiltOnADroppedResultOfTwoConvictsIsHeldUntilOneIsReinstated` fails without the second fix, and `TestOneFlippedBitHoldsUpNoChainWhoseOldNightsWereDropped` with the attempt that was undone.
 `TestKnownBugWhatWasBuiltOnADroppedLieOfOneConvictIsNotHeld` shows what is left. The tester's script moved the wall clock, so since [operator3-10](operator3-10-clock-leap-and-a-drop.md) it no longer reaches the case.
 
 ## Cost
 
-A chain that rests on two suspended owners exits 3 until one is reinstated. 4,096 such recalls keep the backlogs of suspended owners and of volunteers from moving until then. A job has a new field.
+A chain that rests on two suspended owners, or on two convicted machines, exits 3 until one is reinstated. Two honest machines that once shared a job, and later each flip a bit, are enough. 4,096 such recalls keep the backlogs of suspended owners and of volunteers from moving until then. A job has a new field.
 
 ## Attempt to break it
 
@@ -47,3 +51,5 @@ Both are in [break-ledger4-3](break-ledger4-3-held-drops-stop-backlogs.md).
 
 **The argument holds only in part.** One convict does look like one flipped bit, so a rule must treat both alike. But that does not show that no fix is possible. The first two choices are each a full fix, and neither was built:
 the first costs availability, and the second disk. What it shows is that those costs would fall on every chain. Nor does it speak of a result whose vouchers are *both* convicted, with no owner suspended, which is not held either.
+
+The second fix: Not yet made.

@@ -119,6 +119,12 @@ func (l *Ledger) restsOnSuspended(job *ledgerpb.Job) bool {
 	})
 }
 
+// restsOnNobody adds the case in which every machine that vouched is convicted. The operator can end that too, by reinstating one.
+func (l *Ledger) restsOnNobody(job *ledgerpb.Job) bool {
+	believed := func(id uint32) bool { return l.Worker(id).Hold != pb.Hold_HOLD_CONVICTED }
+	return l.restsOnSuspended(job) || !slices.ContainsFunc(Vouchers(job), believed)
+}
+
 func (l *Ledger) mayHaveColluded(owner *ledgerpb.Owner) bool {
 	return l.heldWrongResult(owner) || l.Invited(owner.GetParty())
 }

@@ -112,8 +112,12 @@ func TestADroppedResultIsStillRecalledAndItsAlarmReachesWhatWasBuiltOnIt(t *test
 
 // dropALie has colluders win batch 2, whose program goes with it. Batch 3 is built on that, and batch 2 is dropped.
 func dropALie(t *testing.T) (m *mill, eve, mal *ledger.Worker, prune func() bool) {
+	return dropANight(t, colluder)
+}
+
+func dropANight(t *testing.T, both Player) (m *mill, eve, mal *ledger.Worker, prune func() bool) {
 	m = newMill(t, 3)
-	eve, mal = m.join("eve", "e", colluder), m.join("mal", "m", colluder)
+	eve, mal = m.join("eve", "e", both), m.join("mal", "m", both)
 	mon := Stage("mon", nil, Spec(Lasting, 9, 400))
 	mon.Batch.Temporary = []*pb.Program{{Name: "exec", Digest: fmt.Appendf(nil, "%032d", 1), Bundle: &pb.Bundle{}, Temporary: true}}
 	m.do(mon.Batch.Temporary[0])
@@ -235,6 +239,30 @@ func TestDroppedResultsThatAreHeldKeepNoOtherConvictsLieFromItsAlarm(t *testing.
 	// The suspended owners' own backlog still waits, which bounds how many such recalls there are. It counts as one.
 	if held := m.holds(2, report.Blocked); held != dropped+1 {
 		t.Errorf("%d are held", held)
+	}
+}
+
+func TestWhatWasBuiltOnADroppedResultOfTwoConvictsIsHeldUntilOneIsReinstated(t *testing.T) {
+	m, eve, mal, prune := dropALie(t)
+	m.pass(25 * time.Hour)
+	prune()
+	m.work(eve, 1)
+	if m.work(mal, 1); m.holds(3, report.Blocked) != 1 {
+		t.Fatal(Describe(m.job(2)))
+	}
+	if m.measure(eve, pb.Action_ACTION_REINSTATE); m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 {
+		t.Error(Describe(m.job(2)))
+	}
+}
+
+func TestOneFlippedBitHoldsUpNoChainWhoseOldNightsWereDropped(t *testing.T) {
+	m, eve, _, prune := dropANight(t, truthful)
+	m.pass(25 * time.Hour)
+	prune()
+	m.Cast(m.Horizon(), Player{Kind: Flip, Step: 200})
+	m.work(eve, 1)
+	if m.want(eve, "convicted"); m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 {
+		t.Error("a right output is held:", Describe(m.job(2)))
 	}
 }
 

@@ -41,7 +41,7 @@ func recallPending(job *ledgerpb.Job) bool { return Recalled(job) || job.Recall 
 func (t *tx) recall(job *ledgerpb.Job) {
 	// A job whose inputs are gone can never be cleared. So it is recalled only if nobody's word is left for it,
 	// or else one flipped bit would hold up a chain of nights for ever.
-	gone := Agreed(job) && !job.Alarm && !t.recallable(job) && t.restsOnSuspended(job) && !overturned(job)
+	gone := Agreed(job) && !job.Alarm && !t.recallable(job) && t.restsOnNobody(job) && !overturned(job)
 	// A job may inherit an alarm while it is audited. If its replay then differs, only this lets the audit end.
 	if (t.recallable(job) || gone || job.Audited && Recalled(job)) && !job.Doubted && !t.cleared(job, t.recheckers(job)) {
 		job.Doubted, job.InputsGone = true, gone
@@ -113,9 +113,9 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 	}
 }
 
-// believedAgain reports whether the operator has taken back a suspension on which a recall that cannot be run rests.
+// believedAgain reports whether the operator has taken back a suspension or a conviction on which a recall that cannot be run rests.
 func (l *Ledger) believedAgain(job *ledgerpb.Job) bool {
-	return job.InputsGone && !l.restsOnSuspended(job)
+	return job.InputsGone && !l.restsOnNobody(job)
 }
 
 func (l *Ledger) hasReason(job *ledgerpb.Job) bool {
