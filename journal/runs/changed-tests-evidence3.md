@@ -11,6 +11,9 @@ Nobody but their author has checked these changes yet.
 | `TestOwnersAreSuspendedOnceAVerdictShowsThatTheirRootWasNoDrift` | It is back, with [its rule](../bugs/sim-2-later-suspension.md), and keeps its replacement's checks of doubt and conviction. | Without the rule. |
 | `TestPowerCutsWhileCheckpointsAreWrittenOverChangeNoRootAndNoAnswer` | New, after [the account](second-attack.md#what-was-tried-and-failed) of the lost one. In half of the runs, the cut after the commitment damages only checkpoints, so that answers are given. In 300 runs, 903 of 1,200 cuts undid a write over a checkpoint. After the last cut 708 of 1,200 answers were unavailable, and none was false. | With each of three checks of chunks taken out of `chunkfile.go`. |
 
+With the new rule, D4 held in the record that had broken the old one, and in 482 cases of six scenarios that were played anew. One of those, `jumping_clocks_three`, was cut off before its end. `gamblers` broke B6, as checker-1 does.
+The three with a bucket from `known.py`, one as its control, held with the stricter check.
+
 `TestJobsOfUnknownLength`, `program.txtar` and the test of flaky-2 [had been mended already](changed-tests-restored.md), and checked.
 
 ## The scripts that were deleted from check/bugs
@@ -33,6 +36,6 @@ Six are back, in `check/bugs/fixed`, and CI fails if one shows its bug. One that
 | break-jail-3, break-jail-4 | `as_in_linux` |
 | times-2, break-client3-3 | `times_both_ways` |
 | times-1, break-final-1, break-labs-3 | `times_in_doubt` and `replaced_in_order`, which require the refusal |
-| break-final-2, break-final-3 | `times_beyond_doubt` |
+| break-final-2, break-final-3, and break-client3-4, which went later and was not played | `times_beyond_doubt` |
 | blobs-9, replica-10, break-client-2, break-client-3, break-last3-2, break-last4-2, break-last4-3, break-last5-1 | the tests in `cmd/twinstep` that their files name, on real processes |
 | break-last-ledger-1, break-last-ledger-2 | three tests each of the ledger and of the simulator, which do not depend on the machine's speed. These were judged by their descriptions. |

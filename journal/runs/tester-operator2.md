@@ -31,7 +31,7 @@ Each has a script and a control that passes, and showed at least twice. The firs
 - A backup from the middle of a submission of 150,000 jobs restores to no batch, and its name can be used again. Eleven restores that were killed left directories that the node refuses.
 - **Six attacks together** (security-1, 2, 3, 5, 6 and 8), twice, on the leader of three nodes that were each told they had 2 GiB. All 18 honest batches of 40 jobs ended with every output right.
   The leader's own process peaked at 1,469 and 1,518 MiB. The limit was not enforced, and its children were not counted. The test was weaker than the attacks alone:
-  the stranger opened only 849 and 1,256 connections, the swollen reports are known to have been sent only in the second run, and the large input had 200 MB and not 500.
+  the stranger opened only 849 and 1,256 connections, the swollen reports are known to have been sent only in the second run, and the large input had 200 MB and not 500. It was [run again](attacks-together.md).
 
 ## Small things that were seen, and not reported as finds
 
