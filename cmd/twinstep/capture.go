@@ -124,7 +124,9 @@ func (c *executableCheck) begin(command []string) ([]string, error) {
 	}
 	c.recorder.Inherited, c.recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
 	c.recorder.UTF8, c.localeWithheld = locale(c.recorder.Variables)
-	if err := c.recorder.Withhold(c.unreadable(), isEmptyVariable); err != nil {
+	// An empty part of the locale stands for LANG, which is not empty.
+	isEmpty := func(name string) bool { return isEmptyVariable(name) && !slices.Contains(localeParts, name) }
+	if err := c.recorder.Withhold(c.unreadable(), isEmpty); err != nil {
 		return nil, cli.BadInput(err)
 	}
 	if info, err := os.Stdin.Stat(); err == nil && c.withholdsInput() {

@@ -33,4 +33,4 @@ That of times-2.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, ran the script `times_both_ways`, and attacked the second run as [times-2](times-2-only-a-later-member-compares.md#attempt-to-break-it) says. No other kind of library was tried.

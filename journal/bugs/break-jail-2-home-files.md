@@ -63,4 +63,4 @@ The third fix: the same tester, just after c21428b5, only confirmed its cost. Wi
 Another independent tester, on 52313435, ran models in C, Fortran, MPI and Python with a usual home. netCDF and pyenv [were turned away](break-jail3-1-ordinary-logins.md).
 The parts about `chdir` and `/etc/passwd` were only read.
 
-The fourth fix: Not yet made.
+The fourth fix: an independent tester, on 707707ae, made, listed, entered and removed directories below the resolved home, with the native answers. A relative path to the home failed: [break-jail4-1](break-jail4-1-relative-path-to-the-home.md).

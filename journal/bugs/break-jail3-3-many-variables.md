@@ -26,4 +26,4 @@ Each name takes 8 KiB of a job's memory, and one of its 4,096 forbidden ranges. 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, read the change and ran the script `session`. Nothing else was tried.

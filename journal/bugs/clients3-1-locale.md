@@ -34,4 +34,5 @@ In a locale such as `en_US.UTF-8`, a program that calls `setlocale(LC_ALL, "")`,
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, reran the script, which passes, and compared with 00d50ebd in a real `en_US.UTF-8`. Fortran, MPI, C, `bash`, SQLite, CDO and Python with pandas and xarray still ran.
+`awk` is newly refused without `--env LANG`, though its answer was right. With `LC_ALL` set, `--env LANG` is not enough, and the refusal says so. An empty part was missed: [break-jail4-4](break-jail4-4-empty-part-of-a-locale.md).

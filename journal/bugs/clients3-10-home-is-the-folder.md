@@ -27,4 +27,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, reran the script, which passes, and found twins: [break-jail4-2](break-jail4-2-home-changes-the-folder.md).

@@ -26,4 +26,4 @@ A later member that reads the value of one fails by name. An empty variable that
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, reran the script, which passes. A later member that tests whether such a variable is empty fails by name, as the cost says, and was right at 00d50ebd. See also [break-jail4-4](break-jail4-4-empty-part-of-a-locale.md).

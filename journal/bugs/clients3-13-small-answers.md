@@ -29,4 +29,5 @@ Members 2 to 5 of the script `later_members` each differed from a native run wit
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, reran the script, which passes. Python's `posix_fallocate`, `mmap` and `readlink` of a renamed file's descriptor had the native answers.
+`lstat` does not show `/proc/self/cwd` as a link, so Python's `realpath` leaves that path as it is. It still leads to the folder.

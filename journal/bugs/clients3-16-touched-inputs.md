@@ -27,4 +27,4 @@ A saved output of which only some files have been touched, or removed, is upload
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, reran the script, which passes, and read the change. Nothing else was tried.

@@ -31,4 +31,4 @@ A model that reads `USER` only for its log needs `--env USER`. A trial in which 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, reran the script, which is refused. Static Fortran with `getlog`, MPI and Python with xarray ran, though their texts held `USER` and `HOSTNAME`. Nothing was found.

@@ -31,4 +31,4 @@ The memo holds those checksums. A repeat with a new variable reads the program's
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, reran the script, which passes. The cost is real: a Fortran command that had ended in `C.UTF-8` was refused for `LANG` when it was repeated in `en_US.UTF-8`, in which a new one runs.

@@ -26,4 +26,5 @@ Workers learn the size of an input that is never read. If the trial's input came
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, reran the script, which passes. A mapped input, a rewound file, an empty pipe or file, and a pipe that stays open had the native answers. Seeking in a pipe did not: [break-jail4-5](break-jail4-5-seeking-in-a-pipe.md).
+A model that prints its input's size and never reads it has the right size in the jail, but is refused, because the run outside gets no input.

@@ -26,4 +26,4 @@ A model that is installed under `/usr`, and whose jobs have no arguments, must b
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, reran the script, whose jobs fail by name, and read the change. Nothing else was tried.

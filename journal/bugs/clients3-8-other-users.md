@@ -26,4 +26,4 @@ A program that lists all users, or looks for one in vain, needs `--hide /etc/pas
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 707707ae, reran the script, which is refused. `getpwuid` for the job's own user, `getlogin` and `cuserid` still ran. The cost is real: `getpwnam` of the name that `--env USER` gives is newly refused, even if its result is not used.

@@ -16,8 +16,8 @@ Every job got the same random bytes, process ID and clock.
 
 A job's signed spec has a `seed`, which the coordinator makes of the batch's name and the job's place in it. The random bytes,
 AT_RANDOM, the process ID and the start of the clocks follow from it (`kernel/chance.go`). Jobs begin a second and a random fraction
-apart, and all within an hour of the trial, because the date may say which day to forecast. So in a batch of over 3,600 jobs, those
-that are 3,600 apart begin in the same second.
+apart, and all within an hour of the trial, because the date may say which day to forecast. That left copies in a batch of over 3,600 jobs,
+which now [takes further hours](clients3-22-large-ensemble-repeats-its-seeds.md).
 
 ## Test
 

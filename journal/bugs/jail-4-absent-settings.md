@@ -88,4 +88,5 @@ That found [new refusals of ordinary models](break-jail3-1-ordinary-logins.md), 
 A later member's reading was caught in a venv and in pyenv's 3.6 and 3.13, but not in 2.7. `PYTHONPATH`, `PYTHONHASHSEED`, `PYTHONUTF8` and `PYTHONIOENCODING` now need `--env`.
 As at ace4183, a static executable is refused for `TZ`, `FC`, `LD`, `CPATH`, `LIBRARY_PATH` and `NLSPATH`, which its C library seems to mention. No real conda or Slurm was used.
 
-The fourth fix: Not yet made.
+The fourth fix: an independent tester, on 707707ae, ran pandas, xarray, netCDF4 and matplotlib with a usual login. None was newly refused. A later member that calls `urllib.request.getproxies` now fails by name, since that goes through all variables.
+The parts for Python 2 and an embedded Python were only read.

@@ -23,7 +23,7 @@ Fortran with `-static-libgfortran`, C that takes sizes from `fstat`, static C++ 
 Now each job decides for itself (`home/doubt.go`, `whole/times.go`):
 
 1. The kernel notes every time that a job learns, by name, by `fstat` or through a rename.
-2. If a replacing file was no newer than one of the lab's, the job's exit is not its end. It starts again, with all its given files later by one amount, so that they keep their own order.
+2. If a replacing file was no newer than one of the lab's, the job's exit is not its end. It starts again, with all its given files later by one amount, so that they keep their own order ([how far](break-jail4-3-newer-by-a-margin.md#fix)).
 3. It fails by name unless the second run exits with the same names and contents. The result has the first run's order in time.
 
 So an accepted output is the model's answer both after `cp -p` and after `cp`. The second run is part of the job's trace. Both workers commit to it, the referee can judge it, and `submit` and the
@@ -51,4 +51,7 @@ By hand, Python with NumPy, a replaced `params.py`, `copy2` and an unused `getmt
 Of the guess by imports: an independent tester, on 68ac7950, ran the case with the comparison in eight kinds of the lab's own code. Three were refused, and five gave the wrong answer: [break-client3-3](break-client3-3-own-code-that-is-not-recognised.md).
 Of models that compare no times, dynamic and static Fortran, dynamic C++, `sh` and `bash` still ran. Five that ran at ace4183 were refused, and are named under the fix.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on 707707ae, ran jobs in doubt with OpenMP, Python's threads, one rank of MPI, random numbers, sleeps and printed clocks. Their two runs agreed. One that aborted had its own reason.
+On a cluster with twelve lying workers, and a coordinator that was killed once, all 36 outputs were right. The 57 verdicts named only liars, at steps before, at and after the first exit.
+Comparisons of ctimes, after `fchmod` and after two renames failed by name. One with a margin did not: [break-jail4-3](break-jail4-3-newer-by-a-margin.md).
+Two costs were seen. A bound on `"steps"` that allows for one run fails the job, with a reason that does not mention the second. And a model that compares its namelist with the clock is newly refused if a file of the lab's is dated in the future.

@@ -8,3 +8,12 @@
 | `check/bugs/break-jail3-3.sh` | Removed. | The bug is fixed, and the script `session` has its case. |
 | `check/bugs/jail-4.sh`, `break-jail-2.sh` | Each now shows what is left. | Their old cases are fixed, and are in the scripts `other_pythons` and `session`. |
 | `testdata/corpus/roots.txt` | The roots of `system`, `system-static` and `battery` were recorded again. | Their states differ: the first two call `fallocate`, and all three ask about `/tmp`, whose mode is now 1777. The comparisons with native runs are unchanged, and pass. |
+
+## Verdict
+
+An independent tester read each change on 707707ae, and accepts them all.
+
+- The seven cases that now exit 3 are as strict: each still requires the reason, and now also that member 2 has no output. The old exit status belonged to a trial that no longer exists.
+- The three removed scripts have their cases in `times_both_ways` and `session`, which pass. Of the five kinds of code in break-client3-3, only the library is kept. That is enough, since nothing looks at the code any more.
+- `jail-4.sh` and `break-jail-2.sh` show narrower bugs, and their old cases are ordinary tests.
+- Only the three named lines of `roots.txt` differ. The tester did not derive the new roots from the reason given.

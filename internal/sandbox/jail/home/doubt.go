@@ -75,17 +75,19 @@ type Doubt struct {
 	Mount uint64
 }
 
-// Doubt returns nil if the job would have seen its files in the same order after a plain cp.
-func (all Looks) Doubt() *Doubt {
+// Doubt returns nil if the job would have seen its files in the same order after a plain cp. That would have come just
+// before the job, so they move at least that far: a model may take a file for newer only if it is so by a minute, or a day.
+func (all Looks) Doubt(epoch int64) *Doubt {
 	const second, gap = int64(time.Second), 3 * int64(time.Second) // many programs compare whole seconds
 	var d Doubt
+	oldest := epoch
 	for _, given := range all {
 		for _, labs := range all {
 			// One copy would bring all the files of an input, so they keep their order.
 			if given.Role != Replacing || labs.Role != Labs || given.Mount == labs.Mount || given.Time/second > labs.Time/second {
 				continue
 			}
-			d.Mount |= given.Mount
+			d.Mount, oldest = d.Mount|given.Mount, min(oldest, given.Time)
 			if later := (labs.Time/second-given.Time/second)*second + gap; later > d.Later {
 				d.Given, d.Labs, d.Later = given.Path, labs.Path, later
 			}
@@ -94,6 +96,7 @@ func (all Looks) Doubt() *Doubt {
 	if d.Later == 0 {
 		return nil
 	}
+	d.Later = max(d.Later, (epoch/second-1-oldest/second)*second)
 	return &d
 }
 

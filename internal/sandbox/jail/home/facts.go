@@ -12,6 +12,7 @@ type Fact struct {
 	Time       int64  `json:"time,omitzero"`
 	Executable bool   `json:"executable,omitzero"`
 	Mode       uint32 `json:"mode,omitzero"`
+	ReadOnly   bool   `json:"read_only,omitzero"`
 	Target     string `json:"target,omitzero"`
 	// SHA256 is that of the bytes that travel, if any do.
 	SHA256 string `json:"sha256,omitzero"`
@@ -20,9 +21,9 @@ type Fact struct {
 // Fact returns what the entry says.
 func (e *Entry) Fact() Fact {
 	if e.Kind != File {
-		return Fact{Kind: e.Kind, Target: e.Target}
+		return Fact{Kind: e.Kind, ReadOnly: e.ReadOnly, Target: e.Target}
 	}
-	f := Fact{Kind: File, Size: e.Size, Time: e.Time, Executable: e.Executable, Mode: e.Mode}
+	f := Fact{Kind: File, Size: e.Size, Time: e.Time, Executable: e.Executable, Mode: e.Mode, ReadOnly: e.ReadOnly}
 	if e.Sent {
 		f.SHA256 = fmt.Sprintf("%x", sha256.Sum256(e.Data))
 	}

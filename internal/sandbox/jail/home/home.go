@@ -44,6 +44,8 @@ type Entry struct {
 	Executable bool   `json:"executable,omitzero"`
 	// Mode has the permissions of a file in the folder, unless they are the usual ones.
 	Mode uint32 `json:"mode,omitzero"`
+	// ReadOnly says that the lab may not write to a directory, or to a file outside the folder.
+	ReadOnly bool `json:"read_only,omitzero"`
 	// Sent says that the file's Data travels, and Library that it is loaded as code.
 	Sent    bool   `json:"sent,omitzero"`
 	Library bool   `json:"library,omitzero"`

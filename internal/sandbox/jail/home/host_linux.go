@@ -20,6 +20,8 @@ func raisedStackBytes() uint64 {
 	return min(limit.Cur, most)
 }
 
+func isWritable(name string) bool { return unix.Access(name, unix.W_OK) == nil }
+
 // sharedInode returns [Entry.Inode] and [Entry.Links].
 func sharedInode(info fs.FileInfo) (inode, links uint64) {
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Nlink > 1 {

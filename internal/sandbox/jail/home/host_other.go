@@ -6,6 +6,8 @@ import "io/fs"
 
 func raisedStackBytes() uint64 { return 0 }
 
+func isWritable(string) bool { return true }
+
 func sharedInode(fs.FileInfo) (_, _ uint64) { return 0, 0 }
 
 // InheritedDescriptors returns [Tree.Inherited].

@@ -102,6 +102,8 @@ func (r *Recorder) find(name string) (*Entry, error) {
 	case err != nil:
 	case info.IsDir():
 		e.Kind, e.Time = Directory, info.ModTime().UnixNano()
+		// A folder that the lab cannot write to at all is only the source of a job's.
+		e.ReadOnly = !isWritable(name) && (!Within(r.Folder, name) || isWritable(r.Folder))
 	case info.Mode()&fs.ModeSymlink != 0:
 		e.Kind = Link
 		if e.Target, err = os.Readlink(name); err != nil {
@@ -117,6 +119,8 @@ func (r *Recorder) find(name string) (*Entry, error) {
 			if mode := uint32(info.Mode().Perm()); mode != 0o644 && mode != 0o755 {
 				e.Mode = mode
 			}
+		} else {
+			e.ReadOnly = !isWritable(name)
 		}
 		e.IsPipe = info.Mode()&fs.ModeNamedPipe != 0
 		if info.Mode().IsRegular() && !isReadable(name) {

@@ -209,9 +209,13 @@ func (k *Kernel) makeParents(abs string) error {
 	if err := k.makeParents(dir); err != nil {
 		return err
 	}
+	isReadOnly := k.isReadOnly(dir)
 	err := k.Files.Mkdir(name)
 	if e := k.Home.Entries[dir]; e != nil && err == nil {
 		err = k.Files.SetTime(name, e.Time)
+	}
+	if isReadOnly && err == nil {
+		err = k.Files.SetStatus(name, folder.Status{Mode: hasMode | readOnlyDirectoryMode})
 	}
 	return err
 }

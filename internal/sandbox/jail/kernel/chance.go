@@ -21,13 +21,15 @@ func (k *Kernel) processID() uint32 {
 }
 
 // lateness returns how long after the trial the job seems to begin. Jobs begin a second apart, because many a
-// model seeds itself from whole seconds. But all begin within an hour, because the date may say which day to forecast.
+// model seeds itself from whole seconds. The date may say which day to forecast, so each hour is filled before the next.
 func (k *Kernel) lateness() uint64 {
 	const seconds, second = 3600, uint64(time.Second)
+	const fractions = second * 9 / 10 // the first readings of the clock must not reach the next job's second
 	if k.Seed == 0 {
 		return 0
 	}
-	return (k.Seed>>32+uint64(uint32(k.Seed)))%seconds*second + xxh3.HashSeed([]byte("clock"), k.Seed)%second
+	place := uint64(uint32(k.Seed))
+	return (place/seconds*seconds+(k.Seed>>32+place)%seconds)*second + xxh3.HashSeed([]byte("clock"), k.Seed)%fractions
 }
 
 // firstRandomBytes are those that Linux leaves on the stack.

@@ -163,6 +163,9 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 	case "preadv", "pwritev":
 		return k.transferEach(f, call == "pwritev", a[1], a[2], &a[3])
 	case "lseek":
+		if f.Kind == standardInput && k.Home.InputIsPipe(k.Stdin) {
+			return 0, cannotSeek
+		}
 		return k.seek(f, a[1], uint32(a[2]))
 	case "ftruncate":
 		if f.Flags&accessModes == readOnly {

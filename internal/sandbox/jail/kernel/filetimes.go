@@ -106,7 +106,7 @@ type SecondRun struct {
 
 // Conclude follows an exit with status 0. It returns nil and no error if the job's files are its result.
 func (k *Kernel) Conclude() (*SecondRun, error) {
-	doubt := k.Looks.Doubt()
+	doubt := k.Looks.Doubt(k.Home.Epoch())
 	if doubt == nil && k.Again == nil || k.image.Experiment != "" { // an experiment is only compared with a job that has ended well
 		return nil, nil
 	}

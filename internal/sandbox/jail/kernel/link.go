@@ -1,5 +1,7 @@
 package kernel
 
+import "path"
+
 // A file has only one name here. But programs mostly call link to give a file its final name without replacing
 // another, and then remove the first name. glibc's sem_open does, for every lock of Python's multiprocessing.
 // So link moves the file, and the next thing that the program does with any name must be to remove the old one.
@@ -17,6 +19,8 @@ func (k *Kernel) link(from, addr, toFrom, toAddr uint64) error {
 		return err
 	} else if f.Kind == directory {
 		return notPermitted
+	} else if k.isReadOnly(path.Dir(newAbs)) {
+		return denied
 	}
 	if err := k.access(toFrom, toAddr, 0); err == nil {
 		return exists

@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
 // A file that the job has made or changed has its mode and its ctime in the job's folder. To store those for any other
 // would make an output of it. So the modes that the job gives to others are in a table, with the times at which it did.
 
 const (
-	permissions, usualFileMode, usualDirectoryMode = 0o7777, 0o644, 0o755
+	permissions, usualFileMode, usualDirectoryMode, readOnlyDirectoryMode = 0o7777, 0o644, 0o755, 0o555
 	// hasMode is set in a stored mode, which may otherwise be zero.
 	hasMode  = 1 << 31
 	maxModes = 1 << 14
@@ -62,6 +63,18 @@ func (k *Kernel) permissionsOf(f *openFile) uint32 {
 func (k *Kernel) hasOwnersMode(f *openFile) bool {
 	_, inFolder := k.folderName(string(f.Name))
 	return f.Kind == regular || f.Kind == library && inFolder
+}
+
+// isReadOnly reports whether the lab may not write to what is at a path, unless the job has replaced that or changed its mode.
+func (k *Kernel) isReadOnly(abs string) bool {
+	if e := k.Home.Entries[abs]; e == nil || !e.ReadOnly {
+		return false
+	}
+	const ownerWrites = 0o200
+	if own, _ := k.own(abs); own != nil {
+		return own.Kind == home.Directory && k.permissionsOf(&openFile{Kind: directory, Name: []byte(abs)})&ownerWrites == 0
+	}
+	return len(k.Modes) == 0 || k.Modes[k.inodeOf(abs)]&ownerWrites == 0
 }
 
 // permits takes the bits of access: 4 to read, 2 to write and 1 to execute.

@@ -33,6 +33,11 @@ func (k *Kernel) spelled(from, addr uint64) (string, error) {
 	if uint32(from) != workingDirectory {
 		f, _ := k.file(from)
 		isHome = f != nil && f.IsHome
+	} else if strings.HasPrefix(name, "../") { // as relpath spells a path from HOME
+		toRoot := strings.Repeat("../", strings.Count(string(k.Directory), "/"))
+		if rest, ok := strings.CutPrefix(name, toRoot); ok && k.Home.InFolder("/"+rest) != "/"+rest {
+			name = "/" + rest
+		}
 	}
 	if isHome && name != "" && !path.IsAbs(name) {
 		name = k.Home.Home() + "/" + name
@@ -211,7 +216,7 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 	f, err := k.find(abs)
 	if k.isOnlyInFolder(f, spelled) && flags&create == 0 {
 		return 0, noSuchFile
-	} else if k.isOnlyInFolder(f, spelled) && flags&truncate == 0 {
+	} else if k.isOnlyInFolder(f, spelled) && (flags&truncate == 0 || k.Home.Entries[string(f.Name)].Sent) {
 		return 0, failure("it opened %.100q in its home, which is its folder, where the lab has another file of that name: give --env HOME", path.Base(abs))
 	}
 	_, inFolder := k.folderName(abs)
@@ -228,6 +233,8 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 		return 0, unanswered("open of %.100q", abs)
 	case err == noSuchFile && flags&create != 0 && strings.HasSuffix(spelled, "/"):
 		return 0, isDirectory
+	case err == noSuchFile && flags&create != 0 && k.isReadOnly(path.Dir(abs)):
+		return 0, denied
 	case err == noSuchFile && flags&create != 0:
 		if f, err = k.create(from, addr); err == nil {
 			err = k.giveFirstMode(string(f.Name), mode, false)
@@ -243,7 +250,7 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 		return 0, unanswered("open, to empty %.100q without writing it", abs)
 	case changing && f.Kind == directory:
 		return 0, isDirectory
-	case changing && f.Kind == system:
+	case changing && (f.Kind == system || k.isReadOnly(abs)):
 		return 0, denied
 	case changing && (f.Kind == regular || f.Kind == library) && flags&truncate != 0:
 		f, err = k.create(from, addr)
@@ -324,6 +331,9 @@ func (k *Kernel) access(from, addr, mode uint64) error {
 	if err == nil && mode&write != 0 && string(f.Name) == "/var/tmp" && k.Home.Folder != "/var/tmp" {
 		return denied
 	}
+	if err == nil && mode&write != 0 && k.isReadOnly(string(f.Name)) {
+		return denied
+	}
 	if err == nil && k.hasOwnersMode(f) && k.permits(f, uint32(mode&7)) {
 		return nil
 	} else if err == nil && k.hasOwnersMode(f) {
@@ -350,6 +360,8 @@ func (k *Kernel) mkdir(from, addr, mode uint64) error {
 	}
 	if _, err := k.find(abs); k.orFree(abs, err) != noSuchFile {
 		return cmp.Or[error](err, exists)
+	} else if k.isReadOnly(path.Dir(abs)) {
+		return denied
 	}
 	_, name, err := k.changeable(from, addr, keepLink)
 	if err == nil {
@@ -402,7 +414,22 @@ func (k *Kernel) remove(from, addr uint64, dir bool) error {
 	if last := k.dotsAtEnd(addr); dir && last != "" {
 		return map[string]errno{".": invalid, "..": notEmpty}[last]
 	}
+	if err := k.mayTakeAway(from, addr, abs); err != nil {
+		return err
+	}
 	return k.removePath(abs, dir)
+}
+
+// mayTakeAway is for a name that is about to be removed or renamed.
+func (k *Kernel) mayTakeAway(from, addr uint64, abs string) error {
+	spelled, _ := k.spelled(from, addr)
+	switch f, err := k.find(abs); {
+	case k.isOnlyInFolder(f, spelled):
+		return noSuchFile
+	case err == nil && k.isReadOnly(path.Dir(abs)):
+		return denied
+	}
+	return nil
 }
 
 // dotsAtEnd returns the last element of a path if that is . or .., which cannot be removed or renamed.
@@ -449,12 +476,17 @@ func (k *Kernel) rename(from, addr, toFrom, toAddr uint64) error {
 	if err != nil {
 		return err
 	}
+	if err := k.mayTakeAway(from, addr, abs); err != nil {
+		return err
+	}
 	newName, _ := k.text(toAddr)
 	switch f, err := k.find(abs); {
 	case k.dotsAtEnd(addr)+k.dotsAtEnd(toAddr) != "":
 		return unanswered("rename of the directory %.100q, by a path that ends in a dot", abs)
 	case err != nil || abs == newAbs:
 		return err
+	case k.isReadOnly(path.Dir(newAbs)):
+		return denied
 	case f.Kind == directory:
 		return k.renameDirectory(abs, newAbs)
 	case strings.HasSuffix(newName, "/"):

@@ -92,7 +92,7 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 		tick(c.Took)
 	}
 	c.MemoryBytes = m.neededMemory()
-	c.Scratch, c.Doubt = m.kernel.LeftInScratch(), m.kernel.Looks.Doubt()
+	c.Scratch, c.Doubt = m.kernel.LeftInScratch(), m.kernel.Looks.Doubt(r.Epoch())
 	return c, errors.Join(ctx.Err(), job.Files.EachOutput(func(name string, _ uint64, _ io.Reader) error {
 		c.Written = append(c.Written, name)
 		return nil
