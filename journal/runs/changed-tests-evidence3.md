@@ -39,3 +39,19 @@ Six are back, in `check/bugs/fixed`, and CI fails if one shows its bug. One that
 | break-final-2, break-final-3, and break-client3-4, which went later and was not played | `times_beyond_doubt` |
 | blobs-9, replica-10, break-client-2, break-client-3, break-last3-2, break-last4-2, break-last4-3, break-last5-1 | the tests in `cmd/twinstep` that their files name, on real processes |
 | break-last-ledger-1, break-last-ledger-2 | three tests each of the ledger and of the simulator, which do not depend on the machine's speed. These were judged by their descriptions. |
+
+## A sample of mutants
+
+`testbed/mutate` tried 40 of the 512 mutants of the draw, the roster, `late.go` and packs, against only the tests of those packages and of the ledger. 30 were killed. A new test,
+`TestAListingRefusesANameThatIsRepeatedOrOutOfOrder`, kills the first of the ten that survived. **The other nine have not been examined.** Other packages' tests may notice them: a run with those did not finish.
+
+    internal/protocol/chunk/pack/files.go:223 add: `name <= l.last` is never true
+    internal/protocol/ledger/late.go:14 wantsLateRuns: `!t.Parked(job.Spec)` is always true
+    internal/protocol/roster/admission.go:60 Tested: `min(a.Failures, passesAfterDrift)` is always argument 1
+    internal/protocol/chunk/pack/writer.go:73 Put: `w.places[d] = place{w.size, uint32(len(data))}` is skipped
+    internal/protocol/roster/token.go:58 AddToken: `token.Role == pb.Role_ROLE_JOIN` is always true
+    internal/protocol/roster/admission.go:85 Confirmed: `m.Vouched++` is skipped
+    internal/protocol/roster/party.go:95 SetOwner: `c.GetParty() == ""` is always true
+    internal/protocol/roster/standing.go:44 Standing: `m.Drifting()` is never true
+    internal/protocol/chunk/pack/files.go:176 CheckOutput: `err == nil` is always true
+    internal/protocol/chunk/pack/writer.go:70 Put: `ok` is never true

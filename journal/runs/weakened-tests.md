@@ -37,7 +37,7 @@ The review of 7d183a9 listed the tests of faults that were weakened, removed or 
 | --- | --- |
 | `drill attack`, "no wrong output without an alarm" | It cannot hold (known-54). |
 | the simulator's gangs | They still play none of the six attacks of [the second attack](second-attack.md), so the published odds leave those out. |
-| `testbed/mutate` | It was not run on the draw, the roster, late runs, the scheduler or packs. |
+| `testbed/mutate` | It was not run on the scheduler, and [only on a sample](changed-tests-evidence3.md#a-sample-of-mutants) for the draw, the roster, late runs and packs. |
 | what CI skips | `TestKeptBuilds` on Intel, `drill rehearsal` and the search `four` were not run for this list. |
 
 Nothing was needed for `accepted`, which three scripts use and only to set up; for the auditor; for `TestAnOwnerIsHeldToItsBudgetWhateverItOffers`; or for the figures of speed.
