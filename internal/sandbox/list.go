@@ -26,12 +26,11 @@ type File struct {
 	Command []string `json:",omitempty"`
 	// Step says how that file's steps are counted, if by the calls of a function.
 	Step string `json:",omitempty"`
+	// Setting is, for that file, a digest of the times and modes of all files, and of what else lay in the lab's folder.
+	Setting string `json:",omitempty"`
 	// Other says what it is, if it is no file whose contents travel. It then has no digest.
 	Other string `json:",omitempty"`
 }
-
-// FolderListing is the name of what a program sees if it lists its own folder.
-const FolderListing = "./*"
 
 // List returns the files of a program. It needs no jail, because it runs none of them.
 func (h *Sandbox) List(ctx context.Context, b *bundle.Bundle) (files []File, err error) {
@@ -70,7 +69,7 @@ func (s *server) list(code []byte) ([][]byte, error) {
 		for _, path := range home.Sent() {
 			f := File{Name: nameIn(home, path), SHA256: sha256.Sum256(home.Entries[path].Data)}
 			if path == home.Executable {
-				f.Executable, f.Command = true, slices.Concat(home.Variables, home.Args)
+				f.Executable, f.Command, f.Setting = true, slices.Concat(home.Variables, home.Args), setting(home)
 				if build.Function != "" {
 					f.Step = fmt.Sprint(build.Every, " calls of ", build.Function)
 				}
@@ -87,6 +86,17 @@ func (s *server) list(code []byte) ([][]byte, error) {
 
 func nameIn(t *home.Tree, name string) string { return strings.TrimPrefix(name, t.Folder+"/") }
 
+func setting(t *home.Tree) string {
+	hash := sha256.New()
+	fmt.Fprintln(hash, t.Below, t.Stamps)
+	for _, name := range slices.Sorted(maps.Keys(t.Entries)) {
+		if e := t.Entries[name]; e.Kind == home.File {
+			fmt.Fprintln(hash, e.Time, e.Mode, e.Executable)
+		}
+	}
+	return fmt.Sprintf("%x", hash.Sum(nil))
+}
+
 // others returns all else that a job can find on the lab's machine. A link or a flag decides a result as surely as a file that is read.
 func others(t *home.Tree) (files []File) {
 	// A directory goes without saying if something in it is named, or if every job has it.
@@ -97,7 +107,7 @@ func others(t *home.Tree) (files []File) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.Entries)) {
-		f := File{Name: nameIn(t, name)}
+		f := File{Name: strings.ReplaceAll(nameIn(t, name), "*", `\*`)} // a bare star is a listing
 		switch e := t.Entries[name]; {
 		case e.Kind == home.File && !e.Sent:
 			f.Other = fmt.Sprintf("a file of %d bytes that was not read", e.Size)
@@ -109,7 +119,7 @@ func others(t *home.Tree) (files []File) {
 			names, _ := json.Marshal(e.Listing()) // in order
 			f.Name, f.Other = path.Join(f.Name, "*"), fmt.Sprintf("a list of %d names, %.16x", len(e.Listing()), sha256.Sum256(names))
 			if name == t.Folder {
-				f.Name = FolderListing
+				f.Name = "./*"
 			}
 		case e.Kind == home.Directory && !implied[name] && !home.IsScratchTop(name):
 			f.Other = "a directory"

@@ -36,4 +36,6 @@ Such a job may run twice, and fails by name if it compares the times.
 
 ## Attempt to break it
 
-Not yet made.
+On 6586a969 an independent tester gave jobs the lab's own files in seven ways, from a folder that was entered by a link, and ran two ensembles with `exec`. No answer was wrong.
+A linked folder was refused needlessly: [break-client6-4](break-client6-4-own-file-in-a-linked-folder.md). A hard link at another path is refused, which is the cost above. So is a link to a file, as on 00d50ebd.
+With that fix, the first script passes, and the Python client has its own file and a linked folder accepted, and a twin refused.

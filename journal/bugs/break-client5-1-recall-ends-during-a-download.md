@@ -27,4 +27,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and found nothing. On 6586a969 the first script passed. Nothing else was run.

@@ -26,4 +26,5 @@ Such members need `preprocess=`.
 
 ## Attempt to break it
 
-Not yet made.
+On 6586a969 the first script passed. An independent tester gave `combine` seven pairs of files: with swapped dimensions, a scalar, other sizes, a reversed axis, other types, other scalar coordinates,
+and a coordinate that is data in one. Each was joined rightly or refused, three of them with xarray's own `ValueError`.

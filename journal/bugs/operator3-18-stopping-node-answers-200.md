@@ -29,3 +29,5 @@ None.
 ## Attempt to break it
 
 An independent tester read the change. The script showed the bug on 707707ae. On 196fde08 one run could not open its connections in time on a busy machine, and the next passed, with 799 submissions.
+
+Another read it too. On 6586a969 the script passed: all 1,100 submissions that got 200 were there.

@@ -197,8 +197,8 @@ func (s Lab) resolve(ctx context.Context, reference string, known programsNamed)
 }
 
 // versionIn returns the index of the version that a bare name means when a submission is repeated. Each trial of a command makes
-// a new version, with its own date and measurements. So it is the batch's own, if the latest was made of the same files, and
-// otherwise the latest. A new batch always gets the latest, and so today's date.
+// a new version, with its own date and measurements. So it is the batch's own, if the latest was made of the same files in an unchanged
+// folder, and otherwise the latest. A new batch always gets the latest, and so today's date.
 func (s Lab) versionIn(ctx context.Context, b *ledgerpb.Batch, versions []*pb.Program) (int, error) {
 	i := slices.IndexFunc(versions, func(p *pb.Program) bool {
 		return slices.ContainsFunc(b.Programs, func(used []byte) bool { return bytes.Equal(used, p.Digest) })
@@ -219,8 +219,7 @@ func (s Lab) versionIn(ctx context.Context, b *ledgerpb.Batch, versions []*pb.Pr
 		} else if err != nil {
 			return 0, err
 		}
-		// The first try has left its logs and outputs in the folder, and Python lists that.
-		lists[n] = slices.DeleteFunc(slices.Clone(files), func(f sandbox.File) bool { return f.Name == sandbox.FolderListing })
+		lists[n] = files
 	}
 	if !reflect.DeepEqual(lists[0], lists[1]) {
 		return 0, nil

@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -162,6 +163,24 @@ func TestAFailedRunIsPaidUpToItsFailure(t *testing.T) {
 func TestAnIgnoredRestartFileIsAReasonToCheck(t *testing.T) {
 	if s := report.Explain(&pb.BatchReport{Batch: &pb.Batch{Jobs: 9, Accepted: 9}, Unread: &pb.Shortfall{Jobs: 1}}); s.Answer != report.CheckFirst {
 		t.Errorf("got %v", s)
+	}
+}
+
+func TestKnownBugAnIgnoredRestartFileIsHandedOnByAWholeBatch(t *testing.T) {
+	known.Failing(t, "clients3-15")
+	table := NewTable(func(err error) { t.Error(err) })
+	north, south := table.Seat("north", "n", Player{Kind: Honest}), table.Seat("south", "s", Player{Kind: Honest})
+	accept(table, "mon", north, south)
+	ignoring := Spec(Lasting, 1, 50)
+	ignoring.Files = []*pb.Mount{{OutputOf: "mon/mon0", Pack: content.Of(nil)}}
+	acceptSpec(table, "tue", ignoring, north, south)
+	for batch, source := range map[string]string{"named": "tue/tue0", "whole": "tue/"} {
+		stage := Stage(batch, nil, Spec(Lasting, 2, 50))
+		stage.Jobs[0].Copied = []*pb.Mount{{OutputOf: source}}
+		table.Do(Command(stage))
+		if job := ledger.ReadJobNamed(table.Store, ledger.ReadBatch(table.Store, batch), batch+"0"); job.BuiltOnUnread == "" {
+			t.Errorf("a job that has copies of %s does not know that its ancestor ignored an output", source)
+		}
 	}
 }
 

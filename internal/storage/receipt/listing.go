@@ -205,7 +205,10 @@ func (r *Receipt) Unchecked(matches []Match) (names []string) {
 	for key := range sources {
 		names = slices.AppendSeq(names, maps.Keys(r.Others[key]))
 		listing, listed := r.Files[key]
-		if names = append(names, listing.namesBesides(checked)...); !listed { // a lab could drop a file in order to hide it
+		for _, name := range listing.namesBesides(checked) {
+			names = append(names, strings.ReplaceAll(name, "*", `\*`)) // to take a listing on trust must not cover a file
+		}
+		if !listed { // a lab could drop a file in order to hide it
 			names = append(names, "whatever the receipt does not list")
 		}
 	}

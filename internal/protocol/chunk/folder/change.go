@@ -102,12 +102,15 @@ func (e *entry) statusIn(mount uint64) Status {
 	return e.status
 }
 
-// leftIn is all of a file that is still an input's.
-func (e *entry) leftIn(mount uint64) leftover {
+// leftOf returns all that is still an input's of a file that is about to change.
+func (f *Folder) leftOf(e *entry, mount uint64) leftover {
 	switch {
 	case e.kind != file:
 		return leftover{}
 	case mount != 0:
+		if e.contents.Size() == 0 && f.isOneFile(mount) { // such as a log with nothing in it yet, of which there is nothing to ignore
+			f.read |= mount
+		}
 		return leftover{mount, 0, e.contents.Size()}
 	}
 	return e.left
@@ -135,7 +138,7 @@ func (f *Folder) relabel(name string, label uint64, change func(*entry)) error {
 		return err
 	}
 	f.note(name, label, nil)
-	e = &entry{name, e.kind, f.take(e, mount), e.time, e.id, e.statusIn(mount), e.leftIn(mount)}
+	e = &entry{name, e.kind, f.take(e, mount), e.time, e.id, e.statusIn(mount), f.leftOf(e, mount)}
 	change(e)
 	return f.put(name, e)
 }
@@ -189,7 +192,7 @@ func (f *Folder) Rename(from, to string) error {
 	if err := f.Remove(from); err != nil {
 		return err
 	}
-	return f.put(to, &entry{to, file, f.take(e, mount), e.time, e.id, e.statusIn(mount), e.leftIn(mount)})
+	return f.put(to, &entry{to, file, f.take(e, mount), e.time, e.id, e.statusIn(mount), f.leftOf(e, mount)})
 }
 
 // edit applies a change to a file. newSize gives the size that it will then have.
@@ -201,7 +204,7 @@ func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(
 	if mount == 0 {
 		err = f.own.set(name, e)
 	} else {
-		e = &entry{name: name, kind: file, contents: f.take(e, mount), id: e.id, status: e.statusIn(mount), left: e.leftIn(mount)}
+		e = &entry{name: name, kind: file, contents: f.take(e, mount), id: e.id, status: e.statusIn(mount), left: f.leftOf(e, mount)}
 		err = f.put(name, e)
 	}
 	if err != nil {
@@ -230,10 +233,10 @@ func (f *Folder) WriteAt(name string, p []byte, offset uint64) error {
 		err := f.edit(name, func(old uint64) uint64 { return max(old, end) }, func(e *entry) error {
 			f.note(name, offset, part)
 			switch left := &e.left; {
-			case left.From == 0 && offset >= left.To && left.To > 0 && f.read&left.Mount == 0 && f.isOneFile(left.Mount):
+			case left.From == 0 && offset >= left.To && left.To > 0 && left.To == e.contents.Size() && f.read&left.Mount == 0 && f.isOneFile(left.Mount):
 				f.read |= left.Mount // the lab has picked this very file, such as a log, and the job carries it on
-			case offset <= left.From:
-				left.From = min(max(left.From, end), left.To)
+			case offset < left.To && end > left.From:
+				left.cutOut(offset, end)
 			}
 			_, err := e.contents.WriteAt(part, int64(offset))
 			return err

@@ -70,6 +70,14 @@ type Mount struct {
 // OriginOf returns the checksum of an absolute path with no link in it.
 func OriginOf(path string) uint32 { return crc32.ChecksumIEEE([]byte(path)) }
 
+// ReadFrom returns [OriginOf] the path at which the submitter read a given file.
+func (i Info) ReadFrom() uint32 {
+	if i.Below == "." {
+		return i.Origin
+	}
+	return crc32.Update(i.Origin, crc32.IEEETable, []byte("/"+i.Below))
+}
+
 // A Folder is the files of one instance. It is not safe for concurrent use.
 type Folder struct {
 	// Clock, if set, is asked for the time of each change.

@@ -204,12 +204,15 @@ func TestAnInputCountsAsUsedOnlyIfWhatItHeldIsRead(t *testing.T) {
 		thenRead   string
 		holdsOlder bool
 	}{
-		"written over":     {write("a long new day", 0), "restart", false},
-		"written and cut":  {func(f *Folder) error { return errors.Join(write("new", 0)(f), f.Truncate("restart", 3)) }, "restart", false},
-		"given a new head": {write("Y", 0), "restart", true},
-		"added to":         {write("!", 9), "restart", true},
-		"touched":          {func(f *Folder) error { return f.SetTime("restart", 5) }, "restart", true},
-		"moved":            {func(f *Folder) error { return f.Rename("restart", "old") }, "old", true},
+		"written over":       {write("a long new day", 0), "restart", false},
+		"written and cut":    {func(f *Folder) error { return errors.Join(write("new", 0)(f), f.Truncate("restart", 3)) }, "restart", false},
+		"written backwards":  {func(f *Folder) error { return errors.Join(write("later", 4)(f), write("much", 0)(f)) }, "restart", false},
+		"given a new tail":   {write("Y", 8), "restart", true},
+		"given a new middle": {write("Y", 4), "restart", true},
+		"given a new head":   {write("Y", 0), "restart", true},
+		"added to":           {write("!", 9), "restart", true},
+		"touched":            {func(f *Folder) error { return f.SetTime("restart", 5) }, "restart", true},
+		"moved":              {func(f *Folder) error { return f.Rename("restart", "old") }, "old", true},
 	} {
 		f, restored := New(store, mounts, 1<<20), New(store, mounts, 1<<20)
 		if must(0, c.change(f)); f.MountsRead() != 0 {
@@ -219,5 +222,19 @@ func TestAnInputCountsAsUsedOnlyIfWhatItHeldIsRead(t *testing.T) {
 		if read(restored, c.thenRead); (restored.MountsRead() == 1) != c.holdsOlder {
 			t.Errorf("a file that was %s and then read gives %b", name, restored.MountsRead())
 		}
+	}
+}
+
+func TestAnEmptyFileThatWasTakenAloneIsUsedByAnyChange(t *testing.T) {
+	store := chunk.Map{}
+	root := inputs(store, map[string]string{"empty": "", "restart": "yesterday"})
+	f := New(store, []Mount{
+		{Name: "log", Root: root, From: "empty"}, {Name: "flag", Root: root, From: "empty"},
+		{Name: "all", Root: root, From: "."}, {Name: "restart", Root: root, From: "restart"},
+	}, 1<<20)
+	write := func(name string, offset uint64) error { return f.WriteAt(name, []byte("today"), offset) }
+	must(0, errors.Join(write("log", 0), f.Rename("flag", "old"), write("all/empty", 0), write("restart", 4), write("restart", 4)))
+	if f.MountsRead() != 0b11 {
+		t.Errorf("got %b", f.MountsRead())
 	}
 }

@@ -68,9 +68,18 @@ type entry struct {
 	left     leftover
 }
 
-// A leftover is the part of one of the job's own files that may still hold what an input gave it, from one offset up to another.
+// A leftover is the part of one of the job's own files that still holds what an input gave it, from one offset up to another.
 // To read that is to read the input. To write over it, or to move it, is not: a model that begins again does so to last night's files.
 type leftover struct{ Mount, From, To uint64 }
+
+// cutOut keeps the longer side of a range that overlaps it. A job that then reads only the other is reported needlessly, which is the safe error.
+func (l *leftover) cutOut(from, to uint64) {
+	if from, to = max(from, l.From), min(to, l.To); from-l.From > l.To-to {
+		l.To = from
+	} else {
+		l.From = to
+	}
+}
 
 // hasTime, hasID, hasStatus and hasLeftover are set in the kind of a stored entry in which that is not zero.
 const hasTime, hasID, hasStatus, hasLeftover, wordBytes = 0x80, 0x40, 0x20, 0x10, 8

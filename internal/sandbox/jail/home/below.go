@@ -3,8 +3,11 @@ package home
 import (
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strconv"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 )
 
 // A job of a batch file may be given any directory. If the lab has one of that name, the job must not be told that it holds only
@@ -19,6 +22,7 @@ func (r *Recorder) NoteBelow() {
 	const maxBelow = 1 << 16
 	r.Below = []uint32{checksum(r.Folder)}
 	var dirs []string
+	var linkStamps []uint32
 	for name, e := range r.Entries {
 		if e.Kind == Directory && Within(r.Folder, name) {
 			dirs = append(dirs, name)
@@ -33,10 +37,14 @@ func (r *Recorder) NoteBelow() {
 		} else if isNew {
 			r.Below = append(r.Below, checksum(knownMark(dirs[0])), checksum(countMark(dirs[0], len(inside))))
 		}
+		real, _ := filepath.EvalSymlinks(dirs[0])
 		for _, entry := range inside {
 			name := path.Join(dirs[0], entry.Name())
 			if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && r.Entries[name] == nil && len(r.Stamps) < maxBelow {
 				r.Stamps = append(r.Stamps, stamp(name, uint64(info.Size()), info.ModTime().UnixNano()))
+				if real != dirs[0] {
+					linkStamps = append(linkStamps, linkStamp(name, folder.OriginOf(path.Join(real, entry.Name()))))
+				}
 			}
 			if !entry.Type().IsRegular() && r.Entries[name] == nil {
 				dirs, name = append(dirs, name), name+"/"
@@ -46,6 +54,7 @@ func (r *Recorder) NoteBelow() {
 			}
 		}
 	}
+	r.Stamps = append(r.Stamps, linkStamps...)
 	slices.Sort(r.Below)
 	slices.Sort(r.Stamps)
 }

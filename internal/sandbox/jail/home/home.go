@@ -139,7 +139,7 @@ type Tree struct {
 	Away *Away `json:"away,omitzero"`
 	// LeavesScratch says that the trial has ended with data in /tmp or /dev/shm.
 	LeavesScratch bool `json:"leaves_scratch,omitzero"`
-	// Stamps has, in order, a checksum of the path, size and time of each file in the folder that has no entry.
+	// Stamps has, in order, a checksum of the path, size and time of each file in the folder that has no entry. One in a linked folder has a [linkStamp] too.
 	Stamps []uint32 `json:"stamps,omitzero"`
 
 	recorder *Recorder // nil but in a trial

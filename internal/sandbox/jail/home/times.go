@@ -40,7 +40,7 @@ func (t *Tree) TimeOf(name string, given folder.Info) (int64, Role) {
 	}
 	real, e, err := t.labsAt(name)
 	if _, unasked := err.(Unasked); unasked {
-		if _, isLabs := slices.BinarySearch(t.Stamps, stamp(name, given.Size, changed)); isLabs && isFrom(name, given) {
+		if t.hasStamp(stamp(name, given.Size, changed)) && t.isFrom(name, given) {
 			return changed, Labs
 		}
 		return changed, Replacing
@@ -80,8 +80,16 @@ func stamp(name string, size uint64, changed int64) uint32 {
 }
 
 // isFrom reports whether a given file was read from this very path. Another may have the same size and time, as in an archive.
-func isFrom(name string, given folder.Info) bool {
-	return given.Origin == folder.OriginOf(strings.TrimSuffix(name, "/"+given.Below))
+func (t *Tree) isFrom(name string, given folder.Info) bool {
+	return given.Origin == folder.OriginOf(strings.TrimSuffix(name, "/"+given.Below)) || t.hasStamp(linkStamp(name, given.ReadFrom()))
+}
+
+// linkStamp says where a file in a linked folder really is, since an origin is a path with no link in it.
+func linkStamp(name string, origin uint32) uint32 { return checksum(fmt.Sprint(name, "//", origin)) }
+
+func (t *Tree) hasStamp(sum uint32) bool {
+	_, found := slices.BinarySearch(t.Stamps, sum)
+	return found
 }
 
 // ScriptLine returns the #! line of the lab's file at a path, with its end, or nil.
