@@ -36,4 +36,5 @@ If an argument that does not vary happens to name the first member's own file, t
 An independent tester, on b7856093, compared 14 forms of arguments with ace4183: options, links, absolute paths, an empty argument, and constant paths. Every output was right, and no file of `n2` was sent.
 It found [break-final2-1](break-final2-1-number-taken-for-a-path.md).
 
-The second fix: Not yet made.
+The second fix: an independent tester, on 6586a969, ran six members whose executable spells out the first member's file as an example, and which silently use a default if their file is missing.
+The files lay in the folder, in directories of it and outside it, by relative and absolute paths, and some had 20 MB. In all seven cases each member read its own, as with 00d50ebd. Nothing was found.

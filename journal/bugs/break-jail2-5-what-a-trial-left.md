@@ -34,9 +34,11 @@ To fail a job that has both mappings of one page was built. It turned away the c
 `getrusage(RUSAGE_THREAD)` and `pthread_getcpuclockid` agree with it. The clock of a thread that is ready does run, as at home when each has a core.
 
 **A private mapping** now gets a shared one's writes whenever those are stored: at `msync`, `munmap`, or a read of that page of the file.
+That caused [break-jail6-1](break-jail6-1-private-page-lost-its-bytes.md), and **was undone for pages that may be written**. It holds for read-only ones.
 
 ## What is left
 
+- A private page that may be written misses a shared one's writes, which POSIX allows.
 - With no such call between the write and the read, the private mapping still has the old bytes. The refusal above failed. The jail could see the write only by a fault, and would then have to carry on.
   Processors differ in which address of a wide access they report, so honest workers could differ. That was not built.
 - Memory that may be both written and run is not protected, since the host would have to give back the right to run it too. That is a stack with gfortran's trampolines, or a segment that was linked so.
@@ -44,8 +46,9 @@ To fail a job that has both mappings of one page was built. It turned away the c
 
 ## Test
 
-`TestAStaticVariableCanBeProtected`, `TestAThreadsClockStandsStillWhileItWaits` and `TestAPrivateMappingShowsWhatASharedOneHasStored` failed without their fixes. What they want is what a native run of `rare.c` gave.
-The script that showed the first says `ok: member 2 has failed`, and the first test takes its place. `TestKnownBugAPrivateMappingMissesAWriteThatIsNotYetStored` is expected to fail.
+`TestAStaticVariableCanBeProtected`, `TestAThreadsClockStandsStillWhileItWaits` and `TestAReadOnlyPrivateMappingShowsWhatASharedOneHasStored` (then of a writable mapping) failed without their fixes. What they want is what a native run of `rare.c` gave.
+The script that showed the first says `ok: member 2 has failed`, and the first test takes its place. `TestKnownBugAPrivateMappingMissesAWriteThatIsNotYetStored`,
+`TestKnownBugAWritablePrivateMappingMissesWhatASharedOneHasStored` and `TestKnownBugAStackThatMayHoldCodeCannotBeProtected` are expected to fail.
 
 ## Cost
 
@@ -53,4 +56,9 @@ The states of programs differ, within the commitment's format 6, and so do the g
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 6586a969, looked for honest runs that differ. Its program changed the protection of static pages and of the stack 600 times each, and then wrote to a protected one in three ways. It also read every thread's
+clock from four threads that slept and met at barriers, and stored through a shared mapping beside two private ones. It was built with and without PIE, and run with named and with automatic steps. In the jail's own test harness, each of some 6,000 steps was taken again from
+its saved state, in a new process and in the checking translation, and every third in a used process. All states and all reasons for a crash were the same, and no thread's clock went back.
+
+Through `exec`, these ran as with 00d50ebd: a library that is loaded and unloaded three times, `iconv`, segments aligned to 2 MiB, static and static-PIE C++, Go, Rust, Perl, NumPy with a thread, Fortran with OpenMP and a trampoline, `cdo`, and the start of LAMMPS.
+It found [break-jail6-1](break-jail6-1-private-page-lost-its-bytes.md).

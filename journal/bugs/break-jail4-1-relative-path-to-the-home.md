@@ -26,4 +26,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and ran the script again, in which `exec` now gives no wrong output. It tried nothing else.

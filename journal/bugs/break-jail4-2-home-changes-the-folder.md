@@ -30,4 +30,4 @@ A model that writes `~/NAME`, while its program has a `./NAME`, needs `--env HOM
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester only read the change, and found nothing.

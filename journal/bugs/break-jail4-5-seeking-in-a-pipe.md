@@ -26,4 +26,4 @@ If a program's trial read a pipe, none of its jobs can rewind its input. Try it 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester ran the script again, which passes. Fortran still rewinds what `--input` and `--input-file` give, and Python seeks in the second, as with 00d50ebd. Nothing was found.

@@ -55,4 +55,5 @@ carried out ([break-jail2-4](break-jail2-4-copies-and-pages.md)). Python's `sock
 
 Another independent tester reran that script, which passes. The later answers to rare calls and to those of MPI were only read, on 52313435, and nothing was found.
 
-The fix of the clocks: Not yet made.
+The fix of the clocks: an independent tester, on 6586a969, read `CLOCK_TAI`, a process's and a thread's clock and one that does not exist, in loops that the ends of steps cut, and looked at `%rcx` and `%r11` after the call.
+Each step gave the same state from a saved one and in the checking translation ([break-jail2-5](break-jail2-5-what-a-trial-left.md#attempt-to-break-it)). Python's `clock_getres` and thread clocks ran as with 00d50ebd. Nothing was found.

@@ -32,4 +32,4 @@ are put off by different amounts because their inputs are newer than the trial.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester only read the change, and found nothing beyond the cost above.

@@ -27,4 +27,5 @@ A model that writes in a read-only directory of its folder is now refused there,
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester ran the script again, which passes, and ran Python as an ordinary user, with this fix and with 00d50ebd. It wrote below a read-only directory and to a file in one, made and removed names there,
+changed its mode twice, and copied a read-only tree. The jail's answers were Linux's. But two of the four commands were refused: [break-jail6-2](break-jail6-2-read-only-only-in-the-jail.md).

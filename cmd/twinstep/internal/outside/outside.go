@@ -76,7 +76,9 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 	if !home.Within(sharedMemory, j.Home.Folder) {
 		writable = append(writable, sharedMemory)
 	}
+	j.setReadOnly(folder, inputs, 0o555)
 	took, err := j.runIn(ctx, folder, dir+".", writable)
+	j.setReadOnly(folder, inputs, 0o755) // or they could not be removed
 	for path, before := range inputs {
 		if after, err := os.Lstat(path); err == nil && os.SameFile(before, after) && after.ModTime().Equal(before.ModTime()) {
 			os.Chtimes(path, untouched, untouched)
@@ -106,6 +108,20 @@ func (j Job) setTimes(folder string) (map[string]fs.FileInfo, error) {
 		copies[path], err = os.Lstat(path)
 		return err
 	})
+}
+
+// setReadOnly gives a mode to the copies of the directories that a job may not write to. One in which it is given a file is not among them.
+func (j Job) setReadOnly(folder string, copies map[string]fs.FileInfo, mode fs.FileMode) {
+	for path, before := range copies {
+		name := path[len(folder):]
+		hasInput := func(in Input) bool { return home.Within(name, filepath.Join("/", in.Name)) }
+		if e := j.Home.Entries[j.Home.Folder+name]; e == nil || !e.ReadOnly || !before.IsDir() || j.sourceOf(name) != "" || slices.ContainsFunc(j.Inputs, hasInput) {
+			continue
+		}
+		if now, err := os.Lstat(path); err == nil && now.IsDir() && os.SameFile(before, now) {
+			os.Chmod(path, mode)
+		}
+	}
 }
 
 // sourceOf returns the path of the input that the job has under a name, which begins with a slash, or "".

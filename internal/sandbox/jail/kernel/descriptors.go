@@ -381,7 +381,7 @@ func (k *Kernel) writeAt(f *openFile, data []byte, offset *uint64) (err error) {
 		k.Print(stream, *offset, data)
 	}
 	name, size := string(f.Name), uint64(len(data))
-	if err := cmp.Or(k.within(fileSizeLimit, *offset+size), k.showInPrivate(name, data, *offset)); err != nil {
+	if err := cmp.Or(k.within(fileSizeLimit, *offset+size), k.showInPrivate(name, data, *offset, false)); err != nil {
 		return err
 	}
 	return cmp.Or(k.Files.WriteAt(name, data, *offset), k.load(name, *offset, size, false))

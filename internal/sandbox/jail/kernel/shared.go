@@ -74,7 +74,7 @@ func (k *Kernel) store(mappings ...mapping) error {
 				break
 			}
 			if err == nil && !bytes.Equal(page[:n], old[:n]) {
-				err = cmp.Or(k.showInPrivate(string(m.Name), page[:n], m.Offset), k.Files.WriteAt(string(m.Name), page[:n], m.Offset))
+				err = cmp.Or(k.showInPrivate(string(m.Name), page[:n], m.Offset, true), k.Files.WriteAt(string(m.Name), page[:n], m.Offset))
 			}
 			if m.Offset += image.PageBytes; err != nil {
 				return err
@@ -85,10 +85,11 @@ func (k *Kernel) store(mappings ...mapping) error {
 }
 
 // showInPrivate comes before a write to a file. It takes a page for one that the program has not written to if it is still as the file has it.
-func (k *Kernel) showInPrivate(name string, data []byte, offset uint64) error {
+// That can be wrong of a page that may be written, so a store leaves those alone, as POSIX allows.
+func (k *Kernel) showInPrivate(name string, data []byte, offset uint64, onlyReadOnly bool) error {
 	first := offset &^ (image.PageBytes - 1)
 	for _, m := range k.mappingsOf(name, first, image.RoundUp(offset+uint64(len(data)))-first) {
-		if !m.Private {
+		if !m.Private || onlyReadOnly && !overlaps(k.ReadOnly, m.Span) {
 			continue
 		}
 		view, _ := k.memory.Memory(m.Addr, m.Size)

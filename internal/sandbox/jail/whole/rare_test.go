@@ -12,8 +12,8 @@ import (
 const crash = "segmentation fault"
 
 // wantRare holds each deed of rare.c to what it prints in Linux, in one run and in one that is restored.
-func wantRare(t *testing.T, deeds map[string]string) {
-	p := compileThreaded(t, "testdata/rare.c")
+func wantRare(t *testing.T, deeds map[string]string, flags ...string) {
+	p := compileThreaded(t, "testdata/rare.c", flags...)
 	for deed, want := range deeds {
 		store := chunk.Map{}
 		m, restored := start(t, p, newJob(store, deed)), start(t, p, newJob(store, deed))
@@ -34,6 +34,15 @@ func TestAStaticVariableCanBeProtected(t *testing.T) {
 	wantRare(t, map[string]string{"read-only": crash, "closed": crash, "opened": ""})
 }
 
+func TestTheFirstStackCanBeProtected(t *testing.T) {
+	wantRare(t, map[string]string{"stack": crash})
+}
+
+func TestKnownBugAStackThatMayHoldCodeCannotBeProtected(t *testing.T) {
+	known.Failing(t, "break-jail2-5")
+	wantRare(t, map[string]string{"stack": crash}, "-Wl,-z,execstack")
+}
+
 func TestAThreadsClockStandsStillWhileItWaits(t *testing.T) {
 	wantRare(t, map[string]string{"threads": "1 1 1 1 1"})
 }
@@ -42,7 +51,21 @@ func TestAProgramHasOnlyTheClocksOfLinux(t *testing.T) {
 	wantRare(t, map[string]string{"clocks": "-22 -22 -22 22 -1 1 1"})
 }
 
-func TestAPrivateMappingShowsWhatASharedOneHasStored(t *testing.T) {
+func TestAReadOnlyPrivateMappingShowsWhatASharedOneHasStored(t *testing.T) {
+	wantRare(t, map[string]string{"synced, read-only": "7 1"})
+}
+
+func TestAPrivatePageKeepsWhatWasWrittenToItWhenASharedOneIsStored(t *testing.T) {
+	wantRare(t, map[string]string{"cleared, stored": "0"})
+}
+
+func TestKnownBugAPrivatePageThatIsStillAsItsFileFollowsAWrite(t *testing.T) {
+	known.Failing(t, "break-jail6-1")
+	wantRare(t, map[string]string{"cleared, written": "0"})
+}
+
+func TestKnownBugAWritablePrivateMappingMissesWhatASharedOneHasStored(t *testing.T) {
+	known.Failing(t, "break-jail2-5")
 	wantRare(t, map[string]string{"synced": "7 1"})
 }
 

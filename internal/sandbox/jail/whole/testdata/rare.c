@@ -49,13 +49,32 @@ static void name_clocks(void) {
 	printf("%d %d %d", clock_getres(99, &t), seconds(CLOCK_TAI) > 9e8, seconds(own) >= 0 && seconds(own) < 60);
 }
 
-static void map_twice(int sync) {
+static void map_twice(int sync, int protect) {
 	int file = open("field", O_RDWR | O_CREAT, 0644);
 	if (ftruncate(file, 2 * PAGE)) return;
 	volatile char *shared = mmap(0, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0), *own = mmap(0, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
 	own[PAGE] = 1, shared[0] = shared[PAGE] = 7;
+	if (protect) mprotect((void *)own, 2 * PAGE, PROT_READ);
 	if (sync) msync((void *)shared, 2 * PAGE, MS_SYNC);
 	printf("%d %d", own[0], own[PAGE]);
+}
+
+/* It writes to a private page what the file has too, and then changes the file. */
+static void clear_own_page(int mapped) {
+	int file = open("field", O_RDWR | O_CREAT, 0644);
+	if (ftruncate(file, PAGE)) return;
+	volatile char *shared = mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0), *own = mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
+	own[0] = 0;
+	if (mapped) shared[0] = 7, msync((void *)shared, PAGE, MS_SYNC);
+	else if (write(file, "\7", 1) != 1) return;
+	printf("%d", own[0]);
+}
+
+static void write_to_own_stack(void) {
+	_Alignas(PAGE) volatile char page[PAGE];
+	mprotect((void *)page, PAGE, PROT_READ);
+	page[0] = 1;
+	mprotect((void *)page, PAGE, PROT_READ | PROT_WRITE);
 }
 
 int main(int argc, char **argv) {
@@ -65,7 +84,9 @@ int main(int argc, char **argv) {
 	advance(), advance();
 	if (!strcmp(deed, "threads")) time_threads();
 	if (!strcmp(deed, "clocks")) name_clocks();
-	if (!strcmp(deed, "synced") || !strcmp(deed, "unsynced")) map_twice(*deed == 's');
+	if (!strcmp(deed, "synced") || !strcmp(deed, "unsynced") || !strcmp(deed, "synced, read-only")) map_twice(*deed == 's', strchr(deed, ',') != 0);
+	if (!strcmp(deed, "cleared, stored") || !strcmp(deed, "cleared, written")) clear_own_page(strchr(deed, 's') != 0);
+	if (!strcmp(deed, "stack")) write_to_own_stack();
 	table[PAGE] = table[0];
 	if (!strcmp(deed, "opened")) mprotect((void *)table, PAGE, PROT_READ | PROT_WRITE);
 	if (strcmp(deed, "closed")) table[0] = 1;
