@@ -23,7 +23,7 @@ These were only read.
 | lead | what the code says |
 | --- | --- |
 | A drop frees inputs that a backlog has yet to reach. | Mended since: `beyondRecall` waits for the backlog. |
-| A recall that was given up does not open again. | True. It stays blocked, so `wait` exits 3, until an audit or another new reason starts it again. |
-| A job whose input is lost, and which is then cancelled, closes without its check. | True. Nobody can run that check. |
-| An exposed checker's results just after its exposure are in no backlog. | They are recalled once its trace goes, or it is convicted. Until then they are not held back. |
+| A recall that was given up does not open again. | True. It stays blocked, so `wait` exits 3, until an audit or another new reason starts it again ([leads6-5](../bugs/leads6-5-given-up-recall-stays-blocked.md)). |
+| A job whose input is lost, and which is then cancelled, closes without its check. | True. Nobody can run that check ([leads6-4](../bugs/leads6-4-check-dropped-with-a-lost-input.md)). |
+| An exposed checker's results just after its exposure are in no backlog. | They are recalled once its trace goes, or it is convicted. Until then they were not held back ([leads6-1](../bugs/leads6-1-results-after-an-exposure.md)). |
 | Questions crowd out runs, and an audit that never counts as replayed. | Not looked at. |

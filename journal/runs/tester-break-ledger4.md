@@ -12,5 +12,5 @@ Finds, all fixed: break-ledger4-1 (a killed admission test counted as a drift), 
 Leads that were not followed:
 
 - Nothing that needs an hour or a day of the cluster's clock was run on real processes.
-- One data folder that works for one owner and then for another can be both vouchers of a job. That was seen once, with 128 jobs. A hardware fault that repeats would then pass.
+- One data folder that works for one owner and then for another can be both vouchers of a job. That was seen once, with 128 jobs. A hardware fault that repeats would then pass (since fixed: [leads6-2](../bugs/leads6-2-one-machine-two-owners.md)).
 - Reinstating a machine does not give up the backlog of a name that it had before.

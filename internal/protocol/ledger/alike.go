@@ -20,7 +20,10 @@ func TrustedWith(w *ledgerpb.Worker, spec *pb.Spec) bool {
 	return w.Trusted && (!seenToDrift(w, spec) || w.Owner == Referee || trace.Chunked(spec))
 }
 
-// mayErrAlike reports whether all of some attempts ran a build that does not decide, or are by workers that have
+// oneMachine reports whether two roots were signed with one key. A machine that is lent to another owner keeps its key, and its faults.
+func oneMachine(a, b *ledgerpb.Attempt) bool { return len(a.Key) > 0 && bytes.Equal(a.Key, b.Key) }
+
+// mayErrAlike reports whether all of some attempts are by one machine, or ran a build that does not decide, or are by workers that have
 // been seen to drift, or by owners that have lately held a wrong result, or whether one is by an owner that another lab has suspended as a colluder.
 func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bool {
 	all := func(is func(*ledgerpb.Attempt) bool) bool {
@@ -28,6 +31,7 @@ func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bo
 	}
 	exposed := func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).BarredSomewhere() }
 	return slices.ContainsFunc(attempts, exposed) && !slices.ContainsFunc(attempts, trusted) ||
+		len(attempts) > 1 && all(func(a *ledgerpb.Attempt) bool { return oneMachine(a, attempts[0]) }) ||
 		all(func(a *ledgerpb.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
 		all(func(a *ledgerpb.Attempt) bool { return seenToDrift(l.Worker(a.Worker).Worker, job.Spec) }) ||
 		all(func(a *ledgerpb.Attempt) bool { return l.mayHaveColluded(l.Owner(a.Owner)) })

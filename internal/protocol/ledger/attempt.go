@@ -52,6 +52,9 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 		Id: t.counters.Attempt, Worker: w.Id, Owner: w.speaksFor(), Party: w.Party(), State: Granted, Urgent: c.Urgent, GrantedMs: t.nowMs,
 		Platform: c.Platform, SinceMs: t.ClockMs(), AllowedMs: c.AllowedMs, KeyChanges: w.KeyChanges,
 	}
+	if w.awaitsVerdict() {
+		t.raise(w, &w.ConfirmsFrom, t.Horizon())
+	}
 	for _, d := range owed {
 		d.Attempt = a.Id
 	}

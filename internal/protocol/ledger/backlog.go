@@ -54,7 +54,7 @@ func (t *tx) reviewBacklogs() {
 		case !b.Provisional:
 		case slices.ContainsFunc(w.Held, unspared):
 			t.recallOfFaulty(w)
-		case !slices.ContainsFunc(w.Held, unjudged):
+		case !w.awaitsVerdict():
 			t.takeBacklog(w.Id)
 		}
 	}

@@ -95,6 +95,9 @@ func unjudged(h Held) bool {
 	return h.Exposed && h.Verdict == 0 && !h.Released && (Agreed(h.Job) || unfinishable(h.Job) == nil)
 }
 
+// awaitsVerdict reports whether a worker has such an attempt. It may still work, but its word alone settles nothing.
+func (w *Worker) awaitsVerdict() bool { return slices.ContainsFunc(w.Held, unjudged) }
+
 // recallOfUnjudged is for such attempts when their traces go. Silence must not earn a liar a shorter recall.
 // Such a worker is not barred, so it must also be kept from ending recalls.
 func (t *tx) recallOfUnjudged(attempts ...*ledgerpb.Attempt) {
@@ -147,6 +150,9 @@ func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 		// A result is also recalled if its attempt was granted while the party was in doubt. Otherwise the party
 		// could delay the acceptance until its doubt had ended.
 		if p := t.Party(a.Party); p != nil && (p.InDoubt() || a.Id < p.DoubtHorizon) && wasChecked(Held{a, job}) {
+			t.recall(job)
+		}
+		if t.Worker(a.Worker).awaitsVerdict() { // its exposure reached only the results that it had by then
 			t.recall(job)
 		}
 		t.noteVoucher(job, a)

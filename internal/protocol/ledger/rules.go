@@ -56,6 +56,9 @@ func (t *tx) settle(job *ledgerpb.Job) {
 	if Undecided(job) {
 		t.judgeInAbsence(job)
 	} else if !t.hearLateRoots(job) && idle(job) && len(t.stillChecked(job)) == 0 {
+		if !Agreed(job) && len(Debts(job)) > 0 { // an input is lost, so the report must ask for an audit in place of the check
+			job.GivenUp = true
+		}
 		sharers := sharersOfWrongRoots(job)
 		escaped := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !unjudged(Held{a, job}) })
 		t.credit(job)

@@ -12,7 +12,7 @@ import (
 //
 //	vouches_from_key  to vouch                the worker has been barred since, and that key may be a thief's
 //	replays_from      to be a trusted replay  the worker has been barred or untrusted since
-//	confirms_from     to end a recall         the worker has been exposed since
+//	confirms_from     to end a recall         the worker has been exposed since, or had yet to get its verdict
 //	believed_from     to satisfy a report     the worker has been convicted, quarantined or suspended since
 
 // noAttempt is a horizon above every attempt, past or future.
