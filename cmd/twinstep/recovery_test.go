@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -340,5 +341,52 @@ func TestABackupThatLacksABlobFailsAndSavesTheRestBesideTheEarlierOne(t *testing
 	}
 	if output := s.twinstep("restore", rest[0], "--data", "rest"); !strings.Contains(output, "lacks 1 blob") || !strings.Contains(output, "and 3 blobs") {
 		t.Error(output)
+	}
+}
+
+func TestANodeWithTheOldFilesTeachesNobodyARetiredAddress(t *testing.T) {
+	s := newSite(t, 3)
+	s.healthy()
+	s.must(s.Coordinators[2].Wipe())
+	addresses, err := local.FreeAddresses(1)
+	s.must(err)
+	nodes := append(s.configuredNodes()[:2], addresses[0])
+	s.twinstep("cluster", "nodes", "config", strings.Join(nodes, ","))
+	token, err := os.ReadFile(filepath.Join(s.dir, "config", "admin.token"))
+	s.must(err, s.Coordinators[2].Start())
+	s.Token = string(token)
+	// It leaves the new node out, so that only the others answer. They hear of the move when that node first calls.
+	s.must(s.Until(t.Context(), "the old list to be withheld", func() (bool, error) {
+		for _, address := range nodes[:2] {
+			c, err := client.New(at(s, s.Token, address))
+			s.must(err)
+			err = s.write(c)
+			if c.Close(); err != nil || len(c.Addresses()) > 1 {
+				return false, nil
+			}
+		}
+		return true, nil
+	}))
+	s.Coordinators[2].Kill()
+	c := s.stranger()
+	if s.must(s.write(c)); !slices.Equal(c.Addresses(), nodes) {
+		t.Errorf("a new token has learnt %v, and the nodes are %v", c.Addresses(), nodes)
+	}
+}
+
+func TestKnownBugANewTokenKeepsItsAddressesBeforeTheMovedNodeStarts(t *testing.T) {
+	known.Failing(t, "leads6-3")
+	s := newSite(t, 3)
+	s.healthy()
+	addresses, err := local.FreeAddresses(1)
+	s.must(err, s.Coordinators[2].Wipe())
+	nodes := append(s.configuredNodes()[:2], addresses[0])
+	s.twinstep("cluster", "nodes", "config", strings.Join(nodes, ","))
+	token, err := os.ReadFile(filepath.Join(s.dir, "config", "admin.token"))
+	s.must(err)
+	s.Token = string(token)
+	c := s.stranger()
+	if s.must(s.write(c)); !slices.Equal(c.Addresses(), nodes) {
+		t.Errorf("a new token has learnt %v, and the nodes are %v", c.Addresses(), nodes)
 	}
 }

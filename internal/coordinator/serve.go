@@ -62,7 +62,9 @@ func (n *node) routes() http.Handler {
 	n.handleGRPCTools(mux)
 	nodes := identity.FormatNodes(n.cfg.Nodes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(identity.NodesHeader, nodes)
+		if !n.record.replica.Outdated() { // a caller cannot tell an old list from a new one, and would go back to a retired address
+			w.Header().Set(identity.NodesHeader, nodes)
+		}
 		w.Header().Set(identity.CommitmentHeader, format.Commitment.Version)
 		if err := cmp.Or(n.checkMark(r), n.checkClusterSize(r)); err != nil {
 			connect.NewErrorWriter().Write(w, r, err)

@@ -25,8 +25,7 @@ A caller who has not reached the cluster since the move, or missed the moves of 
 The Go client keeps nothing between runs, so its first call may still go there. A Go program must store `Addresses` itself, or refresh its token. A worker also tries its token's addresses after each start.
 That is on purpose: it is how a worker finds a cluster that really was restored there.
 
-By reading, a node that has not yet been restarted with the new files still lists the old address, and a list does not say how old it is. A caller who last heard from such a node has not heard of the move.
-The command line then dials the old address even with a new token, until another node has answered it.
+A node that had not yet been restarted with the new files still listed the old address: see [leads6-3](leads6-3-old-list-from-a-node.md).
 
 ## Test
 

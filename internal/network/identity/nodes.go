@@ -8,6 +8,7 @@ import (
 
 // NodesHeader is on every response of a node, and lists the addresses that the
 // cluster has now. A token lists those that it had when the token was made.
+// A node that knows its list to be out of date sends none.
 const NodesHeader = "Twinstep-Nodes"
 
 // KnownNodesHeader is on a write, and on a worker's stream. It lists the addresses that the

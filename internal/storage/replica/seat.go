@@ -70,6 +70,16 @@ func (r *Replica) seats() store.Seats {
 	return seats
 }
 
+// Outdated reports whether a node is known to have moved since this one's configuration was written.
+func (r *Replica) Outdated() bool {
+	for i, seat := range r.disk.Log.Seats() {
+		if seat.Move > r.cfg.Moves[i] {
+			return true
+		}
+	}
+	return false
+}
+
 // learnSeats stores what another node knows, and stops this one if it has been replaced.
 func (r *Replica) learnSeats(told store.Seats) {
 	r.disk.Log.RaiseSeats(told)
