@@ -158,7 +158,7 @@ func refuseUndecided(w ledger.Writer, pin identity.Pin, read []string) error {
 		if !strings.HasPrefix(entry.Name(), pin.String()+".") || !strings.HasSuffix(path, revokedSuffix) || slices.Contains(read, path) {
 			continue
 		}
-		if _, tokens, err := readTokens(path); err == nil && ledger.Load(w).ToRevokeAgain(tokens, time.Now().UnixMilli()) != nil {
+		if _, tokens, err := readTokens(path); err == nil && ledger.Load(w).ToRevokeAgain(tokens) != nil {
 			return cli.Exit(fmt.Errorf("%s lists tokens that you revoked after an earlier restore", path), cli.ExitBadInput,
 				"If that was the real cluster, give the file to --revoked. If it was a rehearsal, delete the file.")
 		}

@@ -26,4 +26,4 @@ None that was seen.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on 54ee2856, which passes. On one node and on three, they took back a restore in a bucket that had three histories, and started on empty disks with and without `--lost`. They found nothing.

@@ -26,4 +26,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on 54ee2856, which passes. With images from before three overrides, one `--lost` was enough on three nodes and on five. The cluster then restarted, and the same images confirmed no write afterwards.
+By reading, a caller whose mark counts more overrides than the kept one would stop the nodes once more.

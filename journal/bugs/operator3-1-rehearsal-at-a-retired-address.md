@@ -43,4 +43,5 @@ A running worker or Go client that has heard of a move no longer finds a cluster
 
 An independent tester read the change, and reran the script on 707707ae, which passes. They tried nothing else.
 
-The second fix: Not yet made.
+The second fix: on 649606fe, an independent tester moved a node, rehearsed at its old address, and stopped the real cluster for 20 s. Both workers stayed away, and worked on afterwards, also once the node had moved back.
+Without the fix both went to the rehearsal, and the real batch did not end within 30 s. Four moves under load lost nothing. The Go client was run only through the command line.

@@ -35,3 +35,5 @@ One field between nodes. A rehearsal at the *present* address of a real node tha
 ## Attempt to break it
 
 An independent tester read the change, and reran the script on 707707ae, which passes. A rehearsal at other addresses, which shared the bucket, stopped no real node. Nor did 24 faults stop a restored cluster under load.
+
+Another, on 54ee2856, found that [an old leader that was named in `--lost`](break-storage6-1-old-leader-named-in-lost.md) went on, which is fixed, and that [a node of an earlier restore](break-storage6-4-node-of-an-earlier-restore.md) can stop a later cluster, which is open.

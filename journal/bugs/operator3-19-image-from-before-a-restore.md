@@ -15,7 +15,7 @@ A node left out the bucket's notes of other histories, since they may be a rehea
 ## Fix
 
 A note in the bucket now lists its cluster's addresses. Once its history has had a write or an outcome, it also lists the other notes that the bucket had at that start.
-A node waits if such a note has the node's own address, and lists the very note that the bucket still has of the node's history. If that one has moved since, its history has been chosen again or never stopped, and the node starts.
+A node waits if such a note lists the very note that the bucket still has of the node's history, and both have the node's own address. If that one has moved since, its history has been chosen again or never stopped, and the node starts.
 No clock is asked. The code is in `internal/storage/replica/sharednote.go`.
 
 ## What is left
@@ -34,4 +34,5 @@ Two fields in the bucket's note. A rehearsal that writes, shares the bucket *and
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on 54ee2856, which passes. They took one node, and three, through about 20 starts each: three restores, images of each history, `--lost`, lost notes and empty disks. Each start served or waited as it should.
+A sound node was refused after [a move to a rehearsal's address](break-storage6-2-move-to-the-rehearsals-machine.md), which is fixed.

@@ -26,4 +26,4 @@ One optional field in the manifest. After a `--lost` that gave up commands, a ba
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on 54ee2856, which passes. On three nodes and on five, four backups ran at once to one file, each after a submission, and the file had every batch. Backups to that file also passed after a restore. They found nothing.

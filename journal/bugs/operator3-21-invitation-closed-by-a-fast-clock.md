@@ -26,4 +26,4 @@ It sets the expiry to 1 ms after 1970, which has passed on any clock. `twinstep 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on 54ee2856, which passes. They found a twin in [a restore on such a clock](break-storage6-3-restore-on-a-fast-clock.md), which is fixed.

@@ -17,4 +17,4 @@ kills and stops of all nodes, new disks, pauses and a frozen bucket. It kept all
 
 Not tried: a clock that is weeks ahead, five nodes beyond the script of break-storage3-3, Python after a move, and a hostile worker. By reading, a worker can put only a node's own signed mark in the file `doubt`.
 
-One lead was only read. A node that is left from an earlier restore could tell a later restored cluster to stop, if its claims to the seats are the later ones, as with a clock that was ahead.
+One lead was only read. A node that is left from an earlier restore could tell a later restored cluster to stop, if its claims to the seats are the later ones, as with a clock that was ahead. [It does](../bugs/break-storage6-4-node-of-an-earlier-restore.md).

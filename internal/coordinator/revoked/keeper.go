@@ -206,7 +206,7 @@ func (k *Keeper) RevokeAgain(ctx context.Context) error {
 	}
 	tokens := list.Sorted()
 	var commands []*ledgerpb.Command
-	k.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { commands = l.ToRevokeAgain(tokens, time.Now().UnixMilli()) })
+	k.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { commands = l.ToRevokeAgain(tokens) })
 	if commands == nil {
 		return nil
 	}

@@ -204,3 +204,12 @@ func TestAnInvitationThatWasClosedWhileTheClockWasAheadStaysClosed(t *testing.T)
 		t.Error("it is open again once the clock is right")
 	}
 }
+
+func TestARestoreClosesAnInvitationAgainEvenIfItsClockIsPastTheExpiry(t *testing.T) {
+	y := newYard(t)
+	id := y.invite("home", "closed", 0, y.NowMs+1800_000)
+	y.NowMs += 3600_000
+	if y.ToRevokeAgain([]*pb.Token{{Id: id, ExpiresMs: roster.ClosedMs}}) == nil {
+		t.Error("it is open again once the clock is right")
+	}
+}

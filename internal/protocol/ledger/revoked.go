@@ -12,7 +12,7 @@ import (
 // that it has ended. It learns them from later records of the tokens, which were kept outside the ledger.
 func RevokeAgain(w Writer, later []*pb.Token, nowMs int64, seed [32]byte) (ids []string) {
 	l := Load(w)
-	commands := l.ToRevokeAgain(later, nowMs)
+	commands := l.ToRevokeAgain(later)
 	if commands != nil {
 		l.Apply(w, Entry{NowMs: nowMs, Seed: seed, Proposal: &ledgerpb.Proposal{Commands: commands}})
 	}
@@ -25,7 +25,7 @@ func RevokeAgain(w Writer, later []*pb.Token, nowMs int64, seed [32]byte) (ids [
 }
 
 // ToRevokeAgain returns the commands of [RevokeAgain].
-func (l *Ledger) ToRevokeAgain(later []*pb.Token, nowMs int64) (commands []*ledgerpb.Command) {
+func (l *Ledger) ToRevokeAgain(later []*pb.Token) (commands []*ledgerpb.Command) {
 	add := func(t *pb.Token) {
 		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: t}})
 	}
@@ -51,7 +51,7 @@ func (l *Ledger) ToRevokeAgain(later []*pb.Token, nowMs int64) (commands []*ledg
 			revoke("revoke tokens", &ledgerpb.RevokeTokens{Id: t.Id})
 		} else if own == nil && t.Revoked && t.Invitation != "" {
 			add(t) // a volunteer draws its own secret, and would bring the same one again
-		} else if own.GetRole() == pb.Role_ROLE_INVITATION && !own.Revoked && t.ExpiresMs != own.ExpiresMs && t.ExpiresMs != 0 && !roster.Expired(own, nowMs) {
+		} else if own.GetRole() == pb.Role_ROLE_INVITATION && !own.Revoked && t.ExpiresMs != own.ExpiresMs && t.ExpiresMs != 0 && own.ExpiresMs != roster.ClosedMs {
 			revoke("close invitation", &ledgerpb.RevokeTokens{Id: t.Id, KeepVolunteers: true})
 		}
 	}

@@ -182,3 +182,11 @@ func TestTheBucketsNoteOfAnotherHistoryCountsOnlyIfThatTookThisOnesPlace(t *test
 		}
 	}
 }
+
+func TestARehearsalAtAnAddressThatANodeGetsLaterDoesNotCount(t *testing.T) {
+	own := sharedNote{note: note{History: "h"}, Peers: []string{"a:1"}}
+	rehearsal := sharedNote{note{History: "r"}, []string{"b:1"}, []note{own.note}}
+	if got := successors([]sharedNote{own, rehearsal}, "h", "b:1"); got != nil {
+		t.Errorf("%s", got)
+	}
+}

@@ -112,10 +112,21 @@ func (r *Replica) replaced(node int, told store.Seats) bool {
 }
 
 // supersedes reports whether a node of another history wants this one to follow it, though this is a restored cluster that
-// runs, and has since started that node on another machine. The caller was then out of reach during the restore.
+// runs, and has since started that node on another machine, or done without it. The caller was then out of reach during the restore.
 func (r *Replica) supersedes(q *request) bool {
 	return (q.Append != nil || q.PreVote != nil || q.Vote != nil) && q.To == r.cfg.Node && 1 <= q.From && q.From <= len(r.cfg.Peers) &&
-		q.History != r.History() && WasRestored(r.History()) && r.caughtUp.Load() && r.replaced(q.From, q.Seats)
+		q.History != r.History() && WasRestored(r.History()) && r.caughtUp.Load() && startedSince(r.seats(), q.Seats, q.From)
+}
+
+// startedSince reports whether one history has started a node later than another, which told its claims. If it
+// has gone on without that node, any other that both have started decides. Their majorities have one in common.
+func startedSince(own, told store.Seats, node int) bool {
+	for i := range own {
+		if (i == node-1 || own[node-1].Start == 0 && told[i].Start != 0) && told[i].Before(own[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // answerUnlessReplaced answers only if both machines hold their seats.

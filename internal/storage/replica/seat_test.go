@@ -93,3 +93,13 @@ func TestANodeTakesItsSeatBackFromAStartWhoseClockWasAhead(t *testing.T) {
 	c.put(3, "k", "after")
 	c.expect("k", "after")
 }
+
+func TestARestoreWithoutANodeIsLaterByTheNodesThatBothHistoriesStarted(t *testing.T) {
+	earlier, later := store.Seats{{Start: 1}, {Start: 1}, {}}, store.Seats{{}, {Start: 2}, {Start: 2}}
+	if !startedSince(later, earlier, 1) {
+		t.Error("the old node 1 goes on")
+	}
+	if startedSince(earlier, later, 3) {
+		t.Error("the old nodes stop the new node 3")
+	}
+}

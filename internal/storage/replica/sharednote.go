@@ -29,12 +29,12 @@ func parseShared(texts [][]byte) (all []sharedNote) {
 	return all
 }
 
-// successors returns the notes of the histories that have taken this one's place at an address. They are no rehearsal's, so they count
+// successors returns the notes of the histories that have taken this one's place at an address where it ran. They are no rehearsal's, so they count
 // as the node's own. If this history's note has moved since, it has been chosen again or has never stopped, and has no successor.
 func successors(shared []sharedNote, history, address string) (texts [][]byte) {
 	for _, own := range shared {
 		for _, other := range shared {
-			if own.History == history && slices.Contains(other.Peers, address) && slices.Contains(other.Replaces, own.note) {
+			if own.History == history && slices.Contains(own.Peers, address) && slices.Contains(other.Peers, address) && slices.Contains(other.Replaces, own.note) {
 				texts = append(texts, other.text())
 			}
 		}

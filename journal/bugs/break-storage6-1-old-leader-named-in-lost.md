@@ -1,0 +1,31 @@
+# An old majority went on beside a restore that had named its leader in `--lost`
+
+Ids: break-storage6-1
+State: fixed
+Found by: an independent tester of the fixes to restores, on 54ee2856
+
+## How it showed
+
+Nodes 1 and 2 were cut off together. The operator had one spare machine, so moved the follower, named the leader in `--lost`, and restored a backup.
+Once the link was back, the old pair confirmed 12 of a lab's 20 batches, which the restored cluster never had. It showed in 2 runs of 2.
+
+## Cause
+
+[A restored node](operator3-12-frozen-majority-outlives-a-restore.md) stopped only a caller whose own seat had been taken. The leader's had not, and its follower had no reason to call.
+
+## Fix
+
+If the restored cluster has never started the caller's node, it compares the claims of the nodes that both have started. Two majorities always have one in common.
+
+## Test
+
+`TestARestoreWithoutANodeIsLaterByTheNodesThatBothHistoriesStarted` has the rule. `check/bugs/fixed/break-storage6-1.sh` fails without the fix, and prints `the restored cluster has all 20` with it.
+
+## Cost
+
+The cost of operator3-12, and [break-storage6-4](break-storage6-4-node-of-an-earlier-restore.md), now also hold for a rehearsal or a cluster that ran with `--lost` for the caller.
+The stopped node still says that it has been started on another machine.
+
+## Attempt to break it
+
+Not yet made.
