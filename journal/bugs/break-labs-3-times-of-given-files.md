@@ -27,7 +27,7 @@ That rule has since been replaced by the one of [times-1](times-1-given-cache-se
 
 ## Test
 
-The script `replaced_in_order` has both cases. Without the fix: ``no match for `^new$` ``. `TestWhatAJobWritesIsNewerThanItsFreshCopies`; without the fix,
+The script `replaced_in_order` has both cases. Without the fix: ``no match for `^new$` ``. `TestWhatAJobWritesIsNewerThanAnInputThatWasMadeAfterTheTrial`, which then had another name; without the fix,
 `a has the time 1600000000`. The tester's script prints `ok: new2 co2=2`, and those of jail-1, jail-5, clients-15, clients-16 and break-jail-1 still pass.
 
 ## Cost

@@ -28,4 +28,5 @@ Those results get one more run, even if the program turns out to be the cause. A
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and found nothing. 4,000 seeds of random entries reached both new branches, and stopped no node. 400 new seeds of `NightOfFaults` pass on 3dc9a6f5.
+On real processes, seven batches with pairs that lie, flip or are mute on some jobs all ended, and no honest owner was blamed. The bug's own case was not staged there.

@@ -29,4 +29,6 @@ Each such job needs a trusted replay, and waits if there is no trusted worker. S
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester ran one data folder for one owner and then for another, on real processes. On d9bff624 all 8 jobs were accepted on its word alone. With the fix the batch ended as soon, and the four results that were looked at had the referee as a third voucher.
+The key is the one that the node has checked the signature with, so a cheat cannot claim another's. Nothing was found. The recall's half was only read.
+One lead was not run: where two parties must clear a result of colluders, one machine that is lent between their runs could be both.

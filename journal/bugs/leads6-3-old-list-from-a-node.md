@@ -33,4 +33,4 @@ A response may lack `Twinstep-Nodes`. During a move, `token refresh` needs a nod
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change and each reader of the header, in the Go client, the worker and Python. All keep their lists if it is missing, and `token refresh` goes on to another node. The two tests behaved as stated in four runs each. No case of its own was run, and nothing was found.

@@ -29,4 +29,4 @@ An audit, if the lab follows the advice.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change and each use of the mark. It is set only as a job that has ended with no root closes, so it can end no other job. Random entries reached the new branch, and stopped no node. It was not tried on real processes. Nothing was found.

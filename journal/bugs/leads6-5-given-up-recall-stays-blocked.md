@@ -28,4 +28,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+There is no fix to attack.

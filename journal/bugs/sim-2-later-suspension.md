@@ -37,4 +37,10 @@ Another, on 18ce5f0, had an audit expose two real colluders. They were put in do
 That run had no verdict on an accepted root. The seed passes, and so do 2,000 new ones. The rule that is left, for a verdict that comes *before* the refutation (`hasWrongStep`), has no test in the ledger's package: all pass without it.
 It has [one now](break-labs-2-exposed-colluders-go-on.md#test).
 
-The second fix: Not yet made.
+The second fix: An independent tester, on d9bff624 and with the fixes of leads6, found nothing. The rule needs a verdict that convicts the owner's own machine, so it blames nobody new.
+In a test of the ledger, two drifters shared an accepted root at three steps, against seven kinds of third party: all 21 cases spared the owner. Two liars in their place had it suspended in all 21. Different flipped bits got no root accepted.
+5,500 seeds of random entries reached the new branch, and stopped no node. Seed 8745 passes. A hostile program was only considered by reading: it would first have to get an honest machine convicted.
+In eight runs on real processes with colluders, or a mute pair, no other owner was suspended. The log's new line never appeared, so those runs are not known to have reached the rule. Real drifters failed their admission.
+
+Two limits, by reading. The ledger notes for each owner, not for each attempt, that it was spared. So an owner that is resumed, and then spared for another result, can be suspended by the verdict on the first.
+And here a fault counts even if it looks like an accident. Two machines would have to flip the same bit.

@@ -1,6 +1,6 @@
 # Tests that were made as strict as they had been
 
-Nobody but their author has checked these changes yet.
+An independent tester has [checked these changes](#the-second-readers-verdict).
 
 | test | change | seen to fail |
 | --- | --- | --- |
@@ -25,7 +25,7 @@ Six are back, in `check/bugs/fixed`, and CI fails if one shows its bug. One that
 
 | back again | what its other tests left out |
 | --- | --- |
-| blobs-7 | That the output is computed again. It now waits 300 s and not 90, for a busy machine. With the bug it waits for ever. |
+| blobs-7 | That the output is computed again. Its wait was raised from 90 s to 300, and is 90 again. |
 | break-ledger3-3, break-steps-4, break-labs-2 | The way from a real worker or referee to the ledger. |
 | break-labs-4 | That `exec` tells the jail of the descriptor. |
 | break-last5-2 | A run with another copy of the configuration. |
@@ -55,3 +55,20 @@ Six are back, in `check/bugs/fixed`, and CI fails if one shows its bug. One that
     internal/protocol/roster/standing.go:44 Standing: `m.Drifting()` is never true
     internal/protocol/chunk/pack/files.go:176 CheckOutput: `err == nil` is always true
     internal/protocol/chunk/pack/writer.go:70 Put: `ok` is never true
+
+## The second reader's verdict
+
+An independent tester, on d9bff624 and 3dc9a6f5.
+
+| change | verdict |
+| --- | --- |
+| D4 | Sound. The old rule was wrong: the scheduler's `deserted` does not wait for the deadline. Of ten made-up records, it passed the three that it should, and refused the seven that each lacked one condition. It is stricter after 3 s, and looser before only for that case. The fault may also come up to 3 s after the grant, or at any time if clocks move. Where nodes fail every minute, the rule rests on the cluster's own note and on the batch having started. No scenario was played. |
+| `expect_a_copy_of_each` | Stricter. It has now been seen to fail, for a last copy that was deleted and stored again, and to pass for a second copy. |
+| `TestDisksSlowerThanTheLeadersLeaseStillCommit` | Stricter: it only gains a check and a case. Nodes keep the same timeout. It passed 10 times of 10 on an overloaded machine. |
+| `times_beyond_doubt` | As strict as at first: it has lost no line of its first form but comments. It passes. |
+| `TestOwnersAreSuspendedOnceAVerdictShowsThatTheirRootWasNoDrift` | Stricter than its first form. It fails with the rule taken out. |
+| `TestPowerCutsWhileCheckpointsAreWrittenOverChangeNoRootAndNoAnswer` | Sound, and it gave the same counts twice. The lost test cannot be compared with it. It would not notice if every answer after the last cut were unavailable, which is allowed. |
+| blobs-7, 300 s for 90 | **Looser, and the old limit was not wrong. Undone.** The script took 35 s on an overloaded machine, and at most 42 s with six at once on two cores. 30 s of that is a fixed wait. |
+| the other five scripts that are back | They are byte for byte as they were, and all printed `ok`. |
+| the scripts that are not needed | The scripts and tests that are named exist. Their cases were not compared. |
+| the mutants | Not checked. |

@@ -156,5 +156,5 @@ start_all; add_model; workers; night mon 2 1 || unsure "the batch failed"
 object=$(find bucket -size +2M | head -1)
 if [ -n "${CONTROL:-}" ]; then printf xxxx | dd of=$object bs=1 seek=1000 conv=notrunc 2>/dev/null; else basename $object >unreadable; fi
 rm -f n1/blobs/??/* # as the sweep does after two hours
-within 300 eval 'limit=40 ts results mon --out out >results.log 2>&1' && fine "the output has been computed again"
+within 90 eval 'limit=40 ts results mon --out out >results.log 2>&1' && fine "the output has been computed again"
 bug "the output cannot be had, and is not computed again"
