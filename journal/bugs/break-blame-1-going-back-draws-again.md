@@ -32,8 +32,9 @@ With the fix, the tester's script had nobody blamed in two runs, and 7 and 8 of 
 
 ## Cost
 
-Going back takes one more digest. A machine that has flipped a bit since its last checkpoint, and then goes back, may give the run back, where it would have committed a wrong root.
+Going back takes one more digest. A machine that has flipped a bit since its last checkpoint, and then goes back, gave the run back, until [break-ledger6-1](break-ledger6-1-flip-before-going-back.md).
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 649606fe, ran the script again, and nobody was blamed. It then flipped bits in an ordinary program with a slow step. A flip before that step was no longer named,
+and the program got the blame: [break-ledger6-1](break-ledger6-1-flip-before-going-back.md). It wrote no new hostile program.

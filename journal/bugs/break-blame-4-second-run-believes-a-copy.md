@@ -26,4 +26,4 @@ That of break-steps-1, in second runs too.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester only read the change, on 649606fe, and found nothing.

@@ -29,3 +29,5 @@ A failure marks a worker only if both it and the node finished the run. Any fail
 ## Attempt to break it
 
 Another independent tester had found the same bug with a script of its own, which kills the sandboxes of two workers. On 6aa1f0ee, none of its 10 later jobs needed a replay. It tried nothing else.
+
+A third ran the first script again on 649606fe, and none of the 20 had a replay. Random entries with unfinished and stale tests stopped no node.

@@ -31,4 +31,6 @@ That lasts for good, so the program's replays fall to the other trusted workers.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 649606fe, ran the script again, and no wrong output was accepted. It then had the only trusted worker fail a test and mended it, with the coordinators' pool drained.
+Three jobs waited for a replay, and `status` said why. Neither `reinstate` nor a new `trust` helped. The machine replayed them once it had enrolled under a new name, with an empty folder, and was trusted.
+So replays can always be had again, and the runbook now says how. 2,000 runs of random entries, with failed tests, removals and second names, stopped no node.

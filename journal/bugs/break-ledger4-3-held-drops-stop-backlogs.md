@@ -29,4 +29,4 @@ Such recalls hold up only the backlogs of suspended owners and of volunteers. Th
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change on 649606fe. The random entries of [operator3-11](operator3-11-day-old-drop.md) stopped no node. The bound does not cover that bug's second fix, as its file now says.

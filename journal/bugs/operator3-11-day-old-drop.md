@@ -2,7 +2,7 @@
 
 Ids: operator3-11
 
-State: open, but fixed where every voucher is convicted, or every voucher's owner suspended
+State: open, but fixed where each voucher is convicted or has a suspended owner
 
 Found by: an independent tester of the operator's tools, on 00d50eb
 
@@ -52,4 +52,9 @@ Both are in [break-ledger4-3](break-ledger4-3-held-drops-stop-backlogs.md).
 **The argument holds only in part.** One convict does look like one flipped bit, so a rule must treat both alike. But that does not show that no fix is possible. The first two choices are each a full fix, and neither was built:
 the first costs availability, and the second disk. What it shows is that those costs would fall on every chain. Nor does it speak of a result whose vouchers are *both* convicted, with no owner suspended, which is not held either.
 
-The second fix: Not yet made.
+The second fix: another independent tester tried it on 649606fe, only in tests of the ledger. A reinstatement ended the hold after a removal, a new key, a second name, a revoked token, a move and a restart.
+In 2,000 runs of random entries, with its own fix in place, no node stopped. 708 such holds were left at their ends, and reinstating every worker and owner ended them all. It found three things:
+
+- One convict beside a suspended owner was not held: [break-ledger6-2](break-ledger6-2-convict-beside-a-suspended-owner.md).
+- A colluder that is convicted under a later name is only quarantined under its earlier one, so that is not held either. It is left, since a new key would hide the link altogether.
+- The holds of two convicts have no bound. With 13,000, a change in the fleet took 79 ms, and the reinstatement 0.7 s. A bound was built and left out, since a backlog that waits raises no alarm for the older lies behind it.

@@ -101,7 +101,7 @@ func (l *Ledger) dueBacklog(r Reader) *ledgerpb.Backlog {
 	fullOfRuns := sync.OnceValue(func() bool { return manyRecalls(r, func(p *ledgerpb.PendingRecall) bool { return !p.InputsGone }) })
 	for _, b := range l.counters.Backlogs {
 		due := l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !slices.ContainsFunc(l.Batches(), hasWork)
-		// Recalls whose inputs are gone never end by themselves. So they hold up only the backlogs that could add more of them.
+		// Recalls whose inputs are gone never end by themselves. So they hold up only the backlogs that could add very many more.
 		w := l.Worker(b.Worker)
 		mayAdd := l.Owner(w.Owner).GetSuspended() || w.BarredSomewhere() || l.Invited(w.Party())
 		if due && (!full() || !mayAdd && !fullOfRuns()) {

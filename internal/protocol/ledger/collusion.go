@@ -114,14 +114,22 @@ func (l *Ledger) restsOnColluders(job *ledgerpb.Job) bool {
 func (l *Ledger) restsOnSuspended(job *ledgerpb.Job) bool {
 	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool {
 		owner := l.Owner(name)
-		suspended := owner.GetSuspended() || len(owner.GetSuspendedIn()) > 0 && slices.Contains(owner.SuspendedIn, string(labs.Of(l.batchOf(job).GetName())))
-		return !(suspended && owner.WrongResults > 0) && !l.Invited(owner.GetParty())
+		return !l.suspendedAsColluder(owner, job) && !l.Invited(owner.GetParty())
 	})
 }
 
-// restsOnNobody adds the case in which every machine that vouched is convicted. The operator can end that too, by reinstating one.
+func (l *Ledger) suspendedAsColluder(owner *ledgerpb.Owner, job *ledgerpb.Job) bool {
+	suspended := owner.GetSuspended() || len(owner.GetSuspendedIn()) > 0 && slices.Contains(owner.SuspendedIn, string(labs.Of(l.batchOf(job).GetName())))
+	return suspended && owner.WrongResults > 0
+}
+
+// restsOnNobody adds the case in which every machine that vouched is convicted or has such a suspended owner.
+// The operator can end that too, by reinstating one.
 func (l *Ledger) restsOnNobody(job *ledgerpb.Job) bool {
-	believed := func(id uint32) bool { return l.Worker(id).Hold != pb.Hold_HOLD_CONVICTED }
+	believed := func(id uint32) bool {
+		w := l.Worker(id)
+		return w.Hold != pb.Hold_HOLD_CONVICTED && !l.suspendedAsColluder(l.Owner(w.Owner), job)
+	}
 	return l.restsOnSuspended(job) || !slices.ContainsFunc(Vouchers(job), believed)
 }
 

@@ -255,6 +255,33 @@ func TestWhatWasBuiltOnADroppedResultOfTwoConvictsIsHeldUntilOneIsReinstated(t *
 	}
 }
 
+func TestWhatWasBuiltOnADroppedResultOfAConvictAndASuspendedOwnerIsHeld(t *testing.T) {
+	for _, convictFirst := range []bool{false, true} {
+		m, eve, mal, prune := dropALie(t)
+		m.pass(25 * time.Hour)
+		if prune(); convictFirst {
+			m.work(eve, 1)
+		}
+		m.do(Stage("wed", nil, AsExecutable(Spec(Lasting, 4, 400), 400, 400)))
+		m.again(4, m.join("cyd", "c", colluder), mal)
+		if m.again(m.audit(4), m.join(ledger.Referee, "pool", truthful)); !convictFirst {
+			m.work(eve, 1)
+		}
+		if m.holds(3, report.Blocked) != 1 {
+			t.Fatal(convictFirst, Describe(m.job(2)))
+		}
+		m.do(&ledgerpb.Remove{Workers: []uint32{eve.Id, mal.Id}})
+		if convictFirst {
+			m.measure(eve, pb.Action_ACTION_REINSTATE)
+		} else {
+			m.do(&ledgerpb.SetOwner{Name: "mal", Suspended: new(false)})
+		}
+		if m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 {
+			t.Error(convictFirst, Describe(m.job(2)))
+		}
+	}
+}
+
 func TestOneFlippedBitHoldsUpNoChainWhoseOldNightsWereDropped(t *testing.T) {
 	m, eve, _, prune := dropANight(t, truthful)
 	m.pass(25 * time.Hour)

@@ -96,6 +96,28 @@ func TestGoingBackDoesNotLeapToARunWithAnotherDraw(t *testing.T) {
 	}
 }
 
+// Otherwise the run would be given back as the program's fault, and the machine never named.
+func TestGoingBackLeavesAFlippedBitInTheTrace(t *testing.T) {
+	t.Parallel()
+	p := withAutomaticSteps(compileThreaded(t, "testdata/hides.c"), quickPace)
+	for _, fromCheckpoint := range []bool{false, true} {
+		sound, faulty := start(t, p, newJob(chunk.Map{}, "")), start(t, p, newJob(chunk.Map{}, ""))
+		step := func() { must(0, errors.Join(sound.Step(), faulty.Step())) }
+		if step(); fromCheckpoint {
+			must(faulty.Save(true))
+		}
+		step()
+		unused, _ := faulty.process.Memory(p.image.Stack.End()-1<<16, 1)
+		unused[0] ^= 1
+		must(faulty.Save(false))
+		step()
+		must(0, faulty.rebuild(faulty.Steps))
+		if step(); faulty.Fingerprint() != sound.Fingerprint() || faulty.Program != p || faulty.translateFor != sound.translateFor {
+			t.Error("it does not go on as a sound machine does")
+		}
+	}
+}
+
 func stepsOf(t *testing.T, p *Program, deed string) uint64 {
 	m := start(t, p, newJob(chunk.Map{}, deed))
 	must(0, finish(m))

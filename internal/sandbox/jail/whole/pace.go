@@ -253,8 +253,24 @@ func (m *instance) stateBytes() (size uint64) {
 // A hidden instruction may draw another number this time. The trace would then leap from one run to another, at a step
 // in which no check finds anything. So the way must lead through the last state that the trace has a digest of. A draw
 // after that lies in the same stretch as the leap, and is checked with it.
+//
+// If it does not, and a check finds that only one way was possible, this machine has flipped a bit. It then goes on, so that its trace is judged.
 func (m *instance) rebuild(steps uint64) error {
 	through := m.named
+	err := m.retrace(steps, through)
+	if other := m.named; err == errAnotherRun && other.state != nil && other.steps == through.steps && !bytes.Equal(other.state, through.state) && m.isOnlyOutcome(other) {
+		return m.retrace(steps, other)
+	}
+	return err
+}
+
+// isOnlyOutcome reports whether a checking translation leads from the origin to this state. The instance must then go back again.
+func (m *instance) isOnlyOutcome(outcome named) bool {
+	defer func(p *Program, n int) { m.Program, m.translateFor = p, n }(m.Program, m.translateFor)
+	return m.beginChecking() == nil && m.retrace(outcome.steps, outcome) == nil
+}
+
+func (m *instance) retrace(steps uint64, through named) error {
 	err := m.returnTo(m.origin)
 	m.rebuilding = true
 	for err == nil && m.Steps != steps {

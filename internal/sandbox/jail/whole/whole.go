@@ -85,16 +85,23 @@ func (p *Program) start(job program.Job) (*instance, error) {
 	}
 	m := &instance{Program: p, job: job, firstFiles: files}
 	if job.Checking {
-		checked := *p
-		if checked.jail, err = p.jail.ForChecking(); err != nil {
+		if err := m.beginChecking(); err != nil {
 			return nil, err
 		}
-		m.Program, m.translateFor, checked.stepLimit = &checked, math.MaxInt, image.CheckingIsSlower*p.stepLimit
 	}
 	if err := m.reboot(); err != nil {
 		return nil, err
 	}
 	return m, nil
+}
+
+// beginChecking has the instance's next process run in a checking translation.
+func (m *instance) beginChecking() (err error) {
+	checked := *m.Program
+	if checked.jail, err = m.jail.ForChecking(); err == nil {
+		m.Program, m.translateFor, checked.stepLimit = &checked, math.MaxInt, image.CheckingIsSlower*m.stepLimit
+	}
+	return err
 }
 
 // reboot gives the instance a new process at state 0, and leaves its files as they are.
