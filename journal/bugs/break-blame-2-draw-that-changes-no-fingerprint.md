@@ -28,9 +28,11 @@ With the fix, the tester's script had nobody blamed.
 
 ## Cost
 
-A machine that has really flipped a bit is refuted, and not convicted, if the check stops earlier in that stretch. Its last answer takes up to one more stretch, in translation. That was not timed, and the deadline was not raised.
+A machine that has really flipped a bit is refuted, and not convicted, if the check stops earlier in that stretch. Its last answer takes up to one more stretch, in translation. The deadline allows for that since [break-ledger6-3](break-ledger6-3-no-time-for-the-check.md).
 Every last answer about an executable saves one more state to the worker's scratch file.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 649606fe, ran the script again, and nobody was blamed. It then had real workers flip bits, lie, idle, fail or exit early in ordinary programs: C, Fortran, Python with NumPy, and one that crashes.
+The steps were early and late in a stretch, and the last of the run. All 23 were named at their steps, and the honest worker earned no suspicion. But in code that is slow to check, the answer came too late:
+[break-ledger6-3](break-ledger6-3-no-time-for-the-check.md). It wrote no new hostile program.

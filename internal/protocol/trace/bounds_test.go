@@ -3,7 +3,9 @@ package trace
 import (
 	"errors"
 	"testing"
+	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -74,5 +76,20 @@ func TestAnOutlineSharesAllOfItselfAndIsNeverReadFromTheWrongTrace(t *testing.T)
 	}
 	if _, err := ReadOutline(r.job.Task.Spec, &MemoryFile{r.traceFile.data[:50]}, r.root); err == nil {
 		t.Error("it was read from a file that is cut short")
+	}
+}
+
+// A machine that has flipped a bit checks its stretch's earlier steps before it answers, which took about seven times as long as they ran.
+func TestTheLastAnswerAboutAnExecutableHasTimeForItsCheck(t *testing.T) {
+	const run = time.Minute
+	spec := &pb.Spec{Steps: DefaultBound, StateBytes: uint64(chunk.RefBytes), Bundle: &pb.Bundle{DiskBytes: 1 << 20}}
+	allowed := func(s uint64) time.Duration {
+		return ReplayTime(spec, &pb.Question{Kind: pb.QuestionKind_QUESTION_KIND_STEP, FirstState: s, LastState: s}, run)
+	}
+	if got := allowed(7); got < run+7*run*6/7 {
+		t.Errorf("the last of seven steps has %v", got)
+	}
+	if got := allowed(2000); got == 0 || got > run*5/4 {
+		t.Errorf("a step of a long run has %v", got)
 	}
 }

@@ -141,7 +141,13 @@ func ReplayTime(spec *pb.Spec, q *pb.Question, run time.Duration) time.Duration 
 	}
 	taken = sh.statesOf(sh.leavesOf(taken))
 	share := float64(taken.Len()) / float64(taken.First+1)
-	return time.Duration(float64(run) * min(1+share, 2))
+	runs := min(1+share, 2)
+	if s := q.FirstState; q.Kind == pb.QuestionKind_QUESTION_KIND_STEP && s > 0 {
+		// Before it convicts itself, a worker checks the stretch's earlier steps. See [replay.checkLeadUp].
+		const checkingTakes = 8
+		runs += checkingTakes * float64(s-max(taken.First, 1)) / float64(s)
+	}
+	return time.Duration(float64(run) * runs)
 }
 
 // needsSteps reports whether an answer about an executable takes more than its trace file holds

@@ -1,0 +1,31 @@
+# A machine that had flipped a bit had no time to own up to it
+
+Ids: break-ledger6-3
+State: fixed
+Found by: an independent tester of the fixes about hostile programs, on 649606fe
+
+## How it showed
+
+A C program had seven long steps, full of calls and shifts. A worker flipped a bit in the last. With runs of 20 s, the dispute was abandoned after 227 s, and there was no verdict. 00d50ebd names the step after 73 s.
+
+## Cause
+
+Since [break-blame-2](break-blame-2-draw-that-changes-no-fingerprint.md) the accused checks the stretch's earlier steps before it answers. That took about seven times as long as they had run, and the leader allowed nothing for it.
+So it went round the answer, and called the other worker as a witness. The referee had to check the same steps, passed its own limit, and gave the dispute up.
+
+## Fix
+
+`ReplayTime` allows eight times those steps for the last question about an executable. The leader doubles that, as it does all such times.
+
+## Test
+
+`TestTheLastAnswerAboutAnExecutableHasTimeForItsCheck` in `internal/protocol/trace`. Without the fix: `the last of seven steps has 2m0s`. With it, the real worker was named at step 7 after 186 s, in one run.
+
+## Cost
+
+A cheat that falls silent only at the last question is waited for longer: by up to 14 runs in the first stretch, and by at most a quarter of a run at step 2,000.
+The referee's own limit on a witness's section still allows nothing for its check. To raise that would let a cheat spend more of the referee's time.
+
+## Attempt to break it
+
+Not yet made.
