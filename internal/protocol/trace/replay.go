@@ -133,6 +133,7 @@ func (p *replay) testify(prog program.Program, job Job, sh *shape) (states, dige
 		if start, err = p.instance.Save(true); err != nil {
 			return nil, nil, err
 		}
+		start = bytes.Clone(start) // the instance may go on in those very bytes
 	}
 	for s := p.marks.states.First; s <= p.marks.states.Last; s++ {
 		if s > 0 {
