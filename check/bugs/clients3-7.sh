@@ -6,12 +6,13 @@ mkdir "$S/lab" "$S/home"; export HOME=$S/home XDG_STATE_HOME=$S/state; cd "$S/la
 twinstep init "$S/keys" --nodes 127.0.0.1:$((10000 + RANDOM % 1000 * 10)) >/dev/null 2>&1 || exit 2
 twinstep coordinator --config "$S/keys/node-1.conf" --data "$S/node" 2>"$S/node.log" &
 TWINSTEP_TOKEN=$(cat "$S/keys/admin.token"); export TWINSTEP_TOKEN
-# A night's script leaves its log in the model's folder, and is run again. CONTROL=1: the log is elsewhere.
+# A night's script is run again, with nothing changed. CONTROL=1: the second time it leaves out `program add`.
 echo 'int main(void) { return 0; }' >m.c; cc -o m m.c || exit 2
 echo '{"name": "a", "program": "m", "args": ["1"]}' >"$S/jobs"
-night() { timeout -s KILL 120 twinstep program add m -- ./m </dev/null >"$S/log" 2>&1 && timeout -s KILL 120 twinstep submit "$S/jobs" --batch mon >"$S/log" 2>&1; }
-night || { cat "$S/log"; exit 2; }
-[ -n "${CONTROL:-}" ] || cp "$S/log" night.log
-if night; then echo "ok: it found its batch"; exit 0; fi
+add() { timeout -s KILL 120 twinstep program add m -- ./m </dev/null >"$S/log" 2>&1 || { cat "$S/log"; exit 2; }; }
+submit() { timeout -s KILL 120 twinstep submit "$S/jobs" --batch mon >"$S/log" 2>&1; }
+add; submit || { cat "$S/log"; exit 2; }
+[ -n "${CONTROL:-}" ] || add
+if submit; then echo "ok: it found its batch"; exit 0; fi
 grep -q 'already exists' "$S/log" || { cat "$S/log"; exit 2; }
-echo "BUG: a log in the folder had the same submit refused"; exit 1
+echo "BUG: the same submit was refused"; exit 1

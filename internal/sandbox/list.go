@@ -24,10 +24,6 @@ type File struct {
 	Executable bool
 	// Command is that file's variables, and then the arguments that come before a job's own.
 	Command []string `json:",omitempty"`
-	// Step says how that file's steps are counted, if by the calls of a function.
-	Step string `json:",omitempty"`
-	// Setting is, for that file, a digest of the times and modes of all files, and of what else lay in the lab's folder.
-	Setting string `json:",omitempty"`
 	// Other says what it is, if it is no file whose contents travel. It then has no digest.
 	Other string `json:",omitempty"`
 }
@@ -69,33 +65,19 @@ func (s *server) list(code []byte) ([][]byte, error) {
 		for _, path := range home.Sent() {
 			f := File{Name: nameIn(home, path), SHA256: sha256.Sum256(home.Entries[path].Data)}
 			if path == home.Executable {
-				f.Executable, f.Command, f.Setting = true, slices.Concat(home.Variables, home.Args), setting(home)
-				if build.Function != "" {
-					f.Step = fmt.Sprint(build.Every, " calls of ", build.Function)
-				}
+				f.Executable, f.Command = true, slices.Concat(home.Variables, home.Args)
 			}
 			files = append(files, f)
 		}
 		files = append(files, others(home)...)
 	} else {
-		files = append(files, File{Name: bundle.Native, SHA256: sha256.Sum256(build.Executable), Executable: true, Step: fmt.Sprint(build.Every, " calls of ", build.Function)})
+		files = append(files, File{Name: bundle.Native, SHA256: sha256.Sum256(build.Executable), Executable: true})
 	}
 	encoded, err := json.Marshal(files)
 	return [][]byte{encoded}, err
 }
 
 func nameIn(t *home.Tree, name string) string { return strings.TrimPrefix(name, t.Folder+"/") }
-
-func setting(t *home.Tree) string {
-	hash := sha256.New()
-	fmt.Fprintln(hash, t.Below, t.Stamps)
-	for _, name := range slices.Sorted(maps.Keys(t.Entries)) {
-		if e := t.Entries[name]; e.Kind == home.File {
-			fmt.Fprintln(hash, e.Time, e.Mode, e.Executable)
-		}
-	}
-	return fmt.Sprintf("%x", hash.Sum(nil))
-}
 
 // others returns all else that a job can find on the lab's machine. A link or a flag decides a result as surely as a file that is read.
 func others(t *home.Tree) (files []File) {

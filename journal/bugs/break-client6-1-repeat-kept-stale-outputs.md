@@ -27,4 +27,5 @@ If the first try has left a log or its outputs in the folder, or has written a f
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on d9bff624, reran the three cases, and each was refused. A directory's time and the limit on a stack still gave stale outputs: [break-client7-1](break-client7-1-repeat-still-kept-stale-outputs.md).
+So the fix of clients3-7 has been undone altogether, and this one with it. Every such repeat is now refused.

@@ -27,4 +27,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on d9bff624, reran both cases. `verify` exited 2 for the file and for the link, and 0 for the honest run. By reading only: no two names are written alike, and none as a listing is. Nothing new was found.

@@ -26,4 +26,5 @@ One more checksum in the program for each such file.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester ran 26 jobs on each of d9bff624 and 00d50ebd. They had a linked folder, a file or a directory in it, a link to a link, a link out of the folder, and twins with the same size and time.
+Every twin was refused, and each of the lab's own files that 00d50ebd accepts was accepted. Both builds still fail a job whose own file is itself a link, or lies in a linked folder that the trial has gone through. They say why, and give no wrong answer.

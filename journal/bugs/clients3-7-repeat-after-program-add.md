@@ -1,7 +1,7 @@
 # The same `submit` was refused once the same `program add` had been repeated
 
 Ids: clients3-7
-State: fixed in part
+State: open
 Found by: an independent tester of the clients, on 00d50ebd
 
 ## How it showed
@@ -14,23 +14,25 @@ Every trial makes a new version, since it has its own date. The name then meant 
 
 ## Fix
 
-When a batch exists, a bare name means the batch's own version if the latest has the same files, links, variables, command and kind of step.
-At first the times of files did not count, nor what else lay in the folder, where the first try leaves its logs. That [kept stale outputs](break-client6-1-repeat-kept-stale-outputs.md), so now both do.
-Higher limits count only if jobs of the batch have failed. A new batch always gets the latest version. To have `program add` keep the old one would give tonight's model an old date.
+None. Two attempts were built, and both are undone, since a refusal is the lesser bug.
+
+1. When a batch existed, a bare name meant the batch's own version if the latest had the same files, links, variables, command and kind of step. That [kept stale outputs](break-client6-1-repeat-kept-stale-outputs.md).
+2. The times and modes of files had to be the same too, and all else in the folder. That [still kept some](break-client7-1-repeat-still-kept-stale-outputs.md), and refused a repeat after a mere log.
+
+To have `program add` keep the old version would give tonight's model an old date.
 
 ## What is left
 
-If the first try has left a log or its outputs in the folder, or has written a file of the program again, the repeat is still refused. Leave out `program add`, or name the batch's version as `NAME@DIGEST`.
-`check/bugs/clients3-7.sh` shows it.
+All of it, as on 00d50ebd. Leave out `program add`, or name the batch's version as `NAME@DIGEST`.
 
 ## Test
 
-The script `added_again` fails without the fix. The tester's script now passes.
+`check/bugs/clients3-7.sh` shows it, and is expected to fail. The script `added_again` tests the way round it, and that no changed folder gets the old batch.
 
 ## Cost
 
-Such a repeat has the node read both versions.
+None.
 
 ## Attempt to break it
 
-On 6586a969 the first script passed. An independent tester changed the folder between the two tries in three ways, and got stale outputs each time: [break-client6-1](break-client6-1-repeat-kept-stale-outputs.md).
+Independent testers broke the first attempt on 6586a969, in three ways, and the second on d9bff624, in two.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -21,10 +20,8 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
-	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
-	"github.com/twinstep/twinstep/internal/storage/blob"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -139,8 +136,6 @@ func (s Lab) versions(name string) (versions []*pb.Program) {
 type programsNamed struct {
 	lab         labs.Lab // of the batch
 	byReference map[string]*pinned
-	// existing is the batch that the submission repeats, or nil.
-	existing *ledgerpb.Batch
 }
 
 // temporary returns, in a fixed order, those that go when their batch is dropped.
@@ -177,12 +172,6 @@ func (s Lab) resolve(ctx context.Context, reference string, known programsNamed)
 	if i < 0 {
 		return nil, fmt.Errorf("unknown program %.200q", reference)
 	}
-	if !exact && known.existing != nil {
-		var err error
-		if i, err = s.versionIn(ctx, known.existing, versions); err != nil {
-			return nil, fmt.Errorf("%w: %v", errProgramLost, err)
-		}
-	}
 	chosen := proto.CloneOf(versions[i])
 	if err := s.keepRefereedBuilds(chosen); err != nil {
 		return nil, err
@@ -194,37 +183,6 @@ func (s Lab) resolve(ctx context.Context, reference string, known programsNamed)
 	}
 	known.byReference[reference] = &pinned{chosen, stateSizes}
 	return known.byReference[reference], nil
-}
-
-// versionIn returns the index of the version that a bare name means when a submission is repeated. Each trial of a command makes
-// a new version, with its own date and measurements. So it is the batch's own, if the latest was made of the same files in an unchanged
-// folder, and otherwise the latest. A new batch always gets the latest, and so today's date.
-func (s Lab) versionIn(ctx context.Context, b *ledgerpb.Batch, versions []*pb.Program) (int, error) {
-	i := slices.IndexFunc(versions, func(p *pb.Program) bool {
-		return slices.ContainsFunc(b.Programs, func(used []byte) bool { return bytes.Equal(used, p.Digest) })
-	})
-	if i <= 0 {
-		return 0, nil
-	}
-	latest, used := versions[0].Bundle, versions[i].Bundle
-	raised := latest.GetMemoryBytes() > used.GetMemoryBytes() || latest.GetDiskBytes() > used.GetDiskBytes()
-	if latest.GetDiskBytes() == 0 || latest.GetStepMs() != used.GetStepMs() || raised && b.Failed > 0 {
-		return 0, nil
-	}
-	var lists [2][]sandbox.File
-	for n, p := range []*pb.Program{versions[0], versions[i]} {
-		files, err := s.Referee.List(ctx, &pb.Content{Sha256: p.Digest, Size: p.Bundle.Size}, nil, true)
-		if errors.Is(err, blob.ErrLost) {
-			return 0, nil
-		} else if err != nil {
-			return 0, err
-		}
-		lists[n] = files
-	}
-	if !reflect.DeepEqual(lists[0], lists[1]) {
-		return 0, nil
-	}
-	return i, nil
 }
 
 // keepRefereedBuilds drops the builds that some node cannot run, as it last said.

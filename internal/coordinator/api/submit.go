@@ -47,7 +47,7 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 	if err := checkBatch(req); err != nil {
 		return nil, apierror.Invalid("%w", err)
 	}
-	programs := programsNamed{labs.Of(req.Batch), map[string]*pinned{}, readBatch(s.Ledger, req.Batch)}
+	programs := programsNamed{labs.Of(req.Batch), map[string]*pinned{}}
 	files := s.newFileChecker(ctx, req.Batch)
 	jobs, err := s.checkJobs(ctx, req.Batch, req.Jobs, programs, files)
 	if err != nil {

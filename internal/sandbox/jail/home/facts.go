@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// A Fact is all that a job can learn from an [Entry], but for the names and the time of a directory.
+// A Fact is all that a job can learn from an [Entry], but for the names of a directory, and the time of that or of a link.
 type Fact struct {
 	Kind       Kind   `json:"kind"`
 	Size       uint64 `json:"size,omitzero"`

@@ -105,7 +105,7 @@ func (r *Recorder) find(name string) (*Entry, error) {
 		// A folder that the lab cannot write to at all is only the source of a job's.
 		e.ReadOnly = !isWritable(name) && (!Within(r.Folder, name) || isWritable(r.Folder))
 	case info.Mode()&fs.ModeSymlink != 0:
-		e.Kind = Link
+		e.Kind, e.Time = Link, info.ModTime().UnixNano()
 		if e.Target, err = os.Readlink(name); err != nil {
 			return nil, err
 		}
