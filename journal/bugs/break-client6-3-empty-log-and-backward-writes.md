@@ -30,5 +30,6 @@ The commitment of such a job changes. A job that first writes into the middle of
 
 An independent tester, on d9bff624, reran the first tester's cases, and `report` was right about the 14 whose jobs were accepted. The two that link the file, or move it to `/tmp`, and then read it failed as jobs.
 Another job wrote into the middle of its restart file and then backwards from its end, added to an empty log from half way, and read either the input's bytes or its own.
-A liar was convicted in five such jobs, at its steps 1, 1, 4, 250 and 251, and the right output was accepted with the right answer from `report`. No honest worker was blamed.
+A liar was convicted in eight such jobs, each time at its step (from 1 to 251), and `report` gave the right answer. No honest worker was blamed.
+Four more runs ended with no verdict. In one the liar's step lay beyond the job. In three it was probably never drawn, but its log was not kept.
 With a worker killed twice in mid-run, both kinds of job were accepted from it, with the right answer and no verdict. Nothing new was found.
