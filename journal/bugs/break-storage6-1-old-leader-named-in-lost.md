@@ -28,4 +28,11 @@ The stopped node still says that it has been started on another machine.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on 15eefc36, which passes, and tried to make the rule stop a sound cluster on right clocks. It did not. They tried, with a write after each step:
+
+- An ordinary `--lost`, a lost majority, and `--no-machine`.
+- A restore with `--lost`, and then the lost node on its old disk and on an empty one, restarts, and growth to five nodes.
+- Two restores that each left out another node, with a frozen node of the first that thawed. Then a move, and a rehearsal with `--lost` at new addresses.
+- Five nodes, restored with `--lost 1,2`, whose old nodes 1 and 2 thawed.
+
+Only old nodes stopped. These runs had no bucket and no load. An old majority that was replaced [under the same host names](break-storage7-1-old-majority-under-the-same-names.md) can still go on, which is open.

@@ -26,4 +26,4 @@ If a restore was at a new address, and an old image is then given that address, 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on 15eefc36, which passes, and the node also served at its next two starts. An image from before a restore at the same address still waited, also if the node had moved there first. Only a lone node was tried.

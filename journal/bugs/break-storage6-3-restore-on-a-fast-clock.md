@@ -26,4 +26,5 @@ None that was seen.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on 15eefc36, which passes. They restored a lone node four times in a row on a fast clock: with only the node's list, with only the user's, from a backup that had the invitation closed, and with both lists.
+Each time, a closed and an expired invitation admitted nobody, and an open one admitted a volunteer.

@@ -13,7 +13,7 @@ Nothing was lost: once node 1 was off, they started with `--lost 1` and had thei
 ## Cause
 
 [The fix of operator3-12](operator3-12-frozen-majority-outlives-a-restore.md) compares claims of two histories. If no node has moved, only the clocks order those.
-By reading, the same clocks would let an old majority go on if it was replaced under the same host names.
+The same clocks [let an old majority go on](break-storage7-1-old-majority-under-the-same-names.md) if it was replaced under the same host names.
 
 ## Fix
 

@@ -1,7 +1,7 @@
 # Two nodes that thawed after a restore went on as a second cluster
 
 Ids: operator3-12
-State: fixed if the old nodes can reach a restored one
+State: fixed if the old nodes can reach a restored one, and have the earlier claims
 Found by: an independent tester of the operator's procedures, on 00d50ebd
 
 ## How it showed
@@ -21,6 +21,7 @@ The caller exits with status 2, and stores nothing. If it is started again, the 
 
 An old majority that reaches no restored node sees only that its minority is down, and must serve. So no fix is possible there. A mark of the restored history cannot stop it, since a rehearsal makes the same marks.
 Nor can a caller who reaches both sides choose. With an old token, it sees one of its addresses answer with another history and other nodes, which is also [a rehearsal at that address](operator3-1-rehearsal-at-a-retired-address.md). There it must stay with the old majority.
+An old majority that was replaced under the same host names [goes on if its starts look later](break-storage7-1-old-majority-under-the-same-names.md).
 By reading, the old nodes can also confirm a write in the moment between their thaw and that first answer.
 
 ## Test
