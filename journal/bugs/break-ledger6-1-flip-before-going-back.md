@@ -29,4 +29,9 @@ Only after such a difference, the steps since the last checkpoint are taken twic
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 6b6bf19e, ran the first script again, and the flip was named at its step. The scripts of break-blame-1 and 2 had nobody blamed.
+
+It then wrote three hostile executables that draw in step 3 and go back from step 15. One keeps a bit, one wipes it again, and one may exit early. In eight runs on real processes, of 10 or 25 jobs each, nobody was convicted or suspended.
+A build without the third, checked pass had an honest worker convicted at step 15 in both of two runs, so the attack reaches the case. In a test, none of 15 kinds of hidden draw or undefined result passed for a flipped bit.
+
+The tests of going back passed without that pass too, so `TestGoingBackBlamesNoMachineForStepsThatHaveADraw` was added, which does not. The runs also showed [break-last8-1](break-last8-1-honest-owners-wrong-in-a-pair.md), whose cause is elsewhere.

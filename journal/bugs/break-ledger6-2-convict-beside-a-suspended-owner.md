@@ -26,4 +26,5 @@ While an owner is suspended for a wrong result, one flipped bit on a machine tha
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change on 6b6bf19e, and tried it only in tests of the ledger. Its test passed, and no node stopped in 1,000 seeds of `TestNoOrderOfEntriesStopsANodeThatDropsInputs`. It found nothing new.
+What [operator3-11](operator3-11-day-old-drop.md#attempt-to-break-it) leaves open now has tests.

@@ -28,4 +28,7 @@ The referee's own limit on a witness's section still allows nothing for its chec
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 6b6bf19e, ran the first script again, and the flip was named. By reading, the new time cannot wrap round, and only the last question gets it.
+
+It then had the worker lie in that step and never answer, in one run. The referee gave the honest witness's section up after 2m22s, as the cost above foresees. After 330 s the job had no result, the liar was not refuted,
+and it had been given the job twice more. Nothing wrong was accepted, and the honest worker earned no suspicion. That is still open, and has no test, since it takes minutes and depends on the machine's speed.

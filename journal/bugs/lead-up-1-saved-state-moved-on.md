@@ -28,4 +28,4 @@ None.
 
 ## Attempt to break it
 
-None was made for this one line, beyond those tests.
+An independent tester, on 6b6bf19e, saw both tests pass, and the first fail with the line taken out. It read the other uses of a saved state in `replay.go`: each is copied, or used before the next step. It found nothing.

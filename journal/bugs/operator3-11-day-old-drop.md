@@ -58,3 +58,6 @@ In 2,000 runs of random entries, with its own fix in place, no node stopped. 708
 - One convict beside a suspended owner was not held: [break-ledger6-2](break-ledger6-2-convict-beside-a-suspended-owner.md).
 - A colluder that is convicted under a later name is only quarantined under its earlier one, so that is not held either. It is left, since a new key would hide the link altogether.
 - The holds of two convicts have no bound. With 13,000, a change in the fleet took 79 ms, and the reinstatement 0.7 s. A bound was built and left out, since a backlog that waits raises no alarm for the older lies behind it.
+
+The last two, and the advice of `report`, which names a third party and an audit though neither can end such a hold, are still open. Each has a test in `drop_test.go` that is expected to fail:
+`TestKnownBugADroppedLieIsNotHeldIfAColluderIsConvictedUnderALaterName`, `TestKnownBugTheHoldsOfTwoConvictsHaveNoBound` and `TestKnownBugTheReportAdvisesWhatCannotEndTheHoldOfADroppedResult`.

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -301,5 +302,68 @@ func TestKnownBugWhatWasBuiltOnADroppedLieOfOneConvictIsNotHeld(t *testing.T) {
 	m.work(eve, 1)
 	if m.want(eve, "convicted"); m.holds(3, report.Blocked)+m.holds(3, report.Open) == 0 {
 		t.Error("nothing holds the next night")
+	}
+}
+
+func TestKnownBugADroppedLieIsNotHeldIfAColluderIsConvictedUnderALaterName(t *testing.T) {
+	known.Failing(t, "operator3-11")
+	m, eve, mal, prune := dropALie(t)
+	m.pass(25 * time.Hour)
+	prune()
+	m.work(eve, 1)
+	m.do(&ledgerpb.Remove{Workers: []uint32{mal.Id}})
+	token := m.joinToken("mal")
+	m.Seat("mal", "later", colluder)
+	later := m.enrol("mal", "later", string(mal.Key), token)
+	m.work(later, 1)
+	m.want(eve, "convicted")
+	if m.want(later, "convicted"); m.holds(3, report.Blocked)+m.holds(3, report.Open) == 0 {
+		t.Error("nothing holds the next night")
+	}
+}
+
+func TestKnownBugTheReportAdvisesWhatCannotEndTheHoldOfADroppedResult(t *testing.T) {
+	known.Failing(t, "operator3-11")
+	m, eve, mal, prune := dropALie(t)
+	m.pass(25 * time.Hour)
+	prune()
+	m.work(eve, 1)
+	m.work(mal, 1)
+	r := report.Gather(m.Store, ledger.ReadBatchByID(m.Store, 3))
+	r.Batch = &pb.Batch{Name: "tue", Jobs: 1, Accepted: 1, BlockedRecalls: m.holds(3, report.Blocked)}
+	if next := report.Explain(r).Next; !strings.Contains(next.Text+next.Command, "reinstate") {
+		t.Errorf("it advises %+v", next)
+	}
+}
+
+func TestKnownBugTheHoldsOfTwoConvictsHaveNoBound(t *testing.T) {
+	known.Failing(t, "operator3-11")
+	const dropped = 9000 // over twice what a backlog recalls at once
+	m := newMill(t, 3)
+	eve, mal := m.join("eve", "e", truthful), m.join("mal", "m", truthful)
+	specs := make([]*pb.Spec, dropped)
+	for i := range specs {
+		specs[i] = Spec(Lasting, uint16(i), 400)
+		specs[i].Files = []*pb.Mount{{Pack: blobNamed("forcing")}}
+	}
+	m.do(Stage("mon", nil, specs...))
+	for index := range uint32(dropped) {
+		id := ledger.JobID{Batch: 2, Index: index}
+		m.Do(m.Grant(id, eve.Id))
+		m.finish(m.Job(id), mal)
+	}
+	for m.pass(25 * time.Hour); ledger.ReadBatchByID(m.Store, 2).PrunedInputs < dropped; m.Applied = nil {
+		m.do(&ledgerpb.Drop{Batch: 2})
+	}
+	for _, w := range []*ledger.Worker{eve, mal} {
+		m.Cast(m.Horizon(), colluder)
+		m.work(w, 1)
+	}
+	m.pass(time.Hour)
+	for range 10 {
+		m.leaderRecallsMore()
+	}
+	if held := m.holds(2, report.Blocked); held >= dropped {
+		t.Errorf("%d are held at once", held)
 	}
 }

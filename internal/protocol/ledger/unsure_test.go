@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -116,5 +117,18 @@ func TestAWrongStepInAnAcceptedRootSuspendsOnlyTheOwnerThatWasConvictedForIt(t *
 		if s.Owner(owner).Suspended != want || !s.PartyOf(owner).InDoubt() {
 			t.Errorf("%v, after %s", s.Owner(owner), Describe(s.job(job.Batch)))
 		}
+	}
+}
+
+func TestKnownBugOwnersWhoseRootIsOverruledAfterAStepsCheckStopsAreTakenForColluders(t *testing.T) {
+	known.Failing(t, "break-last8-1")
+	y := newYard(t)
+	a, b, pool := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky), y.join(ledger.Referee, "pool", truthful)
+	y.Program = gambler{}
+	job := y.open(&pb.BatchOptions{}, AsExecutable(Spec(Lasting, 1, 70), nearBound, 70))
+	y.finish(y.finish(job, a), b, pool)
+	y.do(&ledgerpb.Stop{Batch: job.Batch})
+	if y.finish(job); y.Owner("ada").SharedWrongRoots+y.Owner("bob").SharedWrongRoots > 0 {
+		t.Error("they are counted as wrong in a pair:", Describe(job))
 	}
 }

@@ -118,6 +118,23 @@ func TestGoingBackLeavesAFlippedBitInTheTrace(t *testing.T) {
 	}
 }
 
+// A draw of one bit often comes out twice alike. So only the check can tell it from a flipped bit.
+func TestGoingBackBlamesNoMachineForStepsThatHaveADraw(t *testing.T) {
+	t.Parallel()
+	p := withAutomaticSteps(compileThreaded(t, "testdata/hides.c"), quickPace)
+	m := start(t, p, newJob(chunk.Map{}, "rdrand")) // it throws its number away
+	for range stepsOf(t, p, "rdrand") / 2 {
+		must(0, m.Step())
+	}
+	unused, _ := m.process.Memory(p.image.Stack.End()-1<<16, 1)
+	unused[0] ^= 1
+	must(m.Save(false))
+	must(0, m.Step())
+	if err := m.rebuild(m.Steps); !errors.Is(err, program.ErrUnrepeatable) {
+		t.Errorf("it went on: %v", err)
+	}
+}
+
 func stepsOf(t *testing.T, p *Program, deed string) uint64 {
 	m := start(t, p, newJob(chunk.Map{}, deed))
 	must(0, finish(m))
