@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 
@@ -24,6 +25,8 @@ func (r *rig) health(service string) (grpchealth.Status, error) {
 func TestGRPCToolsCanCheckHealthAndReadTheSchema(t *testing.T) {
 	r := newRig(t, 1)
 	reader := r.token(pb.Role_ROLE_READER, "grpcurl", 0)
+	// A node answers calls before it is ready, which is once it has looked for its blobs.
+	r.until("it is ready", func() bool { status, _ := r.get("/readyz", ""); return status == http.StatusOK })
 	if status, err := r.health(api.LabServiceName); status != grpchealth.StatusServing {
 		t.Errorf("health: %v, %v", status, err)
 	}
