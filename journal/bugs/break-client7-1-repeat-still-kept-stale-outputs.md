@@ -27,4 +27,5 @@ clients3-7 is open again: the repeat is refused though nothing has changed, as o
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and tried one case on a cluster at 6487a682: a link was touched between two runs of `program add`.
+The repeated `submit --out` was refused with status 2, and a new batch said `rebuild`, as the model does at home. It was not broken.

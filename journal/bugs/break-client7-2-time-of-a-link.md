@@ -28,4 +28,5 @@ The run outside the jail still has new links, so a trial whose output depends on
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and ran jobs with `--jail-only` on a cluster at 6487a682. `lstat` gave the lab's time, to the nanosecond, for a link to a file, a link to a directory, one that leads nowhere and one in a subdirectory.
+`statx` gave the link's seconds too, and `stat` those of its target. A link that was older than a table, and then newer, gave the same answers as at home. Renaming a link is refused by name. It was not broken.

@@ -32,4 +32,6 @@ An untouched private page that may be written misses a shared one's writes again
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and compared five cases on a cluster at 6487a682 with a native run. In each, a private page was written with the bytes that it had, and a shared mapping then changed the file.
+The page kept its bytes after `msync`, after `munmap`, if it had been mapped read-only and then made writable, and if its neighbour was made read-only.
+If the page itself was made read-only after the write, it showed 7 after `msync` where Linux shows 0, and `exec --jail-only` exited 0. That is the second case under [What is left](#what-is-left). The README now names it, but no test shows it.

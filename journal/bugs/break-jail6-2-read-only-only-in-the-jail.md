@@ -27,4 +27,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and ran one `exec` as an ordinary user on a cluster at 6487a682. The model tried `access`, `mkdir` and `unlink` in a read-only directory, asked about it through a link and about a read-only one inside it,
+and made a file in a writable one inside it. The jail, the run outside and a native run agreed. A directory in which a job is given a file was not tried. It was not broken.
