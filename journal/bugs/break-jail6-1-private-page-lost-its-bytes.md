@@ -20,11 +20,12 @@ That fix is undone for private pages that may be written. It was worse than its 
 ## What is left
 
 The same guess is still made when `write` changes the file, as it was at 00d50ebd ([clients-9](clients-9-more-silent-differences.md)), and of a page that was written to and then made read-only.
-A write of the same bytes leaves no trace in memory, so only a fault could show it. That was not built, for the reason in [break-jail2-5](break-jail2-5-what-a-trial-left.md#what-is-left).
+A write of the same bytes leaves no trace in memory, so only a fault could show it. The second case comes from the fix of break-jail2-5. That part is kept, since a file that is only read through a private mapping is far more usual.
+A fault was not built, for the reason in [break-jail2-5](break-jail2-5-what-a-trial-left.md#what-is-left).
 
 ## Test
 
-`TestAPrivatePageKeepsWhatWasWrittenToItWhenASharedOneIsStored`. Without the fix: `it printed "7", want "0"`. `TestKnownBugAPrivatePageThatIsStillAsItsFileFollowsAWrite` is expected to fail.
+`TestAPrivatePageKeepsWhatWasWrittenToItWhenASharedOneIsStored`. Without the fix: `it printed "7", want "0"`. `TestKnownBugAPrivatePageThatIsStillAsItsFileFollowsAWrite` and `TestKnownBugAPrivatePageThatWasMadeReadOnlyFollowsASharedOne` are expected to fail.
 
 ## Cost
 
@@ -34,4 +35,4 @@ An untouched private page that may be written misses a shared one's writes again
 
 An independent tester read the change, and compared five cases on a cluster at 6487a682 with a native run. In each, a private page was written with the bytes that it had, and a shared mapping then changed the file.
 The page kept its bytes after `msync`, after `munmap`, if it had been mapped read-only and then made writable, and if its neighbour was made read-only.
-If the page itself was made read-only after the write, it showed 7 after `msync` where Linux shows 0, and `exec --jail-only` exited 0. That is the second case under [What is left](#what-is-left). The README now names it, but no test shows it.
+If the page itself was made read-only after the write, it showed 7 after `msync` where Linux shows 0, and `exec --jail-only` exited 0. That is the second case under [What is left](#what-is-left).

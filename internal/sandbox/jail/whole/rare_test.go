@@ -64,6 +64,11 @@ func TestKnownBugAPrivatePageThatIsStillAsItsFileFollowsAWrite(t *testing.T) {
 	wantRare(t, map[string]string{"cleared, written": "0"})
 }
 
+func TestKnownBugAPrivatePageThatWasMadeReadOnlyFollowsASharedOne(t *testing.T) {
+	known.Failing(t, "break-jail6-1")
+	wantRare(t, map[string]string{"cleared, protected": "0"})
+}
+
 func TestKnownBugAWritablePrivateMappingMissesWhatASharedOneHasStored(t *testing.T) {
 	known.Failing(t, "break-jail2-5")
 	wantRare(t, map[string]string{"synced": "7 1"})

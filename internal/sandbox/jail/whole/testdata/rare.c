@@ -60,11 +60,12 @@ static void map_twice(int sync, int protect) {
 }
 
 /* It writes to a private page what the file has too, and then changes the file. */
-static void clear_own_page(int mapped) {
+static void clear_own_page(int mapped, int protected) {
 	int file = open("field", O_RDWR | O_CREAT, 0644);
 	if (ftruncate(file, PAGE)) return;
 	volatile char *shared = mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0), *own = mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
 	own[0] = 0;
+	if (protected) mprotect((void *)own, PAGE, PROT_READ);
 	if (mapped) shared[0] = 7, msync((void *)shared, PAGE, MS_SYNC);
 	else if (write(file, "\7", 1) != 1) return;
 	printf("%d", own[0]);
@@ -85,7 +86,8 @@ int main(int argc, char **argv) {
 	if (!strcmp(deed, "threads")) time_threads();
 	if (!strcmp(deed, "clocks")) name_clocks();
 	if (!strcmp(deed, "synced") || !strcmp(deed, "unsynced") || !strcmp(deed, "synced, read-only")) map_twice(*deed == 's', strchr(deed, ',') != 0);
-	if (!strcmp(deed, "cleared, stored") || !strcmp(deed, "cleared, written")) clear_own_page(strchr(deed, 's') != 0);
+	if (!strcmp(deed, "cleared, stored") || !strcmp(deed, "cleared, written")) clear_own_page(strchr(deed, 's') != 0, 0);
+	if (!strcmp(deed, "cleared, protected")) clear_own_page(1, 1);
 	if (!strcmp(deed, "stack")) write_to_own_stack();
 	table[PAGE] = table[0];
 	if (!strcmp(deed, "opened")) mprotect((void *)table, PAGE, PROT_READ | PROT_WRITE);
