@@ -40,6 +40,7 @@ func TestMetricsTellOfACheatAndNameNobody(t *testing.T) {
 	r.until("the liar is judged", func() bool { return len(collect(r.Verdicts(r.ctx, ""))) > 0 })
 	r.hire("honest-bob", "")
 	must(r.Wait(r.ctx, "monday"))
+	r.until("it is ready", func() bool { status, _ := r.get("/readyz", ""); return status == http.StatusOK })
 
 	_, metrics := r.get("/metrics", r.token(pb.Role_ROLE_READER, "prometheus", 0).String())
 	for _, want := range []string{

@@ -17,6 +17,7 @@ The test took the node's first answer for readiness. Since storage-7 a node answ
 ## Fix
 
 The test waits for `/readyz`, and then requires the first answer over gRPC to be `serving`, as before. The node did not change.
+`TestMetricsTellOfACheatAndNameNobody` assumed the same when it wanted `node_ready 1`. It was not seen to fail, and now waits too.
 
 ## Test
 

@@ -45,3 +45,19 @@ The test of the gate has the old case and four more lists. The test of a rehears
 | `TestTheAdviceForANodeWithNoMachine...` | It checked a piece of advice, and one order of starts. `TestNoOrderOfStartsGivesUpTheNewestDisk...` has its reports and lists, and requires the newest disk in the order that lost it. |
 | `TestARehearsedRestoreDeletesNothing...`, `TestADropFreesTheBucketEvenAfterARestart` | The objects are made a day old after each batch, and not as they are stored ([flaky-11](../bugs/flaky-11-drop-during-a-start.md#the-second-cause)). Every sweep that is checked still sees only old ones. The first counts two real blobs, and not two objects, and still requires every object to stay. |
 | `TestNoOrderOfEntriesStopsANode` | It also adds volunteers' revoked tokens, in a branch that did nothing. It draws the same random numbers. |
+
+## A correction
+
+Two more independent readers found that **some changes in the last two sections were not as strict**, though the verdicts above say so. Nor were two that were made beside them.
+Each lost case still passed on 50c21cca, but CI did not guard it. All are back.
+
+| what was lost | now |
+| --- | --- |
+| `gate_test.go` did not require that `--lost 2,3,4,5` waits for a silent node 1. | The assertion is back. |
+| The replacement of `break-last3-2.sh` and `break-last4-3.sh` had no tmpfs, and no `COPY=1` case. | Both scripts are in `check/bugs/fixed`, byte for byte, and `break-last3-2-copy.sh` plays that case. |
+| The `THIRD=1` case of `break-last5-1.sh` had no match. | The script is back, and `break-last5-1-third.sh` plays that case. |
+| The replacement of `break-jail2-5.sh` was not end to end. | The script is back. |
+| `break-jail-2.sh` lost its control when it turned to what is left of its bug. | It has one again, and its first form is `fixed/break-jail-2-realpath.sh`. |
+
+The scripts of break-last4-2, break-client3-3, break-client3-4 and times-2 are back too. The readers judged the other changes of that time as strict, but for
+the two [limits that a fix's cost moved](changed-tests-proto.md#verdict).

@@ -212,6 +212,9 @@ func TestNoOrderOfStartsGivesUpTheNewestDiskWhileANodeHasNoMachine(t *testing.T)
 			t.Errorf("--lost %v, with the last node: %+v", lost, r)
 		}
 	}
+	if r := judge(2, 5, map[int]report{2: old, 3: old, 4: newest}, []int{2, 3, 4, 5}); !slices.Equal(r.waitingFor, []int{1}) {
+		t.Errorf("with node 1 silent, a majority waits for %v", r.waitingFor)
+	}
 	if r := judge(1, 5, map[int]report{1: old, 2: old, 3: {}}, []int{3, 4, 5}); r.waitingFor != nil {
 		t.Errorf("a list of disks that are gone is not enough: %+v", r)
 	}
