@@ -43,7 +43,7 @@ Six are back, in `check/bugs/fixed`, and CI fails if one shows its bug. One that
 ## A sample of mutants
 
 `testbed/mutate` tried 40 of the 512 mutants of the draw, the roster, `late.go` and packs, against only the tests of those packages and of the ledger. 30 were killed. A new test,
-`TestAListingRefusesANameThatIsRepeatedOrOutOfOrder`, kills the first of the ten that survived. **The other nine have not been examined.** Other packages' tests may notice them: a run with those did not finish.
+`TestAListingRefusesANameThatIsRepeatedOrOutOfOrder`, kills the first of the ten that survived. The other nine are [below](#the-nine-mutants-examined).
 
     internal/protocol/chunk/pack/files.go:223 add: `name <= l.last` is never true
     internal/protocol/ledger/late.go:14 wantsLateRuns: `!t.Parked(job.Spec)` is always true
@@ -72,3 +72,8 @@ An independent tester, on d9bff624 and 3dc9a6f5.
 | the other five scripts that are back | They are byte for byte as they were, and all printed `ok`. |
 | the scripts that are not needed | The scripts and tests that are named exist. Their cases were not compared. |
 | the mutants | Not checked. |
+
+## The nine mutants, examined
+
+None pointed to a bug. New tests in `roster/admission_test.go` and `pack/writer_test.go` kill eight of them, by a run of `testbed/mutate`.
+The one in `late.go` still has no test. By reading, it only lets a late run keep its slot while its job's input is lost.
