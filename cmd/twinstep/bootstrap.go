@@ -141,6 +141,8 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 				return cli.BadInput(err)
 			case errors.Is(err, replica.ErrUnseated):
 				return cli.Exit(err, cli.ExitBadInput, "Leave this one off. If it is the right one, stop the other first, and then start this one.")
+			case errors.Is(err, replica.ErrRival):
+				return cli.Exit(err, cli.ExitBadInput, "Leave this one off. If it has the right ledger, switch that node off first, and then start this one.")
 			case errors.Is(err, mark.ErrBehind):
 				return cli.Exit(err, cli.ExitBadInput, "Start on the right disks, or restore a backup. To give up what is missing, "+
 					"start every node once with --lost "+"1,2,3,4,5"[:2*len(cfg.Nodes)-1]+".")

@@ -16,15 +16,15 @@ Once the link was back, the old pair confirmed 12 of a lab's 20 batches, which t
 ## Fix
 
 If the restored cluster has never started the caller's node, it compares the claims of the nodes that both have started. Two majorities always have one in common.
+[A later fix](break-storage7-1-old-majority-under-the-same-names.md) has replaced that rule with one that compares no claims.
 
 ## Test
 
-`TestARestoreWithoutANodeIsLaterByTheNodesThatBothHistoriesStarted` has the rule. `check/bugs/fixed/break-storage6-1.sh` fails without the fix, and prints `the restored cluster has all 20` with it.
+`TestARestoreWithoutANodeStopsTheOldMajority` has the case. `check/bugs/fixed/break-storage6-1.sh` fails without the fix, and prints `the restored cluster has all 20` with it.
 
 ## Cost
 
 The cost of operator3-12, and [break-storage6-4](break-storage6-4-node-of-an-earlier-restore.md), now also hold for a rehearsal or a cluster that ran with `--lost` for the caller.
-The stopped node still says that it has been started on another machine.
 
 ## Attempt to break it
 
@@ -35,4 +35,4 @@ An independent tester reran the script on 15eefc36, which passes, and tried to m
 - Two restores that each left out another node, with a frozen node of the first that thawed. Then a move, and a rehearsal with `--lost` at new addresses.
 - Five nodes, restored with `--lost 1,2`, whose old nodes 1 and 2 thawed.
 
-Only old nodes stopped. These runs had no bucket and no load. An old majority that was replaced [under the same host names](break-storage7-1-old-majority-under-the-same-names.md) can still go on, which is open.
+Only old nodes stopped. These runs had no bucket and no load. An old majority that was replaced [under the same host names](break-storage7-1-old-majority-under-the-same-names.md) could still go on, which has been fixed since.

@@ -1,7 +1,7 @@
 # A node that was left from an earlier restore stopped a later cluster
 
 Ids: break-storage6-4
-State: open
+State: fixed
 Found by: an independent tester of the fixes to restores, on 54ee2856
 
 ## How it showed
@@ -17,16 +17,18 @@ The same clocks [let an old majority go on](break-storage7-1-old-majority-under-
 
 ## Fix
 
-None was built. A node could stop others only while it has a leader, which the one that is left has not. But a restored cluster that has lost its leader would then let an old majority confirm writes, which is worse than a stop.
-For the same reason the fix of operator3-12 stays.
+At first none was built. A node could stop others only while it has a leader, which the one that is left has not. But a restored cluster that has lost its leader would then let an old majority confirm writes, which is worse than a stop.
+
+[The fix of break-storage7-1](break-storage7-1-old-majority-under-the-same-names.md#fix) asks no clock. A later restore that descends from the earlier one ignores it. If both are of one backup, as here, the node that is left
+asks at the addresses of its own peers before it answers. It finds the caller's history there, so it stops nobody, and is stopped itself.
 
 ## Test
 
-`check/bugs/break-storage6-4.sh`, which is expected to fail.
+`TestARestoreWithoutANodeIsNotStoppedByThatNode` fails with the old rule for a parent, a grandparent and a sibling. `check/bugs/fixed/break-storage6-4.sh` prints `the later cluster serves`.
 
 ## Cost
 
-None.
+If such a node cannot reach the later cluster at all, it [still stops it](break-storage7-1-old-majority-under-the-same-names.md#cost). It then sees what a later restore would see whose peers are down, and that one must stop the caller.
 
 ## Attempt to break it
 

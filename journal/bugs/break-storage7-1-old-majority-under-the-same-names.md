@@ -1,7 +1,7 @@
 # An old majority with later claims went on, though it reached a restored node
 
 Ids: break-storage7-1, break-storage7-2
-State: open
+State: fixed
 Found by: an independent tester of the fixes to restores, on 15eefc36. The tester of [break-storage6-4](break-storage6-4-node-of-an-earlier-restore.md) had read the first case from the code.
 
 ## How it showed
@@ -23,17 +23,37 @@ Both triggers give the old nodes the later one. Before that fix, no old majority
 
 ## Fix
 
-None was built, and none is shown to be impossible. Claims do not say which of two histories came later. A restored node that stopped every caller of the history that it came from would cure both cases,
-but so would a rehearsal stop the real cluster, whatever its claims. Until then, switch the old machines off, or restore at new addresses with `cluster nodes`: a move outranks any start.
+No start's time is compared any more. A node that asks another to follow or to vote, and finds a running node of another history, stops unless its own history is shown to be the later. The code is in `internal/storage/replica/rival.go`.
+
+- **Lineage comes first.** `restore` records the new history in the state, and snapshots and backups hand that on. So a history knows each restore that it has been through, and is later than those and than any founded one.
+- **If neither descends from the other**, as when one backup is restored twice, the caller stops if its history has ever started the node that it called. That address has been taken from it since.
+- **If it has not**, it was restored with `--lost` for that node. It goes on if it has moved a node since, or if the callee finds the caller's history at an address of its own. The callee's side is then stopped by its own calls. Otherwise the caller stops.
+- With stale host names, two such histories can each find the other at an address that it had. Both then stop: a node that was stopped without lineage answers the other side for 10 s more.
+
+Only a caller ever stops, and only for a node of the same cluster at an address that it dials. So a rehearsal at addresses that the cluster never had cannot stop it, and nor can a worker.
+
+Two other ways were weighed. Counting restores does not order two histories, since an older backup may be restored later. To stop the callee too would let a rehearsal that kept one real address in its files stop the real cluster.
+So an old majority that is only called, and [reaches no restored node](operator3-12-frozen-majority-outlives-a-restore.md#what-is-left), still goes on.
+
+A restore that was *taken back*, but whose majority was left running, is not stopped by the disks that it came from. It is the same as break-storage7-2 with the roles swapped, and there the restored side must go on.
 
 ## Test
 
-`check/bugs/break-storage7-1.sh` and `check/bugs/break-storage7-2.sh`, which are expected to fail.
+`internal/storage/replica/rival_test.go` gives the old side the later claims, on three nodes and five, for each kind of lineage. With the old rule, `TestAnOldMajorityStopsAtTheRestoredNodeWhateverItsClaims` fails in all its eight cases, and so do the other
+four tests that run two clusters. `check/bugs/fixed/break-storage7-1.sh` and `break-storage7-2.sh` print `the restored cluster has all 10`.
 
 ## Cost
 
-None.
+One key in the state for each restore, and one field between nodes. No format has risen: earlier builds keep the key and ignore it. A restore by an earlier build left no record, and counts as unrelated to other restored histories.
+
+These now stop a cluster whatever the clocks say, until the other node is switched off and the cluster's nodes are started again. Nothing is lost by that.
+
+- A node that still runs from a restore that was taken back, at an address that the cluster dials.
+- A node that still runs from an unrelated restore, and cannot reach the cluster within 5 s of being called by it, unless a node has moved since.
+- A cluster that was founded anew with the same files, at one of those addresses.
+
+In the second case the old side may also be a whole majority, which then goes on alone, as it did before. A node that stops without lineage takes 10 s longer to exit.
 
 ## Attempt to break it
 
-There is no fix to attack.
+Not yet made.

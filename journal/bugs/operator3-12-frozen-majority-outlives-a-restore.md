@@ -1,7 +1,7 @@
 # Two nodes that thawed after a restore went on as a second cluster
 
 Ids: operator3-12
-State: fixed if the old nodes can reach a restored one, and have the earlier claims
+State: fixed if the old nodes can reach a restored one
 Found by: an independent tester of the operator's procedures, on 00d50ebd
 
 ## How it showed
@@ -16,12 +16,12 @@ A node looked for another history only at the gate. A running node took a reques
 
 A restored node that has caught up tells such a caller to stop, if that asks it to follow or to vote, and the restored cluster has started the same node later or at a later address.
 The caller exits with status 2, and stores nothing. If it is started again, the gate holds it back for as long as the restored node answers.
+That went by the clocks, and [a second fix](break-storage7-1-old-majority-under-the-same-names.md) has put lineage in their place.
 
 ## What is left
 
 An old majority that reaches no restored node sees only that its minority is down, and must serve. So no fix is possible there. A mark of the restored history cannot stop it, since a rehearsal makes the same marks.
 Nor can a caller who reaches both sides choose. With an old token, it sees one of its addresses answer with another history and other nodes, which is also [a rehearsal at that address](operator3-1-rehearsal-at-a-retired-address.md). There it must stay with the old majority.
-An old majority that was replaced under the same host names [goes on if its starts look later](break-storage7-1-old-majority-under-the-same-names.md).
 By reading, the old nodes can also confirm a write in the moment between their thaw and that first answer.
 
 ## Test
@@ -37,4 +37,4 @@ One field between nodes. A rehearsal at the *present* address of a real node tha
 
 An independent tester read the change, and reran the script on 707707ae, which passes. A rehearsal at other addresses, which shared the bucket, stopped no real node. Nor did 24 faults stop a restored cluster under load.
 
-Another, on 54ee2856, found that [an old leader that was named in `--lost`](break-storage6-1-old-leader-named-in-lost.md) went on, which is fixed, and that [a node of an earlier restore](break-storage6-4-node-of-an-earlier-restore.md) can stop a later cluster, which is open.
+Another, on 54ee2856, found that [an old leader that was named in `--lost`](break-storage6-1-old-leader-named-in-lost.md) went on, which is fixed, and that [a node of an earlier restore](break-storage6-4-node-of-an-earlier-restore.md) could stop a later cluster, which is fixed too.

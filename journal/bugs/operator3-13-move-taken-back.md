@@ -1,7 +1,7 @@
 # A slip in `cluster nodes` that was taken back stopped a sound node
 
 Ids: operator3-13
-State: open
+State: fixed
 Found by: an independent tester of the operator's procedures, on 00d50ebd
 
 ## How it showed
@@ -14,16 +14,21 @@ Each call raises the node's number of moves, and a node goes by that number alon
 
 ## Fix
 
-None yet. The command cannot lower the number, since the files may have been used in between. A node cannot take the higher number while it runs, since another machine may have voted in its place.
-One to try: let a claim name its address, and let a node that has the same address start again and pass the gate with the higher number. By reading, that would not do: with its old file the node cannot reach the new node 3, and would wait at the gate. It would have to keep its seat until a machine has really started with the higher number. Until then, start node 2 with its new file. Nothing is lost.
+The command cannot lower the number, since the files may have been used in between. A node cannot take the higher number while it runs, since another machine may have voted in its place.
+Nor would it do to let it start again with the higher number: by reading, with its old file it could not reach the new node 3, and would wait at the gate.
+
+So a node now keeps its seat until a machine has really started with the higher number. What one node's configuration says of another's moves is no longer stored and passed on as a claim. Safety never rested on that,
+but on the new machine's own claim, which the others have before it passes the gate.
+
+A node with the new files cannot call the old machine of a node that has really moved, and must not follow it. So each request names the caller's address, and a caller with a lower number *and* another address is refused and stops, as before.
 
 ## Test
 
-`check/bugs/operator3-13.sh`, which is expected to fail.
+`TestAMoveThatWasTakenBackUnseatsNobody` fails without the fix. `TestANodeWithTheNewFilesStopsTheOldMachineBeforeTheNewOneStarts` holds what must stay. `check/bugs/fixed/operator3-13.sh` prints `the cluster goes on serving`.
 
 ## Cost
 
-None.
+Two fields between nodes. A node that has old files learns again after each start that it should [withhold its list](leads6-3-old-list-from-a-node.md), until the moved node has started.
 
 ## Attempt to break it
 

@@ -116,8 +116,12 @@ func restore(fs vfs.FS, dir string, stateVersion int, from io.Reader, amend ...f
 				return err
 			}
 		}
+		history := restoredPrefix + rand.Text()[1:]
+		if err := errors.Join(disk.State.Update(staged.Applied, func(w *store.Writer) { w.AddRestore(history) }), disk.State.Flush()); err != nil {
+			return err
+		}
 		// Until this is written, Open refuses the directory.
-		disk.Log.SetIdentity(store.Identity{History: restoredPrefix + rand.Text()[1:], Origin: staged.Applied.Index}.Versioned(stateVersion))
+		disk.Log.SetIdentity(store.Identity{History: history, Origin: staged.Applied.Index}.Versioned(stateVersion))
 		return nil
 	})
 	if err = errors.Join(err, disk.Close()); err != nil {

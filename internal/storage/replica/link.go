@@ -27,6 +27,8 @@ type request struct {
 	Nodes    int // in the caller's configuration
 	History  string
 	Seats    store.Seats
+	Address  string   // the caller's own,
+	Moves    [5]int64 // and these, as its configuration has them
 	// When the caller made this request, and the latest such time that it has had from
 	// the other node. Each is compared only with the clock that it came from.
 	Sent, Heard time.Duration
@@ -49,6 +51,7 @@ type reply struct {
 	Seats   store.Seats // zero from a node of another history or size
 	// Superseded tells the caller to stop. See [Replica.supersedes].
 	Superseded bool
+	By         successor
 
 	Report    report
 	WriteTime time.Duration
@@ -167,6 +170,7 @@ func (r *Replica) hangUp() {
 
 func (l *link) call(ctx context.Context, q *request, body func(io.Writer) error) (*reply, error) {
 	q.From, q.To, q.Nodes = l.replica.cfg.Node, l.node, len(l.replica.cfg.Peers)
+	q.Address, q.Moves = l.replica.cfg.Peers[q.From-1], l.replica.cfg.Moves
 	if q.History == "" {
 		q.History = l.replica.disk.Log.Identity().History
 	}
@@ -180,10 +184,8 @@ func (l *link) call(ctx context.Context, q *request, body func(io.Writer) error)
 		return nil, fmt.Errorf("node %d: %w: %w", l.node, errRefused, err)
 	case err != nil:
 		return nil, fmt.Errorf("node %d: %w", l.node, err)
-	case answer.Superseded: // nothing is stored, in case that is a rehearsal; while it runs, the gate holds this node back
-		err = fmt.Errorf("node %d has been restored from a backup, and %w", l.node, ErrUnseated)
-		l.replica.fail(err)
-		return nil, err
+	case answer.Superseded:
+		return nil, l.replica.yield(l.node, answer.By)
 	case answer.Refused != "":
 		return nil, fmt.Errorf("node %d: %w: %s", l.node, errRefused, answer.Refused)
 	case answer.Failed != "":

@@ -17,7 +17,7 @@
 //   - snapshot.go treats the state itself as the snapshot, and bounds the log.
 //   - version.go keeps nodes with different rules apart, and upgrades a disk.
 //   - grow.go takes a cluster from 1 node to 3 or 5, or from 3 to 5.
-//   - move.go keeps a machine out once its node has moved to another.
+//   - seat.go keeps a machine out once its node has moved to another, and rival.go stops a majority that has missed a restore.
 //   - damage.go looks for damage to the disk, and rebuilds a damaged one from the others.
 package replica
 
@@ -90,11 +90,19 @@ type tuning struct {
 	silence time.Duration
 	// An append is repeated if it has no answer after this long, and more if it is large.
 	appendTimeout time.Duration
+	// A node looks for this long for a sign that a caller of another history has replaced its own.
+	rivalPatience time.Duration
+	// linger returns when a node that has stopped need no longer answer. See [Replica.serveNodes].
+	linger func()
 	// The log is cut back each time this much has been applied.
 	windowBytes, windowEntries int
 }
 
-var standard = tuning{fs: vfs.Default, listen: peer.Listen, silence: time.Second, appendTimeout: callTimeout, windowBytes: 64 << 20, windowEntries: 32 << 10}
+var standard = tuning{
+	fs: vfs.Default, listen: peer.Listen, silence: time.Second, appendTimeout: callTimeout,
+	rivalPatience: 5 * time.Second, linger: func() { time.Sleep(10 * time.Second) },
+	windowBytes: 64 << 20, windowEntries: 32 << 10,
+}
 
 // ErrClosed is what calls fail with after Close.
 var ErrClosed = errors.New("the node is shutting down")
@@ -126,6 +134,7 @@ type Replica struct {
 	installing sync.Mutex // held while a snapshot comes in, or Raft starts or stops
 
 	seat       seat
+	rivals     rivals
 	noting     noting
 	floor      atomic.Pointer[floor]  // nil until the gate has learnt it
 	ruling     atomic.Pointer[ruling] // the gate's latest
@@ -181,8 +190,7 @@ func open(cfg Config, m StateMachine, tuning tuning) (*Replica, error) {
 	r.readIndex.run = r.fetchReadIndex
 	r.beginLeadership(0, 0)
 	r.connect()
-	server := peer.Server[request, reply]{TLS: cfg.ServerTLS, Handle: r.handle, HungUp: r.hungUp}
-	r.background.Go(func() { server.Serve(r.ctx, listener) })
+	r.background.Go(func() { r.serveNodes(listener) })
 	r.background.Go(r.stopIfDiskFails)
 	r.background.Go(r.join)
 	return r, nil

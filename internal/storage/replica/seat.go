@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
@@ -30,6 +31,8 @@ type seat struct {
 	sync.Mutex
 	claim store.Claim
 	taken bool // it has passed the gate with this claim
+
+	heardOfMove atomic.Bool // another node has a later configuration
 }
 
 // claimAfter makes a claim that is later than a known one, and that no other machine makes. The
@@ -44,12 +47,11 @@ func (r *Replica) claim() store.Claim {
 	return r.seat.claim
 }
 
-// claimSeat stores the moves that the configuration lists, and makes this start's first claim.
+// claimSeat stores this node's move, and makes this start's first claim. The moves of the others that the
+// configuration lists are no claims: the operator may have taken one back before any machine started there.
 func (r *Replica) claimSeat() error {
 	var seats store.Seats
-	for i, move := range r.cfg.Moves {
-		seats[i].Move = move
-	}
+	seats[r.cfg.Node-1].Move = r.cfg.Moves[r.cfg.Node-1]
 	r.disk.Log.RaiseSeats(seats)
 	r.seat.claim = r.claimAfter(r.disk.Log.Seats()[r.cfg.Node-1])
 	return r.checkSeat()
@@ -77,7 +79,22 @@ func (r *Replica) Outdated() bool {
 			return true
 		}
 	}
-	return false
+	return r.seat.heardOfMove.Load()
+}
+
+// heedMoves compares the caller's configuration with this node's. A caller at an address that its node has since left loses its
+// seat, even if the new machine has not started: this node could not call it back, and must not follow it.
+func (r *Replica) heedMoves(q *request) {
+	for i, move := range q.Moves {
+		if move > r.cfg.Moves[i] {
+			r.seat.heardOfMove.Store(true)
+		}
+	}
+	if from := q.From - 1; q.Seats[from].Move < r.cfg.Moves[from] && q.Address != r.cfg.Peers[from] {
+		var seats store.Seats
+		seats[from].Move = r.cfg.Moves[from]
+		r.disk.Log.RaiseSeats(seats)
+	}
 }
 
 // learnSeats stores what another node knows, and stops this one if it has been replaced.
@@ -111,33 +128,16 @@ func (r *Replica) replaced(node int, told store.Seats) bool {
 	return told[node-1].Before(r.disk.Log.Seats()[node-1])
 }
 
-// supersedes reports whether a node of another history wants this one to follow it, though this is a restored cluster that
-// runs, and has since started that node on another machine, or done without it. The caller was then out of reach during the restore.
-func (r *Replica) supersedes(q *request) bool {
-	return (q.Append != nil || q.PreVote != nil || q.Vote != nil) && q.To == r.cfg.Node && 1 <= q.From && q.From <= len(r.cfg.Peers) &&
-		q.History != r.History() && WasRestored(r.History()) && r.caughtUp.Load() && startedSince(r.seats(), q.Seats, q.From)
-}
-
-// startedSince reports whether one history has started a node later than another, which told its claims. If it
-// has gone on without that node, any other that both have started decides. Their majorities have one in common.
-func startedSince(own, told store.Seats, node int) bool {
-	for i := range own {
-		if (i == node-1 || own[node-1].Start == 0 && told[i].Start != 0) && told[i].Before(own[i]) {
-			return true
-		}
-	}
-	return false
-}
-
 // answerUnlessReplaced answers only if both machines hold their seats.
 func (r *Replica) answerUnlessReplaced(q *request, answer func() (reply, error)) (reply, error) {
 	own := r.disk.Log.Identity().History
-	if q.To != r.cfg.Node || q.From < 1 || q.From > len(q.Seats) || q.Nodes != len(r.cfg.Peers) || own != "" && q.History != "" && q.History != own {
-		if r.supersedes(q) {
-			return reply{Superseded: true}, nil
+	if q.To != r.cfg.Node || q.From < 1 || q.From > len(r.cfg.Peers) || q.Nodes != len(r.cfg.Peers) || own != "" && q.History != "" && q.History != own {
+		if r.isRival(q) && r.supersedes(q) {
+			return reply{Superseded: true, By: successor{own, r.descendsFrom(q.History)}}, nil
 		}
 		return answer() // it is of another cluster, such as the rehearsal of a restore, and unseats nobody
 	}
+	r.heedMoves(q)
 	r.learnSeats(q.Seats)
 	stale := func() bool { return r.replaced(q.From, q.Seats) || r.checkSeat() != nil }
 	if stale() {

@@ -94,12 +94,38 @@ func TestANodeTakesItsSeatBackFromAStartWhoseClockWasAhead(t *testing.T) {
 	c.expect("k", "after")
 }
 
-func TestARestoreWithoutANodeIsLaterByTheNodesThatBothHistoriesStarted(t *testing.T) {
-	earlier, later := store.Seats{{Start: 1}, {Start: 1}, {}}, store.Seats{{}, {Start: 2}, {Start: 2}}
-	if !startedSince(later, earlier, 1) {
-		t.Error("the old node 1 goes on")
+// Node 2 was moved and moved back, and still has the files from before that. The others have the new ones.
+func TestAMoveThatWasTakenBackUnseatsNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for _, n := range c.nodes[1:] {
+		n.peers[1] = c.nodes[2].peers[1]
 	}
-	if startedSince(earlier, later, 3) {
-		t.Error("the old nodes stop the new node 3")
+	c.start(c.all()...)
+	c.put(2, "k", "before")
+	for _, number := range []int{3, 1} {
+		c.crash(number)
+		if err := c.open(number, func(cfg *Config) { cfg.Moves[1] = 2 }); err != nil {
+			t.Fatal(err)
+		}
+		c.put(2, "k", "after")
+		c.expect("k", "after")
 	}
+	c.crash(3)
+	c.put(2, "k", "without 3")
+	if !c.nodes[2].Outdated() {
+		t.Error("node 2 takes its list for the latest")
+	}
+}
+
+func TestANodeWithTheNewFilesStopsTheOldMachineBeforeTheNewOneStarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.put(1, "k", "before")
+	c.crash(1, 2)
+	c.nodes[1].peers[2] = "127.0.0.1:1"
+	if err := c.open(1, func(cfg *Config) { cfg.Moves[2] = 1 }); err != nil {
+		t.Fatal(err)
+	}
+	c.expectStop(3, "has moved to another address")
 }

@@ -13,8 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
-// The state machine's keys start with a printable byte. Ours sorts before them.
-const appliedKey = "\x01applied"
+// The state machine's keys start with a printable byte. Ours sort before them.
+const (
+	appliedKey    = "\x01applied"
+	restorePrefix = "\x01restore/"
+)
 
 var machineStart, machineEnd = []byte{' '}, []byte{'~' + 1}
 
@@ -133,6 +136,12 @@ func (r *Reader) Get(key []byte) ([]byte, bool) {
 	return value, true
 }
 
+// HasRestore reports whether the state has been through the restore that began a history.
+func (r *Reader) HasRestore(history string) bool {
+	_, found := r.Get([]byte(restorePrefix + history))
+	return found
+}
+
 // Scan yields the keys from from up to but excluding to, in order. An empty to
 // means no limit.
 func (r *Reader) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
@@ -173,6 +182,11 @@ type Writer struct {
 
 // Set gives key a value.
 func (w *Writer) Set(key, value []byte) { w.check(w.batch.Set(machineKey(key), value, nil)) }
+
+// AddRestore records the history that a restore begins. Snapshots and backups hand that on.
+func (w *Writer) AddRestore(history string) {
+	w.check(w.batch.Set([]byte(restorePrefix+history), nil, nil))
+}
 
 // Delete removes key.
 func (w *Writer) Delete(key []byte) { w.check(w.batch.Delete(machineKey(key), nil)) }

@@ -1,0 +1,8 @@
+# Tests that the order of histories by lineage changed
+
+| test | change |
+| --- | --- |
+| `TestARestoreWithoutANodeIsLaterByTheNodesThatBothHistoriesStarted` | It called `startedSince`, which compared claims, and [is gone](../bugs/break-storage7-1-old-majority-under-the-same-names.md). Its two assertions are now made on running nodes, and with claims that favour the wrong side. That the old node 1 stops is in `TestARestoreWithoutANodeStopsTheOldMajority`. That the old nodes do not stop the new one is in `TestARestoreWithoutANodeIsNotStoppedByThatNode`. |
+| `break-storage7-1.sh`, `break-storage7-2.sh`, `break-storage6-4.sh` and `operator3-13.sh` | They have moved to `check/bugs/fixed`, unchanged. |
+
+Nobody else has checked this yet.
