@@ -65,7 +65,8 @@ func (c *Client) Backup(ctx context.Context, path string) (Manifest, error) {
 		return manifest, ownFault(err)
 	})
 	// If nothing was saved, drops go on waiting for a while, so that another backup can still save their outputs.
-	if _, poorer := errors.AsType[*PoorerBackupError](err); err == nil || poorer {
+	// But this program can never save that of an unknown layout, and a script that repeats it would hold up drops for ever.
+	if _, poorer := errors.AsType[*PoorerBackupError](err); err == nil || poorer || errors.Is(err, format.ErrOtherVersion) {
 		_, _ = write(ctx, c, (*node).EndBackup, &pb.EndBackupRequest{Id: request.Id}) // or else they wait for that while
 	}
 	return manifest, err
@@ -146,7 +147,7 @@ func poorerThan(path string, m Manifest, droppedAtStart int) string {
 	}
 	defer file.Close()
 	switch earlier, err := backup.Describe(file); {
-	case errors.Is(err, format.ErrOtherVersion), err == nil && earlier.CA != m.CA:
+	case errors.Is(err, format.ErrOtherVersion), err == nil && (earlier.CA != m.CA || earlier.Format != m.Format):
 		return fmt.Sprintf("the backup holds nothing of %s, which is from another cluster or another version of twinstep", path)
 	case err == nil && earlier.Statements > m.Statements:
 		// A cluster that has lost its disks starts afresh, and its next backup is of nothing.

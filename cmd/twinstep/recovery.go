@@ -15,6 +15,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 )
@@ -42,6 +43,9 @@ FILE must be a regular file, or a link to one.`,
 			return cli.Exit(err, cli.ExitFailed, "Keep the earlier backups: they may hold the only copy of what is missing. See docs/recovery.md.")
 		} else if err == nil {
 			describeBackup(a, "Saved and checked", manifest)
+			if manifest.Format != format.Data.Version {
+				terminal.Note("It has the cluster's data format, %q. Only a twinstep with that format can restore it, and this one has %q.", manifest.Format, format.Data.Version)
+			}
 		}
 		return err
 	})

@@ -1,7 +1,7 @@
 # A blob that root put back from a backup stopped every backup
 
 Ids: operator3-15
-State: fixed in the procedure
+State: fixed
 Found by: an independent tester of the operator's procedures, on 00d50ebd
 
 ## How it showed
@@ -10,20 +10,25 @@ Root followed docs/recovery.md, and the node's own user could not read the file.
 
 ## Cause
 
-The procedure had no `chown`.
+The procedure had no `chown`. And a copy that could not be opened counted as neither there nor missing. No node fetched another, no upload replaced it, and a backup ended at it.
 
 ## Fix
 
-The procedure now has it. The node is unchanged. It does not take a file that it may not open for lost, or one wrong owner of the directory would have every output computed again.
+At first only the procedure was changed. Now the node also replaces such a copy with one from another node or the bucket, when it is read or scrubbed, and with an upload. If there is none, a backup saves the rest as `FILE.incomplete-TIME`, and the node's log names the file.
+
+The copy is never set aside or taken for lost, or one wrong owner of the directory would have every output computed again. Bytes that no node may read cannot be in a backup, so the procedure keeps its `chown`.
 
 ## Test
 
-None in the project, since only a document changed. The tester's script passes when it follows the new procedure.
+`TestACopyThatCannotBeOpenedIsReplaced` and `TestABlobThatCannotBeOpenedDoesNotStopTheBackupOfTheRest` fail without the fix. `TestTheLastCopyIsNotLostBecauseItCannotBeOpened` holds what must stay.
+The tester's script, with no `chown`, now ends with `could not tell: the rest was saved`. A copy of it that goes on from there submits the input again, and the next backup succeeds. Without the fix that copy fails.
 
 ## Cost
 
-None.
+A fetch of a blob that is there opens it, where it only looked for its name. The incomplete backup says that no node has the blob.
 
 ## Attempt to break it
 
 An independent tester reran the mended script on 196fde08, which passes. They tried nothing else.
+
+The second fix: Not yet made.

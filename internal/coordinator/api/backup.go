@@ -16,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/backup"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -55,6 +56,9 @@ func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*
 			// dropped since the backup began, it is not lost, and the caller's next try will not need it.
 			if err := s.backUpBlob(ctx, file, c); errors.Is(err, transfer.ErrMissing) && s.Blobs.Names(content.Digest(c)) {
 				s.Log.Error("no node has a blob that the ledger names", "sha256", fmt.Sprintf("%x", c.Sha256))
+				manifest.LostBlobs++
+			} else if errors.Is(err, blob.ErrUnreadable) {
+				s.Log.Error("the backup lacks a blob", "error", err)
 				manifest.LostBlobs++
 			} else if err != nil {
 				return err

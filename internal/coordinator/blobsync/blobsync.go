@@ -230,7 +230,7 @@ func (d *Syncer) Write(c *pb.Content, data io.Reader) error {
 func (d *Syncer) Spool(ctx context.Context) *spool.Spool {
 	return spool.New(d.store.DraftsDir(), func(c *pb.Content) (*os.File, error) {
 		f, err := d.store.OpenUnchecked(content.Digest(c))
-		if errors.Is(err, transfer.ErrMissing) && d.Names(content.Digest(c)) {
+		if blob.NeedsCopy(err) && d.Names(content.Digest(c)) {
 			return d.OpenBlob(ctx, c)
 		}
 		return f, err

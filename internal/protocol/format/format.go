@@ -8,6 +8,7 @@ package format
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // Raise a number with any change to what it covers. The test of this package notices most such changes.
@@ -32,6 +33,12 @@ var (
 	Receipt    = Format{"receipt", receipt + "." + commitment}
 	Data       = Format{"data", data + "." + receipt + "." + commitment}
 )
+
+// HasDataLayout reports whether a version of [Data] has this program's layout, whatever the formats in it.
+func HasDataLayout(version string) bool {
+	parts := strings.Split(version, ".")
+	return len(parts) == 3 && parts[0] == data
+}
 
 // ErrOtherVersion means that something can be neither believed nor doubted by this program.
 var ErrOtherVersion = errors.New("another version of twinstep")

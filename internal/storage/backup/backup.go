@@ -36,6 +36,8 @@ const (
 
 // A Manifest describes a backup.
 type Manifest struct {
+	// Format is the version of [format.Data] that the backup has. The file says that before the manifest.
+	Format string `json:"-"`
 	// CA is the pin of the cluster's CA.
 	CA string `json:"ca"`
 	// History names the ledger, which a restore gives a new name. Earlier versions left it out.

@@ -17,19 +17,29 @@ import (
 // ErrDamaged means that a file is not a whole and intact backup.
 var ErrDamaged = errors.New("the backup is damaged or cut short")
 
-// Check reads a whole backup, and keeps none of it.
+// Check reads a whole backup, and keeps none of it. It needs to know only the backup's layout, so it also takes one that this version could not restore.
 func Check(r io.Reader) (Manifest, error) {
-	return Read(r, func(io.Reader) error { return nil }, func([sha256.Size]byte, int64, io.Reader) error { return nil })
+	f, err := open(r)
+	if err != nil {
+		return Manifest{}, err
+	}
+	return f.read(func(io.Reader) error { return nil }, func([sha256.Size]byte, int64, io.Reader) error { return nil })
 }
 
 // Read passes a backup's image to ledger, and then each blob to blob. Unless it
 // returns nil, whatever they were given must be thrown away.
 func Read(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Size]byte, size int64, data io.Reader) error) (Manifest, error) {
 	f, err := open(r)
+	if err == nil {
+		err = format.Data.Check("this backup", f.format)
+	}
 	if err != nil {
 		return Manifest{}, err
 	}
+	return f.read(ledger, blob)
+}
 
+func (f *files) read(ledger func(io.Reader) error, blob func([sha256.Size]byte, int64, io.Reader) error) (Manifest, error) {
 	var found Contents
 	sum, size, err := f.pass(parts{f}, ledger)
 	if err != nil {
@@ -57,7 +67,7 @@ func Read(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Si
 	seal := f.small(sealName)
 	f.next()
 	text := f.small(manifestName)
-	var m Manifest
+	m := Manifest{Format: f.format}
 	if !bytes.Equal(seal, sealOf(text)) || json.Unmarshal(text, &m) != nil || m.Contents != found {
 		return Manifest{}, f.explain(fmt.Errorf("%w: it does not end with a manifest of what it holds", ErrDamaged))
 	}
@@ -73,21 +83,21 @@ func Describe(r io.ReadSeeker) (Manifest, error) {
 	for f.err == nil && !f.under(manifestName) {
 		f.next()
 	}
-	var m Manifest
+	m := Manifest{Format: f.format}
 	if json.Unmarshal(f.small(manifestName), &m) != nil {
 		return Manifest{}, f.explain(ErrDamaged)
 	}
 	return m, nil
 }
 
-// open checks a backup's version, and moves on to the file after that.
+// open checks a backup's layout, and moves on to the file after that.
 func open(r io.Reader) (*files, error) {
 	f := &files{archive: tar.NewReader(r)}
 	if f.next(); !f.under(formatName) && !f.under(ledgerPrefix) { // early builds began with the ledger
 		return nil, f.explain(ErrDamaged)
 	}
-	if err := format.Data.Check("this backup", string(f.small(formatName))); err != nil {
-		return nil, f.explain(err)
+	if f.format = string(f.small(formatName)); f.err != nil || !format.HasDataLayout(f.format) {
+		return nil, f.explain(format.Data.Check("this backup", f.format))
 	}
 	f.next()
 	return f, nil
@@ -107,6 +117,7 @@ func (f *files) pass(r io.Reader, use func(io.Reader) error) (digest string, siz
 type files struct {
 	archive   *tar.Reader
 	header    *tar.Header
+	format    string
 	readBytes int64 // of all its files
 	err       error
 }

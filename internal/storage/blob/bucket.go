@@ -149,6 +149,9 @@ func (c *Cluster) putObject(ctx context.Context, d Digest, era Era, size int64, 
 // putCopy stores this node's copy of d in the bucket.
 func (c *Cluster) putCopy(ctx context.Context, d Digest) error {
 	f, err := c.store.Open(d)
+	if errors.Is(err, ErrUnreadable) {
+		f, err = c.Open(ctx, d)
+	}
 	if errors.Is(err, transfer.ErrMissing) {
 		return nil // it was corrupt, and has been set aside
 	} else if err != nil {

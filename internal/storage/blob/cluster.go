@@ -76,7 +76,7 @@ func NewCluster(store *Store, peers []string, client *http.Client, log *slog.Log
 func (c *Cluster) Open(ctx context.Context, d Digest) (*os.File, error) {
 	defer c.store.hold(d)()
 	f, err := c.store.Open(d)
-	if !errors.Is(err, transfer.ErrMissing) {
+	if !NeedsCopy(err) {
 		return f, err
 	}
 	if err := c.Fetch(ctx, d); err != nil {

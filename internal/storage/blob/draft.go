@@ -111,7 +111,7 @@ func (w *draft) commit(d Digest, size int64) error {
 		return fmt.Errorf("%w: want %d bytes with digest %x, got %d with %x", transfer.ErrMismatch, size, d, w.size, got)
 	}
 	s := w.store
-	if err := s.confirmTo(w.from, d, size); !errors.Is(err, transfer.ErrMissing) {
+	if err := s.confirmTo(w.from, d, size); !NeedsCopy(err) {
 		return err
 	}
 	if !w.seal() {

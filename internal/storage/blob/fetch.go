@@ -23,7 +23,7 @@ type flight struct {
 // Fetch makes sure that this node has a copy of d. Concurrent calls share one
 // download. The error matches [transfer.ErrMissing] only if every peer said it has none.
 func (c *Cluster) Fetch(ctx context.Context, d Digest) error {
-	if c.store.Has(d) {
+	if c.store.hasReadable(d) {
 		return nil
 	}
 	c.mu.Lock()
@@ -33,7 +33,11 @@ func (c *Cluster) Fetch(ctx context.Context, d Digest) error {
 		f = &flight{cancel: cancel, done: make(chan struct{})}
 		c.flights[d] = f
 		go func() {
-			f.err = c.download(flying, d)
+			if f.err = c.download(flying, d); f.err != nil {
+				if own := c.store.probe(d); errors.Is(own, ErrUnreadable) { // so it is not lost, whatever the others say
+					f.err = fmt.Errorf("%w, and no other could be fetched: %s", own, f.err.Error())
+				}
+			}
 			c.mu.Lock()
 			c.land(d, f)
 			c.mu.Unlock()
@@ -64,7 +68,7 @@ func (c *Cluster) land(d Digest, f *flight) {
 }
 
 func (c *Cluster) download(ctx context.Context, d Digest) error {
-	if c.store.Has(d) {
+	if c.store.hasReadable(d) {
 		return nil // an earlier flight landed after Fetch looked
 	}
 	commit := func(w *draft) error { return w.commit(d, w.size) }

@@ -26,6 +26,11 @@ func (c *Cluster) scrub(ctx context.Context) {
 	for wait := firstScrub; notify.Sleep(ctx, retry.Jitter(wait)); wait = scrubGap {
 		// It begins anywhere, or a node that is restarted often would never reach its last blobs.
 		for d := range c.store.all(byte(rand.Uint32())) {
+			if errors.Is(c.store.probe(d), ErrUnreadable) {
+				if err := c.Fetch(ctx, d); err != nil && ctx.Err() == nil {
+					c.log.Warn("a blob could not be replaced", "error", err)
+				}
+			}
 			if !notify.Sleep(ctx, c.check(d)) {
 				return
 			}

@@ -102,7 +102,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, d Digest) {
 	f, err := heartbeat(w, r, func() (*os.File, error) {
 		defer s.store.hold(d)()
 		f, err := open(d)
-		if !mayFetch || !errors.Is(err, transfer.ErrMissing) {
+		if !mayFetch || !NeedsCopy(err) {
 			return f, err
 		}
 		if err := s.fetch(r.Context(), d); err != nil {

@@ -42,6 +42,9 @@ var (
 	ErrDisk = errors.New("cannot store a blob")
 	// ErrFull is the [ErrDisk] of a disk with no room; it matches both.
 	ErrFull = fmt.Errorf("%w: the disk is full", ErrDisk)
+	// ErrUnreadable means that a copy is there, but cannot be opened, as if it has the wrong owner. A sound copy replaces it. But it
+	// is never set aside or taken for lost: its bytes may be the last ones, and one wrong chown would lose every blob.
+	ErrUnreadable = errors.New("this node's copy cannot be opened")
 )
 
 const (
@@ -172,8 +175,27 @@ func (s *Store) OpenUnchecked(d Digest) (*os.File, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%x: %w", d, transfer.ErrMissing)
 	}
+	if err != nil && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) && s.Has(d) {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
 	return f, err
 }
+
+// NeedsCopy reports whether another copy would cure a failure to open a blob.
+func NeedsCopy(err error) bool {
+	return errors.Is(err, transfer.ErrMissing) || errors.Is(err, ErrUnreadable)
+}
+
+// probe is the error of opening a copy.
+func (s *Store) probe(d Digest) error {
+	f, err := s.OpenUnchecked(d)
+	if err == nil {
+		f.Close()
+	}
+	return err
+}
+
+func (s *Store) hasReadable(d Digest) bool { return s.Has(d) && !errors.Is(s.probe(d), ErrUnreadable) }
 
 // checkSize compares what somebody says of a blob's size with a copy that has been checked.
 func checkSize(f *os.File, d Digest, size int64) error {

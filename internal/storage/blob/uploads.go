@@ -61,7 +61,7 @@ func (s *Store) resume(ctx context.Context, key uploadKey, mustSend bool) (int64
 			return 0, err
 		}
 		defer release()
-		if err := s.confirmTo(s.OriginOf(key.uploader), key.digest, key.size); !errors.Is(err, transfer.ErrMissing) {
+		if err := s.confirmTo(s.OriginOf(key.uploader), key.digest, key.size); !NeedsCopy(err) {
 			return key.size, err
 		}
 		return have, transfer.ErrIncomplete
