@@ -1,7 +1,7 @@
 # A hostile executable gets honest owners counted as wrong in a pair
 
 Ids: break-last8-1
-State: open
+State: fixed
 Found by: an independent tester of the fix of break-ledger6-1, on 6b6bf19e
 
 ## How it showed
@@ -16,14 +16,32 @@ It showed on real processes in two of four runs of 25 jobs, and in none of four 
 In the job that was read, three owners had one root, and a trusted replay had another. Each dispute was abandoned when the referee's check of the step stopped at `rdrand`, and the job ended unresolved with their root refuted.
 That finding is a failure, and does not mark the job as unsure. Only the check of a section or of a sampled stretch does. A job that has ended with no result calls no witness once a replay has overruled a root. `settleUnended` just refutes that root, so `warnOf` counts the root.
 
+The rule behind it: `refuteOverruled` refutes a root on a replay's word, with no check, and that counted like the referee's own steps. A recall whose replay confirms the accepted root does the same.
+
 ## Fix
 
-None was tried. A lead is to mark the job as unsure when the check of a step stops. Whether an *accepted* root can be refuted in this way, which would suspend its owners, was not settled. It was not seen.
+An attempt now records that only a replay refutes it. Such a root is not counted against its owners unless it also gets a verdict. In an executable it earns no suspicion for a lost root either.
+It is still refuted, and its holders are still exposed, so their results are recalled as before.
+
+**Not built:** to mark the job as unsure when the check of a step stops. An honest worker that cannot repeat its run never reaches that check, as the second test shows. And one liar could then make any job unsure, with a state that only it has.
+
+**An accepted root cannot be refuted in this way**, so no owner could be suspended. By reading, there are four callers of `refute`. A witness's section and a delivery's stretch are checked, and the finding that refutes a root also marks the job as unsure.
+`refuteOverruled` takes only roots that differ from the accepted one, or those of a job that has ended with none. A commitment inherits only an earlier refutation of the same root.
 
 ## Test
 
-`TestKnownBugOwnersWhoseRootIsOverruledAfterAStepsCheckStopsAreTakenForColluders` in `internal/protocol/ledger` is expected to fail. It ends the job by stopping its batch.
+In `internal/protocol/ledger`, `TestOwnersWhoseRootIsOverruledAfterAStepsCheckStopsAreNotTakenForColluders` and `TestOwnersThatCannotRepeatARootWhichAReplayOverrulesInARecallAreNotTakenForColluders` fail without the fix.
+`TestOwnersThatShareARootWhichTheRefereeHasCheckedAreStillCounted` guards the count for colluders who keep silent.
+
+## Cost
+
+Colluders who never answer are not counted if only a replay refutes them: in a recall, where their root could not have been accepted, or in a job that was stopped. Nor does that count put a checker's party in doubt. An attempt has a new field, and `ledger.StateVersion` rose.
 
 ## Also seen once
 
-In one of those runs an honest worker was `limited`, `drift`, and ran none of the 25 jobs. That is the state of one that has failed a program's admission test, probably for the draw. It was not looked into.
+In one of those runs an honest worker was `limited`, `drift`, and ran none of the 25 jobs. By reading, that is no bug. An admission test runs the program's first steps, so a hidden draw among them fails any machine half of the time.
+The worker is then kept from that program alone, until it passes. Nothing but the displayed standing reads that state for other programs, and a failed test of an executable takes no trust away. The runbook now names this cause.
+
+## Attempt to break it
+
+Not yet made.

@@ -139,11 +139,13 @@ func refutable(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 
 // refuteOverruled refutes the roots that differ from a trusted replay's, or from one
 // that is accepted because of such a replay. Their outlines say where they went wrong.
+// Nobody has checked that those steps of an executable have one right result, so that is not held against anybody.
 func (t *tx) refuteOverruled(job *ledgerpb.Job, winner *ledgerpb.Attempt) {
 	for _, a := range job.Attempts {
 		if h := (Held{a, job}); refutable(job, a) && differ(a, winner) && !stands(job, a) {
+			a.OnlyOverruled = true
 			t.refute(h, t.whereWrong(h, Held{winner, job}))
-			if unresponsive(a) && !unsure(job) { // otherwise a dispute will say whether it was drift
+			if unresponsive(a) && !trace.Chunked(job.Spec) { // if it answers, a dispute will say whether it was drift
 				t.suspect(a.Worker, reputation.ForLostRoot)
 			}
 		}

@@ -96,6 +96,7 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 	for _, other := range h.Job.Attempts {
 		// The next check of a root might not look where an earlier one failed.
 		if other.Refuted != nil && !differ(other, h.Attempt) && h.Refuted == nil {
+			h.OnlyOverruled = other.OnlyOverruled
 			t.refute(h, other.Refuted)
 		}
 	}

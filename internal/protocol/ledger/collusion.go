@@ -139,6 +139,7 @@ func (l *Ledger) mayHaveColluded(owner *ledgerpb.Owner) bool {
 
 // sharersOfWrongRoots returns the attempts of a closing job that committed the same wrong root as another owner.
 // Two faulty machines do not get the same wrong root by chance. Two drifting machines can, so drift is left out.
+// So is a root that only a replay speaks against: that may have flipped a bit, or the program may have drawn a hidden one.
 func sharersOfWrongRoots(job *ledgerpb.Job) (sharers []*ledgerpb.Attempt) {
 	if replay := unfinishable(job); replay != nil && replay.Refuted != nil { // the program is to blame
 		return nil
@@ -151,7 +152,7 @@ func sharersOfWrongRoots(job *ledgerpb.Job) (sharers []*ledgerpb.Attempt) {
 		for _, b := range job.Attempts {
 			if committed(b) && !differ(a, b) {
 				shared = shared || b.Owner != a.Owner
-				wrong = wrong || b.Refuted != nil || b.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP
+				wrong = wrong || b.Refuted != nil && !b.OnlyOverruled || b.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP
 				drift = drift || b.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT
 			}
 		}

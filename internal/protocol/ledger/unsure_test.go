@@ -2,12 +2,12 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -120,8 +120,7 @@ func TestAWrongStepInAnAcceptedRootSuspendsOnlyTheOwnerThatWasConvictedForIt(t *
 	}
 }
 
-func TestKnownBugOwnersWhoseRootIsOverruledAfterAStepsCheckStopsAreTakenForColluders(t *testing.T) {
-	known.Failing(t, "break-last8-1")
+func TestOwnersWhoseRootIsOverruledAfterAStepsCheckStopsAreNotTakenForColluders(t *testing.T) {
 	y := newYard(t)
 	a, b, pool := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky), y.join(ledger.Referee, "pool", truthful)
 	y.Program = gambler{}
@@ -130,5 +129,50 @@ func TestKnownBugOwnersWhoseRootIsOverruledAfterAStepsCheckStopsAreTakenForCollu
 	y.do(&ledgerpb.Stop{Batch: job.Batch})
 	if y.finish(job); y.Owner("ada").SharedWrongRoots+y.Owner("bob").SharedWrongRoots > 0 {
 		t.Error("they are counted as wrong in a pair:", Describe(job))
+	}
+	y.wantNothingAgainst(a, b)
+}
+
+// cannotRepeat has a worker say, to each question about a job, that its run now gives other states.
+func (y *yard) cannotRepeat(job *ledgerpb.Job, workers ...*ledger.Worker) {
+	for i := 0; i < len(job.Attempts); i++ {
+		a := job.Attempts[i]
+		if ledger.Awaited(a) && slices.Contains(workers, y.Worker(a.Worker)) {
+			y.do(&ledgerpb.Answered{Attempt: a.Id, Serial: a.Serial, Finding: &pb.Finding{Unavailable: true, Excuse: "it gave other states"}})
+			i = -1
+		}
+	}
+}
+
+// No step is ever checked here, so nothing can mark the job as unsure.
+func TestOwnersThatCannotRepeatARootWhichAReplayOverrulesInARecallAreNotTakenForColluders(t *testing.T) {
+	y := newYard(t)
+	north, south := y.join("north", "n", truthful), y.join("south", "s", truthful)
+	a, b, pool := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky), y.join(ledger.Referee, "pool", truthful)
+	y.gamble(north, south)
+	y.Program = Toy{}
+	y.Cast(y.Horizon(), liar)
+	y.play(Lasting, north, y.join("east", "e", truthful), y.join("west", "w", truthful))
+	y.Program = gambler{}
+	job := y.Job(ledger.JobID{Batch: 1})
+	for _, w := range []*ledger.Worker{a, b} {
+		y.Do(y.Run(y.give(job, w)))
+		y.cannotRepeat(job, w)
+	}
+	if y.finish(job, pool); job.Recall != pb.Recall_RECALL_CONFIRMED || y.Owner("ada").SharedWrongRoots+y.Owner("bob").SharedWrongRoots > 0 {
+		t.Error(y.Owner("ada"), Describe(job))
+	}
+}
+
+func TestOwnersThatShareARootWhichTheRefereeHasCheckedAreStillCounted(t *testing.T) {
+	y := newYard(t)
+	a, b, pool := y.join("bonnie", "b", unlucky), y.join("clyde", "c", unlucky), y.join(ledger.Referee, "pool", truthful)
+	job := y.open(nil, AsExecutable(Spec(Lasting, 1, 70), nearBound, 70))
+	for _, w := range []*ledger.Worker{a, b, pool} {
+		y.give(job, w)
+	}
+	y.cannotRepeat(y.commit(job), a, b)
+	if y.drain(y.join("north", "n", truthful), pool); y.Owner("bonnie").SharedWrongRoots+y.Owner("clyde").SharedWrongRoots != 2 {
+		t.Error(y.Owner("bonnie"), Describe(job))
 	}
 }

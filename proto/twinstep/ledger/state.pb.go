@@ -918,6 +918,8 @@ type Attempt struct {
 	// Steps that the referee computed differently from its trace. That refutes its
 	// root, but is no verdict.
 	Refuted *v1.Steps `protobuf:"bytes,15,opt,name=refuted,proto3" json:"refuted,omitempty"`
+	// Only a trusted replay refutes it. The referee has not checked those steps itself.
+	OnlyOverruled bool `protobuf:"varint,260,opt,name=only_overruled,json=onlyOverruled,proto3" json:"only_overruled,omitempty"`
 	// The verdict on it, if any.
 	Verdict     uint64         `protobuf:"varint,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	VerdictKind v1.VerdictKind `protobuf:"varint,17,opt,name=verdict_kind,json=verdictKind,proto3,enum=twinstep.v1.VerdictKind" json:"verdict_kind,omitempty"`
@@ -1136,6 +1138,13 @@ func (x *Attempt) GetRefuted() *v1.Steps {
 		return x.Refuted
 	}
 	return nil
+}
+
+func (x *Attempt) GetOnlyOverruled() bool {
+	if x != nil {
+		return x.OnlyOverruled
+	}
+	return false
 }
 
 func (x *Attempt) GetVerdict() uint64 {
@@ -2222,7 +2231,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xe0\v\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\x88\f\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2245,7 +2254,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\fstretch_draw\x18\xb7\x01 \x01(\x04H\x00R\vstretchDraw\x88\x01\x01\x12\x16\n" +
 	"\x06silent\x18\x0e \x01(\bR\x06silent\x12#\n" +
 	"\funanswerable\x18\xaa\x01 \x01(\bR\funanswerable\x12,\n" +
-	"\arefuted\x18\x0f \x01(\v2\x12.twinstep.v1.StepsR\arefuted\x12\x18\n" +
+	"\arefuted\x18\x0f \x01(\v2\x12.twinstep.v1.StepsR\arefuted\x12&\n" +
+	"\x0eonly_overruled\x18\x84\x02 \x01(\bR\ronlyOverruled\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
 	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x1a\n" +
