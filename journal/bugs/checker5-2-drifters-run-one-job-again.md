@@ -2,7 +2,7 @@
 
 Ids: checker5-2
 
-State: open
+State: fixed
 
 Found by: the independent check of the promises, on 649606f
 
@@ -13,20 +13,25 @@ After 64 runs and 63 disputes it ended as unresolved. No output was wrong, and n
 
 ## Cause
 
-By reading, a party is kept from a job only while it has a run under way or a root that stands. A drift verdict on that very job does not keep it away.
+A party was kept from a job only while it had a run under way or a root that stood. All 63 runs gave the same refuted root. The trusted replay came after 16 of them, and could not end the job, since a result needs two parties.
 
 ## Fix
 
-None yet. One to try: give no worker a job on which it has a drift verdict, so that the job waits for a sound machine or a trusted replay. Until then, `retry` the job once other owners are online.
+Once four runs of a job have given one refuted root, each party that gave it rests from that job. The rest is a minute, and doubles with each further run, up to 16 minutes. Its weight stays in the draws, as it does when it rests after lapsed ones.
+A machine of another party gets the job at once, and `status` says what the job waits for. Runs of a build that does not decide are left out, so a program whose two builds differ still ends soon, with that reason.
+
+**Not built:** to keep a worker from a job for good after a drift verdict on it. No verdict comes before the 17th run, since all roots are the same until then. And a drift that passes would leave a cluster of two owners with a job that never ends.
+Nor is a job accepted on a trusted replay alone, since every receipt promises two parties.
 
 ## Test
 
-`check/bugs/checker5-2.sh`, which is expected to fail.
+In `internal/protocol/ledger`, `TestAJobOnWhichItsOnlyOwnersDriftWaitsForASoundMachine`, `TestAJobIsGivenToItsDriftersAgainInCaseTheyHaveBeenMended` and `TestAJobOnWhichEverybodyDriftsForGoodStillEnds` fail without the fix.
+`check/bugs/fixed/checker5-2.sh` had 6 runs in 150 s, and the job was still open.
 
 ## Cost
 
-None.
+If no sound machine comes, the job still ends as unresolved after 64 runs. With two owners that now takes about eight hours, where it took seconds. A sound machine of a resting party waits for up to 16 minutes.
 
 ## Attempt to break it
 
-There is no fix to attack.
+Not yet made.

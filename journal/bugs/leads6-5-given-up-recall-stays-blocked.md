@@ -2,7 +2,7 @@
 
 Ids: leads6-5
 
-State: open; it gives no wrong answer, and loses no data
+State: fixed
 
 Found by: an independent tester of the protocol, by [reading](../runs/tester-break-blame.md)
 
@@ -16,16 +16,18 @@ Only a new reason for a recall takes back that it was given up. The ledger does 
 
 ## Fix
 
-None was tried. The batch is not whole meanwhile, so `wait` exits 3. `twinstep audit` opens the recall again, as `TestARecallIsNotConfirmedOverALostRun` shows.
+The index of pending recalls now says which were given up. Once a minute the leader looks at those, and takes up each that a trusted worker who is online could run. `workers trust` takes them all up, since nobody is tested on the program of a blocked recall,
+and so the leader cannot tell what a new machine could run. If no replay can be had after all, the recall is given up again as before.
 
 ## Test
 
-`TestKnownBugARecallThatWasGivenUpOpensWhenAWorkerIsTrusted` in `internal/protocol/ledger` is expected to fail.
+`TestARecallThatWasGivenUpOpensWhenAWorkerIsTrusted` and `TestARecallThatWasGivenUpEndsWhenATrustedWorkerComesBack` in `internal/protocol/ledger` fail without the fix. The test of random entries has the new command.
 
 ## Cost
 
-None.
+After `workers trust` for a machine that cannot run the job either, `wait` waits for another hour or so before it exits 3. The index and the command `GiveUp` each have a new field.
+A worker that was trusted earlier, and has never been tested on the job's program, opens nothing by coming online. The coordinators' own workers need no test, and `twinstep audit` still works.
 
 ## Attempt to break it
 
-There is no fix to attack.
+Not yet made.

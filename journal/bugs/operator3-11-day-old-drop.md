@@ -22,6 +22,8 @@ If every owner that vouched for such a job is suspended for a wrong result, or i
 
 **The second fix** does the same if every machine that vouched is convicted, until one is reinstated.
 
+**The third fix** counts a machine as convicted if it is quarantined because its key was convicted under another name. To reinstate either name ends the hold. `report` now says that only a reinstatement ends such a hold.
+
 ## What is left
 
 The tester's own case, with one convict beside an owner against whom nothing is known. The ledger then holds just what it holds after one flipped bit on an honest machine, and the job cannot be run to tell the two apart.
@@ -30,14 +32,19 @@ So a rule must treat both alike, and there are three choices:
 - Block both. Then the first flipped bit on any machine that took part in a chain stops that chain, though its outputs are right, and nothing but reinstating a bad machine lets it go on. That turns away what works today.
   It was built and run in the ledger's tests. It held the lie, and it held a right night after one flipped bit just the same, so it was undone. The operator could only answer each such hold by reinstating the machine, lie or not.
 - Keep the inputs while anything is built on the batch. In a chain each night's inputs are the last one's outputs, so a drop would free nothing. A lab that wants this has it already, by not dropping.
+  This too has now been built and run in the ledger's tests. The tester's lie got its alarm, and so did the night that was built on it. But of a chain of 30 nights, each dropped after the next, all 30 inputs stayed on the nodes, where 1 stays now.
+  No command could free them, so every chain would in the end fill the disks and stop all submissions. It was undone.
 - Say it in `report`, as now.
 
 The search also meets such a job only through a machine that is convicted, exposed or has held a wrong result, and only if both are suspended or convicted by then.
+
+The holds of two convicts still have no bound but the number of results that those two machines shared. Each is what keeps one job's descendants from passing for good, so a bound would have to let some pass, or keep the older lies from their alarms.
 
 ## Test
 
 `TestWhatWasBuiltOnADroppedResultOfSuspendedOwnersIsHeldUntilOneIsReinstated` fails without the fix. `TestNoOrderOfEntriesStopsANodeThatDropsInputs` plays random entries from that state; 2,000 seeds opened 2,202 such recalls.
 `TestWhatWasBuiltOnADroppedResultOfTwoConvictsIsHeldUntilOneIsReinstated` fails without the second fix, and `TestOneFlippedBitHoldsUpNoChainWhoseOldNightsWereDropped` with the attempt that was undone.
+`TestADroppedLieIsHeldIfAColluderIsConvictedUnderALaterName`, `TestReinstatingEitherNameOfAConvictEndsTheHoldOfADroppedResult` and `TestTheReportSaysWhatEndsTheHoldOfADroppedResult` fail without the third.
 `TestKnownBugWhatWasBuiltOnADroppedLieOfOneConvictIsNotHeld` shows what is left. The tester's script moved the wall clock, so since [operator3-10](operator3-10-clock-leap-and-a-drop.md) it no longer reaches the case.
 
 ## Cost
@@ -56,8 +63,9 @@ The second fix: another independent tester tried it on 649606fe, only in tests o
 In 2,000 runs of random entries, with its own fix in place, no node stopped. 708 such holds were left at their ends, and reinstating every worker and owner ended them all. It found three things:
 
 - One convict beside a suspended owner was not held: [break-ledger6-2](break-ledger6-2-convict-beside-a-suspended-owner.md).
-- A colluder that is convicted under a later name is only quarantined under its earlier one, so that is not held either. It is left, since a new key would hide the link altogether.
+- A colluder that is convicted under a later name is only quarantined under its earlier one, so that is not held either. A new key would hide the link altogether.
 - The holds of two convicts have no bound. With 13,000, a change in the fleet took 79 ms, and the reinstatement 0.7 s. A bound was built and left out, since a backlog that waits raises no alarm for the older lies behind it.
 
-The last two, and the advice of `report`, which names a third party and an audit though neither can end such a hold, are still open. Each has a test in `drop_test.go` that is expected to fail:
-`TestKnownBugADroppedLieIsNotHeldIfAColluderIsConvictedUnderALaterName`, `TestKnownBugTheHoldsOfTwoConvictsHaveNoBound` and `TestKnownBugTheReportAdvisesWhatCannotEndTheHoldOfADroppedResult`.
+The third fix is for the later name, and for the advice of `report`, which named a third party and an audit though neither can end such a hold. `TestKnownBugTheHoldsOfTwoConvictsHaveNoBound` shows what is left of the three.
+
+The third fix: Not yet made.

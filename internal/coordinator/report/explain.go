@@ -85,7 +85,8 @@ func (e explainer) answer() (Answer, string, Line) {
 			Line{Text: "Recalls are further runs of accepted jobs, and checks that outlive a stop. They are explained below.", Command: e.command("wait")}
 	case b.BlockedRecalls > b.LostOutputs:
 		return CheckFirst, fmt.Sprintf("Check %s first.", count(b.BlockedRecalls-b.LostOutputs, "result", "results")), Line{
-			Text:    "Their recall cannot be made at present. It goes on by itself once a third party has a worker. An audit also settles it.",
+			Text: "Their recall cannot be made at present. It goes on by itself once a third party has a worker. An audit also settles it. " +
+				"If a drop has deleted a job's inputs, neither can help: reinstate one of its workers, and its owner if that is suspended, once you believe it.",
 			Command: "twinstep audit " + append(b.RecalledSources, b.Name)[0],
 		}
 	case b.Accepted == 0:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -15,6 +16,8 @@ const (
 	// An examination may take this long, and heldFactor times as long as its worker held the job.
 	leastExaminationTime = time.Minute
 	heldFactor           = 4
+	// The steps of an executable are taken twice, and once more in a checking translation, which can be eight times as slow.
+	heldFactorWithCheck = 16
 
 	// The check of an input is meant to take microseconds. This leaves time to load the program.
 	maxCheckTime = time.Minute
@@ -27,12 +30,15 @@ var errTooLong = errors.New("it took too long")
 // A cheat can make up a state whose every step takes nearly as long as the program's limit allows. But an honest
 // answer costs only steps that its worker has taken too, usually a few in a hundred and each at most four times.
 // The time that the worker held the job comes from the ledger, so a cheat must hold a job for at least a quarter of
-// the time that it makes the referee spend.
+// the time that it makes the referee spend, or a sixteenth in an executable.
 //
 // The finding blames nobody, since the node may just be slow. If every answer about a job is given up, a trusted
 // replay follows, whose time is that of a node.
 func examine(ctx context.Context, examiner referee.Examiner, c referee.Case, held time.Duration) (*pb.Finding, []byte, error) {
 	limit := leastExaminationTime + heldFactor*max(held, 0)
+	if trace.Chunked(c.Job.Task.GetSpec()) {
+		limit = leastExaminationTime + heldFactorWithCheck*max(held, 0)
+	}
 	limited, cancel := whileAwake(ctx, limit)
 	defer cancel()
 	f, output, err := examiner(limited, c)

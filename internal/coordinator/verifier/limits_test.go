@@ -9,7 +9,9 @@ import (
 
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -43,6 +45,20 @@ func TestAnExaminationThatItsCallerEndsFindsNothing(t *testing.T) {
 		defer cancel()
 		if f, _, err := examine(ctx, slow{takes: time.Hour}.Examine, referee.Case{}, 0); err == nil {
 			t.Errorf("the finding is %v", f)
+		}
+	})
+}
+
+// In a run of a few steps, a section is all of it.
+func TestAnExecutablesSectionHasTimeToBeRunTwiceAndChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const run = 15 * time.Minute
+		spec := ledgertest.AsExecutable(ledgertest.Spec(ledgertest.Lasting, 1, 7), 7, 7)
+		c := referee.Case{Job: trace.Job{Task: &pb.Task{Spec: spec}}}
+		for takes, givenUp := range map[time.Duration]bool{(1 + 8 + 1) * run: false, 17 * run: true} {
+			if f, _, err := examine(t.Context(), slow{takes: takes}.Examine, c, run); err != nil || f.Unavailable != givenUp {
+				t.Errorf("if it takes %v, the finding is %v and the error %v", takes, f, err)
+			}
 		}
 	})
 }

@@ -128,7 +128,7 @@ func (l *Ledger) suspendedAsColluder(owner *ledgerpb.Owner, job *ledgerpb.Job) b
 func (l *Ledger) restsOnNobody(job *ledgerpb.Job) bool {
 	believed := func(id uint32) bool {
 		w := l.Worker(id)
-		return w.Hold != pb.Hold_HOLD_CONVICTED && !l.suspendedAsColluder(l.Owner(w.Owner), job)
+		return !w.ConvictedUnderAnyName() && !l.suspendedAsColluder(l.Owner(w.Owner), job)
 	}
 	return l.restsOnSuspended(job) || !slices.ContainsFunc(Vouchers(job), believed)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/draw"
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -158,8 +159,22 @@ func (l *Ledger) leftOut(job *ledgerpb.Job, party string) bool {
 			}
 		}
 	}
-	return l.ClockMs() < restsUntilMs ||
+	return l.ClockMs() < restsUntilMs || l.RestsAfterRepeats(job, party) ||
 		count(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Party == party && fellShort(job, a) }) >= maxFailuresOfOneParty
+}
+
+// RestsAfterRepeats reports whether a party has lately given a root that run after run of a job has given, and that is refuted.
+// A machine that drifts will do so again, and would use up the job's attempts before a sound one came. But it
+// is not kept out for good, since its drift may pass, and it may be the only one to ask. Its weight stays in every draw.
+func (l *Ledger) RestsAfterRepeats(job *ledgerpb.Job, party string) bool {
+	attempts := RecentAttempts(job)
+	return slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool {
+		if a.Party != party || !refuted(a) || !platform.Decides(a.Platform, job.Spec) { // no wait mends a program whose builds differ
+			return false
+		}
+		repeats := count(attempts, func(b *ledgerpb.Attempt) bool { return refuted(b) && !differ(a, b) }) - repeatsBeforeRest
+		return repeats >= 0 && l.ClockMs() < a.SinceMs+firstRestMs<<min(repeats, restDoublings)
+	})
 }
 
 // fellShort reports whether a run was late, lost, refuted or silent. A root that a trusted replay overrules

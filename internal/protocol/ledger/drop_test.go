@@ -305,8 +305,7 @@ func TestKnownBugWhatWasBuiltOnADroppedLieOfOneConvictIsNotHeld(t *testing.T) {
 	}
 }
 
-func TestKnownBugADroppedLieIsNotHeldIfAColluderIsConvictedUnderALaterName(t *testing.T) {
-	known.Failing(t, "operator3-11")
+func TestADroppedLieIsHeldIfAColluderIsConvictedUnderALaterName(t *testing.T) {
 	m, eve, mal, prune := dropALie(t)
 	m.pass(25 * time.Hour)
 	prune()
@@ -317,13 +316,34 @@ func TestKnownBugADroppedLieIsNotHeldIfAColluderIsConvictedUnderALaterName(t *te
 	later := m.enrol("mal", "later", string(mal.Key), token)
 	m.work(later, 1)
 	m.want(eve, "convicted")
-	if m.want(later, "convicted"); m.holds(3, report.Blocked)+m.holds(3, report.Open) == 0 {
+	m.pass(time.Hour)
+	m.leaderRecallsMore() // the results of its earlier name are a backlog
+	if m.want(later, "convicted"); m.holds(3, report.Blocked) != 1 {
 		t.Error("nothing holds the next night")
 	}
 }
 
-func TestKnownBugTheReportAdvisesWhatCannotEndTheHoldOfADroppedResult(t *testing.T) {
-	known.Failing(t, "operator3-11")
+func TestReinstatingEitherNameOfAConvictEndsTheHoldOfADroppedResult(t *testing.T) {
+	for name := range 2 {
+		m, eve, mal, prune := dropALie(t)
+		m.pass(25 * time.Hour)
+		prune()
+		m.do(&ledgerpb.Remove{Workers: []uint32{mal.Id}})
+		token := m.joinToken("mal")
+		m.Seat("mal", "later", colluder)
+		later := m.enrol("mal", "later", string(mal.Key), token)
+		m.work(later, 1)
+		if m.work(eve, 1); m.holds(3, report.Blocked) != 1 {
+			t.Fatal(Describe(m.job(2)))
+		}
+		m.Ledger = ledger.Load(m.Store)
+		if m.measure([]*ledger.Worker{mal, later}[name], pb.Action_ACTION_REINSTATE); m.job(2).Recall != pb.Recall_RECALL_UNSPECIFIED {
+			t.Error(name, Describe(m.job(2)))
+		}
+	}
+}
+
+func TestTheReportSaysWhatEndsTheHoldOfADroppedResult(t *testing.T) {
 	m, eve, mal, prune := dropALie(t)
 	m.pass(25 * time.Hour)
 	prune()

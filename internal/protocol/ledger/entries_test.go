@@ -237,6 +237,7 @@ func playRandomEntries(t *testing.T, seed uint64) {
 				if job := y.Job(ledger.JobID{Batch: batch}); job != nil {
 					do(&ledgerpb.GiveUp{Batch: batch, After: uint32(len(job.Attempts))})
 				}
+				do(&ledgerpb.GiveUp{Batch: w.Id % (batch + 2), TakeBack: true})
 			}
 			continue
 		}

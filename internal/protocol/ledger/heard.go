@@ -158,6 +158,10 @@ func replaying(job *ledgerpb.Job) bool {
 // giveUp ends the wait for a root that is owed, when no trusted worker can run the job. A job with no result
 // ends as unresolved, and a recall is blocked.
 func (t *tx) giveUp(c *ledgerpb.GiveUp) {
+	if c.TakeBack {
+		t.takeUpAgain(JobID{c.Batch, c.Index})
+		return
+	}
 	job := t.jobs[JobID{c.Batch, c.Index}]
 	if job == nil || len(job.Attempts) != int(c.After) {
 		return
@@ -166,5 +170,23 @@ func (t *tx) giveUp(c *ledgerpb.GiveUp) {
 	if t.Needs(job).Hearing || job.Result == nil && t.withDebts(job, Need{}).Hearing {
 		job.GivenUp = true
 		t.reconsider(job)
+	}
+}
+
+// ReadGivenUp returns the recalls whose wait for a trusted worker was given up.
+func ReadGivenUp(r Reader) (ids []JobID) {
+	for id, recall := range ReadPendingRecalls(r, 0) {
+		if recall.GivenUp {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// takeUpAgain has such a recall wait for a replay once more. If none can be had, the leader gives it up again.
+func (t *tx) takeUpAgain(id JobID) {
+	if job := t.findJob(id); job.GetGivenUp() && recallPending(job) {
+		job.GivenUp = false
+		t.openRecall(job)
 	}
 }

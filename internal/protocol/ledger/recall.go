@@ -149,7 +149,7 @@ func (t *tx) setRecall(job *ledgerpb.Job, state pb.Recall) {
 	if k := pendingRecalls.key().job(IDOf(job)); recallPending(job) {
 		put(t.store, k, &ledgerpb.PendingRecall{
 			Blocked: !Recalled(job), Checking: job.Doubted || job.Audited, Replay: t.recallLacks(job).Replay, OnlyAudited: job.Audited && !job.Doubted,
-			InputsGone: job.InputsGone,
+			InputsGone: job.InputsGone, GivenUp: job.GivenUp,
 		})
 	} else {
 		t.store.Delete(k)

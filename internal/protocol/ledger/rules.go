@@ -25,6 +25,10 @@ const (
 	maxDraws = 2 * MaxAttempts
 	// So that one party cannot use those up either, it rests from a job once more than this many have lapsed.
 	lapsesBeforeRest = 4
+	// Once this many runs of a job have given one refuted root, their parties rest from it. The rest doubles with each
+	// further run, up to a limit, so that the job still ends if nobody else comes.
+	repeatsBeforeRest          = 4
+	firstRestMs, restDoublings = 60_000, 4
 )
 
 // settle applies every rule that a job's attempts allow. It looks only at the current state of the job, so the

@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/testbed/known"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -103,8 +105,7 @@ func TestAWorkerWhoseCheckEndedWithALostInputHasItsResultsAudited(t *testing.T) 
 	}
 }
 
-func TestKnownBugARecallThatWasGivenUpOpensWhenAWorkerIsTrusted(t *testing.T) {
-	known.Failing(t, "leads6-5")
+func TestARecallThatWasGivenUpOpensWhenAWorkerIsTrusted(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.catchBonnie()
 	p.Do(p.Grant(monday, p.north.Id))
@@ -112,6 +113,45 @@ func TestKnownBugARecallThatWasGivenUpOpensWhenAWorkerIsTrusted(t *testing.T) {
 	p.again(1, p.join("buck", "third", colluder))
 	p.do(&ledgerpb.GiveUp{Batch: 1, After: uint32(len(p.job(1).Attempts))})
 	if p.measure(p.join("lab", "new", truthful), pb.Action_ACTION_TRUST); !ledger.Recalled(p.job(1)) {
+		t.Error(Describe(p.job(1)))
+	}
+}
+
+// lead has a leader plan for some time, while these workers are online and do all that they are asked.
+func (y *yard) lead(leader *schedule.Scheduler, d time.Duration, online ...*ledger.Worker) {
+	y.Applied = func(_ ledger.Entry, changes ledger.Changes) { leader.Notice(changes) }
+	var heartbeats []*ledgerpb.Heartbeat
+	for _, w := range online {
+		heartbeats = append(heartbeats, &ledgerpb.Heartbeat{Worker: w.Id})
+	}
+	for range d / schedule.MaxTick {
+		leader.Hear(1, heartbeats)
+		if plan := leader.Plan(y.Store, schedule.MaxTick, y.NowMs); len(plan) > 0 {
+			y.Do(plan...)
+		}
+		for _, w := range online {
+			if queue := w.Queue(); len(queue) > 0 {
+				y.Do(y.Run(queue[0]))
+			} else if i := slices.IndexFunc(w.Held, func(h ledger.Held) bool { return ledger.Awaited(h.Attempt) }); i >= 0 {
+				y.Do(y.Answer(w.Held[i]))
+			}
+		}
+	}
+}
+
+func TestARecallThatWasGivenUpEndsWhenATrustedWorkerComesBack(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.catchBonnie()
+	p.Do(p.Grant(monday, p.north.Id))
+	p.do(&ledgerpb.Revoke{Attempt: p.Horizon() - 1})
+	p.again(1, p.join("buck", "third", colluder))
+	p.do(&ledgerpb.GiveUp{Batch: 1, After: uint32(len(p.job(1).Attempts))})
+	p.Ledger = ledger.Load(p.Store)
+	leader := schedule.New(p.Ledger, schedule.DefaultTimeouts, [32]byte{})
+	if p.lead(leader, 2*time.Minute); p.job(1).Recall != pb.Recall_RECALL_BLOCKED {
+		t.Fatal(Describe(p.job(1)))
+	}
+	if p.lead(leader, 2*time.Minute, p.Worker(p.pool.Id)); !p.job(1).Alarm {
 		t.Error(Describe(p.job(1)))
 	}
 }

@@ -61,6 +61,10 @@ func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 	wasQuarantined := w.Hold == pb.Hold_HOLD_QUARANTINED
 	if t.edit.TakeAction(c); w.Trusted && !wasTrusted {
 		t.raise(w, &w.ReplaysFrom, t.Horizon())
+		// The leader cannot tell whether it could run these, since nobody is tested on the program of a blocked recall.
+		for _, id := range ReadGivenUp(t.store) {
+			t.takeUpAgain(id)
+		}
 	}
 	if c.Action == pb.Action_ACTION_REINSTATE && w.Faults == c.Faults {
 		w.ConfirmsFrom = min(w.ConfirmsFrom, t.Horizon())

@@ -80,6 +80,12 @@ func (m *Member) Revoked() bool { return m.roster.TokenRevoked(m.roster.tokens[m
 // Suspect reports whether a worker has earned enough suspicion to get less work.
 func (m *Member) Suspect() bool { return m.SuspicionMilli >= reputation.Suspect }
 
+// ConvictedUnderAnyName reports whether a worker is convicted, or is quarantined as the same machine as one that is.
+func (m *Member) ConvictedUnderAnyName() bool {
+	convicted := func(other *Member) bool { return other.Hold == pb.Hold_HOLD_CONVICTED && m.resembles(other) }
+	return m.Hold == pb.Hold_HOLD_CONVICTED || m.Hold == pb.Hold_HOLD_QUARANTINED && slices.ContainsFunc(m.roster.marked, convicted)
+}
+
 func (m *Member) detained() bool {
 	return m.Hold == pb.Hold_HOLD_CONVICTED || m.Hold == pb.Hold_HOLD_QUARANTINED
 }

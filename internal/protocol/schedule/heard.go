@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -166,6 +167,16 @@ func (s *Scheduler) checkDebts() {
 			s.unheard.entries[i].since = s.now
 			giveUp := &ledgerpb.GiveUp{Batch: e.job.Batch, Index: e.job.Index, After: uint32(len(e.job.Attempts))}
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_GiveUp{GiveUp: giveUp}})
+		}
+	}
+}
+
+// reviewGivenUp takes up each recall that was given up, if a trusted worker that is online could now run it.
+func (s *Scheduler) reviewGivenUp(store ledger.Reader) {
+	for _, id := range ledger.ReadGivenUp(store) {
+		if !s.full() && s.canReplay(cmp.Or(s.ledger.Job(id), ledger.ReadJob(store, id))) {
+			takeBack := &ledgerpb.GiveUp{Batch: id.Batch, Index: id.Index, TakeBack: true}
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_GiveUp{GiveUp: takeBack}})
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Scheduler struct {
 	upsetAt  time.Duration // when a node was last found to have gone
 	// When it last looked for a backlog of recalls.
 	recalledAt time.Duration
+	// And for recalls that were given up.
+	reviewedAt time.Duration
 	// When someone was last found waiting for the log, and the time between commits that they can afford.
 	rushedAt, rushInterval time.Duration
 
@@ -119,6 +121,10 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 		if s.recalledAt = s.now; s.ledger.MayRecallMore(store) {
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_RecallMore{RecallMore: &ledgerpb.RecallMore{}}})
 		}
+	}
+	if s.now-s.reviewedAt >= givenUpInterval && len(s.trusted) > 0 {
+		s.reviewedAt = s.now
+		s.reviewGivenUp(store)
 	}
 	for _, w := range s.staleWorkers {
 		if w.stale {

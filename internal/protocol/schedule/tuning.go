@@ -201,3 +201,6 @@ const (
 
 // backlogInterval is the least time between two parts of a backlog of recalls. Each reads thousands of records on every node.
 const backlogInterval = time.Second
+
+// givenUpInterval is the time between two searches for recalls that were given up. Each reads the index of all pending recalls.
+const givenUpInterval = time.Minute

@@ -194,7 +194,7 @@ func (s *Scheduler) commonObstacle(q *queue, jobs []*ledgerpb.Job) (reason strin
 // ableParties puts the fleet through each test that a grant must pass. If that leaves
 // too few parties for any job, it also names the test.
 func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
-	var working, hasBuild, fitting, admitted bool
+	var working, hasBuild, fitting, admitted, awake bool
 	online, able := map[string]bool{}, map[string]bool{}
 	for _, w := range s.workers {
 		if !w.present || w.Trusted {
@@ -217,6 +217,9 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 			able[w.Party()] = true
 		}
 	}
+	for party := range able {
+		awake = awake || !s.ledger.RestsAfterRepeats(job, party)
+	}
 	switch {
 	case len(online) == 0:
 		return able, "no worker is online"
@@ -232,6 +235,8 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 		return able, "no worker with room for it has passed the admission test for its program"
 	case len(able) == 0:
 		return able, "no worker that may run it has enough of its --time-limit left for one run"
+	case !awake:
+		return able, "the parties that could run it keep giving a result that the referee has refuted, so it waits for other machines, and tries them again now and then"
 	case len(online) == 1 && job.Result == nil:
 		return able, "only one party is online"
 	case len(able) == 1 && job.Result == nil:

@@ -1068,7 +1068,9 @@ type GiveUp struct {
 	Batch uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// How many attempts the job has had.
-	After         uint32 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	After uint32 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// One can now, so a recall that was given up is to go on.
+	TakeBack      bool `protobuf:"varint,4,opt,name=take_back,json=takeBack,proto3" json:"take_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1124,13 @@ func (x *GiveUp) GetAfter() uint32 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *GiveUp) GetTakeBack() bool {
+	if x != nil {
+		return x.TakeBack
+	}
+	return false
 }
 
 // Pause keeps a batch from starting more jobs. With no reason, it resumes the batch.
@@ -3307,11 +3316,12 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\arecalls\x18< \x01(\bR\arecalls\"7\n" +
 	"\tCancelJob\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"J\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"g\n" +
 	"\x06GiveUp\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\rR\x05after\"d\n" +
+	"\x05after\x18\x03 \x01(\rR\x05after\x12\x1b\n" +
+	"\ttake_back\x18\x04 \x01(\bR\btakeBack\"d\n" +
 	"\x05Pause\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12 \n" +

@@ -703,7 +703,9 @@ type PendingRecall struct {
 	// It is audited, and nothing is known against it.
 	OnlyAudited bool `protobuf:"varint,4,opt,name=only_audited,json=onlyAudited,proto3" json:"only_audited,omitempty"`
 	// No run can ever end it.
-	InputsGone    bool `protobuf:"varint,5,opt,name=inputs_gone,json=inputsGone,proto3" json:"inputs_gone,omitempty"`
+	InputsGone bool `protobuf:"varint,5,opt,name=inputs_gone,json=inputsGone,proto3" json:"inputs_gone,omitempty"`
+	// Its wait for a trusted worker was given up.
+	GivenUp       bool `protobuf:"varint,6,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +771,13 @@ func (x *PendingRecall) GetOnlyAudited() bool {
 func (x *PendingRecall) GetInputsGone() bool {
 	if x != nil {
 		return x.InputsGone
+	}
+	return false
+}
+
+func (x *PendingRecall) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
 	}
 	return false
 }
@@ -2214,14 +2223,15 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12'\n" +
 	"\x0fbuilt_on_unread\x18\x8c\x01 \x01(\tR\rbuiltOnUnreadB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
-	"\x10_alarm_statement\"\xa1\x01\n" +
+	"\x10_alarm_statement\"\xbc\x01\n" +
 	"\rPendingRecall\x12\x18\n" +
 	"\ablocked\x18\x01 \x01(\bR\ablocked\x12\x1a\n" +
 	"\bchecking\x18\x02 \x01(\bR\bchecking\x12\x16\n" +
 	"\x06replay\x18\x03 \x01(\bR\x06replay\x12!\n" +
 	"\fonly_audited\x18\x04 \x01(\bR\vonlyAudited\x12\x1f\n" +
 	"\vinputs_gone\x18\x05 \x01(\bR\n" +
-	"inputsGone\"\xd4\x01\n" +
+	"inputsGone\x12\x19\n" +
+	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\"\xd4\x01\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
 	"\x06checks\x18\x02 \x01(\x04R\x06checks\x12\x18\n" +

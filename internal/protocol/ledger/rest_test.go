@@ -1,0 +1,59 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// amongDrifters has one job wait for some minutes, while the only owners online drift alike.
+func amongDrifters(t *testing.T) (y *yard, leader *schedule.Scheduler, online []*ledger.Worker) {
+	y = newYard(t)
+	online = []*ledger.Worker{y.join("ada", "a", earlyDrift(1)), y.join("bob", "b", earlyDrift(1)), y.join(ledger.Referee, "pool", truthful)}
+	y.do(Stage("mon", &pb.BatchOptions{}, Spec(Lasting, 1, 20)))
+	leader = schedule.New(y.Ledger, schedule.DefaultTimeouts, [32]byte{})
+	if y.lead(leader, 3*time.Minute, online...); y.job(1).Result != nil || len(y.job(1).Attempts) > 8 {
+		t.Fatal(Describe(y.job(1)))
+	}
+	return y, leader, online
+}
+
+func TestAJobOnWhichItsOnlyOwnersDriftWaitsForASoundMachine(t *testing.T) {
+	y, leader, online := amongDrifters(t)
+	if reason := leader.Waits(y.Store)["mon"]; !strings.Contains(reason, "refuted") {
+		t.Errorf("the reason is %q", reason)
+	}
+	if y.lead(leader, time.Minute, append(online, y.join("north", "n", truthful))...); !ledger.Agreed(y.job(1)) {
+		t.Error(Describe(y.job(1)))
+	}
+}
+
+func TestAJobIsGivenToItsDriftersAgainInCaseTheyHaveBeenMended(t *testing.T) {
+	y, leader, online := amongDrifters(t)
+	for id := range uint64(ledger.MaxAttempts) {
+		y.Cast(y.Horizon()+id, truthful)
+	}
+	if y.lead(leader, 20*time.Minute, online...); !ledger.Agreed(y.job(1)) {
+		t.Error(Describe(y.job(1)))
+	}
+}
+
+func TestAJobOnWhichEverybodyDriftsForGoodStillEnds(t *testing.T) {
+	t.Parallel()
+	y, leader, online := amongDrifters(t)
+	for range 60 {
+		y.lead(leader, 10*time.Minute, online...)
+		for _, w := range online { // their drift does not show in admission tests
+			y.do(&ledgerpb.Tested{Worker: w.Id, Program: []byte("toy"), Passed: true, AfterMs: w.Admission([]byte("toy")).GetTestedMs()})
+		}
+	}
+	if y.job(1).Result.GetOutcome() != pb.Outcome_OUTCOME_UNRESOLVED {
+		t.Error(Describe(y.job(1)))
+	}
+}
