@@ -30,7 +30,7 @@ func (t *tx) suspendVoucher(h Held) {
 	switch {
 	case unsure(h.Job):
 		owner.SparedAt = t.counters.Statements
-	case owner.Suspended && owner.WrongResults > 1: // its party has been searched, but perhaps not this machine
+	case searchedFor(owner, h.Attempt): // its party has been searched, but perhaps not this machine
 		if w := t.Worker(h.Worker); !proto.Equal(w.Searched, w.Latest) {
 			t.recallOfColluder(w)
 		}
@@ -42,6 +42,9 @@ func (t *tx) suspendVoucher(h Held) {
 		t.suspend(owner, h.Job)
 	}
 	t.recallOfColluder(t.Worker(h.Worker))
+	if owner.Suspended && !searchedFor(owner, h.Attempt) {
+		owner.SearchedForMs = new(h.CommittedAt.GetClockMs())
+	}
 	// Every accepted result has at least one voucher from a party that is not invited. Searching the lists of those
 	// parties finds all the wrong results, so the results of an invited party need no search.
 	if p := t.PartyOf(owner.Name); !p.Invited {
@@ -51,6 +54,13 @@ func (t *tx) suspendVoucher(h Held) {
 	for _, former := range t.formerParties(owner) {
 		t.recallFrom(former.Latest, recalledOfParty, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfParty, anyVoucher)
 	}
+}
+
+// searchedFor reports whether a search of an owner's party for one more wrong root would find little that is new. The owner has
+// been suspended since the last one, and that went back about as far. Without this, each of its many wrong results would begin another.
+func searchedFor(owner *ledgerpb.Owner, a *ledgerpb.Attempt) bool {
+	const aboutMs = recallWithinMs / 24
+	return owner.SearchedForMs != nil && a.CommittedAt.GetClockMs() > *owner.SearchedForMs-aboutMs
 }
 
 // recallOfColluder notes the search, since each of a machine's many wrong results would otherwise begin it again.

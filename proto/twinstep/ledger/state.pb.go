@@ -1625,6 +1625,8 @@ type Owner struct {
 	// It has vouched for a wrong result that may be a drift, and was not suspended. No report believes its word
 	// on the outcomes before this statement, until the operator resumes it.
 	SparedAt int64 `protobuf:"varint,171,opt,name=spared_at,json=sparedAt,proto3" json:"spared_at,omitempty"`
+	// Its party has been searched since it was suspended, for a wrong root that was committed at this time on the cluster's clock.
+	SearchedForMs *int64 `protobuf:"varint,260,opt,name=searched_for_ms,json=searchedForMs,proto3,oneof" json:"searched_for_ms,omitempty"`
 	// Its workers, and the most it may have (zero for the default).
 	Workers    uint32 `protobuf:"varint,3,opt,name=workers,proto3" json:"workers,omitempty"`
 	MaxWorkers uint32 `protobuf:"varint,4,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`
@@ -1713,6 +1715,13 @@ func (x *Owner) GetSuspendedIn() []string {
 func (x *Owner) GetSparedAt() int64 {
 	if x != nil {
 		return x.SparedAt
+	}
+	return 0
+}
+
+func (x *Owner) GetSearchedForMs() int64 {
+	if x != nil && x.SearchedForMs != nil {
+		return *x.SearchedForMs
 	}
 	return 0
 }
@@ -2330,7 +2339,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\tplatforms\x18\x1e \x03(\tR\tplatforms\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
 	"\aremoved\x18) \x01(\bR\aremoved\x120\n" +
-	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xfd\x02\n" +
+	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xbf\x03\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x15\n" +
@@ -2338,13 +2347,15 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\twithdrawn\x18\x83\x01 \x01(\bR\twithdrawn\x12&\n" +
 	"\x0eformer_parties\x18\x96\x01 \x03(\tR\rformerParties\x12\"\n" +
 	"\fsuspended_in\x18\xaa\x01 \x03(\tR\vsuspendedIn\x12\x1c\n" +
-	"\tspared_at\x18\xab\x01 \x01(\x03R\bsparedAt\x12\x18\n" +
+	"\tspared_at\x18\xab\x01 \x01(\x03R\bsparedAt\x12,\n" +
+	"\x0fsearched_for_ms\x18\x84\x02 \x01(\x03H\x00R\rsearchedForMs\x88\x01\x01\x12\x18\n" +
 	"\aworkers\x18\x03 \x01(\rR\aworkers\x12\x1f\n" +
 	"\vmax_workers\x18\x04 \x01(\rR\n" +
 	"maxWorkers\x12\x14\n" +
 	"\x05slots\x18( \x01(\rR\x05slots\x12#\n" +
 	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
-	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\"\xbc\x02\n" +
+	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRootsB\x12\n" +
+	"\x10_searched_for_ms\"\xbc\x02\n" +
 	"\x05Party\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\ainvited\x18\x02 \x01(\bR\ainvited\x12\x14\n" +
@@ -2475,6 +2486,7 @@ func file_twinstep_ledger_state_proto_init() {
 	file_twinstep_ledger_state_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinstep_ledger_state_proto_msgTypes[1].OneofWrappers = []any{}
 	file_twinstep_ledger_state_proto_msgTypes[4].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,50 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// lieOnNewMachines has Bonnie and Clyde get an executable's job wrong on machines of this name, and returns its batch.
+func (y *yard) lieOnNewMachines(name string) uint32 {
+	b, c := y.join("bonnie", "b"+name, colluder), y.join("clyde", "c"+name, colluder)
+	job := y.finish(y.open(nil, AsExecutable(Spec(Lasting, uint16(y.jobs), 400), 400, 400)), b, c)
+	if !ledger.Agreed(job) || ledger.Recalled(job) {
+		y.t.Fatal(Describe(job))
+	}
+	return job.Batch
+}
+
+func TestAnOwnerThatTheOperatorHasSuspendedIsStillSearchedWhenItsResultIsRefuted(t *testing.T) {
+	y := newYard(t)
+	pool := y.join(ledger.Referee, "pool", truthful)
+	suspendBoth := func(suspended bool) {
+		for _, name := range []string{"bonnie", "clyde"} {
+			y.do(&ledgerpb.SetOwner{Name: name, Suspended: &suspended})
+		}
+	}
+	y.again(y.audit(y.lieOnNewMachines("first")), pool)
+	suspendBoth(false)
+	second, third := y.lieOnNewMachines("second"), y.lieOnNewMachines("third")
+	suspendBoth(true)
+	if y.again(y.audit(second), pool); !ledger.Recalled(y.job(third)) || !y.again(third, pool).Alarm {
+		t.Error(Describe(y.job(third)))
+	}
+}
+
+func TestAnOlderWrongResultOfASuspendedOwnerHasItsOwnDaySearched(t *testing.T) {
+	y := newYard(t)
+	pool := y.join(ledger.Referee, "pool", truthful)
+	first, second := y.lieOnNewMachines("first"), y.lieOnNewMachines("second")
+	y.pass(72 * time.Hour)
+	if y.again(y.audit(y.lieOnNewMachines("third")), pool); ledger.Recalled(y.job(second)) {
+		t.Fatal("the first search has reached it")
+	}
+	if y.again(y.audit(first), pool); !ledger.Recalled(y.job(second)) || !y.again(second, pool).Alarm {
+		t.Error(Describe(y.job(second)))
+	}
+}
