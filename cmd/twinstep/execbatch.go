@@ -44,6 +44,9 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 		}
 	}
 	e.memo.Batch, e.announced[name] = name, true
+	tree := e.limits.captured.Home
+	tree.Taken = e.memo.Taken
+	e.memo.Taken = tree.TakenAfter(labs.Seed(name, len(members)-1))
 	if err := e.remember(); err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ These were seen on ace4183 or 66b669e, unless another commit is named, and some 
 - A file that `exec` guesses for a member is a plain file even if the lab's is a link, so its `realpath` is another.
   **Since then:** reproduced, and fixed for a link that leads to a file in the folder: member 9 of that script. One that leads out of it is still a plain file, if the tried member's is.
 - Members of two batches of one `exec`, as after a cure, can begin in the same second, and the warning about equal outputs looks at one batch at a time.
-  **Since then:** not run, and not changed. It is among the known issues too.
+  **Since then:** fixed with [clients3-22](../bugs/clients3-22-large-ensemble-repeats-its-seeds.md).
 - If the job of `mon-retry` gets an alarm, `retry mon` says "Submitted" and exits 0, and runs nothing.
   **Since then:** staged with an unresolved job, and fixed ([leads-3](../bugs/leads-3-retry-of-a-spent-retry.md)).
 - `verify` seems to refuse the right folder of a batch whose jobs have names such as `.5`.

@@ -159,18 +159,11 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 			return nil, refusal
 		}
 		if names[folded] = true; trace.Chunked(spec) {
-			spec.Seed = seedOf(batch, i)
+			spec.Seed = labs.Seed(batch, i)
 		}
 		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec, Copied: job.Copied}
 	}
 	return staged, nil
-}
-
-// seedOf gives each job its own, or else an ensemble that seeds itself would be copies of one member.
-// Every node gives the same, so that another can complete a submission.
-func seedOf(batch string, index int) uint64 {
-	name := sha256.Sum256([]byte(batch))
-	return uint64(binary.BigEndian.Uint32(name[:]))<<32 | uint64(index+1)
 }
 
 // stateSizes are those that programs have given for inputs.

@@ -15,7 +15,7 @@ import (
 const (
 	// All that a worker and a referee must agree on: the states that a program has, in the
 	// jail too, the tree over them, the questions and answers, and what is signed.
-	commitment = "6"
+	commitment = "7"
 	// The layout of an evidence file.
 	evidence = "3"
 	// The layout of a receipt, and the bytes of its statement.

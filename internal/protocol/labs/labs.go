@@ -4,7 +4,11 @@
 // "monday". No plain name has a colon in it.
 package labs
 
-import "strings"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"strings"
+)
 
 const separator = ":"
 
@@ -40,3 +44,10 @@ func (l Lab) FullName(name string) string {
 
 // Reaches reports whether the lab may see and use what has this full name.
 func (l Lab) Reaches(name string) bool { return l == All || Of(name) == l }
+
+// Seed gives each job of a batch its own, or else an ensemble that seeds itself would be copies of one member. Every node gives
+// the same, so that another can complete a submission. It leaves the lab out, so that a client can work it out too.
+func Seed(batch string, index int) uint64 {
+	name := sha256.Sum256([]byte(Short(batch)))
+	return uint64(binary.BigEndian.Uint32(name[:]))<<32 | uint64(index+1)
+}

@@ -97,6 +97,10 @@ type Tree struct {
 	// Began is when the trial did, in nanoseconds since 1970. Every job's clock begins at the next whole
 	// second, so the lab's files have their true ages, and whatever a job writes is newer than they are.
 	Began int64 `json:"began,omitzero"`
+	// Zone is by how many seconds the time zone that the lab has named was then ahead of UTC.
+	Zone int32 `json:"zone,omitzero"`
+	// Taken are the seconds in which the earlier batches of the same exec have their jobs begin. See calendar.go.
+	Taken []Seconds `json:"taken,omitzero"`
 
 	// Entries are by absolute path, with no link before the last element.
 	Entries map[string]*Entry `json:"entries"`
@@ -438,6 +442,8 @@ func (t *Tree) Check() error {
 		return fmt.Errorf("its name and variables must be text of at most %d KiB", maxCommandBytes>>10)
 	case len(t.Withheld) > maxWithheld+1 || slices.ContainsFunc(t.Withheld, func(name string) bool { return !isName(name) }):
 		return errors.New("its list of withheld variables makes no sense")
+	case !t.hasSoundTaken():
+		return errors.New("its list of taken seconds makes no sense")
 	case executable == nil || !executable.Sent || !isPath(t.Folder) || t.Folder == "/" || IsMadeUp(t.Folder):
 		return errors.New("it has no executable, or no folder to run in")
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
 // A model seeds itself from the system's random bytes, its process ID or the clock. All three follow from the job's seed,
@@ -20,16 +22,26 @@ func (k *Kernel) processID() uint32 {
 	return process + uint32((k.Seed>>32+k.Seed)*stride%ids)
 }
 
-// lateness returns how long after the trial the job seems to begin. Jobs begin a second apart, because many a
-// model seeds itself from whole seconds. The date may say which day to forecast, so each hour is filled before the next.
-func (k *Kernel) lateness() uint64 {
-	const seconds, second = 3600, uint64(time.Second)
+// setClocks has the job begin in its own second (see package home), as if its trial had been some seconds later.
+//
+// If that second is before the trial, only the date goes back. The steady clocks are a day ahead of it, since they cannot
+// be negative. What the job writes is still newer than all that it was given.
+func (k *Kernel) setClocks(later int64) {
+	const second = uint64(time.Second)
 	const fractions = second * 9 / 10 // the first readings of the clock must not reach the next job's second
 	if k.Seed == 0 {
-		return 0
+		image.SetShift(k.memory, uint64(later)*second, 0)
+		return
 	}
-	place := uint64(uint32(k.Seed))
-	return (place/seconds*seconds+(k.Seed>>32+place)%seconds)*second + xxh3.HashSeed([]byte("clock"), k.Seed)%fractions
+	now := k.image.Clock.Date(0)/int64(second) + later
+	late := k.Home.FirstSecond(now, k.Seed) - now
+	steady := late
+	if k.FilesEarly = 0; late < 0 {
+		const day = 24 * 60 * 60
+		steady = day + late
+		k.FilesEarly = uint64(steady) * second
+	}
+	image.SetShift(k.memory, uint64(later+steady)*second+xxh3.HashSeed([]byte("clock"), k.Seed)%fractions, uint32(steady-late))
 }
 
 // firstRandomBytes are those that Linux leaves on the stack.

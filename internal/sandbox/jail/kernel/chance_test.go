@@ -3,15 +3,18 @@ package kernel
 import (
 	"testing"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
 func TestEachJobOfALargeBatchBeginsInAnotherSecond(t *testing.T) {
 	const batch, jobs, jobsPerHour = 0x9e37_79b9 << 32, 40_000, 3600
 	const startUp = 100 * time.Millisecond
-	places := map[time.Duration]uint64{}
+	k, places := newKernel(t), map[time.Duration]uint64{}
 	for place := range uint64(jobs) {
-		k := Kernel{Config: Config{Seed: batch + place}}
-		late := (time.Duration(k.lateness()) + startUp).Truncate(time.Second)
+		k.Seed = batch + place
+		k.setClocks(0)
+		late := (time.Duration(image.Shift(k.memory)) + startUp).Truncate(time.Second)
 		if other, isTaken := places[late]; isTaken {
 			t.Fatalf("jobs %d and %d both begin %v after the trial", other, place, late)
 		}

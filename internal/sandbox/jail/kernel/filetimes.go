@@ -19,9 +19,9 @@ import (
 // timeOfChange moves the clock on a little, so that of two changes the second is always the later one.
 func (k *Kernel) timeOfChange() int64 {
 	if !k.HasOutputs { // they are there before the program starts
-		return k.image.Clock.Date(image.Shift(k.memory))
+		return k.image.Clock.Date(image.Shift(k.memory) - k.FilesEarly)
 	}
-	return k.image.Clock.Date(image.PassTime(k.memory, uint64(time.Microsecond)) + image.Shift(k.memory))
+	return k.image.Clock.Date(image.PassTime(k.memory, uint64(time.Microsecond)) + image.Shift(k.memory) - k.FilesEarly)
 }
 
 // beginAfterInputs moves the date on, if the job was given a file that was made after the program's trial.
@@ -31,7 +31,7 @@ func (k *Kernel) beginAfterInputs() error {
 		return err
 	}
 	if ahead := newest - k.image.Clock.Date(0); ahead > 0 {
-		image.AddShift(k.memory, uint64(time.Duration(ahead).Truncate(time.Second)+time.Second))
+		k.setClocks(ahead/int64(time.Second) + 1)
 	}
 	return nil
 }

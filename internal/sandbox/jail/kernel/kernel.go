@@ -93,6 +93,8 @@ type tables struct {
 	// Made counts the files and directories that it has made. FolderTime is when it last changed a name at the top of its folder.
 	Made       uint64 `json:",omitempty"`
 	FolderTime int64  `json:",omitempty"`
+	// FilesEarly is how much of [image.Shift] the times of its files leave out.
+	FilesEarly uint64 `json:",omitempty"`
 	// Looks decide whether the job runs twice. Again is set in the second run.
 	Looks home.Looks `json:",omitempty"`
 	Again *SecondRun `json:",omitempty"`
@@ -202,7 +204,7 @@ func (k *Kernel) Boot(r *jail.Registers) error {
 	if k.Home.Script != "" && len(k.Args) == 0 {
 		return failure(`it has no arguments, but its trial had %.200q among them: a job's "args" replace all of the trial's, so repeat those that it needs`, k.Home.Script)
 	}
-	image.AddShift(k.memory, k.lateness())
+	k.setClocks(0)
 	args, variables := k.command(), Variables(k.Home)
 	text := k.firstRandomBytes() + strings.Join(slices.Concat(args, variables), "\x00") + "\x00"
 	textAddr := k.image.Stack.End() - uint64(len(text))

@@ -71,8 +71,8 @@ func (k *Kernel) readClock(call string, c image.ClockCall, a arguments) (result 
 	}
 	words := make([]uint64, max(c.Bytes/8, 2))
 	now := k.image.Clock.ReadFor(k.memory, c)
-	if words[0], words[1] = k.image.Clock.Answer(c, clock, now+c.Shift(k.memory, clock)-k.waited(of)); c.ReturnsRealTime() {
-		result, _ = k.image.Clock.Answer(c, a[0], now)
+	if words[0], words[1] = k.image.Clock.Answer(k.memory, c, clock, now+c.Shift(k.memory, clock)-k.waited(of)); c.ReturnsRealTime() {
+		result, _ = k.image.Clock.Answer(k.memory, c, a[0], now)
 	} else if c.Fraction == 0 {
 		result = words[0]
 	}
@@ -110,7 +110,7 @@ func (k *Kernel) timeAt(clock, addr uint64) (uint64, error) {
 	const clockGettime = 228
 	end, err := k.nanoseconds(addr, 1)
 	call := image.ClockCalls[clockGettime]
-	if startSeconds, _ := k.image.Clock.Answer(call, clock, 0); end != never {
+	if startSeconds, _ := k.image.Clock.Answer(k.memory, call, clock, 0); end != never {
 		end = uint64(max(int64(end-startSeconds*uint64(time.Second)-call.Shift(k.memory, clock)), 0))
 	}
 	return end, err

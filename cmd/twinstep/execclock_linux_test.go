@@ -1,0 +1,36 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+)
+
+func TestAMemberOfALaterBatchBeginsInNoSecondOfAnEarlierOne(t *testing.T) {
+	d := newDesk(t)
+	const command = "env -u TWINSTEP_TOKEN twinstep exec --jail-only --out runs -- ./now '{1..2}'"
+	d.sh(0, `echo 'int main() { printf("%ld", time(0)); }' | cc -include stdio.h -include time.h -x c -o now - && `+command)
+	isIn := func(taken []home.Seconds, member string) bool {
+		second, err := strconv.ParseInt(d.read("runs/"+member+"/stdout"), 10, 64)
+		d.must(err)
+		return slices.ContainsFunc(taken, func(s home.Seconds) bool { return s.From <= second && second < s.To })
+	}
+	m := readMemo(filepath.Join(d.dir, "runs"))
+	if !isIn(m.Taken, "1") || !isIn(m.Taken, "2") {
+		t.Fatalf("the memo has only %v", m.Taken)
+	}
+	// So it would be after a first batch of 20,000.
+	now := time.Now().Unix()
+	m.Taken = []home.Seconds{{From: now - 10_000, To: now + 10_000}}
+	text, err := json.Marshal(m)
+	d.must(err, os.WriteFile(filepath.Join(d.dir, "runs", memoName), text, 0o666))
+	if d.sh(0, "rm -r runs/2; "+command); isIn(m.Taken, "2") {
+		t.Error("its second was taken")
+	}
+}

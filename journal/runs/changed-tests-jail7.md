@@ -1,0 +1,8 @@
+# Tests that were changed with the last fixes of the jail
+
+| test | change | reason |
+| --- | --- | --- |
+| `TestEachJobOfALargeBatchBeginsInAnotherSecond` | It sets the clocks of a whole kernel, and reads their shift. Its checks are the same. | `lateness` is gone. |
+| `TestClocksAreReadWithoutAStop` | `Answer` is given the process. | It has a new argument. |
+| `statements.jsonl` | The commitment's format is 7. | clients3-22 |
+| `testdata/corpus/roots.txt` | The roots of seven programs that read a clock were recorded again. | The code that reads a clock is one instruction longer. The comparisons with native runs are unchanged, and pass. |
