@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The second member asks whether its home has a directory that only the folder has. CONTROL=1 gives --env HOME.
+# The second member makes a directory in its home that the folder has too, and finds in it what it has written to the folder's. CONTROL=1 gives --env HOME.
 [ -n "${IN_NS:-}" ] || IN_NS=1 exec unshare -n bash "$0"
 ip link set lo up
 unset TWINSTEP_TOKEN
@@ -10,7 +10,10 @@ export HOME=$scratch/home
 cat >model <<'END'
 #!/usr/bin/python3
 import getpass, os, sys
-print(os.path.isdir(os.path.expanduser("~/data")) if sys.argv[1] == "2" else 0)
+if sys.argv[1] == "2":
+    os.makedirs(os.path.expanduser("~/data"), exist_ok=True)
+    open("data/own", "w").close()
+    print(os.path.exists(os.path.expanduser("~/data/own")))
 END
 chmod +x model && ./model 1 >/dev/null || exit 2
 run() { timeout -s KILL 120 twinstep exec ${CONTROL:+--env HOME} --include data --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The second member asks whether its home has a file that it was given in its folder. CONTROL=1 leaves the trigger out.
+# The second member asks whether its home has a file with a dot that it was given in its folder. CONTROL=1 leaves the trigger out.
 [ -n "${IN_NS:-}" ] || IN_NS=1 exec unshare -n bash "$0"
 ip link set lo up
 unset TWINSTEP_TOKEN
@@ -10,11 +10,11 @@ export HOME=$scratch/home
 cat >model <<'END'
 #!/usr/bin/python3
 import os, sys
-print(os.path.exists(os.path.expanduser("~/m.cfg")) if sys.argv[1] == "2" else 0)
+print(os.path.exists(os.path.expanduser("~/.m.cfg")) if sys.argv[1] == "2" else 0)
 END
 chmod +x model
 echo 1 >given
-[ -n "${CONTROL:-}" ] && name=other || name=m.cfg
+[ -n "${CONTROL:-}" ] && name=other || name=.m.cfg
 timeout -s KILL 120 twinstep exec --file "$name=given" --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1 ||
 	{ echo "ok: exec did not succeed"; exit 0; }
 home=$(./model 2) jail=$(cat "$scratch/runs/2/stdout")

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The second member asks a library for the name of its user.
+# Each member asks a library for the name of its user, and only the second prints it.
 [ -n "${IN_NS:-}" ] || IN_NS=1 exec unshare -n bash "$0"
 ip link set lo up
 unset TWINSTEP_TOKEN
@@ -10,7 +10,8 @@ export HOME=$scratch/home
 cat >model <<'END'
 #!/usr/bin/python3
 import getpass, os, sys
-print(getpass.getuser() if sys.argv[1] == "2" else 0)
+user = getpass.getuser()
+print(user if sys.argv[1] == "2" else 0)
 END
 chmod +x model && ./model 1 >/dev/null || exit 2
 run() { timeout -s KILL 120 twinstep exec --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }

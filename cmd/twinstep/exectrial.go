@@ -32,6 +32,7 @@ func (e *execution) prepare(ctx context.Context) error {
 	if err := e.captureMember(ctx, first, e.patience); err != nil {
 		return err
 	}
+	e.recorder.DoubtsUser = e.seen.Exited && e.recorder.Entries[home.UsersFile] == nil
 	if err := e.declare(); err != nil {
 		return err
 	}

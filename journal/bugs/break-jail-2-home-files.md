@@ -1,7 +1,7 @@
 # Files in the lab's home directory were still said to be missing
 
 Ids: break-jail-2
-State: fixed, but for directories
+State: fixed, but for a directory that a job makes in both places
 Found by: an independent tester of the jail
 
 ## How it showed
@@ -34,15 +34,19 @@ That still missed `realpath`, after which the path was the folder's own, byte fo
 
 **The fourth fix** replaces the slash. A job's `HOME` is `/twinstep-home`, which is its folder under a second name, as a bind mount would give it. It is no link, so `realpath` leaves it alone, and what a model writes to `~` is still its output.
 
+That left the folder's directories, which also seemed to be in the home, though their files did not ([clients3-10](clients3-10-home-is-the-folder.md)).
+
+**The fifth fix** hides them, by the rule of [break-jail4-2](break-jail4-2-home-changes-the-folder.md#fix). A model may still make such a directory in `~` for its outputs.
+
 ## What is left
 
-One of the lab's directories in the folder also seems to be in the home, though its files do not ([clients3-10](clients3-10-home-is-the-folder.md)). To hide it would fail a model that makes that directory in `~` for its outputs.
+Once a job has done that, the two are one directory, and what it writes in `./data` is in `~/data` too. The job has one tree of outputs. To fail the `mkdir` instead would turn away a model that writes its results to `~/data`, which runs today.
 A directory with a dot that the trial looks for, such as Python's own packages in `~/.local`, is still said to be missing.
 
 ## Test
 
 The script `home_files`. Without the fix: `got exit status 0, want exit status 3`. A part of `unnamed_settings` is for the second fix, and has the tester's case below.
-Its members 8 to 10 and `.basinrc` are for the third, and it failed at member 8 without that. The script `session` has `realpath`, and the earlier script for that no longer succeeds in `exec`. `check/bugs/break-jail-2.sh` shows what is left, and is expected to fail.
+Its members 8 to 10 and `.basinrc` are for the third, and it failed at member 8 without that. The script `session` has `realpath`, and the earlier script for that no longer succeeds in `exec`. The script `home_apart` is for the fifth, and failed at member 2 without it. So does `check/bugs/fixed/break-jail-2.sh`. `check/bugs/break-jail-2.sh` shows what is left, and is expected to fail.
 
 ## Cost
 
@@ -64,3 +68,5 @@ Another independent tester, on 52313435, ran models in C, Fortran, MPI and Pytho
 The parts about `chdir` and `/etc/passwd` were only read.
 
 The fourth fix: an independent tester, on 707707ae, made, listed, entered and removed directories below the resolved home, with the native answers. A relative path to the home failed: [break-jail4-1](break-jail4-1-relative-path-to-the-home.md).
+
+The fifth fix: Not yet made.

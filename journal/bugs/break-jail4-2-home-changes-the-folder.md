@@ -1,7 +1,7 @@
 # A job removed or overwrote the lab's file in its folder by way of `HOME`
 
 Ids: break-jail4-2
-State: fixed, but for files that the job was given or has made
+State: fixed, but for what the job makes in its home, and given files that may be meant for it
 Found by: an independent tester of the fixes to a job's times, variables and home, on 707707ae
 
 ## How it showed
@@ -16,18 +16,25 @@ A job's home is its folder. The fix of [clients3-10](clients3-10-home-is-the-fol
 
 To remove or rename such a file says that it is missing. To overwrite one that travels fails by name.
 
+**The second fix** covers what the job has made or was given (`kernel/athome.go`). The jail notes the first name of each path that a job makes by way of `HOME`. Below any other first name, a path from `HOME` finds nothing of the folder's.
+To write over the folder's file in that way fails by name. So does looking there for a given file, since the lab may have meant it for the home.
+
 ## What is left
 
-A file that the job was given, or has made in its folder, also seems to be in its home. No fix was built. `--file .modelrc=...` is the only way to give each member its own `~/.modelrc`, and the jail cannot tell which of the two the lab meant.
+- `--file .modelrc=...` is the only way to give each member its own `~/.modelrc`. So a given file is in both places if its name begins with a dot, or if the trial has looked for a given file in its home. The jail cannot tell which of the two the lab meant.
+- What a job makes in its home is in its folder too, since that is how it becomes an output.
+- A job that has gone into its home with `chdir`, or has made over 64 names there, sees all its own files in both places, as before. The jail can then no longer tell where a file was made.
 
 ## Test
 
-The script `other_spellings`. `check/bugs/break-jail4-2.sh` shows what is left, and is expected to fail.
+The script `other_spellings`. The second fix has the script `home_apart`, which failed without it, and `check/bugs/fixed/break-jail4-2.sh`. `check/bugs/break-jail4-2.sh` shows what is left, and is expected to fail.
 
 ## Cost
 
-A model that writes `~/NAME`, while its program has a `./NAME`, needs `--env HOME`.
+A model that writes `~/NAME`, while its program has a `./NAME`, needs `--env HOME`. With the second fix, so does one that has written `./NAME` itself, and a later member that looks in its home for a given file, if the trial did not.
 
 ## Attempt to break it
 
 An independent tester only read the change, and found nothing.
+
+The second fix: Not yet made.

@@ -6,3 +6,4 @@
 | `TestClocksAreReadWithoutAStop` | `Answer` is given the process. | It has a new argument. |
 | `statements.jsonl` | The commitment's format is 7. | clients3-22 |
 | `testdata/corpus/roots.txt` | The roots of seven programs that read a clock were recorded again. | The code that reads a clock is one instruction longer. The comparisons with native runs are unchanged, and pass. |
+| `check/bugs/break-jail-2.sh`, `break-jail4-2.sh`, `clients3-2.sh` | Each moved to `fixed/` unchanged. A script of the same name now shows what is left. | Their cases are fixed. |

@@ -19,6 +19,10 @@ type Away struct {
 	// Tried has, in order, those of the paths that it may use all the same, since the trial did. Each is missing in the lab's home too,
 	// or is one of those that installed software keeps for itself.
 	Tried []uint32 `json:"tried,omitzero"`
+	// Spared has, in order, those of the names that Names leaves out because the trial has written their likes.
+	Spared []uint32 `json:"spared,omitzero"`
+	// HasGiven says that the trial has looked in its home for something that it was given.
+	HasGiven bool `json:"has_given,omitzero"`
 }
 
 // Home returns a job's HOME, unless the lab has named its own.
@@ -41,6 +45,32 @@ func (t *Tree) InFolder(spelled string) string {
 		return t.Folder + "/" + below
 	}
 	return spelled
+}
+
+// FirstAtHome returns the first name of a path that was made from HOME.
+func (t *Tree) FirstAtHome(spelled string) (first string, ok bool) {
+	below, ok := t.cutHome(spelled)
+	first, _, _ = strings.Cut(path.Clean("./"+below), "/")
+	return first, ok
+}
+
+// LabsHomeHas is for such a name.
+func (t *Tree) LabsHomeHas(name string) bool {
+	if r := t.recorder; r != nil {
+		_, err := os.Lstat(path.Join(r.otherHome(), name))
+		return err == nil && !r.Hides(path.Join(r.otherHome(), name))
+	}
+	_, isNamed := slices.BinarySearch(t.Away.Names, checksum(name))
+	_, isSpared := slices.BinarySearch(t.Away.Spared, checksum(name))
+	return isNamed || isSpared
+}
+
+// MayFindGivenAtHome is told that the program looks in its home for something that it was given. It reports whether the trial did so too.
+func (t *Tree) MayFindGivenAtHome() bool {
+	if t.recorder != nil {
+		t.Away.HasGiven = true
+	}
+	return t.Away.HasGiven
 }
 
 // UsePath is told of each path as the program has spelled it, and whether it is being opened.
@@ -85,7 +115,7 @@ func (r *Recorder) noteAway(dir string, isOutput func(name string) bool) {
 	if r.Away == nil {
 		return
 	}
-	r.Away = new(Away)
+	r.Away = &Away{HasGiven: r.Away.HasGiven}
 	asked := map[string]bool{}
 	for below := range r.askedAtHome {
 		first, _, _ := strings.Cut(below, "/")
@@ -93,7 +123,11 @@ func (r *Recorder) noteAway(dir string, isOutput func(name string) bool) {
 	}
 	inside, _ := os.ReadDir(dir)
 	for _, entry := range inside {
-		if name := entry.Name(); !(isOutput(path.Join(r.Folder, name)) && asked[digits.ReplaceAllString(name, "0")]) && !r.Hides(path.Join(dir, name)) {
+		switch name := entry.Name(); {
+		case r.Hides(path.Join(dir, name)):
+		case isOutput(path.Join(r.Folder, name)) && asked[digits.ReplaceAllString(name, "0")]:
+			r.Away.Spared = append(r.Away.Spared, checksum(name))
+		default:
 			r.Away.Names = append(r.Away.Names, checksum(name))
 		}
 	}
@@ -103,6 +137,7 @@ func (r *Recorder) noteAway(dir string, isOutput func(name string) bool) {
 		}
 	}
 	slices.Sort(r.Away.Names)
+	slices.Sort(r.Away.Spared)
 	slices.Sort(r.Away.Tried)
 }
 
@@ -161,4 +196,17 @@ func (t *Tree) usersHome() string {
 		return "/nonexistent"
 	}
 	return dir
+}
+
+// UsersFile gives a job the name MadeUpUser. If the tree has DoubtsUser, a job that has read that runs again as OtherUser, and must give the same outputs.
+const UsersFile, MadeUpUser, OtherUser = "/etc/passwd", "twinstep", "someuser"
+
+// usersName is the lab's own only if it has named that variable.
+func (t *Tree) usersName() string {
+	for _, v := range slices.Backward(t.Variables) {
+		if variable, name, _ := strings.Cut(v, "="); (variable == "USER" || variable == "LOGNAME") && name != "" && !strings.ContainsAny(name, ":\n") {
+			return name
+		}
+	}
+	return MadeUpUser
 }

@@ -137,6 +137,8 @@ type Tree struct {
 	Python bool `json:"python,omitzero"`
 	// PythonReadsAll says that its trial has gone through all of them.
 	PythonReadsAll bool `json:"python_reads_all,omitzero"`
+	// DoubtsUser says that no run which asks for its user's name has been compared with one at home. See [OtherUser].
+	DoubtsUser bool `json:"doubts_user,omitzero"`
 	// UTF8 says that this is the encoding of the lab's locale.
 	UTF8 bool `json:"utf8,omitzero"`
 	// Away is nil unless the lab's home directory is another than a job's. See away.go.

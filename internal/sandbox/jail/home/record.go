@@ -129,7 +129,9 @@ func (r *Recorder) find(name string) (*Entry, error) {
 	}
 	r.Entries[name] = e
 	if text, ok := standIns[name]; ok && e.Kind == File {
-		text = strings.Replace(text, "HOME", r.usersHome(), 1)
+		if text = strings.Replace(text, "HOME", r.usersHome(), 1); name == UsersFile {
+			text = strings.Replace(text, MadeUpUser, r.usersName(), 1)
+		}
 		*e = Entry{Kind: File, Size: uint64(len(text)), Sent: true, Data: []byte(text)}
 	}
 	r.addPythonLines(name, e)

@@ -180,7 +180,8 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 			return 0, err
 		}
 		spelled, _ := k.spelled(workingDirectory, a[0])
-		f.IsHome = k.Home.IsHome(spelled)
+		_, fromHome := k.Home.FirstAtHome(spelled)
+		f.IsHome, k.HomeIsFolder = k.Home.IsHome(spelled), k.HomeIsFolder || fromHome
 		return 0, k.chdir(f)
 	case "getcwd":
 		dir := string(k.Directory)

@@ -402,8 +402,13 @@ func (k *Kernel) readCaptured(name string, to []byte, offset uint64) (uint64, er
 		return uint64(o.Read(to, offset)), nil
 	}
 	data, err := k.Home.Read(name)
-	if name == "/etc/passwd" && err == nil && offset >= uint64(len(data)) { // a search for the jail's one user ends before this
+	if name == home.UsersFile && err == nil && offset >= uint64(len(data)) { // a search for the jail's one user ends before this
 		return 0, failure("it looked up a user of the lab's machine, as for ~NAME, and the jail has none of those: write the path out, or else --hide /etc/passwd")
+	}
+	if rest, isMadeUp := bytes.CutPrefix(data, []byte(home.MadeUpUser+":")); name == home.UsersFile && isMadeUp && k.Home.DoubtsUser {
+		if k.ReadUser = true; k.Again != nil && k.Again.OtherUser {
+			data = append([]byte(home.OtherUser+":"), rest...)
+		}
 	}
 	return uint64(copy(to, data[min(offset, uint64(len(data))):])), err
 }

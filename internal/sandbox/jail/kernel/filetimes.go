@@ -102,12 +102,14 @@ type SecondRun struct {
 	Outputs, Order []byte
 	// Steps is how many it took.
 	Steps uint64
+	// OtherUser says that the first has read its user's name.
+	OtherUser bool `json:",omitempty"`
 }
 
 // Conclude follows an exit with status 0. It returns nil and no error if the job's files are its result.
 func (k *Kernel) Conclude() (*SecondRun, error) {
 	doubt := k.Looks.Doubt(k.Home.Epoch())
-	if doubt == nil && k.Again == nil || k.image.Experiment != "" { // an experiment is only compared with a job that has ended well
+	if doubt == nil && k.Again == nil && !k.ReadUser || k.image.Experiment != "" { // an experiment is only compared with a job that has ended well
 		return nil, nil
 	}
 	outputs, order, err := k.Files.DescribeOutputs()
@@ -115,7 +117,7 @@ func (k *Kernel) Conclude() (*SecondRun, error) {
 	case err != nil:
 		return nil, err
 	case k.Again == nil:
-		return &SecondRun{Doubt: *doubt, Outputs: outputs, Order: order}, nil
+		return &SecondRun{Doubt: *cmp.Or(doubt, new(home.Doubt)), Outputs: outputs, Order: order, OtherUser: k.ReadUser}, nil
 	case doubt != nil || !bytes.Equal(outputs, k.Again.Outputs): // it can be in a new doubt only if it has taken another way
 		return nil, k.HeedsTimes()
 	}
@@ -124,7 +126,15 @@ func (k *Kernel) Conclude() (*SecondRun, error) {
 
 // HeedsTimes is the failure of a job whose second run has not ended as the first did.
 func (k *Kernel) HeedsTimes() error {
-	return failure("%s", k.Home.Explain(&k.Again.Doubt, "and its result depends on that"))
+	const user = "the name of its user, which does not travel: give --env USER"
+	times := k.Home.Explain(&k.Again.Doubt, "and its result depends on that")
+	switch {
+	case !k.Again.OtherUser:
+		return failure("%s", times)
+	case k.Again.Later == 0:
+		return failure("its result depends on %s", user)
+	}
+	return failure("%s; or else it depends on %s", times, user)
 }
 
 // setTime answers utime, utimes and utimensat. Each has a time of access, which no file has here, before that of the change.

@@ -88,6 +88,9 @@ type tables struct {
 	Directory   []byte  // the working directory
 	InHome      bool    `json:",omitempty"` // whether it has gone there by way of HOME
 	HasOutputs  bool    // whether "stdout" and "stderr" have been created
+	// MadeAtHome has the first names of the paths that it has made by way of HOME. HomeIsFolder is set once the jail can no longer tell those.
+	MadeAtHome   []string `json:",omitempty"`
+	HomeIsFolder bool     `json:",omitempty"`
 	// Displaced says, for each of those, that the program has taken the name for a file of its own.
 	Displaced [2]bool `json:",omitzero"`
 	// Made counts the files and directories that it has made. FolderTime is when it last changed a name at the top of its folder.
@@ -98,6 +101,8 @@ type tables struct {
 	// Looks decide whether the job runs twice. Again is set in the second run.
 	Looks home.Looks `json:",omitempty"`
 	Again *SecondRun `json:",omitempty"`
+	// ReadUser makes it run twice too. See [home.OtherUser].
+	ReadUser bool `json:",omitempty"`
 
 	EpollSets uint64 `json:",omitempty"` // how many there have been
 
@@ -286,7 +291,7 @@ func (k *Kernel) Restore(saved []byte) error {
 	// A few bytes of JSON make a much larger record, so those are counted first.
 	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+3*maxForbidden)+2*maxModes+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
 		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image) || !k.soundFiles(&t) || !t.soundPipes() ||
-		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Loaded) > len(k.image.Libraries) || len(t.Limits) > limitKinds || max(len(t.Modes), len(t.ModeTimes)) > maxModes || len(t.Looks) > home.MaxLooks {
+		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Loaded) > len(k.image.Libraries) || len(t.Limits) > limitKinds || max(len(t.Modes), len(t.ModeTimes)) > maxModes || len(t.Looks) > home.MaxLooks || len(t.MadeAtHome) > maxMadeAtHome {
 		return errors.New("the state's tables of memory, files and threads make no sense")
 	}
 	k.tables, k.forbidden = t, nil

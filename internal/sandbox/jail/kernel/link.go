@@ -27,6 +27,9 @@ func (k *Kernel) link(from, addr, toFrom, toAddr uint64) error {
 	} else if err != noSuchFile {
 		return err
 	}
+	if err := k.mayMoveTo(toFrom, toAddr, "", newAbs); err != nil {
+		return err
+	}
 	if err = k.renameFile(abs, newAbs); err == nil {
 		k.OldName = []byte(abs)
 	}

@@ -173,14 +173,9 @@ func (k *Kernel) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 	}
 	f, err := k.find(abs)
 	if spelled, _ := k.spelled(from, addr); k.isOnlyInFolder(f, spelled) {
-		return nil, noSuchFile
+		return nil, k.notAtHome(f)
 	}
 	return f, k.orFree(abs, err)
-}
-
-// isOnlyInFolder reports whether a path that was made from HOME has led to one of the lab's files, which at home it does not.
-func (k *Kernel) isOnlyInFolder(f *openFile, spelled string) bool {
-	return f != nil && f.Kind == library && k.Home.InFolder(spelled) != spelled
 }
 
 func (k *Kernel) endsInLink(from, addr uint64) bool {
@@ -215,9 +210,9 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 	}
 	f, err := k.find(abs)
 	if k.isOnlyInFolder(f, spelled) && flags&create == 0 {
-		return 0, noSuchFile
-	} else if k.isOnlyInFolder(f, spelled) && (flags&truncate == 0 || k.Home.Entries[string(f.Name)].Sent) {
-		return 0, failure("it opened %.100q in its home, which is its folder, where the lab has another file of that name: give --env HOME", path.Base(abs))
+		return 0, k.notAtHome(f)
+	} else if err := k.mayReplace(f, spelled, flags&truncate != 0); err != nil {
+		return 0, err
 	}
 	_, inFolder := k.folderName(abs)
 	// Fortran opens its inputs with O_CREAT too. Only if the file is emptied does it not matter whether the lab has one.
@@ -277,6 +272,7 @@ func (k *Kernel) create(from, addr uint64) (*openFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	k.noteMade(from, addr)
 	k.dropTail(name)
 	_, missing := k.Files.Stat(name)
 	if err = k.Files.Create(name); err == nil && missing != nil {
@@ -358,11 +354,18 @@ func (k *Kernel) mkdir(from, addr, mode uint64) error {
 	if err != nil {
 		return err
 	}
-	if _, err := k.find(abs); k.orFree(abs, err) != noSuchFile {
-		return cmp.Or[error](err, exists)
+	spelled, _ := k.spelled(from, addr)
+	real, _ := k.resolve(from, addr, followLink)
+	if f, _ := k.find(cmp.Or(real, abs)); f != nil && f.Kind == directory && k.isOnlyInFolder(f, spelled) { // the two are one from now on
+		k.noteMade(from, addr)
+		return nil
+	}
+	if f, err := k.find(abs); k.orFree(abs, err) != noSuchFile {
+		return cmp.Or[error](err, k.mayReplace(f, spelled, false), exists)
 	} else if k.isReadOnly(path.Dir(abs)) {
 		return denied
 	}
+	k.noteMade(from, addr)
 	_, name, err := k.changeable(from, addr, keepLink)
 	if err == nil {
 		err = cmp.Or(k.displaceStream(name), k.makeParents(abs))
@@ -425,7 +428,7 @@ func (k *Kernel) mayTakeAway(from, addr uint64, abs string) error {
 	spelled, _ := k.spelled(from, addr)
 	switch f, err := k.find(abs); {
 	case k.isOnlyInFolder(f, spelled):
-		return noSuchFile
+		return k.notAtHome(f)
 	case err == nil && k.isReadOnly(path.Dir(abs)):
 		return denied
 	}
@@ -478,6 +481,11 @@ func (k *Kernel) rename(from, addr, toFrom, toAddr uint64) error {
 	}
 	if err := k.mayTakeAway(from, addr, abs); err != nil {
 		return err
+	}
+	if _, missing := k.find(abs); missing == nil {
+		if err := k.mayMoveTo(toFrom, toAddr, abs, newAbs); err != nil {
+			return err
+		}
 	}
 	newName, _ := k.text(toAddr)
 	switch f, err := k.find(abs); {
