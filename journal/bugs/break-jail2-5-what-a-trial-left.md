@@ -34,21 +34,25 @@ To fail a job that has both mappings of one page was built. It turned away the c
 `getrusage(RUSAGE_THREAD)` and `pthread_getcpuclockid` agree with it. The clock of a thread that is ready does run, as at home when each has a core.
 
 **A private mapping** now gets a shared one's writes whenever those are stored: at `msync`, `munmap`, or a read of that page of the file.
-That caused [break-jail6-1](break-jail6-1-private-page-lost-its-bytes.md), and **was undone for pages that may be written**. It holds for read-only ones.
+That caused [break-jail6-1](break-jail6-1-private-page-lost-its-bytes.md), and **was undone for pages that are or were writable**. It holds for the others.
+
+**A later fix** lets `mprotect` make memory read-only that may be both written and run. That is a stack with gfortran's trampolines, or a segment that was linked so.
 
 ## What is left
 
-- A private page that may be written misses a shared one's writes, which POSIX allows.
+- A private page that is or was writable misses a shared one's writes, which POSIX allows.
 - With no such call between the write and the read, the private mapping still has the old bytes. The refusal above failed. The jail could see the write only by a fault, and would then have to carry on.
-  Processors differ in which address of a wide access they report, so honest workers could differ. That was not built.
-- Memory that may be both written and run is not protected, since the host would have to give back the right to run it too. That is a stack with gfortran's trampolines, or a segment that was linked so.
+  To carry on after a fault [was built and undone](break-jail6-1-private-page-lost-its-bytes.md#what-is-left), since honest workers could then differ.
+- Memory that may be both written and run can still be read and run after `PROT_NONE`. To close it was built and run. A jump to such a page then crashed `at 0x3fffffffe000` in the program's own code, and `at msync+0x27` in a translation,
+  which reads the code first. Honest workers would give different reasons, so it was undone.
 - The two needless refusals are as they were. They give no wrong answer.
 
 ## Test
 
 `TestAStaticVariableCanBeProtected`, `TestAThreadsClockStandsStillWhileItWaits` and `TestAReadOnlyPrivateMappingShowsWhatASharedOneHasStored` (then of a writable mapping) failed without their fixes. What they want is what a native run of `rare.c` gave.
 The script that showed the first says `ok: member 2 has failed`, and the first test takes its place. `TestKnownBugAPrivateMappingMissesAWriteThatIsNotYetStored`,
-`TestKnownBugAWritablePrivateMappingMissesWhatASharedOneHasStored` and `TestKnownBugAStackThatMayHoldCodeCannotBeProtected` are expected to fail.
+`TestKnownBugAWritablePrivateMappingMissesWhatASharedOneHasStored`, `TestKnownBugAPrivatePageThatWasOnceWritableMissesWhatASharedOneHasStored` and `TestKnownBugAStackThatMayHoldCodeCannotBeClosed` are expected to fail.
+The first case of `TestAStackThatMayHoldCodeCanBeMadeReadOnly` was too, until the later fix.
 
 ## Cost
 
@@ -62,3 +66,5 @@ its saved state, in a new process and in the checking translation, and every thi
 
 Through `exec`, these ran as with 00d50ebd: a library that is loaded and unloaded three times, `iconv`, segments aligned to 2 MiB, static and static-PIE C++, Go, Rust, Perl, NumPy with a thread, Fortran with OpenMP and a trampoline, `cdo`, and the start of LAMMPS.
 It found [break-jail6-1](break-jail6-1-private-page-lost-its-bytes.md).
+
+The later fix: Not yet made.

@@ -24,7 +24,12 @@ func (p *Process) protect() error {
 	var calls []call
 	change := func(purpose string, protection uint64, spans, except []image.Span) {
 		for _, s := range difference(spans, except) {
-			calls = append(calls, call{purpose, unix.SYS_MPROTECT, [6]uint64{s.Addr, s.Size, protection}})
+			var execute uint64
+			segments := p.program.image.Writable
+			if i := image.Find(segments, s.Addr); p.slow && protection != unix.PROT_NONE && i >= 0 && segments[i].Executable {
+				execute = unix.PROT_EXEC
+			}
+			calls = append(calls, call{purpose, unix.SYS_MPROTECT, [6]uint64{s.Addr, s.Size, protection | execute}})
 		}
 	}
 	wasReadOnly, isReadOnly := difference(was.ReadOnly, was.Forbidden), difference(is.ReadOnly, is.Forbidden)

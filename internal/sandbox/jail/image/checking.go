@@ -201,6 +201,8 @@ func (img *Image) hazardOf(i instruction) string {
 	switch r := remedyFor(i.decoded, i.code); {
 	case r != nil && r != clockCall && r != yieldCall && r != rdtsc && r != rdtscp:
 		return r.name
+	case op == 0x1f7: // with a mask of zeros, a processor may fault on its address or not
+		return "maskmovq or maskmovdqu"
 	case i.vex:
 	case op == 0x9c, op == 0x9d:
 		return "pushf or popf"

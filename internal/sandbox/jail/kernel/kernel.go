@@ -72,6 +72,8 @@ type tables struct {
 	Break  uint64       // the end of the memory that brk has given
 	Mapped []image.Span // by mmap, in order of address, none touching another
 	Shared []mapping    `json:",omitempty"` // in order of address
+	// WereWritable are the parts of its private mappings that it may have written to, in order of address.
+	WereWritable []image.Span `json:",omitempty"`
 	// FromFiles are the parts of the heap that mmap has filled from any file.
 	FromFiles []image.Span `json:",omitempty"`
 	// Loaded are the addresses of the libraries that the dynamic linker has mapped, and not yet unmapped.
@@ -289,7 +291,7 @@ func (k *Kernel) Save() []byte {
 func (k *Kernel) Restore(saved []byte) error {
 	var t tables
 	// A few bytes of JSON make a much larger record, so those are counted first.
-	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+3*maxForbidden)+2*maxModes+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
+	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+4*maxForbidden)+2*maxModes+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
 		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image) || !k.soundFiles(&t) || !t.soundPipes() ||
 		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Loaded) > len(k.image.Libraries) || len(t.Limits) > limitKinds || max(len(t.Modes), len(t.ModeTimes)) > maxModes || len(t.Looks) > home.MaxLooks || len(t.MadeAtHome) > maxMadeAtHome {
 		return errors.New("the state's tables of memory, files and threads make no sense")

@@ -17,7 +17,8 @@ const maxMapped = 1 << 16
 func (t *tables) soundMemory(img *image.Image) bool {
 	heap := img.Heap
 	if !heap.Holds(t.Break, 0) || len(t.Mapped) > maxMapped || !t.soundMappings(heap) || len(t.FromFiles) > maxDescriptors ||
-		!soundPages(t.Closed, img) || !soundPages(t.ReadOnly, img) || !soundPages(t.Kept, img) {
+		!soundPages(t.Closed, img) || !soundPages(t.ReadOnly, img) || !soundPages(t.Kept, img) || !soundPages(t.WereWritable, img) ||
+		slices.ContainsFunc(t.Closed, func(s image.Span) bool { return mayHoldCode(img, s) }) {
 		return false
 	}
 	free := image.RoundUp(t.Break)

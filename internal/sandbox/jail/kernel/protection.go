@@ -15,11 +15,15 @@ import (
 // The host has a limit on a process's mappings. Spans beyond this many stay open.
 const maxForbidden = 1 << 12
 
-// protectable reports whether a span lies in the heap, or in one other part of the program's own memory that holds no code.
+// protectable reports whether a span lies in the heap, or in one other part of the program's own memory.
 func protectable(img *image.Image, s image.Span) bool {
 	i := image.Find(img.Writable, s.Addr)
-	return img.Heap.Holds(s.Addr, s.Size) ||
-		i >= 0 && img.Writable[i].Holds(s.Addr, s.Size) && !img.Writable[i].Executable && image.ProgramsMemory.Holds(s.Addr, s.Size)
+	return img.Heap.Holds(s.Addr, s.Size) || i >= 0 && img.Writable[i].Holds(s.Addr, s.Size) && image.ProgramsMemory.Holds(s.Addr, s.Size)
+}
+
+// mayHoldCode is for such a span. That can be made read-only, but never closed, since a translation reads the code that the program only runs.
+func mayHoldCode(img *image.Image, s image.Span) bool {
+	return !img.Heap.Holds(s.Addr, s.Size) && img.Writable[image.Find(img.Writable, s.Addr)].Executable
 }
 
 // soundPages requires whole pages that are protectable, in order and apart.
@@ -58,8 +62,14 @@ func (k *Kernel) mprotect(addr, size uint64, protection uint32) error {
 	for _, s := range k.image.Writable {
 		from, to := max(addr, s.Addr), min(addr+image.RoundUp(size), s.End())
 		if span := (image.Span{Addr: from, Size: to - from}); from < to && protectable(k.image, span) {
-			k.Closed = marked(k.Closed, span, protection == 0)
-			k.ReadOnly = marked(k.ReadOnly, span, protection != 0 && protection&mayWritePage == 0)
+			isClosed := protection == 0 && !mayHoldCode(k.image, span)
+			k.Closed = marked(k.Closed, span, isClosed)
+			k.ReadOnly = marked(k.ReadOnly, span, !isClosed && protection&mayWritePage == 0)
+		}
+	}
+	for _, m := range k.Shared {
+		if part := m.part(addr, addr+image.RoundUp(size)); m.Private && part.Size > 0 && protection&mayWritePage != 0 {
+			k.WereWritable = marked(k.WereWritable, part.Span, true)
 		}
 	}
 	k.forbidden = nil

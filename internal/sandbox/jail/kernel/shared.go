@@ -85,11 +85,11 @@ func (k *Kernel) store(mappings ...mapping) error {
 }
 
 // showInPrivate comes before a write to a file. It takes a page for one that the program has not written to if it is still as the file has it.
-// That can be wrong of a page that may be written, so a store leaves those alone, as POSIX allows.
-func (k *Kernel) showInPrivate(name string, data []byte, offset uint64, onlyReadOnly bool) error {
+// That can be wrong of a page that could ever be written, so a store leaves those alone, as POSIX allows.
+func (k *Kernel) showInPrivate(name string, data []byte, offset uint64, isStore bool) error {
 	first := offset &^ (image.PageBytes - 1)
 	for _, m := range k.mappingsOf(name, first, image.RoundUp(offset+uint64(len(data)))-first) {
-		if !m.Private || onlyReadOnly && !overlaps(k.ReadOnly, m.Span) {
+		if !m.Private || isStore && overlaps(k.WereWritable, m.Span) {
 			continue
 		}
 		view, _ := k.memory.Memory(m.Addr, m.Size)
@@ -149,6 +149,7 @@ func (k *Kernel) share(m mapping) error {
 // unshare ends the mappings in some memory.
 func (k *Kernel) unshare(s image.Span) error {
 	var left []mapping
+	k.WereWritable = marked(k.WereWritable, s, false)
 	for _, m := range k.Shared {
 		if err := k.store(m.part(s.Addr, s.End())); err != nil {
 			return err

@@ -26,6 +26,7 @@ func TestACheckedStepStopsAtAllThatMayDifferBetweenMachines(t *testing.T) {
 		"rdrand": "it ran rdrand", "cpuid": "it ran cpuid", "pushf": "pushf", "segment": "segment register", "read": "no part of its state",
 		"flag": "undefined", "far flag": "undefined", "no shift": "undefined", "no string": "undefined", "shr": "undefined",
 		"x87 codes": "undefined", "hidden x87 codes": "undefined", "fxam": "", "exceptions": "",
+		"mask": "maskmov", "vex mask": "maskmov",
 		"overwrite": "code that it can change", "trampoline": "",
 		"long jump": "many prefixes", "iret": "no instruction", "alignment": "not aligned",
 		"": "", "shift": "", "sar": "", "carry": "", "remainder": "",

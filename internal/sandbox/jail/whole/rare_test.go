@@ -38,9 +38,13 @@ func TestTheFirstStackCanBeProtected(t *testing.T) {
 	wantRare(t, map[string]string{"stack": crash})
 }
 
-func TestKnownBugAStackThatMayHoldCodeCannotBeProtected(t *testing.T) {
+func TestAStackThatMayHoldCodeCanBeMadeReadOnly(t *testing.T) {
+	wantRare(t, map[string]string{"stack": crash, "code on the stack": "5 5"}, "-Wl,-z,execstack")
+}
+
+func TestKnownBugAStackThatMayHoldCodeCannotBeClosed(t *testing.T) {
 	known.Failing(t, "break-jail2-5")
-	wantRare(t, map[string]string{"stack": crash}, "-Wl,-z,execstack")
+	wantRare(t, map[string]string{"closed stack": crash}, "-Wl,-z,execstack")
 }
 
 func TestAThreadsClockStandsStillWhileItWaits(t *testing.T) {
@@ -52,6 +56,11 @@ func TestAProgramHasOnlyTheClocksOfLinux(t *testing.T) {
 }
 
 func TestAReadOnlyPrivateMappingShowsWhatASharedOneHasStored(t *testing.T) {
+	wantRare(t, map[string]string{"never writable": "7 0"})
+}
+
+func TestKnownBugAPrivatePageThatWasOnceWritableMissesWhatASharedOneHasStored(t *testing.T) {
+	known.Failing(t, "break-jail2-5")
 	wantRare(t, map[string]string{"synced, read-only": "7 1"})
 }
 
@@ -64,8 +73,7 @@ func TestKnownBugAPrivatePageThatIsStillAsItsFileFollowsAWrite(t *testing.T) {
 	wantRare(t, map[string]string{"cleared, written": "0"})
 }
 
-func TestKnownBugAPrivatePageThatWasMadeReadOnlyFollowsASharedOne(t *testing.T) {
-	known.Failing(t, "break-jail6-1")
+func TestAPrivatePageKeepsWhatWasWrittenToItOnceItIsReadOnly(t *testing.T) {
 	wantRare(t, map[string]string{"cleared, protected": "0"})
 }
 

@@ -31,6 +31,8 @@ int main(int argc, char **argv) {
 	if (!strcmp(deed, "keep")) __asm__ volatile(HIDDEN("0x48, 0x0f, 0xc7, 0xf0") : "=a"(kept) : : "cc");
 	DEED("cpuid", "push %%rbx;" HIDDEN("0x0f, 0xa2") "pop %%rbx");
 	DEED("pushf", "pushf; pop %%rax");
+	DEED("mask", "pxor %%xmm0, %%xmm0; push %%rdi; mov %%rsp, %%rdi; maskmovdqu %%xmm0, %%xmm0; pop %%rdi");
+	DEED("vex mask", "pxor %%xmm0, %%xmm0; push %%rdi; mov %%rsp, %%rdi; vmaskmovdqu %%xmm0, %%xmm0; pop %%rdi");
 	DEED("segment", "mov %%ds, %%eax");
 	DEED("flag", "imul %%eax, %%eax; setz %%al");
 	DEED("far flag", "lea 1f(%%rip), %%rdx; bsf %%eax, %%eax; jmp *%%rdx; 1: sets %%al");

@@ -71,11 +71,31 @@ static void clear_own_page(int mapped, int protected) {
 	printf("%d", own[0]);
 }
 
+/* Only the second page of its private mapping is ever writable. */
+static void map_to_read(void) {
+	int file = open("field", O_RDWR | O_CREAT, 0644);
+	if (ftruncate(file, 2 * PAGE)) return;
+	volatile char *shared = mmap(0, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0), *own = mmap(0, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
+	munmap((void *)own, 2 * PAGE), own = mmap(0, 2 * PAGE, PROT_READ, MAP_PRIVATE, file, 0);
+	mprotect((void *)own + PAGE, PAGE, PROT_READ | PROT_WRITE), own[PAGE] = 0, mprotect((void *)own + PAGE, PAGE, PROT_READ);
+	shared[0] = shared[PAGE] = 7, msync((void *)shared, 2 * PAGE, MS_SYNC);
+	printf("%d %d", own[0], own[PAGE]);
+}
+
 static void write_to_own_stack(void) {
 	_Alignas(PAGE) volatile char page[PAGE];
 	mprotect((void *)page, PAGE, PROT_READ);
 	page[0] = 1;
 	mprotect((void *)page, PAGE, PROT_READ | PROT_WRITE);
+}
+
+static void run_own_stack(int protection) {
+	_Alignas(PAGE) char page[PAGE];
+	int (*volatile code)(void) = (void *)strcpy(page, "\x6a\x05\x58\xc3"); /* push $5; pop %rax; ret */
+	mprotect(page, PAGE, protection);
+	printf("%d ", code());
+	mprotect(page, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC);
+	printf("%d", code());
 }
 
 int main(int argc, char **argv) {
@@ -88,7 +108,10 @@ int main(int argc, char **argv) {
 	if (!strcmp(deed, "synced") || !strcmp(deed, "unsynced") || !strcmp(deed, "synced, read-only")) map_twice(*deed == 's', strchr(deed, ',') != 0);
 	if (!strcmp(deed, "cleared, stored") || !strcmp(deed, "cleared, written")) clear_own_page(strchr(deed, 's') != 0, 0);
 	if (!strcmp(deed, "cleared, protected")) clear_own_page(1, 1);
+	if (!strcmp(deed, "never writable")) map_to_read();
 	if (!strcmp(deed, "stack")) write_to_own_stack();
+	if (!strcmp(deed, "code on the stack")) run_own_stack(PROT_READ | PROT_EXEC);
+	if (!strcmp(deed, "closed stack")) run_own_stack(PROT_NONE);
 	table[PAGE] = table[0];
 	if (!strcmp(deed, "opened")) mprotect((void *)table, PAGE, PROT_READ | PROT_WRITE);
 	if (strcmp(deed, "closed")) table[0] = 1;
