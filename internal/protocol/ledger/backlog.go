@@ -22,7 +22,19 @@ const (
 )
 
 // recallOfFaulty follows the proof that a worker was wrong where a delivery need not look. It may have won a gamble at any time.
-func (t *tx) recallOfFaulty(w *Worker) { t.recallAll(&ledgerpb.Backlog{Worker: w.Id, Next: w.Latest}) }
+func (t *tx) recallOfFaulty(w *Worker) {
+	t.recallOtherNames(w)
+	t.recallAll(&ledgerpb.Backlog{Worker: w.Id, Next: w.Latest})
+}
+
+// recallOtherNames does the same for what a machine has run under other names. A default name changes with its host's.
+func (t *tx) recallOtherNames(w *Worker) {
+	for _, m := range w.OtherNames() {
+		other := t.Worker(m.Id)
+		t.raise(other, &other.ConfirmsFrom, t.Horizon())
+		t.recallLater(other)
+	}
+}
 
 // recallLater is recallOfFaulty for a lie that could not have been accepted. On bad hardware each wave of recalls
 // would start the next. So this one lets other work go first, which also gives the operator time to reinstate the worker.

@@ -45,6 +45,7 @@ func (t *tx) expose(h Held) {
 	h.Exposed = true
 	w := t.Worker(h.Worker)
 	t.raise(w, &w.ConfirmsFrom, t.Horizon())
+	t.recallOtherNames(w)
 	rest := t.recallFrom(w.Latest, recalledOfWorker, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
 	if trace.Chunked(h.Job.Spec) { // an executable cannot drift, so this needs no verdict
 		t.recallOfFaulty(w)
@@ -64,13 +65,11 @@ func (t *tx) expose(h Held) {
 // spend one worker after another on such lies, to keep a batch from ending. So after the second it ranks last for recalls.
 func (t *tx) recallOfConvict(h Held) {
 	w := t.Worker(h.Worker)
-	for _, other := range w.OtherNames() {
-		t.recallLater(t.Worker(other.Id))
-	}
 	if h.Exposed {
 		t.recallOfFaulty(w)
 		return
 	}
+	t.recallOtherNames(w)
 	t.recallLater(w)
 	if p := t.PartyOf(w.Owner); p != nil {
 		p.SpoiltRecalls = min(p.SpoiltRecalls, resultsPerGamble) + resultsPerGamble

@@ -156,7 +156,7 @@ func replaying(job *ledgerpb.Job) bool {
 }
 
 // giveUp ends the wait for a root that is owed, when no trusted worker can run the job. A job with no result
-// ends as unresolved, and a recall is blocked.
+// ends as unresolved, and a recall is blocked. It also ends the wait for a liar's opponent.
 func (t *tx) giveUp(c *ledgerpb.GiveUp) {
 	if c.TakeBack {
 		t.takeUpAgain(JobID{c.Batch, c.Index})
@@ -164,6 +164,11 @@ func (t *tx) giveUp(c *ledgerpb.GiveUp) {
 	}
 	job := t.jobs[JobID{c.Batch, c.Index}]
 	if job == nil || len(job.Attempts) != int(c.After) {
+		return
+	}
+	if SeeksOpponent(job) {
+		job.Audited, job.AuditUnasked = false, false
+		t.reconsider(job)
 		return
 	}
 	// A job that has been tried so often that it wants a replay anyway is held up by its debts all the same.

@@ -59,7 +59,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 	}
 	if Undecided(job) {
 		t.judgeInAbsence(job)
-	} else if !t.hearLateRoots(job) && idle(job) && len(t.stillChecked(job)) == 0 {
+	} else if !t.hearLateRoots(job) && idle(job) && len(t.stillChecked(job)) == 0 && !t.seekOpponent(job) {
 		if !Agreed(job) && len(Debts(job)) > 0 { // an input is lost, so the report must ask for an audit in place of the check
 			job.GivenUp = true
 		}

@@ -48,3 +48,35 @@ func TestAnOlderWrongResultOfASuspendedOwnerHasItsOwnDaySearched(t *testing.T) {
 		t.Error(Describe(y.job(second)))
 	}
 }
+
+func TestASilentLiarsResultsUnderAnEarlierNameAreRecalled(t *testing.T) {
+	m := newMill(t, 3)
+	mal := m.join("mal", "m", colluder)
+	won := ledger.IDOf(m.finish(m.begin(mal), m.join("eve", "e", colluder)))
+	m.Seat("mal", "later", colluder)
+	later := m.enrol("mal", "later", string(mal.Key), mal.Token)
+	lost := m.begin(later)
+	m.Do(m.Run(m.give(lost, m.north)))
+	m.do(&ledgerpb.Silence{Attempt: lost.Attempts[0].Id, Serial: lost.Attempts[0].Serial})
+	if m.finish(lost); lost.Attempts[0].Refuted == nil || later.Faults > 0 || m.allClear() {
+		t.Fatal(Describe(lost))
+	}
+	m.pass(time.Hour)
+	if m.leaderRecallsMore(); !ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+		t.Error(Describe(ledger.ReadJob(m.Store, won)))
+	}
+}
+
+func TestAColludersResultsUnderAnEarlierNameAreRecalled(t *testing.T) {
+	y := newYard(t)
+	first := y.lieOnNewMachines("first")
+	y.pass(72 * time.Hour) // so that the search of its party does not reach it
+	was := y.WorkerNamed("bonnie", "bfirst")
+	y.Seat("bonnie", "later", colluder)
+	job := y.open(nil, AsExecutable(Spec(Lasting, 9, 400), 400, 400))
+	y.finish(job, y.enrol("bonnie", "later", string(was.Key), was.Token), y.join("clyde", "other", colluder))
+	y.again(y.audit(job.Batch), y.join(ledger.Referee, "pool", truthful))
+	if y.do(&ledgerpb.RecallMore{}); !ledger.Recalled(y.job(first)) {
+		t.Error(Describe(y.job(first)))
+	}
+}

@@ -171,6 +171,16 @@ func (s *Scheduler) checkDebts() {
 	}
 }
 
+// checkAccused gives up the audits that are only for a liar's sake, if no trusted worker has taken them in time.
+func (s *Scheduler) checkAccused() {
+	for _, e := range s.accused.entries {
+		if s.now-e.since > timeToReturn && s.audits.has(e.job) && !s.full() {
+			giveUp := &ledgerpb.GiveUp{Batch: e.job.Batch, Index: e.job.Index, After: uint32(len(e.job.Attempts))}
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_GiveUp{GiveUp: giveUp}})
+		}
+	}
+}
+
 // reviewGivenUp takes up each recall that was given up, if a trusted worker that is online could now run it.
 func (s *Scheduler) reviewGivenUp(store ledger.Reader) {
 	for _, id := range ledger.ReadGivenUp(store) {

@@ -135,6 +135,7 @@ func (s *Scheduler) file(job *ledgerpb.Job) {
 	s.fileDebts(job, open && !ledger.Exhausted(job))
 	s.replays.set(job, need.Replay && !need.Background && (!need.Hearing || s.outOfPatience(job)), s.now)
 	s.audits.set(job, need.Background, s.now)
+	s.accused.set(job, open && ledger.SeeksOpponent(job), s.now)
 	q := s.queues[job.Batch]
 	if q == nil {
 		return

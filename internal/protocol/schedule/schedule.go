@@ -66,6 +66,7 @@ type Scheduler struct {
 	queues  map[uint32]*queue // by batch
 	replays pool              // jobs that wait for a trusted worker
 	audits  pool              // those that wait for one with nothing else to do
+	accused pool              // those that are audited only so that a liar can be named
 	unheard pool              // those that are owed a root which is late or lost
 	virtual time.Duration     // the clock of fair queueing
 	young   bool              // a young batch has runs to give, in this plan
@@ -185,6 +186,7 @@ func (s *Scheduler) sweep(queues []*queue) {
 	s.setBudgets(elapsed)
 	s.timeRuns(queues)
 	s.checkDebts()
+	s.checkAccused()
 	for _, w := range s.active {
 		s.checkRuns(w, elapsed)
 		s.hasten(w)

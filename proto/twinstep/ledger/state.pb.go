@@ -429,6 +429,8 @@ type Job struct {
 	DrawsBeforeRecall    uint32 `protobuf:"varint,161,opt,name=draws_before_recall,json=drawsBeforeRecall,proto3" json:"draws_before_recall,omitempty"`
 	// Its audit is the leader's own, and ends by itself if no replay can be finished.
 	AuditUnasked bool `protobuf:"varint,162,opt,name=audit_unasked,json=auditUnasked,proto3" json:"audit_unasked,omitempty"`
+	// It has had such an audit so that a liar had a side to dispute with. Only a replay from this attempt on ends an audit.
+	OpponentFrom uint64 `protobuf:"varint,260,opt,name=opponent_from,json=opponentFrom,proto3" json:"opponent_from,omitempty"`
 	// Its accepted output has been shown to be wrong.
 	Alarm bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// When the accepted run itself was shown to be wrong.
@@ -592,6 +594,13 @@ func (x *Job) GetAuditUnasked() bool {
 		return x.AuditUnasked
 	}
 	return false
+}
+
+func (x *Job) GetOpponentFrom() uint64 {
+	if x != nil {
+		return x.OpponentFrom
+	}
+	return 0
 }
 
 func (x *Job) GetAlarm() bool {
@@ -2197,7 +2206,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\xc8\b\n" +
+	"\x14_unstarted_statement\"\xee\b\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2213,7 +2222,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aaudited\x18o \x01(\bR\aaudited\x125\n" +
 	"\x16attempts_before_recall\x18\xa0\x01 \x01(\rR\x14attemptsBeforeRecall\x12/\n" +
 	"\x13draws_before_recall\x18\xa1\x01 \x01(\rR\x11drawsBeforeRecall\x12$\n" +
-	"\raudit_unasked\x18\xa2\x01 \x01(\bR\fauditUnasked\x12\x14\n" +
+	"\raudit_unasked\x18\xa2\x01 \x01(\bR\fauditUnasked\x12$\n" +
+	"\ropponent_from\x18\x84\x02 \x01(\x04R\fopponentFrom\x12\x14\n" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\x12#\n" +
 	"\roverturned_ms\x18F \x01(\x03R\foverturnedMs\x120\n" +
 	"\x11outcome_statement\x18P \x01(\x03H\x00R\x10outcomeStatement\x88\x01\x01\x12,\n" +
