@@ -62,6 +62,10 @@ own token then only says which cluster to show, so a reader's will do.`,
 		if err != nil {
 			return err
 		}
+		dashboard.InsistOn(func(ctx context.Context, viewer *client.Client) error {
+			_, err := cli.CheckHistory(ctx, viewer)
+			return err
+		})
 		ctx, stop := cli.Interruptible(ctx)
 		defer stop()
 		fmt.Println(dashboard.Link())

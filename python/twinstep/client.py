@@ -403,9 +403,9 @@ class Client:
         self._history.check(lambda request: self._call("GetCheckpoint", request))
 
     def _vouched(self, batch):
-        """Calls no batch whole on a history that the user has not accepted."""
+        """Calls no batch whole on a history that the user has not accepted, and remembers each alarm that it shows."""
         try:
-            if batch.whole:
+            if batch.whole or batch.alarms:
                 self._check_history()
         except Rewritten as error:
             warnings.warn(str(error), stacklevel=3)

@@ -26,18 +26,45 @@ const callTimeout = 4 * time.Second
 // changes anything, whatever the token behind it could do.
 type api struct {
 	cluster *client.Client
+	history History
 	fleet   census
 	reports reports
 }
 
 type object = map[string]any
 
+// A History fails if a cluster's history does not extend the one that it remembers. Otherwise it remembers the new one.
+type History func(context.Context, *client.Client) error
+
+func (a *api) checkHistory(ctx context.Context) error {
+	if a.history == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return a.history(ctx, a.cluster)
+}
+
+type query = func(context.Context, url.Values) (any, error)
+
+// vouched is for an answer that shows results or alarms. The check comes after it, so that what is remembered covers it.
+func (a *api) vouched(ask query) query {
+	return func(ctx context.Context, q url.Values) (any, error) {
+		reply, err := ask(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		return reply, a.checkHistory(context.WithoutCancel(ctx)) // a report may have used up its time
+	}
+}
+
 func (a *api) handler() http.Handler {
 	mux := http.NewServeMux()
-	for name, call := range map[string]func(context.Context, url.Values) (any, error){
-		"batches": a.batches, "waits": a.waits, "jobs": a.jobs, "job": a.job, "log": a.log, "verdicts": a.verdicts,
-		"parties": a.parties, "owners": a.owners, "workers": a.workers,
-		"nodes": a.nodes, "alarms": a.alarms, "program": a.program, "report": a.report,
+	for name, call := range map[string]query{
+		"batches": a.vouched(a.batches), "jobs": a.vouched(a.jobs), "job": a.vouched(a.job), "log": a.vouched(a.log),
+		"alarms": a.vouched(a.alarms), "report": a.vouched(a.report),
+		"waits": a.waits, "verdicts": a.verdicts, "parties": a.parties, "owners": a.owners, "workers": a.workers,
+		"nodes": a.nodes, "program": a.program,
 	} {
 		mux.HandleFunc("/api/"+name, func(w http.ResponseWriter, r *http.Request) {
 			ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
@@ -64,6 +91,9 @@ func refuse(w http.ResponseWriter, err error) {
 		status = http.StatusNotFound
 	case errors.Is(err, client.ErrDenied):
 		status = http.StatusForbidden
+	case errors.As(err, new(*client.RewrittenError)):
+		text += ". If a backup was restored, run `twinstep checkpoint --accept` as the user who runs this dashboard, and audit again whatever had an alarm"
+		status = http.StatusConflict
 	case errors.Is(err, context.DeadlineExceeded):
 		text = "no coordinator is answering"
 	}
@@ -164,11 +194,17 @@ func (a *api) evidence(ctx context.Context, w io.Writer, q url.Values) error {
 }
 
 func (a *api) output(ctx context.Context, w io.Writer, q url.Values) error {
+	if err := a.checkHistory(ctx); err != nil {
+		return err
+	}
 	return a.cluster.WriteOutput(ctx, w, q.Get("batch"), q.Get("job"))
 }
 
 func (a *api) receipt(ctx context.Context, w io.Writer, q url.Values) error {
 	r, err := a.cluster.Receipt(ctx, q.Get("batch"), q.Get("job"))
+	if err == nil {
+		err = a.checkHistory(ctx)
+	}
 	if err == nil {
 		_, err = w.Write(r.Text)
 	}

@@ -53,6 +53,15 @@ func Listen(c *client.Client, port uint16) (*Dashboard, error) {
 	return &Dashboard{listener: listener, api: &api{cluster: c}, key: rand.Text()}, nil
 }
 
+// InsistOn makes the dashboard show no result and hand over no output while a check of history fails. Call it before Serve.
+func (d *Dashboard) InsistOn(history History) {
+	if d.team != nil {
+		d.team.history = history
+	} else {
+		d.api.history = history
+	}
+}
+
 // Link returns the address that opens the dashboard.
 func (d *Dashboard) Link() string {
 	if d.team != nil {

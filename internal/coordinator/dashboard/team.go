@@ -31,6 +31,7 @@ const (
 type team struct {
 	address string
 	cluster *client.Client // only for its addresses and its CA
+	history History
 	logins  chan struct{}
 
 	mu       sync.Mutex
@@ -104,7 +105,7 @@ func (t *team) logIn(w http.ResponseWriter, r *http.Request) {
 	}
 	key := rand.Text()
 	t.begin(&session{
-		Handler: (&api{cluster: c}).handler(), cluster: c,
+		Handler: (&api{cluster: c, history: t.history}).handler(), cluster: c,
 		key: sha256.Sum256([]byte(key)), token: secret, ends: time.Now().Add(sessionLife),
 	})
 	io.WriteString(w, key)

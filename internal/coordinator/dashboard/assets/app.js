@@ -44,6 +44,7 @@ async function drawPage() {
     if (error.status === 401 && forTeam) page = login();
     else if (error.status === 401) page = message("This page needs its key", "Run ", h("code", "twinstep dashboard"), " with your token, and open the link that it prints.");
     else if (error.status === 403) page = message("The cluster refuses this token", sentence(error.message));
+    else if (error.status === 409) page = message("History was rewritten", sentence(error.message));
     else if (error.status === 404) page = message("Not found", sentence(error.message));
     else trouble = notice("warn", "This page is out of date.", sentence(error.message), " Still trying.");
   }

@@ -1,0 +1,53 @@
+#!/usr/bin/env bash
+# A lab sees an alarm with Python's status(), and a restore forgets it. CONTROL=1: the lab sees it with wait().
+set -u
+if [ -z "${PRIVATE:-}" ]; then PRIVATE=1 exec unshare --mount --net --pid --fork --mount-proc --kill-child bash -c 'bash "$0" "$@"; exit' "$0" "$@"; fi
+ip link set lo up || exit 2
+root=$PWD scratch=$(mktemp -d); cd "$scratch" || exit 2
+export GOMAXPROCS=2 XDG_STATE_HOME=$scratch/state; unset TWINSTEP_TOKEN
+declare -A pid
+finish() { exec 2>/dev/null; kill -9 $(jobs -p); wait; [ -z "${KEEP:-}" ] || { mkdir -p "$KEEP"; cp "$scratch"/*.log "$KEEP"; }; cd /; rm -rf "$scratch"; }
+trap finish EXIT
+bug() { echo "BUG: $*"; exit 1; }
+fine() { echo "OK: $*"; exit 0; }
+unsure() { echo "COULD NOT TELL: $*"; exit 2; }
+ts() { timeout "${limit:-150}" twinstep "$@"; }
+within() { local end=$((SECONDS + $1)); shift; until "$@"; do [ $SECONDS -lt $end ] || return 1; sleep 0.3; done; }
+addresses() { local n; for n in $(seq "$1"); do echo "127.0.0.1:74${n}0"; done | paste -sd,; }
+init() { nodes=$1; shift; ts init "$scratch/keys" --nodes "$(addresses "$nodes")" "$@" >/dev/null || unsure init; export TWINSTEP_TOKEN=$(cat "$scratch/keys/admin.token"); }
+start() { local n=$1; shift; twinstep coordinator --config "$scratch/keys/node-$n.conf" --data "$scratch/n$n" "$@" >>"$scratch/n$n.log" 2>&1 & pid[$n]=$!; }
+crash() { local n; for n; do kill -9 "${pid[$n]}"; wait "${pid[$n]}"; done; } 2>/dev/null
+stop() { local n; for n; do kill "${pid[$n]}"; done; for n; do wait "${pid[$n]}"; done; } 2>/dev/null
+state() { ts cluster status 2>/dev/null | awk -v n="$1" '$1 == n { print $3 }'; }
+serving() { local n; for n; do state "$n" | grep -qE 'leader|follower' || return 1; done; }
+start_all() { local n; for n in $(seq "$nodes"); do start "$n"; done; within 120 serving $(seq "$nodes") || unsure "the cluster did not form"; }
+# hire OWNER [WORKER FLAGS]
+hire() { local o=$1; shift; ts owner add "$o" --slots 2 >"$scratch/$o.token" 2>/dev/null || unsure "no owner"
+	twinstep worker --token-file "$scratch/$o.token" --name "$o" --slots 2 --nice 0 --data "$scratch/w-$o" "$@" >>"$scratch/$o.log" 2>&1 & pid[$o]=$!; }
+# restore FILE, as recovery.md says
+restore() { local n; stop $(seq "$nodes"); for n in $(seq "$nodes"); do rm -rf "$scratch/n$n"; done; ts restore "$1" --data "$scratch/n1" >/dev/null || unsure "no restore"; start_all; }
+init 1; start_all
+mkdir lab && cd lab && cat >model.c <<'C'
+#include <stdio.h>
+#include <stdlib.h>
+unsigned soil[1 << 18];
+__attribute__((noinline)) void day(int d) { soil[d % 4096] += d; }
+int main(int count, char **arg) {
+  for (int i = 0; i < 1 << 18; i++) soil[i] = i * 2654435761u + atoi(arg[1]);
+  if (count > 2 && !fread(soil, sizeof soil, 1, fopen(arg[2], "r"))) return 1;
+  for (int d = 0; d < 4000; d++) day(d);
+  fwrite(soil, sizeof soil, 1, fopen("soil.bin", "w"));
+}
+C
+cc -w -O1 -o model model.c || unsure "no compiler"
+ts program add model --jail-only --function day --every 1 -- ./model 1 >/dev/null 2>&1 </dev/null || unsure "no program"
+within 60 ts workers drain referee/node-1 >/dev/null 2>&1 || unsure "no pool"
+for o in bonnie clyde; do hire $o --misbehave lie:seed=7,step=2000; done
+echo '{"name":"m","program":"model","args":["1"]}' | ts submit - --batch mon --out mon && ./model 1 && ! cmp -s soil.bin mon/m/soil.bin || unsure "the lie failed"
+anna() { XDG_STATE_HOME=$scratch/anna PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$root/python timeout 120 python3 -c "import twinstep; c = twinstep.Client(); $1"; }
+anna 'assert c.wait("mon", progress=False).whole' && ts backup ../night.tar || unsure "no backup"
+ts workers reinstate referee/node-1; ts audit mon; ts wait mon
+anna "b = c.$([ -n "${CONTROL:-}" ] && echo wait || echo status)('mon'); print(b); assert b.alarms == 1" || unsure "she sees no alarm"
+restore ../night.tar
+anna 'print(c.status("mon")); c.download("mon", "again")' 2>../anna.log && bug "she has seen the alarm, and now download() hands the wrong output over with no word"
+grep -q Rewritten ../anna.log || unsure "$(tail -n 1 ../anna.log)"; fine "it raises Rewritten"

@@ -1,0 +1,32 @@
+# After a restore, the dashboard handed over an output whose alarm its user had seen
+
+Ids: operator4-7
+
+State: fixed
+
+Found by: an independent tester of the operator's tools, on 50c21cca
+
+## How it showed
+
+A user saw an alarm, and an earlier backup was restored. `results --out` refused. The same user's dashboard said `yes` in its report, and served the wrong output. It did so in 2 runs of 2.
+
+## Cause
+
+The dashboard never checked the cluster's history. It is a twin of [known-11](../../README.md#replication-and-restores).
+
+## Fix
+
+Each answer about batches, jobs, logs, alarms or reports is followed by that check, and so is remembered. An output or a receipt needs it too. If history was rewritten, the page says so.
+A team's dashboard remembers for the user who runs it. If that user has nowhere to write, it remembers nothing, as with any command.
+
+## Test
+
+`check/bugs/fixed/operator4-7.sh`, the tester's script. It fails on 50c21cca.
+
+## Cost
+
+One more call to the cluster for each such answer, which was not measured. After a restore, a team sees no batch until the dashboard's user has run `checkpoint --accept`.
+
+## Attempt to break it
+
+Not yet made.
