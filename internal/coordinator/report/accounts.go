@@ -25,7 +25,7 @@ func Accounts(r ledger.Reader, lab labs.Lab, req *pb.ListAccountsRequest) (accou
 		if read >= jobsPerPage {
 			return accounts, at
 		}
-		if !lab.Reaches(b.Name) || b.AccountedMs < req.SinceMs || req.UntilMs != 0 && b.SubmittedMs >= req.UntilMs {
+		if !lab.Reaches(b.Name) || b.AccountedMs < req.SinceMs || req.UntilMs != 0 && b.FirstAccountedMs >= req.UntilMs {
 			continue
 		}
 		read += b.Jobs

@@ -160,7 +160,9 @@ func doubtfulSources(r ledger.Reader, last *ledgerpb.Batch) map[ledger.JobID]uin
 // has an alarm if the output differed.
 func Replayed(r ledger.Reader, job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
-		agrees := a.SameOutput || bytes.Equal(a.Root, job.Result.Root)
+		// The output follows from the root, so only one of its holders is asked for it.
+		delivered := func(b *ledgerpb.Attempt) bool { return b.SameOutput && bytes.Equal(a.Root, b.Root) }
+		agrees := bytes.Equal(a.Root, job.Result.Root) || slices.ContainsFunc(job.Attempts, delivered)
 		return a.Owner == ledger.Referee && agrees && ledger.StillTrusted(ledger.ReadWorker(r, a.Worker), job, a)
 	})
 }

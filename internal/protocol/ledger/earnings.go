@@ -7,7 +7,15 @@ import (
 )
 
 // Accounts are summed from two dates in the jobs' records, so they cost no write of their
-// own. Each date is set once, which is why the sums for a past period never change.
+// own. Each date is set once, and never falls in a period that has been read, even if the leader's clock
+// has gone back. That is why the sums for a past period never change.
+
+// AccountsClosedMs returns the time before which nothing more is dated.
+func (l *Ledger) AccountsClosedMs() int64 { return l.counters.AccountsClosedMs }
+
+func (t *tx) closeAccounts(c *ledgerpb.CloseAccounts) {
+	t.counters.AccountsClosedMs = max(t.counters.AccountsClosedMs, min(c.UntilMs, t.nowMs))
+}
 
 // confirm dates the runs on whose word a job has been accepted, or its recall has ended.
 // A worker's owner earns one run of a job at most, however many of its workers ran it.
@@ -18,8 +26,7 @@ func (t *tx) confirm(job *ledgerpb.Job, runs []*ledgerpb.Attempt) {
 			return other.ConfirmedMs != 0 && t.Worker(other.Worker).Owner == owner
 		}
 		if owner != Referee && !slices.ContainsFunc(job.Attempts, earned) {
-			a.ConfirmedMs = t.nowMs
-			t.noteAccounted(job)
+			a.ConfirmedMs = t.dateInAccounts(job)
 		}
 	}
 }
@@ -28,15 +35,19 @@ func (t *tx) confirm(job *ledgerpb.Job, runs []*ledgerpb.Attempt) {
 // inherits from its input, because that job's workers correctly ran what they were given.
 func (t *tx) overturn(job *ledgerpb.Job) {
 	if job.OverturnedMs == 0 {
-		job.OverturnedMs = t.nowMs
-		t.noteAccounted(job)
+		job.OverturnedMs = t.dateInAccounts(job)
 	}
 }
 
-func (t *tx) noteAccounted(job *ledgerpb.Job) {
-	b := t.batches[job.Batch]
-	b.AccountedMs = max(b.AccountedMs, t.nowMs)
+// dateInAccounts returns the date for an item of a job, and notes it in the job's batch.
+func (t *tx) dateInAccounts(job *ledgerpb.Job) int64 {
+	b, ms := t.batches[job.Batch], max(t.nowMs, t.counters.AccountsClosedMs)
+	if b.AccountedMs == 0 || ms < b.FirstAccountedMs {
+		b.FirstAccountedMs = ms
+	}
+	b.AccountedMs = max(b.AccountedMs, ms)
 	t.dirtyBatches.add(b)
+	return ms
 }
 
 // Earned returns when an attempt earned its owner pay, and when that was taken back.

@@ -227,6 +227,7 @@ func playRandomEntries(t *testing.T, seed uint64) {
 				do(&ledgerpb.Tick{ClockMs: y.ClockMs() + 3600_000})
 			case 16:
 				do(&ledgerpb.RecallMore{})
+				do(&ledgerpb.CloseAccounts{UntilMs: y.NowMs})
 			case 17:
 				for _, h := range slices.Clone(w.Held) {
 					do(&ledgerpb.FreeTrace{Attempt: h.Id})

@@ -200,6 +200,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 	case *ledgerpb.Command_Pause:
 		t.pause(t.batches[c.Pause.Batch], c.Pause.Reason)
 		t.setPriority(t.batches[c.Pause.Batch], c.Pause.Priority)
+	case *ledgerpb.Command_CloseAccounts:
+		t.closeAccounts(c.CloseAccounts)
 	case *ledgerpb.Command_CancelJob:
 		t.cancelJob(JobID{c.CancelJob.Batch, c.CancelJob.Index})
 	case *ledgerpb.Command_GiveUp:

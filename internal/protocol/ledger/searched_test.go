@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // lieOnNewMachines has Bonnie and Clyde get an executable's job wrong on machines of this name, and returns its batch.
@@ -78,5 +80,14 @@ func TestAColludersResultsUnderAnEarlierNameAreRecalled(t *testing.T) {
 	y.again(y.audit(job.Batch), y.join(ledger.Referee, "pool", truthful))
 	if y.do(&ledgerpb.RecallMore{}); !ledger.Recalled(y.job(first)) {
 		t.Error(Describe(y.job(first)))
+	}
+}
+
+func TestAReplayCountsForAnAuditThoughAnotherHolderOfItsRootGaveTheOutput(t *testing.T) {
+	p := newPlot(t, Forgetful)
+	p.catchBonnie()
+	job := p.again(1, p.north, p.pool)
+	if job.Recall != pb.Recall_RECALL_REFUTED || job.Attempts[len(job.Attempts)-1].SameOutput || !report.Replayed(p.Store, job) {
+		t.Error(Describe(job))
 	}
 }

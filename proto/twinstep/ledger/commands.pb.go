@@ -178,6 +178,7 @@ type Command struct {
 	//	*Command_Stop
 	//	*Command_CancelJob
 	//	*Command_Pause
+	//	*Command_CloseAccounts
 	//	*Command_AddToken
 	//	*Command_RevokeTokens
 	//	*Command_TakeAction
@@ -291,6 +292,15 @@ func (x *Command) GetPause() *Pause {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Pause); ok {
 			return x.Pause
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCloseAccounts() *CloseAccounts {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CloseAccounts); ok {
+			return x.CloseAccounts
 		}
 	}
 	return nil
@@ -614,6 +624,10 @@ type Command_Pause struct {
 	Pause *Pause `protobuf:"bytes,140,opt,name=pause,proto3,oneof"`
 }
 
+type Command_CloseAccounts struct {
+	CloseAccounts *CloseAccounts `protobuf:"bytes,260,opt,name=close_accounts,json=closeAccounts,proto3,oneof"`
+}
+
 type Command_AddToken struct {
 	AddToken *v1.Token `protobuf:"bytes,3,opt,name=add_token,json=addToken,proto3,oneof"`
 }
@@ -757,6 +771,8 @@ func (*Command_Stop) isCommand_Kind() {}
 func (*Command_CancelJob) isCommand_Kind() {}
 
 func (*Command_Pause) isCommand_Kind() {}
+
+func (*Command_CloseAccounts) isCommand_Kind() {}
 
 func (*Command_AddToken) isCommand_Kind() {}
 
@@ -1062,6 +1078,51 @@ func (x *CancelJob) GetIndex() uint32 {
 	return 0
 }
 
+// CloseAccounts says that the accounts up to a time are being read, so that nothing more may be dated before it.
+type CloseAccounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UntilMs       int64                  `protobuf:"varint,1,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseAccounts) Reset() {
+	*x = CloseAccounts{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseAccounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseAccounts) ProtoMessage() {}
+
+func (x *CloseAccounts) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseAccounts.ProtoReflect.Descriptor instead.
+func (*CloseAccounts) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CloseAccounts) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // GiveUp ends a job's wait for a root that it is owed. No trusted worker can run the job.
 type GiveUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1077,7 +1138,7 @@ type GiveUp struct {
 
 func (x *GiveUp) Reset() {
 	*x = GiveUp{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1150,7 @@ func (x *GiveUp) String() string {
 func (*GiveUp) ProtoMessage() {}
 
 func (x *GiveUp) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1163,7 @@ func (x *GiveUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUp.ProtoReflect.Descriptor instead.
 func (*GiveUp) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GiveUp) GetBatch() uint32 {
@@ -1146,7 +1207,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1219,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1232,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pause) GetBatch() uint32 {
@@ -1206,7 +1267,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1279,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1292,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Drop) GetBatch() uint32 {
@@ -1256,7 +1317,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1329,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1342,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pin) GetNode() uint32 {
@@ -1318,7 +1379,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1391,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1404,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Audit) GetBatch() uint32 {
@@ -1378,7 +1439,7 @@ type SetLost struct {
 
 func (x *SetLost) Reset() {
 	*x = SetLost{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1451,7 @@ func (x *SetLost) String() string {
 func (*SetLost) ProtoMessage() {}
 
 func (x *SetLost) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1464,7 @@ func (x *SetLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLost.ProtoReflect.Descriptor instead.
 func (*SetLost) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetLost) GetDigest() []byte {
@@ -1431,7 +1492,7 @@ type Age struct {
 
 func (x *Age) Reset() {
 	*x = Age{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1504,7 @@ func (x *Age) String() string {
 func (*Age) ProtoMessage() {}
 
 func (x *Age) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1517,7 @@ func (x *Age) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Age.ProtoReflect.Descriptor instead.
 func (*Age) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Age) GetBatch() uint32 {
@@ -1483,7 +1544,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1556,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1569,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Discard) GetBatch() uint32 {
@@ -1531,7 +1592,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1604,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1617,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeTokens) GetId() string {
@@ -1594,7 +1655,7 @@ type TakeAction struct {
 
 func (x *TakeAction) Reset() {
 	*x = TakeAction{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1667,7 @@ func (x *TakeAction) String() string {
 func (*TakeAction) ProtoMessage() {}
 
 func (x *TakeAction) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1680,7 @@ func (x *TakeAction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeAction.ProtoReflect.Descriptor instead.
 func (*TakeAction) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TakeAction) GetWorker() uint32 {
@@ -1666,7 +1727,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1739,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1752,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetOwner) GetName() string {
@@ -1740,7 +1801,7 @@ type SetInvited struct {
 
 func (x *SetInvited) Reset() {
 	*x = SetInvited{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1813,7 @@ func (x *SetInvited) String() string {
 func (*SetInvited) ProtoMessage() {}
 
 func (x *SetInvited) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1826,7 @@ func (x *SetInvited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInvited.ProtoReflect.Descriptor instead.
 func (*SetInvited) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetInvited) GetParty() string {
@@ -1796,7 +1857,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1869,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1882,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Enrol) GetOwner() string {
@@ -1872,7 +1933,7 @@ type Volunteer struct {
 
 func (x *Volunteer) Reset() {
 	*x = Volunteer{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1945,7 @@ func (x *Volunteer) String() string {
 func (*Volunteer) ProtoMessage() {}
 
 func (x *Volunteer) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1958,7 @@ func (x *Volunteer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volunteer.ProtoReflect.Descriptor instead.
 func (*Volunteer) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Volunteer) GetInvitation() string {
@@ -1925,7 +1986,7 @@ type Arrive struct {
 
 func (x *Arrive) Reset() {
 	*x = Arrive{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +1998,7 @@ func (x *Arrive) String() string {
 func (*Arrive) ProtoMessage() {}
 
 func (x *Arrive) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2011,7 @@ func (x *Arrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrive.ProtoReflect.Descriptor instead.
 func (*Arrive) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Arrive) GetWorker() uint32 {
@@ -1977,7 +2038,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2050,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2063,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Remove) GetWorkers() []uint32 {
@@ -2028,7 +2089,7 @@ type Tested struct {
 
 func (x *Tested) Reset() {
 	*x = Tested{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2101,7 @@ func (x *Tested) String() string {
 func (*Tested) ProtoMessage() {}
 
 func (x *Tested) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2114,7 @@ func (x *Tested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tested.ProtoReflect.Descriptor instead.
 func (*Tested) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tested) GetWorker() uint32 {
@@ -2108,7 +2169,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2181,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2194,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Commit) GetAttempt() uint64 {
@@ -2196,7 +2257,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2269,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2282,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Fail) GetAttempt() uint64 {
@@ -2256,7 +2317,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2329,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2342,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Answered) GetAttempt() uint64 {
@@ -2324,7 +2385,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2397,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2410,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -2411,7 +2472,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2484,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2497,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Tick) GetClockMs() int64 {
@@ -2461,7 +2522,7 @@ type HoldDraws struct {
 
 func (x *HoldDraws) Reset() {
 	*x = HoldDraws{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2534,7 @@ func (x *HoldDraws) String() string {
 func (*HoldDraws) ProtoMessage() {}
 
 func (x *HoldDraws) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2547,7 @@ func (x *HoldDraws) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldDraws.ProtoReflect.Descriptor instead.
 func (*HoldDraws) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HoldDraws) GetRanking() []string {
@@ -2525,7 +2586,7 @@ type DrawFor struct {
 
 func (x *DrawFor) Reset() {
 	*x = DrawFor{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2598,7 @@ func (x *DrawFor) String() string {
 func (*DrawFor) ProtoMessage() {}
 
 func (x *DrawFor) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2611,7 @@ func (x *DrawFor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawFor.ProtoReflect.Descriptor instead.
 func (*DrawFor) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DrawFor) GetBatch() uint32 {
@@ -2598,7 +2659,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2671,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2684,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Miss) GetAttempt() uint64 {
@@ -2643,7 +2704,7 @@ type Hasten struct {
 
 func (x *Hasten) Reset() {
 	*x = Hasten{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2716,7 @@ func (x *Hasten) String() string {
 func (*Hasten) ProtoMessage() {}
 
 func (x *Hasten) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2729,7 @@ func (x *Hasten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hasten.ProtoReflect.Descriptor instead.
 func (*Hasten) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Hasten) GetAttempt() uint64 {
@@ -2688,7 +2749,7 @@ type FreeTrace struct {
 
 func (x *FreeTrace) Reset() {
 	*x = FreeTrace{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2761,7 @@ func (x *FreeTrace) String() string {
 func (*FreeTrace) ProtoMessage() {}
 
 func (x *FreeTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2774,7 @@ func (x *FreeTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeTrace.ProtoReflect.Descriptor instead.
 func (*FreeTrace) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FreeTrace) GetAttempt() uint64 {
@@ -2736,7 +2797,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2809,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2822,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Lapse) GetBatch() uint32 {
@@ -2795,7 +2856,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2868,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2881,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Revoke) GetAttempt() uint64 {
@@ -2843,7 +2904,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2916,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2929,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -2901,7 +2962,7 @@ type RecallMore struct {
 
 func (x *RecallMore) Reset() {
 	*x = RecallMore{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2974,7 @@ func (x *RecallMore) String() string {
 func (*RecallMore) ProtoMessage() {}
 
 func (x *RecallMore) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +2987,7 @@ func (x *RecallMore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMore.ProtoReflect.Descriptor instead.
 func (*RecallMore) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
 }
 
 // Fade lowers all suspicion, because time has passed.
@@ -2940,7 +3001,7 @@ type Fade struct {
 
 func (x *Fade) Reset() {
 	*x = Fade{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3013,7 @@ func (x *Fade) String() string {
 func (*Fade) ProtoMessage() {}
 
 func (x *Fade) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3026,7 @@ func (x *Fade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fade.ProtoReflect.Descriptor instead.
 func (*Fade) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Fade) GetAfter() uint64 {
@@ -2986,7 +3047,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3059,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3072,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -3041,14 +3102,16 @@ type Counters struct {
 	// Not ids either. A worker has one at most.
 	Backlogs []*Backlog `protobuf:"bytes,190,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
 	// The size of the receipt log.
-	Statements    int64 `protobuf:"varint,80,opt,name=statements,proto3" json:"statements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Statements int64 `protobuf:"varint,80,opt,name=statements,proto3" json:"statements,omitempty"`
+	// No run is confirmed or overturned with an earlier date than this.
+	AccountsClosedMs int64 `protobuf:"varint,260,opt,name=accounts_closed_ms,json=accountsClosedMs,proto3" json:"accounts_closed_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3123,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3136,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -3132,6 +3195,13 @@ func (x *Counters) GetStatements() int64 {
 	return 0
 }
 
+func (x *Counters) GetAccountsClosedMs() int64 {
+	if x != nil {
+		return x.AccountsClosedMs
+	}
+	return 0
+}
+
 // BlobUse counts the records that name a blob.
 type BlobUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3145,7 +3215,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3227,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3240,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -3204,7 +3274,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3286,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3299,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -3253,14 +3323,15 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\fR\x03try\x12\x1a\n" +
-	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xe0\x0f\n" +
+	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xaa\x10\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x12<\n" +
 	"\n" +
 	"cancel_job\x18\xc8\x01 \x01(\v2\x1a.twinstep.ledger.CancelJobH\x00R\tcancelJob\x12/\n" +
-	"\x05pause\x18\x8c\x01 \x01(\v2\x16.twinstep.ledger.PauseH\x00R\x05pause\x121\n" +
+	"\x05pause\x18\x8c\x01 \x01(\v2\x16.twinstep.ledger.PauseH\x00R\x05pause\x12H\n" +
+	"\x0eclose_accounts\x18\x84\x02 \x01(\v2\x1e.twinstep.ledger.CloseAccountsH\x00R\rcloseAccounts\x121\n" +
 	"\tadd_token\x18\x03 \x01(\v2\x12.twinstep.v1.TokenH\x00R\baddToken\x12D\n" +
 	"\rrevoke_tokens\x18\x04 \x01(\v2\x1d.twinstep.ledger.RevokeTokensH\x00R\frevokeTokens\x12>\n" +
 	"\vtake_action\x18\x05 \x01(\v2\x1b.twinstep.ledger.TakeActionH\x00R\n" +
@@ -3316,7 +3387,9 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\arecalls\x18< \x01(\bR\arecalls\"7\n" +
 	"\tCancelJob\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"g\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"*\n" +
+	"\rCloseAccounts\x12\x19\n" +
+	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\"g\n" +
 	"\x06GiveUp\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -3458,7 +3531,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\":\n" +
 	"\x06Bypass\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"\xf6\x01\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\xa5\x02\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
@@ -3469,7 +3542,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bbacklogs\x18\xbe\x01 \x03(\v2\x18.twinstep.ledger.BacklogR\bbacklogs\x12\x1e\n" +
 	"\n" +
 	"statements\x18P \x01(\x03R\n" +
-	"statements\"E\n" +
+	"statements\x12-\n" +
+	"\x12accounts_closed_ms\x18\x84\x02 \x01(\x03R\x10accountsClosedMs\"E\n" +
 	"\aBlobUse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04uses\x18\x02 \x01(\x04R\x04uses\x12\x12\n" +
@@ -3489,7 +3563,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),        // 0: twinstep.ledger.Proposal
 	(*Call)(nil),            // 1: twinstep.ledger.Call
@@ -3498,107 +3572,109 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*StagedJob)(nil),       // 4: twinstep.ledger.StagedJob
 	(*Stop)(nil),            // 5: twinstep.ledger.Stop
 	(*CancelJob)(nil),       // 6: twinstep.ledger.CancelJob
-	(*GiveUp)(nil),          // 7: twinstep.ledger.GiveUp
-	(*Pause)(nil),           // 8: twinstep.ledger.Pause
-	(*Drop)(nil),            // 9: twinstep.ledger.Drop
-	(*Pin)(nil),             // 10: twinstep.ledger.Pin
-	(*Audit)(nil),           // 11: twinstep.ledger.Audit
-	(*SetLost)(nil),         // 12: twinstep.ledger.SetLost
-	(*Age)(nil),             // 13: twinstep.ledger.Age
-	(*Discard)(nil),         // 14: twinstep.ledger.Discard
-	(*RevokeTokens)(nil),    // 15: twinstep.ledger.RevokeTokens
-	(*TakeAction)(nil),      // 16: twinstep.ledger.TakeAction
-	(*SetOwner)(nil),        // 17: twinstep.ledger.SetOwner
-	(*SetInvited)(nil),      // 18: twinstep.ledger.SetInvited
-	(*Enrol)(nil),           // 19: twinstep.ledger.Enrol
-	(*Volunteer)(nil),       // 20: twinstep.ledger.Volunteer
-	(*Arrive)(nil),          // 21: twinstep.ledger.Arrive
-	(*Remove)(nil),          // 22: twinstep.ledger.Remove
-	(*Tested)(nil),          // 23: twinstep.ledger.Tested
-	(*Commit)(nil),          // 24: twinstep.ledger.Commit
-	(*Fail)(nil),            // 25: twinstep.ledger.Fail
-	(*Answered)(nil),        // 26: twinstep.ledger.Answered
-	(*Grant)(nil),           // 27: twinstep.ledger.Grant
-	(*Tick)(nil),            // 28: twinstep.ledger.Tick
-	(*HoldDraws)(nil),       // 29: twinstep.ledger.HoldDraws
-	(*DrawFor)(nil),         // 30: twinstep.ledger.DrawFor
-	(*Miss)(nil),            // 31: twinstep.ledger.Miss
-	(*Hasten)(nil),          // 32: twinstep.ledger.Hasten
-	(*FreeTrace)(nil),       // 33: twinstep.ledger.FreeTrace
-	(*Lapse)(nil),           // 34: twinstep.ledger.Lapse
-	(*Revoke)(nil),          // 35: twinstep.ledger.Revoke
-	(*Silence)(nil),         // 36: twinstep.ledger.Silence
-	(*RecallMore)(nil),      // 37: twinstep.ledger.RecallMore
-	(*Fade)(nil),            // 38: twinstep.ledger.Fade
-	(*Bypass)(nil),          // 39: twinstep.ledger.Bypass
-	(*Counters)(nil),        // 40: twinstep.ledger.Counters
-	(*BlobUse)(nil),         // 41: twinstep.ledger.BlobUse
-	(*Versions)(nil),        // 42: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 43: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 44: twinstep.v1.Token
-	(*v1.Program)(nil),      // 45: twinstep.v1.Program
-	(*Batch)(nil),           // 46: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 47: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 48: twinstep.v1.Mount
-	(v1.Action)(0),          // 49: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 50: twinstep.v1.Finding
-	(*Backlog)(nil),         // 51: twinstep.ledger.Backlog
+	(*CloseAccounts)(nil),   // 7: twinstep.ledger.CloseAccounts
+	(*GiveUp)(nil),          // 8: twinstep.ledger.GiveUp
+	(*Pause)(nil),           // 9: twinstep.ledger.Pause
+	(*Drop)(nil),            // 10: twinstep.ledger.Drop
+	(*Pin)(nil),             // 11: twinstep.ledger.Pin
+	(*Audit)(nil),           // 12: twinstep.ledger.Audit
+	(*SetLost)(nil),         // 13: twinstep.ledger.SetLost
+	(*Age)(nil),             // 14: twinstep.ledger.Age
+	(*Discard)(nil),         // 15: twinstep.ledger.Discard
+	(*RevokeTokens)(nil),    // 16: twinstep.ledger.RevokeTokens
+	(*TakeAction)(nil),      // 17: twinstep.ledger.TakeAction
+	(*SetOwner)(nil),        // 18: twinstep.ledger.SetOwner
+	(*SetInvited)(nil),      // 19: twinstep.ledger.SetInvited
+	(*Enrol)(nil),           // 20: twinstep.ledger.Enrol
+	(*Volunteer)(nil),       // 21: twinstep.ledger.Volunteer
+	(*Arrive)(nil),          // 22: twinstep.ledger.Arrive
+	(*Remove)(nil),          // 23: twinstep.ledger.Remove
+	(*Tested)(nil),          // 24: twinstep.ledger.Tested
+	(*Commit)(nil),          // 25: twinstep.ledger.Commit
+	(*Fail)(nil),            // 26: twinstep.ledger.Fail
+	(*Answered)(nil),        // 27: twinstep.ledger.Answered
+	(*Grant)(nil),           // 28: twinstep.ledger.Grant
+	(*Tick)(nil),            // 29: twinstep.ledger.Tick
+	(*HoldDraws)(nil),       // 30: twinstep.ledger.HoldDraws
+	(*DrawFor)(nil),         // 31: twinstep.ledger.DrawFor
+	(*Miss)(nil),            // 32: twinstep.ledger.Miss
+	(*Hasten)(nil),          // 33: twinstep.ledger.Hasten
+	(*FreeTrace)(nil),       // 34: twinstep.ledger.FreeTrace
+	(*Lapse)(nil),           // 35: twinstep.ledger.Lapse
+	(*Revoke)(nil),          // 36: twinstep.ledger.Revoke
+	(*Silence)(nil),         // 37: twinstep.ledger.Silence
+	(*RecallMore)(nil),      // 38: twinstep.ledger.RecallMore
+	(*Fade)(nil),            // 39: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 40: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 41: twinstep.ledger.Counters
+	(*BlobUse)(nil),         // 42: twinstep.ledger.BlobUse
+	(*Versions)(nil),        // 43: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 44: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 45: twinstep.v1.Token
+	(*v1.Program)(nil),      // 46: twinstep.v1.Program
+	(*Batch)(nil),           // 47: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 48: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 49: twinstep.v1.Mount
+	(v1.Action)(0),          // 50: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 51: twinstep.v1.Finding
+	(*Backlog)(nil),         // 52: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	2,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	1,  // 1: twinstep.ledger.Proposal.call:type_name -> twinstep.ledger.Call
-	43, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	44, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	3,  // 3: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	5,  // 4: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	6,  // 5: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
-	8,  // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
-	44, // 7: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
-	15, // 8: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
-	16, // 9: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
-	17, // 10: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
-	18, // 11: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
-	9,  // 12: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
-	10, // 13: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
-	11, // 14: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	45, // 15: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
-	22, // 16: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
-	19, // 17: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	20, // 18: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
-	21, // 19: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
-	23, // 20: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	24, // 21: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	25, // 22: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
-	26, // 23: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	12, // 24: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
-	27, // 25: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	35, // 26: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
-	36, // 27: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	14, // 28: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	13, // 29: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	39, // 30: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	38, // 31: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	37, // 32: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
-	28, // 33: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
-	29, // 34: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
-	31, // 35: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
-	34, // 36: twinstep.ledger.Command.lapse:type_name -> twinstep.ledger.Lapse
-	32, // 37: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
-	7,  // 38: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
-	33, // 39: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
-	46, // 40: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	4,  // 41: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	47, // 42: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	48, // 43: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	49, // 44: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	50, // 45: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	30, // 46: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	51, // 47: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	45, // 48: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	9,  // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
+	7,  // 7: twinstep.ledger.Command.close_accounts:type_name -> twinstep.ledger.CloseAccounts
+	45, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	16, // 9: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
+	17, // 10: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
+	18, // 11: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
+	19, // 12: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
+	10, // 13: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
+	11, // 14: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
+	12, // 15: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
+	46, // 16: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	23, // 17: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
+	20, // 18: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	21, // 19: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
+	22, // 20: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
+	24, // 21: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	25, // 22: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	26, // 23: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
+	27, // 24: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	13, // 25: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
+	28, // 26: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	36, // 27: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
+	37, // 28: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	15, // 29: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	14, // 30: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
+	40, // 31: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	39, // 32: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	38, // 33: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
+	29, // 34: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
+	30, // 35: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
+	32, // 36: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
+	35, // 37: twinstep.ledger.Command.lapse:type_name -> twinstep.ledger.Lapse
+	33, // 38: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
+	8,  // 39: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
+	34, // 40: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
+	47, // 41: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	4,  // 42: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	48, // 43: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	49, // 44: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	50, // 45: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	51, // 46: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	31, // 47: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	52, // 48: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	46, // 49: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -3612,6 +3688,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Stop)(nil),
 		(*Command_CancelJob)(nil),
 		(*Command_Pause)(nil),
+		(*Command_CloseAccounts)(nil),
 		(*Command_AddToken)(nil),
 		(*Command_RevokeTokens)(nil),
 		(*Command_TakeAction)(nil),
@@ -3646,15 +3723,15 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_GiveUp)(nil),
 		(*Command_FreeTrace)(nil),
 	}
-	file_twinstep_ledger_commands_proto_msgTypes[8].OneofWrappers = []any{}
-	file_twinstep_ledger_commands_proto_msgTypes[17].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[9].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

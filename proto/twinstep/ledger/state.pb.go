@@ -137,6 +137,8 @@ type Batch struct {
 	Recalls     uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	// When a run of one of its jobs was last confirmed or overturned.
 	AccountedMs int64 `protobuf:"varint,70,opt,name=accounted_ms,json=accountedMs,proto3" json:"accounted_ms,omitempty"`
+	// And the earliest such date.
+	FirstAccountedMs int64 `protobuf:"varint,260,opt,name=first_accounted_ms,json=firstAccountedMs,proto3" json:"first_accounted_ms,omitempty"`
 	// If it was stopped: the place in the receipt log of the jobs that never started.
 	UnstartedStatement *int64   `protobuf:"varint,80,opt,name=unstarted_statement,json=unstartedStatement,proto3,oneof" json:"unstarted_statement,omitempty"`
 	Odds               *v1.Odds `protobuf:"bytes,100,opt,name=odds,proto3" json:"odds,omitempty"`
@@ -387,6 +389,13 @@ func (x *Batch) GetRecalls() uint32 {
 func (x *Batch) GetAccountedMs() int64 {
 	if x != nil {
 		return x.AccountedMs
+	}
+	return 0
+}
+
+func (x *Batch) GetFirstAccountedMs() int64 {
+	if x != nil {
+		return x.FirstAccountedMs
 	}
 	return 0
 }
@@ -2166,7 +2175,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc6\b\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xf5\b\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2203,7 +2212,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06age_ms\x18\x16 \x01(\x03R\x05ageMs\x12!\n" +
 	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12\x18\n" +
 	"\arecalls\x18> \x01(\rR\arecalls\x12!\n" +
-	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x124\n" +
+	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x12-\n" +
+	"\x12first_accounted_ms\x18\x84\x02 \x01(\x03R\x10firstAccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
 	"\x14_unstarted_statement\"\xee\b\n" +
