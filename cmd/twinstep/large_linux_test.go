@@ -45,8 +45,9 @@ func memoryOf(pid string) (total int) {
 func peakMemory(ctx context.Context, home string) (peak int) {
 	var pid string
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		if pid != "" {
-			peak = max(peak, memoryOf(pid))
+		// It may have found a child that had not yet left its parent's command line, and has ended since.
+		if now := memoryOf(pid); pid != "" && now > 0 {
+			peak = max(peak, now)
 			continue
 		}
 		commands, _ := filepath.Glob("/proc/[0-9]*/cmdline")

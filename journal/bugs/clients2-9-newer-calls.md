@@ -1,7 +1,7 @@
 # `sendfile`, `copy_file_range` and `dlmopen` silently gave other results
 
 Ids: clients2-9
-State: fixed, but for one rare case, and two that were seen once
+State: fixed, but for one rare case
 Found by: an independent tester of the clients
 
 ## How it showed
@@ -33,7 +33,8 @@ A clock that does not exist gave a time, because clocks are read by code inside 
 - A linked folder in which a job is given a file is a directory. If it were a link, `realpath` would lead past the given file to the lab's own.
   That was built and run. `lstat` then said "link", but a model that opens `realpath("input/nml")`, and is right today, failed with `which the lab's link makes the same as "input/nml"`. It was undone.
   To fail at `lstat` or `readlink` would turn the same model away, since `realpath` calls those.
-- Open MPI's position after a read past a file's end was not looked into, nor a file that MPICH wrote through a view with gaps. In each, the tester reported a difference from only one of the two libraries.
+
+Two differences in MPI's files were each seen once. [clients4-8](clients4-8-mpi-extents-and-positions.md) fixes one, and shows that the other is in bytes that are undefined.
 
 A direct `fallocate` is refused as on a file system that lacks it, which is an answer that Linux gives.
 

@@ -21,6 +21,8 @@ type Away struct {
 	Tried []uint32 `json:"tried,omitzero"`
 	// Spared has, in order, those of the names that Names leaves out because the trial has written their likes.
 	Spared []uint32 `json:"spared,omitzero"`
+	// Unlisted says that the home could not be listed, so it may have any name.
+	Unlisted bool `json:"unlisted,omitzero"`
 	// HasGiven says that the trial has looked in its home for something that it was given.
 	HasGiven bool `json:"has_given,omitzero"`
 }
@@ -86,9 +88,9 @@ func (t *Tree) UsePath(spelled string, opening bool) error {
 	switch {
 	case t.recorder != nil:
 		t.recorder.askedAtHome[below] = true
-	case below == "." && opening && len(t.Away.Names) > 0: // to list it
+	case below == "." && opening && (len(t.Away.Names) > 0 || t.Away.Unlisted): // to list it
 		return LeftAtHome("")
-	case (isThere || first == "..") && !wasTried:
+	case (isThere || first == ".." || t.Away.Unlisted && first != ".") && !wasTried:
 		return LeftAtHome(below)
 	}
 	return nil
@@ -121,7 +123,8 @@ func (r *Recorder) noteAway(dir string, isOutput func(name string) bool) {
 		first, _, _ := strings.Cut(below, "/")
 		asked[digits.ReplaceAllString(first, "0")] = true
 	}
-	inside, _ := os.ReadDir(dir)
+	inside, err := os.ReadDir(dir)
+	r.Away.Unlisted = hidesNames(err)
 	for _, entry := range inside {
 		switch name := entry.Name(); {
 		case r.Hides(path.Join(dir, name)):

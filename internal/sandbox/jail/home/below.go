@@ -29,10 +29,10 @@ func (r *Recorder) NoteBelow() {
 		}
 	}
 	for slices.Sort(dirs); len(dirs) > 0 && len(r.Below) < maxBelow; dirs = dirs[1:] {
-		inside, _ := os.ReadDir(dirs[0]) // which follows a link
+		inside, err := os.ReadDir(dirs[0]) // which follows a link
 		inside = slices.DeleteFunc(inside, func(e os.DirEntry) bool { return r.Hides(path.Join(dirs[0], e.Name())) })
 		isNew := r.Entries[dirs[0]] == nil
-		if isNew && len(r.Below)+len(inside) > maxBelow {
+		if isNew && (hidesNames(err) || len(r.Below)+len(inside) > maxBelow) {
 			continue
 		} else if isNew {
 			r.Below = append(r.Below, checksum(knownMark(dirs[0])), checksum(countMark(dirs[0], len(inside))))

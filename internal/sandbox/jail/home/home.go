@@ -62,6 +62,8 @@ type Entry struct {
 	Target string `json:"target,omitzero"`
 	// Names are all that a directory holds. It is nil unless the trial has listed it.
 	Names map[string]Kind `json:"names,omitzero"`
+	// Unlisted says that a directory of the folder could not be listed, so [Tree.Unsent] lacks its names.
+	Unlisted bool `json:"unlisted,omitzero"`
 	// OddNames are those of them that are not UTF-8, in hexadecimal, since JSON would change them.
 	OddNames map[string]Kind `json:"odd_names,omitzero"`
 }
@@ -256,7 +258,7 @@ func (t *Tree) Find(name string) (*Entry, error) {
 		return missing, nil
 	case parent.Names != nil && parent.kindOf(path.Base(name)) == 0 && !(Within(t.Folder, name) && t.hasChecksum(name+"/")): // see NoteAwaited
 		return missing, nil
-	case parent.Names == nil && Within(t.Folder, name) && !t.IsUnsent(name):
+	case parent.Names == nil && !parent.Unlisted && Within(t.Folder, name) && !t.IsUnsent(name):
 		return missing, nil
 	}
 	return nil, Unasked(name)

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"unicode/utf8"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/onerank"
@@ -99,6 +100,8 @@ func (r *Recorder) find(name string) (*Entry, error) {
 	case r.Hides(name):
 	case errors.Is(err, fs.ErrPermission):
 		e.Kind = Forbidden
+	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.ESTALE): // it may well be there
+		return nil, &Refusal{Path: name, Why: fmt.Sprintf("could not be looked at (%v)", errors.Unwrap(err))}
 	case err != nil:
 	case info.IsDir():
 		e.Kind, e.Time = Directory, info.ModTime().UnixNano()
@@ -305,7 +308,8 @@ func (r *Recorder) NoteUnsent(written []string) {
 		if r.Entries[dir].Kind != Directory || !Within(r.Folder, dir) && !IsScratchTop(dir) {
 			continue
 		}
-		inside, _ := os.ReadDir(dir)
+		inside, err := os.ReadDir(dir)
+		r.Entries[dir].Unlisted = hidesNames(err)
 		for _, entry := range inside {
 			name := path.Join(dir, entry.Name())
 			switch {
@@ -321,6 +325,11 @@ func (r *Recorder) NoteUnsent(written []string) {
 	}
 	slices.Sort(r.Unsent)
 	r.noteHome(func(name string) bool { return outputs[digits.ReplaceAllString(name, "0")] })
+}
+
+// hidesNames reports whether a directory that gave this error when it was listed may hold other names.
+func hidesNames(err error) bool {
+	return err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
 }
 
 // NoteAwaited adds to [Recorder.NoteUnsent] some directories of the folder that the lab may yet get.

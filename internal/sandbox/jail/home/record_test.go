@@ -2,6 +2,7 @@ package home
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -45,5 +46,22 @@ func TestInstalledSoftwareIsNotRunBareIfItsTrialHadArguments(t *testing.T) {
 	r := &Recorder{Tree: &Tree{Folder: t.TempDir(), Executable: "/usr/bin/python3.11", Args: []string{"python3"}}}
 	if r.NoteTrialsOwn([]string{"-m", "heat"}, nil); r.Script == "" {
 		t.Error("a job with no arguments would run only the interpreter")
+	}
+}
+
+func TestNothingIsTakenForMissingInADirectoryThatCouldNotBeListed(t *testing.T) {
+	folder := t.TempDir()
+	r := &Recorder{Tree: &Tree{Folder: folder, Entries: map[string]*Entry{folder: {Kind: Directory}, folder + "/shared": {Kind: Directory}}}}
+	for _, name := range []string{"shared", "unasked"} { // even root cannot list a link to itself
+		if err := os.Symlink(name, filepath.Join(folder, name)); err != nil {
+			t.Skip(err)
+		}
+	}
+	r.NoteUnsent(nil)
+	r.NoteBelow()
+	for _, name := range []string{folder + "/shared/volcano", folder + "/unasked/volcano"} {
+		if e, err := r.Find(name); err != Unasked(name) {
+			t.Errorf("%s gave %v, %v", name, e, err)
+		}
 	}
 }

@@ -80,6 +80,9 @@ func PassIdleTime(m Memory, nanoseconds uint64) {
 	addTo(m, idleAddr, nanoseconds)
 }
 
+// AddProcessorTime is for a job that is about to begin, and seems to have taken this long to start.
+func AddProcessorTime(m Memory, nanoseconds uint64) { addTo(m, idleAddr, -nanoseconds) }
+
 // ProcessorTime returns the nanoseconds in which some thread has run.
 func ProcessorTime(m Memory) uint64 { return PassTime(m, 0) - addTo(m, idleAddr, 0) }
 
@@ -157,7 +160,7 @@ func (a *assembler) addShift(c ClockCall) {
 	}
 }
 
-// ReturnsRealTime is true of times, which fills in the processor's time, but returns the time since the program's start.
+// ReturnsRealTime is true of times, which fills in the processor's time, but returns that of a steady clock.
 func (c ClockCall) ReturnsRealTime() bool { return c.Fraction == 0 && c.Dates == 0 }
 
 // A ClockCall is a system call that reads a clock.
@@ -271,6 +274,7 @@ func (a *assembler) readClock(c ClockCall) {
 	a.skip("\xe3", fill) // jrcxz, if the pointer is null
 	if c.ReturnsRealTime() {
 		a.absolute("\x48\x8b", rax, ClockAddr).emit("\x31\xd2") // mov clock, %rax; xor %edx, %edx
+		a.absolute("\x48\x03", rax, shiftAddr)                  // add shift, %rax
 		a.emit("\xb9").word(c.Unit)                             // mov $unit, %ecx
 		result = "\x48\xf7\xf1"                                 // div %rcx
 	}

@@ -44,6 +44,12 @@ func (k *Kernel) setClocks(later int64) {
 	image.SetShift(k.memory, uint64(later+steady)*second+xxh3.HashSeed([]byte("clock"), k.Seed)%fractions, uint32(steady-late))
 }
 
+// startUpTime is for a model that seeds itself from the processor's time, which at home varies by far less. More would put that clock too far ahead.
+func (k *Kernel) startUpTime() uint64 {
+	const microseconds = 16_000
+	return (k.Seed>>32 + uint64(uint32(k.Seed))) % microseconds * uint64(time.Microsecond)
+}
+
 // firstRandomBytes are those that Linux leaves on the stack.
 func (k *Kernel) firstRandomBytes() string {
 	if k.Seed == 0 {

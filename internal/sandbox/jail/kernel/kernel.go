@@ -212,6 +212,7 @@ func (k *Kernel) Boot(r *jail.Registers) error {
 		return failure(`it has no arguments, but its trial had %.200q among them: a job's "args" replace all of the trial's, so repeat those that it needs`, k.Home.Script)
 	}
 	k.setClocks(0)
+	image.AddProcessorTime(k.memory, k.startUpTime())
 	args, variables := k.command(), Variables(k.Home)
 	text := k.firstRandomBytes() + strings.Join(slices.Concat(args, variables), "\x00") + "\x00"
 	textAddr := k.image.Stack.End() - uint64(len(text))

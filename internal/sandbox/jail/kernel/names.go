@@ -29,6 +29,7 @@ const followLink, keepLink = true, false
 // spelled reads a path from the program's memory. If that starts from a directory which was reached by way of HOME, it puts HOME in front.
 func (k *Kernel) spelled(from, addr uint64) (string, error) {
 	name, err := k.text(addr)
+	name = k.bySelf(name)
 	isHome := k.InHome
 	if uint32(from) != workingDirectory {
 		f, _ := k.file(from)
@@ -79,6 +80,8 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 		name = k.Home.Executable
 	} else if name == ownDirectory && follow {
 		name = string(k.Directory)
+	} else if name == ownRoot && follow {
+		name = "/"
 	} else if err == nil && !follow {
 		name = k.behindLink(name)
 		err = k.checkLastTwins(name)
@@ -89,7 +92,7 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 	return name, err
 }
 
-const ownExecutable, ownDirectory = "/proc/self/exe", "/proc/self/cwd"
+const ownExecutable, ownDirectory, ownRoot = "/proc/self/exe", "/proc/self/cwd", "/proc/self/root"
 
 // folderName returns what the job's folder calls a path, if it can hold it.
 func (k *Kernel) folderName(abs string) (name string, ok bool) {

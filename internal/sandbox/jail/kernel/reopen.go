@@ -2,9 +2,11 @@ package kernel
 
 import (
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
@@ -38,10 +40,37 @@ func descriptorAt(abs string) (uint64, bool) {
 	return n, err == nil && (dir == "/dev/fd/" || dir == "/proc/self/fd/")
 }
 
+// ownLink matches the ways to a link in a process's or a thread's directory.
+var ownLink = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^/+proc/+(self|thread-self|\d+)(?:/+task/+(\d+))?/+((?:exe|cwd|fd|root)(?:/|$))`)
+})
+
+// bySelf spells a path through one of the program's own links as the rest of the kernel knows it.
+func (k *Kernel) bySelf(name string) string {
+	isOwn := func(id string) bool {
+		n, err := strconv.ParseUint(id, 10, 32)
+		return id == "" || strings.HasSuffix(id, "self") ||
+			err == nil && (uint32(n) == k.processID() || slices.ContainsFunc(k.Threads, func(t *thread) bool { return t.ID == uint32(n) }))
+	}
+	if !strings.Contains(name, "/proc/") {
+		return name
+	}
+	switch found := ownLink().FindStringSubmatch(name); {
+	case found == nil || !isOwn(found[1]) || !isOwn(found[2]):
+		return name
+	case found[3] == "root/":
+		return k.bySelf("/" + name[len(found[0]):])
+	default:
+		return "/proc/self/" + found[3] + name[len(found[0]):]
+	}
+}
+
 // procLink returns where a link in /proc leads, if it stands for the working directory, or for an open file that has a name.
 func (k *Kernel) procLink(abs string) (target string, ok bool) {
 	if abs == ownDirectory {
 		return string(k.Directory), true
+	} else if abs == ownRoot {
+		return "/", true
 	}
 	n, ok := descriptorAt(abs)
 	f, err := k.file(n)

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -68,5 +69,21 @@ func TestAFileThatIsOpenedThroughADescriptorHasItsOwnFlags(t *testing.T) {
 	again, _ := call(k, "open", at(k, "/dev/stdout"), writeOnly|create|truncate)
 	if call(k, "write", again, pathAddr("b"), 1); must(k.Files.Stat(stdoutName)).Size != 2 {
 		t.Error("some of what it printed is lost")
+	}
+}
+
+func TestTheLinksInProcAreFoundByEachOfTheirNames(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	k.Seed = 7<<32 + 1
+	file, _ := call(k, "open", pathAddr("a"))
+	for _, dir := range []string{"self", "thread-self", fmt.Sprint(k.processID()), fmt.Sprintf("self/task/%d", k.Threads[0].ID)} {
+		for link, want := range map[string]string{"exe": "/lab/a", "cwd": "/lab", "root": "/", fmt.Sprint("fd/", file): "/lab/a", "root/lab/d/a": "../a", "cwd/d/a": "../a"} {
+			name := "/proc/" + dir + "/" + link
+			must(0, k.put(scratchBuffer+200, []byte(name+"\x00")))
+			n, err := call(k, "readlink", scratchBuffer+200, scratchBuffer, 100)
+			if got, _ := k.memory.Memory(scratchBuffer, n); string(got) != want {
+				t.Errorf("%s leads to %q (%d, %v)", name, got, int64(n), err)
+			}
+		}
 	}
 }

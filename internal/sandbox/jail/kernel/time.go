@@ -72,7 +72,7 @@ func (k *Kernel) readClock(call string, c image.ClockCall, a arguments) (result 
 	words := make([]uint64, max(c.Bytes/8, 2))
 	now := k.image.Clock.ReadFor(k.memory, c)
 	if words[0], words[1] = k.image.Clock.Answer(k.memory, c, clock, now+c.Shift(k.memory, clock)-k.waited(of)); c.ReturnsRealTime() {
-		result, _ = k.image.Clock.Answer(k.memory, c, a[0], now)
+		result, _ = k.image.Clock.Answer(k.memory, c, a[0], now+image.Shift(k.memory))
 	} else if c.Fraction == 0 {
 		result = words[0]
 	}

@@ -86,6 +86,12 @@ func TestItAnswersAsTheRealLibrariesDo(t *testing.T) {
 				if len(got) != len(want) {
 					t.Errorf("it printed %d lines, and with the real library %d", len(got), len(want))
 				}
+				if strings.HasPrefix(name, "C") { // with Open MPI's own reader, which is its usual one
+					shortReads := []string{"env", "-u", "OMPI_MCA_io", calls, "end"}
+					if want, got := mustRun(t, t.TempDir(), shortReads...), mustRun(t, ours, shortReads...); got != want {
+						t.Errorf("it printed %q, and with the real library %q", got, want)
+					}
+				}
 				for argument, reason := range c.failures {
 					if _, said, err := run(t, ours, calls, argument); err == nil || !regexp.MustCompile("twinstep's MPI: .*"+reason).MatchString(said) {
 						t.Errorf("%s: %v: %s", argument, err, said)

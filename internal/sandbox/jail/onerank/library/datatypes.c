@@ -40,8 +40,11 @@ static void add_run(struct type *t, MPI_Aint offset, MPI_Aint bytes) {
 	t->runs[t->run_count++] = (struct run){offset, bytes};
 }
 
+/* In Open MPI, bounds that were set by resizing outrank those that follow from the data. */
+enum { OUTRANKS = IS_OPEN_MPI };
+
 static void pad(struct type *t) {
-	if (!t->resized && t->alignment > 0) t->upper += -extent_of(t) & (t->alignment - 1);
+	if (!(OUTRANKS && t->resized) && t->alignment > 0) t->upper += -extent_of(t) & (t->alignment - 1);
 }
 
 struct type *type_of(MPI_Datatype handle) {
@@ -102,8 +105,7 @@ static void add_block(struct type *t, MPI_Aint offset, MPI_Aint count, MPI_Datat
 	if (count <= 0 || (old->size == 0 && !old->resized)) return;
 	MPI_Aint span = (count - 1) * extent_of(old);
 	MPI_Aint lower = offset + old->lower + (span < 0 ? span : 0), upper = offset + old->upper + (span > 0 ? span : 0);
-	/* Bounds that were set by resizing outrank those that follow from the data. */
-	bool is_first = old->resized > t->resized || (t->size == 0 && !t->resized), counts = old->resized >= t->resized;
+	bool is_first = (OUTRANKS && old->resized > t->resized) || (t->size == 0 && !t->resized), counts = !OUTRANKS || old->resized >= t->resized;
 	if (is_first || (counts && lower < t->lower)) t->lower = lower;
 	if (is_first || (counts && upper > t->upper)) t->upper = upper;
 	t->resized |= old->resized;
@@ -112,6 +114,12 @@ static void add_block(struct type *t, MPI_Aint offset, MPI_Aint count, MPI_Datat
 	if (is_dense(old)) return add_run(t, offset + old->runs[0].offset, count * old->size);
 	for (MPI_Aint i = 0; i < count; i++)
 		for (size_t r = 0; r < old->run_count; r++) add_run(t, offset + i * extent_of(old) + old->runs[r].offset, old->runs[r].bytes);
+}
+
+/* Open MPI rounds the extent up after each block. MPICH does so only for a struct of several types. */
+static void add_padded(struct type *t, MPI_Aint offset, MPI_Aint count, MPI_Datatype handle) {
+	add_block(t, offset, count, handle);
+	if (IS_OPEN_MPI) pad(t);
 }
 
 static void resize(struct type *t, MPI_Aint lower, MPI_Aint extent) { t->lower = lower, t->upper = lower + extent, t->resized = true; }
@@ -130,7 +138,7 @@ CALL(Type_vector, (int n, int length, int stride, MPI_Datatype old, MPI_Datatype
 CALL(Type_create_hvector, (int n, int length, MPI_Aint stride, MPI_Datatype old, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_HVECTOR, 1, &stride, 1, &old);
 	KEEP(t, n, length);
-	EACH(n) add_block(t, stride * i, length, old))
+	EACH(n) (i == n - 1 ? add_padded : add_block)(t, stride * i, length, old))
 CALL(Type_indexed, (int n, const int lengths[], const int at[], MPI_Datatype old, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_INDEXED, 0, NULL, 1, &old);
 	KEEP(t, n), keep_integers(t, n, lengths), keep_integers(t, n, at);
@@ -138,7 +146,7 @@ CALL(Type_indexed, (int n, const int lengths[], const int at[], MPI_Datatype old
 CALL(Type_create_hindexed, (int n, const int lengths[], const MPI_Aint at[], MPI_Datatype old, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_HINDEXED, n, at, 1, &old);
 	KEEP(t, n), keep_integers(t, n, lengths);
-	EACH(n) add_block(t, at[i], lengths[i], old))
+	EACH(n) add_padded(t, at[i], lengths[i], old))
 CALL(Type_create_indexed_block, (int n, int length, const int at[], MPI_Datatype old, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_INDEXED_BLOCK, 0, NULL, 1, &old);
 	KEEP(t, n, length), keep_integers(t, n, at);
@@ -146,12 +154,12 @@ CALL(Type_create_indexed_block, (int n, int length, const int at[], MPI_Datatype
 CALL(Type_create_hindexed_block, (int n, int length, const MPI_Aint at[], MPI_Datatype old, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_HINDEXED_BLOCK, n, at, 1, &old);
 	KEEP(t, n, length);
-	EACH(n) add_block(t, at[i], length, old))
+	EACH(n) add_padded(t, at[i], length, old))
 CALL(Type_create_struct, (int n, const int lengths[], const MPI_Aint at[], const MPI_Datatype old[], MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_STRUCT, n, at, n, old);
 	KEEP(t, n), keep_integers(t, n, lengths);
-	EACH(n) add_block(t, at[i], lengths[i], old[i]);
-	pad(t))
+	EACH(n) add_padded(t, at[i], lengths[i], old[i]);
+	EACH(n) if (old[i] != old[0]) pad(t))
 CALL(Type_create_resized, (MPI_Datatype old, MPI_Aint lower, MPI_Aint extent, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_RESIZED, 2, (MPI_Aint[]){lower, extent}, 1, &old);
 	add_block(t, 0, 1, old), resize(t, lower, extent))

@@ -109,8 +109,8 @@ static MPI_Aint move_in_view(struct file *f, bool writes, char *data, MPI_Aint b
 		}
 }
 
-/* Reads or writes at a position, and moves that on. */
-static int move(struct file *f, bool writes, MPI_Offset *position, void *buffer, int count, MPI_Datatype type, MPI_Status *status) {
+/* Reads or writes at a position, and moves that on by all that was asked for. Only MPICH's own position stops at the end of the file, in a call that waits or is collective. */
+static int move(struct file *f, bool writes, bool waits, MPI_Offset *position, void *buffer, int count, MPI_Datatype type, MPI_Status *status) {
 	const struct type *t = type_of(type);
 	MPI_Aint bytes = count * t->size, unit_bytes = type_of(f->unit)->size;
 	char *packed = is_dense(t) ? NULL : allocate(bytes);
@@ -119,20 +119,20 @@ static int move(struct file *f, bool writes, MPI_Offset *position, void *buffer,
 	int result = outcome(done);
 	if (packed && !writes) unpack(packed, done, buffer, type);
 	free(packed);
-	if (done > 0) *position += done / unit_bytes;
+	if (done >= 0 && bytes > 0) *position += (!IS_OPEN_MPI && waits && position == &f->position ? done : bytes) / unit_bytes;
 	set_status(status, 0, 0, done > 0 ? done : 0);
 	return result;
 }
 
 #define DATA(access) access void *buffer, int count, MPI_Datatype type
-#define MOVE(writes, position, status) move(file(handle), writes, &position, (void *)buffer, count, type, status)
+#define MOVE(writes, waits, position, status) move(file(handle), writes, waits, &position, (void *)buffer, count, type, status)
 #define NOW(name, writes, position, ...) \
-	int MPI_File_##name(MPI_File handle, __VA_ARGS__, MPI_Status *status) { return MOVE(writes, position, status); }
+	int MPI_File_##name(MPI_File handle, __VA_ARGS__, MPI_Status *status) { return MOVE(writes, true, position, status); }
 #define NOW_OR_LATER(name, writes, position, ...) \
 	NOW(name, writes, position, __VA_ARGS__) \
 	int MPI_File_i##name(MPI_File handle, __VA_ARGS__, MPI_Request *request) { \
 		MPI_Status status = {0}; \
-		int result = MOVE(writes, position, &status); \
+		int result = MOVE(writes, strstr(#name, "_all") != NULL, position, &status); \
 		finished_request(request, &status); \
 		return result; \
 	}

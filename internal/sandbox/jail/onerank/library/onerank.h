@@ -13,6 +13,12 @@
 
 #pragma GCC visibility push(hidden)
 
+#ifdef OPEN_MPI
+#define IS_OPEN_MPI 1
+#else
+#define IS_OPEN_MPI 0
+#endif
+
 /* CALL defines MPI_name, which runs these statements and succeeds. */
 #define CALL(name, parameters, ...) int MPI_##name parameters { __VA_ARGS__; return MPI_SUCCESS; }
 

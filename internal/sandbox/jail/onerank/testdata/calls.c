@@ -203,6 +203,39 @@ static void files(void) {
 	MPI_Sendrecv(from, 3, MPI_DOUBLE_INT, 0, 77, to + 2, 3, MPI_DOUBLE_INT, 0, 77, W, &s), MPI_Get_elements(&s, MPI_DOUBLE_INT, to + 1), show("pairs", 2);
 }
 
+/* The extents of datatypes whose parts are not aligned, in which the two libraries differ. */
+static void odd_extents(void) {
+	MPI_Datatype t[7], wide;
+	MPI_Aint lower, extent, back[] = {18, 9, 0};
+	int ones[] = {1, 1, 1};
+	MPI_Type_create_resized(MPI_DOUBLE, 0, 13, &wide);
+	MPI_Type_create_hvector(2, 1, 12, MPI_DOUBLE, t), MPI_Type_create_hvector(3, 2, -20, MPI_DOUBLE, t + 1), MPI_Type_create_hvector(2, 1, 14, wide, t + 2);
+	MPI_Type_create_hindexed(3, ones, back, MPI_DOUBLE, t + 3), MPI_Type_create_hindexed_block(3, 1, back, MPI_DOUBLE, t + 4);
+	MPI_Type_create_struct(3, ones, back, (MPI_Datatype[]){MPI_DOUBLE, MPI_DOUBLE, MPI_DOUBLE}, t + 5);
+	MPI_Type_create_struct(3, ones, back, (MPI_Datatype[]){MPI_INT, wide, MPI_DOUBLE}, t + 6);
+	for (int i = 0; i < 7; i++) MPI_Type_get_extent(t[i], &lower, &extent), to[2 * i] = lower, to[2 * i + 1] = extent;
+	show("odd extents", 14);
+}
+
+/* Each way to read passes the end of a file, and a write follows. */
+static void short_reads(void) {
+	for (int way = 0; way < 6; way++) {
+		MPI_File f;
+		MPI_Offset size;
+		MPI_Request r = MPI_REQUEST_NULL;
+		MPI_File_open(W, "short", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &f);
+		MPI_File_write_at(f, 0, from, 5, MPI_BYTE, MPI_STATUS_IGNORE);
+		if (way < 4) (way == 0 ? MPI_File_read : way == 1 ? MPI_File_read_all : way == 2 ? MPI_File_read_shared : MPI_File_read_ordered)(f, to + 9, 8, MPI_BYTE, MPI_STATUS_IGNORE);
+#ifndef OPEN_MPI /* which crashed in one of these */
+		else (way == 4 ? MPI_File_iread : MPI_File_iread_all)(f, to + 9, 8, MPI_BYTE, &r);
+#endif
+		MPI_Wait(&r, MPI_STATUS_IGNORE);
+		(way == 2 || way == 3 ? MPI_File_write_shared : MPI_File_write)(f, from, 2, MPI_BYTE, MPI_STATUS_IGNORE);
+		MPI_File_get_size(f, &size), MPI_File_close(&f), to[way] = size;
+	}
+	show("short reads", 6);
+}
+
 int main(int argc, char **argv) {
 	MPI_Comm comm;
 	for (int i = 0; i < N; i++) from[i] = i + 1;
@@ -210,12 +243,13 @@ int main(int argc, char **argv) {
 	MPI_Comm_rank(W, to + 3), MPI_Comm_size(W, to + 4), MPI_Get_version(to + 5, to + 6), show("world", 7);
 	switch (argc > 1 ? argv[1][0] : 0) {
 	case 's': return MPI_Comm_spawn("model", NULL, 2, MPI_INFO_NULL, 0, W, &comm, NULL);
+	case 'e': return short_reads(), MPI_Finalize();
 	case 'n': return MPI_Send(from, 1, MPI_INT, 1, 0, W);
 	case 'g': return MPI_Cart_create(W, 1, (int[]){4}, (int[]){1}, 0, &comm);
 	case 'w': return MPI_Recv(to, 1, MPI_INT, 0, 0, W, MPI_STATUS_IGNORE);
 	case 'u': return MPI_Ssend(from, 1, MPI_INT, 0, 0, W);
 	case 'l': return MPI_Sendrecv(from, 2, MPI_INT, 0, 0, to, 1, MPI_INT, 0, 0, W, MPI_STATUS_IGNORE);
 	}
-	collectives(), messages(), datatypes(), communicators(), files();
+	collectives(), messages(), datatypes(), odd_extents(), communicators(), files();
 	MPI_Finalize(), MPI_Finalized(to), show("ended", 1);
 }

@@ -8,6 +8,8 @@
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/time.h>
+#include <sys/syscall.h>
+#include <sys/times.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -22,6 +24,7 @@ static void print_seeds(void) {
 	if (getrandom(&random, sizeof random, 0) < 0) exit(1);
 	clock_gettime(CLOCK_MONOTONIC, &steady), clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used), gettimeofday(&date, NULL);
 	printf("%lx %lx %d %ld %ld %ld %llu\n", random, *(unsigned long *)getauxval(AT_RANDOM), getpid(), time(NULL), date.tv_usec, steady.tv_nsec, __builtin_ia32_rdtsc());
+	printf("%ld %ld %ld\n", times(&(struct tms){0}), syscall(SYS_times, 0), clock());
 	/* Whatever the seed, it has used no time yet, and a sleep until a second from now takes a second. */
 	until = steady, until.tv_sec++;
 	clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, NULL);

@@ -1,0 +1,29 @@
+# `/proc/PID/exe` was silently missing
+
+Ids: clients4-6
+State: fixed
+Found by: an independent tester of the clients, on 50c21cca
+
+## How it showed
+
+Member 2 looked for its data beside `/proc/PID/exe`, with its own process ID. It was told that there is no such link, ran on its defaults, and `exec` exited 0.
+
+## Cause
+
+Only the files with a text in `/proc/self` had that second name.
+
+## Fix
+
+`exe`, `cwd`, `fd` and `root` are found below `self`, `thread-self`, the process's ID and `task/ID`. To ask whether any other unknown path in `/proc` exists still says no, as where `/proc` is not mounted. To open one fails by name.
+
+## Test
+
+`TestTheLinksInProcAreFoundByEachOfTheirNames`. Without the fix: `leads to ""`. The tester's script passes, and is `check/bugs/fixed/clients4-6.sh`.
+
+## Cost
+
+None.
+
+## Attempt to break it
+
+Not yet made.

@@ -1,0 +1,29 @@
+# Files were said to be missing in a directory that the lab cannot list
+
+Ids: clients4-7
+State: fixed
+Found by: an independent tester of the clients, on 50c21cca
+
+## How it showed
+
+The folder had a colleague's `shared/`, with the mode 711. Member 2 opened a file in it that the trial had not, was told that it is missing, and was accepted.
+
+## Cause
+
+An error in listing a directory was taken for an empty list.
+
+## Fix
+
+The tree now says that such a directory of the folder, or the lab's home, is unlisted. A job that asks for a new name in it fails by name, and `exec` then tries it at home. `EIO` or `ESTALE` for one path stops the trial, and no longer counts as missing. Those two errors and the home were not run.
+
+## Test
+
+`TestNothingIsTakenForMissingInADirectoryThatCouldNotBeListed` failed in both its cases without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-7.sh`.
+
+## Cost
+
+Each new name in such a directory needs a trial, even if it is missing.
+
+## Attempt to break it
+
+Not yet made.
