@@ -1,7 +1,7 @@
 # A job removed or overwrote the lab's file in its folder by way of `HOME`
 
 Ids: break-jail4-2
-State: fixed, but for what the job makes in its home, and given files that may be meant for it
+State: fixed, but for a job that enters its home, and given files that may be meant for it
 Found by: an independent tester of the fixes to a job's times, variables and home, on 707707ae
 
 ## How it showed
@@ -18,11 +18,12 @@ To remove or rename such a file says that it is missing. To overwrite one that t
 
 **The second fix** covers what the job has made or was given (`kernel/athome.go`). The jail notes the first name of each path that a job makes by way of `HOME`. Below any other first name, a path from `HOME` finds nothing of the folder's.
 To write over the folder's file in that way fails by name. So does looking there for a given file, since the lab may have meant it for the home.
+In turn, what it has made only in its home is missing from its folder and that folder's listing, though it is still an output.
 
 ## What is left
 
 - `--file .modelrc=...` is the only way to give each member its own `~/.modelrc`. So a given file is in both places if its name begins with a dot, or if the trial has looked for a given file in its home. The jail cannot tell which of the two the lab meant.
-- What a job makes in its home is in its folder too, since that is how it becomes an output.
+- A directory that a job has made in its home is in its folder too once it has opened that directory, since paths can then start there.
 - A job that has gone into its home with `chdir`, or has made over 64 names there, sees all its own files in both places, as before. The jail can then no longer tell where a file was made.
 
 ## Test

@@ -180,8 +180,10 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 			return 0, err
 		}
 		spelled, _ := k.spelled(workingDirectory, a[0])
-		_, fromHome := k.Home.FirstAtHome(spelled)
-		f.IsHome, k.HomeIsFolder = k.Home.IsHome(spelled), k.HomeIsFolder || fromHome
+		if _, fromHome := k.Home.FirstAtHome(spelled); fromHome {
+			k.HomeIsFolder, k.OnlyAtHome = true, nil
+		}
+		f.IsHome = k.Home.IsHome(spelled)
 		return 0, k.chdir(f)
 	case "getcwd":
 		dir := string(k.Directory)

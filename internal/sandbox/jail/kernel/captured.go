@@ -469,7 +469,7 @@ func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.K
 	for _, name := range names {
 		if e, err := k.own(path.Join(abs, name)); err != nil {
 			return nil, nil, err
-		} else if e != nil {
+		} else if e != nil && !(abs == k.Home.Folder && slices.Contains(k.OnlyAtHome, name)) {
 			kinds[name] = e.Kind
 		}
 	}

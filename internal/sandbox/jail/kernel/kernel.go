@@ -91,8 +91,9 @@ type tables struct {
 	InHome      bool    `json:",omitempty"` // whether it has gone there by way of HOME
 	HasOutputs  bool    // whether "stdout" and "stderr" have been created
 	// MadeAtHome has the first names of the paths that it has made by way of HOME. HomeIsFolder is set once the jail can no longer tell those.
-	MadeAtHome   []string `json:",omitempty"`
-	HomeIsFolder bool     `json:",omitempty"`
+	// OnlyAtHome are those of them that the folder lacks.
+	MadeAtHome, OnlyAtHome []string `json:",omitempty"`
+	HomeIsFolder           bool     `json:",omitempty"`
 	// Displaced says, for each of those, that the program has taken the name for a file of its own.
 	Displaced [2]bool `json:",omitzero"`
 	// Made counts the files and directories that it has made. FolderTime is when it last changed a name at the top of its folder.
@@ -294,7 +295,7 @@ func (k *Kernel) Restore(saved []byte) error {
 	// A few bytes of JSON make a much larger record, so those are counted first.
 	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+4*maxForbidden)+2*maxModes+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
 		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image) || !k.soundFiles(&t) || !t.soundPipes() ||
-		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Loaded) > len(k.image.Libraries) || len(t.Limits) > limitKinds || max(len(t.Modes), len(t.ModeTimes)) > maxModes || len(t.Looks) > home.MaxLooks || len(t.MadeAtHome) > maxMadeAtHome {
+		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Loaded) > len(k.image.Libraries) || len(t.Limits) > limitKinds || max(len(t.Modes), len(t.ModeTimes)) > maxModes || len(t.Looks) > home.MaxLooks || max(len(t.MadeAtHome), len(t.OnlyAtHome)) > maxMadeAtHome {
 		return errors.New("the state's tables of memory, files and threads make no sense")
 	}
 	k.tables, k.forbidden = t, nil

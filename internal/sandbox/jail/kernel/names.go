@@ -175,7 +175,7 @@ func (k *Kernel) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 		return k.fileAt(abs, n)
 	}
 	f, err := k.find(abs)
-	if spelled, _ := k.spelled(from, addr); k.isOnlyInFolder(f, spelled) {
+	if spelled, _ := k.spelled(from, addr); k.isElsewhere(f, spelled) {
 		return nil, k.notAtHome(f)
 	}
 	return f, k.orFree(abs, err)
@@ -212,7 +212,7 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 		return 0, tooManyLinks
 	}
 	f, err := k.find(abs)
-	if k.isOnlyInFolder(f, spelled) && flags&create == 0 {
+	if k.isElsewhere(f, spelled) && flags&create == 0 {
 		return 0, k.notAtHome(f)
 	} else if err := k.mayReplace(f, spelled, flags&truncate != 0); err != nil {
 		return 0, err
@@ -262,6 +262,9 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 	if f.Kind == library {
 		k.Home.Open(abs)
 	}
+	if _, fromHome := k.Home.FirstAtHome(spelled); fromHome && f.Kind == directory {
+		k.showInFolder(abs)
+	}
 	f.Flags, f.IsHome = flags&(accessModes|appendOnly), k.Home.IsHome(spelled)
 	return k.addDescriptor(f, 0)
 }
@@ -275,7 +278,7 @@ func (k *Kernel) create(from, addr uint64) (*openFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	k.noteMade(from, addr)
+	k.noteMade(from, addr, abs)
 	k.dropTail(name)
 	_, missing := k.Files.Stat(name)
 	if err = k.Files.Create(name); err == nil && missing != nil {
@@ -291,7 +294,9 @@ func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
 	}
 	target := k.Home.Executable
 	if linked, ok := k.procLink(abs); ok {
-		target = linked
+		if target = linked; linked != k.Home.Folder {
+			k.showInFolder(linked)
+		}
 	} else if abs != ownExecutable {
 		f, err := k.lookUp(from, addr, keepLink)
 		if err != nil {
@@ -359,8 +364,8 @@ func (k *Kernel) mkdir(from, addr, mode uint64) error {
 	}
 	spelled, _ := k.spelled(from, addr)
 	real, _ := k.resolve(from, addr, followLink)
-	if f, _ := k.find(cmp.Or(real, abs)); f != nil && f.Kind == directory && k.isOnlyInFolder(f, spelled) { // the two are one from now on
-		k.noteMade(from, addr)
+	if f, _ := k.find(cmp.Or(real, abs)); f != nil && f.Kind == directory && k.isElsewhere(f, spelled) { // the two are one from now on
+		k.noteMade(from, addr, abs)
 		return nil
 	}
 	if f, err := k.find(abs); k.orFree(abs, err) != noSuchFile {
@@ -368,7 +373,7 @@ func (k *Kernel) mkdir(from, addr, mode uint64) error {
 	} else if k.isReadOnly(path.Dir(abs)) {
 		return denied
 	}
-	k.noteMade(from, addr)
+	k.noteMade(from, addr, abs)
 	_, name, err := k.changeable(from, addr, keepLink)
 	if err == nil {
 		err = cmp.Or(k.displaceStream(name), k.makeParents(abs))
@@ -430,7 +435,7 @@ func (k *Kernel) remove(from, addr uint64, dir bool) error {
 func (k *Kernel) mayTakeAway(from, addr uint64, abs string) error {
 	spelled, _ := k.spelled(from, addr)
 	switch f, err := k.find(abs); {
-	case k.isOnlyInFolder(f, spelled):
+	case k.isElsewhere(f, spelled):
 		return k.notAtHome(f)
 	case err == nil && k.isReadOnly(path.Dir(abs)):
 		return denied
