@@ -8,15 +8,15 @@ twinstep coordinator --config "$S/keys/node-1.conf" --data "$S/node" 2>"$S/node.
 export TWINSTEP_TOKEN=$(cat "$S/keys/admin.token")
 worker() { local t; t=$(twinstep owner add "$1" --slots 2 2>/dev/null) || exit 2; twinstep worker --token "$t" --name "$1" --slots 2 --data "$S/$1" "${@:2}" >"$S/$1.out" 2>"$S/$1.log" & }
 worker a; worker b
-# A model rebuilds its table if a directory is newer. The lab touches that, and repeats its `exec`. CONTROL=1: with a new --out.
+# Only the second member asks for the time of a directory outside the folder. The lab touches that, and repeats its `exec`. CONTROL=1: both ask.
 cat >m.c <<'P'
 #include <stdio.h>
 #include <sys/stat.h>
-int main(void) { struct stat a, b; stat("obs", &a), stat("table", &b), puts(a.st_mtime > b.st_mtime ? "rebuild" : "cache"); }
+int main(int n, char **arg) { struct stat s = {0}; getc(fopen("../obs/a", "r")); if (*arg[1] == '2' || n > 2) stat("../obs", &s); printf("%ld\n", s.st_mtime); }
 P
 cc -w -o m m.c || exit 2
-mkdir obs; touch obs/a; touch -d '2 hours ago' obs; touch -d '1 hour ago' table
-go() { timeout -s KILL 120 twinstep exec --out "$1" -- ./m </dev/null >"$S/log" 2>&1 || { cat "$S/log"; exit 2; }; }
-go "$S/out"; touch obs; go "$S/out${CONTROL:-}"
-said=$(cat "$S/out${CONTROL:-}/job/stdout"); [ "$said" = "$(./m)" ] && exit 0
-echo "BUG: the repeat exits 0 with \"$said\", where the model says \"$(./m)\""; exit 1
+mkdir ../obs; touch ../obs/a; touch -d '2 hours ago' ../obs
+go() { timeout -s KILL 120 twinstep exec --out "$S/out" -- ./m '{1..2}' ${CONTROL:+both} </dev/null >"$S/log" 2>&1 || { cat "$S/log"; exit 2; }; }
+go; touch -d '1 hour ago' ../obs; go
+said=$(cat "$S/out/2/stdout"); [ "$said" = "$(./m 2)" ] && exit 0
+echo "BUG: the repeat exits 0 with \"$said\", where the model says \"$(./m 2)\""; exit 1

@@ -244,3 +244,48 @@ func TestAJobThatHasSeenTheNamesOfAWrongOutputGetsItsAlarmAndIsNotRetried(t *tes
 		}
 	}
 }
+
+const buildDates = `printf '#include <sys/stat.h>\n#include <stdio.h>\nint main(int n, char **arg) { struct stat s; for (int i = 2; i < n; i++) if (*arg[1] == 50 || *arg[i] == 46) lstat(arg[i], &s), printf("%%ld ", s.st_mtime); }' | cc -o dates -x c -`
+
+// The first member, which has the trial, asks only about what lies outside the folder.
+func TestARepeatedExecNoticesTheTimeOfADirectoryOrALink(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, buildDates+" && mkdir -p obs ../far ../case/deep && touch obs/a ../case/deep/a && ln -s obs/a link && ln -s table ../link")
+	const command = execInto + "../runs --include obs --include link --file in=../case -- ./dates '{1..2}' obs link ../far ../link in/deep"
+	d.sh(0, command)
+	for i, path := range []string{"obs", "link", "../far", "../link", "../case/deep"} {
+		changed := fmt.Sprint(1_000_000_000 + i)
+		if d.sh(0, "touch -h -d @"+changed+" "+path+" && "+command); !strings.Contains(d.read("../runs/2/stdout"), changed) {
+			t.Errorf("member 2 has the earlier time of %s", path)
+		}
+	}
+}
+
+func TestARepeatedExecKeepsItsOutputsThoughLogsAndOtherCommandsHaveChangedDirectories(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "mkdir case ../shared; echo a | tee case/nml ../shared/nml")
+	const first, next = execInto + "mon -- ./model '{1..2}'", execInto + "nights/tue --file all=case -- ./model '{1..2}' case/nml ../shared/nml mon/1/result.txt"
+	d.sh(0, "mkdir nights; "+first+" && "+next+" 2>case/first.log")
+	before := len(d.batches())
+	d.sh(0, "rm case/first.log; touch ../shared/unrelated; "+first+" && "+next+" 2>case/second.log && rm case/second.log && "+next)
+	if more := len(d.batches()) - before; more > 0 {
+		t.Errorf("it took %d more batches", more)
+	}
+}
+
+// To begin again here would put the members a day apart.
+func TestAnInterruptedRunInPlaceIsFinishedThoughALinkIsNewer(t *testing.T) {
+	d := newDesk(t).staffed()
+	const command = execInto + "runs --file 'last=runs/{1..2}/result.txt' -- ./model day last link"
+	d.sh(0, "ln -s ../table link; "+execInto+"runs -- ./model '{1..2}'")
+	d.sh(0, "cp -a runs ../first; twinstep workers drain ada; twinstep workers drain bob")
+	run := d.start(command)
+	d.awaitBatch(2)
+	d.sh(0, "cp runs/.twinstep-exec.json ../memo; twinstep workers reinstate ada; twinstep workers reinstate bob")
+	run.exits(0)
+	first, second := d.read("runs/1/result.txt"), d.read("runs/2/result.txt")
+	d.sh(0, `rm -r runs/2; cp -a ../first/2 runs; sed 's/"folders":/"saving":true,&/' ../memo >runs/.twinstep-exec.json`)
+	d.sh(0, "touch -h -d @1000000000 link; "+command)
+	d.has("runs/1/result.txt", first)
+	d.has("runs/2/result.txt", second)
+}

@@ -27,6 +27,8 @@ type basis struct {
 	// Names are those of each directory in which a job is told that other names are missing.
 	// Nobody knows which names a job has asked for, so any new one may matter.
 	Names map[string]*knownNames `json:"names"`
+	// Times are those of directories and links. See exectimes.go.
+	Times map[string]int64 `json:"times,omitzero"`
 	// Files has a digest of what each --file leads to, by its path as it was given.
 	Files map[string]string `json:"files"`
 	// Input is a digest of the jobs' standard input, unless they fail if they read that. InputRead says that a trial did.
@@ -71,6 +73,10 @@ func (e *execution) changeSince(b basis, excused func(path string) bool) (change
 		if paths := e.otherNames(dir, b.Names[dir], now); len(paths) > 0 {
 			change = cmp.Or(change, paths[0])
 		}
+	}
+	// A run that has replaced its own inputs can only be finished. If that failed for a link that was made again, a script would go on to the next day.
+	if paths := e.otherTimes(b); len(paths) > 0 && !e.spentInputs {
+		change = cmp.Or(change, "The time of "+paths[0])
 	}
 	change = cmp.Or(change, e.newBeside(b))
 	// Our own standard input is taken only if the command wants one, since it may be that of a script around us.
@@ -150,6 +156,7 @@ func (e *execution) extendBasis() error {
 			return changedMeanwhile(path)
 		}
 	}
+	e.extendTimes()
 	if input, err := e.readInput(); err != nil || len(input) == 0 && r.InputWithheld {
 		return err
 	} else if b.Input = cmp.Or(b.Input, digestOf(string(input))); b.Input != digestOf(string(input)) {

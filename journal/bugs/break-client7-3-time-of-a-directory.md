@@ -1,7 +1,7 @@
-# A repeated `exec` keeps its outputs after a directory's time has changed
+# A repeated `exec` kept its outputs after a directory's time had changed
 
 Ids: break-client7-3
-State: open
+State: fixed, but for directories that change with every run, and some outside the folder
 Found by: an independent tester of the fixes to the clients, on d9bff624
 
 ## How it showed
@@ -11,23 +11,34 @@ If a file in `obs` is renamed, the repeat is right.
 
 ## Cause
 
-The memo keeps a directory's names and a link's target, but the time of neither. Only the directory was tried.
+The memo kept a directory's names and a link's target, but the time of neither. Nor did it keep that of a directory which `--file` gives.
 
 ## Fix
 
-None yet. One was built and run: the memo also kept the time of each directory and link below the folder. The case then passed, and so did the scripts `exec`, `other_pythons` and `settings_since`.
-But all members of a model that never asks for a time ran again after `ln -sfn` with the same target, and after an editor's swap file had come and gone.
-It was left out, since it had not been tried on a run that continues in place, where to begin again needlessly can put members a day apart.
-A narrower one would count only the times that a job has asked for, and a result has no place to say so.
+The memo keeps the time of each directory and link that the program has in the folder, and of each directory that `--file` gives (`exectimes.go`). One elsewhere counts if a trial has asked for its time.
+
+A run that continues in place, and was interrupted after it had replaced some of its inputs, is finished whatever those times are. It cannot begin again, and to fail it would send a script that repeats it on to the next day.
+
+An earlier attempt kept only the times below the folder. It was left out then, since it ran members again needlessly, and had not been tried in place.
+
+## What is left
+
+- The folder itself, the directories above it or above `--out`, the home directory, and one that holds the command's log or the outputs of an `exec`. The command itself, the one before it in a script, or a login
+  gives each a new time. If they counted, no interrupted command could carry on. A new name in the folder does count.
+- A directory or link elsewhere whose time only a later member asks for. Only that job knows, and its result has no place to say so. To count them all would lose a night whenever anybody
+  writes to a shared directory on the way to an input.
 
 ## Test
 
-`check/bugs/break-client7-3.sh` shows it, and is expected to fail.
+`TestARepeatedExecNoticesTheTimeOfADirectoryOrALink` fails in all its five cases without the fix. The tester's script passes, and is `check/bugs/fixed/break-client7-3.sh`.
+`TestARepeatedExecKeepsItsOutputsThoughLogsAndOtherCommandsHaveChangedDirectories` and `TestAnInterruptedRunInPlaceIsFinishedThoughALinkIsNewer` guard against needless runs.
+`check/bugs/break-client7-3.sh` shows what is left, and is expected to fail.
 
 ## Cost
 
-None.
+All members run again after `ln -sf` with the same target, or after an editor's swap file has come and gone in a directory that they use, even if the model never asks for a time. So they did before after `cp` of the same bytes.
+The command says which time has changed. The memo has one more field, and an older memo is still taken up.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

@@ -19,6 +19,13 @@ func (t *Tree) Epoch() int64 {
 	return int64((time.Duration(t.Began) + time.Second - 1).Truncate(time.Second))
 }
 
+// AskTime is told that the program learns the time of what is at a path.
+func (t *Tree) AskTime(name string) {
+	if t.recorder != nil {
+		t.recorder.Dated[name] = true
+	}
+}
+
 // TimeOf returns the time of a file or directory that a job is given at a path, and what a file is to the lab.
 //
 // That is its own time, if it has one. Only a file that could be mistaken for the lab's by its size and its whole

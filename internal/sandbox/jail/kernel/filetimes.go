@@ -56,6 +56,7 @@ func (k *Kernel) timeOf(f *openFile, byName bool) timespec {
 	changed, isLabs := k.Home.Began, f.Kind == library || f.Kind == directory
 	if e := k.Home.Entries[string(f.Name)]; e != nil {
 		changed = e.Time
+		k.Home.AskTime(string(f.Name))
 	}
 	if name == "." && k.FolderTime != 0 {
 		changed = k.FolderTime

@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+[ -n "${IN_NS:-}" ] || IN_NS=1 exec unshare -n bash "$0"
+ip link set lo up || exit 2
+unset TWINSTEP_TOKEN; S=$(mktemp -d); trap 'kill -KILL $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$S"' EXIT
+mkdir "$S/lab" "$S/home"; export HOME=$S/home XDG_STATE_HOME=$S/state; cd "$S/lab" || exit 2
+twinstep init "$S/keys" --nodes 127.0.0.1:$((10000 + RANDOM % 1000 * 10)) >/dev/null 2>&1 || exit 2
+twinstep coordinator --config "$S/keys/node-1.conf" --data "$S/node" 2>"$S/node.log" &
+export TWINSTEP_TOKEN=$(cat "$S/keys/admin.token")
+worker() { local t; t=$(twinstep owner add "$1" --slots 2 2>/dev/null) || exit 2; twinstep worker --token "$t" --name "$1" --slots 2 --data "$S/$1" "${@:2}" >"$S/$1.out" 2>"$S/$1.log" & }
+worker a; worker b
+# A model rebuilds its table if a directory is newer. The lab touches that, and repeats its `exec`. CONTROL=1: with a new --out.
+cat >m.c <<'P'
+#include <stdio.h>
+#include <sys/stat.h>
+int main(void) { struct stat a, b; stat("obs", &a), stat("table", &b), puts(a.st_mtime > b.st_mtime ? "rebuild" : "cache"); }
+P
+cc -w -o m m.c || exit 2
+mkdir obs; touch obs/a; touch -d '2 hours ago' obs; touch -d '1 hour ago' table
+go() { timeout -s KILL 120 twinstep exec --out "$1" -- ./m </dev/null >"$S/log" 2>&1 || { cat "$S/log"; exit 2; }; }
+go "$S/out"; touch obs; go "$S/out${CONTROL:-}"
+said=$(cat "$S/out${CONTROL:-}/job/stdout"); [ "$said" = "$(./m)" ] && exit 0
+echo "BUG: the repeat exits 0 with \"$said\", where the model says \"$(./m)\""; exit 1
