@@ -9,7 +9,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -166,8 +165,7 @@ func TestAnIgnoredRestartFileIsAReasonToCheck(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnIgnoredRestartFileIsHandedOnByAWholeBatch(t *testing.T) {
-	known.Failing(t, "clients3-15")
+func TestAnIgnoredRestartFileIsHandedOnByAWholeBatch(t *testing.T) {
 	table := NewTable(func(err error) { t.Error(err) })
 	north, south := table.Seat("north", "n", Player{Kind: Honest}), table.Seat("south", "s", Player{Kind: Honest})
 	accept(table, "mon", north, south)
@@ -180,6 +178,17 @@ func TestKnownBugAnIgnoredRestartFileIsHandedOnByAWholeBatch(t *testing.T) {
 		table.Do(Command(stage))
 		if job := ledger.ReadJobNamed(table.Store, ledger.ReadBatch(table.Store, batch), batch+"0"); job.BuiltOnUnread == "" {
 			t.Errorf("a job that has copies of %s does not know that its ancestor ignored an output", source)
+		}
+	}
+	reading := Spec(Lasting, 3, 50)
+	reading.Files = []*pb.Mount{{OutputOf: "tue/tue0", Pack: content.Of(nil)}}
+	acceptSpec(table, "wed", reading, north, south)
+	for batch, want := range map[string]string{"mon": "", "wed": "tue/tue0"} {
+		stage := Stage("after-"+batch, nil, Spec(Lasting, 4, 50))
+		stage.Jobs[0].Copied = []*pb.Mount{{OutputOf: batch + "/"}}
+		table.Do(Command(stage))
+		if job := ledger.ReadJobNamed(table.Store, ledger.ReadBatch(table.Store, "after-"+batch), "after-"+batch+"0"); job.BuiltOnUnread != want {
+			t.Errorf("a job that has copies of %s names the ancestor %q, and not %q", batch, job.BuiltOnUnread, want)
 		}
 	}
 }

@@ -137,13 +137,22 @@ func (t *tx) unreadAncestor(job *ledgerpb.StagedJob) string {
 		if m.OutputOf == "" {
 			continue
 		}
-		if _, source := ReadSource(t.store, m); source.GetBuiltOnUnread() != "" {
-			return source.BuiltOnUnread
-		} else if Unread(source) != nil {
-			return m.OutputOf
+		b, source := ReadSource(t.store, m)
+		if IsWholeBatch(m) && b.GetUnreadBy() != "" {
+			return b.UnreadBy
+		} else if name := unreadBy(b, source); name != "" {
+			return name
 		}
 	}
 	return ""
+}
+
+// unreadBy names an accepted job, or its ancestor, if that has left an output unread.
+func unreadBy(b *ledgerpb.Batch, job *ledgerpb.Job) string {
+	if job.GetBuiltOnUnread() == "" && Unread(job) != nil {
+		return b.GetName() + "/" + job.Name
+	}
+	return job.GetBuiltOnUnread()
 }
 
 // unfounded reports whether a job uses an output that has an alarm, or is no longer kept. The API has already

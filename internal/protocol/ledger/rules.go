@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -265,6 +266,7 @@ func (t *tx) end(job *ledgerpb.Job, result *pb.Result) {
 	switch result.Outcome {
 	case pb.Outcome_OUTCOME_ACCEPTED:
 		b.Accepted++
+		b.UnreadBy = cmp.Or(b.UnreadBy, unreadBy(b.Batch, job))
 	case pb.Outcome_OUTCOME_BOTH_WRONG:
 		b.BothWrong++
 	default:

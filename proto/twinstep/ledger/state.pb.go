@@ -126,6 +126,8 @@ type Batch struct {
 	PrunedInputs  uint32 `protobuf:"varint,110,opt,name=pruned_inputs,json=prunedInputs,proto3" json:"pruned_inputs,omitempty"`
 	// Some of its jobs use the outputs of earlier ones.
 	BuiltOnOthers bool `protobuf:"varint,111,opt,name=built_on_others,json=builtOnOthers,proto3" json:"built_on_others,omitempty"`
+	// The first of its accepted jobs that has left an earlier output unread, or that job's ancestor which did, as BATCH/JOB.
+	UnreadBy string `protobuf:"bytes,341,opt,name=unread_by,json=unreadBy,proto3" json:"unread_by,omitempty"`
 	// If it is a retry: the batch whose jobs it runs again, under the same names.
 	RetryOf uint32 `protobuf:"varint,112,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
 	// Its accepted jobs that have an alarm.
@@ -349,6 +351,13 @@ func (x *Batch) GetBuiltOnOthers() bool {
 		return x.BuiltOnOthers
 	}
 	return false
+}
+
+func (x *Batch) GetUnreadBy() string {
+	if x != nil {
+		return x.UnreadBy
+	}
+	return ""
 }
 
 func (x *Batch) GetRetryOf() uint32 {
@@ -2175,7 +2184,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xf5\b\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x93\t\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2206,7 +2215,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"dropped_ms\x18\x12 \x01(\x03R\tdroppedMs\x12%\n" +
 	"\x0epruned_outputs\x18\x13 \x01(\rR\rprunedOutputs\x12#\n" +
 	"\rpruned_inputs\x18n \x01(\rR\fprunedInputs\x12&\n" +
-	"\x0fbuilt_on_others\x18o \x01(\bR\rbuiltOnOthers\x12\x19\n" +
+	"\x0fbuilt_on_others\x18o \x01(\bR\rbuiltOnOthers\x12\x1c\n" +
+	"\tunread_by\x18\xd5\x02 \x01(\tR\bunreadBy\x12\x19\n" +
 	"\bretry_of\x18p \x01(\rR\aretryOf\x12\x16\n" +
 	"\x06alarms\x18\x15 \x01(\rR\x06alarms\x12\x15\n" +
 	"\x06age_ms\x18\x16 \x01(\x03R\x05ageMs\x12!\n" +
