@@ -151,25 +151,34 @@ func (c *executableCheck) captureCommand(ctx context.Context, command []string) 
 	if err := c.capture(ctx, c.patience); err != nil {
 		return err
 	}
-	if err := c.noteTheRest(); err != nil {
-		return err
-	}
 	// The jobs do not get what the trial was given, and must not be told that there was nothing.
 	var given []string
 	for _, flag := range c.paths {
 		file := batchfile.ParseFile(flag)
-		if inside, err := os.ReadDir(file.Path); err == nil && filepath.Clean(file.Name) == "." {
-			for _, entry := range inside {
-				given = append(given, filepath.Join(c.recorder.Folder, entry.Name()))
-			}
-		} else {
-			given = append(given, filepath.Join(c.recorder.Folder, cmp.Or(file.Name, filepath.Base(file.Path))))
+		if info, err := os.Stat(file.Path); err == nil && !info.IsDir() {
+			file.Name = cmp.Or(file.Name, filepath.Base(file.Path))
 		}
+		given = appendNames(given, filepath.Join(c.recorder.Folder, file.Name), file.Path)
 	}
 	c.recorder.NoteTrialsOwn(c.arguments, given)
+	if err := c.noteTheRest(); err != nil { // after the last new entry
+		return err
+	}
 	c.recorder.NoteBelow()
 	c.recorder.InputWithheld = c.recorder.InputWithheld || c.seen.ReadInput && c.hasInput()
 	return nil
+}
+
+// appendNames adds the name under which a job is given a path, and all the names below that. A job can do without Python's cache.
+func appendNames(names []string, name, given string) []string {
+	names = append(names, name)
+	inside, _ := os.ReadDir(given)
+	for _, entry := range inside {
+		if entry.Name() != "__pycache__" {
+			names = appendNames(names, filepath.Join(name, entry.Name()), hostpath.Join(given, entry.Name()))
+		}
+	}
+	return names
 }
 
 // noteTheRest tells the tree what else the lab has, which a job must not be told is missing.

@@ -289,3 +289,33 @@ func TestAnInterruptedRunInPlaceIsFinishedThoughALinkIsNewer(t *testing.T) {
 	d.has("runs/1/result.txt", first)
 	d.has("runs/2/result.txt", second)
 }
+
+// The model passes over a file that is missing.
+func TestAJobIsNotToldThatAFileIsMissingWhichItsTrialOrTheLabHadInASubfolder(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "mkdir -p data store ../case/deep ../other; ln -s store linked; echo own | tee data/obs store/obs; echo given | tee ../case/params ../case/deep/more ../other/seed")
+	d.sh(0, `printf '#include <stdio.h>\nint main(int n, char **arg) { FILE *f = fopen(arg[1], "r"); return putchar(f ? getc(f) : 45) < 0; }' | cc -o reads -x c -`)
+	for i, c := range []struct{ trials, jobs, reads, want string }{
+		{"data/restart=../case/params", "", "data/obs", ""},
+		{"data=../case", "data=../other", "data/obs", ""},
+		{"input/params=../case/params", "", "input/params", ""},
+		{"input=../case", "input=../other", "input/params", ""},
+		{"../case", "deep=../other", "deep/more", ""},
+		{"linked/params=../case/params", "", "linked/params", ""},
+		{"input=../case", "input=../case", "input/deep/more", "g"},
+		{"data=../case", "data=../case", "data/deep/more", "g"},
+		{"linked=../case", "linked=../case", "linked/params", "g"},
+		{"input=../case", "input=../other", "input/absent", "-"},
+		{"data/restart=../case/params", "", "data/absent", "-"},
+	} {
+		d.sh(0, fmt.Sprintf("twinstep program add p%d --jail-only --file %s -- ./reads nothing", i, c.trials))
+		if c.jobs != "" {
+			c.jobs = "--file " + c.jobs
+		}
+		line := fmt.Sprintf("twinstep sweep p%d '{2..2}' --as-file nml --arg %s %s | twinstep submit - --batch b%[1]d --out ../runs%[1]d", i, c.reads, c.jobs)
+		run := d.start(line)
+		if run.status(); d.read(fmt.Sprint("../runs", i, "/2/stdout")) != c.want || c.want == "" && !strings.Contains(run.printed.String(), home.UnaskedWords) {
+			t.Errorf("%v: it printed %s", c, &run.printed)
+		}
+	}
+}

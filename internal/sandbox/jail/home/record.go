@@ -390,13 +390,25 @@ func speaksOfHome(file []byte) bool {
 }
 
 // NoteTrialsOwn is for a program whose jobs bring their own arguments and files. Those of the trial are these, with the files by path.
+// It makes entries, so [Recorder.NoteUnsent] must follow it.
 func (r *Recorder) NoteTrialsOwn(args, files []string) {
 	for _, name := range files {
-		if e, err := r.Find(name); err == nil && e.Kind == Missing {
-			r.Given = append(r.Given, checksum(name))
+		// A job's way to a file ends at the first directory that is missing, and leads through the lab's links.
+		for ; name != r.Folder && Within(r.Folder, name); name = path.Dir(name) {
+			r.Note(name)
+			real := name
+			if dir, err := filepath.EvalSymlinks(path.Dir(name)); err == nil {
+				real = path.Join(dir, path.Base(name))
+			}
+			if _, err := os.Lstat(real); err == nil && !r.Hides(name) && !r.Hides(real) {
+				break
+			} else if r.Given = append(r.Given, checksum(name), checksum(real)); real != name {
+				r.NoteLinks(name)
+			}
 		}
 	}
 	slices.Sort(r.Given)
+	r.Given = slices.Compact(r.Given)
 	if len(args) > 0 && len(r.Args) == 1 && (r.runsPython() || !IsLabsOwn(r.Executable)) && utf8.ValidString(args[0]) { // as in python3 -m heat
 		r.Script = args[0]
 	}
