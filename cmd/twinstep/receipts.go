@@ -113,7 +113,7 @@ func (c claims) check(r *receipt.Receipt) ([]receipt.Match, error) {
 	if err != nil {
 		return nil, cli.Exit(err, cli.ExitFailed, "--program is for the executable itself, such as python3. Give a script as --file.")
 	}
-	inputs, err := r.CheckInputs(c.inputs)
+	inputs, err := r.CheckInputs(c.inputs, r.Folders(matches)...)
 	if err != nil {
 		return nil, err
 	}
@@ -203,5 +203,5 @@ func (c claims) doubt(r *receipt.Receipt, matches []receipt.Match) error {
 		flag = "'" + strings.ReplaceAll(flag, "'", `'\''`) + "'"
 	}
 	return cli.Exit(errors.New("the executable is right, but the jobs had other files or variables too, and any of those could have made the outputs"), cli.ExitBadInput,
-		fmt.Sprintf("Check each file with --file. Name what you take on trust, or its directory, with --allow. What is left is: --allow %.8000s", flag))
+		fmt.Sprintf("Check each file with --file, as NAME=PATH if the jobs had it under another name. Name what you take on trust, or its directory, with --allow. What is left is: --allow %.8000s", flag))
 }

@@ -57,6 +57,19 @@ func (l Listing) namesBesides(digests map[string]bool) (names []string) {
 	return names
 }
 
+// mounted returns the digests of the part of a listing that a job is given, by the names that it has for them.
+func (l Listing) mounted(from, as string) map[string]string {
+	files := map[string]string{}
+	for name, digest := range l.files() {
+		if from == "." {
+			files[path.Join(as, name)] = digest
+		} else if below, inside := strings.CutPrefix(name+"/", from+"/"); inside {
+			files[path.Join(as, below)] = digest
+		}
+	}
+	return files
+}
+
 // outputs returns the files in a job's folder, or nil. The workers signed the digest of
 // this very listing, so it does not rest on the cluster's word.
 func (r *Receipt) outputs(e Entry) Listing {
@@ -77,14 +90,7 @@ func (r *Receipt) inputs(e Entry) (files map[string]string, whole bool) {
 		if !listed {
 			return nil, false
 		}
-		later := map[string]string{}
-		for name, digest := range listing.files() {
-			if m.From == "." {
-				later[path.Join(m.Name, name)] = digest
-			} else if below, inside := strings.CutPrefix(name+"/", m.From+"/"); inside {
-				later[path.Join(m.Name, below)] = digest
-			}
-		}
+		later := listing.mounted(m.From, m.Name)
 		// A file hides a directory of its name, and a directory hides a file.
 		maps.DeleteFunc(files, func(name, _ string) bool {
 			return slices.ContainsFunc(withParents(name), func(above string) bool { return later[above] != "" })
@@ -115,6 +121,8 @@ type Match struct {
 	Path   string `json:"path"`
 	SHA256 string `json:"sha256,omitempty"` // of a file, but not of a folder
 	Is     string `json:"is"`
+	// Names are those that the reader means a file to have in a job. See [Receipt.CheckInputs].
+	Names []string `json:"-"`
 	// Jobs are those that were given an input, or the one that made an output. A folder of all outputs has none.
 	Jobs []string `json:"-"`
 	// Resembles is another job, if the path holds its name, or goes through it, below the folder of the one that made the output.
@@ -187,26 +195,40 @@ func digestsOf(matches []Match) map[string]bool {
 	return digests
 }
 
+// A use is a file's digest, and a name under which a job has it.
+type use struct{ digest, name string }
+
 // Unchecked returns the names of the files that came with the jobs' programs and inputs, and that are none of the reader's.
 // Any of them can decide an output, since it may be a library, or a module that an interpreter loads. So can [Cover.Others], which no file can match.
+// A file is the reader's only by its contents and its name together. A copy under another name can turn on anything in a model.
 func (r *Receipt) Unchecked(matches []Match) (names []string) {
-	sources, checked := map[string]bool{}, digestsOf(matches)
+	type source struct{ key, from, as string }
+	sources, digests, checked := map[source]bool{}, digestsOf(matches), map[use]bool{}
+	for _, m := range matches {
+		for _, name := range m.Names {
+			checked[use{m.SHA256, name}] = true
+		}
+	}
 	for _, e := range r.started() {
+		program, input := hex.EncodeToString(e.Spec.Program), hex.EncodeToString(e.Spec.Input.SHA256)
 		if e.Spec.Bundle != nil {
-			sources[hex.EncodeToString(e.Spec.Program)] = true
+			sources[source{program, ".", ""}] = true
 		}
 		for _, m := range e.Spec.Files {
-			sources[hex.EncodeToString(m.Root)] = true
+			sources[source{hex.EncodeToString(m.Root), m.From, m.Name}] = true
 		}
-		if e.Spec.Input.Size > 0 && !checked[hex.EncodeToString(e.Spec.Input.SHA256)] {
+		hasNoNames := r.Commands[program] == nil && len(e.Spec.Files) == 0 // as a step function
+		if e.Spec.Input.Size > 0 && !checked[use{input, standardInput}] && !(hasNoNames && digests[input]) {
 			names = append(names, standardInput)
 		}
 	}
-	for key := range sources {
-		names = slices.AppendSeq(names, maps.Keys(r.Others[key]))
-		listing, listed := r.Files[key]
-		for _, name := range listing.namesBesides(checked) {
-			names = append(names, strings.ReplaceAll(name, "*", `\*`)) // to take a listing on trust must not cover a file
+	for s := range sources {
+		names = slices.AppendSeq(names, maps.Keys(r.Others[s.key]))
+		listing, listed := r.Files[s.key]
+		for name, digest := range listing.mounted(s.from, s.as) {
+			if !checked[use{digest, name}] {
+				names = append(names, strings.ReplaceAll(name, "*", `\*`)) // to take a listing on trust must not cover a file
+			}
 		}
 		if !listed { // a lab could drop a file in order to hide it
 			names = append(names, "whatever the receipt does not list")
@@ -237,17 +259,29 @@ func (r *Receipt) Variables() (names []string) {
 }
 
 // CheckInputs returns an error unless each file, and each file in a folder, was given to some job.
-func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
-	type use struct{ digest, name string }
-	jobs, names := map[use][]string{}, map[string][]string{}
+//
+// A path may be NAME=PATH, and must then have been given under that name. Any other is meant to have its own
+// name, whole or from one of some folders. Those are the reader's stand-ins for the one in which the jobs ran.
+func (r *Receipt) CheckInputs(paths []string, folders ...string) (matches []Match, err error) {
+	jobs, names, isNamed := map[use][]string{}, map[string][]string{}, map[int]bool{}
 	for _, local := range paths {
-		files, err := readFiles(local)
+		name, rest, named := strings.Cut(local, "=")
+		if _, err := os.Stat(local); err == nil || !named {
+			named, rest = false, local
+		}
+		files, err := readFiles(rest)
 		if err != nil {
 			return nil, err
 		}
 		for _, f := range files {
-			digest := hex.EncodeToString(f.digest)
-			matches, names[digest] = append(matches, Match{Path: f.name, SHA256: digest}), nil
+			m := Match{Path: f.name, SHA256: hex.EncodeToString(f.digest), Names: ownNames(f.name, folders)}
+			if isNamed[len(matches)] = named; named && name == "/dev/stdin" {
+				m.Names = []string{standardInput}
+			} else if named {
+				below, _ := filepath.Rel(rest, f.name)
+				m.Names = []string{path.Join(name, filepath.ToSlash(below))}
+			}
+			matches, names[m.SHA256] = append(matches, m), nil
 		}
 	}
 	doubt := ""
@@ -271,15 +305,52 @@ func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
 	for i, m := range matches {
 		var uses []string
 		for _, name := range slices.Sorted(slices.Values(names[m.SHA256])) {
+			if isNamed[i] && name != m.Names[0] {
+				continue
+			}
 			uses = append(uses, fmt.Sprintf("%s, as %s", r.name(jobs[use{m.SHA256, name}]), name))
 			matches[i].Jobs = append(matches[i].Jobs, jobs[use{m.SHA256, name}]...)
 		}
-		if uses == nil {
+		if uses == nil && names[m.SHA256] != nil {
+			return nil, fmt.Errorf("no job had %s as %s, but one had it as %s", m.Path, m.Names[0], slices.Min(names[m.SHA256]))
+		} else if uses == nil {
 			return nil, fmt.Errorf("%s, whose SHA-256 is %s, is not an input of any job in the receipt%s", m.Path, m.SHA256, doubt)
 		}
 		matches[i].Is = "an input of " + strings.Join(uses, ", and of ")
 	}
 	return matches, nil
+}
+
+// ownNames returns what a job would call a file of the reader's, if it ran in one of these folders, or elsewhere on the same machine.
+func ownNames(local string, folders []string) (names []string) {
+	for _, whole := range hostpath.Names(local) {
+		names = append(names, filepath.ToSlash(whole))
+		for _, folder := range folders {
+			if below, err := filepath.Rel(folder, whole); err == nil && filepath.IsLocal(below) {
+				names = append(names, filepath.ToSlash(below))
+			}
+		}
+	}
+	return names
+}
+
+// Folders returns those of the reader's that can stand for the one in which the jobs ran: the
+// current one, and any in which one of the reader's executables has the name that the jobs had for it.
+func (r *Receipt) Folders(programs []Match) []string {
+	folders := hostpath.Names(".")
+	for _, m := range programs {
+		for _, listing := range r.Executables {
+			for name, digest := range listing.files() {
+				for _, whole := range hostpath.Names(m.Path) {
+					if folder, found := strings.CutSuffix(filepath.ToSlash(whole), "/"+name); found && digest == m.SHA256 {
+						folders = append(folders, filepath.FromSlash(folder))
+					}
+				}
+			}
+		}
+	}
+	slices.Sort(folders)
+	return slices.Compact(folders)
 }
 
 // readFiles reads a file, or all the files under a folder. It follows links, as a submission does.
