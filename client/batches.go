@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -38,7 +39,30 @@ func (c *Client) Batches(ctx context.Context) iter.Seq2[*pb.Batch, error] {
 	}))
 }
 
-// Batch returns one batch as it is now.
+// Lab returns the lab to which the client's token is confined, or "".
+func (c *Client) Lab(ctx context.Context) (string, error) {
+	r, err := read(ctx, c, (*node).ListBatches, &pb.ListBatchesRequest{})
+	return r.GetLab(), err
+}
+
+// CheckSame returns an [ErrNotFound] unless two records are of one batch. A restore can forget a batch, and another can then take its name.
+func CheckSame(before, now *pb.Batch) error {
+	if before.GetSubmittedMs() != 0 && before.SubmittedMs != now.SubmittedMs {
+		return &failure{ErrNotFound, fmt.Sprintf("the cluster has forgotten the batch %q, as after a restore, and another batch has taken its name", before.Name)}
+	}
+	return nil
+}
+
+// noteSubmitted makes a batch's name stand for that very batch, until this client submits under it again.
+func (c *Client) noteSubmitted(name string, b *pb.Batch) {
+	if b.GetSubmittedMs() != 0 {
+		kept := &pb.Batch{Name: b.Name, SubmittedMs: b.SubmittedMs}
+		c.submitted.Store(name, kept)
+		c.submitted.Store(b.Name, kept)
+	}
+}
+
+// Batch returns one batch as it is now. If this client has submitted it, no other of its name passes for it.
 func (c *Client) Batch(ctx context.Context, name string) (*pb.Batch, error) {
 	r, err := read(ctx, c, (*node).ListBatches, &pb.ListBatchesRequest{Batch: name})
 	if err != nil {
@@ -47,14 +71,23 @@ func (c *Client) Batch(ctx context.Context, name string) (*pb.Batch, error) {
 	if len(r.Batches) == 0 || labs.Short(r.Batches[0].Name) != labs.Short(name) {
 		return nil, &failure{ErrNotFound, fmt.Sprintf("there is no batch %q", name)}
 	}
+	if before, ok := c.submitted.Load(name); ok {
+		if err := CheckSame(before.(*pb.Batch), r.Batches[0]); err != nil {
+			return nil, err
+		}
+	}
 	return r.Batches[0], nil
 }
 
 // Watch yields a batch again and again, the last time when it is [Settled] or paused.
 func (c *Client) Watch(ctx context.Context, name string) iter.Seq2[*pb.Batch, error] {
 	return func(yield func(*pb.Batch, error) bool) {
+		var first *pb.Batch
 		for began := time.Now(); ; {
 			b, err := c.Batch(ctx, name)
+			if first = cmp.Or(first, b); err == nil {
+				err = CheckSame(first, b)
+			}
 			if !yield(b, err) || err != nil || Settled(b) || b.Paused != "" {
 				return
 			}

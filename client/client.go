@@ -55,6 +55,7 @@ type Client struct {
 	transport *http.Transport
 	nodes     []*node
 	preferred atomic.Int32 // the index of the node that answered last
+	submitted sync.Map     // the batches that it has made, by name
 
 	// From the nodes that have served its calls.
 	mu         sync.Mutex

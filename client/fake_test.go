@@ -42,6 +42,7 @@ type fake struct {
 	admit    func(ctx context.Context)       // runs before each request is read
 	refuse   func(ctx context.Context) error // runs before each call of the lab's API
 	results  []*pb.JobResult
+	batch    *pb.Batch
 	pageSize int
 	blobs    http.Handler
 	lists    []string // the cluster's addresses
@@ -160,6 +161,12 @@ func (f *fake) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse
 
 // ListBatches ends one more job of three at each call.
 func (f *fake) ListBatches(ctx context.Context, r *pb.ListBatchesRequest) (*pb.ListBatchesResponse, error) {
+	f.mu.Lock()
+	batch := f.batch
+	f.mu.Unlock()
+	if batch != nil {
+		return &pb.ListBatchesResponse{Batches: []*pb.Batch{batch}}, nil
+	}
 	if err := f.enter(ctx); err != nil {
 		return nil, err
 	}
@@ -180,6 +187,11 @@ func (f *fake) Submit(ctx context.Context, r *pb.SubmitRequest) (*pb.SubmitRespo
 			err.AddDetail(detail)
 			return nil, err
 		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.batch != nil {
+		return &pb.SubmitResponse{Batch: f.batch}, nil
 	}
 	return &pb.SubmitResponse{Batch: &pb.Batch{Name: r.Batch, Jobs: uint32(len(r.Jobs))}}, nil
 }

@@ -152,6 +152,11 @@ func (c *Client) resultPages(ctx context.Context, request *pb.ListResultsRequest
 		request := proto.CloneOf(request)
 		request.Page = page
 		r, err := read(ctx, c, (*node).ListResults, request)
+		if _, isOurs := c.submitted.Load(request.Batch); isOurs && err == nil {
+			if _, err := c.Batch(ctx, request.Batch); err != nil { // afterwards, so that it covers the answer
+				return nil, nil, err
+			}
+		}
 		return r.GetResults(), r.GetNextPage(), err
 	})
 }

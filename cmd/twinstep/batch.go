@@ -252,7 +252,11 @@ func follow(ctx context.Context, c *client.Client, b *pb.Batch) (_ *pb.Batch, er
 		outlooks, _ = c.Outlooks(ctx)
 		return outlooks
 	}
+	meant := b
 	for b, err = range c.Watch(ctx, b.Name) {
+		if err == nil {
+			err = client.CheckSame(meant, b)
+		}
 		if err != nil {
 			break
 		}

@@ -163,7 +163,7 @@ func (c *executableCheck) outsideJob(job trace.Job, timeout time.Duration) outsi
 		name, _, _ := strings.Cut(v, "=")
 		return name == cli.TokenVariable || strings.HasSuffix(name, "_NUM_THREADS")
 	})
-	tree := c.recorder.Tree
+	tree := c.recorder.AsSent()
 	j := outside.Job{Home: tree, Args: c.arguments, Stdin: job.Input, Timeout: timeout, Unconfined: c.unconfined}
 	j.Env = slices.Concat(env, []string{"PYTHONDONTWRITEBYTECODE=1"}, tree.Variables)
 	for i, flag := range c.paths {

@@ -319,3 +319,46 @@ func TestAJobIsNotToldThatAFileIsMissingWhichItsTrialOrTheLabHadInASubfolder(t *
 		}
 	}
 }
+
+// The trial does not ask for the time of its restart file, and the run outside the jail does.
+func TestTheRunOutsideTheJailMakesNoDirectoryOfTheLabsSeemEmpty(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "mkdir spinup; echo own | tee spinup/restart spinup/anomaly ../restart; ln -s spinup/restart restart")
+	d.sh(0, `printf '#include <stdio.h>\nint main(int n, char **arg) { FILE *f = *arg[1] == 50 ? fopen("spinup/anomaly", "r") : 0; return putchar(f ? getc(f) : 45) < 0; }' | cc -o reads -x c -`)
+	d.sh(0, "twinstep exec --out ../runs --file restart=../restart -- ./reads '{1..2}'")
+	d.has("../runs/2/stdout", "o")
+}
+
+func TestARepeatedExecNoticesThatPathLeadsToAnotherScript(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `printf '#include <stdio.h>\nint main(int n, char **arg) { return puts(arg[1]) < 0; }' | cc -o says -x c -`)
+	for _, version := range []string{"old", "new"} {
+		d.sh(0, fmt.Sprintf(`mkdir ../%s; cd ../%[1]s; echo "#!$OLDPWD/says" >gyre; chmod +x gyre`, version))
+		if d.sh(0, fmt.Sprintf(`PATH=%s/%s:$PATH %s../runs -- gyre`, d.root, version, execInto)); !strings.Contains(d.read("../runs/job/stdout"), version+"/gyre") {
+			t.Errorf("the %s script printed %s", version, d.read("../runs/job/stdout"))
+		}
+	}
+}
+
+// The folder is put as a restore leaves it: it has outputs that the cluster has forgotten, or has since accepted others for.
+func TestNoExecGoesOnFromAnOutputThatTheClusterDoesNotVouchFor(t *testing.T) {
+	d := newDesk(t).staffed()
+	const first, next = execInto + "runs -- ./model '{1..2}'", execInto + "../next --file 'last=runs/{1..2}/result.txt' -- ./model day last"
+	for _, restore := range []string{
+		`sed -i 's/"exec-model-/"exec-forgotten-/g' runs/.twinstep-exec.json`,
+		`sed -i "s/$(sha256sum <runs/2/result.txt | cut -c-64)/$(echo wrong | sha256sum | cut -c-64)/" runs/.twinstep-exec.json; echo wrong >runs/2/result.txt`,
+	} {
+		d.sh(0, first)
+		if said := d.sh(3, restore+"; "+next); !strings.Contains(said, "restore") {
+			t.Error(said)
+		}
+		d.sh(0, first+" && "+next)
+	}
+	d.sh(0, "twinstep token create --role submitter --lab ocean --name anna >../anna")
+	if said := d.sh(0, "TWINSTEP_TOKEN=$(cat ../anna) "+next); !strings.Contains(said, "sent as plain files") {
+		t.Errorf("another lab was told: %s", said)
+	}
+	anna := "export TWINSTEP_TOKEN=$(cat ../anna); "
+	d.sh(0, anna+first)
+	d.sh(3, anna+`sed -i 's/"exec-model-/"exec-forgotten-/g' runs/.twinstep-exec.json; `+next)
+}

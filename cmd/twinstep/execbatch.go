@@ -317,7 +317,7 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 			continue
 		}
 		results = append(results, r)
-		if err := e.noteSaved(name, r, to); err != nil {
+		if err := e.noteSaved(b.Name, r, to); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -334,7 +334,7 @@ func (e *execution) noteSaved(batch string, r *pb.JobResult, in *client.Folder) 
 			return in.MoveAside(r.Name)
 		}
 	}
-	e.memo.Folders[r.Name] = savedOutput{Cluster: e.pin, Batch: batch, Files: files}
+	e.memo.Folders[r.Name] = savedOutput{Cluster: e.pin, Batch: labs.Short(batch), Files: files, Lab: new(labs.Of(batch))}
 	return nil
 }
 

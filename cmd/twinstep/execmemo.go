@@ -18,6 +18,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/durable"
@@ -48,6 +49,8 @@ type savedOutput struct {
 	Cluster string        `json:"cluster,omitzero"`
 	Batch   string        `json:"batch,omitzero"`
 	Files   digests.Files `json:"files,omitzero"`
+	// Lab is that of the batch. It is nil in an older memo.
+	Lab *labs.Lab `json:"lab,omitzero"`
 }
 
 // readMemo returns nil if a folder has none that can be used.
@@ -222,6 +225,9 @@ func (e *execution) remember() error {
 
 func (e *execution) digest() string {
 	parts := []any{e.command, e.recorder.Folder, e.recorder.Executable, e.recorder.Variables, fmt.Sprint(e.recorder.StackBytes, e.recorder.UTF8), e.cluster()}
+	if !slices.Equal(e.recorder.Args, e.command[:1]) { // PATH has led to a script or its interpreter, and may lead to others next time
+		parts = append(parts, e.recorder.Args)
+	}
 	e.cobra.Flags().Visit(func(f *pflag.Flag) {
 		if !slices.Contains([]string{"out", "json", "all", "timeout", "token", "token-file"}, f.Name) {
 			parts = append(parts, f.Name, f.Value.String())

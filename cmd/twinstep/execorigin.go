@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,7 +21,6 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // An origin says that an input is, unchanged, part of an output that an exec has saved. A job
@@ -31,6 +31,8 @@ type origin struct {
 	from, name string
 	// dir is the folder in which the output was saved.
 	dir string
+	// saved is what was saved there.
+	saved savedOutput
 }
 
 func (o origin) outputOf() string { return o.batch + "/" + o.job }
@@ -72,7 +74,7 @@ func (e *execution) originOf(local string, files digests.Files) (o origin, ok bo
 				part[inside] = digest
 			}
 		}
-		if o.batch = saved.Batch; saved.Cluster != "" && saved.Cluster == e.pin && (files == nil || len(part) > 0 && maps.Equal(part, files)) {
+		if o.batch, o.saved = saved.Batch, saved; saved.Cluster != "" && saved.Cluster == e.pin && (files == nil || len(part) > 0 && maps.Equal(part, files)) {
 			return o, true
 		}
 	}
@@ -126,42 +128,65 @@ func (e *execution) inputPath() string {
 	return e.inputFile
 }
 
-// checkOrigins refuses inputs that have an alarm or, at the end, a recall. It returns the outputs that a job can name,
+// checkOrigins refuses inputs that are no accepted output, or have an alarm or, at the end, a recall. It returns the outputs that a job can name,
 // and whether the cluster still has each.
 func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bool) (usable map[string]bool, err error) {
 	if e.noteProgramOrigins(); e.mixedInput != "" && !atEnd {
 		return nil, halfReplaced(e.mixedInput)
 	}
-	given, usable := map[string]map[string]string{}, map[string]bool{} // paths, by batch and job
+	type input struct {
+		local string
+		saved savedOutput
+	}
+	given, usable := map[string]map[string]input{}, map[string]bool{} // by batch and job
 	for local, origins := range e.origins {
 		for _, o := range origins {
 			if given[o.batch] == nil {
-				given[o.batch] = map[string]string{}
+				given[o.batch] = map[string]input{}
 			}
-			given[o.batch][o.job] = local
+			given[o.batch][o.job] = input{local, o.saved}
 		}
 	}
-	for batch, paths := range given {
+	// A restore can forget an output, with its alarm and all that it was built on, and the job can then end with another.
+	const afterRestore = "That can follow a restore of the cluster. Repeat the exec that saved it, until that exits 0. If it cannot be repeated, " +
+		"go on from a copy of the members' folders alone, which no alarm will follow."
+	for batch, inputs := range given {
 		b, err := c.Batch(ctx, batch)
-		if errors.Is(err, client.ErrNotFound) { // it is another lab's
-			continue
+		if errors.Is(err, client.ErrNotFound) {
+			ours, err := c.Lab(ctx)
+			if err != nil {
+				return nil, err
+			}
+			for job, in := range inputs {
+				if in.saved.Lab != nil && string(*in.saved.Lab) == ours {
+					return nil, cli.Exit(fmt.Errorf("%s comes from the output of %s/%s, of which the cluster has no record", in.local, batch, job), cli.ExitNotAccepted, afterRestore)
+				}
+			}
+			continue // it is another lab's
 		} else if err != nil {
 			return nil, err
 		}
 		for r, err := range c.Results(ctx, batch) {
-			switch local := paths[r.GetName()]; {
+			in := inputs[r.GetName()]
+			delete(inputs, r.GetName())
+			switch local := in.local; {
 			case err != nil:
 				return nil, err
 			case local == "":
 			case r.Alarm:
 				return nil, cli.Exit(fmt.Errorf("%s comes from the output of %s/%s, which has an alarm, and is wrong", local, batch, r.Name),
 					cli.ExitNotAccepted, "Repeat the exec that saved it, until that exits 0. Then repeat this one.")
+			case !isSound(r) || in.saved.Files.Listing() != hex.EncodeToString(r.Result.Files.GetSha256()):
+				return nil, cli.Exit(fmt.Errorf("%s was saved from %s/%s, but is not the output that the cluster has accepted", local, batch, r.Name), cli.ExitNotAccepted, afterRestore)
 			case r.Recalled && atEnd:
 				return nil, cli.Exit(fmt.Errorf("%s comes from the output of %s/%s, which is recalled, and may yet prove wrong", local, batch, r.Name),
 					cli.ExitNotAccepted, fmt.Sprintf("Run `twinstep wait %s`, and then this command again.", batch))
 			default:
-				usable[batch+"/"+r.Name] = b.DroppedMs == 0 && !r.Lost && r.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED
+				usable[batch+"/"+r.Name] = b.DroppedMs == 0 && !r.Lost
 			}
+		}
+		for job, in := range inputs {
+			return nil, cli.Exit(fmt.Errorf("%s was saved from %s/%s, which has not ended", in.local, batch, job), cli.ExitNotAccepted, afterRestore)
 		}
 	}
 	return usable, nil

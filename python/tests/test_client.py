@@ -159,6 +159,21 @@ class Batches(Case):
         with self.assertRaisesRegex(twinstep.Invalid, "files of second"):
             [Job(name, "model", files=shared) for name in ("first", "second")]
 
+    def test_a_batch_that_has_taken_the_name_after_a_restore_does_not_pass_for_the_one_that_was_submitted(self):
+        client, call = self.connect(), twinstep.cluster.Node.call
+        self.run_batch(client, "taken", ocean(1))
+
+        def restored(node, method, *rest, **options):
+            answer = call(node, method, *rest, **options)
+            if method == "ListBatches":
+                answer["batches"][0]["submittedMs"] = "1"
+            return answer
+
+        with mock.patch.object(twinstep.cluster.Node, "call", restored):
+            self.assertRaisesRegex(twinstep.NotFound, "another batch", client.wait, "taken", progress=False)
+            self.assertRaisesRegex(twinstep.NotFound, "another batch", client.download, "taken", rig.dir / "taken")
+        self.assertEqual(list((rig.dir / "taken").iterdir()), [])
+
     def test_a_recalled_output_comes_with_a_warning(self):
         client = self.connect()
         self.run_batch(client, "doubted", ocean(1))

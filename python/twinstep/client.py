@@ -141,6 +141,7 @@ class Client:
         token = Token.parse(token)
         self._cluster, self._history = Cluster(token), memory.History(token.pin)
         self.timeout_s = timeout_s
+        self._submitted = {}  # when it has submitted each batch, by name
 
     def close(self):
         self._cluster.close()
@@ -199,6 +200,7 @@ class Client:
                 raise
 
         stored = self._cluster.on_any(send, self.timeout_s)["batch"]
+        self._submitted[batch] = self._submitted[stored["name"]] = stored.get("submittedMs")
         kept = {key: float(stored.get("options", {}).get(key, 0)) for key in options}
         if ignored := [f"{key} {kept[key]:.15g}, not {asked}" for key, asked in options.items() if kept[key] != asked]:
             warnings.warn(f"{batch} already existed, and keeps {'; '.join(ignored)}: submit under another name", stacklevel=2)
@@ -212,7 +214,8 @@ class Client:
 
         It also returns, with a warning, if the batch is paused, or cannot end until a lost file is uploaded again.
         """
-        began, status = time.monotonic(), self._status(batch, self.timeout_s)
+        began, meant = time.monotonic(), dict(self._submitted)
+        status = self._status(batch, self.timeout_s, meant)
         asked = began
         bar = Progress(lambda: self._outlook(status.name))
         while True:
@@ -229,7 +232,7 @@ class Client:
                 self._check_history()
                 return status
             time.sleep(min(max((time.monotonic() - began) / 100, _MIN_POLL_S), _MAX_POLL_S))
-            status = self._status(batch, max(self.timeout_s, _WAIT_TIMEOUT_S))
+            status = self._status(batch, max(self.timeout_s, _WAIT_TIMEOUT_S), meant)
 
     def cancel(self, batch: str) -> Batch:
         """Ends the jobs that have no outcome yet as unresolved. Results so far are kept."""
@@ -412,11 +415,16 @@ class Client:
             return replace(batch, rewritten=True)
         return batch
 
-    def _status(self, batch, timeout_s):
+    def _status(self, batch, timeout_s, meant=None):
+        """A restore can forget a batch, and another can then take its name. meant says when the right one was submitted, or is told so."""
         if not batch:  # which would ask for all
             raise NotFound("a batch's name is never empty")
         answer = self._cluster.on_any(lambda node: node.call("ListBatches", {"batch": batch}), timeout_s)
-        return _batch(answer["batches"][0])
+        record = answer["batches"][0]
+        now = record.get("submittedMs")
+        if now != (self._submitted.get(batch, now) if meant is None else meant.setdefault(batch, now)):
+            raise NotFound(f"the cluster has forgotten the batch {batch!r}, as after a restore, and another batch has taken its name")
+        return _batch(record)
 
     def _waits(self):
         with contextlib.suppress(Unavailable):  # the wait goes on even if no node can say
@@ -437,6 +445,8 @@ class Client:
         request = {"batch": batch, **options}
         while True:
             answer = self._call("ListResults", request)
+            if batch in self._submitted:  # afterwards, so that it covers the answer
+                self._status(batch, self.timeout_s)
             self._check_history()
             yield from answer.get("results", [])
             if "nextPage" not in answer:

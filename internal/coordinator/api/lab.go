@@ -98,7 +98,7 @@ func (s Lab) Pause(ctx context.Context, req *pb.PauseRequest) (*pb.PauseResponse
 }
 
 func (s Lab) ListBatches(ctx context.Context, req *pb.ListBatchesRequest) (*pb.ListBatchesResponse, error) {
-	var resp pb.ListBatchesResponse
+	resp := pb.ListBatchesResponse{Lab: string(labOf(ctx))}
 	return &resp, browseBatchOrAll(ctx, s.Ledger, req.Batch, func(r ledger.Reader, only *ledgerpb.Batch) error {
 		recalls := report.NewRecalls(r)
 		add := func(b *ledgerpb.Batch) int {

@@ -783,7 +783,9 @@ type ListBatchesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Batches []*Batch               `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	// Pass it as page to go on. Empty at the end.
-	NextPage      []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	NextPage []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// The lab to which the caller's token is confined, if any.
+	Lab           string `protobuf:"bytes,341,opt,name=lab,proto3" json:"lab,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +832,13 @@ func (x *ListBatchesResponse) GetNextPage() []byte {
 		return x.NextPage
 	}
 	return nil
+}
+
+func (x *ListBatchesResponse) GetLab() string {
+	if x != nil {
+		return x.Lab
+	}
+	return ""
 }
 
 type ListResultsRequest struct {
@@ -2605,10 +2614,11 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x05heirs\x18o \x03(\tR\x05heirs\">\n" +
 	"\x12ListBatchesRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\fR\x04page\"`\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"s\n" +
 	"\x13ListBatchesResponse\x12,\n" +
 	"\abatches\x18\x01 \x03(\v2\x12.twinstep.v1.BatchR\abatches\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x9b\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x11\n" +
+	"\x03lab\x18\xd5\x02 \x01(\tR\x03lab\"\x9b\x01\n" +
 	"\x12ListResultsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x18\n" +
 	"\aoutputs\x18\x02 \x01(\bR\aoutputs\x12\x12\n" +

@@ -53,6 +53,13 @@ type Recorder struct {
 	links map[string]string
 }
 
+// AsSent returns the tree as a job has it. To ask that adds no entry, which after [Recorder.NoteUnsent] would make a directory seem empty.
+func (r *Recorder) AsSent() *Tree {
+	sent := *r.Tree
+	sent.recorder = nil
+	return &sent
+}
+
 // Options say what may be sent.
 type Options struct {
 	// Hidden are absolute paths at which the program is to find nothing.

@@ -1,0 +1,29 @@
+# A repeated `exec` of a script kept its outputs though `PATH` led elsewhere
+
+Ids: clients4-4, a twin of client-1
+State: fixed
+Found by: an independent tester of the clients, on 50c21cca
+
+## How it showed
+
+A script begins with `#!/usr/bin/env python3`. The lab activated another virtual environment, and repeated its `exec`. That exited 0 with the old environment's outputs.
+
+## Cause
+
+The memo knew the executable behind its links, which all such environments share, but not the interpreter and the script as `PATH` gave them.
+
+## Fix
+
+Those are part of what tells one command from another.
+
+## Test
+
+`TestARepeatedExecNoticesThatPathLeadsToAnotherScript` fails without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-4.sh`.
+
+## Cost
+
+An `exec` of a script that an earlier version began is another command, so its members run again. Finish one that continues in place before you upgrade.
+
+## Attempt to break it
+
+Not yet made.

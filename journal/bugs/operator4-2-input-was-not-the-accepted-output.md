@@ -1,0 +1,29 @@
+# After a restore, `exec` went on from a wrong file as if it were the accepted output
+
+Ids: operator4-2
+State: fixed
+Found by: an independent tester of the operator's commands, on 50c21cca
+
+## How it showed
+
+Colluders got night 1 wrong, and `exec` saved that. After a restore, honest workers ran the same jobs, and got them right. Night 2 went on from the lab's wrong copy, exited 0, and its `report` said yes.
+
+## Cause
+
+`exec` compared the lab's files with its memo, but never the memo with the cluster's result.
+
+## Fix
+
+It exits 3 unless the job has been accepted, with the very files that were saved. To repeat the command that saved them fetches the right ones.
+
+## Test
+
+The second case of `TestNoExecGoesOnFromAnOutputThatTheClusterDoesNotVouchFor` is for it. It was not seen to fail alone, since the first ends the test. The tester's script showed the bug, passes now, and is `check/bugs/fixed/operator4-2.sh`.
+
+## Cost
+
+None.
+
+## Attempt to break it
+
+Not yet made.
