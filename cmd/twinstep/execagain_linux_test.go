@@ -349,16 +349,42 @@ func TestNoExecGoesOnFromAnOutputThatTheClusterDoesNotVouchFor(t *testing.T) {
 		`sed -i "s/$(sha256sum <runs/2/result.txt | cut -c-64)/$(echo wrong | sha256sum | cut -c-64)/" runs/.twinstep-exec.json; echo wrong >runs/2/result.txt`,
 	} {
 		d.sh(0, first)
-		if said := d.sh(3, restore+"; "+next); !strings.Contains(said, "restore") {
-			t.Error(said)
+		if run := d.start(restore + "; " + next); run.status() != 3 || !strings.Contains(run.printed.String(), "restore") {
+			t.Errorf("after %s it printed %s", restore, &run.printed)
 		}
 		d.sh(0, first+" && "+next)
 	}
-	d.sh(0, "twinstep token create --role submitter --lab ocean --name anna >../anna")
-	if said := d.sh(0, "TWINSTEP_TOKEN=$(cat ../anna) "+next); !strings.Contains(said, "sent as plain files") {
-		t.Errorf("another lab was told: %s", said)
+}
+
+func TestAChainOfExecsIsNotCutByAnotherToken(t *testing.T) {
+	d := newDesk(t).staffed()
+	const first, next = execInto + "runs -- ./model '{1..2}'", execInto + "../next --file 'last=runs/{1..2}/result.txt' -- ./model day last"
+	const ocean, ice = "export TWINSTEP_TOKEN=$(cat ../ocean); ", "export TWINSTEP_TOKEN=$(cat ../ice); "
+	d.sh(0, "for lab in ocean ice; do twinstep token create --role submitter --lab $lab --name $lab >../$lab; done")
+	d.sh(0, ocean+first)
+	for _, token := range []string{"", ocean, ice} {
+		if said := d.sh(0, "rm -rf ../next; "+token+next); strings.Contains(said, "sent as plain files") != (token == ice) {
+			t.Errorf("%sprinted %s", token, said)
+		}
 	}
-	anna := "export TWINSTEP_TOKEN=$(cat ../anna); "
-	d.sh(0, anna+first)
-	d.sh(3, anna+`sed -i 's/"exec-model-/"exec-forgotten-/g' runs/.twinstep-exec.json; `+next)
+	d.sh(3, ocean+`rm -r ../next; sed -i 's/"exec-model-/"exec-forgotten-/g' runs/.twinstep-exec.json; `+next)
+	d.sh(0, first)
+	if said := d.sh(3, ocean+next); !strings.Contains(said, "token") {
+		t.Error(said)
+	}
+}
+
+func TestAGuessedLinkOutOfTheFolderIsALinkInTheJob(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "echo a >wind_1; echo b >../small; echo c >../large; truncate -s 20M ../large; ln -s ../small wind_2; ln -s ../large wind_3")
+	d.sh(0, `printf '#include <stdio.h>\n#include <unistd.h>\nint main(int n, char **arg) { char to[99] = ""; readlink(arg[1], to, 98); return printf("%%c%%s", getc(fopen(arg[1], "r")), to) < 0; }' | cc -o reads -x c -`)
+	d.sh(0, execInto+"../runs -- ./reads 'wind_{1..3}'")
+	d.sh(0, "test $(cat ../runs/*2/stdout) = b../small && grep -q ^c ../runs/*3/stdout")
+	if len(d.batches()) != 1 {
+		t.Errorf("it took %d batches", len(d.batches()))
+	}
+	d.sh(0, "echo d >../small; "+execInto+"../runs -- ./reads 'wind_{1..3}'")
+	d.sh(0, "test $(cat ../runs/*2/stdout) = d../small")
+	d.sh(0, `printf '#include <stdio.h>\nint main(int n, char **arg) { FILE *f = fopen(arg[1], "r+"); int c = getc(f); fseek(f, 0, 0); return putc(c - 32, f) < 0; }' | cc -o updates -x c -`)
+	d.sh(0, execInto+"../updated -- ./updates 'wind_{1..2}' && grep -qx D ../updated/*2/wind_2")
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
@@ -74,7 +75,10 @@ func (e *execution) originOf(local string, files digests.Files) (o origin, ok bo
 				part[inside] = digest
 			}
 		}
-		if o.batch, o.saved = saved.Batch, saved; saved.Cluster != "" && saved.Cluster == e.pin && (files == nil || len(part) > 0 && maps.Equal(part, files)) {
+		if o.batch, o.saved = saved.Batch, saved; saved.Lab != nil {
+			o.batch = saved.Lab.FullName(saved.Batch) // tonight's token may be one for every lab
+		}
+		if saved.Cluster != "" && saved.Cluster == e.pin && (files == nil || len(part) > 0 && maps.Equal(part, files)) {
 			return o, true
 		}
 	}
@@ -148,8 +152,8 @@ func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bo
 		}
 	}
 	// A restore can forget an output, with its alarm and all that it was built on, and the job can then end with another.
-	const afterRestore = "That can follow a restore of the cluster. Repeat the exec that saved it, until that exits 0. If it cannot be repeated, " +
-		"go on from a copy of the members' folders alone, which no alarm will follow."
+	const fromACopy = "go on from a copy of the members' folders alone, which no alarm will follow."
+	const afterRestore = "That can follow a restore of the cluster. Repeat the exec that saved it, until that exits 0. If it cannot be repeated, " + fromACopy
 	for batch, inputs := range given {
 		b, err := c.Batch(ctx, batch)
 		if errors.Is(err, client.ErrNotFound) {
@@ -158,8 +162,13 @@ func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bo
 				return nil, err
 			}
 			for job, in := range inputs {
-				if in.saved.Lab != nil && string(*in.saved.Lab) == ours {
+				switch theirs := in.saved.Lab; {
+				case theirs == nil:
+				case labs.Lab(ours).Reaches(batch):
 					return nil, cli.Exit(fmt.Errorf("%s comes from the output of %s/%s, of which the cluster has no record", in.local, batch, job), cli.ExitNotAccepted, afterRestore)
+				case *theirs == labs.All:
+					return nil, cli.Exit(fmt.Errorf("%s comes from the output of %s/%s, which belongs to no lab, so this token cannot see whether it has an alarm", in.local, batch, job),
+						cli.ExitNotAccepted, "Use a token like the one that saved it. Or "+fromACopy)
 				}
 			}
 			continue // it is another lab's
@@ -367,7 +376,6 @@ func (l *linker) timeOf(o origin) time.Time {
 
 func (l *linker) warn() {
 	if l.unlinked != "" {
-		terminal.Note("Warning: some earlier outputs, such as %s, are sent as plain files, so the cluster may not pass an alarm on them to these jobs. "+
-			"Only this command looks for one, each time that it runs.", l.unlinked)
+		terminal.Note("Warning: some earlier outputs, such as %s, are sent as plain files, since this token cannot see their batch. No alarm on them will reach these jobs.", l.unlinked)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -38,7 +39,8 @@ func cutValue(s string) (value, rest string) {
 }
 
 func parseArgs(list string) (args []string, err error) {
-	if json.Unmarshal([]byte(list), &args) != nil {
+	var orNull []*string // a null would leave a string empty
+	if json.Unmarshal([]byte(list), &args) != nil || strings.Contains(list, "null") && json.Unmarshal([]byte(list), &orNull) == nil && slices.Contains(orNull, nil) {
 		return nil, errors.New(`"args" must be a list of strings`)
 	}
 	return args, nil
@@ -65,6 +67,8 @@ func (f *File) parse(item string) error {
 		f.Path, _ = cutString(item)
 	} else if err := in.Decode(f); err != nil {
 		return errors.New("it must be a path, or an object of strings with name, and path or text or output_of and from")
+	} else if key := repeatedKey(item); key != "" {
+		return fmt.Errorf("the field %q appears twice", key)
 	}
 	sources := 0
 	for _, given := range []bool{f.Path != "", f.Text != nil, f.OutputOf != ""} {
@@ -81,4 +85,19 @@ func (f *File) parse(item string) error {
 		return errors.New(`"from" goes with "output_of"`)
 	}
 	return nil
+}
+
+// repeatedKey is for a valid object that has been decoded into a struct, where a field replaces an earlier one of its name, in any case.
+func repeatedKey(object string) string {
+	const punctuation = " \t\r\n,:{"
+	var seen []string
+	for rest := strings.TrimLeft(object, punctuation); rest[0] == '"'; rest = strings.TrimLeft(rest, punctuation) {
+		key, after := cutString(rest)
+		if slices.ContainsFunc(seen, func(earlier string) bool { return strings.EqualFold(earlier, key) }) {
+			return key
+		}
+		seen = append(seen, key)
+		_, rest = cutValue(strings.TrimLeft(after, punctuation))
+	}
+	return ""
 }

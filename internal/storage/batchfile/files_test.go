@@ -22,6 +22,18 @@ func TestAJobHasArgumentsAndFiles(t *testing.T) {
 	}
 }
 
+func TestNothingInArgumentsOrFilesIsSilentlyDropped(t *testing.T) {
+	for fields, want := range map[string]string{
+		`"args": ["1", null]`: "list of strings",
+		`"files": [{"name": "a", "text": "x", "name": "b", "text": "y"}]`: "twice",
+		`"files": [{"path": "a", "Path": "b"}]`:                           "twice",
+	} {
+		if _, err := readOne(fields); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", fields, err)
+		}
+	}
+}
+
 func TestMistakesInArgumentsAndFilesAreExplained(t *testing.T) {
 	for fields, want := range map[string]string{
 		`"args": "-n 3"`:               "list of strings",

@@ -81,7 +81,10 @@ func CheckMount(disk Disk, m *pb.Mount) error {
 	if err != nil {
 		return err
 	}
-	_, err = folder.New(NewStack(chunk.Map{}, r), []folder.Mount{{Name: ".", Root: chunk.Digest(m.Root), From: "."}}, 0).Stat(m.From)
+	info, err := folder.New(NewStack(chunk.Map{}, r), []folder.Mount{{Name: ".", Root: chunk.Digest(m.Root), From: "."}}, 0).Stat(m.From)
+	if err == nil && m.Name == "." && !info.Dir { // the job would get nothing
+		return errors.New(`the name "." merges a directory into the job's folder, and a file needs a name of its own`)
+	}
 	return err
 }
 

@@ -38,6 +38,9 @@ func TestAnOutputIsCheckedAgainstItsListingAndCanBeMounted(t *testing.T) {
 	if err := errors.Join(err, packErr, CheckWhole(nil, mount), CheckMount(nil, mount)); err != nil {
 		t.Fatal(err)
 	}
+	if CheckMount(nil, &pb.Mount{Name: ".", Pack: c, Root: files.Root, From: "out/a"}) == nil || CheckMount(nil, &pb.Mount{Name: ".", Pack: c, Root: files.Root, From: "out"}) != nil {
+		t.Error("a directory can be merged into a job's folder, and a file cannot")
+	}
 	unpack := func(output []byte) error {
 		return Unpack(bytes.NewReader(output), files, func(name string, r io.Reader) error { return folder.Read(name, 0, r) })
 	}
