@@ -57,6 +57,8 @@ type capturing struct {
 	withheld, withheldSettings []string
 	// localeWithheld are the parts of the locale that it may not ask for.
 	localeWithheld []string
+	// leftInScratch is what any of the trials has left in /tmp. Once one has, no job fails for that.
+	leftInScratch []string
 	// tookInput says that our own standard input has been read.
 	tookInput bool
 }
@@ -277,7 +279,9 @@ func (c *executableCheck) capture(ctx context.Context, patience time.Duration) (
 	if err := c.checkJob(); err != nil {
 		return err
 	}
-	c.seen, err = c.captureOnce(ctx, patience)
+	if c.seen, err = c.captureOnce(ctx, patience); c.seen != nil && c.seen.Exited {
+		c.leftInScratch = slices.Compact(slices.Sorted(slices.Values(append(c.leftInScratch, c.seen.Scratch...))))
+	}
 	if r, ok := errors.AsType[*home.Refusal](err); ok && r.TooLarge && c.maxInputBytes > 0 && home.Within(c.recorder.Folder, r.Path) {
 		c.paths = append(c.paths, c.jobFile(r.Path))
 		return c.capture(ctx, patience)
@@ -523,8 +527,8 @@ func (c *executableCheck) announce() {
 	if c.seen.Doubt != nil {
 		c.say("Warning: %s.", tree.Explain(c.seen.Doubt, "so a job runs twice, with either as the newer, and fails if its outputs differ"))
 	}
-	if c.seen.Exited && len(c.seen.Scratch) > 0 {
-		c.say("Warning: it leaves files in /tmp, which are not outputs and are lost when the job ends: %.500s.", strings.Join(c.seen.Scratch, ", "))
+	if len(c.leftInScratch) > 0 {
+		c.say("Warning: it leaves files in /tmp, which are not outputs and are lost when the job ends: %.500s.", strings.Join(c.leftInScratch, ", "))
 	}
 	if refused := slices.DeleteFunc(slices.Clone(tree.Refused), tree.IsInPythonsFirstPackage); len(refused) > 0 {
 		c.say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(refused, ", "))

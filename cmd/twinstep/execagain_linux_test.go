@@ -388,3 +388,11 @@ func TestAGuessedLinkOutOfTheFolderIsALinkInTheJob(t *testing.T) {
 	d.sh(0, `printf '#include <stdio.h>\nint main(int n, char **arg) { FILE *f = fopen(arg[1], "r+"); int c = getc(f); fseek(f, 0, 0); return putc(c - 32, f) < 0; }' | cc -o updates -x c -`)
 	d.sh(0, execInto+"../updated -- ./updates 'wind_{1..2}' && grep -qx D ../updated/*2/wind_2")
 }
+
+func TestACureWarnsOfWhatAnyOfItsTrialsLeavesInTmp(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `echo x >volcano; printf '#include <stdio.h>\nint main(int n, char **arg) { if (*arg[1] == 50) getc(fopen("volcano", "r")); if (*arg[1] == 51) fputs("x", fopen("/tmp/twinstep-lost-result", "w")); }' | cc -o leaves -x c -`)
+	if said := d.sh(0, execInto+"../runs -- ./leaves '{1..3}'"); !strings.Contains(said, "are lost when the job ends: twinstep-lost-result") {
+		t.Error(said)
+	}
+}
