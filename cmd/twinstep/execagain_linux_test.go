@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -395,4 +396,17 @@ func TestACureWarnsOfWhatAnyOfItsTrialsLeavesInTmp(t *testing.T) {
 	if said := d.sh(0, execInto+"../runs -- ./leaves '{1..3}'"); !strings.Contains(said, "are lost when the job ends: twinstep-lost-result") {
 		t.Error(said)
 	}
+}
+
+// The model puts both names together as it runs.
+func TestAFileThatEveryMemberReadsIsNotTakenForTheFirstMembersOwn(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "for i in 1 2 3; do echo $i | tee g$i w$i ../g$i; done")
+	d.sh(0, `printf '#include <stdio.h>\nvoid show(char *kind, int n) { char name[9]; sprintf(name, "%%s%%c", kind, n); putchar(getc(fopen(name, "r"))); }\nint main(int n, char **arg) { show("g", 49), show("../g", 49), show("w", *arg[1]); }' | cc -o reads -x c -`)
+	said := d.sh(0, execInto+"../runs --trial-time 10m -- ./reads '{1..3}'")
+	if sent := regexp.MustCompile(`[/{,]g[23]\b`).FindString(said); sent != "" || len(d.batches()) != 1 {
+		t.Errorf("it sent %q, and took %d batches: %s", sent, len(d.batches()), said)
+	}
+	d.has("../runs/2/stdout", "112")
+	d.has("../runs/3/stdout", "113")
 }

@@ -48,7 +48,44 @@ func (e *execution) captureMember(ctx context.Context, tried ensemble.Member, pa
 	if err := e.capture(ctx, patience); err != nil {
 		return err
 	}
-	return e.provideFor(tried, e.paths[len(tried.Files):])
+	return cmp.Or(e.provideFor(tried, e.paths[len(tried.Files):], e.sharing(ctx, tried)), ctx.Err())
+}
+
+// sharing returns a test of whether a file that one member has read is everybody's. One trial cannot tell grid_1 from wind_1.nc,
+// so the last member gets a trial too, when the test is first used. Nothing of that goes into the program. If the test is wrong,
+// a job fails by name, and is cured.
+func (e *execution) sharing(ctx context.Context, tried ensemble.Member) func(path string) bool {
+	last := e.members[len(e.members)-1] // before any guess is among its files
+	asked := sync.OnceValue(func() map[string]*home.Entry {
+		c := e.executableCheck
+		c.arguments, c.fromFile = nil, true // so that it leaves our standard input alone
+		if _, err := c.begin(e.command); err != nil {
+			return nil
+		}
+		terminal.Note("Trying the job %s too, to see which files are a member's own.", last.Name)
+		c.arguments, c.paths = last.Args, last.Files
+		c.recorder.MaxInputBytes = 0
+		if _, err := c.captureOnce(ctx, e.patience); err != nil {
+			return nil
+		}
+		return c.recorder.Entries
+	})
+	return func(path string) bool {
+		if tried.Name != e.members[0].Name || tried.Rename(path, last) == path {
+			return false
+		}
+		entries := asked()
+		if entry := entries[path]; entry == nil || !entry.Sent {
+			return false
+		}
+		// Its own may be under any part of the path.
+		for at := range path {
+			if theirs := path[:at] + tried.Rename(path[at:], last); path[at] == '/' && theirs != path && (entries[theirs] != nil || entries[resolved(theirs)] != nil) {
+				return false
+			}
+		}
+		return true
+	}
 }
 
 // declare checks and lists what all the members will be sent.
@@ -132,7 +169,7 @@ func (e *execution) noteGiven(name, given string) {
 // provideFor gives each member its own version of the files that one member has asked for: if member 1 reads
 // wind_1.nc, member 2 gets wind_2.nc. large are the files that the trial has left out of the program, as values of
 // --file.
-func (e *execution) provideFor(tried ensemble.Member, large []string) error {
+func (e *execution) provideFor(tried ensemble.Member, large []string, isShared func(path string) bool) error {
 	r := e.recorder
 	// Outside the folder only a file's own name is changed, unless the arguments hold a path. /home/u1 says nothing about /home/u2.
 	common, holdsPath := e.commonPaths(tried)
@@ -159,6 +196,7 @@ func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 		}
 		name := strings.TrimPrefix(path[len(fixed):], "/")
 		namedBy := sync.OnceValue(func() []string { return e.filesThatName(name) })
+		isEverybodys := sync.OnceValue(func() bool { return isShared(path) })
 		for i, m := range e.members {
 			theirs := fixed + tried.Rename(path[len(fixed):], m)
 			// If a file that both members read spells out this name, and not the other, both probably read this one. If not, a cure finds out.
@@ -167,6 +205,11 @@ func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 				return tried.Rename(below, m) == below && !bytes.Contains(r.Entries[file].Data, []byte(tried.Rename(name, m)))
 			}) {
 				theirs = path
+			}
+			if theirs != path && (isData || isLarge) && !r.Hides(theirs) {
+				if info, err := os.Stat(theirs); err == nil && info.Mode().IsRegular() && isEverybodys() {
+					theirs = path
+				}
 			}
 			if !inFolder {
 				if info, err := os.Stat(theirs); err == nil && info.IsDir() && !isAwaited { // nobody has named it, so only a trial may say what is needed of it

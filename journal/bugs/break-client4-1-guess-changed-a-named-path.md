@@ -20,16 +20,24 @@ A guess changes nothing in a path that all members name: an argument that does n
 Nor is a guess made if a file that both members read, such as the executable or a namelist, spells out `grid_1` and not `grid_2`. If that was only an example, the other members fail by name,
 and the cure of one of them guesses for the rest.
 
-A guess can still send `grid_2` if the program puts the name `grid_1` together as it runs, or if the name has under five bytes or is only a number. One trial cannot tell that from `wind_1.nc`. It is listed among what is sent, and `--hide` keeps it at home. `check/bugs/break-client4-1.sh` shows it.
+That left a name which the program puts together as it runs, or which has under five bytes or is only a number. One trial cannot tell that from `wind_1.nc`.
+So the third fix gives the last member a trial too, before a guess sends any file. If that reads `grid_1`, and never asks for its own, no guess is made. Nothing of that trial goes into the program.
+
+## What is left
+
+A guess is still made if the last member's trial fails, would send too much, or does not get as far as the file, and a member in between need not read what the last one does.
+Only a trial of every member to its end could tell, and that is the whole night's work. A guess is listed among what is sent, and `--hide` keeps it at home. `check/bugs/break-client4-1.sh` shows a last member that does not read the file.
 
 ## Test
 
 Three more cases of the script `guessed_siblings`, which failed without the fix. The cases above now send no file of `n2` or `n3`.
 The script `named_for_all` failed without the second rule, with `unexpected match for` and `grid_2`. The old script in check/bugs had that case, and now hides the name.
+`TestAFileThatEveryMemberReadsIsNotTakenForTheFirstMembersOwn` fails without the third fix. That script now passes too, and is `check/bugs/fixed/break-client4-1.sh`.
 
 ## Cost
 
 If an argument that does not vary happens to name the first member's own file, the others need a cure. So they do if a file that all read names only that one.
+An ensemble with guessed files has a second trial, which takes at most `--trial-time` again. If the last member reads the first one's file within that time, and its own only later, the others need a cure.
 
 ## Attempt to break it
 
@@ -38,3 +46,5 @@ It found [break-final2-1](break-final2-1-number-taken-for-a-path.md).
 
 The second fix: an independent tester, on 6586a969, ran six members whose executable spells out the first member's file as an example, and which silently use a default if their file is missing.
 The files lay in the folder, in directories of it and outside it, by relative and absolute paths, and some had 20 MB. In all seven cases each member read its own, as with 00d50ebd. Nothing was found.
+
+The third fix: Not yet made.
