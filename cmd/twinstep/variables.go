@@ -25,7 +25,7 @@ const sessionVariables = `^(HOME|(OLD)?PWD|PATH|SHELL|SHLVL|TERM|COLORTERM|USER|
 // harmlessVariables are read by installed software, and say nothing that a job could use. It has one core of the jail's own kind,
 // and no network or terminal. The rest are about speed, buffers and reports of errors.
 const harmlessVariables = `^(\w+_(NUM|MAX)_THREADS|(G?OMP|KMP|MKL|OPENBLAS|GOTO|BLIS|NPY|NUMPY|NVPL|CUDA|MALLOC|LD)_\w+|GLIBC_TUNABLES|` +
-	`(?i:\w+_proxy)|SSL_CERT_\w+|\w+_CA_(BUNDLE|CERTS)|OPENSSL_\w+|HDF5_USE_FILE_LOCKING|` +
+	`(?i:(\w+_)?(https?|ftp|socks\d?|rsync|grpc|all|no)_proxy)|SSL_CERT_\w+|\w+_CA_(BUNDLE|CERTS)|OPENSSL_\w+|HDF5_USE_FILE_LOCKING|` +
 	`(NO|FORCE)_COLOR|COLUMNS|LINES|TERMINFO\w*|MPLBACKEND|VIRTUAL_ENV|CONDA_\w+|` +
 	`PYTHON(UNBUFFERED|FAULTHANDLER|STARTUP|WARNINGS|NOUSERSITE|PYCACHEPREFIX|BREAKPOINT)|GFORTRAN_UNBUFFERED_\w+|RUST_(LIB_)?BACKTRACE)$`
 
@@ -51,7 +51,7 @@ func standsForSession(name string) bool {
 
 // stayingHere has the names of the variables that are set here, and that a job does not get. It says which are set for every user.
 func stayingHere(tree *home.Tree) (isCommon map[string]bool) {
-	isSession, isName := regexp.MustCompile(sessionVariables), regexp.MustCompile(`^_*[A-Za-z]\w*$`)
+	isSession, isName := regexp.MustCompile(sessionVariables), regexp.MustCompile(`^[\w.-]*[A-Za-z][\w.-]*$`)
 	isCommon, jails := map[string]bool{}, kernel.Variables(tree)
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")
