@@ -37,7 +37,10 @@ Two attempts were then built and run, and neither was kept:
 - The lab's files had their true ctimes. A model that compares two of those was right. But with the later one given by `--file`, it took the earlier for the later, which it does not today.
   Nor can a job fail for asking, since every `stat` returns the ctime and the mode.
 - A file that is given at its own path had the mode that the trial saw there. A model then got 444 as at home, where it gets 644 today. But `chmod` changes neither size nor time, so by the code a file
-  that the lab has made writable since the trial would stay read-only. That is a new silent difference. The mode would have to travel with each given file, which changes the packs and both clients, and was not built.
+  that the lab has made writable since the trial would stay read-only. That is a new silent difference. The mode would have to travel with each given file.
+
+That was built and run last, for the command line and a user who is not root: a pack said that a file is read-only. A model that updates its `restart`, given from an archive with the mode 444, was then denied, where today it succeeds.
+At home it is denied after `cp` to a new name, and succeeds after `cp` over last night's file. So neither answer is right for every lab, and the new one turns away what works. It was not kept.
 
 **known-35.** No Intel processor was at hand. `TestKeptBuilds` is the test to run on one. A difference in a flag or an instruction that
 the checking translation knows now blames nobody (jail-10). That now holds for step functions too.
