@@ -264,11 +264,11 @@ func TestARepeatedExecNoticesTheTimeOfADirectoryOrALink(t *testing.T) {
 
 func TestARepeatedExecKeepsItsOutputsThoughLogsAndOtherCommandsHaveChangedDirectories(t *testing.T) {
 	d := newDesk(t).staffed()
-	d.sh(0, "mkdir case ../shared; echo a | tee case/nml ../shared/nml")
-	const first, next = execInto + "mon -- ./model '{1..2}'", execInto + "nights/tue --file all=case -- ./model '{1..2}' case/nml ../shared/nml mon/1/result.txt"
+	d.sh(0, "mkdir case ../common; echo a | tee case/nml ../common/nml")
+	const first, next = execInto + "mon -- ./model '{1..2}'", execInto + "nights/tue --file all=case -- ./model '{1..2}' case/nml ../common/nml mon/1/result.txt"
 	d.sh(0, "mkdir nights; "+first+" && "+next+" 2>case/first.log")
 	before := len(d.batches())
-	d.sh(0, "rm case/first.log; touch ../shared/unrelated; "+first+" && "+next+" 2>case/second.log && rm case/second.log && "+next)
+	d.sh(0, "rm case/first.log; touch ../common/unrelated; "+first+" && "+next+" 2>case/second.log && rm case/second.log && "+next)
 	if more := len(d.batches()) - before; more > 0 {
 		t.Errorf("it took %d more batches", more)
 	}
