@@ -40,7 +40,7 @@ func (e *PoorerBackupError) Error() string {
 // Backup saves the ledger, with every write confirmed before the call, and every
 // blob that it names. It needs an operator's token. The file gets its name, and
 // replaces an earlier one, only once it is synced, and has been read back and checked.
-// If it lacks a blob or the outputs of a batch, or the earlier one has more outcomes or commands,
+// If it lacks a blob or the outputs of a batch, or the earlier one has outcomes or commands that it lacks,
 // or is another cluster's, the error is a [*PoorerBackupError].
 //
 // A link is followed. Anything else at path that is not a regular file is [ErrInvalid].
@@ -154,6 +154,8 @@ func poorerThan(path string, m Manifest, droppedAtStart int) string {
 		return fmt.Sprintf("the backup has fewer outcomes than %s (%d against %d), as if the cluster had lost data", path, m.Statements, earlier.Statements)
 	case err == nil && earlier.History == m.History && earlier.Commands > m.Commands:
 		return fmt.Sprintf("the backup has fewer commands than %s (%d against %d), so that is the later one, or the cluster has lost data", path, m.Commands, earlier.Commands)
+	case err == nil && !m.Follows(earlier):
+		return fmt.Sprintf("the cluster has been restored from another backup than %s, or founded anew, and may lack outcomes or commands that only that file has", path)
 	}
 	return ""
 }

@@ -28,7 +28,7 @@ func backupCommand(a *cli.App) *cobra.Command {
 FILE is replaced only once the new backup has been read back and checked. It holds
 every input and output, but no key: keep the directory from init as well.
 
-If the new backup lacks a blob, or FILE has more outcomes or commands, or is from another
+If the new backup lacks a blob, or FILE has outcomes or commands that it lacks, or is from another
 cluster or version, this exits 1 and leaves FILE as it is. What could be saved is then in
 FILE.incomplete-TIME. A batch that is dropped while the backup runs is saved all the same.
 

@@ -390,3 +390,37 @@ func TestKnownBugANewTokenKeepsItsAddressesBeforeTheMovedNodeStarts(t *testing.T
 		t.Errorf("a new token has learnt %v, and the nodes are %v", c.Addresses(), nodes)
 	}
 }
+
+func TestABackupAfterARestoreReplacesOnlyTheFilesThatTheLedgerHasBeenThrough(t *testing.T) {
+	s := newSite(t, 1)
+	s.north.Kill()
+	s.south.Kill()
+	node := s.Coordinators[0]
+	restore := func(file string) {
+		s.must(node.Wipe())
+		s.twinstep("restore", file, "--data", node.Disk())
+		s.must(node.Start())
+	}
+	backUp := func(files ...string) {
+		for _, file := range files {
+			s.twinstep("backup", file)
+		}
+	}
+	s.must(s.write(s.stranger()))
+	backUp("monday.tar", "copy.tar", "second-copy.tar")
+	s.must(s.write(s.stranger()))
+	backUp("latest.tar")
+
+	restore("monday.tar")
+	backUp("unchanged.tar")
+	restore("monday.tar")
+	for range 3 { // in the end it has more commands than the file, but others
+		if output, err := s.try("backup", "latest.tar"); err == nil || !strings.Contains(output, "it has replaced nothing") {
+			t.Fatalf("the only copy of a write is gone: %s", output)
+		}
+		s.must(s.write(s.stranger()))
+	}
+	backUp("unchanged.tar", "copy.tar")
+	restore("copy.tar")
+	backUp("copy.tar", "second-copy.tar")
+}

@@ -53,6 +53,9 @@ func RestoreWith(
 		err = replica.Amend(filepath.Join(dataDir, ledgerDir), func(w replica.Writer) { amended = amend(manifest, w) })
 		err = cmp.Or(amended, err)
 	}
+	if err == nil {
+		err = replica.SetSource(filepath.Join(dataDir, ledgerDir), manifest.Point().Text())
+	}
 	origin := filepath.Join(dataDir, restoredFromFile)
 	if err == nil {
 		err = durable.Create(origin, []byte(manifest.History), 0o600)

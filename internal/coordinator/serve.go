@@ -105,7 +105,7 @@ func (n *node) handleGRPCTools(mux *http.ServeMux) {
 func (n *node) procedures() http.Handler {
 	lab := api.Lab{Config: n.cfg, Ledger: callersRecord{n.record}, Leader: n.leader, Issuer: n.issuer, Blobs: n.blobSync, Referee: n.verifier, Guard: n.guard}
 	lab.Memory = &limit.Large{MaxBytes: config.CallerMemoryBytes()}
-	operator := api.Operator{Config: n.cfg, Log: n.log, Ledger: callersRecord{n.record}, Blobs: n.blobSync, Leader: n.leader, Node: n.monitor, History: n.record.History}
+	operator := api.Operator{Config: n.cfg, Log: n.log, Ledger: callersRecord{n.record}, Blobs: n.blobSync, Leader: n.leader, Node: n.monitor, History: n.record.History, Sources: n.record.replica.Sources}
 	overview := api.Overview{Ledger: n.record, Leader: n.leader}
 
 	mux := http.NewServeMux()

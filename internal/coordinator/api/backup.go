@@ -28,9 +28,6 @@ func (s Operator) Backup(ctx context.Context, req *pb.BackupRequest, stream *con
 
 func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*pb.BackupResponse) error) error {
 	manifest := backup.Manifest{CA: s.Config.CA.Pin().String(), Taken: time.Now().UTC().Truncate(time.Second)}
-	if s.History != nil {
-		manifest.History = s.History()
-	}
 	unpin, err := s.Blobs.Pin(ctx, req.Id)
 	if err != nil {
 		return err
@@ -44,6 +41,13 @@ func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*
 		return err
 	}
 	err = s.Ledger.Backup(ctx, file, func(r ledger.Reader) error {
+		if s.History != nil {
+			sources, err := s.Sources()
+			if err != nil {
+				return err
+			}
+			manifest.History, manifest.RestoredFrom = s.History(), backup.ParsePoints(sources)
+		}
 		manifest.Statements, _ = ledger.ReadLog(r)
 		manifest.Commands = ledger.ReadProgress(r).Asked
 		for _, b := range ledger.ReadBatches(r, nil) {

@@ -33,8 +33,9 @@ type Operator struct {
 	Leader Leader
 	Node   interface{ Describe() *pb.GetNodeResponse }
 
-	// History, which alone may be nil, names the ledger in a backup.
+	// These two alone may be nil. They name the ledger in a backup, and the backups that it was restored from.
 	History func() string
+	Sources func() ([][]byte, error)
 }
 
 func (s Operator) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {

@@ -49,12 +49,32 @@ func Restore(dir string, stateVersion int, from io.Reader, amend ...func(Writer)
 
 // Amend changes the state in a directory that [Restore] has made, and that no node has run on.
 func Amend(dir string, change func(Writer)) error {
+	return amend(dir, func(w *store.Writer, _ string) { change(w) })
+}
+
+// SetSource notes in such a directory what it was restored from.
+func SetSource(dir string, source []byte) error {
+	return amend(dir, func(w *store.Writer, history string) { w.AddRestore(history, source) })
+}
+
+// Sources returns what [SetSource] has noted at each restore that this ledger has been through, in any order.
+func (r *Replica) Sources() (sources [][]byte, _ error) {
+	image, err := r.image()
+	if err != nil {
+		return nil, err
+	}
+	defer image.Close()
+	err = store.Catch(func() error { sources = image.Sources(); return nil })
+	return sources, err
+}
+
+func amend(dir string, change func(w *store.Writer, history string)) error {
 	disk, err := store.Open(vfs.Default, dir, slog.New(slog.DiscardHandler), nil)
 	if err != nil {
 		return err
 	}
 	return errors.Join(disk.Guard(func() error {
-		return errors.Join(disk.State.Update(disk.State.Applied(), func(w *store.Writer) { change(w) }), disk.State.Flush())
+		return errors.Join(disk.State.Update(disk.State.Applied(), func(w *store.Writer) { change(w, disk.Log.Identity().History) }), disk.State.Flush())
 	}), disk.Close())
 }
 
@@ -117,7 +137,7 @@ func restore(fs vfs.FS, dir string, stateVersion int, from io.Reader, amend ...f
 			}
 		}
 		history := restoredPrefix + rand.Text()[1:]
-		if err := errors.Join(disk.State.Update(staged.Applied, func(w *store.Writer) { w.AddRestore(history) }), disk.State.Flush()); err != nil {
+		if err := errors.Join(disk.State.Update(staged.Applied, func(w *store.Writer) { w.AddRestore(history, nil) }), disk.State.Flush()); err != nil {
 			return err
 		}
 		// Until this is written, Open refuses the directory.

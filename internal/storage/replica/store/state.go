@@ -142,6 +142,19 @@ func (r *Reader) HasRestore(history string) bool {
 	return found
 }
 
+// Sources returns the source of each restore that the state has been through.
+func (r *Reader) Sources() (sources [][]byte) {
+	keys, err := r.from.NewIter(&pebble.IterOptions{LowerBound: []byte(restorePrefix), UpperBound: []byte(restorePrefix + "\xff")})
+	r.check(err)
+	defer func() { r.check(keys.Close()) }()
+	for keys.First(); keys.Valid(); keys.Next() {
+		value, err := keys.ValueAndErr()
+		r.check(err)
+		sources = append(sources, bytes.Clone(value))
+	}
+	return sources
+}
+
 // Scan yields the keys from from up to but excluding to, in order. An empty to
 // means no limit.
 func (r *Reader) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
@@ -183,9 +196,9 @@ type Writer struct {
 // Set gives key a value.
 func (w *Writer) Set(key, value []byte) { w.check(w.batch.Set(machineKey(key), value, nil)) }
 
-// AddRestore records the history that a restore begins. Snapshots and backups hand that on.
-func (w *Writer) AddRestore(history string) {
-	w.check(w.batch.Set([]byte(restorePrefix+history), nil, nil))
+// AddRestore records the history that a restore begins, and what is known of its backup. Snapshots and backups hand that on.
+func (w *Writer) AddRestore(history string, source []byte) {
+	w.check(w.batch.Set([]byte(restorePrefix+history), source, nil))
 }
 
 // Delete removes key.
