@@ -59,6 +59,7 @@ type Syncer struct {
 	tidying tidying
 
 	settled    atomic.Bool
+	holdsLost  atomic.Bool
 	nowhere    atomic.Int64 // named blobs that are not known to be lost, and that the last try to settle did not find
 	bucketDown atomic.Bool
 	backups    sync.Map // the pins of those that this node is writing

@@ -14,14 +14,17 @@ import (
 )
 
 const (
-	settleCheckGap = 50 * time.Millisecond
-	fillRetryGap   = 2 * time.Second
+	settleCheckGap  = 50 * time.Millisecond
+	settledCheckGap = 500 * time.Millisecond
+	fillRetryGap    = 2 * time.Second
 )
 
 // Unsettled says why a machine of the cluster cannot yet be spared, or nothing once it can. The node
 // may answer calls long before. But an operator who replaces machines in turn has to wait for this.
 func (d *Syncer) Unsettled() string {
 	switch {
+	case d.holdsLost.Load():
+		return "it may have the only copy of a blob that was taken for lost, and is handing that on"
 	case d.settled.Load():
 		return ""
 	case d.nowhere.Load() > 0:
@@ -32,20 +35,19 @@ func (d *Syncer) Unsettled() string {
 	return "copying blobs from the other nodes"
 }
 
-// Settle returns once this node has caught up with the ledger, and has done its part for the blobs that were named
-// by then. Later ones are made durable before they are named.
+// Settle runs until ctx ends. The node is settled once it has caught up with the ledger, and has done its part for the blobs
+// that were named by then. Later ones are made durable before they are named.
 func (d *Syncer) Settle(ctx context.Context) {
 	for d.ledger.Status().State == replica.Recovering {
 		if !notify.Sleep(ctx, settleCheckGap) {
 			return
 		}
 	}
-	if d.inBucket {
-		d.fillBucket(ctx)
-	} else {
-		d.awaitCopies(ctx)
+	if !d.inBucket {
+		d.watchCopies(ctx, d.cluster.Wanted())
+	} else if d.fillBucket(ctx); ctx.Err() == nil {
+		d.watchCopies(ctx, nil)
 	}
-	d.settled.Store(ctx.Err() == nil)
 }
 
 func (d *Syncer) fillBucket(ctx context.Context) {
@@ -88,11 +90,21 @@ func (d *Syncer) completeBucket(ctx context.Context) error {
 	return err
 }
 
-func (d *Syncer) awaitCopies(ctx context.Context) {
-	for owed := d.cluster.Wanted(); ; {
+// watchCopies keeps the node unsettled while it awaits a blob that it owes, or holds one that the ledger calls lost. A blob is
+// called lost even if its only holder is just away. So it stays owed, and the node is unsettled again once the holder is back.
+func (d *Syncer) watchCopies(ctx context.Context, owed []blob.Digest) {
+	for {
 		began := time.Now()
-		owed = slices.DeleteFunc(owed, func(digest blob.Digest) bool { return !d.cluster.Awaits(digest) || d.isLost(digest) })
-		if len(owed) == 0 || !notify.Sleep(ctx, max(settleCheckGap, 10*time.Since(began))) {
+		owed = slices.DeleteFunc(owed, func(digest blob.Digest) bool { return !d.cluster.Wants(digest) })
+		var lost [][]byte
+		d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { lost = ledger.ReadLost(r) })
+		d.holdsLost.Store(slices.ContainsFunc(lost, func(digest []byte) bool { return d.store.Has(blob.Digest(digest)) }))
+		d.settled.Store(!slices.ContainsFunc(owed, func(digest blob.Digest) bool { return d.cluster.Awaits(digest) && !d.isLost(digest) }))
+		gap := settleCheckGap
+		if d.Unsettled() == "" {
+			gap = settledCheckGap
+		}
+		if !notify.Sleep(ctx, max(gap, 10*time.Since(began))) {
 			return
 		}
 	}

@@ -213,3 +213,14 @@ func TestARestoreClosesAnInvitationAgainEvenIfItsClockIsPastTheExpiry(t *testing
 		t.Error("it is open again once the clock is right")
 	}
 }
+
+func TestARestoreRevokesAVolunteerAgainThoughItsInvitationIsRevokedToo(t *testing.T) {
+	y := newYard(t)
+	first := y.invite("home", "first", 0, 0)
+	own, _ := y.exchange(first, "eve")
+	y.do(&ledgerpb.RevokeTokens{Id: first})
+	y.Do(y.ToRevokeAgain([]*pb.Token{{Id: own.Id, Invitation: first, Revoked: true}})...)
+	if token, _ := y.exchange(y.invite("home", "second", 0, 0), "eve"); !y.TokenRevoked(token) {
+		t.Error("a new invitation has brought the revoked token back")
+	}
+}

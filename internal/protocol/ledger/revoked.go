@@ -33,10 +33,11 @@ func (l *Ledger) ToRevokeAgain(later []*pb.Token) (commands []*ledgerpb.Command)
 		entry := &pb.HistoryEntry{Holder: "restore", Action: action, Subject: c.Id}
 		commands = append(commands, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: c}})
 	}
+	// Only a token's own mark counts, since another invitation lifts that of its invitation.
 	// The first operator token is valid without a record, so it is ended even if the ledger lacks it.
 	revived := func(t *pb.Token) bool {
 		own := l.TokenByID(t.Id)
-		return t.Revoked && !l.TokenRevoked(own) && (own != nil || t.Role == pb.Role_ROLE_OPERATOR && t.Holder == "admin")
+		return t.Revoked && !own.GetRevoked() && (own != nil || t.Role == pb.Role_ROLE_OPERATOR && t.Holder == "admin")
 	}
 	// The tokens that took an operator's place may be newer than the backup, and without them nobody could get in.
 	if slices.ContainsFunc(later, func(t *pb.Token) bool { return t.Role == pb.Role_ROLE_OPERATOR && revived(t) }) {

@@ -108,6 +108,13 @@ func (c *Cluster) Wanted() []Digest {
 	return slices.Collect(maps.Keys(c.wants))
 }
 
+// Wants reports whether [Cluster.Wanted] would list a blob.
+func (c *Cluster) Wants(d Digest) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wants[d] != nil
+}
+
 // Awaits is [Cluster.Fetching] for one blob.
 func (c *Cluster) Awaits(d Digest) bool {
 	c.mu.Lock()
