@@ -204,6 +204,9 @@ func (b *bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	if mark := b.client.Mark(); mark != "" {
 		r.Header.Set(identity.MarkHeader, mark)
 	}
+	if r.URL.Path != readyPath { // which is how a token gets the node's own list
+		r.Header.Set(identity.BelievedNodesHeader, identity.FormatNodes(b.client.Addresses()))
+	}
 	response, err := b.client.transport.RoundTrip(r)
 	if err == nil {
 		b.client.KeepMark(response.Header.Get(identity.MarkHeader))

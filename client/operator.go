@@ -66,11 +66,13 @@ func askNodes(ctx context.Context, asked []*node, firstNumber int) (nodes []Node
 	return nodes, listed
 }
 
+const readyPath = "/readyz"
+
 // RefreshToken returns the client's own token, with the addresses that the cluster has now.
 func (c *Client) RefreshToken(ctx context.Context) (string, error) {
 	return call(ctx, c, shape{}, func(ctx context.Context, n *node) (string, error) {
 		// A node that is not ready may be one with an old configuration.
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/readyz", nil)
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+readyPath, nil)
 		if err != nil {
 			return "", err
 		}

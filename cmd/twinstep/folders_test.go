@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/network/identity"
@@ -366,18 +367,104 @@ func TestTheBucketShowsThatMachinesAreImagesFromBeforeARestore(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnImageFromBeforeARestoreServesIfThereIsNoBucket(t *testing.T) {
+func TestAnImageFromBeforeARestoreStopsForACallerWhoHasSeenTheRestoredCluster(t *testing.T) {
+	for _, lost := range []string{"1", "1,2,3"} {
+		t.Run(lost, func(t *testing.T) {
+			s := newSite(t, len(lost)/2+1)
+			s.north.Kill()
+			s.south.Kill()
+			s.must(s.write(s.Client))
+			s.twinstep("backup", "backup.tar")
+			s.healthy()
+
+			// A restore in which nothing is written can be taken back.
+			takeBack, c := s.restoreAside("backup.tar"), s.stranger()
+			for _, err := range c.Tokens(t.Context()) {
+				s.must(err)
+			}
+			takeBack()
+			s.startEveryNode()
+			s.must(s.write(c))
+			s.healthy()
+
+			takeBack = s.restoreAside("backup.tar")
+			s.must(s.write(c))
+			takeBack()
+			s.must(s.loseNotes())
+			s.startEveryNode()
+			s.healthy()
+			c.Timeout = time.Second
+			err := s.Until(t.Context(), "a node to stop", func() (bool, error) { return s.write(c) == nil, nil })
+			if err == nil || !strings.Contains(err.Error(), "from before a restore") {
+				t.Fatalf("a write on a disk that lacks the caller's last one ended with %v", err)
+			}
+
+			s.onEveryNode(func(node *local.Process) error { node.Kill(); return nil })
+			s.startEveryNode("--lost", lost)
+			holder := s.stranger()
+			holder.KeepMark(c.Mark())
+			s.must(s.write(holder), s.Check())
+		})
+	}
+}
+
+func TestTheMarkOfARehearsalStopsNoNodeEvenOneThatMovesToItsAddress(t *testing.T) {
+	s := newSite(t, 1)
+	s.must(s.write(s.Client))
+	s.twinstep("backup", "backup.tar")
+	addresses, err := local.FreeAddresses(1)
+	s.must(err, os.CopyFS(filepath.Join(s.dir, "trial"), os.DirFS(filepath.Join(s.dir, "config"))))
+	s.twinstep("cluster", "nodes", "trial", addresses[0])
+	rehearsal := local.Command("twinstep", filepath.Join(s.dir, "trial", "node"), "", "coordinator", "--config", filepath.Join(s.dir, "trial", "node-1.conf"))
+	t.Cleanup(rehearsal.Kill)
+	s.twinstep("restore", "backup.tar", "--data", rehearsal.Disk())
+	c, err := client.New(at(s, s.Token, addresses[0]))
+	s.must(err, rehearsal.Start())
+	defer c.Close()
+	s.must(s.write(c))
+	rehearsal.Kill()
+
+	holder := s.stranger()
+	holder.KeepMark(c.Mark())
+	s.must(s.write(holder))
+	s.twinstep("cluster", "nodes", "config", addresses[0])
+	s.must(s.Coordinators[0].Restart(), s.write(c))
+}
+
+func TestKnownBugAnImageFromBeforeARestoreServesANewCallerIfThereIsNoBucket(t *testing.T) {
 	known.Failing(t, "operator3-19")
 	s := newSite(t, 1)
 	s.must(s.write(s.Client))
 	s.twinstep("backup", "backup.tar")
 	takeBack := s.restoreAside("backup.tar")
-	c := s.stranger()
-	s.must(s.write(c))
+	s.must(s.write(s.stranger()))
 	takeBack()
 	s.must(s.loseNotes())
 	s.startEveryNode()
-	if s.write(c) == nil {
-		t.Error("it confirmed a write on a disk that lacks the caller's last one")
+	if s.write(s.stranger()) == nil {
+		t.Error("it confirmed a write on a disk that lacks a confirmed one")
 	}
+}
+
+// The restored cluster has the address of node 3, but does not run that node.
+func TestAMajorityThatReachesNoRestoredNodeLearnsOfTheRestoreFromTheBucket(t *testing.T) {
+	s, _ := idleSiteWithBackup(t, 3)
+	addresses, err := local.FreeAddresses(2)
+	s.must(err, os.CopyFS(filepath.Join(s.dir, "new"), os.DirFS(filepath.Join(s.dir, "config"))))
+	old := s.configuredNodes()
+	s.Coordinators[2].Kill()
+	s.twinstep("cluster", "nodes", "new", strings.Join([]string{addresses[0], old[1], old[2]}, ","))
+	s.twinstep("cluster", "nodes", "new", strings.Join([]string{addresses[0], addresses[1], old[2]}, ","))
+	for _, name := range []string{"node-1", "node-2"} {
+		node := local.Command("twinstep", filepath.Join(s.dir, "new", name), "", "coordinator", "--config", filepath.Join(s.dir, "new", name+".conf"))
+		if t.Cleanup(node.Kill); name == "node-1" {
+			s.twinstep("restore", "backup.tar", "--data", node.Disk())
+		}
+		s.must(node.Start("--lost", "3"))
+	}
+	s.twinstep("owner", "add", "east", "--token-file", filepath.Join("new", "admin.token"))
+	if err := s.Until(t.Context(), "an old node to stop", func() (bool, error) { return false, nil }); !strings.Contains(err.Error(), "from before a restore") {
+		t.Fatal(err)
+	}
+	s.twinstep("owner", "add", "west", "--token-file", filepath.Join("new", "admin.token"))
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -374,8 +373,7 @@ func TestANodeWithTheOldFilesTeachesNobodyARetiredAddress(t *testing.T) {
 	}
 }
 
-func TestKnownBugANewTokenKeepsItsAddressesBeforeTheMovedNodeStarts(t *testing.T) {
-	known.Failing(t, "leads6-3")
+func TestANewTokenKeepsItsAddressesBeforeTheMovedNodeStarts(t *testing.T) {
 	s := newSite(t, 3)
 	s.healthy()
 	addresses, err := local.FreeAddresses(1)

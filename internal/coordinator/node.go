@@ -168,7 +168,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 		n.fleet.DrainOutbox, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.TendPins, n.blobSync.ProbeBucket,
 		n.leader.PruneDropped, n.blobSync.ReportLosses, n.blobSync.Settle, n.monitor.LogEvents, n.monitor.TellReadiness,
 		func(ctx context.Context) { n.outages.Run(ctx, log) },
-		n.leader.RelayHeartbeats, n.keepNotes, n.keepShelved, n.keepBucketNote,
+		n.leader.RelayHeartbeats, n.keepNotes, n.keepShelved, n.keepBucketNote, n.watchBucket,
 		func(ctx context.Context) { n.leader.TimeBatches(ctx, n.verifier.Time) },
 		func(ctx context.Context) { n.verifier.SetTests(ctx, n.fleet.WakeAll) },
 	} {
@@ -225,7 +225,12 @@ func (n *node) watch(ctx context.Context) error {
 			}
 			n.log.Info("ready to serve", "applied", status.Applied, "missing_blobs", missing)
 			_ = n.record.replica.Note(false) // if it fails, so does each answer
+			sources, err := n.record.replica.Sources()
+			if err != nil {
+				return err
+			}
 			n.readyAt = n.progress()
+			n.marks.Begin(n.readyAt, sources)
 			n.record.ready.Store(true)
 		}
 	}

@@ -29,8 +29,9 @@ const (
 	shelvePatience = 2 * time.Second
 	// Nor must a start.
 	startPatience = 10 * time.Second
-	// Providers charge for each object that is stored.
-	bucketNoteGap = 5 * time.Second
+	// Providers charge for each object that is stored, and for each listing.
+	bucketNoteGap  = 5 * time.Second
+	bucketWatchGap = 10 * time.Second
 )
 
 // A notebook is a node's notes, and the bucket's copy for each history. That copy is a little late, but no
@@ -145,8 +146,23 @@ func (n *node) keepShelved(ctx context.Context) {
 func (n *node) keepBucketNote(ctx context.Context) {
 	for n.notes.shelf != nil && notify.Sleep(ctx, noteGap) {
 		if n.record.Ready() && n.record.Status().State == replica.Leader {
-			_ = n.notes.shelf.Put(ctx, n.record.History(), func() []byte { return n.record.replica.NoteText(n.progress() != n.readyAt) })
+			_ = n.notes.shelf.Put(ctx, n.record.History(), func() []byte { return n.record.replica.NoteText(n.progress() != n.readyAt, n.marks.Replacing()) })
 			notify.Sleep(ctx, bucketNoteGap-noteGap)
+		}
+	}
+}
+
+// watchBucket has the leader look in the bucket for a restored cluster that has taken this one's place. A majority that was
+// out of reach during the restore may reach none of its nodes.
+func (n *node) watchBucket(ctx context.Context) {
+	for n.notes.shelf != nil && notify.Sleep(ctx, noteGap) {
+		if n.record.Ready() && n.record.Status().State == replica.Leader {
+			// The probe of the bucket tells of an outage.
+			texts, _ := n.notes.shelf.All(ctx, func(history string) bool { return replica.WasRestored(history) && history != n.record.History() })
+			for _, proof := range replica.ProofsIn(texts) {
+				n.marks.CheckReplaced(ctx, proof)
+			}
+			notify.Sleep(ctx, bucketWatchGap-noteGap)
 		}
 	}
 }

@@ -60,10 +60,10 @@ func (n *node) routes() http.Handler {
 	mux.Handle("GET /metrics", n.guard.Page(auth.MaySeeMetrics, n.monitor.Metrics(n.record.logWrites)))
 	n.monitor.HandleHealth(mux)
 	n.handleGRPCTools(mux)
-	nodes := identity.FormatNodes(n.cfg.Nodes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !n.record.replica.Outdated() { // a caller cannot tell an old list from a new one, and would go back to a retired address
-			w.Header().Set(identity.NodesHeader, nodes)
+			believed := identity.ParseNodes(cmp.Or(r.Header.Get(identity.BelievedNodesHeader), r.Header.Get(identity.KnownNodesHeader)))
+			w.Header().Set(identity.NodesHeader, identity.FormatNodes(n.cfg.NodesFor(believed)))
 		}
 		w.Header().Set(identity.CommitmentHeader, format.Commitment.Version)
 		if err := cmp.Or(n.checkMark(r), n.checkClusterSize(r)); err != nil {

@@ -106,6 +106,7 @@ func (d *dialer) dial(ctx context.Context, node string) (Link, error) {
 	call.RequestHeader().Set(identity.VersionHeader, identity.Version())
 	call.RequestHeader().Set(identity.CommitmentHeader, format.Commitment.Version)
 	call.RequestHeader().Set(identity.KnownNodesHeader, d.told)
+	call.RequestHeader().Set(identity.BelievedNodesHeader, identity.FormatNodes(d.believed))
 	call.RequestHeader().Set(identity.MarkHeader, d.mark.latest)
 	stream, err := fleetAt(node, wholeMessages{conn}).Attend(ctx)
 	if err != nil {

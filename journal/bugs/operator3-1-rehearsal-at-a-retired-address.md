@@ -36,7 +36,7 @@ On real processes, a node moved, a rehearsal took its address, and the real node
 
 ## Cost
 
-A token that differs from the cluster's list in a minority of its addresses, as for a tunnel to one node, now dials the cluster's address for that node.
+A token that differs from the cluster's list in a minority of its addresses, as for a tunnel to one node, dialled the cluster's address for that node, until [a later fix](leads6-3-old-list-from-a-node.md).
 A running worker or Go client that has heard of a move no longer finds a cluster that comes back at the old address alone. Restart it.
 
 ## Attempt to break it

@@ -1,7 +1,7 @@
 # Two nodes that thawed after a restore went on as a second cluster
 
 Ids: operator3-12
-State: fixed if the old nodes can reach a restored one
+State: fixed if the old nodes can reach a restored one; or, if the restore kept an address, the bucket or a caller who has seen it
 Found by: an independent tester of the operator's procedures, on 00d50ebd
 
 ## How it showed
@@ -18,23 +18,30 @@ A restored node that has caught up tells such a caller to stop, if that asks it 
 The caller exits with status 2, and stores nothing. If it is started again, the gate holds it back for as long as the restored node answers.
 That went by the clocks, and [a second fix](break-storage7-1-old-majority-under-the-same-names.md) has put lineage in their place.
 
+**A third fix** is for a majority that reaches no restored node. If the restore has kept one of the cluster's addresses, it is no rehearsal, and [its marks say so](operator3-19-image-from-before-a-restore.md#fix) from its first write.
+The old nodes stop when a caller shows one. The restored leader also puts one in the bucket's note, and each leader looks there every 10 s.
+
 ## What is left
 
-An old majority that reaches no restored node sees only that its minority is down, and must serve. So no fix is possible there. A mark of the restored history cannot stop it, since a rehearsal makes the same marks.
+An old majority that hears nothing of the restore sees only that its minority is down, and must serve. And a restore at none but new addresses makes the same marks and notes as a rehearsal, which must stop nobody. So no fix is possible there.
 Nor can a caller who reaches both sides choose. With an old token, it sees one of its addresses answer with another history and other nodes, which is also [a rehearsal at that address](operator3-1-rehearsal-at-a-retired-address.md). There it must stay with the old majority.
-By reading, the old nodes can also confirm a write in the moment between their thaw and that first answer.
+By reading, the old nodes can also confirm a write in the moment between their thaw and that first answer, or until the leader has looked in the bucket.
 
 ## Test
 
 `TestAMajorityThatMissedARestoreStopsWhenItReachesTheRestoredNode`. Without the fix, no node stops. The tester's script prints `the restored cluster has all 20`.
+`TestAMajorityThatReachesNoRestoredNodeLearnsOfTheRestoreFromTheBucket` fails without the third fix.
 `TestKnownBugAMajorityThatReachesNoRestoredNode...` shows what is left.
 
 ## Cost
 
 One field between nodes. A rehearsal at the *present* address of a real node that is down now stops the real nodes, until it is switched off and they are started again. It looks the same as this restore.
+The third fix lists the bucket's notes every 10 s, and reads those of other restored histories. A rehearsal that writes, shares the bucket and has a real address now stops the running cluster, and it takes `--lost` to start that again.
 
 ## Attempt to break it
 
 An independent tester read the change, and reran the script on 707707ae, which passes. A rehearsal at other addresses, which shared the bucket, stopped no real node. Nor did 24 faults stop a restored cluster under load.
 
 Another, on 54ee2856, found that [an old leader that was named in `--lost`](break-storage6-1-old-leader-named-in-lost.md) went on, which is fixed, and that [a node of an earlier restore](break-storage6-4-node-of-an-earlier-restore.md) could stop a later cluster, which is fixed too.
+
+The second fix: Not yet made. Nor has the third been attacked.

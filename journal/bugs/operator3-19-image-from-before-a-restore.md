@@ -1,7 +1,7 @@
 # An image from before a restore served, though the bucket had a later note
 
 Ids: operator3-19
-State: fixed if the cluster has a bucket
+State: fixed if the cluster has a bucket, or from the first call of somebody who has seen the restored cluster
 Found by: an independent tester of the operator's procedures, on 560e7826
 
 ## How it showed
@@ -18,21 +18,31 @@ A note in the bucket now lists its cluster's addresses. Once its history has had
 A node waits if such a note lists the very note that the bucket still has of the node's history, and both have the node's own address. If that one has moved since, its history has been chosen again or never stopped, and the node starts.
 No clock is asked. The code is in `internal/storage/replica/sharednote.go`.
 
+**The second fix** needs no bucket. A backup lists its cluster's addresses. If a ledger is restored at one of them, then from its first write or outcome its marks name the history that it has replaced there (`internal/coordinator/mark/restored.go`).
+A node of that history which still has that address stops at such a mark, until it is started with `--lost`. A rehearsal at other addresses makes no such mark, even if the real node moves there later.
+
 ## What is left
 
-Without a bucket, only a caller's mark shows the restored history. A rehearsal at the same address on another machine makes the same marks, and its operator then calls the real node. So that mark cannot stop it.
-The bucket shows nothing if it was down at either start or during the write, or if every node got a new address.
+With no bucket and no such caller, every byte that the nodes can read is as it would be if a sound cluster had been switched off when the images were made. That must start by itself, as in [known-44](known-44-notes-off-the-disk.md#what-is-left), so no fix is possible.
+The bucket shows nothing if it was down during the write and ever since. If every node got a new address, the restored cluster is byte for byte a rehearsal, and nothing that it makes may stop the nodes.
+Nor do marks order two restores of the same backup: neither is made from the other.
 
 ## Test
 
 `TestTheBucketShowsThatMachinesAreImagesFromBeforeARestore`, on one node and three. Without the fix: `a node serves from the wrong disk`. The tester's script prints `the node waits`.
 `TestTheBucketsNoteOfAnotherHistoryCounts...` has the cases that must not count. `TestKnownBugAnImageFromBeforeARestore...` shows what is left.
+`TestAnImageFromBeforeARestoreStopsForACallerWhoHasSeenTheRestoredCluster` fails without the second fix, on one node and three. `TestTheMarkOfARehearsalStopsNoNode...` holds what must stay.
 
 ## Cost
 
 Two fields in the bucket's note. A rehearsal that writes, shares the bucket *and* has a real node's address looks like a restore. If the real cluster has been idle since, it waits at its next start, and `--lost` then loses nothing. docs/recovery.md already said to use other addresses.
 
+Since the second fix, the same holds with no bucket, if a user or worker of that rehearsal then calls the real cluster. It stops, and `--lost` loses nothing. That includes a rehearsal on the node's own machine and address, with a copy of its files, which used to pass.
+A restored cluster's marks are up to 220 bytes longer, and a manifest has two more optional fields.
+
 ## Attempt to break it
 
 An independent tester reran the script on 54ee2856, which passes. They took one node, and three, through about 20 starts each: three restores, images of each history, `--lost`, lost notes and empty disks. Each start served or waited as it should.
 A sound node was refused after [a move to a rehearsal's address](break-storage6-2-move-to-the-rehearsals-machine.md), which is fixed.
+
+The second fix: Not yet made.

@@ -17,9 +17,11 @@ A blob that somebody waits for is called lost once its holder has been silent fo
 
 A node now keeps watching. It is `recovering` while it holds a blob that the ledger calls lost, which lasts until a majority or the bucket has it. And a blob that it lacked when it caught up stays owed, so it is `recovering` again when that is found.
 
+With only that, a node was still `recovering` after every node had both inputs. The search for lost blobs rests ten times as long as it took, and on the slow link it had taken long. A node that holds one no longer rests.
+
 ## Test
 
-`TestABlobThatWasTakenForLostUnsettlesItsHolderAndThenThoseWhoLackIt` fails without the fix, in both its cases. RESULT
+`TestABlobThatWasTakenForLostUnsettlesItsHolderAndThenThoseWhoLackIt` fails without the fix, in both its cases. The tester's script prints `every input is there`.
 
 ## Cost
 

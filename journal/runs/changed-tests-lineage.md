@@ -4,6 +4,8 @@
 | --- | --- |
 | `TestARestoreWithoutANodeIsLaterByTheNodesThatBothHistoriesStarted` | It called `startedSince`, which compared claims, and [is gone](../bugs/break-storage7-1-old-majority-under-the-same-names.md). Its two assertions are now made on running nodes, and with claims that favour the wrong side. That the old node 1 stops is in `TestARestoreWithoutANodeStopsTheOldMajority`. That the old nodes do not stop the new one is in `TestARestoreWithoutANodeIsNotStoppedByThatNode`. |
 | `TestASlowBackupDoesNotReplaceOneThatHasALaterSubmission` | It required that a file of an unknown history, with more commands, be replaced. That was [operator4-6](../bugs/operator4-6-backup-after-a-restore.md). It now requires that the file be kept. `TestABackupAfterARestoreReplacesOnly...` has the files of other histories that must still be replaced. |
+| `TestKnownBugAnImageFromBeforeARestoreServesIfThereIsNoBucket` | Its case, a caller who has seen the restored cluster, passes now, and is in `TestAnImageFromBeforeARestoreStopsForACaller...`, on one node and three. The test that is expected to fail has a new caller, and is renamed. |
+| `TestKnownBugANewTokenKeepsItsAddresses...` | It passes, so it has lost its mark and its prefix. |
 | `break-storage7-1.sh`, `break-storage7-2.sh`, `break-storage6-4.sh` and `operator3-13.sh` | They have moved to `check/bugs/fixed`, unchanged. |
 
 Nobody else has checked this yet.

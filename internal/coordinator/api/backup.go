@@ -46,7 +46,7 @@ func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*
 			if err != nil {
 				return err
 			}
-			manifest.History, manifest.RestoredFrom = s.History(), backup.ParsePoints(sources)
+			manifest.History, manifest.Nodes, manifest.RestoredFrom = s.History(), s.Config.Nodes, backup.ParsePoints(sources)
 		}
 		manifest.Statements, _ = ledger.ReadLog(r)
 		manifest.Commands = ledger.ReadProgress(r).Asked

@@ -43,7 +43,7 @@ func (d *Syncer) ReportLosses(ctx context.Context) {
 	var searchAt time.Time
 	for d.suspected.Wait(ctx, searchGap) {
 		news := d.confirmLosses(ctx)
-		if began := time.Now(); began.After(searchAt) {
+		if began := time.Now(); began.After(searchAt) || d.holdsLost.Load() { // a slow link is no reason to rest
 			news = append(news, d.findLost(ctx)...)
 			searchAt = began.Add(10 * time.Since(began))
 		}

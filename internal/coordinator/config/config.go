@@ -41,6 +41,8 @@ type Config struct {
 	// Moves has a number for each node that has changed its address. Each change raises it,
 	// and the other nodes then ignore a machine that has a lower one.
 	Moves [5]int64 `json:"moves,omitzero"`
+	// Retired has the addresses that nodes have moved from. Any other that a caller knows may be from a later move.
+	Retired []string `json:"retired,omitempty"`
 
 	// AdminDigest is the SHA-256 of the first operator token's secret, in hex.
 	AdminDigest string `json:"admin_digest"`

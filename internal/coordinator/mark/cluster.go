@@ -96,6 +96,10 @@ func (k *Keeper) clusterLacks(c claim) (why string) {
 			}
 			return
 		}
+		if overrides <= c.Overrides && k.isReplaced(c) {
+			why = whyReplaced
+			return
+		}
 		if overrides > 0 || replica.WasRestored(history) {
 			return // the operator has chosen this ledger
 		}

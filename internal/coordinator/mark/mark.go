@@ -63,6 +63,8 @@ type claim struct {
 	FirstMs   int64  `json:",omitempty"`
 	// First is a digest of the address of node 1, where a copy from before the cluster grew would take itself for the whole.
 	First string `json:",omitempty"`
+	// Replaces has the [backup.Seat] of each history whose address this one has taken. It is empty until the node has applied something new.
+	Replaces []string `json:",omitempty"`
 }
 
 // A Ledger is the node's own copy.
@@ -92,6 +94,8 @@ type Keeper struct {
 	at        ledger.Progress
 	overrides uint64
 	latest    string // the mark for those two
+	beganAt   ledger.Progress
+	replaced  []string
 }
 
 // Open reads the era of a data directory, or begins one. With empty, the directory has no ledger yet.
@@ -154,6 +158,9 @@ func (k *Keeper) Latest() string {
 			c.First = k.first()
 			series = fmt.Sprintf("%.8s-%d", c.History, overrides)
 		}
+		if at != k.beganAt { // until then a restore can be taken back
+			c.Replaces = k.replaced
+		}
 		// A ledger that has confirmed nothing may be on the wrong disks, and its mark would displace the proof.
 		if at == (ledger.Progress{}) {
 			return
@@ -189,7 +196,7 @@ func (k *Keeper) Check(ctx context.Context, mark string) error {
 // refutedBy says what a claim shows the disk to lack, or returns "".
 //
 // The mark of a later lone era proves nothing. It may be from a start on the wrong
-// directory, or from the rehearsal of a restore, and neither may stop the true node.
+// directory, or from the rehearsal of a restore, and neither may stop the true node. But see [Keeper.isReplaced].
 func (k *Keeper) refutedBy(c claim) (why string) {
 	switch {
 	case c.Era == k.era.ID:
@@ -202,6 +209,8 @@ func (k *Keeper) refutedBy(c claim) (why string) {
 		why = "it was empty when the node started on it, but a caller has seen an earlier ledger"
 	case c.First == k.first() && c.BeganMs > k.era.BeganMs:
 		why = "it is a copy from before the cluster grew"
+	case c.BeganMs > k.era.BeganMs && k.isReplaced(c):
+		why = whyReplaced
 	}
 	return why
 }

@@ -15,6 +15,10 @@ const NodesHeader = "Twinstep-Nodes"
 // caller knows the cluster to have, so that a node from before the cluster grew can refuse it.
 const KnownNodesHeader = "Twinstep-Known-Nodes"
 
+// BelievedNodesHeader lists the addresses that the caller dials, so that a node with older files does not take one of them back.
+// Without it, the [KnownNodesHeader] stands in.
+const BelievedNodesHeader = "Twinstep-Believed-Nodes"
+
 // Follow returns the addresses that a caller should believe, once the node that it reached at from has told it some.
 // The caller then stays away from all others, since an address that the cluster has left may be a rehearsal's.
 //

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"slices"
 )
 
@@ -14,10 +16,23 @@ type Point struct {
 	History    string `json:"history"`
 	Statements int64  `json:"statements"`
 	Commands   uint64 `json:"commands"`
+	// Seats has a [Seat] for each of its nodes.
+	Seats []string `json:"seats,omitempty"`
+}
+
+// Seat is a short name for a history at an address.
+func Seat(history, address string) string {
+	return fmt.Sprintf("%.6x", sha256.Sum256([]byte(history+" "+address)))
 }
 
 // Point returns that of the backup.
-func (m Manifest) Point() Point { return Point{m.History, m.Statements, m.Commands} }
+func (m Manifest) Point() Point {
+	p := Point{History: m.History, Statements: m.Statements, Commands: m.Commands}
+	for _, address := range m.Nodes {
+		p.Seats = append(p.Seats, Seat(m.History, address))
+	}
+	return p
+}
 
 // Text returns what [ParsePoints] reads.
 func (p Point) Text() []byte {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 )
@@ -13,9 +14,29 @@ type sharedNote struct {
 	Replaces []note `json:",omitempty"`
 }
 
-func (s sharedNote) text() []byte {
-	text, _ := json.Marshal(s) // it has only plain fields
+func (s sharedNote) text() []byte { return provedNote{sharedNote: s}.text() }
+
+// A provedNote also has the latest proof that [Replica.NoteText] was given.
+type provedNote struct {
+	sharedNote
+	Proof string `json:",omitempty"`
+}
+
+func (p provedNote) text() []byte {
+	text, _ := json.Marshal(p) // it has only plain fields
 	return text
+}
+
+// ProofsIn returns, by history, the proofs in texts that [Replica.NoteText] has made.
+func ProofsIn(texts [][]byte) map[string]string {
+	proofs := map[string]string{}
+	for _, text := range texts {
+		var p provedNote
+		if json.Unmarshal(text, &p) == nil && p.Proof != "" {
+			proofs[p.History] = p.Proof
+		}
+	}
+	return proofs
 }
 
 // parseShared leaves out the texts that are of other places.
@@ -43,7 +64,8 @@ func successors(shared []sharedNote, history, address string) (texts [][]byte) {
 }
 
 // NoteText returns a note of all that this node has applied, as a [Notebook] may return among the others. For changed, see [Replica.Note].
-func (r *Replica) NoteText(changed bool) []byte {
+// The note also carries a proof, if there is one, that this history has replaced another.
+func (r *Replica) NoteText(changed bool, proof string) []byte {
 	s := sharedNote{note: r.applied(), Peers: r.cfg.Peers}
 	for _, found := range parseShared(r.noting.others) {
 		if found.History == s.History && !changed {
@@ -52,5 +74,5 @@ func (r *Replica) NoteText(changed bool) []byte {
 			s.Replaces = append(s.Replaces, found.note)
 		}
 	}
-	return s.text()
+	return provedNote{s, cmp.Or(proof, ProofsIn(r.noting.others)[s.History])}.text()
 }

@@ -1,0 +1,55 @@
+package mark
+
+import (
+	"context"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/backup"
+)
+
+// The mark of another history may be a rehearsal's, and must not stop the real cluster. But a rehearsal that callers can reach has
+// other addresses. So a ledger that was restored at an address of its backup's cluster, and has confirmed something, has taken its place.
+
+const (
+	whyReplaced = "it is from before a restore, and the restored cluster has confirmed more"
+	// A mark has to stay short.
+	maxReplaced = 10
+)
+
+// Begin is for a node that is about to serve. sources are those of [replica.Replica.Sources].
+func (k *Keeper) Begin(at ledger.Progress, sources [][]byte) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.beganAt = at
+	for _, p := range backup.ParsePoints(sources) {
+		for _, address := range k.cfg.Nodes {
+			if seat := backup.Seat(p.History, address); slices.Contains(p.Seats, seat) && len(k.replaced) < maxReplaced {
+				k.replaced = append(k.replaced, seat)
+			}
+		}
+	}
+}
+
+// Replacing returns the latest mark if it shows that this ledger has taken another's place, and otherwise "".
+func (k *Keeper) Replacing() string {
+	mark := k.Latest()
+	if c, _ := k.open(mark); c.Replaces == nil {
+		return ""
+	}
+	return mark
+}
+
+// CheckReplaced is [Keeper.Check] for what another cluster's [Keeper.Replacing] has returned. [Keeper.Err] has the result.
+func (k *Keeper) CheckReplaced(ctx context.Context, mark string) {
+	if c, signed := k.open(mark); signed && k.isReplaced(c) {
+		_ = k.Check(ctx, mark)
+	}
+}
+
+// isReplaced reports whether a claim's ledger has taken this one's place, at an address that this one still has.
+func (k *Keeper) isReplaced(c claim) bool {
+	return slices.ContainsFunc(k.cfg.Nodes, func(address string) bool {
+		return slices.Contains(c.Replaces, backup.Seat(k.ledger.History(), address))
+	})
+}
