@@ -168,13 +168,28 @@ func (l *Ledger) leftOut(job *ledgerpb.Job, party string) bool {
 // is not kept out for good, since its drift may pass, and it may be the only one to ask. Its weight stays in every draw.
 func (l *Ledger) RestsAfterRepeats(job *ledgerpb.Job, party string) bool {
 	attempts := RecentAttempts(job)
-	return slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool {
+	return l.restsBesideReplay(job, party) || slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool {
 		if a.Party != party || !refuted(a) || !platform.Decides(a.Platform, job.Spec) { // no wait mends a program whose builds differ
 			return false
 		}
 		repeats := count(attempts, func(b *ledgerpb.Attempt) bool { return refuted(b) && !differ(a, b) }) - repeatsBeforeRest
 		return repeats >= 0 && l.ClockMs() < a.SinceMs+firstRestMs<<min(repeats, restDoublings)
 	})
+}
+
+// restsBesideReplay is the same for a party that keeps differing from a trusted replay, or keeps giving back a job that
+// the replay has finished. Any party can then be drawn, so two such could use up all attempts while the honest ones are busy.
+func (l *Ledger) restsBesideReplay(job *ledgerpb.Job, party string) bool {
+	attempts := RecentAttempts(job)
+	if len(attempts) < maxAttemptsBeforeReplay || !slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && stands(job, a) && !a.Silent }) {
+		return false
+	}
+	wasted := slices.DeleteFunc(slices.Clone(attempts), func(a *ledgerpb.Attempt) bool {
+		useless := committed(a) && !stands(job, a) || lost(a) && a.Error != ""
+		return a.Party != party || !useless || !platform.Decides(a.Platform, job.Spec)
+	})
+	restMs := int64(firstRestMs) << min((len(attempts)-maxAttemptsBeforeReplay)/2, restDoublings)
+	return len(wasted) >= 2 && l.ClockMs() < wasted[len(wasted)-1].SinceMs+restMs
 }
 
 // fellShort reports whether a run was late, lost, refuted or silent. A root that a trusted replay overrules

@@ -57,3 +57,27 @@ func TestAJobOnWhichEverybodyDriftsForGoodStillEnds(t *testing.T) {
 		t.Error(Describe(y.job(1)))
 	}
 }
+
+func TestTwoHostilePartiesCannotUseUpAJobsAttemptsWhileTheHonestOnesAreAway(t *testing.T) {
+	for _, deed := range []string{"lie and keep silent", "give it back"} {
+		y := newYard(t)
+		hostile := []*ledger.Worker{y.join("mal", "m", truthful), y.join("eve", "e", truthful)}
+		north, pool := y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful)
+		job := y.open(&pb.BatchOptions{}, Spec(Lasting, 1, 400))
+		y.Do(y.Run(y.give(job, pool)))
+		for turn := range 2 * ledger.MaxAttempts {
+			y.pass(time.Second)
+			y.Cast(y.Horizon(), Player{Kind: Mute, Step: 200, Seed: uint64(turn)})
+			next := y.Horizon()
+			y.Do(y.Grant(monday, hostile[turn%2].Id))
+			if h, granted := y.Attempt(next); granted && deed == "give it back" {
+				y.do(&ledgerpb.Fail{Attempt: next})
+			} else if granted {
+				y.finish(h.Job)
+			}
+		}
+		if y.Cast(y.Horizon(), truthful); job.Result != nil || len(job.Attempts) > ledger.MaxAttempts/2 || !ledger.Agreed(y.finish(job, north)) {
+			t.Error(deed, Describe(job))
+		}
+	}
+}

@@ -236,7 +236,7 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 	case len(able) == 0:
 		return able, "no worker that may run it has enough of its --time-limit left for one run"
 	case !awake:
-		return able, "the parties that could run it keep giving a result that the referee has refuted, so it waits for other machines, and tries them again now and then"
+		return able, "the parties that could run it keep giving it back, or giving a result that the referee has refuted, so it waits for other machines, and tries them again now and then"
 	case len(online) == 1 && job.Result == nil:
 		return able, "only one party is online"
 	case len(able) == 1 && job.Result == nil:
