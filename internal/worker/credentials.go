@@ -95,7 +95,15 @@ func (c *credentials) save() error {
 	var text bytes.Buffer
 	pem.Encode(&text, &pem.Block{Type: "PRIVATE KEY", Headers: map[string]string{enrolmentHeader: c.stamp(c.certificate)}, Bytes: keyDER})
 	pem.Encode(&text, &pem.Block{Type: "CERTIFICATE", Bytes: c.certificate})
-	return durable.Replace(c.path, text.Bytes(), 0o600)
+	return keepSecret(c.path, text.Bytes())
+}
+
+// keepSecret writes a file that a power cut must not take back. Without its key, a worker cannot answer for any of its roots.
+func keepSecret(path string, data []byte) error {
+	if err := durable.Replace(path, data, 0o600); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 func (c *credentials) forTLS() *tls.Certificate {

@@ -17,7 +17,6 @@ import (
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/format"
-	"github.com/twinstep/twinstep/internal/storage/durable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
@@ -170,7 +169,7 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 
 func (d *dialer) keepOwnToken() {
 	path := filepath.Join(d.cfg.Dir, OwnTokenFile)
-	if err := durable.Replace(path, []byte(d.credentials.own.String()+"\n"), 0o600); err != nil {
+	if err := keepSecret(path, []byte(d.credentials.own.String()+"\n")); err != nil {
 		d.cfg.Log.Warn("cannot save your own token, so your account will be lost with this directory", "error", err)
 		return
 	}
