@@ -29,7 +29,7 @@ func (t *tx) recallOfFaulty(w *Worker) {
 
 // recallOtherNames does the same for what a machine has run under other names. A default name changes with its host's.
 func (t *tx) recallOtherNames(w *Worker) {
-	for _, m := range w.OtherNames() {
+	for _, m := range w.OtherNamesEver() {
 		other := t.Worker(m.Id)
 		t.raise(other, &other.ConfirmsFrom, t.Horizon())
 		t.recallLater(other)

@@ -91,3 +91,19 @@ func TestAReplayCountsForAnAuditThoughAnotherHolderOfItsRootGaveTheOutput(t *tes
 		t.Error(Describe(job))
 	}
 }
+
+func TestALiarsEarlierNameIsRecalledThoughEitherNameHasANewKey(t *testing.T) {
+	for _, wiped := range []string{"m", "later"} {
+		m := newMill(t, 3)
+		mal := m.join("mal", "m", colluder)
+		won := ledger.IDOf(m.finish(m.begin(mal), m.join("eve", "e", colluder)))
+		m.Seat("mal", "later", colluder)
+		lost := m.begin(m.enrol("mal", "later", string(mal.Key), mal.Token))
+		m.enrol("mal", wiped, "a new key", mal.Token)
+		m.finish(lost, m.north)
+		m.pass(time.Hour)
+		if m.leaderRecallsMore(); !ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+			t.Error(wiped, Describe(lost), Describe(ledger.ReadJob(m.Store, won)))
+		}
+	}
+}

@@ -17,6 +17,9 @@ const defaultMaxWorkers = 50_000
 // names besides those of its places. There are so many volunteers that each gets few.
 const spareNames, spareNamesPerVolunteer = 250_000, 2 * workersPerVolunteer
 
+// A worker can take a new key at will, so its record keeps only so many.
+const maxFormerKeys = 8
+
 // Why a worker may not enrol.
 var (
 	ErrRevoked   = errors.New("the token has been revoked")
@@ -113,6 +116,9 @@ func (e Editor) Enrol(c *ledgerpb.Enrol) (rekeyed bool) {
 	e.setRemoved(m, false)
 	// The coordinators' own pool has a new key at each start, and no token to steal.
 	rekeyed = !bytes.Equal(m.Key, c.Key) && c.Owner != Referee
+	if rekeyed && len(m.Key) > 0 {
+		m.FormerKeys = append(m.FormerKeys[max(0, len(m.FormerKeys)+1-maxFormerKeys):], m.Key)
+	}
 	m.Key, m.Token, m.Platforms = c.Key, c.Token, c.Platforms
 	if rekeyed {
 		m.Trusted = false // the operator trusted the old key
@@ -137,6 +143,19 @@ func (m *Member) resembles(other *Member) bool {
 func (m *Member) OtherNames() (others []*Member) {
 	for _, other := range m.roster.members {
 		if other != m && m.Owner != Referee && other.Owner != Referee && len(m.Key) > 0 && bytes.Equal(other.Key, m.Key) {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// OtherNamesEver adds those that have had a key that m has had. Either may be another machine by now.
+func (m *Member) OtherNamesEver() (others []*Member) {
+	had := func(key []byte) bool {
+		return len(key) > 0 && (bytes.Equal(key, m.Key) || slices.ContainsFunc(m.FormerKeys, func(former []byte) bool { return bytes.Equal(key, former) }))
+	}
+	for _, other := range m.roster.members {
+		if other != m && m.Owner != Referee && other.Owner != Referee && (had(other.Key) || slices.ContainsFunc(other.FormerKeys, had)) {
 			others = append(others, other)
 		}
 	}

@@ -1367,6 +1367,8 @@ type Worker struct {
 	HeldKey []byte `protobuf:"bytes,130,opt,name=held_key,json=heldKey,proto3" json:"held_key,omitempty"`
 	// How often it has enrolled with a new key.
 	KeyChanges uint32 `protobuf:"varint,150,opt,name=key_changes,json=keyChanges,proto3" json:"key_changes,omitempty"`
+	// The last few of its earlier keys.
+	FormerKeys [][]byte `protobuf:"bytes,260,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	// It has committed a root that was ruled a drift, so it may share the next with another worker.
 	SharesDrift bool `protobuf:"varint,151,opt,name=shares_drift,json=sharesDrift,proto3" json:"shares_drift,omitempty"`
 	// An accepted result rests on a trusted replay of its.
@@ -1503,6 +1505,13 @@ func (x *Worker) GetKeyChanges() uint32 {
 		return x.KeyChanges
 	}
 	return 0
+}
+
+func (x *Worker) GetFormerKeys() [][]byte {
+	if x != nil {
+		return x.FormerKeys
+	}
+	return nil
 }
 
 func (x *Worker) GetSharesDrift() bool {
@@ -2333,7 +2342,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aexcused\x18\x97\x01 \x01(\bR\aexcused\x12 \n" +
 	"\vkey_changes\x18\x98\x01 \x01(\rR\n" +
 	"keyChangesB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xb4\a\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xd6\a\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2346,7 +2355,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\x0e2\x11.twinstep.v1.HoldR\x04hold\x12\x1a\n" +
 	"\bheld_key\x18\x82\x01 \x01(\fR\aheldKey\x12 \n" +
 	"\vkey_changes\x18\x96\x01 \x01(\rR\n" +
-	"keyChanges\x12\"\n" +
+	"keyChanges\x12 \n" +
+	"\vformer_keys\x18\x84\x02 \x03(\fR\n" +
+	"formerKeys\x12\"\n" +
 	"\fshares_drift\x18\x97\x01 \x01(\bR\vsharesDrift\x12\x1b\n" +
 	"\breplayed\x18\xbe\x01 \x01(\bR\breplayed\x12)\n" +
 	"\x10vouches_from_key\x18\xbf\x01 \x01(\rR\x0evouchesFromKey\x12\"\n" +
