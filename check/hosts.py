@@ -128,9 +128,10 @@ def other_version(w, upgrade):
     ours, theirs = [shutil.copy(os.environ["OTHER"], w.folder / "other"), w.client.binary][::1 if upgrade else -1]
     w.wipe(node), shutil.rmtree(w.folder / "state", ignore_errors=True)
     shutil.rmtree(node.home / ".local", ignore_errors=True)  # the notes of the kit's own first start
-    config, old_config = node.command[3], w.folder / "keys" / "old.conf"  # the older version does not know `found_by`
+    config, old_config = node.command[3], w.folder / "keys" / "old.conf"
     shutil.copy(config, old_config), os.chown(old_config, os.stat(config).st_uid, os.stat(config).st_gid)
-    old_config.write_text(json.dumps({k: v for k, v in json.loads(old_config.read_text()).items() if k != "found_by"}))
+    if b"found_by" not in Path(os.environ["OTHER"]).read_bytes():  # a version either refuses that field, or needs it
+        old_config.write_text(json.dumps({k: v for k, v in json.loads(old_config.read_text()).items() if k != "found_by"}))
     if upgrade:
         node.command[3] = str(old_config)
     w.client.binary = node.command[0] = str(ours)

@@ -379,6 +379,49 @@ def mid_run_drift(w, how):
         w.expect("D9", "wrong outputs with no alarm", [line["name"] for line in wrong_ones(w, "mon") if not line.get("alarm")], [])
 
 
+# With 15 steps, these drift in none of the stretches that a delivery re-runs, and still end otherwise. About one job in 60,000 does.
+UNSEEN_DRIFTS = [ocean(7424, 15, size=2), ocean(21204, 15, size=3)]
+
+
+@trial(**{how: {"how": how} for how in ("alike", "audited", "flipped", "flipped_inside", "replayed")})
+def unseen_drift(w, how):
+    """As `mid_run_drift`, whose jobs a delivery now refuses, but with jobs that it still takes (known-19).
+
+    With "flipped", the bit flips in the last state of a stretch (known-20). With "flipped_inside" it flips one step before, which must
+    get nobody else barred. In the control, only one machine drifts.
+    """
+    flips = how.startswith("flipped")
+    jobs = [dict(job) for job in (UNSEEN_DRIFTS[:1] if flips else UNSEEN_DRIFTS * 2)]  # few, so that a sample will hardly see the drift first
+    ada, bob = w.worker("ada", declared=2), w.worker("bob")
+    w.online(), w.submit("sun", [ocean(0, 15)]), w.take("sun", 90)  # a steady drift would show in the test of admission
+    w.kill(bob), turn(w, ada, "reorder"), w.submit("mon", jobs, *["--trusted-share", 1] * (how == "replayed"))
+    until("it has committed", lambda: any(w.attempts("mon", job["name"], ada, "committed") for job in jobs))
+    if w.control:
+        w.start(bob), w.worker("di")
+    else:
+        turn(w, bob, "reorder")
+    w.take("mon", 90)
+    staged("a machine has drifted", "reorder" in (w.folder / "ada.confessions").read_text())
+    if how == "audited":
+        staged("a wrong output was accepted", w.control or wrong_ones(w, "mon"))
+        w.call("audit", "mon", limit=120, batch="mon")
+    if flips:
+        staged("a wrong output was accepted, and no drift seen", w.control or wrong_ones(w, "mon") and not w.status("mon")["recalls"] + len(w.read("verdicts")))
+        last = 10_075  # of a stretch, in a run of 20,000 steps
+        w.kill(*w.cluster.workers[1:]), turn(w, ada, f"flip:rate=1,seed=1,step={last - (how == 'flipped_inside')}")
+        w.submit("tue", [ocean(0, 20_000)])
+        until("it has committed", lambda: w.attempts("tue", "j0", ada, "committed"))
+        shutil.copy(w.owner("ada"), w.folder / "ada-2.token"), w.worker("ada-2"), w.online()
+    w.worker("cy", declared=4), w.worker("eve", declared=4), w.online()
+    w.finish()
+    w.expect("B11", "machines that never had a fault, and are barred", barred(w, *["ada"] * flips), [])
+    if how == "audited" or flips:
+        w.expect("D9", "wrong outputs with no alarm", [line["name"] for line in wrong_ones(w, "mon") if not line.get("alarm")], [])
+    if how == "audited":
+        drifted = {line["job"] for line in w.insist("verdicts", "--json")["lines"] if line["kind"] == "drift"}
+        w.expect("D13", "wrong outputs with no verdict of drift", [line["name"] for line in wrong_ones(w, "mon") if line["name"] not in drifted], [])
+
+
 @trial()
 def lone_drifter(w):
     """One honest machine drifts in mid-run, after a day of right results (protocol-6). In the control it does not."""
@@ -472,6 +515,28 @@ def long_away(w):
     w.kill(ram), w.worker("ada"), w.worker("bob")
     time.sleep(60 * (13 if w.control else 17))
     w.start(ram), time.sleep(20)
+    w.finish(60, 30)
+    w.expect("D11", "the steps of its verdicts", [line["step"] for line in w.insist("verdicts", "--json")["lines"]], [100_000])
+
+
+@trial()
+def honest_side_lost(w):
+    """A faulty machine is a little late, and its job is accepted. Both holders of the true root then lose their disks (checker5-1).
+
+    One of them is the node that replayed the job. In the control, that keeps its disk.
+    """
+    ram = w.worker("bad-ram", "flip:rate=1,seed=1,step=100000")
+    w.submit("night", [ocean(w.seed, 200_000)])
+    until("it has committed", lambda: w.attempts("night", "j0", ram, "committed"))
+    w.pause(ram)
+    ada = w.worker("ada")
+    until("a dispute", lambda: w.status("night").get("open_disputes"))
+    w.worker("bob"), until("the job is accepted", lambda: w.results("night"), 90)
+    replayers = [node for node in w.nodes if w.attempts("night", "j0", node, "committed")]
+    staged("one node replayed the job", len(replayers) == 1)
+    victims = [ada] + replayers * (not w.control)
+    w.wipe(*victims), w.start(*victims), w.resume(ram), w.worker("cy")
+    until("", lambda: w.read("verdicts"), 120, needed=False)
     w.finish(60, 30)
     w.expect("D11", "the steps of its verdicts", [line["step"] for line in w.insist("verdicts", "--json")["lines"]], [100_000])
 
