@@ -34,3 +34,15 @@ func TestAMemberOfALaterBatchBeginsInNoSecondOfAnEarlierOne(t *testing.T) {
 		t.Error("its second was taken")
 	}
 }
+
+// Each job's file is a second older than that of the job before it, and all are newer than the trial.
+func TestJobsWhoseInputsDifferInTimeBeginInOtherSeconds(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `echo 'int main() { printf("%ld\n", time(0)); }' | cc -include stdio.h -include time.h -x c -o now - && twinstep program add now --jail-only -- ./now`)
+	d.sh(0, `sleep 5; now=$(date +%s); for i in 1 2 3; do
+		touch -d @$((now - i)) $i; echo '{"name": "'$i'", "program": "now", "files": [{"name": "restart", "path": "'$i'"}]}'
+	done >jobs; twinstep submit jobs --batch tue --out ../tue`)
+	if seconds := d.sh(0, "cat ../tue/*/stdout | sort -u | wc -l"); seconds != "3\n" {
+		t.Errorf("they began in only %s", seconds)
+	}
+}

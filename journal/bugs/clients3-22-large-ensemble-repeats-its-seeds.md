@@ -24,7 +24,7 @@ After a trial at 23:30, so could the first job, as it could before that fix.
 
 **The second fix** keeps all those seconds in the trial's day (`home/calendar.go`). Jobs fill the hour after the trial, then the rest of the day, and then go backwards from the trial.
 They leave out the day's last hour, or half of what is left of the day if that is less, since their clocks run on. If the lab has given `--env TZ`, it is that zone's day, and the seconds that are in UTC's day too come first.
-A job with an input that is newer than the trial has that input's day.
+A job with an input that is newer than the trial has the day of its submission ([clients4-11](clients4-11-same-second-in-a-chained-night.md)).
 
 In a job that begins before the trial, only the date goes back. What it writes is still newer than all that it was given, so it picks the same restart file.
 
@@ -35,7 +35,7 @@ In a job that begins before the trial, only the date goes back. What it writes i
 - **The time of day.** 40,000 jobs that read other seconds cannot all read the same hour, which has 3,600. The jail cannot tell a reading for a seed from one for the hour, since both are a call of `time`.
   So no fix is possible for both. For the same reason, the jobs after a day's 82,800th can get its last hour, and those after the 86,400th get the next day.
 - A job that begins before the trial sees a negative age for a file that is newer than its date, its own files included. Before this fix, that job saw the lab's files as up to 11 hours too old.
-- A batch knows nothing of another, unless both are of one `exec`. So two can share seconds, as two processes at home can. That includes the batch that `retry` makes. So can jobs that compute before they read the clock, or whose newest inputs differ.
+- A batch knows nothing of another, unless both are of one `exec`. So two can share seconds, as two processes at home can. So can jobs that compute before they read the clock, and [those of which only some have new inputs](clients4-11-same-second-in-a-chained-night.md#what-is-left). A retry keeps its job's second.
 
 ## Test
 

@@ -163,6 +163,11 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 		}
 		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec, Copied: job.Copied}
 	}
+	for _, job := range staged { // only now, since an output can move that time on
+		if len(job.Spec.Files) > 0 {
+			job.Spec.Submitted = uint32(time.Unix(0, files.nowNs).Unix())
+		}
+	}
 	return staged, nil
 }
 

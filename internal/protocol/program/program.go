@@ -54,6 +54,8 @@ type Job struct {
 	Args  []string
 	// Seed stands for all that is left to chance in an executable's run. It is zero outside a batch.
 	Seed uint64
+	// Submitted is when its batch was, in seconds since 1970, or zero.
+	Submitted uint32
 
 	// Files are part of the instance's state, so it saves and restores them with its own.
 	Files *folder.Folder

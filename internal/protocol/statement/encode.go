@@ -45,6 +45,9 @@ func (l line) spec(s *Spec) line {
 	if s.Seed != 0 {
 		l = l.text("seed", strconv.FormatUint(s.Seed, 10)) // many readers of JSON would round so large a number
 	}
+	if s.Submitted != 0 {
+		l = l.number("submitted", uint64(s.Submitted))
+	}
 	return l.close("}")
 }
 

@@ -14,6 +14,7 @@ type Spec struct {
 	Layout     *Layout  `json:"layout,omitempty"`
 	Bundle     *Bundle  `json:"bundle,omitempty"`
 	Seed       uint64   `json:"seed,omitempty,string"`
+	Submitted  uint32   `json:"submitted,omitempty"`
 }
 
 // Content is a [pb.Content] without its bytes.
@@ -54,7 +55,7 @@ type Bundle struct {
 func specOf(p *pb.Spec) *Spec {
 	s := &Spec{
 		Program: p.GetProgram(), Input: contentOf(p.GetInput()), Args: p.GetArgs(),
-		Steps: p.GetSteps(), Partial: p.GetPartial(), StateBytes: p.GetStateBytes(), Seed: p.GetSeed(),
+		Steps: p.GetSteps(), Partial: p.GetPartial(), StateBytes: p.GetStateBytes(), Seed: p.GetSeed(), Submitted: p.GetSubmitted(),
 	}
 	for _, m := range p.GetFiles() {
 		s.Files = append(s.Files, Mount{m.Name, contentOf(m.Pack), m.Root, m.From, m.OutputOf, m.ChangedNs, m.Origin})
@@ -71,7 +72,7 @@ func specOf(p *pb.Spec) *Spec {
 func contentOf(c *pb.Content) Content { return Content{c.GetSha256(), c.GetSize()} }
 
 func (s *Spec) proto() *pb.Spec {
-	p := &pb.Spec{Program: s.Program, Input: s.Input.proto(), Args: s.Args, Steps: s.Steps, Partial: s.Partial, StateBytes: s.StateBytes, Seed: s.Seed}
+	p := &pb.Spec{Program: s.Program, Input: s.Input.proto(), Args: s.Args, Steps: s.Steps, Partial: s.Partial, StateBytes: s.StateBytes, Seed: s.Seed, Submitted: s.Submitted}
 	for _, m := range s.Files {
 		p.Files = append(p.Files, &pb.Mount{Name: m.Name, Pack: m.Pack.proto(), Root: m.Root, From: m.From, OutputOf: m.OutputOf, ChangedNs: m.ChangedNs, Origin: m.Origin})
 	}

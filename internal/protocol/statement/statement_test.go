@@ -55,6 +55,10 @@ func TestAStatementHasEveryFieldOfASpec(t *testing.T) {
 	spec := fullSpec()
 	spec.Files[0].ChangedNs = 1<<62 + 1
 	spec.Files[0].Origin = 1<<31 + 1
+	spec.Submitted = 1<<31 + 2
+	if s, err := Decode(OfResult("mon", "a", spec, &pb.Result{Outcome: pb.Outcome_OUTCOME_BOTH_WRONG}).Encode()); err != nil || s.Predicate.Spec.Submitted != spec.Submitted {
+		t.Errorf("the time of the submission does not come back: %v", err)
+	}
 	if s, err := Decode(OfResult("mon", "a", spec, &pb.Result{Outcome: pb.Outcome_OUTCOME_BOTH_WRONG}).Encode()); err != nil || !bytes.Contains(s.Encode(), []byte(`"changedNs":"4611686018427387905"`)) {
 		t.Errorf("the time of an input does not come back: %v", err)
 	}

@@ -93,7 +93,7 @@ func (m message) spec(s *pb.Spec) message {
 		m = m.bytes([]byte(mount.Name)).content(mount.Pack).bytes(mount.Root).bytes([]byte(mount.From)).bytes([]byte(mount.OutputOf))
 		m = m.numbers(uint64(mount.ChangedNs), uint64(mount.Origin))
 	}
-	return m.bundle(s.GetBundle()).numbers(s.GetSeed())
+	return m.bundle(s.GetBundle()).numbers(s.GetSeed(), uint64(s.GetSubmitted()))
 }
 
 func (m message) bundle(b *pb.Bundle) message {

@@ -106,7 +106,10 @@ type Spec struct {
 	Bundle *Bundle `protobuf:"bytes,10,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	// An executable's random bytes, its process ID and the start of its clock follow from this. The coordinator sets it.
 	// The upper half comes from the name of the batch, and the lower half counts the batch's jobs from 1. A retry keeps it.
-	Seed          uint64 `protobuf:"varint,11,opt,name=seed,proto3" json:"seed,omitempty"`
+	Seed uint64 `protobuf:"varint,11,opt,name=seed,proto3" json:"seed,omitempty"`
+	// When the batch was submitted, in seconds since 1970, if the job has files. The coordinator sets it, and a retry keeps it.
+	// If one of those files is newer than the program's trial, the job's clock begins after this, and not after the trial.
+	Submitted     uint32 `protobuf:"varint,12,opt,name=submitted,proto3" json:"submitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +210,13 @@ func (x *Spec) GetBundle() *Bundle {
 func (x *Spec) GetSeed() uint64 {
 	if x != nil {
 		return x.Seed
+	}
+	return 0
+}
+
+func (x *Spec) GetSubmitted() uint32 {
+	if x != nil {
+		return x.Submitted
 	}
 	return 0
 }
@@ -620,7 +630,7 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\aContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xc9\x02\n" +
+	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xe7\x02\n" +
 	"\x04Spec\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12*\n" +
 	"\x05input\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x05input\x12\x14\n" +
@@ -633,7 +643,8 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\apartial\x18\b \x01(\bR\apartial\x12+\n" +
 	"\x06bundle\x18\n" +
 	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\x12\x12\n" +
-	"\x04seed\x18\v \x01(\x04R\x04seed\"\xc3\x01\n" +
+	"\x04seed\x18\v \x01(\x04R\x04seed\x12\x1c\n" +
+	"\tsubmitted\x18\f \x01(\rR\tsubmitted\"\xc3\x01\n" +
 	"\x05Mount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04pack\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x04pack\x12\x12\n" +

@@ -72,7 +72,7 @@ func (t *Tree) free(now int64, seed uint64) iter.Seq[Seconds] {
 	}
 }
 
-// FirstSecond returns that in which a job begins, if its trial or its newest input was in the second now. The seed's lower half counts the jobs of a batch.
+// FirstSecond returns that in which a job begins, if its trial or its submission was in the second now. The seed's lower half counts the jobs of a batch.
 func (t *Tree) FirstSecond(now int64, seed uint64) int64 {
 	place := int64(uint32(seed))
 	for s := range t.free(now, seed) {

@@ -59,7 +59,7 @@ func TestKnownBugTwoBatchesOfOneProgramShareSeconds(t *testing.T) {
 	known.Failing(t, "clients3-22")
 	taken, tree := map[int64]bool{}, &Tree{Began: midnight.UnixNano()}
 	begin(t, tree, "night", 3600, taken)
-	begin(t, tree, "night-retry", 1, taken)
+	begin(t, tree, "another", 1, taken)
 }
 
 func TestTheNamedZoneIsUnderstood(t *testing.T) {

@@ -24,14 +24,15 @@ func (k *Kernel) timeOfChange() int64 {
 	return k.image.Clock.Date(image.PassTime(k.memory, uint64(time.Microsecond)) + image.Shift(k.memory) - k.FilesEarly)
 }
 
-// beginAfterInputs moves the date on, if the job was given a file that was made after the program's trial.
+// beginAfterInputs moves the date on, if the job was given a file that was made after the program's trial. It moves
+// to the submission, which the jobs of a batch share. If each counted from its own newest file, two could begin in the same second.
 func (k *Kernel) beginAfterInputs() error {
 	newest, err := k.Files.NewestInput(k.Home.Epoch())
 	if err != nil {
 		return err
 	}
-	if ahead := newest - k.image.Clock.Date(0); ahead > 0 {
-		k.setClocks(ahead/int64(time.Second) + 1)
+	if trial := k.image.Clock.Date(0); newest > trial {
+		k.setClocks((max(newest, int64(k.Submitted)*int64(time.Second))-trial)/int64(time.Second) + 1)
 	}
 	return nil
 }

@@ -40,6 +40,8 @@ type Config struct {
 	Stdin []byte
 	// Seed sets all that is left to chance. See chance.go.
 	Seed uint64
+	// Submitted is when its batch was, in seconds since 1970, or zero.
+	Submitted uint32
 	// Files are the program's working directory, where what it prints becomes the files
 	// "stdout" and "stderr". With none, it can open nothing but its libraries.
 	Files *folder.Folder

@@ -115,7 +115,7 @@ func (m *instance) reboot() error {
 		m.Close()
 	}
 	m.process, m.header = process, header{}
-	m.kernel = kernel.New(p.image, process, kernel.Config{Args: job.Args, Stdin: job.Input, Seed: job.Seed, Files: job.Files, Home: p.build.Home, Print: job.Print})
+	m.kernel = kernel.New(p.image, process, kernel.Config{Args: job.Args, Stdin: job.Input, Seed: job.Seed, Submitted: job.Submitted, Files: job.Files, Home: p.build.Home, Print: job.Print})
 	// State 0 is never read from the process, whose registers are at first as the host has left them.
 	m.Regs, m.Floats = jail.Registers{Rip: p.image.Entry, Eflags: fixedFlags}, jail.InitialFloats
 	process.Regs = m.Regs
