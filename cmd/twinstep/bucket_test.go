@@ -35,7 +35,8 @@ type agedBucket struct {
 	url         string
 	backend     *s3mem.Backend
 	refusesPuts atomic.Bool
-	young       atomic.Bool  // see [site.runAndAge]
+	young       atomic.Bool // see [site.runAndAge]
+	down        atomic.Bool
 	sweeps      atomic.Int64 // those that have begun
 }
 
@@ -79,6 +80,10 @@ func (s *site) newBucket() *agedBucket {
 	s.must(b.backend.CreateBucket("lab"))
 	fake := gofakes3.New(b.backend).Server()
 	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if b.down.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		if strings.HasSuffix(r.URL.Query().Get("prefix"), "/") {
 			b.sweeps.Add(1)
 		}

@@ -468,3 +468,50 @@ func TestAMajorityThatReachesNoRestoredNodeLearnsOfTheRestoreFromTheBucket(t *te
 	}
 	s.twinstep("owner", "add", "west", "--token-file", filepath.Join("new", "admin.token"))
 }
+
+func TestABucketThatWasDownAtTheStartShowsLaterThatTheMachinesAreOldImages(t *testing.T) {
+	for _, lost := range []string{"1", "1,2,3"} {
+		t.Run(lost, func(t *testing.T) {
+			s := newSite(t, len(lost)/2+1)
+			s.north.Kill()
+			s.south.Kill()
+			s.must(s.write(s.Client))
+			s.startEveryNode()
+			s.healthy() // so every disk has all that is in any copy
+			bucket := s.giveBucket()
+			s.onEveryNode((*local.Process).CopyDisk)
+			s.startEveryNode()
+			s.must(s.write(s.Client))
+			s.awaitBucketNote(bucket)
+			startWithoutBucket := func(flags ...string) {
+				bucket.down.Store(true)
+				s.startEveryNode(flags...)
+				s.must(s.write(s.stranger()))
+				bucket.down.Store(false)
+			}
+			kill := func(node *local.Process) error { node.Kill(); return nil }
+			s.onEveryNode(kill)
+			s.onEveryNode((*local.Process).RollBack)
+			s.must(s.loseNotes())
+			startWithoutBucket()
+			if err := s.Until(t.Context(), "a node to stop", func() (bool, error) { return false, nil }); !strings.Contains(err.Error(), "old cop") {
+				t.Fatal(err)
+			}
+
+			s.onEveryNode(kill)
+			before := bucket.note()
+			startWithoutBucket("--lost", lost)
+			s.must(s.Until(t.Context(), "a new note", func() (bool, error) { return bucket.note() != before, nil }))
+		})
+	}
+}
+
+func (b *agedBucket) note() (text string) {
+	for _, key := range b.allKeys() {
+		if object, err := b.backend.GetObject("lab", key, nil); err == nil && isNote(key) {
+			signed, _ := io.ReadAll(object.Contents)
+			text += string(signed)
+		}
+	}
+	return text
+}

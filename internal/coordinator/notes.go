@@ -40,6 +40,7 @@ type notebook struct {
 	*offdisk.Notes
 	shelf   *shelf.Shelf // nil without a bucket
 	shelved [][]byte     // what that had at the start
+	unread  bool         // it could not be read then
 }
 
 func openNotebook(cfg *config.Config, dataDir string, log *slog.Logger) (b notebook, err error) {
@@ -57,6 +58,7 @@ func (b *notebook) readBucket(ctx context.Context, log *slog.Logger) {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	if b.shelved, err = b.shelf.All(ctx, func(string) bool { return true }); err != nil {
+		b.unread = true
 		log.Warn("cannot read the bucket's note of what is confirmed, so this start goes by the machines' own", "error", err)
 	}
 }
@@ -144,12 +146,36 @@ func (n *node) keepShelved(ctx context.Context) {
 
 // keepBucketNote has the leader copy its note to the bucket. No answer waits for that.
 func (n *node) keepBucketNote(ctx context.Context) {
-	for n.notes.shelf != nil && notify.Sleep(ctx, noteGap) {
+	text := func() []byte {
+		return n.record.replica.NoteText(n.progress() != n.readyAt, replica.Proofs{Latest: n.marks.Latest(), Replacing: n.marks.Replacing()})
+	}
+	for unread := n.notes.unread; n.notes.shelf != nil && notify.Sleep(ctx, noteGap); {
 		if n.record.Ready() && n.record.Status().State == replica.Leader {
-			_ = n.notes.shelf.Put(ctx, n.record.History(), func() []byte { return n.record.replica.NoteText(n.progress() != n.readyAt, n.marks.Replacing()) })
+			if unread = unread && n.readBucketLate(ctx) != nil; !unread {
+				_ = n.notes.shelf.Put(ctx, n.record.History(), text)
+			}
 			notify.Sleep(ctx, bucketNoteGap-noteGap)
 		}
 	}
+}
+
+// readBucketLate makes up for a start without the bucket, before this node replaces the note there. By now the log has gone
+// on, so only the note's mark can show that the disks were old. Those of other restored histories may be a rehearsal's.
+func (n *node) readBucketLate(ctx context.Context) error {
+	wanted := func(history string) bool { return history == n.record.History() || !replica.WasRestored(history) }
+	texts, err := n.notes.shelf.All(ctx, wanted)
+	if err != nil { // if the bucket is up, and a note still cannot be read, that must not keep a new one out for ever
+		if _, err := n.notes.shelf.All(ctx, func(string) bool { return false }); err != nil {
+			return err
+		}
+		texts, _ = n.notes.shelf.All(ctx, wanted)
+	}
+	for _, proofs := range replica.ProofsIn(texts) {
+		if err := n.marks.Check(ctx, proofs.Latest); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // watchBucket has the leader look in the bucket for a restored cluster that has taken this one's place. A majority that was
@@ -159,8 +185,8 @@ func (n *node) watchBucket(ctx context.Context) {
 		if n.record.Ready() && n.record.Status().State == replica.Leader {
 			// The probe of the bucket tells of an outage.
 			texts, _ := n.notes.shelf.All(ctx, func(history string) bool { return replica.WasRestored(history) && history != n.record.History() })
-			for _, proof := range replica.ProofsIn(texts) {
-				n.marks.CheckReplaced(ctx, proof)
+			for _, proofs := range replica.ProofsIn(texts) {
+				n.marks.CheckReplaced(ctx, proofs.Replacing)
 			}
 			notify.Sleep(ctx, bucketWatchGap-noteGap)
 		}

@@ -30,13 +30,15 @@ would keep it for ever, and one command would no longer serve every start. A not
 **A second fix** copies the note there in the background. The leader stores it every 5 s if it has changed, signed, as `note.HISTORY`. Each node reads those at its start, and heeds them as it does
 [notes of another address](../joining-notes.md). So old images of whole machines, and old or empty disks in new ones, now wait for the operator if the cluster has a bucket.
 
+**A third fix** is for a bucket that was down at the start. The leader used to replace its note unread once it was back. The note now has the latest [mark](promises-8-lone-node-on-an-old-disk.md), and such a leader first checks that as it would a caller's.
+
 ## What is left
 
 Suppose that the disks *and* the notes of all nodes are rolled back together, that no bucket shows more, and that the caller has no mark. Then every byte that the nodes can read is as it would be if a sound
 cluster had been switched off when the images were made. That cluster must start by itself, so this one does. The same holds for old disks in new machines, which look like disks that were moved, and for new machines on the first day, which look like
 the first start. **No fix can tell these apart.** The first caller with a mark still stops such a cluster. A node with no folder to write in has no note, and says so.
 
-A bucket shows no more if the images lack only the last few seconds, or if it was down during the writes that they lack, or is down at the start. In each case the argument is the same.
+A bucket shows no more if the images lack only the last few seconds, or if it was down during the writes that they lack, or for as long as it has been down since the start. In each case the argument is the same.
 
 The clock does not help, since it reads the same in both cases. To wait for the operator when every note is over a day old would stop *every* cluster that was off for a weekend, and would still
 pass last night's images. To wait until the bucket answers would likewise stop every cluster that restarts during an outage of its bucket. Each gives up the start with no operator, and detects nothing. Neither was built.
@@ -48,9 +50,11 @@ pass last night's images. To wait until the bucket answers would likewise stop e
 The reproduction of known-2 writes to a restored ledger with the real configuration file, and then goes back to the real disk, which now waits. A copy of it that
 rehearses with a copy of that file passes, for a restored disk and for an empty one.
 `TestTheBucketShowsThatWholeMachinesAreOldImagesOrNew` is that of the second fix. Without it: `a node serves from the wrong disk`.
+`TestABucketThatWasDownAtTheStartShowsLater...` fails without the third fix.
 
 ## Cost
 
+The third fix makes the bucket's note about 600 bytes longer.
 The second fix stores up to one small object in 5 s, and delays a start by up to 10 s if the bucket does not answer.
 An answer that shows a new entry waits for one more fsync, which callers share. That was not measured. A node that cannot write its note answers no call.
 A cluster must be started within a day of `init`, and one with older files, or with none of this version, takes `--lost` to be founded. So does starting afresh with the same files, and going back
@@ -77,3 +81,5 @@ Another read the argument in "What is left", on 18ce5f0. **It holds for a cluste
 - They can also read the clock. If every note is over a day old, the nodes could wait for the operator, as empty disks do. That would stop last week's images, and would cost one command after a real outage of that length.
 
 The first of those has since been built, and "What is left" answers the other. The second fix: an independent tester [attacked it](../runs/tester-break-storage4.md) on 707707ae, and found [break-storage4-1](break-storage4-1-restore-taken-back.md). Another found [operator3-19](operator3-19-image-from-before-a-restore.md).
+
+The third fix: Not yet made.

@@ -6,6 +6,7 @@
 | `TestASlowBackupDoesNotReplaceOneThatHasALaterSubmission` | It required that a file of an unknown history, with more commands, be replaced. That was [operator4-6](../bugs/operator4-6-backup-after-a-restore.md). It now requires that the file be kept. `TestABackupAfterARestoreReplacesOnly...` has the files of other histories that must still be replaced. |
 | `TestKnownBugAnImageFromBeforeARestoreServesIfThereIsNoBucket` | Its case, a caller who has seen the restored cluster, passes now, and is in `TestAnImageFromBeforeARestoreStopsForACaller...`, on one node and three. The test that is expected to fail has a new caller, and is renamed. |
 | `TestKnownBugANewTokenKeepsItsAddresses...` | It passes, so it has lost its mark and its prefix. |
+| Python's `Rig` | `Moves` gave a token an address that the cluster had never had, and required the client to drop it. A node [now keeps such an address](../bugs/leads6-3-old-list-from-a-node.md), since it may be from a later move. So the rig is made at that address, and moved from it before it starts. `Moves` itself is unchanged. |
 | `break-storage7-1.sh`, `break-storage7-2.sh`, `break-storage6-4.sh` and `operator3-13.sh` | They have moved to `check/bugs/fixed`, unchanged. |
 
 Nobody else has checked this yet.

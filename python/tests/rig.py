@@ -47,7 +47,8 @@ class Rig:
         self.binary = self.dir / "twinstep"
         subprocess.run(["go", "build", "-o", self.binary, "./cmd/twinstep"], cwd=ROOT, check=True)
         self.addresses, self.nodes, self.token = _free_addresses(nodes), {}, ""
-        self.run("init", "keys", "--nodes", ",".join(self.addresses))
+        self.run("init", "keys", "--nodes", ",".join(["127.0.0.1:1", *self.addresses[1:]]))  # an address that the cluster has left
+        self.run("cluster", "nodes", "keys", ",".join(self.addresses))
         self.token = (self.dir / "keys/admin.token").read_text()
         for node in range(1, nodes + 1):
             self.start_node(node)

@@ -16,10 +16,15 @@ type sharedNote struct {
 
 func (s sharedNote) text() []byte { return provedNote{sharedNote: s}.text() }
 
-// A provedNote also has the latest proof that [Replica.NoteText] was given.
+// Proofs are what a note carries for nodes that are past the gate.
+type Proofs struct {
+	Latest    string `json:",omitempty"` // of how far its history has come
+	Replacing string `json:",omitempty"` // that its history has replaced another
+}
+
 type provedNote struct {
 	sharedNote
-	Proof string `json:",omitempty"`
+	Proofs Proofs `json:",omitzero"`
 }
 
 func (p provedNote) text() []byte {
@@ -28,12 +33,12 @@ func (p provedNote) text() []byte {
 }
 
 // ProofsIn returns, by history, the proofs in texts that [Replica.NoteText] has made.
-func ProofsIn(texts [][]byte) map[string]string {
-	proofs := map[string]string{}
+func ProofsIn(texts [][]byte) map[string]Proofs {
+	proofs := map[string]Proofs{}
 	for _, text := range texts {
 		var p provedNote
-		if json.Unmarshal(text, &p) == nil && p.Proof != "" {
-			proofs[p.History] = p.Proof
+		if json.Unmarshal(text, &p) == nil && p.Proofs != (Proofs{}) {
+			proofs[p.History] = p.Proofs
 		}
 	}
 	return proofs
@@ -64,8 +69,7 @@ func successors(shared []sharedNote, history, address string) (texts [][]byte) {
 }
 
 // NoteText returns a note of all that this node has applied, as a [Notebook] may return among the others. For changed, see [Replica.Note].
-// The note also carries a proof, if there is one, that this history has replaced another.
-func (r *Replica) NoteText(changed bool, proof string) []byte {
+func (r *Replica) NoteText(changed bool, proofs Proofs) []byte {
 	s := sharedNote{note: r.applied(), Peers: r.cfg.Peers}
 	for _, found := range parseShared(r.noting.others) {
 		if found.History == s.History && !changed {
@@ -74,5 +78,6 @@ func (r *Replica) NoteText(changed bool, proof string) []byte {
 			s.Replaces = append(s.Replaces, found.note)
 		}
 	}
-	return provedNote{s, cmp.Or(proof, ProofsIn(r.noting.others)[s.History])}.text()
+	proofs.Replacing = cmp.Or(proofs.Replacing, ProofsIn(r.noting.others)[s.History].Replacing)
+	return provedNote{s, proofs}.text()
 }
