@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Member 2's wind_2 is a link to a large file outside the folder, and its job finds a plain file. CONTROL=1 has the link lead into the folder.
+# Member 2's wind_2 is a link that leads out of the folder, and its job finds a plain file. CONTROL=1 has the link lead into the folder.
 [ -n "${IN_NS:-}" ] || IN_NS=1 exec unshare -n bash "$0"
 ip link set lo up
 scratch=$(mktemp -d)
@@ -9,7 +9,6 @@ target=../archived
 [ -z "${CONTROL:-}" ] || target=archived
 echo one >wind_1
 echo two >$target
-truncate -s 20M $target
 ln -s $target wind_2
 cc -x c -o model - <<'END' || exit 2
 #include <stdio.h>

@@ -60,8 +60,6 @@ type execution struct {
 	mixedInput string
 	// guessed has, by member, the files of the program that it is likely to read.
 	guessed map[string][]string
-	// linkedBytes counts those that are there only because links in the folder lead to them.
-	linkedBytes int64
 	// spentInputs says that an earlier run has saved outputs over its inputs. overtaken names another change since then.
 	spentInputs bool
 	overtaken   string

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
 func TestOutputsGoWhereALinkAndDotDotLead(t *testing.T) {
@@ -375,7 +376,15 @@ func TestAChainOfExecsIsNotCutByAnotherToken(t *testing.T) {
 	}
 }
 
-func TestAGuessedLinkOutOfTheFolderIsALinkInTheJob(t *testing.T) {
+func TestAMemberCanUpdateAGuessedFileBehindALinkThoughTheFirstDoesNot(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "echo a | tee wind_1 wind_3; echo b >../archived; ln -s ../archived wind_2")
+	d.sh(0, `printf '#include <stdio.h>\nint main(int n, char **arg) { FILE *f = fopen(arg[1], "r+"); return getc(f) == 98 && (fseek(f, 0, 0) || putc(66, f) < 0); }' | cc -o updates -x c -`)
+	d.sh(0, execInto+"../runs -- ./updates 'wind_{1..3}' && grep -qx B ../runs/*2/wind_2")
+}
+
+func TestKnownBugAGuessedLinkOutOfTheFolderIsALinkInTheJob(t *testing.T) {
+	known.Failing(t, "guessed-link")
 	d := newDesk(t).staffed()
 	d.sh(0, "echo a >wind_1; echo b >../small; echo c >../large; truncate -s 20M ../large; ln -s ../small wind_2; ln -s ../large wind_3")
 	d.sh(0, `printf '#include <stdio.h>\n#include <unistd.h>\nint main(int n, char **arg) { char to[99] = ""; readlink(arg[1], to, 98); return printf("%%c%%s", getc(fopen(arg[1], "r")), to) < 0; }' | cc -o reads -x c -`)

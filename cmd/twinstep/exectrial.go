@@ -228,8 +228,6 @@ func (e *execution) provideFor(tried ensemble.Member, large []string, isShared f
 					theirs = path
 				} else if real := resolved(theirs); real != theirs && home.Within(r.Folder, real) && r.NoteLinks(theirs) == nil {
 					theirs = real // the program has the link, and the job what that leads to
-				} else if real != theirs && !home.Within(r.Folder, real) && !slices.Contains(e.seen.Written, name) && e.holdLinked(theirs, info) {
-					e.guessed[m.Name], theirs = append(e.guessed[m.Name], real), path
 				}
 			}
 			if (theirs != path || isLarge) && !slices.Contains(m.Files, e.jobFile(theirs)) {
@@ -239,20 +237,6 @@ func (e *execution) provideFor(tried ensemble.Member, large []string, isShared f
 		}
 	}
 	return nil
-}
-
-// holdLinked puts a link that leads out of the folder into the program, with its file, since a job can be given neither. It reports
-// whether there was room. Such links often lead to an archive of large files, and every worker keeps a program in memory.
-// It is not for a file that the model changes, which a job can do only in its folder.
-func (e *execution) holdLinked(link string, file os.FileInfo) bool {
-	const maxLinkedBytes = 64 << 20
-	if entry := e.recorder.Entries[resolved(link)]; entry == nil || !entry.Sent {
-		if file.Size() > maxFolderInputBytes || e.linkedBytes+file.Size() > maxLinkedBytes {
-			return false
-		}
-		e.linkedBytes += file.Size()
-	}
-	return e.recorder.Include(link) == nil
 }
 
 // filesThatName returns the lab's own files in the program that hold a name, unless it is one that they could hold by chance.
