@@ -22,9 +22,8 @@ In turn, what it has made only in its home is missing from its folder and that f
 
 ## What is left
 
-- `--file .modelrc=...` is the only way to give each member its own `~/.modelrc`. So a given file is in both places if its name begins with a dot, or if the trial has looked for a given file in its home. The jail cannot tell which of the two the lab meant.
-- A directory that a job has made in its home is in its folder too once it has opened that directory, since paths can then start there.
-- A job that has gone into its home with `chdir`, or has made over 64 names there, sees all its own files in both places, as before. The jail can then no longer tell where a file was made.
+- `--file .modelrc=...` is the only way to give each member its own `~/.modelrc`. So a given file is in both places if its name begins with a dot, if it is an earlier output, or if the trial has used a like name or found a given file in its home ([break-jail8-1](break-jail8-1-restart-in-the-home.md)). The jail cannot tell which of the two the lab meant.
+- A job that has gone into its home with `chdir`, has opened a directory there, or has made over 64 names there, sees all its own files in both places, as before. The jail can then no longer tell where a file was made.
 
 ## Test
 

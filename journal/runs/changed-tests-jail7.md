@@ -10,3 +10,4 @@
 | `TestAReadOnlyPrivateMappingShowsWhatASharedOneHasStored` | It has a page that was never writable, beside one that was. **Its old case now fails**, and is kept as `TestKnownBugAPrivatePageThatWasOnceWritableMissesWhatASharedOneHasStored`. | The fix that it tested is undone for such pages, since it caused break-jail6-1. POSIX leaves the old case open, and promises the other. |
 | `TestKnownBugAPrivatePageThatWasMadeReadOnlyFollowsASharedOne`, `TestKnownBugAStackThatMayHoldCodeCannotBeProtected` | Each is an ordinary test with another name. | They pass. |
 | `peakMemory`, in `large_linux_test.go` | It looks for its process again if that has no memory. | [flaky-jail-1](../bugs/flaky-jail-1-memory-of-a-process-that-had-ended.md) |
+| the script `home_apart` | Member 7, which looks in its home for a directory that it was given, must now fail by name. It had to be told that it is missing. | That answer was [break-jail8-1](../bugs/break-jail8-1-restart-in-the-home.md). |

@@ -23,6 +23,8 @@ type Away struct {
 	Spared []uint32 `json:"spared,omitzero"`
 	// Unlisted says that the home could not be listed, so it may have any name.
 	Unlisted bool `json:"unlisted,omitzero"`
+	// Used has, in order, those of the first names that the trial has used there, with a zero for each number.
+	Used []uint32 `json:"used,omitzero"`
 	// HasGiven says that the trial has looked in its home for something that it was given.
 	HasGiven bool `json:"has_given,omitzero"`
 }
@@ -67,12 +69,13 @@ func (t *Tree) LabsHomeHas(name string) bool {
 	return isNamed || isSpared
 }
 
-// MayFindGivenAtHome is told that the program looks in its home for something that it was given. It reports whether the trial did so too.
-func (t *Tree) MayFindGivenAtHome() bool {
+// MayFindGivenAtHome is told that the program looks in its home for a first name that it was given. It reports whether the trial did so too, or used a like name there.
+func (t *Tree) MayFindGivenAtHome(name string) bool {
 	if t.recorder != nil {
 		t.Away.HasGiven = true
 	}
-	return t.Away.HasGiven
+	_, wasUsed := slices.BinarySearch(t.Away.Used, checksum(digits.ReplaceAllString(name, "0")))
+	return t.Away.HasGiven || wasUsed
 }
 
 // UsePath is told of each path as the program has spelled it, and whether it is being opened.
@@ -123,6 +126,10 @@ func (r *Recorder) noteAway(dir string, isOutput func(name string) bool) {
 		first, _, _ := strings.Cut(below, "/")
 		asked[digits.ReplaceAllString(first, "0")] = true
 	}
+	for name := range asked {
+		r.Away.Used = append(r.Away.Used, checksum(name))
+	}
+	slices.Sort(r.Away.Used)
 	inside, err := os.ReadDir(dir)
 	r.Away.Unlisted = hidesNames(err)
 	for _, entry := range inside {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 )
 
 // A job's home is its folder, so that what it writes there is an output. But at home those are two places. So a path that was made
@@ -26,8 +28,14 @@ func (k *Kernel) isElsewhere(f *openFile, spelled string) bool {
 	case first == "." || first == ".." || k.HomeIsFolder || slices.Contains(k.MadeAtHome, first) || k.Home.LabsHomeHas(first):
 		return false
 	}
-	// Only with --file can a lab give each job its own ~/.modelrc.
-	return !k.wasGiven(k.pathOf(first)) || !strings.HasPrefix(first, ".") && !k.Home.MayFindGivenAtHome()
+	// Only with --file can a lab give each job its own ~/.modelrc, or the restart file that it wrote to its home the night before.
+	return !k.wasGiven(k.pathOf(first)) || !strings.HasPrefix(first, ".") && !k.isOutput(first) && !k.Home.MayFindGivenAtHome(first)
+}
+
+// isOutput reports whether the job was given an earlier job's output under a name.
+func (k *Kernel) isOutput(name string) bool {
+	info, _ := k.Files.Stat(folder.AsGiven + name)
+	return info.IsOutput
 }
 
 // firstInFolder returns the first name of a path in the folder, or "".
@@ -39,15 +47,16 @@ func (k *Kernel) firstInFolder(abs string) string {
 	return ""
 }
 
-// showInFolder is for a path that the program may now reach with no HOME in front. For the folder itself, it shows every name.
+// showInFolder is for a path that the program may now reach with no HOME in front.
 func (k *Kernel) showInFolder(abs string) {
-	k.OnlyAtHome = slices.DeleteFunc(k.OnlyAtHome, func(name string) bool { return abs == k.Home.Folder || name == k.firstInFolder(abs) })
+	k.OnlyAtHome = slices.DeleteFunc(k.OnlyAtHome, func(name string) bool { return name == k.firstInFolder(abs) })
 }
 
-// notAtHome is the answer for such a path. A file that the job was given may have been meant for its home.
+// notAtHome is the answer for such a path. What the job was given may have been meant for its home.
 func (k *Kernel) notAtHome(f *openFile) error {
-	if f.Kind == regular && k.wasGiven(k.pathOf(string(f.Name))) {
-		return failure("it looked in its home for %.100q, which it was given in its folder, and a job has one directory for both: give --env HOME", f.Name)
+	abs := k.pathOf(string(f.Name))
+	if first := k.firstInFolder(abs); f.Kind != library && first != "" && k.wasGiven(k.pathOf(first)) {
+		return failure("it looked in its home for %.100q, which it was given in its folder, and a job has one directory for both: give --env HOME, or add the program with a trial that looks there too", strings.TrimPrefix(abs, k.Home.Folder+"/"))
 	}
 	return noSuchFile
 }

@@ -173,6 +173,8 @@ func (k *Kernel) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 	}
 	if n, ok := descriptorAt(abs); ok {
 		return k.fileAt(abs, n)
+	} else if !follow && k.leadsToOwnLinks(abs) {
+		return &openFile{Kind: directory, Name: []byte(abs)}, nil
 	}
 	f, err := k.find(abs)
 	if spelled, _ := k.spelled(from, addr); k.isElsewhere(f, spelled) {
@@ -262,8 +264,8 @@ func (k *Kernel) open(from, addr, flags, mode uint64) (uint64, error) {
 	if f.Kind == library {
 		k.Home.Open(abs)
 	}
-	if _, fromHome := k.Home.FirstAtHome(spelled); fromHome && f.Kind == directory {
-		k.showInFolder(abs)
+	if _, fromHome := k.Home.FirstAtHome(spelled); fromHome && f.Kind == directory { // paths can now start there
+		k.HomeIsFolder, k.OnlyAtHome = true, nil
 	}
 	f.Flags, f.IsHome = flags&(accessModes|appendOnly), k.Home.IsHome(spelled)
 	return k.addDescriptor(f, 0)
@@ -294,9 +296,8 @@ func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
 	}
 	target := k.Home.Executable
 	if linked, ok := k.procLink(abs); ok {
-		if target = linked; linked != k.Home.Folder {
-			k.showInFolder(linked)
-		}
+		target = linked
+		k.showInFolder(linked)
 	} else if abs != ownExecutable {
 		f, err := k.lookUp(from, addr, keepLink)
 		if err != nil {
@@ -313,6 +314,11 @@ func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
 
 func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
 	f, err := k.lookUp(from, addr, follow)
+	if !follow && err == noSuchFile {
+		if abs, _ := k.resolve(from, addr, keepLink); abs == ownExecutable || abs == ownDirectory || abs == ownRoot {
+			return k.put(to, stat{Inode: inodeAt(abs), Links: 1, Mode: linkMode | 0o777, User: user, Group: user, BlockSize: 1 << 10})
+		}
+	}
 	byName := true
 	if name, textErr := k.text(addr); name == "" && textErr == nil && uint32(from) != workingDirectory {
 		f, err = k.file(from) // this is how glibc does fstat

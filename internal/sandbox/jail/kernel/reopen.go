@@ -65,6 +65,11 @@ func (k *Kernel) bySelf(name string) string {
 	}
 }
 
+// leadsToOwnLinks is true of the directories that realpath asks about on its way to those links.
+func (k *Kernel) leadsToOwnLinks(abs string) bool {
+	return abs == "/proc" || abs == "/proc/self/fd" || k.bySelf(abs+"/exe") == ownExecutable
+}
+
 // procLink returns where a link in /proc leads, if it stands for the working directory, or for an open file that has a name.
 func (k *Kernel) procLink(abs string) (target string, ok bool) {
 	if abs == ownDirectory {
