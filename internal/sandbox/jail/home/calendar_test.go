@@ -72,3 +72,11 @@ func TestTheNamedZoneIsUnderstood(t *testing.T) {
 		t.Error("a zone's file is not understood")
 	}
 }
+
+func TestKnownBugAJobWithANewInputCanShareTheSecondOfOneWithout(t *testing.T) {
+	known.Failing(t, "clients4-11")
+	tree, trial := new(Tree), midnight.Unix()
+	if submission := trial + 1; tree.FirstSecond(submission, 1) == tree.FirstSecond(trial, 2) {
+		t.Error("jobs 1 and 2 begin in the same second")
+	}
+}
