@@ -389,6 +389,12 @@ func TestAnImageFromBeforeARestoreStopsForACallerWhoHasSeenTheRestoredCluster(t 
 
 			takeBack = s.restoreAside("backup.tar")
 			s.must(s.write(c))
+			if lost == "1" { // a restart must not take the proof out of the next mark
+				s.startEveryNode()
+				for _, err := range c.Tokens(t.Context()) {
+					s.must(err)
+				}
+			}
 			takeBack()
 			s.must(s.loseNotes())
 			s.startEveryNode()
@@ -406,6 +412,22 @@ func TestAnImageFromBeforeARestoreStopsForACallerWhoHasSeenTheRestoredCluster(t 
 			s.must(s.write(holder), s.Check())
 		})
 	}
+}
+
+func TestTheMarkOfARehearsalAtTheRealAddressStopsNoNodeIfItHadNoNotes(t *testing.T) {
+	s := newSite(t, 1)
+	s.north.Kill()
+	s.south.Kill()
+	s.must(s.write(s.Client))
+	s.twinstep("backup", "backup.tar")
+	s.Coordinators[0].Kill()
+	s.must(s.loseNotes())
+	takeBack, c := s.restoreAside("backup.tar"), s.stranger()
+	s.must(s.write(c))
+	takeBack()
+	s.must(s.loseNotes())
+	s.startEveryNode()
+	s.must(s.write(c))
 }
 
 func TestTheMarkOfARehearsalStopsNoNodeEvenOneThatMovesToItsAddress(t *testing.T) {

@@ -2,7 +2,7 @@
 
 Ids: leads6-3
 
-State: fixed
+State: fixed, but for a move back
 
 Found by: the author of the second fix of [operator3-1](operator3-1-rehearsal-at-a-retired-address.md), by reading
 
@@ -38,4 +38,4 @@ A token that has a tunnel to one node keeps it, and so do the tokens that are ma
 
 An independent tester read the change and each reader of the header, in the Go client, the worker and Python. All keep their lists if it is missing, and `token refresh` goes on to another node. The two tests behaved as stated in four runs each. No case of its own was run, and nothing was found.
 
-The second fix: Not yet made.
+The second fix: an independent tester found that the bug still shows [if a node moves back](break-storage8-4-move-back.md).

@@ -1,7 +1,7 @@
 # Two nodes that thawed after a restore went on as a second cluster
 
 Ids: operator3-12
-State: fixed if the old nodes can reach a restored one; or, if the restore kept an address, the bucket or a caller who has seen it
+State: fixed if the old nodes can reach a restored one; or, if the restore kept one of their machines, the bucket or a caller who has seen it
 Found by: an independent tester of the operator's procedures, on 00d50ebd
 
 ## How it showed
@@ -18,12 +18,12 @@ A restored node that has caught up tells such a caller to stop, if that asks it 
 The caller exits with status 2, and stores nothing. If it is started again, the gate holds it back for as long as the restored node answers.
 That went by the clocks, and [a second fix](break-storage7-1-old-majority-under-the-same-names.md) has put lineage in their place.
 
-**A third fix** is for a majority that reaches no restored node. If the restore has kept one of the cluster's addresses, it is no rehearsal, and [its marks say so](operator3-19-image-from-before-a-restore.md#fix) from its first write.
-The old nodes stop when a caller shows one. The restored leader also puts one in the bucket's note, and each leader looks there every 10 s.
+**A third fix** is for a majority that reaches no restored node. If the restore has kept a node's address and its notes, it is no rehearsal, and [its marks say so](operator3-19-image-from-before-a-restore.md#fix) from its first write.
+The old nodes stop when a caller shows one. Such a node also puts one in the bucket's note while it leads, and each leader looks there every 10 s.
 
 ## What is left
 
-An old majority that hears nothing of the restore sees only that its minority is down, and must serve. And a restore at none but new addresses makes the same marks and notes as a rehearsal, which must stop nobody. So no fix is possible there.
+An old majority that hears nothing of the restore sees only that its minority is down, and must serve. And a restore on none but new machines makes the same marks and notes as a rehearsal, which must stop nobody. So no fix is possible there.
 Nor can a caller who reaches both sides choose. With an old token, it sees one of its addresses answer with another history and other nodes, which is also [a rehearsal at that address](operator3-1-rehearsal-at-a-retired-address.md). There it must stay with the old majority.
 By reading, the old nodes can also confirm a write in the moment between their thaw and that first answer, or until the leader has looked in the bucket.
 
@@ -36,7 +36,7 @@ By reading, the old nodes can also confirm a write in the moment between their t
 ## Cost
 
 One field between nodes. A rehearsal at the *present* address of a real node that is down now stops the real nodes, until it is switched off and they are started again. It looks the same as this restore.
-The third fix lists the bucket's notes every 10 s, and reads those of other restored histories. A rehearsal that writes, shares the bucket and has a real address now stops the running cluster, and it takes `--lost` to start that again.
+The third fix lists the bucket's notes every 10 s, and reads those of other restored histories. A rehearsal that writes, shares the bucket and has a real address and a copy of the real notes now stops the running cluster, and it takes `--lost` to start that again.
 
 ## Attempt to break it
 

@@ -29,4 +29,4 @@ A node that has been ready can give 503 at `/readyz` again, while it goes on ans
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester found [break-storage8-3](break-storage8-3-unreadable-lost-blob.md).

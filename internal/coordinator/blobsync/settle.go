@@ -98,7 +98,7 @@ func (d *Syncer) watchCopies(ctx context.Context, owed []blob.Digest) {
 		owed = slices.DeleteFunc(owed, func(digest blob.Digest) bool { return !d.cluster.Wants(digest) })
 		var lost [][]byte
 		d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { lost = ledger.ReadLost(r) })
-		d.holdsLost.Store(slices.ContainsFunc(lost, func(digest []byte) bool { return d.store.Has(blob.Digest(digest)) }))
+		d.holdsLost.Store(slices.ContainsFunc(lost, func(digest []byte) bool { return d.store.HasReadable(blob.Digest(digest)) }))
 		d.settled.Store(!slices.ContainsFunc(owed, func(digest blob.Digest) bool { return d.cluster.Awaits(digest) && !d.isLost(digest) }))
 		gap := settleCheckGap
 		if d.Unsettled() == "" {

@@ -63,7 +63,7 @@ type claim struct {
 	FirstMs   int64  `json:",omitempty"`
 	// First is a digest of the address of node 1, where a copy from before the cluster grew would take itself for the whole.
 	First string `json:",omitempty"`
-	// Replaces has the [backup.Seat] of each history whose address this one has taken. It is empty until the node has applied something new.
+	// Replaces has the [backup.Seat] of each history whose address this one has taken. It is empty until this one has something new.
 	Replaces []string `json:",omitempty"`
 }
 
@@ -95,7 +95,8 @@ type Keeper struct {
 	overrides uint64
 	latest    string // the mark for those two
 	beganAt   ledger.Progress
-	replaced  []string
+	replaced  []string // see [claim.Replaces]
+	ended     []string // those of them that were replaced before this start
 }
 
 // Open reads the era of a data directory, or begins one. With empty, the directory has no ledger yet.
@@ -158,7 +159,7 @@ func (k *Keeper) Latest() string {
 			c.First = k.first()
 			series = fmt.Sprintf("%.8s-%d", c.History, overrides)
 		}
-		if at != k.beganAt { // until then a restore can be taken back
+		if c.Replaces = k.ended; at != k.beganAt { // until then a restore can be taken back
 			c.Replaces = k.replaced
 		}
 		// A ledger that has confirmed nothing may be on the wrong disks, and its mark would displace the proof.

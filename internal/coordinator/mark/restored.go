@@ -8,8 +8,8 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/backup"
 )
 
-// The mark of another history may be a rehearsal's, and must not stop the real cluster. But a rehearsal that callers can reach has
-// other addresses. So a ledger that was restored at an address of its backup's cluster, and has confirmed something, has taken its place.
+// The mark of another history may be a rehearsal's, and must not stop the real cluster. But a rehearsal has none of the real nodes' notes.
+// So a ledger that was restored where a node of its backup's cluster had run, and has confirmed something, has taken its place.
 
 const (
 	whyReplaced = "it is from before a restore, and the restored cluster has confirmed more"
@@ -17,15 +17,18 @@ const (
 	maxReplaced = 10
 )
 
-// Begin is for a node that is about to serve. sources are those of [replica.Replica.Sources].
-func (k *Keeper) Begin(at ledger.Progress, sources [][]byte) {
+// Begin is for a node that is about to serve. The last two are from [replica.Replica].
+func (k *Keeper) Begin(at ledger.Progress, sources [][]byte, hasRun func(history string) (ran, ended bool)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.beganAt = at
 	for _, p := range backup.ParsePoints(sources) {
+		ran, ended := hasRun(p.History)
 		for _, address := range k.cfg.Nodes {
-			if seat := backup.Seat(p.History, address); slices.Contains(p.Seats, seat) && len(k.replaced) < maxReplaced {
-				k.replaced = append(k.replaced, seat)
+			if seat := backup.Seat(p.History, address); ran && slices.Contains(p.Seats, seat) && len(k.replaced) < maxReplaced {
+				if k.replaced = append(k.replaced, seat); ended {
+					k.ended = append(k.ended, seat)
+				}
 			}
 		}
 	}

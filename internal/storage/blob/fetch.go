@@ -23,7 +23,7 @@ type flight struct {
 // Fetch makes sure that this node has a copy of d. Concurrent calls share one
 // download. The error matches [transfer.ErrMissing] only if every peer said it has none.
 func (c *Cluster) Fetch(ctx context.Context, d Digest) error {
-	if c.store.hasReadable(d) {
+	if c.store.HasReadable(d) {
 		return nil
 	}
 	c.mu.Lock()
@@ -68,7 +68,7 @@ func (c *Cluster) land(d Digest, f *flight) {
 }
 
 func (c *Cluster) download(ctx context.Context, d Digest) error {
-	if c.store.hasReadable(d) {
+	if c.store.HasReadable(d) {
 		return nil // an earlier flight landed after Fetch looked
 	}
 	commit := func(w *draft) error { return w.commit(d, w.size) }

@@ -195,7 +195,8 @@ func (s *Store) probe(d Digest) error {
 	return err
 }
 
-func (s *Store) hasReadable(d Digest) bool { return s.Has(d) && !errors.Is(s.probe(d), ErrUnreadable) }
+// HasReadable is [Store.Has] for a copy that can be opened.
+func (s *Store) HasReadable(d Digest) bool { return s.Has(d) && !errors.Is(s.probe(d), ErrUnreadable) }
 
 // checkSize compares what somebody says of a blob's size with a copy that has been checked.
 func checkSize(f *os.File, d Digest, size int64) error {

@@ -104,6 +104,16 @@ func (r *Replica) Note(changed bool) error {
 	})
 }
 
+// HasRun reports whether this node's notes show that it has run a history, and whether something has been changed in another since.
+func (r *Replica) HasRun(history string) (ran, ended bool) {
+	b := r.noted()
+	if b.of(history).History != "" {
+		return true, false
+	}
+	ended = history != "" && slices.ContainsFunc(b.waivers, func(w waiver) bool { return w.History == history })
+	return ended, ended
+}
+
 func (r *Replica) applied() note {
 	return note{History: r.History(), Committed: r.disk.State.Applied(), Nodes: len(r.cfg.Peers)}
 }

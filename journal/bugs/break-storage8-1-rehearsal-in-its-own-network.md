@@ -1,0 +1,31 @@
+# A rehearsal in a network of its own stopped the real cluster
+
+Ids: break-storage8-1, break-storage8-2
+State: fixed
+Found by: an independent tester of the fixes to restores and blobs
+
+## How it showed
+
+A restore was rehearsed at the real addresses, in a network that nothing real could reach, with a copy of the files and no notes. After one write there, the same user's `status` stopped every real node, in 2 runs of 2 (break-storage8-1).
+
+And once a really restored cluster had restarted, its marks no longer stopped images from before the restore, in 3 runs of 3 (break-storage8-2).
+
+## Cause
+
+[The second fix of operator3-19](operator3-19-image-from-before-a-restore.md) took the same address for proof of a real restore, but a mark travels in the user's files. And it looked only for changes since the node's start.
+
+## Fix
+
+A node says that it has replaced a history only if its notes show that it has run that history. The documents have always told a rehearsal to leave the notes out. The notes also show whether something was changed before this start.
+
+## Test
+
+`TestTheMarkOfARehearsalAtTheRealAddressStopsNoNodeIfItHadNoNotes`, and the restart in `TestAnImageFromBeforeARestoreStopsForACaller...`. Both fail without the fix. Both of the tester's scripts pass.
+
+## Cost
+
+A restore on new machines under the old addresses makes no such marks. It cannot be told from this rehearsal.
+
+## Attempt to break it
+
+Not yet made.
