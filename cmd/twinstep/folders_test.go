@@ -389,11 +389,9 @@ func TestAnImageFromBeforeARestoreStopsForACallerWhoHasSeenTheRestoredCluster(t 
 
 			takeBack = s.restoreAside("backup.tar")
 			s.must(s.write(c))
-			if lost == "1" { // a restart must not take the proof out of the next mark
-				s.startEveryNode()
-				for _, err := range c.Tokens(t.Context()) {
-					s.must(err)
-				}
+			s.startEveryNode() // which must not take the proof out of the next mark
+			for _, err := range c.Tokens(t.Context()) {
+				s.must(err)
 			}
 			takeBack()
 			s.must(s.loseNotes())

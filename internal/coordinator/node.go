@@ -230,7 +230,7 @@ func (n *node) watch(ctx context.Context) error {
 				return err
 			}
 			n.readyAt = n.progress()
-			n.marks.Begin(n.readyAt, sources, n.record.replica.HasRun)
+			n.marks.Begin(sources, n.record.replica.HasRun)
 			n.record.ready.Store(true)
 		}
 	}

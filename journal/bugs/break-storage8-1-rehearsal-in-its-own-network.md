@@ -16,7 +16,9 @@ And once a really restored cluster had restarted, its marks no longer stopped im
 
 ## Fix
 
-A node says that it has replaced a history only if its notes show that it has run that history. The documents have always told a rehearsal to leave the notes out. The notes also show whether something was changed before this start.
+A node says that it has replaced a history only if its notes show that it has run that history. The documents have always told a rehearsal to leave the notes out.
+
+Whether something has been changed is read from the ledger, against the counts of its backup. A first attempt asked the notes, and failed on three nodes: a follower may stop before it has noted the change.
 
 ## Test
 

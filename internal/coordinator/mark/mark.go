@@ -89,14 +89,13 @@ type Keeper struct {
 	lastGivenUp     func() *pb.HistoryEntry // see [Keeper.NoteGivenUp]
 	doubted, proven sync.Once               // each writes doubtFile
 
-	mu        sync.Mutex
-	era       era
-	at        ledger.Progress
-	overrides uint64
-	latest    string // the mark for those two
-	beganAt   ledger.Progress
-	replaced  []string // see [claim.Replaces]
-	ended     []string // those of them that were replaced before this start
+	mu         sync.Mutex
+	era        era
+	at         ledger.Progress
+	overrides  uint64
+	latest     string // the mark for those two
+	restoredAt ledger.Progress
+	replaced   []string // see [claim.Replaces]
 }
 
 // Open reads the era of a data directory, or begins one. With empty, the directory has no ledger yet.
@@ -159,7 +158,7 @@ func (k *Keeper) Latest() string {
 			c.First = k.first()
 			series = fmt.Sprintf("%.8s-%d", c.History, overrides)
 		}
-		if c.Replaces = k.ended; at != k.beganAt { // until then a restore can be taken back
+		if k.replaced != nil && ledger.ConfirmedSince(r, k.restoredAt) { // until then a restore can be taken back
 			c.Replaces = k.replaced
 		}
 		// A ledger that has confirmed nothing may be on the wrong disks, and its mark would displace the proof.

@@ -17,18 +17,17 @@ const (
 	maxReplaced = 10
 )
 
-// Begin is for a node that is about to serve. The last two are from [replica.Replica].
-func (k *Keeper) Begin(at ledger.Progress, sources [][]byte, hasRun func(history string) (ran, ended bool)) {
+// Begin is for a node that is about to serve. Both arguments are from [replica.Replica].
+func (k *Keeper) Begin(sources [][]byte, hasRun func(history string) bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.beganAt = at
-	for _, p := range backup.ParsePoints(sources) {
-		ran, ended := hasRun(p.History)
+	for i, p := range backup.ParsePoints(sources) {
+		if i == 0 {
+			k.restoredAt = ledger.Progress{Asked: p.Commands, Statements: p.Statements}
+		}
 		for _, address := range k.cfg.Nodes {
-			if seat := backup.Seat(p.History, address); ran && slices.Contains(p.Seats, seat) && len(k.replaced) < maxReplaced {
-				if k.replaced = append(k.replaced, seat); ended {
-					k.ended = append(k.ended, seat)
-				}
+			if seat := backup.Seat(p.History, address); hasRun(p.History) && slices.Contains(p.Seats, seat) && len(k.replaced) < maxReplaced {
+				k.replaced = append(k.replaced, seat)
 			}
 		}
 	}

@@ -21,6 +21,16 @@ func ReadProgress(r Reader) Progress {
 	return Progress{c.GetHistory(), c.GetStatements()}
 }
 
+// ConfirmedSince reports whether a ledger has an outcome, or a caller's command, that it lacked at some point. What a restore or --lost does has no token.
+func ConfirmedSince(r Reader, p Progress) bool {
+	for _, e := range ReadHistory(r, key(nil).u64(p.Asked+1)) {
+		if e.Token != "" {
+			return true
+		}
+	}
+	return ReadProgress(r).Statements > p.Statements
+}
+
 // ReadDigestAt returns a digest of the last records at that point, or nil if the ledger has not come so far.
 // Those records have their times in them, so two ledgers that have parted have different digests.
 func ReadDigestAt(r Reader, p Progress) []byte {

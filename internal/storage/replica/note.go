@@ -104,14 +104,10 @@ func (r *Replica) Note(changed bool) error {
 	})
 }
 
-// HasRun reports whether this node's notes show that it has run a history, and whether something has been changed in another since.
-func (r *Replica) HasRun(history string) (ran, ended bool) {
+// HasRun reports whether this node's notes show that it has ever run a history.
+func (r *Replica) HasRun(history string) bool {
 	b := r.noted()
-	if b.of(history).History != "" {
-		return true, false
-	}
-	ended = history != "" && slices.ContainsFunc(b.waivers, func(w waiver) bool { return w.History == history })
-	return ended, ended
+	return history != "" && (b.of(history).History != "" || slices.ContainsFunc(b.waivers, func(w waiver) bool { return w.History == history }))
 }
 
 func (r *Replica) applied() note {
