@@ -1,6 +1,6 @@
 # A repeated `exec` kept its outputs after a directory's time had changed
 
-Ids: break-client7-3
+Ids: break-client7-3, and its cost break-client8-2
 State: fixed, but for directories that change with every run, and some outside the folder
 Found by: an independent tester of the fixes to the clients, on d9bff624
 
@@ -37,8 +37,10 @@ An earlier attempt kept only the times below the folder. It was left out then, s
 ## Cost
 
 All members run again after `ln -sf` with the same target, or after an editor's swap file has come and gone in a directory that they use, even if the model never asks for a time. So they did before after `cp` of the same bytes.
+A model that resolves a path, as Python's `Path.resolve()` does, asks for the time of each directory on the way. So for such a model a colleague's new file in a shared directory runs all members again, also those of an interrupted command.
+Nothing shows whether a time was used, so to leave those out would bring stale outputs back.
 The command says which time has changed. The memo has one more field, and an older memo is still taken up.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 94cc51f5, found the cost for a model that resolves its paths (break-client8-2). The outputs were right.
