@@ -69,4 +69,4 @@ The parts about `chdir` and `/etc/passwd` were only read.
 
 The fourth fix: an independent tester, on 707707ae, made, listed, entered and removed directories below the resolved home, with the native answers. A relative path to the home failed: [break-jail4-1](break-jail4-1-relative-path-to-the-home.md).
 
-The fifth fix: Not yet made.
+The fifth fix: an independent tester reran its script on 94cc51f5, and attacked it together with [break-jail4-2](break-jail4-2-home-changes-the-folder.md#attempt-to-break-it).

@@ -67,4 +67,4 @@ its saved state, in a new process and in the checking translation, and every thi
 Through `exec`, these ran as with 00d50ebd: a library that is loaded and unloaded three times, `iconv`, segments aligned to 2 MiB, static and static-PIE C++, Go, Rust, Perl, NumPy with a thread, Fortran with OpenMP and a trampoline, `cdo`, and the start of LAMMPS.
 It found [break-jail6-1](break-jail6-1-private-page-lost-its-bytes.md).
 
-The later fix: Not yet made.
+The later fix: an independent tester, on d7e9bb40 and 94cc51f5, ran code on a stack that was made read-only, closed, and writable again, with the native answers. A write to the protected page crashed with the same reason on two workers, and [one model](../runs/tester-break-jail8.md#disputes) with such a page went through disputes. Nothing was found.

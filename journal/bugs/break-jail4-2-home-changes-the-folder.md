@@ -24,6 +24,7 @@ In turn, what it has made only in its home is missing from its folder and that f
 
 - `--file .modelrc=...` is the only way to give each member its own `~/.modelrc`. So a given file is in both places if its name begins with a dot, if it is an earlier output, or if the trial has used a like name or found a given file in its home ([break-jail8-1](break-jail8-1-restart-in-the-home.md)). The jail cannot tell which of the two the lab meant.
 - A job that has gone into its home with `chdir`, has opened a directory there, or has made over 64 names there, sees all its own files in both places, as before. The jail can then no longer tell where a file was made.
+- A name that a job has used in both places is one from then on. After it moves `~/t` to `./t`, it still finds `~/t`. If it has made both `./out` and `~/out`, to remove the first removes what it wrote to the second.
 
 ## Test
 
@@ -37,4 +38,5 @@ A model that writes `~/NAME`, while its program has a `./NAME`, needs `--env HOM
 
 An independent tester only read the change, and found nothing.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on d7e9bb40 and 001cbb4a, compared 35 Python members with a native run and with 50c21cca. Most of them made, moved, copied, linked or removed files in the home and the folder. It also ran two chained nights, and disputes over [one model](../runs/tester-break-jail8.md#disputes).
+It found [break-jail8-1](break-jail8-1-restart-in-the-home.md) and [break-jail8-3](break-jail8-3-dot-dot-from-the-home.md), and that a name which a job has used in both places is still one, as at 50c21cca.

@@ -46,4 +46,4 @@ An independent tester read the change, and compared five cases on a cluster at 6
 The page kept its bytes after `msync`, after `munmap`, if it had been mapped read-only and then made writable, and if its neighbour was made read-only.
 If the page itself was made read-only after the write, it showed 7 after `msync` where Linux shows 0, and `exec --jail-only` exited 0. That led to the second fix.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on d7e9bb40, compared six cases with a native run. The private mapping was protected, partly unmapped, mapped again, replaced with `MAP_FIXED`, or writable in one page only, and its size was no whole number of pages. All agreed, and so did [one model](../runs/tester-break-jail8.md#disputes) that went through disputes.

@@ -14,7 +14,7 @@ The second fix of [break-jail4-2](break-jail4-2-home-changes-the-folder.md) hid 
 
 ## Fix
 
-What a job was given is in its home if it is an earlier job's output, or if the trial used a like name there. To look there for anything else that was given fails by name, be it a file or a directory. So it is never silently missing.
+What a job was given is in its home if it is a file of an earlier job's output, or if the trial used a like name there. To look there for anything else that was given fails by name, be it a file or a directory. So it is never silently missing.
 
 ## Test
 
@@ -22,8 +22,8 @@ The tester's script failed without the fix, passes with it, and is `check/bugs/f
 
 ## Cost
 
-A later member that asks whether its home has a directory which it was given fails by name, if the trial never used that name there.
+A later member that asks whether its home has a directory which it was given fails by name, if the trial never used that name there. That includes a directory of last night's output, which 50c21cca found.
 
 ## Attempt to break it
 
-Not yet made.
+The tester who found it, on 001cbb4a, chained two nights with a file and with a directory. Both went on. With a trial that never used the home, the second night failed by name, whether it took the directory, a file in it or the whole output. None started cold.

@@ -26,4 +26,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+The tester who found it, on 001cbb4a, resolved `exe`, `cwd` and `root` in C and Python, with the native answers. A repeated `exec` of such a model ran nothing again. It found [break-jail8-4](break-jail8-4-realpath-of-a-descriptor.md).

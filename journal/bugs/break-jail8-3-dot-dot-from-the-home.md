@@ -26,4 +26,4 @@ Such a job sees its own files in both places again, as at 50c21cca.
 
 ## Attempt to break it
 
-Not yet made.
+The tester who found it, on 001cbb4a, ran its 35 members again. That case was right, and none had become wrong.

@@ -43,4 +43,5 @@ A model that reads `USER` only for its log needs `--env USER`. A trial in which 
 
 An independent tester, on 707707ae, reran the script, which is refused. Static Fortran with `getlog`, MPI and Python with xarray ran, though their texts held `USER` and `HOSTNAME`. Nothing was found.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on 94cc51f5, ran members that look up their user and read three clocks. They were accepted, also through disputes.
+A later member that is the first to call `shutil.make_archive` now fails by name, since a tar file holds its owner's name. It ran at 50c21cca, with the wrong name in it.

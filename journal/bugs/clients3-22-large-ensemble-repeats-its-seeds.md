@@ -54,4 +54,5 @@ The commitment's format is 7. A job's seed no longer depends on its lab's name, 
 
 An independent tester only read the change, and found nothing beyond the cost above.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on d7e9bb40, ran 40 members in a zone where the trial was at 23:59:40. All began in other seconds of that day, 30 of them before the trial. Their clocks agreed with each other, and sleeps and waits until a date took as long as at home.
+Those 30 saw their own files in the future, as said above. So a file that they stamped with their own date was older than one that they had written before. The two batches of one `exec`, on 94cc51f5, shared no second.

@@ -32,4 +32,4 @@ The spec, what a worker signs and a receipt's statement have one more field, wit
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 94cc51f5, reran the script, and submitted the same batches again some seconds later, which was accepted. Eight members with a newer input began in eight seconds, and the referee's steps of them convicted only the liars. Nothing was found.

@@ -26,4 +26,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on d7e9bb40, followed the links by each of their names. `readlink` was right, and `realpath` was not: [break-jail8-2](break-jail8-2-realpath-of-own-executable.md). What the fix leaves missing is [break-jail8-5](break-jail8-5-directories-of-proc.md).

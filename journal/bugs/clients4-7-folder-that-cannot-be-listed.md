@@ -26,4 +26,5 @@ Each new name in such a directory needs a trial, even if it is missing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 94cc51f5, ran `exec` as a user who could not list directories of the modes 711, 700 and 733, nor the home. Reads, writes and questions in the first three had the native answers, and members that listed one failed.
+Three members that used the home failed, and `exec` did not cure that. At 50c21cca, two of them had wrong answers. `EIO` and `ESTALE` were not run.

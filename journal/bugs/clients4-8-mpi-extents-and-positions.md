@@ -1,7 +1,7 @@
 # Our MPI had other extents and file positions than the real ones
 
 Ids: clients4-8
-State: fixed, wherever a real library keeps to the standard
+State: fixed, but for faults of the real libraries, and for break-jail8-6
 Found by: an independent tester of the clients, on 50c21cca
 
 ## How it showed
@@ -36,4 +36,4 @@ Add a program again if it has such types or reads.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on d7e9bb40, compared 3,000 random datatypes of its own with both libraries. None that agreed at 50c21cca differs now, but 119 differ from MPICH and 31 from Open MPI: [break-jail8-6](break-jail8-6-empty-datatypes.md). For the positions, it only reran the script.

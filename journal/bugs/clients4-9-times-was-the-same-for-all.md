@@ -26,4 +26,4 @@ The processor times that members print now differ in their last digits.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on d7e9bb40, ran 40 members, 30 of which began before the trial. `times` moved by a second in a wait of a second, the processor's clocks were small and not negative, and so was a new thread's. Nothing was found.

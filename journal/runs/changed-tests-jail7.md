@@ -11,3 +11,7 @@
 | `TestKnownBugAPrivatePageThatWasMadeReadOnlyFollowsASharedOne`, `TestKnownBugAStackThatMayHoldCodeCannotBeProtected` | Each is an ordinary test with another name. | They pass. |
 | `peakMemory`, in `large_linux_test.go` | It looks for its process again if that has no memory. | [flaky-jail-1](../bugs/flaky-jail-1-memory-of-a-process-that-had-ended.md) |
 | the script `home_apart` | Member 7, which looks in its home for a directory that it was given, must now fail by name. It had to be told that it is missing. | That answer was [break-jail8-1](../bugs/break-jail8-1-restart-in-the-home.md). |
+
+An independent tester read these changes, but for the recorded roots and statements. Each is as strict as before, with two exceptions that follow from a fix.
+The old case of `TestAReadOnlyPrivateMappingShowsWhatASharedOneHasStored` was right for Linux and now fails, as the table says. Member 7 of `home_apart` had the native answer, and is now refused.
+`fixed/break-jail-2.sh` has also gained a control. It saw nothing in the new tests that depends on the machine's speed or the time of day.

@@ -314,8 +314,9 @@ func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
 
 func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
 	f, err := k.lookUp(from, addr, follow)
-	if !follow && err == noSuchFile {
-		if abs, _ := k.resolve(from, addr, keepLink); abs == ownExecutable || abs == ownDirectory || abs == ownRoot {
+	if !follow && (err == nil || err == noSuchFile) {
+		abs, _ := k.resolve(from, addr, keepLink)
+		if _, isLink := k.procLink(abs); isLink || abs == ownExecutable {
 			return k.put(to, stat{Inode: inodeAt(abs), Links: 1, Mode: linkMode | 0o777, User: user, Group: user, BlockSize: 1 << 10})
 		}
 	}

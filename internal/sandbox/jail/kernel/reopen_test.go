@@ -87,3 +87,17 @@ func TestTheLinksInProcAreFoundByEachOfTheirNames(t *testing.T) {
 		}
 	}
 }
+
+// Python's realpath reads only those links that lstat has shown it.
+func TestTheLinkToAnOpenFileIsOneForLstat(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	file, _ := call(k, "open", pathAddr("a"))
+	must(0, k.put(scratchBuffer+200, fmt.Appendf(nil, "/proc/self/fd/%d\x00", file)))
+	for name, want := range map[string]uint32{"lstat": linkMode, "stat": regularMode} {
+		var s stat
+		must(call(k, name, scratchBuffer+200, scratchBuffer))
+		if must(0, k.get(scratchBuffer, &s)); s.Mode&^0o7777 != want {
+			t.Errorf("%s gave the mode %o", name, s.Mode)
+		}
+	}
+}

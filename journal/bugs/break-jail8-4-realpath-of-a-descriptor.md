@@ -1,0 +1,29 @@
+# Python's `realpath` did not follow `/proc/self/fd/N`
+
+Ids: break-jail8-4
+State: fixed
+Found by: an independent tester of the jail's last fixes
+
+## How it showed
+
+Member 2 asked for the real path of an open file in that way. It printed `3` for `field`, and `exec` exited 0, on 001cbb4a as at 50c21cca.
+
+## Cause
+
+A twin of [break-jail8-2](break-jail8-2-realpath-of-own-executable.md). `lstat` described the file, so Python never read the link.
+
+## Fix
+
+`lstat` says that it is a link wherever `readlink` follows it.
+
+## Test
+
+`TestTheLinkToAnOpenFileIsOneForLstat`. Without the fix: `lstat gave the mode 100644`. The tester's script passes, and is `check/bugs/fixed/break-jail8-4.sh`.
+
+## Cost
+
+Each `lstat` resolves its path twice. That was not measured.
+
+## Attempt to break it
+
+Not yet made.
