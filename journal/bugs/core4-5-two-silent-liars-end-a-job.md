@@ -1,6 +1,6 @@
 # Two silent liars ended a job as unresolved, while the honest workers were busy
 
-Ids: core4-5
+Ids: core4-5, break-ledger8-2
 State: fixed
 Found by: an independent tester of the core, on 50c21cca
 
@@ -18,9 +18,12 @@ Giving the job back did the same, in a test of the ledger.
 It is the rest that [checker5-2](checker5-2-drifters-run-one-job-again.md) brought. Once a job has had 16 attempts and a trusted replay stands, a party rests from it if two of its runs differed from the replay or were given back.
 The rest grows from a minute to 16. The replay must not have left a question unanswered, since the program may then be the cause.
 
+**The second fix** leaves a module's run out of that count only once it has a drift verdict, which is what builds that differ give. The first left out all of them.
+
 ## Test
 
 `TestTwoHostilePartiesCannotUseUpAJobsAttemptsWhileTheHonestOnesAreAway` in `internal/protocol/ledger` fails without the fix, in both ways. The tester's two scripts pass.
+`TestLiarsThatRunTheModuleRestToo` fails without the second fix.
 
 ## Cost
 
@@ -28,4 +31,6 @@ If no honest worker takes the job for about six hours, two hostile parties still
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 4066586b, started the liars with `--wasm-only`, and they ended the job in 54 s as before. That is break-ledger8-2, and the second fix is for it.
+
+The second fix: Not yet made.

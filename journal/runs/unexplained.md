@@ -14,3 +14,8 @@ Each was seen at or before 7d183a9, most of them once. Nobody has looked into th
 | A host of workers was killed. | [the rehearsal](rehearsal.md) |
 | A run of the independent check on ten VMs lost the confessions for 9 verdicts. | [that check](independent-check.md) |
 | `boinc_long` got slower. | [full size](full-size.md) |
+
+## The trusted share in the siege by one party
+
+`drill attack --run-time 4s --coordinators 1 one-party` sometimes passes its limit of 1% of trusted computing, where it usually has 0.4% to 0.8%. On a heavily loaded machine, 50c21cca had 1.32% in one of 29 runs,
+and 6d134044 had 1.03% and 1.15% in two of 34. No output was wrong. In 20 of those 34, which all passed, a log showed that none of the new rules about opponents, rests, other names or overruled roots came into play. The cause was not found.

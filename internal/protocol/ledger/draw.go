@@ -186,7 +186,9 @@ func (l *Ledger) restsBesideReplay(job *ledgerpb.Job, party string) bool {
 	}
 	wasted := slices.DeleteFunc(slices.Clone(attempts), func(a *ledgerpb.Attempt) bool {
 		useless := committed(a) && !stands(job, a) || lost(a) && a.Error != ""
-		return a.Party != party || !useless || !platform.Decides(a.Platform, job.Spec)
+		// A worker chooses its own build, so only a verdict shows that the program's builds differ.
+		buildsDiffer := !platform.Decides(a.Platform, job.Spec) && a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT
+		return a.Party != party || !useless || buildsDiffer
 	})
 	restMs := int64(firstRestMs) << min((len(attempts)-maxAttemptsBeforeReplay)/2, restDoublings)
 	return len(wasted) >= 2 && l.ClockMs() < wasted[len(wasted)-1].SinceMs+restMs

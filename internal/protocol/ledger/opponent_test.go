@@ -18,10 +18,12 @@ type standoff struct {
 	ram, pool *ledger.Worker
 }
 
-func newStandoff(t *testing.T) standoff {
+func newStandoff(t *testing.T) standoff { return standoffIn(t, Spec(Lasting, 1, 400)) }
+
+func standoffIn(t *testing.T, spec *pb.Spec) standoff {
 	s := standoff{yard: newYard(t)}
 	s.ram, s.pool = s.join("cloud", "ram", Player{Kind: Flip, Step: 200}), s.join(ledger.Referee, "pool", truthful)
-	job := s.open(nil, Spec(Lasting, 1, 400))
+	job := s.open(nil, spec)
 	late, first := s.give(job, s.ram), s.give(job, s.join("north", "n", truthful))
 	s.commit(job)
 	s.do(&ledgerpb.Bypass{Attempt: late.Id, Serial: late.Serial})
@@ -105,5 +107,16 @@ func TestKnownBugALiarIsNotNamedIfItsOpponentsAreLostAndNoReplayCanBeHad(t *test
 	s := newStandoff(t)
 	if s.lead(20*time.Minute, s.ram, s.join("south", "s", truthful)); s.ram.Faults == 0 {
 		t.Error(Describe(s.job(1)))
+	}
+}
+
+func TestARecallDoesNotWaitForALiarsOpponent(t *testing.T) {
+	s := standoffIn(t, AsExecutable(Spec(Lasting, 1, 400), 400, 400))
+	south := s.join("south", "s", truthful)
+	s.measure(s.pool, pb.Action_ACTION_QUARANTINE) // so that its replay no longer clears the job
+	s.Cast(s.Horizon(), Player{Kind: Flip, Step: 200})
+	s.play(Lasting, s.WorkerNamed("north", "n"), south)
+	if need := s.Needs(s.Job(monday)); need.Runs != 1 || s.again(1, south).Recall != pb.Recall_RECALL_CONFIRMED || s.ram.Faults != 1 {
+		t.Error(need, Describe(s.job(1)))
 	}
 }

@@ -93,6 +93,9 @@ func (t *tx) openRecall(job *ledgerpb.Job) {
 func (t *tx) settleRecall(job *ledgerpb.Job) {
 	job.Doubted = job.Doubted && !t.believedAgain(job)
 	t.recheck(job)
+	if job.OpponentFrom != 0 && job.AuditUnasked && (job.Doubted || t.outputLost(job)) {
+		job.Audited, job.AuditUnasked = false, false // a liar's verdict must not hold up a check, whose run is an opponent too
+	}
 	t.askForLostOutput(job)
 	if job.AuditUnasked && !t.recallLacks(job).Replay {
 		job.Audited, job.AuditUnasked = false, false // it has raised no doubt, so it must not block the batch

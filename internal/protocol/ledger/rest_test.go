@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -79,5 +80,24 @@ func TestTwoHostilePartiesCannotUseUpAJobsAttemptsWhileTheHonestOnesAreAway(t *t
 		if y.Cast(y.Horizon(), truthful); job.Result != nil || len(job.Attempts) > ledger.MaxAttempts/2 || !ledger.Agreed(y.finish(job, north)) {
 			t.Error(deed, Describe(job))
 		}
+	}
+}
+
+func TestLiarsThatRunTheModuleRestToo(t *testing.T) {
+	y := newYard(t)
+	hostile := []*ledger.Worker{y.join("mal", "m", truthful), y.join("eve", "e", truthful)}
+	spec := Spec(Lasting, 1, 20)
+	spec.Bundle = &pb.Bundle{Platforms: []string{Platform, platform.Module}}
+	job := y.open(nil, spec)
+	y.Do(y.Run(y.give(job, y.join(ledger.Referee, "pool", truthful))))
+	for turn := range 2 * ledger.MaxAttempts {
+		y.Cast(y.Horizon(), Player{Kind: Mute, Step: 10, Seed: uint64(turn)})
+		grant := y.Grant(monday, hostile[turn%2].Id)
+		grant.GetGrant().Platform = platform.Module
+		y.Do(grant)
+		y.finish(job)
+	}
+	if job.Result != nil || len(job.Attempts) > ledger.MaxAttempts/2 {
+		t.Error(Describe(job))
 	}
 }
