@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -418,4 +419,17 @@ func TestAFileThatEveryMemberReadsIsNotTakenForTheFirstMembersOwn(t *testing.T) 
 	}
 	d.has("../runs/2/stdout", "112")
 	d.has("../runs/3/stdout", "113")
+}
+
+// One copy is from before a restore, after which the job ended with another output.
+func TestAWrongCopyOfAnOutputDoesNotPassBesideTheRightOne(t *testing.T) {
+	e := &execution{memo: &memo{}, origins: map[string][]origin{}}
+	for _, text := range []string{"right", "wrong"} {
+		e.origins[text] = []origin{{batch: "mon", job: "1", saved: savedOutput{Files: map[string]string{"restart": digestOf(text)}}}}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := e.checkOrigins(ctx, newDesk(t).Client, false); err == nil || !strings.Contains(err.Error(), "but differ") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -138,6 +138,9 @@ func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bo
 	if e.noteProgramOrigins(); e.mixedInput != "" && !atEnd {
 		return nil, halfReplaced(e.mixedInput)
 	}
+	// A restore can forget an output, with its alarm and all that it was built on, and the job can then end with another.
+	const fromACopy = "go on from a copy of the members' folders alone, which no alarm will follow."
+	const afterRestore = "That can follow a restore of the cluster. Repeat the exec that saved it, until that exits 0. If it cannot be repeated, " + fromACopy
 	type input struct {
 		local string
 		saved savedOutput
@@ -148,12 +151,12 @@ func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bo
 			if given[o.batch] == nil {
 				given[o.batch] = map[string]input{}
 			}
+			if other, known := given[o.batch][o.job]; known && !maps.Equal(other.saved.Files, o.saved.Files) {
+				return nil, cli.Exit(fmt.Errorf("%s or %s is not the output that the cluster has accepted: both were saved from %s, but differ", other.local, local, o.outputOf()), cli.ExitNotAccepted, afterRestore)
+			}
 			given[o.batch][o.job] = input{local, o.saved}
 		}
 	}
-	// A restore can forget an output, with its alarm and all that it was built on, and the job can then end with another.
-	const fromACopy = "go on from a copy of the members' folders alone, which no alarm will follow."
-	const afterRestore = "That can follow a restore of the cluster. Repeat the exec that saved it, until that exits 0. If it cannot be repeated, " + fromACopy
 	for batch, inputs := range given {
 		b, err := c.Batch(ctx, batch)
 		if errors.Is(err, client.ErrNotFound) {
