@@ -1,7 +1,7 @@
 # A node that was left from an earlier restore stopped a later cluster
 
 Ids: break-storage6-4
-State: fixed
+State: fixed, unless the node that is left cannot reach the later cluster
 Found by: an independent tester of the fixes to restores, on 54ee2856
 
 ## How it showed
@@ -22,14 +22,21 @@ At first none was built. A node could stop others only while it has a leader, wh
 [The fix of break-storage7-1](break-storage7-1-old-majority-under-the-same-names.md#fix) asks no clock. A later restore that descends from the earlier one ignores it. If both are of one backup, as here, the node that is left
 asks at the addresses of its own peers before it answers. It finds the caller's history there, so it stops nobody, and is stopped itself.
 
+## What is left
+
+If neither restore descends from the other, and the node that is left can be called by the later cluster but cannot call it, it still stops that cluster. Nothing is lost: switch it off, and start the others again.
+It sees what the last node of a later restore would see, and there an old majority must stop, or it confirms writes that are lost. Only clocks could tell the two apart.
+
 ## Test
 
 `TestARestoreWithoutANodeIsNotStoppedByThatNode` fails with the old rule for a parent, a grandparent and a sibling. `check/bugs/fixed/break-storage6-4.sh` prints `the later cluster serves`.
+`check/bugs/break-storage6-4.sh` shows what is left, and is expected to fail.
 
 ## Cost
 
-If such a node cannot reach the later cluster at all, it [still stops it](break-storage7-1-old-majority-under-the-same-names.md#cost). It then sees what a later restore would see whose peers are down, and that one must stop the caller.
+What is left now shows with right clocks too. With those, 50c21cca went on serving.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on ee0e61e6, which passes, and [made 20 such restores](break-storage7-1-old-majority-under-the-same-names.md#attempt-to-break-it) with no wrong stop.
+They ran what is left, which showed in 2 runs of 2, and not if the second restore was of a backup of the first.

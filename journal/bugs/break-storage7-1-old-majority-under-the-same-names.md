@@ -56,4 +56,8 @@ In the second case the old side may also be a whole majority, which then goes on
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran both scripts on ee0e61e6, which pass. Shortly before that commit they made 20 restores under writes, on three nodes and five, each without a frozen minority that then thawed.
+Half were of the last history's backup, and half of the first. Only old nodes stopped, and every confirmed write was there.
+
+They also left a node that the later cluster could call, but that could not call it. A founded history and a parent stopped nobody. A sibling [stopped the later cluster](break-storage6-4-node-of-an-earlier-restore.md#what-is-left), as "Cost" says.
+Two whole majorities that each reach the other were not run.

@@ -82,4 +82,5 @@ Another read the argument in "What is left", on 18ce5f0. **It holds for a cluste
 
 The first of those has since been built, and "What is left" answers the other. The second fix: an independent tester [attacked it](../runs/tester-break-storage4.md) on 707707ae, and found [break-storage4-1](break-storage4-1-restore-taken-back.md). Another found [operator3-19](operator3-19-image-from-before-a-restore.md).
 
-The third fix: Not yet made.
+The third fix: an independent tester, on ee0e61e6, started one node, and three, while the bucket was frozen. That was after a rehearsal at other addresses that shared it, after a restore, when that was taken back, and after a new founding.
+No sound node stopped.

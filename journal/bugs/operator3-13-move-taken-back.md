@@ -32,4 +32,5 @@ Two fields between nodes. A node that has old files learns again after each star
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on ee0e61e6, which passes. Shortly before that commit, under writes, they took a slip back, gave the other two nodes the new files, and restarted node 2 with its old one.
+They then moved node 3 while its old machine ran, moved it back, and grew to five. No sound node stopped, and all 39 writes were there.

@@ -31,4 +31,6 @@ A fetch of a blob that is there opens it, where it only looked for its name. The
 
 An independent tester reran the mended script on 196fde08, which passes. They tried nothing else.
 
-The second fix: Not yet made.
+The second fix: an independent tester, shortly before ee0e61e6, gave root the blobs of one node of three, of two, and of all, and then one node's directories.
+While some node could read a copy, backups succeeded and the batch ended. With all three, the rest was saved, no blob was taken for lost, and an upload replaced the input on every node.
+They found that such a copy of a lost blob kept its node `recovering`, by [the fix of operator4-3](operator4-3-follower-without-a-blob-that-came-back.md).

@@ -28,4 +28,4 @@ None that was seen.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on d7e9bb40, backed up a cluster of 50c21cca twice to one file. The twinstep of 50c21cca replaced that file with its own, and restored it. An unknown layout was only read.

@@ -30,4 +30,4 @@ One more call for the status of a batch with an alarm.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on ee0e61e6, which passes. They read the client's other calls that return a batch or results, and each checks history. They ran no case of their own.

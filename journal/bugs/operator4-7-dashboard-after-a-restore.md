@@ -29,4 +29,5 @@ One more call to the cluster for each such answer, which was not measured. After
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script on ee0e61e6, which passes. On d7e9bb40 they asked for about 1,900 pages, three at a time, while batches ended and nodes were killed and paused. None was refused. Half were from a cluster of 50c21cca.
+After a restore, seven kinds of page gave 409 until `checkpoint --accept`. A dashboard whose user could write nowhere went on showing them all, as "Fix" says. A team's dashboard was only read.

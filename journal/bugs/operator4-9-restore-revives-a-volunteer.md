@@ -26,4 +26,4 @@ None that was seen.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester reran the script shortly before ee0e61e6, with those of operator2-3 and operator3-5. All pass. They ran no case of their own.

@@ -77,3 +77,5 @@ An independent tester, on d9bff624 and 3dc9a6f5.
 
 None pointed to a bug. New tests in `roster/admission_test.go` and `pack/writer_test.go` kill eight of them, by a run of `testbed/mutate`.
 The one in `late.go` still has no test. By reading, it only lets a late run keep its slot while its job's input is lost.
+
+An independent tester read the four new tests of 1b4eda76, and ran them. They change no existing test, and use no clock. The mutants were not run again.

@@ -61,3 +61,6 @@ Each lost case still passed on 50c21cca, but CI did not guard it. All are back.
 
 The scripts of break-last4-2, break-client3-3, break-client3-4 and times-2 are back too. The readers judged the other changes of that time as strict, but for
 the two [limits that a fix's cost moved](changed-tests-proto.md#verdict).
+
+An independent tester checked this correction, on 4fc37e24. Each of the nine scripts is byte for byte one that the history had. The two that play a variant passed on ee0e61e6, and the others were not run.
+The gate's test only gains an assertion, and `break-jail-2.sh` a control. The test of the metrics waits for `/readyz`, and then requires all that it did.
