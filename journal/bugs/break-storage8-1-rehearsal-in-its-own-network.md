@@ -27,7 +27,9 @@ Whether something has been changed is read from the ledger, against the counts o
 ## Cost
 
 A restore on new machines under the old addresses makes no such marks. It cannot be told from this rehearsal.
+A rehearsal at the real addresses with a copy of the real notes cannot be told from a real restore. Its marks stop the real cluster, until that is started with `--lost`.
 
 ## Attempt to break it
 
-Not yet made.
+The same tester reran both scripts on 311ccb0f, on one node and three, and they pass. So does a rehearsal at the real addresses that shares the bucket, even once a node that began empty leads it.
+A rehearsal that was given a copy of the notes as well, against docs/recovery.md, still stopped the real cluster. On 50c21cca it did not.

@@ -26,4 +26,4 @@ None that was seen.
 
 ## Attempt to break it
 
-Not yet made.
+The same tester reran the script on 311ccb0f, which passes, and read the change. They tried nothing else.

@@ -44,4 +44,5 @@ An independent tester read the change, and reran the script on 707707ae, which p
 
 Another, on 54ee2856, found that [an old leader that was named in `--lost`](break-storage6-1-old-leader-named-in-lost.md) went on, which is fixed, and that [a node of an earlier restore](break-storage6-4-node-of-an-earlier-restore.md) could stop a later cluster, which is fixed too.
 
-The second fix: Not yet made. Nor has the third been attacked.
+The second fix [was attacked](break-storage7-1-old-majority-under-the-same-names.md#attempt-to-break-it). Of the third, an independent tester tried only what must not stop, on ee0e61e6 and 311ccb0f:
+rehearsals that shared the bucket, and a restore that was taken back with one `--lost`. The real nodes went on. For the marks, see [break-storage8-1](break-storage8-1-rehearsal-in-its-own-network.md).
