@@ -29,4 +29,4 @@ A node that has been ready can give 503 at `/readyz` again, while it goes on ans
 
 ## Attempt to break it
 
-An independent tester found [break-storage8-3](break-storage8-3-unreadable-lost-blob.md).
+An independent tester reran the script on 311ccb0f, which passes, and found [break-storage8-3](break-storage8-3-unreadable-lost-blob.md).
