@@ -1,29 +1,32 @@
-# `/proc/self` and `/proc/PID` seem to be missing
+# `/proc/self` and `/proc/PID` seemed to be missing
 
 Ids: break-jail8-5
-State: open
+State: fixed
 Found by: an independent tester of the jail's last fixes
 
 ## How it showed
 
-A later member asked whether `/proc/PID` exists, with its own process ID. It was told no, and was accepted, on 001cbb4a as at 50c21cca. `readlink` of `/proc/self` fails too.
+A later member asked whether `/proc/PID` exists, with its own process ID. It was told no, and was accepted, on 001cbb4a as at 50c21cca. `readlink` of `/proc/self` failed too.
 
 ## Cause
 
-The jail makes up only some files and links in `/proc` ([clients4-6](clients4-6-proc-by-own-pid.md)), and only `lstat` and `readlink` know their directories.
+The jail makes up only some files and links in `/proc` ([clients4-6](clients4-6-proc-by-own-pid.md)), and only `lstat` and `readlink` knew their directories.
 
 ## Fix
 
-None was built. A library that finds those directories may go on to files that the jail lacks, and to open one fails the job. So a fix could turn away models that run today.
+`stat` and `access` find the program's own directory by each of its names, and `/proc/self` is a link to the process's ID. To open that directory still fails the job by name.
+
+`/proc` itself and `/proc/self/fd` are left as where `/proc` is not mounted ([clients4-6](clients4-6-proc-by-own-pid.md)), since a library that finds those goes on to list them. `/proc/thread-self` is a directory, and no link.
 
 ## Test
 
-`check/bugs/break-jail8-5.sh` is expected to fail.
+`TestAProgramFindsItsOwnDirectoryInProc`. Without the fix: `stat of /proc/self gave -2`. The tester's script passes, and is `check/bugs/fixed/break-jail8-5.sh`.
+A Python model with NumPy and netCDF, which resolves six paths in `/proc/self` with Python's `realpath` and with C's, gave the native answers.
 
 ## Cost
 
-None.
+The states of a program that resolves such a path differ. One that finds the directory, and only then opens a file there which the jail lacks, now fails by name. It used to take another way than at home. No real program was seen to do that.
 
 ## Attempt to break it
 
-There is no fix.
+Not yet made.

@@ -92,7 +92,7 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 	return name, err
 }
 
-const ownExecutable, ownDirectory, ownRoot = "/proc/self/exe", "/proc/self/cwd", "/proc/self/root"
+const ownProcess, ownExecutable, ownDirectory, ownRoot = "/proc/self", "/proc/self/exe", "/proc/self/cwd", "/proc/self/root"
 
 // folderName returns what the job's folder calls a path, if it can hold it.
 func (k *Kernel) folderName(abs string) (name string, ok bool) {
@@ -173,7 +173,7 @@ func (k *Kernel) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 	}
 	if n, ok := descriptorAt(abs); ok {
 		return k.fileAt(abs, n)
-	} else if !follow && k.leadsToOwnLinks(abs) {
+	} else if k.isOwnProcess(abs) || !follow && k.leadsToOwnLinks(abs) {
 		return &openFile{Kind: directory, Name: []byte(abs)}, nil
 	}
 	f, err := k.find(abs)
@@ -298,6 +298,8 @@ func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
 	if linked, ok := k.procLink(abs); ok {
 		target = linked
 		k.showInFolder(linked)
+	} else if abs == ownProcess {
+		target = strconv.Itoa(int(k.processID()))
 	} else if abs != ownExecutable {
 		f, err := k.lookUp(from, addr, keepLink)
 		if err != nil {
@@ -316,7 +318,7 @@ func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
 	f, err := k.lookUp(from, addr, follow)
 	if !follow && (err == nil || err == noSuchFile) {
 		abs, _ := k.resolve(from, addr, keepLink)
-		if _, isLink := k.procLink(abs); isLink || abs == ownExecutable {
+		if _, isLink := k.procLink(abs); isLink || abs == ownExecutable || abs == ownProcess {
 			return k.put(to, stat{Inode: inodeAt(abs), Links: 1, Mode: linkMode | 0o777, User: user, Group: user, BlockSize: 1 << 10})
 		}
 	}

@@ -67,7 +67,13 @@ func (k *Kernel) bySelf(name string) string {
 
 // leadsToOwnLinks is true of the directories that realpath asks about on its way to those links.
 func (k *Kernel) leadsToOwnLinks(abs string) bool {
-	return abs == "/proc" || abs == "/proc/self/fd" || k.bySelf(abs+"/exe") == ownExecutable
+	return abs == "/proc" || abs == "/proc/self/fd" || k.isOwnProcess(abs)
+}
+
+// isOwnProcess is true of each name of the program's own directory in /proc. Of those above, stat finds only this one:
+// a program that finds /proc or /proc/self/fd goes on to list it, which would fail its job.
+func (k *Kernel) isOwnProcess(abs string) bool {
+	return strings.HasPrefix(abs, "/proc/") && k.bySelf(abs+"/exe") == ownExecutable
 }
 
 // procLink returns where a link in /proc leads, if it stands for the working directory, or for an open file that has a name.

@@ -101,3 +101,23 @@ func TestTheLinkToAnOpenFileIsOneForLstat(t *testing.T) {
 		}
 	}
 }
+
+func TestAProgramFindsItsOwnDirectoryInProc(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	k.Seed = 7<<32 + 1
+	id := fmt.Sprint(k.processID())
+	for name, want := range map[string]bool{"self": true, id: true, "thread-self": true, id + "0": false} {
+		must(0, k.put(scratchBuffer+200, []byte("/proc/"+name+"\x00")))
+		if result, err := call(k, "stat", scratchBuffer+200, scratchBuffer); err != nil || (result == 0) != want {
+			t.Errorf("stat of /proc/%s gave %d, %v", name, int64(result), err)
+		}
+	}
+	must(0, k.put(scratchBuffer+200, []byte("/proc/self\x00")))
+	n, err := call(k, "readlink", scratchBuffer+200, scratchBuffer, 100)
+	if got, _ := k.memory.Memory(scratchBuffer, n); string(got) != id {
+		t.Errorf("/proc/self leads to %q (%d, %v)", got, int64(n), err)
+	}
+	if mode := statOf(t, k, "lstat", scratchBuffer+200).Mode; mode != linkMode|0o777 {
+		t.Errorf("its mode is %o", mode)
+	}
+}
