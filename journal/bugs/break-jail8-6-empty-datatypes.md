@@ -1,7 +1,7 @@
-# Empty MPI datatypes have other bounds than in the real libraries
+# Empty MPI datatypes had other bounds than in the real libraries
 
 Ids: break-jail8-6
-State: open
+State: fixed
 Found by: an independent tester of the jail's last fixes
 
 ## How it showed
@@ -12,20 +12,23 @@ All but 13 and 7 of those hold no data. The others that were read are structs wi
 
 ## Cause
 
-Our MPI leaves an empty part out of the bounds. The real ones count where it lies, each in its own way.
+Our MPI left an empty part out of the bounds. The real ones count where it lies, each in its own way.
 
 ## Fix
 
-None was built.
+Each of our libraries counts an empty block where its real one does (`has_a_place` in `datatypes.c`). As in MPICH, a struct with no data has no extent, and a duplicate is the same type as its original.
+
+Two sets of 30,000 random datatypes, up to four deep, were compared with both real libraries. The rules were found on the first, and the second was run only afterwards.
+Before, 1,441 and 1,637 differed from MPICH, and none does now. From Open MPI, 861 and 1,478 differed, and 20 of each still do. Those have [a stride of -1](clients4-8-mpi-extents-and-positions.md#what-is-left). None that agreed before differs.
 
 ## Test
 
-`check/bugs/break-jail8-6.sh` is expected to fail.
+`TestItAnswersAsTheRealLibrariesDo` has `empty extents`, which differed from both libraries without the fix. The tester's script passes, and is `check/bugs/fixed/break-jail8-6.sh`.
 
 ## Cost
 
-None.
+Add a program again if it has such types.
 
 ## Attempt to break it
 
-There is no fix.
+Not yet made.

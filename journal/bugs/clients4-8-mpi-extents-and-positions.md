@@ -1,7 +1,7 @@
 # Our MPI had other extents and file positions than the real ones
 
 Ids: clients4-8
-State: fixed, but for faults of the real libraries, and for break-jail8-6
+State: fixed, but for faults of the real libraries
 Found by: an independent tester of the clients, on 50c21cca
 
 ## How it showed

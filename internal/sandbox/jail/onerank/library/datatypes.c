@@ -99,17 +99,33 @@ static void keep_integers(struct type *t, int count, const int integers[]) {
 }
 #define KEEP(t, ...) keep_integers(t, COUNT(((int[]){__VA_ARGS__})), (int[]){__VA_ARGS__})
 
+/* Whether a block counts for the bounds. For one that holds no data, each library has its own rules. */
+static bool has_a_place(int combiner, MPI_Aint count, const struct type *old) {
+	switch (combiner) {
+	case MPI_COMBINER_CONTIGUOUS: case MPI_COMBINER_INDEXED: case MPI_COMBINER_HINDEXED:
+		return count > 0 && old->size > 0;
+	case MPI_COMBINER_VECTOR: case MPI_COMBINER_HVECTOR: case MPI_COMBINER_INDEXED_BLOCK: case MPI_COMBINER_HINDEXED_BLOCK:
+		return IS_OPEN_MPI ? count > 0 : old->size > 0;
+	}
+	return count > 0;
+}
+
+/* Widens the bounds for count copies of a datatype. */
+static void add_bounds(struct type *t, MPI_Aint offset, MPI_Aint count, const struct type *old) {
+	MPI_Aint span = (count - 1) * extent_of(old);
+	MPI_Aint lower = offset + old->lower + (extent_of(old) < 0 ? span : 0), upper = offset + old->upper + (extent_of(old) > 0 ? span : 0);
+	bool is_first = (OUTRANKS && old->resized > t->resized) || !t->has_bounds, counts = !OUTRANKS || old->resized >= t->resized;
+	if (is_first || (counts && lower < t->lower)) t->lower = lower;
+	if (is_first || (counts && upper > t->upper)) t->upper = upper;
+	t->resized |= old->resized, t->has_bounds = true;
+	if (old->alignment > t->alignment) t->alignment = old->alignment;
+}
+
 /* Adds count copies of a datatype, one after the other, from an offset in bytes. */
 static void add_block(struct type *t, MPI_Aint offset, MPI_Aint count, MPI_Datatype handle) {
 	const struct type *old = type_of(handle);
-	if (count <= 0 || (old->size == 0 && !old->resized)) return;
-	MPI_Aint span = (count - 1) * extent_of(old);
-	MPI_Aint lower = offset + old->lower + (span < 0 ? span : 0), upper = offset + old->upper + (span > 0 ? span : 0);
-	bool is_first = (OUTRANKS && old->resized > t->resized) || (t->size == 0 && !t->resized), counts = !OUTRANKS || old->resized >= t->resized;
-	if (is_first || (counts && lower < t->lower)) t->lower = lower;
-	if (is_first || (counts && upper > t->upper)) t->upper = upper;
-	t->resized |= old->resized;
-	if (old->alignment > t->alignment) t->alignment = old->alignment;
+	if (has_a_place(t->combiner, count, old)) add_bounds(t, offset, count, old);
+	if (count <= 0 || old->size == 0) return;
 	t->element_bytes = t->size == 0 || t->element_bytes == old->element_bytes ? old->element_bytes : 0;
 	if (is_dense(old)) return add_run(t, offset + old->runs[0].offset, count * old->size);
 	for (MPI_Aint i = 0; i < count; i++)
@@ -120,6 +136,12 @@ static void add_block(struct type *t, MPI_Aint offset, MPI_Aint count, MPI_Datat
 static void add_padded(struct type *t, MPI_Aint offset, MPI_Aint count, MPI_Datatype handle) {
 	add_block(t, offset, count, handle);
 	if (IS_OPEN_MPI) pad(t);
+}
+
+/* To MPICH, a duplicate or a row of one is no other type. */
+static MPI_Datatype original(MPI_Datatype handle) {
+	const struct type *t = type_of(handle);
+	return t->combiner == MPI_COMBINER_DUP || (t->combiner == MPI_COMBINER_CONTIGUOUS && t->integers[0] == 1) ? original(t->types[0]) : handle;
 }
 
 static void resize(struct type *t, MPI_Aint lower, MPI_Aint extent) { t->lower = lower, t->upper = lower + extent, t->resized = true; }
@@ -159,7 +181,8 @@ CALL(Type_create_struct, (int n, const int lengths[], const MPI_Aint at[], const
 	struct type *t = begin(to, MPI_COMBINER_STRUCT, n, at, n, old);
 	KEEP(t, n), keep_integers(t, n, lengths);
 	EACH(n) add_padded(t, at[i], lengths[i], old[i]);
-	EACH(n) if (old[i] != old[0]) pad(t))
+	EACH(n) if (original(old[i]) != original(old[0])) pad(t);
+	if (!IS_OPEN_MPI && t->size == 0) t->lower = t->upper = 0)
 CALL(Type_create_resized, (MPI_Datatype old, MPI_Aint lower, MPI_Aint extent, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_RESIZED, 2, (MPI_Aint[]){lower, extent}, 1, &old);
 	add_block(t, 0, 1, old), resize(t, lower, extent))

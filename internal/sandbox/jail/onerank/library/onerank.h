@@ -48,7 +48,7 @@ struct run { MPI_Aint offset, bytes; };
 struct type {
 	MPI_Aint size, lower, upper, alignment;
 	MPI_Aint element_bytes; /* 0 if its elements differ in size */
-	bool resized;
+	bool resized, has_bounds;
 	size_t run_count;
 	struct run *runs;
 	char name[MPI_MAX_OBJECT_NAME];

@@ -217,6 +217,20 @@ static void odd_extents(void) {
 	show("odd extents", 14);
 }
 
+/* The bounds of datatypes that are or hold an empty one, and of a struct of one type under two handles. */
+static void empty_extents(void) {
+	MPI_Datatype t[8], none, wide, same;
+	MPI_Aint lower, extent, at[] = {2, 64};
+	int ones[] = {1, 1};
+	MPI_Type_contiguous(0, MPI_INT, &none), MPI_Type_create_resized(none, 4, 12, &wide), MPI_Type_dup(MPI_INT, &same);
+	MPI_Type_create_struct(2, ones, at, (MPI_Datatype[]){MPI_DOUBLE, none}, t), MPI_Type_create_struct(2, ones, at, (MPI_Datatype[]){none, wide}, t + 1);
+	MPI_Type_vector(3, 0, 4, MPI_INT, t + 2), MPI_Type_create_hvector(2, 1, 70, none, t + 3), MPI_Type_create_hindexed_block(2, 0, at, MPI_INT, t + 4);
+	MPI_Type_contiguous(3, wide, t + 5), MPI_Type_create_hindexed(2, ones, at, none, t + 6);
+	MPI_Type_create_struct(2, ones, at, (MPI_Datatype[]){MPI_INT, same}, t + 7);
+	for (int i = 0; i < 8; i++) MPI_Type_get_extent(t[i], &lower, &extent), to[2 * i] = lower, to[2 * i + 1] = extent;
+	show("empty extents", 16);
+}
+
 /* Each way to read passes the end of a file, and a write follows. */
 static void short_reads(void) {
 	for (int way = 0; way < 6; way++) {
@@ -250,6 +264,6 @@ int main(int argc, char **argv) {
 	case 'u': return MPI_Ssend(from, 1, MPI_INT, 0, 0, W);
 	case 'l': return MPI_Sendrecv(from, 2, MPI_INT, 0, 0, to, 1, MPI_INT, 0, 0, W, MPI_STATUS_IGNORE);
 	}
-	collectives(), messages(), datatypes(), odd_extents(), communicators(), files();
+	collectives(), messages(), datatypes(), odd_extents(), empty_extents(), communicators(), files();
 	MPI_Finalize(), MPI_Finalized(to), show("ended", 1);
 }
