@@ -30,6 +30,8 @@ These are not copied, since they are faults of one version, or undefined:
 
 `TestItAnswersAsTheRealLibrariesDo` has `odd extents` and `short reads`. Both differed from both libraries without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-8.sh`.
 
+`check/bugs/clients4-8-stride.sh`, `clients4-8-count.sh` and `clients4-8-gaps.sh` show what is left, and are expected to fail. Each passes with `CONTROL=1`.
+
 ## Cost
 
 Add a program again if it has such types or reads.
