@@ -44,4 +44,5 @@ The worker is then kept from that program alone, until it passes. Nothing but th
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 4066586b, read the change, and ran the kit's `hidden_draw`, which held. The first script was cut off after its 180 s, with nobody counted. With 14 jobs and more time the batch ended, and nobody was counted.
+Nor was anybody in the same run on 50c21cca, so these runs do not show that the case was reached. With its recalls, that batch took 302 s, and 86 s on 50c21cca, in one run each. The new rests may be the cause; that was not looked into.

@@ -38,4 +38,4 @@ An independent tester, on 6b6bf19e, ran the first script again, and the flip was
 It then had the worker lie in that step and never answer, in one run. The referee gave the honest witness's section up after 2m22s. After 330 s the job had no result, the liar was not refuted,
 and it had been given the job twice more. Nothing wrong was accepted, and the honest worker earned no suspicion. The second fix is for that.
 
-The second fix: Not yet made.
+The second fix: another independent tester only read it, on 4066586b, and found nothing.

@@ -26,4 +26,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+The same tester, on 7e8d8219, ran its script again. A third party ended the recall, and the liar's dispute with that run was open. Before the fix, the recall was still open after 17 minutes.
+No node stopped in 10,000 runs of random entries. The case of a lost output was only read.

@@ -42,3 +42,4 @@ At most one trusted replay for such a job. Meanwhile its result counts as recall
 ## Attempt to break it
 
 An independent tester, on 4066586b, found that this audit could hold up a recall for ever: [break-ledger8-1](break-ledger8-1-recall-waits-for-an-opponent.md), which is fixed.
+It also ran both earlier scripts and the kit's `honest_side_lost` again, which passed.

@@ -34,4 +34,5 @@ If no sound machine comes, the job still ends as unresolved after 64 runs. With 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 4066586b, ran the script again, which passed. On 7e8d8219, two owners that add in another order were alone with a job of a program with two builds for two minutes.
+They had 15 runs with the native build and 24 with the module, and a sound machine then ended the job. A program whose builds really differ still ended its six jobs in 16 s, with that reason, as on 50c21cca.

@@ -33,4 +33,5 @@ More recalls for a machine that has had several names. Those of its other names 
 The same tester, on c9746981, ran the first script again, which passed. It then wiped the liar's disk after the lost gamble, so that its second name got a new key, and the first was not recalled. That is core4-7, and the second fix is for it.
 By reading, a machine that was never judged ends no more recalls under the name that was exposed, but can under another. That is left, since a new key gives it the same.
 
-The second fix: Not yet made.
+The second fix: another independent tester, on 4066586b, ran both scripts again, which passed, and read the change. It found no way to lose a backlog of another name.
+By reading, a drift that exposes nobody still takes the trust only from the replays of the name that showed it. That needs a trusted machine that is renamed and trusted again, and was not run.

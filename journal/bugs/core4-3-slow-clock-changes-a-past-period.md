@@ -30,4 +30,5 @@ One write to the log when a period with a later end is first read, even by a tok
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 4066586b, ran the script again, which passed. It then read 45 periods, each up to the present second, while three nodes accepted 480 jobs and the leader was killed or paused twelve times.
+Each period read the same at the end. Those nodes had one clock.

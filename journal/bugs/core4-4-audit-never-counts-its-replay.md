@@ -26,4 +26,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 4066586b, ran the script again, which passed, and read the change. It found nothing.

@@ -33,4 +33,5 @@ If no honest worker takes the job for about six hours, two hostile parties still
 
 An independent tester, on 4066586b, started the liars with `--wasm-only`, and they ended the job in 54 s as before. That is break-ledger8-2, and the second fix is for it.
 
-The second fix: Not yet made.
+The second fix: the same tester, on 7e8d8219, ran its script again, which passed. Two owners that ran the module and added in another order had 24 runs in two minutes, and the job was then accepted.
+A program whose builds really differ still ended its six jobs in 16 s. By reading, two cheats that run the module and earn a `drift` verdict for every run are never rested, and could still use up a job's attempts. The real cheats did not manage that.

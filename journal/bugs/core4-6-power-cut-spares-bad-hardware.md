@@ -29,4 +29,4 @@ One or two more syncs when a worker enrols.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 4066586b, read the change and ran the key's script again, which passed. It tried nothing more.

@@ -30,4 +30,5 @@ A worker that was trusted earlier, and has never been tested on the job's progra
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 4066586b, read the change, and did not run it on real processes. A leader planned from 600 states that random entries had left, and neither it nor the ledger stopped.
+By reading, a trusted worker with `--time-limit` opens nothing by coming online once the batch has closed, since the leader then has no estimate of the run. `workers trust` and `twinstep audit` still do.

@@ -68,4 +68,4 @@ In 2,000 runs of random entries, with its own fix in place, no node stopped. 708
 
 The third fix is for the later name, and for the advice of `report`, which named a third party and an audit though neither can end such a hold. `TestKnownBugTheHoldsOfTwoConvictsHaveNoBound` shows what is left of the three.
 
-The third fix: Not yet made.
+The third fix: a third independent tester read it and its tests, on 4066586b, and found nothing. No node stopped in 1,000 runs of random entries that drop inputs. It was not tried on real processes.

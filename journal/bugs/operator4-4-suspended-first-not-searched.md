@@ -28,4 +28,4 @@ At most one more search of 4,096 results for each hour over which a suspended ow
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 4066586b, ran the script again, which passed. By reading, only a reinstatement ends a suspension, and that clears the new field, so a search is never left out for an owner that still works.

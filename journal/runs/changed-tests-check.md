@@ -14,3 +14,10 @@ An independent tester read each changed line of the existing rules and scenarios
 | `workflows`, `exec_again`, `first_twenty`, `conviction`, `worker_limits`, `burglars` | Stricter. Outputs are judged after every exit 0, and a check that could be skipped is always made. |
 | `dismissed`, `bad_replay`, `empty_disk_and_bucket` | As strict. A run that did not stage its case now says "could not tell", where it passed. |
 | `PROMISES.md` | No promise's words changed. Two rows are new. |
+
+## The set-up of `other_version_*`, in 4066586b
+
+Another independent tester checked it. The kit took `found_by` out of the older build's configuration, and now does so only if that binary does not hold the word.
+
+**The old set-up was wrong, and the new one is as strict.** A build that knows the field takes its absence to mean that the time to found a cluster has passed, so the scenario could not begin. No expectation has changed.
+The word is in 00d50eb and 50c21cca, and not in ace4183 or 7d183a9. `other_version_older` held with each of the first three, and in each record the coordinator and the restore were refused for their data format, not for the configuration.
