@@ -47,4 +47,5 @@ It found [break-final2-1](break-final2-1-number-taken-for-a-path.md).
 The second fix: an independent tester, on 6586a969, ran six members whose executable spells out the first member's file as an example, and which silently use a default if their file is missing.
 The files lay in the folder, in directories of it and outside it, by relative and absolute paths, and some had 20 MB. In all seven cases each member read its own, as with 00d50ebd. Nothing was found.
 
-The third fix: Not yet made.
+The third fix: an independent tester, on 94cc51f5, ran nine members in three ways, with files in the folder and outside it, and three that read a pipe. Every output was as with 50c21cca.
+If the last member reads the first one's file in place of its own, the others now need a cure, and so a second batch. The fixed script passed on 5c16ac23.

@@ -26,4 +26,4 @@ guessed-link is open again, as on 50c21cca.
 
 ## Attempt to break it
 
-Not yet made.
+The tester who found it, on 5c16ac23, ran members that write over, rename onto, or remove and make again such a file, and one whose trial is stopped. All were as with 50c21cca.

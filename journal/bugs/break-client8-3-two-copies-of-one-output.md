@@ -26,4 +26,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+The tester who found it read the change, and made the script stricter: it now drops the batch, so that the job gets the lab's own copy, and compares the output.
+On 311ccb0f the sixth try exited 0 with a wrong output. On 5c16ac23 all 60 were refused.

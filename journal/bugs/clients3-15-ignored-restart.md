@@ -42,4 +42,5 @@ An independent tester ran `TestAnInputCountsAsUsedOnlyIfWhatItHeldIsRead` with t
 Sixteen jobs on real processes then appended to, renamed, linked, mapped, unlinked and wrote over an earlier output. Three were misjudged: [break-client6-3](break-client6-3-empty-log-and-backward-writes.md).
 Two failed, as on 00d50ebd, and so showed nothing: one moved the file to `/tmp`, and one read it by a hard link.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on 311ccb0f, gave one job of `exec` the outputs of 520, of which only the last had ignored its restart file. `report` named that ancestor, where 50c21cca said yes.
+With no such job it said yes. Nothing was found.

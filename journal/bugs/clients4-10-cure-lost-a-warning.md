@@ -26,4 +26,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester read the change, and reran the script on 94cc51f5, which passed. No other case was run.

@@ -26,4 +26,5 @@ Workers learn those names too. One with any other sign, such as a function that 
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 94cc51f5 and 311ccb0f, reran the script, and ran Python's `urllib` with `npm_config_proxy`, `https_proxy`, and six names with dots, dashes or a leading digit set. None was newly refused.
+Nothing was found.

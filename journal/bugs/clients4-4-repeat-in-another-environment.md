@@ -26,4 +26,5 @@ An `exec` of a script that an earlier version began is another command, so its m
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 94cc51f5 and 311ccb0f, reran the script, and changed environments under `env -S`, `mpirun`, `python`, a link on `PATH`, and a new executable earlier on `PATH`. Each repeat ran again.
+Of five folders that 50c21cca had made with no token, only that of a script ran again, as the cost says. Nothing was found.

@@ -26,4 +26,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 311ccb0f, submitted 13 more forms of `files`: nulls, `./`, `x/..`, a field repeated by an escape, and `.` for a text, an output's file and a directory.
+Each was refused or gave the job its file. The script passed on 94cc51f5. Nothing was found.

@@ -27,4 +27,5 @@ The API has a new field, `lab` in `ListBatchesResponse`. Outputs that an earlier
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 94cc51f5, reran the script, and had a restore forget two nights of a chain. Each later night was refused until those before it had run again, and was then right.
+Chains from dropped batches, from a copied folder and in place ran as on 50c21cca. Nothing was found.

@@ -26,4 +26,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 94cc51f5, reran the script, and went on from dropped batches, and from outputs with an empty directory or hidden names. None was refused.
+On ecb9f614 it found [break-client8-3](break-client8-3-two-copies-of-one-output.md).

@@ -27,4 +27,5 @@ One more call for each page of results of a batch that the client has submitted.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 5c16ac23, paused three commands across a restore. `wait` and `submit --out` for a batch whose name had been taken exited 1, and 0 with 50c21cca.
+`submit --out` for a batch that was in the backup carried on, and saved the right output. Python's client was only read. Nothing was found.

@@ -26,4 +26,5 @@ A lab that gets a `--lab` token in the middle of a chain must go on with its ear
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 94cc51f5, reran the script, and passed a chain between two tokens of one lab, another lab's, one for every lab and an admin's, also in place.
+All outputs were right. Only a lab's token after one for every lab was refused, as the cost says. Nothing was found.

@@ -26,3 +26,8 @@ The step of CI that runs them has 30 minutes, as the race step has.
 An independent tester read that change, and did not run it. No check, seed or wait of a test has changed, so they are as strict. Each desk has its own folders and ports, no such test changes the
 environment, and none holds a place while a subtest waits for one. The limit of that step of CI was raised from Go's 10 minutes; it bounds the whole package, and no fault test. One risk is left: these tests now
 share the machine with the package's other parallel tests, while each wait still has 2 minutes.
+
+## The last fixes
+
+An independent tester read the changes to the tests of `exec`, batch files and the clients from 50c21cca to ecb9f614. No check was removed or loosened.
+`TestKnownBugAnIgnoredRestartFileIsHandedOnByAWholeBatch` lost its mark, keeps its checks, and has two more cases.

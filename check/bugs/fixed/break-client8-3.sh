@@ -58,12 +58,14 @@ restore ../night.tar
 ts workers reinstate referee/node-1; hire ada; hire bob; ts checkpoint --accept >/dev/null
 cp -a night1 ../before; night 1 && [ "$(wrong 1)" = 0 ] || unsure "night 1 was not put right"
 [ "$(batch_of 1)" = "$(cd .. && ln -s before night0 && batch_of 0)" ] || unsure "night 1 has another batch"
-both=(--file 'other=night1/1/soil.bin'); [ -z "${CONTROL:-}" ] || both=()
+both=(--file other=night1/1/soil.bin --file log=night1/1/stdout --file errors=night1/1/stderr); [ -z "${CONTROL:-}" ] || both=()
 cmp -s ../before/1/soil.bin night1/1/soil.bin && unsure "member 1 was right"
+within 60 ts drop "$(batch_of 1)" || unsure "no drop"
+mkdir ../right && (cd ../right && ../lab/model 1 ../lab/night1/1/soil.bin)
 for try in $(seq 60); do # which of the two is checked is a matter of chance
 	ts exec --jail-only --out "../try$try" --file restart=../before/1/soil.bin "${both[@]}" -- ./model 1 restart </dev/null >../log 2>&1
 	case $? in
-	0) bug "try $try went on from a wrong copy, and exited 0" ;;
+	0) cmp -s ../right/soil.bin ../try$try/*/soil.bin || bug "try $try went on from a wrong copy, and exited 0 with a wrong output" ;;
 	3) grep -q 'is not the output that the cluster has accepted' ../log || unsure "$(cat ../log)" ;;
 	*) unsure "$(cat ../log)" ;;
 	esac
