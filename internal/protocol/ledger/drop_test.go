@@ -343,6 +343,25 @@ func TestReinstatingEitherNameOfAConvictEndsTheHoldOfADroppedResult(t *testing.T
 	}
 }
 
+func TestNoNumberOfNewDisksEndsTheHoldOfADroppedResult(t *testing.T) {
+	m, eve, mal, prune := dropALie(t)
+	m.pass(25 * time.Hour)
+	prune()
+	m.do(&ledgerpb.Remove{Workers: []uint32{mal.Id}})
+	token := m.joinToken("mal")
+	m.Seat("mal", "later", colluder)
+	m.work(m.enrol("mal", "later", string(mal.Key), token), 1)
+	m.work(eve, 1)
+	for disk := range 20 {
+		for _, name := range []string{mal.Name, "later"} {
+			m.enrol("mal", name, name+string(rune('a'+disk)), token)
+			if m.leaderRecallsMore(); m.holds(3, report.Blocked) != 1 {
+				t.Fatalf("disk %d of %s has ended it: %s", disk, name, Describe(m.job(2)))
+			}
+		}
+	}
+}
+
 func TestTheReportSaysWhatEndsTheHoldOfADroppedResult(t *testing.T) {
 	m, eve, mal, prune := dropALie(t)
 	m.pass(25 * time.Hour)

@@ -82,7 +82,10 @@ func (m *Member) Suspect() bool { return m.SuspicionMilli >= reputation.Suspect 
 
 // ConvictedUnderAnyName reports whether a worker is convicted, or is quarantined as the same machine as one that is.
 func (m *Member) ConvictedUnderAnyName() bool {
-	convicted := func(other *Member) bool { return other.Hold == pb.Hold_HOLD_CONVICTED && m.resembles(other) }
+	convicted := func(other *Member) bool {
+		// The keys that were noted at the holds stay, whatever key either name has taken since.
+		return other.Hold == pb.Hold_HOLD_CONVICTED && (m.resembles(other) || len(m.HeldKey) > 0 && bytes.Equal(m.HeldKey, other.HeldKey))
+	}
 	return m.Hold == pb.Hold_HOLD_CONVICTED || m.Hold == pb.Hold_HOLD_QUARANTINED && slices.ContainsFunc(m.roster.marked, convicted)
 }
 
