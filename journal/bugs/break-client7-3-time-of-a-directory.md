@@ -46,3 +46,4 @@ The command says which time has changed. The memo has one more field, and an old
 An independent tester, on 94cc51f5, found the cost for a model that resolves its paths (break-client8-2). The outputs were right.
 Thirteen directories and links were touched between two runs: in the folder, outside it, behind links and `..`, and in what `--file` gives. Each repeat had the new time, where 50c21cca kept the old.
 A given directory whose name the lab's folder lacks has a time of the job's own, as on 50c21cca. `git add`, a new plot, a new log and a run at home ran nothing again.
+A run of 30 members in place was killed six times, before and while it saved, and its link was made again. Each repeat left all members exactly one day on.
