@@ -227,3 +227,23 @@ func TestABatchThatWaitsForTrustedReplaysLeavesTheFleetToOthers(t *testing.T) {
 		t.Errorf("a second of work took %v", took)
 	}
 }
+
+func TestANewLeaderWaitsForTheRollCallBeforeItDrawsALiarsPartyAgain(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	liar := ledgertest.Player{Kind: ledgertest.Lie, Step: 5}
+	ada, eve := s.hire(1), s.Seat("eve", "first", liar)
+	s.Seat("eve", "second", liar)
+	third := s.hire(1)
+	job := s.commitOn(time.Millisecond, ada, eve)
+	for s.Worker(eve).Faults == 0 {
+		s.work(s.Worker(ada))
+		s.work(s.Worker(eve))
+	}
+	s.newLeader(0)
+	s.stalling[third] = gone
+	s.pass(time.Second / 2)
+	delete(s.stalling, third)
+	if s.until(t, "night"); len(job.Attempts) != 3 || job.Attempts[2].Worker != third {
+		t.Error(ledgertest.Describe(job))
+	}
+}

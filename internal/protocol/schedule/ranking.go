@@ -239,7 +239,8 @@ func (s *Scheduler) requestDraws(q *queue) {
 	most := int(max(1, drawsPerSlot*float64(s.slots)*max(1, float64(lead)/float64(max(q.run, 1)))))
 	for tries := 0; tries < min(most+maxSearch, len(q.undrawn.entries)) && requested() < min(most, maxCommands); tries++ {
 		e := q.undrawn.shuffleTo(s.rand, tries)
-		if !r.holdsFor(e.job) {
+		// A party that was wrong about this job goes last, but a new leader has yet to hear from the others.
+		if !r.holdsFor(e.job) || s.now < rollCall && slices.ContainsFunc(e.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Verdict != 0 }) {
 			continue
 		}
 		candidates := s.ledger.Checkable(e.job)
