@@ -40,7 +40,8 @@ That left the folder's directories, which also seemed to be in the home, though 
 
 ## What is left
 
-Once a job has done that, the two are one directory, and what it writes in `./data` is in `~/data` too. The job has one tree of outputs. To fail the `mkdir` instead would turn away a model that writes its results to `~/data`, which runs today.
+Once a job has done that, the two are one directory, and what it writes in `./data` is in `~/data` too. The job has one tree of outputs. To fail the `mkdir` by name instead was built and run.
+That stopped the member of `check/bugs/break-jail-2.sh`. It also failed one that only writes `~/data/r` and reads it back, which is right today. It was undone.
 A directory with a dot that the trial looks for, such as Python's own packages in `~/.local`, is still said to be missing.
 
 ## Test

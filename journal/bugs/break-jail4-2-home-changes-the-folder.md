@@ -26,6 +26,13 @@ In turn, what it has made only in its home is missing from its folder and that f
 - A job that has gone into its home with `chdir`, has opened a directory there, or has made over 64 names there, sees all its own files in both places, as before. The jail can then no longer tell where a file was made.
 - A name that a job has used in both places is one from then on. After it moves `~/t` to `./t`, it still finds `~/t`. If it has made both `./out` and `~/out`, to remove the first removes what it wrote to the second.
 
+Two refusals were built and run with Python members, and undone, since each failed a member that is right today:
+
+- A given file with a dot was treated as any other. The member of `check/bugs/break-jail4-2.sh` then failed by name. So did one that reads the `~/.modelrc` which `--file .modelrc=...` gives it.
+- To open a directory in the home failed by name, if the job had a name that only its home has. That stopped a member that lists `~/w` and then wrongly finds `./w`. It also failed one that makes `~/w` and removes it with `shutil.rmtree`.
+
+The refusal of a directory that is made in both places is in [break-jail-2](break-jail-2-home-files.md#what-is-left). Nothing was built for `chdir`, for over 64 names, or for a file that is moved from one place to the other.
+
 ## Test
 
 The script `other_spellings`. The second fix has the script `home_apart`, which failed without it, and `check/bugs/fixed/break-jail4-2.sh`. `check/bugs/break-jail4-2.sh` shows what is left, and is expected to fail.

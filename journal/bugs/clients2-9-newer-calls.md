@@ -34,6 +34,10 @@ A clock that does not exist gave a time, because clocks are read by code inside 
   That was built and run. `lstat` then said "link", but a model that opens `realpath("input/nml")`, and is right today, failed with `which the lab's link makes the same as "input/nml"`. It was undone.
   To fail at `lstat` or `readlink` would turn the same model away, since `realpath` calls those.
 
+  A second attempt also sent each path below the link's target back to the job's directory. `islink` was then right, and so were reading, writing and removing by way of `realpath`.
+  But a member that copies the folder if it is no link, and otherwise makes a new link, is right today, and failed: the jail does not answer `symlink`.
+  `scandir` still said "directory", and `unlink` of the link failed with `EISDIR`. It was undone. So `os.walk` still goes into such a folder, which it does not at home.
+
 Two differences in MPI's files were each seen once. [clients4-8](clients4-8-mpi-extents-and-positions.md) fixes one, and shows that the other is in bytes that are undefined.
 
 A direct `fallocate` is refused as on a file system that lacks it, which is an answer that Linux gives.

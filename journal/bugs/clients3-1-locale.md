@@ -22,11 +22,19 @@ To withhold `LANG` itself was not built. Python's `argparse` reads it for its me
 ## What is left
 
 Perl copies all its variables as it starts, so nothing can be withheld from it ([jail-4](jail-4-absent-settings.md#what-is-left)). Such a program has the lab's encoding, and C for the rest.
+In `de_DE.UTF-8`, a script with `use locale` sorted `B,a,c` for `a,B,c`, and `POSIX::strftime` gave `March` for `März`. Both are accepted. With `--env LANG` the first was right.
+
+Two refusals were built and run in that locale, and undone:
+
+- A trial that copies all its variables counted as asking for each withheld part. Perl's `print $ARGV[0]*1.5`, which is right today, was refused.
+- It counted so only if it had looked for `locale.pm`. That script then ran, and the sort was refused. But so was `use locale; print uc("abc")`, which is right today, and `strftime` was still silently wrong.
 
 ## Test
 
 The script `session`. Without the fix, member 2 differs from the native run. The tester's script gives -3.5 for both programs. By hand, in a real `en_US.UTF-8`, `sort` was refused for `LANG`, and was right with `--env LANG`.
 Fortran, `sh`, Perl, and Python with xarray and pandas ran as before.
+
+`check/bugs/clients3-1.sh` shows what is left, and is expected to fail.
 
 ## Cost
 
