@@ -21,3 +21,8 @@ Another independent tester checked it. The kit took `found_by` out of the older 
 
 **The old set-up was wrong, and the new one is as strict.** A build that knows the field takes its absence to mean that the time to found a cluster has passed, so the scenario could not begin. No expectation has changed.
 The word is in 00d50eb and 50c21cca, and not in ace4183 or 7d183a9. `other_version_older` held with each of the first three, and in each record the coordinator and the restore were refused for their data format, not for the configuration.
+
+## Three scripts that read `exec`'s memo
+
+`fixed/operator4-2.sh` and `fixed/operator4-8.sh` could not tell in a run of CI, because they took a batch's name from the memo with `sed`, and the memo had changed.
+They and `fixed/operator4-1.sh` are now their tester's later copies, which read it as JSON. The first two fail on 50c21cca, and pass now.

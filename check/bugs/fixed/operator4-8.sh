@@ -43,7 +43,7 @@ cc -w -O1 -o model model.c || unsure "no compiler"
 # night N runs two members, which go on from night N-1.
 night() { local from=() arg=(); [ "$1" = 1 ] || from=(--file "restart=night$(($1 - 1))/{1..2}/soil.bin") arg=(restart)
 	ts exec --jail-only --function day --every 1 --out "night$1" "${from[@]}" -- ./model '{1..2}' "${arg[@]}" </dev/null; }
-batch_of() { sed 's/.*"batch":"\([^"]*\)","\(saving\|folders\)".*/\1/' "night$1/.twinstep-exec.json"; }
+batch_of() { python3 -c 'import json, sys; print(json.load(open(sys.argv[1]))["batch"].split(":")[-1])' "night$1/.twinstep-exec.json"; }
 # wrong N counts the members of night N that differ from a native run of the chain.
 wrong() { local m k bad=0; for m in 1 2; do (mkdir -p "$scratch/native" && cd "$scratch/native" && ../lab/model $m && for k in $(seq 2 "$1"); do mv soil.bin r && ../lab/model $m r; done)
 	cmp -s "$scratch/native/soil.bin" "night$1/$m/soil.bin" || bad=$((bad + 1)); done; echo $bad; }

@@ -1,0 +1,32 @@
+# A new leader gave a job to the party that had just lied about it
+
+Ids: flaky-13
+
+State: fixed
+
+Found by: a developer's run of `TestScripts/drill_disputes`, on 97587cfe under heavy load
+
+## How it showed
+
+The drill found two disputes and two verdicts in one job, where it wants one. With ten drills at a time on two cores, that showed in 3 of 200 runs. Both verdicts were right.
+
+## Cause
+
+A party that has failed a job goes last in its draws. But a new leader ranks only those whose workers it has heard from. In the run that was read, it drew within its first moments, and the job went to the liar's second machine, though a third owner was online.
+
+## Fix
+
+For its first second, a leader holds no draw for a job that has a verdict. It waits as long before it calls anybody late. The drill is unchanged.
+An owner that takes longer to find the new leader can still be passed over.
+
+## Test
+
+`TestANewLeaderWaitsForTheRollCallBeforeItDrawsALiarsPartyAgain`, which failed without the fix.
+
+## Cost
+
+Such a job waits up to a second more after an election.
+
+## Attempt to break it
+
+Not yet made.
