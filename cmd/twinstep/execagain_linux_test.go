@@ -384,6 +384,13 @@ func TestAMemberCanUpdateAGuessedFileBehindALinkThoughTheFirstDoesNot(t *testing
 	d.sh(0, execInto+"../runs -- ./updates 'wind_{1..3}' && grep -qx B ../runs/*2/wind_2")
 }
 
+func TestEveryMemberCanUpdateItsFileThoughAGuessedOneIsBehindALink(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "echo a >wind_1; echo d >../small; ln -s ../small wind_2")
+	d.sh(0, `printf '#include <stdio.h>\nint main(int n, char **arg) { FILE *f = fopen(arg[1], "r+"); int c = getc(f); fseek(f, 0, 0); return putc(c - 32, f) < 0; }' | cc -o updates -x c -`)
+	d.sh(0, execInto+"../updated -- ./updates 'wind_{1..2}' && grep -qx D ../updated/*2/wind_2")
+}
+
 func TestKnownBugAGuessedLinkOutOfTheFolderIsALinkInTheJob(t *testing.T) {
 	known.Failing(t, "guessed-link")
 	d := newDesk(t).staffed()

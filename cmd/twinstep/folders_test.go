@@ -368,6 +368,14 @@ func TestTheBucketShowsThatMachinesAreImagesFromBeforeARestore(t *testing.T) {
 }
 
 func TestAnImageFromBeforeARestoreStopsForACallerWhoHasSeenTheRestoredCluster(t *testing.T) {
+	showAnImageTheMarkOfARestore(t, false)
+}
+
+func TestARestartDoesNotTakeTheProofOfARestoreOutOfTheNextMark(t *testing.T) {
+	showAnImageTheMarkOfARestore(t, true)
+}
+
+func showAnImageTheMarkOfARestore(t *testing.T, restart bool) {
 	for _, lost := range []string{"1", "1,2,3"} {
 		t.Run(lost, func(t *testing.T) {
 			s := newSite(t, len(lost)/2+1)
@@ -389,9 +397,11 @@ func TestAnImageFromBeforeARestoreStopsForACallerWhoHasSeenTheRestoredCluster(t 
 
 			takeBack = s.restoreAside("backup.tar")
 			s.must(s.write(c))
-			s.startEveryNode() // which must not take the proof out of the next mark
-			for _, err := range c.Tokens(t.Context()) {
-				s.must(err)
+			if restart {
+				s.startEveryNode()
+				for _, err := range c.Tokens(t.Context()) {
+					s.must(err)
+				}
 			}
 			takeBack()
 			s.must(s.loseNotes())

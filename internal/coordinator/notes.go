@@ -149,14 +149,26 @@ func (n *node) keepBucketNote(ctx context.Context) {
 	text := func() []byte {
 		return n.record.replica.NoteText(n.progress() != n.readyAt, replica.Proofs{Latest: n.marks.Latest(), Replacing: n.marks.Replacing()})
 	}
-	for unread := n.notes.unread; n.notes.shelf != nil && notify.Sleep(ctx, noteGap); {
+	for checked := false; n.notes.shelf != nil && notify.Sleep(ctx, noteGap); {
 		if n.record.Ready() && n.record.Status().State == replica.Leader {
-			if unread = unread && n.readBucketLate(ctx) != nil; !unread {
+			if checked = checked || n.checkBucketNote(ctx) == nil; checked {
 				_ = n.notes.shelf.Put(ctx, n.record.History(), text)
 			}
 			notify.Sleep(ctx, bucketNoteGap-noteGap)
 		}
 	}
+}
+
+// checkBucketNote heeds the mark in the note that this node is about to replace. That the note has passed the gate
+// is not enough, since an earlier start without the bucket may have taken an old log beyond it.
+func (n *node) checkBucketNote(ctx context.Context) error {
+	if n.notes.unread {
+		return n.readBucketLate(ctx)
+	}
+	if len(n.cfg.Lost) > len(n.cfg.Nodes)/2 { // the operator has given up what that shows
+		return nil
+	}
+	return n.marks.Check(ctx, replica.ProofsIn(n.notes.shelved)[n.record.History()].Latest)
 }
 
 // readBucketLate makes up for a start without the bucket, before this node replaces the note there. By now the log has gone

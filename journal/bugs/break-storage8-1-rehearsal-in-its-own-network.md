@@ -22,7 +22,7 @@ Whether something has been changed is read from the ledger, against the counts o
 
 ## Test
 
-`TestTheMarkOfARehearsalAtTheRealAddressStopsNoNodeIfItHadNoNotes`, and the restart in `TestAnImageFromBeforeARestoreStopsForACaller...`. Both fail without the fix. Both of the tester's scripts pass.
+`TestTheMarkOfARehearsalAtTheRealAddressStopsNoNodeIfItHadNoNotes`, and `TestARestartDoesNotTakeTheProofOfARestoreOutOfTheNextMark`. Both fail without the fix. Both of the tester's scripts pass.
 
 ## Cost
 
@@ -33,3 +33,6 @@ A rehearsal at the real addresses with a copy of the real notes cannot be told f
 
 The same tester reran both scripts on 311ccb0f, on one node and three, and they pass. So does a rehearsal at the real addresses that shares the bucket, even once a node that began empty leads it.
 A rehearsal that was given a copy of the notes as well, against docs/recovery.md, still stopped the real cluster. On 50c21cca it did not.
+
+Another found [break-storage9-2](break-storage9-2-rehearsal-reads-the-real-notes.md). Old images, of one node and of three, still refused the mark of a cluster that had been restored twice and then restarted twice, also after a `--lost`.
+A restore that only revoked a token again, or only had `--lost`, could still be taken back.

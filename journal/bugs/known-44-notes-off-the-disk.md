@@ -84,3 +84,5 @@ The first of those has since been built, and "What is left" answers the other. T
 
 The third fix: an independent tester, on ee0e61e6, started one node, and three, while the bucket was frozen. That was after a rehearsal at other addresses that shared it, after a restore, when that was taken back, and after a new founding.
 No sound node stopped.
+
+Another, on 977e5f3b, found that [a restart forgot the unread note](break-storage9-1-restart-forgot-the-unread-note.md).

@@ -39,3 +39,6 @@ A token that has a tunnel to one node keeps it, and so do the tokens that are ma
 An independent tester read the change and each reader of the header, in the Go client, the worker and Python. All keep their lists if it is missing, and `token refresh` goes on to another node. The two tests behaved as stated in four runs each. No case of its own was run, and nothing was found.
 
 The second fix: an independent tester found that the bug still shows [if a node moves back](break-storage8-4-move-back.md).
+
+Another moved all three nodes in turn. Each new token kept its address before that node had started, which it did not on 50c21cca. Two workers followed, and ran a batch after a restart with their first tokens.
+A command line that took turns between the first token and the newest did not reach the cluster with the first, once all its addresses were retired. That was not compared with 50c21cca.

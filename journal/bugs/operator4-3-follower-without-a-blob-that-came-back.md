@@ -30,3 +30,5 @@ A node that has been ready can give 503 at `/readyz` again, while it goes on ans
 ## Attempt to break it
 
 An independent tester reran the script on 311ccb0f, which passes, and found [break-storage8-3](break-storage8-3-unreadable-lost-blob.md).
+
+Another, on 977e5f3b, put a lost blob back on one node of three, sound and spoilt, and on a lone node after its batch was dropped. Every node became ready. They did not slow a link.

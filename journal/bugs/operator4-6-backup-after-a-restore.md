@@ -31,3 +31,5 @@ One optional field in the manifest. After the restore of an older backup, or by 
 
 An independent tester, on ee0e61e6, made 14 backups over five restores and a `--lost`, on one node and on three. They were to the restored file, its twin, a grandparent's, a sibling's and a later one.
 The two that would have lost commands were refused, and the others replaced their files.
+
+Another, on 977e5f3b, backed up over an earlier file after `--lost`, a restore, growth to three nodes and to five, the loss of the restored node, and its rebuilding. None of the six was refused.

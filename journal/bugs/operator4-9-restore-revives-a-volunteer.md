@@ -27,3 +27,5 @@ None that was seen.
 ## Attempt to break it
 
 An independent tester reran the script shortly before ee0e61e6, with those of operator2-3 and operator3-5. All pass. They ran no case of their own.
+
+Another, on 977e5f3b, made the backup before the invitation, or before the volunteer came, or restored twice. The token stayed revoked. A volunteer whose invitation alone was revoked, before the backup or after it, could still come back.
