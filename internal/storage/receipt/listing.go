@@ -261,7 +261,7 @@ func (r *Receipt) Variables() (names []string) {
 // CheckInputs returns an error unless each file, and each file in a folder, was given to some job.
 //
 // A path may be NAME=PATH, and must then have been given under that name. Any other is meant to have its own
-// name, whole or from one of some folders. Those are the reader's stand-ins for the one in which the jobs ran.
+// name. The folders are the reader's stand-ins for the one in which the jobs ran.
 func (r *Receipt) CheckInputs(paths []string, folders ...string) (matches []Match, err error) {
 	jobs, names, isNamed := map[use][]string{}, map[string][]string{}, map[int]bool{}
 	for _, local := range paths {
@@ -321,23 +321,32 @@ func (r *Receipt) CheckInputs(paths []string, folders ...string) (matches []Matc
 	return matches, nil
 }
 
-// ownNames returns what a job would call a file of the reader's, if it ran in one of these folders, or elsewhere on the same machine.
+// ownNames returns what a job would call a file of the reader's. One in these folders has only its name from there, or a lab
+// could move it out of the model's sight to another of its names. Any other has its whole path, or that from the current directory.
 func ownNames(local string, folders []string) (names []string) {
 	for _, whole := range hostpath.Names(local) {
-		names = append(names, filepath.ToSlash(whole))
-		for _, folder := range folders {
-			if below, err := filepath.Rel(folder, whole); err == nil && filepath.IsLocal(below) {
-				names = append(names, filepath.ToSlash(below))
-			}
+		own := namesFrom(folders, whole)
+		if own == nil {
+			own = append(namesFrom(hostpath.Names("."), whole), filepath.ToSlash(whole))
+		}
+		names = append(names, own...)
+	}
+	return names
+}
+
+// namesFrom returns the names of a path from each of some folders that holds it.
+func namesFrom(folders []string, whole string) (names []string) {
+	for _, folder := range folders {
+		if below, err := filepath.Rel(folder, whole); err == nil && filepath.IsLocal(below) {
+			names = append(names, filepath.ToSlash(below))
 		}
 	}
 	return names
 }
 
-// Folders returns those of the reader's that can stand for the one in which the jobs ran: the
-// current one, and any in which one of the reader's executables has the name that the jobs had for it.
-func (r *Receipt) Folders(programs []Match) []string {
-	folders := hostpath.Names(".")
+// Folders returns those of the reader's that stand for the one in which the jobs ran: any in
+// which one of the reader's executables has the name that the jobs had for it.
+func (r *Receipt) Folders(programs []Match) (folders []string) {
 	for _, m := range programs {
 		for _, listing := range r.Executables {
 			for name, digest := range listing.files() {
