@@ -26,4 +26,5 @@ Each `lstat` resolves its path twice. That was not measured.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on ecb9f614, compared 96 answers of Python with a native run's, for seven kinds of descriptor under `/proc/self/fd`, `/proc/PID/fd` and `/dev/fd`. Those for a file or directory with a name are right, also after a rename.
+Those for other descriptors are wrong, as at 50c21cca: [break-verify8-2](break-verify8-2-more-links-in-proc.md).

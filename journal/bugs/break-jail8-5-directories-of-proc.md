@@ -29,4 +29,4 @@ The states of a program that resolves such a path differ. One that finds the dir
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester compared 77 answers of Python about 15 paths with a native run's. Three differ, where 31 did at 50c21cca: [break-verify8-2](break-verify8-2-more-links-in-proc.md).

@@ -19,7 +19,7 @@ The cover also has the program's links, its listings, and the files, directories
 Left out are the links by which a distribution leads to `/usr`, the linker and the executable. A variable is allowed only by its exact name, and a file of that name is `./NAME`.
 
 The second fix is for a *copy* of a checked file under another name, which passed since `--file` went by contents. A file now accounts only for its own name, or for the one that `--file NAME=PATH` gives.
-Its own is its whole path, or that from the current directory, or from the one in which the reviewer's executable has the jobs' name for it. What is left is listed by the jobs' names. It used to have those in the packs, where each single file is called `file`.
+Its own was at first its whole path, or that from the current directory, or from the one in which the reviewer's executable has the jobs' name for it. What is left is listed by the jobs' names. It used to have those in the packs, where each single file is called `file`.
 
 ## What is left
 
@@ -45,4 +45,5 @@ With `--program`, a reviewer whose file has another name than the jobs' gets exi
 On 6586a969 the first script passed. An independent tester then got a wrong output past `verify` with a file and with a link called `*`: [break-client6-2](break-client6-2-a-file-called-star.md).
 So did a copy, a mode and a time, which are left.
 
-The second fix: Not yet made.
+The second fix: an independent tester, on ecb9f614, found that the copy, a swap of two files and a file hidden by an empty directory are refused, and that an honest receipt passes from three directories and through a link.
+A published file that the lab had *moved* still passed: [break-verify8-1](break-verify8-1-published-file-moved-away.md). Without `--program`, `--file` still goes by contents, and the swap passes.

@@ -26,4 +26,4 @@ None. Add such a program again.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on ecb9f614, reran the script, and compared 24 pairs of a trial's and a job's files with 50c21cca. They had nested and linked folders, a link out of the folder, and jobs that read, list, write and rename. No job was told that the lab's file is missing.

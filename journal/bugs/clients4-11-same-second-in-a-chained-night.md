@@ -33,3 +33,4 @@ The spec, what a worker signs and a receipt's statement have one more field, wit
 ## Attempt to break it
 
 An independent tester, on 94cc51f5, reran the script, and submitted the same batches again some seconds later, which was accepted. Eight members with a newer input began in eight seconds, and the referee's steps of them convicted only the liars. Nothing was found.
+Another reran the script. A job with a newer input [had the same root after two resumes](../runs/tester-break-verify8.md#resuming).

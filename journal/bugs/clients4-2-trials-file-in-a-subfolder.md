@@ -27,4 +27,5 @@ The program has a checksum for each such name. Add such a program again.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on ecb9f614, reran the script and the 24 cases of [clients4-1](clients4-1-labs-directory-seemed-empty.md). Two jobs that 50c21cca had told that a file is missing now fail by name, one of them behind a link in the given directory.
+Two that worked there now fail by name too, as the cost says. Each made a directory that only its trial had been given: `run`, after `--file run/restart`, and `in/out`. Nothing else changed.

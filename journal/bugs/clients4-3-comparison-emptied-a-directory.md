@@ -26,4 +26,4 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester only reran the script, which passes.

@@ -31,4 +31,5 @@ A liar is not named at a step that runs one of the two.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester ran a model with `vmaskmovdqu` in every step. It is still added, and gives the native output. A liar at such a step was refuted but not named, as the cost says, no honest worker was blamed, and two honest owners got all three jobs accepted.
+With `vmaskmovps` in its place, the liar was convicted three times of three. That model has `shlx` and `shrx` too, whose opcode is the same in another table. Nothing was found.
