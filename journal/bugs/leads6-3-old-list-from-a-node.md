@@ -41,4 +41,4 @@ An independent tester read the change and each reader of the header, in the Go c
 The second fix: an independent tester found that the bug still shows [if a node moves back](break-storage8-4-move-back.md).
 
 Another moved all three nodes in turn. Each new token kept its address before that node had started, which it did not on 50c21cca. Two workers followed, and ran a batch after a restart with their first tokens.
-A command line that took turns between the first token and the newest did not reach the cluster with the first, once all its addresses were retired. That was not compared with 50c21cca.
+Once all three addresses of the first token were retired, the command line no longer reached the cluster with it. It takes such a token for a tunnel's, by a rule that has not changed since 50c21cca.
