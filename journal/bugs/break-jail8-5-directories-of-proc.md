@@ -1,7 +1,7 @@
 # `/proc/self` and `/proc/PID` seemed to be missing
 
 Ids: break-jail8-5
-State: fixed
+State: fixed, but for `/proc` itself and `/proc/self/fd`, which `check/bugs/break-jail8-5.sh` shows
 Found by: an independent tester of the jail's last fixes
 
 ## How it showed

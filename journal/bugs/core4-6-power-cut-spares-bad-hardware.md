@@ -1,7 +1,7 @@
 # A power cut on a faulty machine spares it its verdict
 
 Ids: core4-6
-State: open for the trace; fixed for the key. It gives no wrong answer, and blames nobody
+State: fixed
 Found by: an independent tester of the core, on 50c21cca
 
 ## How it showed
@@ -10,23 +10,25 @@ A machine flipped a bit in a run of under 10 s, committed, and lost power. It ca
 
 ## Cause
 
-A short run's trace is never synced, by design. The key, and a volunteer's own token, were renamed into place, but their directory was not synced.
+A short run's trace was never synced, by design. The key, and a volunteer's own token, were renamed into place, but their directory was not synced.
 
 ## Fix
 
 That directory is now synced.
 
-**Not built:** a sync before each commitment, or one for several. It would put a wait for the disk into each of the night's short runs, and there was no time to measure that under load. It is left to try.
-Meanwhile the machine is treated as a silent liar is. Its root is refuted, and all of its results are recalled.
+A second fix syncs every trace, and its directory, before its root is sent.
 
 ## Test
 
-`check/bugs/fixed/core4-6-key.sh` fails without the fix. It has no case for the token, which the same function writes. `check/bugs/core4-6.sh` shows what is left, and is expected to fail. Both need loop devices.
+`check/bugs/fixed/core4-6-key.sh` fails without the fix. It has no case for the token, which the same function writes. `check/bugs/fixed/core4-6.sh` fails without the second fix. Both need loop devices.
 
 ## Cost
 
-One or two more syncs when a worker enrols.
+One or two more syncs when a worker enrols. Two syncs for each run of under 10 s, whose trace now always reaches the disk.
+Run once side by side on a loaded machine, `drill disputes` took 170 s with them and 172 s without, and `drill storm` 90 s and 104 s. A slow disk was not measured.
 
 ## Attempt to break it
 
 An independent tester, on 4066586b, read the change and ran the key's script again, which passed. It tried nothing more.
+
+The second fix: Not yet made.

@@ -8,7 +8,8 @@ Found by: a developer's run of `TestScripts/drill_disputes`, on 97587cfe under h
 
 ## How it showed
 
-The drill found two disputes and two verdicts in one job, where it wants one. With ten drills at a time on two cores, that showed in 3 of 200 runs. Both verdicts were right.
+The drill found two disputes and two verdicts in one job, where it wants one. With ten drills at a time on two cores, that showed in 3 of 200 runs. Both verdicts were right. It also failed a run of `.ci/run`.
+In about one run in a hundred, also on 50c21cca, one job did not end within two minutes instead. That was not traced. Under the drill's month-long timeouts, a draw on a party that is then convicted would take hours to lapse.
 
 ## Cause
 
@@ -21,7 +22,7 @@ An owner that takes longer to find the new leader can still be passed over.
 
 ## Test
 
-`TestANewLeaderWaitsForTheRollCallBeforeItDrawsALiarsPartyAgain`, which failed without the fix.
+`TestANewLeaderWaitsForTheRollCallBeforeItDrawsALiarsPartyAgain`, which failed without the fix. In 400 runs of the drill's first wave, starved as above, neither failure showed. Without the fix, 400 runs had four of the first kind and two of the second.
 
 ## Cost
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -63,7 +64,13 @@ func (t *File) writeLabel(task *pb.Task, c *pb.Commitment) error {
 	if t.syncIfSaved(); t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(head, 0)
 	}
-	t.syncIfSaved()
+	// Once the root is sent, a power cut must not cost the trace: a faulty machine would get no verdict.
+	if t.writeFail == nil {
+		t.writeFail = t.f.Sync()
+	}
+	if t.writeFail == nil && !t.saved {
+		t.writeFail = durable.SyncDir(t.traceStore.dir)
+	}
 	return t.writeFail
 }
 

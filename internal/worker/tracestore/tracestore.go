@@ -4,7 +4,7 @@
 // still in the kernel's cache, so a trace file costs what a copy in memory would,
 // yet outlives a killed process and adds nothing to its size.
 //
-// A short run's trace file is never synced. After a power loss its file may hold any
+// A short run's trace file is synced only when it is finished. After a power loss before that, it may hold any
 // mix of old and new bytes, which is safe because every reply is checked against
 // its root. A long run's is saved as it grows, so that the run can be resumed.
 package tracestore
