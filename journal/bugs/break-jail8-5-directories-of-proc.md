@@ -30,3 +30,6 @@ The states of a program that resolves such a path differ. One that finds the dir
 ## Attempt to break it
 
 An independent tester compared 77 answers of Python about 15 paths with a native run's. Three differ, where 31 did at 50c21cca: [break-verify8-2](break-verify8-2-more-links-in-proc.md).
+
+Another, on f4b78dbc, ran 24 Python members that ask about `/proc`. None that was right at 50c21cca is wrong now, and nine more are right. Two that found the directory and then opened what the jail lacks failed by name, as the cost says.
+`samefile` of the two names is now silently false, where it raised an error (break-verify8-2). The directory's mode is 755 and not 555, `readlink` answers for `/proc/self/`, and `/proc/0PID` exists. `/proc/self/task` is still missing.

@@ -32,3 +32,6 @@ Add a program again if it has such types.
 ## Attempt to break it
 
 An independent tester's own 600 random datatypes, half of them with lengths that may be zero, had the bounds and sizes of both real libraries. At 50c21cca, 19 differed from MPICH and 3 from Open MPI. Nothing was found.
+
+Another, on f4b78dbc, compared 4,000 random datatypes with Open MPI, and 2,399 with MPICH, which crashed at home on the next. All sizes and bounds agreed. At 50c21cca, 87 and 155 bounds differed.
+The packed bytes agreed but for one type in Open MPI. The *true* bounds still differ. Both are in [break-last9-1](break-last9-1-true-bounds-of-empty-datatypes.md). The real MPICH packed 340 types otherwise in that long run, and each as ours does when it was run alone.

@@ -45,4 +45,10 @@ The worker is then kept from that program alone, until it passes. Nothing but th
 ## Attempt to break it
 
 An independent tester, on 4066586b, read the change, and ran the kit's `hidden_draw`, which held. The first script was cut off after its 180 s, with nobody counted. With 14 jobs and more time the batch ended, and nobody was counted.
-Nor was anybody in the same run on 50c21cca, so these runs do not show that the case was reached. With its recalls, that batch took 302 s, and 86 s on 50c21cca, in one run each. The new rests may be the cause; that was not looked into.
+Nor was anybody in the same run on 50c21cca, so these runs do not show that the case was reached. With its recalls, that batch took 302 s, and 86 s on 50c21cca, in one run each.
+
+Another ran those 14 jobs five times on f4b78dbc, and four times on 50c21cca. On the old code, one run counted two honest owners, and the others took 74, 86 and 119 s.
+On the new, nobody was counted. It took 56, 98, 129 and 194 s, and the fifth run was stopped after 300 s with one recall open.
+
+- **The run of 194 s was a rest** ([checker5-2](checker5-2-drifters-run-one-job-again.md)). The program has only two roots, so five runs of one job gave the same refuted one, and all three owners rested. No attempt began for 105 s. That is the fix's cost, and either this or the next could explain the 302 s.
+- **In the fifth run**, one owner's only worker had failed its admission test, as above. A recall whose replay could not be judged waited for that owner, and `wait` named it. That was seen once, and was not staged on 50c21cca.

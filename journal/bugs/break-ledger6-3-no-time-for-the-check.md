@@ -39,3 +39,6 @@ It then had the worker lie in that step and never answer, in one run. The refere
 and it had been given the job twice more. Nothing wrong was accepted, and the honest worker earned no suspicion. The second fix is for that.
 
 The second fix: another independent tester only read it, on 4066586b, and found nothing.
+
+A third, on f4b78dbc, ran it once on real processes, with runs of 12 s and a liar in the last step that never answers. Both of the liar's attempts were refuted 122 s after the submission, and the honest worker earned no suspicion.
+Runs so short may also fit the old limit, so this shows only that the fix does no harm there.

@@ -30,4 +30,5 @@ Such a job waits up to a second more after an election.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f4b78dbc, ran 150 jobs on three nodes, with three honest owners and one that had 21 lying machines. The leader was killed ten times, mostly just after a verdict.
+All jobs were accepted, and the 36 verdicts were all against the liar, at its step, and in 36 different jobs. That is one run, and it does not show that a draw fell in a leader's first second. By reading, a job that is passed over is looked at again in the next sweep.

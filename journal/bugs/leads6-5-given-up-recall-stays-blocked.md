@@ -32,3 +32,7 @@ A worker that was trusted earlier, and has never been tested on the job's progra
 
 An independent tester, on 4066586b, read the change, and did not run it on real processes. A leader planned from 600 states that random entries had left, and neither it nor the ledger stopped.
 By reading, a trusted worker with `--time-limit` opens nothing by coming online once the batch has closed, since the leader then has no estimate of the run. `workers trust` and `twinstep audit` still do.
+
+Another, on f4b78dbc, ran it on real processes. The pool was drained, a colluder was convicted, and the recall's worker was killed. The node's clock was moved on until the recall was blocked, and it stayed so when an untrusted worker enrolled.
+It opened within a second of `workers trust` in 2 runs of 2, and of reinstating the pool in 2 of 2. Each replay raised the alarm. At 50c21cca it was still blocked after 90 s, in one run of each way.
+In one more run the recall had not been given up after six hours, and `wait` said that it waited for a trusted replay. That wait grows with the job's longest run, which the moved clock may have stretched. It was not looked into.

@@ -29,4 +29,5 @@ None.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on f4b78dbc, ran the first script again. The first name came back with an empty disk and stayed quarantined, and night 2 was still held.
+By reading, a noted key is set once and only a pardon clears it, and only the hold of a dropped result asks the new question. The two cases that are left were not run. Nothing was found.
