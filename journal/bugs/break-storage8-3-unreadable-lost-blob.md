@@ -28,4 +28,4 @@ None that was seen.
 
 The same tester reran the script on 311ccb0f, which passes, and read the change. They tried nothing else.
 
-Another, on 977e5f3b, put a lost blob back empty, cut short and with other bytes. The node became ready each time. A *directory* under the blob's name still kept it `recovering`, which was left as it is.
+Another, on 977e5f3b, put a lost blob back empty, cut short and with other bytes. The node became ready each time. A *directory* under the blob's name still kept it `recovering`, which is [break-last10-3](break-last10-3-directory-for-a-lost-blob.md).

@@ -28,4 +28,10 @@ None that was seen. Such nodes serve for about a second before they stop.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 7528288e, reran the script, which passes, and tried to make the check stop a sound cluster with a bucket. No node stopped.
+
+- One node and three had `--lost` twice on the same old images, were killed at once, and were started without it. That was repeated with the bucket's earlier note put back.
+- One node was restarted beside a rehearsal at another address that shared its bucket, and grew to three. Those were restored twice from one backup, and killed after each.
+- On three nodes, two leaders in turn were killed after each `--lost`, the growth and the last restore.
+
+There was no load but single writes. An upgrade, five nodes and a start from a survivor were not tried.

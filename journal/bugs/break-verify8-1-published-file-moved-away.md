@@ -20,7 +20,7 @@ A file in the folder in which the reviewer's executable has the jobs' name has o
 ## What is left
 
 `verify` asks that each of the jobs' files is the reviewer's. Of the reviewer's, it only asks that some job had it under some name, which it prints. So a file that was moved into a directory that the reviewer allows still passes.
-By the same rule, which was not run, so does one that only another job of the batch had, or a lab that moves *all* the files and the executable into `pub`.
+By the same rule, so does a lab that moves *all* the files and the executable into `pub`, or, which was not run, a file that only another job of the batch had.
 To refuse a file that no job had under its own name was not built. The script `reviewer` and the project's own checker rely on `--allow` for such a file. `--file NAME=PATH` does refuse it.
 
 ## Test
@@ -33,4 +33,6 @@ A reviewer who has put the executable above a file that the jobs had by its whol
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 7528288e, reran the script, which passes. An honest reviewer passes from inside the folder, through a link to it, and with the executable in a folder of its own.
+One whose executable is above the files, which the jobs had beside it, gets exit 2 and is told to give their names. A second copy of the executable in `pub` does not help the lab.
+But the fix does nothing [if the lab gives the executable another name](break-last10-1-renamed-executable.md). A lab that moves all the files and the executable into `pub` does pass, as foreseen above.

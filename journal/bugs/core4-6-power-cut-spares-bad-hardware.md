@@ -25,10 +25,13 @@ A second fix syncs every trace, and its directory, before its root is sent.
 ## Cost
 
 One or two more syncs when a worker enrols. Two syncs for each run of under 10 s, whose trace now always reaches the disk.
-Run once side by side on a loaded machine, `drill disputes` took 170 s with them and 172 s without, and `drill storm` 90 s and 104 s. A slow disk was not measured.
+Run once side by side on a loaded machine, `drill disputes` took 170 s with them and 172 s without, and `drill storm` 90 s and 104 s.
+A slow disk shows it. With 100 ms added to each sync of one of two workers, 200 very short jobs took 37 s, against 3 s at 50c21cca. That was run once, with one slot each.
 
 ## Attempt to break it
 
 An independent tester, on 4066586b, read the change and ran the key's script again, which passed. It tried nothing more.
 
-The second fix: Not yet made.
+Another, on 7528288e, reran the script of the second fix, which passes. A worker on a tmpfs works. On a full one it gives its attempts back, gets no verdict, and works again once there is room.
+With 2 s for each sync, its batch of 8 ended without that worker, and nobody was blamed. A worker whose file system cannot sync a directory [now finishes no job](break-last10-2-no-sync-of-a-directory.md).
+macOS and Windows were not run. On Windows the directory is not synced.

@@ -36,4 +36,11 @@ Each follows from a fix, and was already recorded.
 - `guessed-link.sh` is as on 50c21cca again. Its variant with a large file showed the same open bug, and was not brought back.
 - `fixed/operator4-1.sh`, `-2.sh` and `-8.sh` read a batch's name as JSON, and require all that they did.
 
-Nobody else has yet read the three cases that were brought back.
+## A second reading
+
+Another independent tester read the changes to tests in f4b78dbc, 853b9d47, 0a9f26e2 and 7528288e. **None makes a test less strict.**
+
+- f4b78dbc: the test of an image runs with and without the restart, with the same assertions. The case of the updated file has the commands of the one that is expected to fail. `break-client8-3-kept.sh` is the script of d5cde676, byte for byte.
+- 853b9d47: only the reading of the name changes. The three scripts pass on 7528288e. `operator4-1.sh` now ends at the refusal of night 3, which it allows, before it reads a name.
+- 0a9f26e2: the script `reviewer` only gains a case, which requires exit 2 and the name that is left.
+- 7528288e: `core4-6.sh` moves to `fixed/` unchanged, and passes. Like all scripts there, it runs only with `TWINSTEP_THOROUGH`, and the commit adds no other test of the sync.

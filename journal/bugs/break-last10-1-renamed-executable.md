@@ -1,0 +1,33 @@
+# `verify` passes an output for which a file was moved away, if the lab has renamed the executable
+
+Ids: break-last10-1, a twin of break-verify8-1
+State: open
+Found by: an independent tester of the last fixes, on 7528288e
+
+## How it showed
+
+The published files give 3.1. The lab ran the executable as `x/m`, sent `feedback.txt` under the reviewer's whole path, where the model does not look, and got 3.
+A reviewer who checked `m`, `forcing.txt` and `feedback.txt` got exit 0, as at 50c21cca. The lab has to know or guess that path.
+From the folder above, it was enough to send `pub/feedback.txt`, if the reviewer gave the *other* file as `NAME=PATH`.
+
+## Cause
+
+[The fix of break-verify8-1](break-verify8-1-published-file-moved-away.md) holds only in a folder in which the reviewer's executable has the jobs' name for it. The lab chooses that name.
+If there is no such folder, each file again has two names: its whole path, and that from the current directory.
+
+## Fix
+
+None was tried, since it was found after the last change to the code. The executable's own folder could stand in when no name matches.
+Until then, give every file as `--file NAME=PATH`, with the name under which the model reads it.
+
+## Test
+
+`check/bugs/break-last10-1.sh`, which is expected to fail.
+
+## Cost
+
+None.
+
+## Attempt to break it
+
+There is no fix to attack.
