@@ -103,7 +103,7 @@ func keepSecret(path string, data []byte) error {
 	if err := durable.Replace(path, data, 0o600); err != nil {
 		return err
 	}
-	return durable.SyncDir(filepath.Dir(path))
+	return durable.SyncDirIfAble(filepath.Dir(path))
 }
 
 func (c *credentials) forTLS() *tls.Certificate {

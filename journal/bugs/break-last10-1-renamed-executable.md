@@ -1,7 +1,7 @@
 # `verify` passes an output for which a file was moved away, if the lab has renamed the executable
 
 Ids: break-last10-1, a twin of break-verify8-1
-State: open
+State: fixed
 Found by: an independent tester of the last fixes, on 7528288e
 
 ## How it showed
@@ -17,17 +17,16 @@ If there is no such folder, each file again has two names: its whole path, and t
 
 ## Fix
 
-None was tried, since it was found after the last change to the code. The executable's own folder could stand in when no name matches.
-Until then, give every file as `--file NAME=PATH`, with the name under which the model reads it.
+If no folder fits, the one that holds the reviewer's executable stands in. So a file in it again has only one name.
 
 ## Test
 
-`check/bugs/break-last10-1.sh`, which is expected to fail.
+`check/bugs/fixed/break-last10-1.sh`, which fails without the fix.
 
 ## Cost
 
-None.
+If the jobs had another name for the executable, a file beside it that they had under its whole path must now be given as `--file NAME=PATH`.
 
 ## Attempt to break it
 
-There is no fix to attack.
+Not yet made.

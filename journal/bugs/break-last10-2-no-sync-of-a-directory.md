@@ -1,7 +1,7 @@
 # A worker whose file system cannot sync a directory finishes no job
 
 Ids: break-last10-2, caused by the second fix of core4-6
-State: open
+State: fixed
 Found by: an independent tester of the last fixes, on 7528288e
 
 ## How it showed
@@ -15,17 +15,17 @@ The worker connected, ran each job, and gave it back with `sync .../traces: inva
 
 ## Fix
 
-None was tried, since it was found after the last change to the code. `EINVAL` from a directory could be ignored.
-The fix of core4-6 stays: its bug spared a faulty machine its verdict on an ordinary disk, while this one loses nothing, blames nobody, and shows in the worker's log. Put `--data` on a local disk.
+A worker goes on if its file system says that it cannot sync a directory, both for a short run's trace and for its key. Any other error still counts.
+A long run's bookmark needs that call, as it did before.
 
 ## Test
 
-`check/bugs/break-last10-2.sh`, which is expected to fail. It needs `strace`.
+`check/bugs/fixed/break-last10-2.sh`, which fails without the fix. It needs `strace`.
 
 ## Cost
 
-None.
+On such a file system, a power cut can still lose a new trace or key.
 
 ## Attempt to break it
 
-There is no fix to attack.
+Not yet made.

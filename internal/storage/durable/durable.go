@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"syscall"
 )
 
 // Create writes and syncs a file that must not exist yet. Its name is durable only after [SyncDir].
@@ -41,4 +42,12 @@ func SyncDir(path string) error {
 	}
 	defer dir.Close()
 	return dir.Sync()
+}
+
+// SyncDirIfAble is SyncDir for a caller that would rather go on than stop on a file system that has no such call.
+func SyncDirIfAble(path string) error {
+	if err := SyncDir(path); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
 }

@@ -69,7 +69,7 @@ func (t *File) writeLabel(task *pb.Task, c *pb.Commitment) error {
 		t.writeFail = t.f.Sync()
 	}
 	if t.writeFail == nil && !t.saved {
-		t.writeFail = durable.SyncDir(t.traceStore.dir)
+		t.writeFail = durable.SyncDirIfAble(t.traceStore.dir)
 	}
 	return t.writeFail
 }
