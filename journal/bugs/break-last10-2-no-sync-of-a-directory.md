@@ -1,7 +1,7 @@
 # A worker whose file system cannot sync a directory finishes no job
 
 Ids: break-last10-2, caused by the second fix of core4-6
-State: fixed
+State: fixed in part
 Found by: an independent tester of the last fixes, on 7528288e
 
 ## How it showed
@@ -16,11 +16,14 @@ The worker connected, ran each job, and gave it back with `sync .../traces: inva
 ## Fix
 
 A worker goes on if its file system says that it cannot sync a directory, both for a short run's trace and for its key. Any other error still counts.
-A long run's bookmark needs that call, as it did before.
+
+## What is left
+
+A long run's bookmark needs that call, as it did before. So such a worker still gives back each run at its first save, after about 10 s. Put `--data` on a local disk.
 
 ## Test
 
-`check/bugs/fixed/break-last10-2.sh`, which fails without the fix. It needs `strace`.
+`check/bugs/fixed/break-last10-2.sh`, which fails without the fix. `check/bugs/break-last10-2.sh` is expected to fail. Both need `strace`.
 
 ## Cost
 
@@ -28,4 +31,4 @@ On such a file system, a power cut can still lose a new trace or key.
 
 ## Attempt to break it
 
-Not yet made.
+An independent tester, on 511f7650, reran the script, which passes, and showed what is left. That other errors still count was only read. No real file system of this kind was tried.

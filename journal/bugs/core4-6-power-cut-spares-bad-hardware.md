@@ -33,5 +33,5 @@ A slow disk shows it. With 100 ms added to each sync of one of two workers, 200 
 An independent tester, on 4066586b, read the change and ran the key's script again, which passed. It tried nothing more.
 
 Another, on 7528288e, reran the script of the second fix, which passes. A worker on a tmpfs works. On a full one it gives its attempts back, gets no verdict, and works again once there is room.
-With 2 s for each sync, its batch of 8 ended without that worker, and nobody was blamed. A worker whose file system cannot sync a directory [now finishes no job](break-last10-2-no-sync-of-a-directory.md).
+With 2 s for each sync, its batch of 8 ended without that worker, and nobody was blamed. A worker whose file system cannot sync a directory [then finished no job](break-last10-2-no-sync-of-a-directory.md).
 macOS and Windows were not run. On Windows the directory is not synced.
