@@ -1,7 +1,7 @@
 # `verify` passes an output for which a file was moved away, if the lab has renamed the executable
 
 Ids: break-last10-1, a twin of break-verify8-1
-State: fixed in part
+State: open; a fix was built and undone
 Found by: an independent tester of the last fixes, on 7528288e
 
 ## How it showed
@@ -17,22 +17,20 @@ If there is no such folder, each file again has two names: its whole path, and t
 
 ## Fix
 
-If no folder fits, the one that holds the reviewer's executable stands in. So a file in it again has only one name.
+In 511f7650, the folder that holds the reviewer's executable stood in if no other fitted. That cured the case above, but not if the reviewer keeps the executable in `bin`.
+It also [refused honest labs and passed another forgery](break-last11-1-installed-model.md), which is worse than a bug for which a lab must guess a path. So it was undone.
+One more was proposed, and not built: no folder stands in if the reviewer's executable has the very path that the jobs had. It would leave the case of `bin`.
 
-## What is left
-
-A file outside that folder still has two names. So the same lab passes if the reviewer keeps the executable in `bin`.
+Give every file as `--file NAME=PATH`, with the name under which the model reads it.
 
 ## Test
 
-`check/bugs/fixed/break-last10-1.sh`, which fails without the fix. `check/bugs/break-last10-1.sh` is expected to fail.
+`check/bugs/break-last10-1.sh` and `check/bugs/break-last10-1-bin.sh`, which are expected to fail.
 
 ## Cost
 
-If the jobs had another name for the executable, a file beside it that they had under its whole path must now be given as `--file NAME=PATH`.
-So must one that they had as `x/table` beside `x/m`, if the reviewer has renamed `m`, and one below the executable that they had from the current directory.
+None.
 
 ## Attempt to break it
 
-An independent tester, on 511f7650, reran the script, which passes, and gave the same receipts to `verify` with and without the fix. An honest reviewer still passes with the jobs' layout, or with the executable and the files in one folder.
-The tester found what is left, the costs above, and [two bugs that the fix causes](break-last11-1-installed-model.md) if the jobs had the executable by its whole path.
+An independent tester gave the same receipts to `verify` with and without that fix, and found what is said above. With it, a renamed `x/m` beside `x/table` was refused too.

@@ -1,7 +1,7 @@
-# `verify` gives the wrong name to a file beside an installed model
+# `verify` gave the wrong name to a file beside an installed model
 
 Ids: break-last11-1, break-last11-2, both caused by the fix of break-last10-1
-State: open
+State: fixed, by undoing that fix
 Found by: an independent tester of the last fixes, on 511f7650
 
 ## How it showed
@@ -17,12 +17,11 @@ An executable that the jobs had by its whole path fits no folder of the reviewer
 
 ## Fix
 
-None was tried, since it was found after the last change to the code. No folder should stand in if the reviewer's executable has the very path that the jobs had.
-Until then, give every file as `--file NAME=PATH`, here `--file /opt/table=/opt/table`.
+That fix was undone, so `verify` is as it was on 7528288e, and break-last10-1 is open.
 
 ## Test
 
-`check/bugs/break-last11-1.sh` and `check/bugs/break-last11-2.sh`, which are expected to fail.
+`check/bugs/fixed/break-last11-1.sh` and `check/bugs/fixed/break-last11-2.sh`. Both fail on 511f7650.
 
 ## Cost
 
@@ -30,4 +29,4 @@ None.
 
 ## Attempt to break it
 
-There is no fix to attack.
+The tester ran both cases without that fix, and they passed. Nothing more was tried.

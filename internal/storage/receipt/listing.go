@@ -345,7 +345,7 @@ func namesFrom(folders []string, whole string) (names []string) {
 }
 
 // Folders returns those of the reader's that stand for the one in which the jobs ran: any in
-// which one of the reader's executables has the name that the jobs had for it, or else those that hold the executables.
+// which one of the reader's executables has the name that the jobs had for it.
 func (r *Receipt) Folders(programs []Match) (folders []string) {
 	for _, m := range programs {
 		for _, listing := range r.Executables {
@@ -355,13 +355,6 @@ func (r *Receipt) Folders(programs []Match) (folders []string) {
 						folders = append(folders, filepath.FromSlash(folder))
 					}
 				}
-			}
-		}
-	}
-	if len(folders) == 0 { // the lab chooses the names, so it must gain nothing by one that fits nowhere
-		for _, m := range programs {
-			for _, whole := range hostpath.Names(m.Path) {
-				folders = append(folders, filepath.Dir(whole))
 			}
 		}
 	}

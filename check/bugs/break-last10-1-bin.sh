@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The lab gives the executable another name than the reviewer has for it, and moves a published file out of the model's sight. CONTROL=1 leaves a copy in its place.
+# The lab renames the executable, and moves a published file out of the model's sight. The reviewer keeps the executable in bin. CONTROL=1 leaves a copy in its place.
 [ -n "${IN_NS:-}" ] || IN_NS=1 exec unshare -n bash "$0"
 ip link set lo up || exit 2
 unset TWINSTEP_TOKEN; S=$(mktemp -d); trap 'kill -KILL $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$S"' EXIT
@@ -19,13 +19,13 @@ cc -w -x c -o "$S/pub/m" - <<'END' || exit 2
 double number(char *name) { double n = 0; FILE *f = fopen(name, "r"); if (f) fscanf(f, "%lf", &n); return n; }
 int main(void) { printf("%g\n", number("forcing.txt") + number("feedback.txt")); }
 END
-echo 3 >"$S/pub/forcing.txt"; echo 0.1 >"$S/pub/feedback.txt"; cp "$S"/pub/{m,forcing.txt} .; mv m x
+echo 3 >"$S/pub/forcing.txt"; echo 0.1 >"$S/pub/feedback.txt"; cp "$S"/pub/{m,forcing.txt} .; mv m x; mkdir "$S/pub/bin"; mv "$S/pub/m" "$S/pub/bin"
 try() { # EXECUTABLE, where the lab puts feedback.txt, the reviewer's directory, the way from there to the published files, more to allow
 	local out=$S/out$((++tries))
 	[ -e "$2" ] || cp "$S/pub/feedback.txt" "$2"; [ -z "${CONTROL:-}" ] || cp "$S/pub/feedback.txt" .
 	ts exec --out "$out" --include "$2" -- "$1" || unclear "exec failed"
 	twinstep receipt "$(grep -om1 'exec-m-[a-z0-9]*' "$S/log" | head -1)" >"$S/receipt" 2>/dev/null || exit 2
-	(cd "$3" && twinstep verify "$S/receipt" --ca "$pin" --program "$4/m" --file "$4/forcing.txt" --file "$4/feedback.txt" --output "$out" --allow "/usr/lib,/lib,/etc${5:-}" >"$S/log" 2>&1)
+	(cd "$3" && twinstep verify "$S/receipt" --ca "$pin" --program "$4/bin/m" --file "$4/forcing.txt" --file "$4/feedback.txt" --output "$out" --allow "/usr/lib,/lib,/etc${5:-}" >"$S/log" 2>&1)
 	case $?,$(cat "$out/job/stdout") in
 	0,3) bad=1; echo "BUG: with the file at $2, verify exits 0 for the output 3, where the checked files give 3.1" ;;
 	*,3.1 | 2,3) ;;
