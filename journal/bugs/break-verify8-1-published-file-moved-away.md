@@ -35,4 +35,4 @@ A reviewer who has put the executable above a file that the jobs had by its whol
 
 An independent tester, on 7528288e, reran the script, which passes. An honest reviewer passes from inside the folder, through a link to it, and with the executable in a folder of its own.
 One whose executable is above the files, which the jobs had beside it, gets exit 2 and is told to give their names. A second copy of the executable in `pub` does not help the lab.
-But the fix did nothing [if the lab gives the executable another name](break-last10-1-renamed-executable.md). A lab that moves all the files and the executable into `pub` does pass, as foreseen above.
+But the fix does nothing [if the lab gives the executable another name](break-last10-1-renamed-executable.md). A lab that moves all the files and the executable into `pub` does pass, as foreseen above.
