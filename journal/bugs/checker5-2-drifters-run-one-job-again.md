@@ -2,7 +2,7 @@
 
 Ids: checker5-2
 
-State: fixed
+State: fixed in part; [checker7-1](checker7-1-drifters-job-is-never-accepted.md) is what is left
 
 Found by: the independent check of the promises, on 649606f
 
