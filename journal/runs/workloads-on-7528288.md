@@ -32,4 +32,4 @@ Of the 122 scripts of the review of 7d183a9, 111 passed.
 | client-21 | It shows, since [a line of `results --json` never changes](../bugs/client-21-recalled-looks-final.md). The copy that allows that passes. |
 | client-16, protocol-5, known-20 | They cannot tell. Their mended copies pass. |
 | known-2 | It cannot tell, since its rehearsal at the real address with the real bucket now stops the real node. With `--lost 1` for that node, every output was still in the bucket. |
-| known-9, known-21, liveness-2, promises-3, promises-4 | They could not tell under that load. All but liveness-2 passed when run again, and it still could not tell. It had passed on 1b4eda76. |
+| known-9, known-21, liveness-2, promises-3, promises-4 | They could not tell under that load. Four passed when run again. liveness-2, which gives a long run 120 s, passed the third time, once the load had fallen. |
