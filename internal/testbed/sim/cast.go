@@ -111,6 +111,7 @@ func simulate(seed uint64, story io.Writer, populate func(*draft)) (Tally, error
 		n.fail(fmt.Errorf("the log grows, and the night does not end: %v", n.auditor.Close(n.Ledger(), n.Store)))
 	}
 	n.checkEnd()
+	n.tellHistory()
 	return n.tally, n.err
 }
 

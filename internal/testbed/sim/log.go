@@ -24,6 +24,7 @@ type log struct {
 	term    uint64
 	leader  *node // nil during an election
 	ledger  *ledger.Ledger
+	history ledgertest.History // kept only if the story is told
 
 	leaderlessAt time.Duration
 	owedReplays  map[uint64]bool   // whether promise 2 required each trusted attempt
@@ -96,6 +97,9 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 	binary.BigEndian.PutUint64(e.Seed[:], l.rand.Uint64())
 	l.narrate(e)
 	changes, writes := apply(l.ledger, l.Store, e)
+	if l.story != nil {
+		l.history.Add(l.Store, changes)
+	}
 	if l.length++; !l.nodes[0].sharesLedger() {
 		l.entries = append(l.entries, entry{e, writes})
 	}

@@ -184,6 +184,8 @@ func (n *Night) tell(format string, args ...any) {
 	}
 }
 
+func (n *Night) tellHistory() { n.tell("the ledger's history is %v", n.log.history) }
+
 func (n *Night) chance(p float64) bool { return p > 0 && n.rand.Float64() < p }
 
 // upTo returns a random time below d.

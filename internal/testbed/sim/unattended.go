@@ -21,6 +21,7 @@ import (
 func Unattended(seed uint64, story io.Writer) (Tally, error) {
 	n := New(seed)
 	n.story, n.unattended = story, true
+	defer n.tellHistory()
 	run := pick(n, 300*time.Millisecond, 2*time.Second, 2*time.Second, 10*time.Second)
 	batches, work := n.anyBatches(run)
 	n.AddTrusted(pick(n, 1, 1, 2))
