@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -53,7 +54,7 @@ goes on without it, and says how many it left out, and exits 3.`,
 			}
 			if audit == nil && latest.Open > 0 {
 				terminal.Note("Replaying %s. That carries on if you stop waiting.", terminal.Count(latest.Open, "job"))
-				sitOutOutages(command, c)
+				outputs.SitOutOutages(command, c)
 			}
 			audit = latest
 		}

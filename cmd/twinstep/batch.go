@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/draw"
@@ -19,13 +19,6 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
-)
-
-const (
-	// waitTimeout lets a night's wait outlast a reboot of the coordinators.
-	waitTimeout = 30 * time.Minute
-	// A wait does without the leader's outlook if that takes longer than this.
-	outlookTimeout = 2 * time.Second
 )
 
 func submitCommand(a *cli.App) *cobra.Command {
@@ -88,7 +81,7 @@ the program reads. "input_file" names a file instead, relative to the batch file
 			return cli.BadInput(errors.New("--trusted-share must be from 0 to 1"))
 		case flags.Changed("out"):
 			dir = hostpath.Clean(dir)
-			if err := checkOutputFolder(dir); err != nil { // better known now than in the morning
+			if err := outputs.CheckOutputFolder(dir); err != nil { // better known now than in the morning
 				return cli.BadInput(fmt.Errorf("--out: %w", err))
 			}
 		}
@@ -236,43 +229,9 @@ Once it has found the batch, it sits out an outage of half an hour, unless
 	})
 }
 
-func sitOutOutages(command *cobra.Command, c *client.Client) {
-	if !command.Flags().Changed("timeout") {
-		c.Timeout = waitTimeout
-	}
-}
-
-// follow shows a batch's progress, and returns it once it is settled.
-func follow(ctx context.Context, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
-	var bar show.Progress
-	var outlooks *pb.ListWaitsResponse
-	ask := func() *pb.ListWaitsResponse { // the wait goes on even if no node can say
-		ctx, cancel := context.WithTimeout(ctx, outlookTimeout)
-		defer cancel()
-		outlooks, _ = c.Outlooks(ctx)
-		return outlooks
-	}
-	meant := b
-	for b, err = range c.Watch(ctx, b.Name) {
-		if err == nil {
-			err = client.CheckSame(meant, b)
-		}
-		if err != nil {
-			break
-		}
-		if bar.Update(b, ask); slices.Contains(outlooks.GetParked(), b.Name) {
-			err = cli.Exit(fmt.Errorf("%s cannot end, because %s", b.Name, outlooks.Reasons[b.Name]), cli.ExitNotAccepted,
-				fmt.Sprintf("It carries on once the file is back. `twinstep cancel %s` gives up its jobs.", b.Name))
-			break
-		}
-	}
-	terminal.EraseProgress()
-	return b, err
-}
-
 func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch) error {
-	sitOutOutages(command, c)
-	b, err := follow(ctx, c, b)
+	outputs.SitOutOutages(command, c)
+	b, err := outputs.Follow(ctx, c, b)
 	if err != nil {
 		return err
 	}
@@ -285,21 +244,15 @@ func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Cl
 	case err != nil || client.Whole(b):
 		return err
 	case b.Paused != "":
-		return paused(b)
+		return outputs.Paused(b)
 	case b.Alarms > 0:
 		return alarmed(b.Alarms, cli.ExitNotAccepted,
 			fmt.Sprintf("`twinstep alarms %s` names the jobs and who vouched, and `twinstep retry %[1]s` runs them again.", b.Name))
 	case b.Accepted < b.Jobs:
 		return cli.Exit(fmt.Errorf("%d of %s not accepted", b.Jobs-b.Accepted, terminal.Count(b.Jobs, "job")), cli.ExitNotAccepted,
-			fmt.Sprintf("`twinstep results %s` gives the reason for each. ", b.Name)+afterFailures(b.Name, "JOB", int(b.Failed), int(b.Jobs-b.Accepted-b.Failed)))
+			fmt.Sprintf("`twinstep results %s` gives the reason for each. ", b.Name)+outputs.AfterFailures(b.Name, "JOB", int(b.Failed), int(b.Jobs-b.Accepted-b.Failed)))
 	}
 	return cli.Exit(errors.New(show.Unsettled(b)), cli.ExitNotAccepted, fmt.Sprintf("`twinstep report %s` says what to do.", b.Name))
-}
-
-// paused is the error that ends the wait for a paused batch.
-func paused(b *pb.Batch) error {
-	return cli.Exit(fmt.Errorf("%s is paused, with %s not started: %s", b.Name, terminal.Count(b.Jobs-b.Started, "job"), b.Paused), cli.ExitNotAccepted,
-		fmt.Sprintf("`twinstep resume %s` runs the rest, and `twinstep cancel %[1]s` gives them up.", b.Name))
 }
 
 func cancelCommand(a *cli.App) *cobra.Command {
@@ -438,7 +391,7 @@ So the command waits between them. If it is interrupted, the same command carrie
 			if err != nil {
 				return cli.WithHint(err, client.ErrExists, "Choose another name with --batch.")
 			}
-			sitOutOutages(command, c)
+			outputs.SitOutOutages(command, c)
 			endedBadly := b.EndedMs != 0 && (b.Alarms > 0 || b.Accepted < b.Jobs)
 			if endedBadly {
 				if good, err := isMadeGood(ctx, c, b.Name); err != nil {

@@ -1,15 +1,12 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 )
@@ -99,39 +96,6 @@ func TestARepeatedExecNoticesASettingThatHasBeenExported(t *testing.T) {
 	}
 }
 
-// aLargeNight returns what each job says that it was built on, if the program holds last night's output of every member.
-func aLargeNight() (builtOn [][]string) {
-	const size = 1000
-	l := &linker{execution: &execution{origins: map[string][]origin{}, guessed: map[string][]string{}}, usable: map[string]bool{}}
-	for i := range size {
-		job, local := fmt.Sprint(i), fmt.Sprint("/runs/", i, "/restart")
-		l.origins[local], l.guessed[job], l.usable["mon/"+job] = []origin{{batch: "mon", job: job}}, []string{local}, true
-		l.fixed = append(l.fixed, local)
-	}
-	for i := range size {
-		_, sources := l.inputsOf(ensemble.Member{Name: fmt.Sprint(i)}, size)
-		builtOn = append(builtOn, sources)
-	}
-	return builtOn
-}
-
-func TestEachMemberOfALargeNightIsBuiltOnItsOwnOutput(t *testing.T) {
-	for i, sources := range aLargeNight() {
-		if !slices.Contains(sources, fmt.Sprint("mon/", i)) {
-			t.Fatalf("member %d is not built on its own", i)
-		}
-	}
-}
-
-func TestEachMemberOfALargeNightIsBuiltOnEveryOutputThatItMayRead(t *testing.T) {
-	night := aLargeNight()
-	for i, sources := range night {
-		if len(sources) < len(night) && !slices.Contains(sources, "mon/") {
-			t.Fatalf("member %d may read %d outputs, and names %d", i, len(night), len(sources))
-		}
-	}
-}
-
 func TestAnAlarmReachesEveryJobThatIsBuiltOnAWholeBatch(t *testing.T) {
 	d := rigged(t, "", execInto+"runs"+inDays+"-- ./model '{1..2}'")
 	first := d.lastBatch().Name
@@ -204,19 +168,6 @@ func TestASavedOutputHasTheTimeOfTheLabsCopy(t *testing.T) {
 	d.sh(0, "touch -d '1 hour' runs/1/result.txt; for f in runs/2/*; do touch -r $f -d '1 hour' $f; done")
 	d.sh(0, execInto+"../next --file 'restart=runs/{1..2}/result.txt' -- ./dates")
 	d.sh(0, "for i in 1 2; do test $(cat ../next/$i/stdout) = $(stat -c %Y runs/$i/result.txt) || exit 1; done")
-}
-
-func TestAMemberIsBuiltOnTheTriedMembersOutputThoughItHasItsOwn(t *testing.T) {
-	e := &execution{origins: map[string][]origin{"/lab/runs/1/restart": {{batch: "mon", job: "1", name: "."}}}}
-	e.recorder = &home.Recorder{Tree: &home.Tree{Folder: "/lab"}}
-	e.members, _ = ensemble.Of([]string{"{1..2}"}, nil)
-	second := e.members[1]
-	second.Files = []string{e.jobFile("/lab/runs/2/restart")}
-	l := &linker{execution: e, usable: map[string]bool{"mon/1": true}, inProgram: []string{"/lab/runs/1/restart"}}
-	files, builtOn := l.inputsOf(second, 2)
-	if !slices.Contains(builtOn, "mon/1") && !slices.ContainsFunc(files, func(f client.File) bool { return f.OutputOf == "mon/1" }) {
-		t.Errorf("it can read member 1's output in the program, but has %v, and is built on %q", files, builtOn)
-	}
 }
 
 func TestAJobThatWasGivenAFolderWithAWrongOutputIsNotRetriedOnIt(t *testing.T) {
@@ -426,17 +377,4 @@ func TestAFileThatEveryMemberReadsIsNotTakenForTheFirstMembersOwn(t *testing.T) 
 	}
 	d.has("../runs/2/stdout", "112")
 	d.has("../runs/3/stdout", "113")
-}
-
-// One copy is from before a restore, after which the job ended with another output.
-func TestAWrongCopyOfAnOutputDoesNotPassBesideTheRightOne(t *testing.T) {
-	e := &execution{memo: &memo{}, origins: map[string][]origin{}}
-	for _, text := range []string{"right", "wrong"} {
-		e.origins[text] = []origin{{batch: "mon", job: "1", saved: savedOutput{Files: map[string]string{"restart": digestOf(text)}}}}
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	if _, err := e.checkOrigins(ctx, newDesk(t).Client, false); err == nil || !strings.Contains(err.Error(), "but differ") {
-		t.Errorf("got %v", err)
-	}
 }

@@ -21,15 +21,19 @@ func TestAMemberOfALaterBatchBeginsInNoSecondOfAnEarlierOne(t *testing.T) {
 		d.must(err)
 		return slices.ContainsFunc(taken, func(s home.Seconds) bool { return s.From <= second && second < s.To })
 	}
-	m := readMemo(filepath.Join(d.dir, "runs"))
+	var m struct{ Taken []home.Seconds }
+	var all map[string]json.RawMessage
+	text := []byte(d.read("runs/.twinstep-exec.json"))
+	d.must(json.Unmarshal(text, &m), json.Unmarshal(text, &all))
 	if !isIn(m.Taken, "1") || !isIn(m.Taken, "2") {
 		t.Fatalf("the memo has only %v", m.Taken)
 	}
 	// So it would be after a first batch of 20,000.
 	now := time.Now().Unix()
 	m.Taken = []home.Seconds{{From: now - 10_000, To: now + 10_000}}
-	text, err := json.Marshal(m)
-	d.must(err, os.WriteFile(filepath.Join(d.dir, "runs", memoName), text, 0o666))
+	all["taken"], _ = json.Marshal(m.Taken)
+	text, err := json.Marshal(all)
+	d.must(err, os.WriteFile(filepath.Join(d.dir, "runs", ".twinstep-exec.json"), text, 0o666))
 	if d.sh(0, "rm -r runs/2; "+command); isIn(m.Taken, "2") {
 		t.Error("its second was taken")
 	}

@@ -13,8 +13,6 @@ import (
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 )
 
-const nativeHint = "Try it on Linux on x86-64, where ptrace is allowed."
-
 // childCommand is the child process that loads and runs a lab's program.
 func childCommand() *cobra.Command {
 	return &cobra.Command{

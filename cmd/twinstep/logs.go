@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/internal/notify"
 )
@@ -44,7 +45,7 @@ Once the job has ended or failed, they come from its verified output: the last 4
 			if err := shown.Print(log); err != nil || !follow || log.Final {
 				return err
 			}
-			sitOutOutages(command, c)
+			outputs.SitOutOutages(command, c)
 			notify.Sleep(ctx, followGap)
 		}
 	})

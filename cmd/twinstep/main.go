@@ -8,7 +8,8 @@
 //
 // Each file here holds a few commands: their help, their flags, and the calls that
 // they make. Under internal/, package cli has what they share, show and terminal
-// what they print, and drills the commands that bring a cluster of their own.
+// what they print, capture the trial of a command, ensemble all of exec, and drills
+// the commands that bring a cluster of their own.
 package main
 
 import (
@@ -21,6 +22,7 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/drills"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/internal/network/identity"
 )
 
@@ -66,7 +68,7 @@ worker at fault, with evidence that anyone can check.`,
 	cobra.EnableCommandSorting = false
 	watch, insist := a.WatchHistory, a.InsistOnHistory
 	heading("To run your model:",
-		drills.Demo(), insist(execCommand(a)), watch(statusCommand(a)), insist(waitCommand(a)), insist(logsCommand(a)), insist(jobCommand(a)), insist(resultsCommand(a)), dashboardCommand(a))
+		drills.Demo(), insist(ensemble.Command(a)), watch(statusCommand(a)), insist(waitCommand(a)), insist(logsCommand(a)), insist(jobCommand(a)), insist(resultsCommand(a)), dashboardCommand(a))
 	heading("To write and steer batches:",
 		programCommand(a), sweepCommand(a), watch(submitCommand(a)), pauseCommand(a), resumeCommand(a), cancelCommand(a), watch(retryCommand(a)), runCommand(a))
 	heading("To check results:",

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -279,7 +280,7 @@ func TestNoOutputIsSavedAfterARestoreWhileTheFolderWasAwaited(t *testing.T) {
 	s.twinstep("backup", "backup.tar")
 	s.twinstep("submit", "jobs", "--batch", "tue", "--wait")
 	s.twinstep("checkpoint")
-	unlock, err := lockFolder(filepath.Join(s.dir, "out"))
+	unlock, err := outputs.LockFolder(filepath.Join(s.dir, "out"))
 	s.must(err)
 	results := s.command("results", "mon", "--out", "out")
 	said, err := results.StderrPipe()

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/storage/durable"
@@ -74,24 +74,6 @@ func listResults(ctx context.Context, a *cli.App, c *client.Client, batch string
 	})
 }
 
-// checkOutputFolder reports whether dir can be written to or made. It does not make it.
-func checkOutputFolder(dir string) error {
-	if dir == "" {
-		return errors.New("it is empty")
-	}
-	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		dir = filepath.Dir(filepath.Clean(dir))
-	}
-	if err := os.MkdirAll(dir, 0o777); err != nil {
-		return err
-	}
-	probe, err := os.MkdirTemp(dir, ".partial-")
-	if err != nil {
-		return err
-	}
-	return os.Remove(probe)
-}
-
 // awaitOutputs waits for a batch and saves its outputs. It waits again if a result
 // has been recalled in between, or the download is the first to find an output lost.
 func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, dir string) (err error) {
@@ -101,10 +83,10 @@ func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *cl
 		draft = filepath.Join(filepath.Dir(filepath.Clean(dir)), ".partial-"+rand.Text())
 		defer os.RemoveAll(draft)
 	}
-	sitOutOutages(command, c)
+	outputs.SitOutOutages(command, c)
 	wait := func(ctx context.Context) (err error) {
-		if b, err = follow(ctx, c, b); err == nil && b.Paused != "" {
-			return paused(b)
+		if b, err = outputs.Follow(ctx, c, b); err == nil && b.Paused != "" {
+			return outputs.Paused(b)
 		}
 		return err
 	}
@@ -129,7 +111,7 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, sho
 	var missing *client.IncompleteError
 	ours, folder, unlock := map[string]bool{}, &client.Folder{Path: dir}, func() {}
 	defer func() { unlock() }()
-	defer noteMoved(folder)
+	defer outputs.NoteMoved(folder)
 	ready := func(ctx context.Context) error {
 		if err := wait(ctx); err != nil {
 			return err
@@ -140,7 +122,7 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, sho
 		if err := cli.BeforeSaving(ctx, c); err != nil {
 			return err
 		}
-		held, err := awaitFolder(ctx, dir)
+		held, err := outputs.AwaitFolder(ctx, dir)
 		if err == nil {
 			unlock = held
 		}
@@ -161,7 +143,7 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, sho
 	if missing == nil {
 		return nil
 	}
-	hint := afterFailures(batch, missing.FirstFailed, missing.Failed, missing.NotAccepted+missing.Alarmed-missing.Failed)
+	hint := outputs.AfterFailures(batch, missing.FirstFailed, missing.Failed, missing.NotAccepted+missing.Alarmed-missing.Failed)
 	if missing.Blocked > 0 {
 		hint = fmt.Sprintf("`twinstep report %s` says what to do.", batch)
 	}
@@ -169,20 +151,6 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, sho
 		hint = fmt.Sprintf("Run `twinstep wait %s`, and then this command again.", batch)
 	}
 	return cli.Exit(missing, cli.ExitNotAccepted, hint)
-}
-
-// afterFailures says what to do about jobs whose program failed, such as the one named, and about
-// others that have no output. Programs are deterministic, so a retry can help only the others.
-func afterFailures(batch, job string, failed, others int) string {
-	var hints []string
-	if failed > 0 {
-		hints = append(hints, fmt.Sprintf("%s failed, and would fail in the same way again. `twinstep logs %s %s` shows what one printed, "+
-			"and `twinstep job %[2]s %[3]s --out DIR` saves its files.", terminal.Count(failed, "job"), batch, show.ShellWord(job)))
-	}
-	if others > 0 {
-		hints = append(hints, fmt.Sprintf("`twinstep retry %s` can still get the %s.", batch, terminal.Count(others, "missing output")))
-	}
-	return strings.Join(hints, " ")
 }
 
 // warnOfOtherFiles points out what may be left from another night. It is no error,
@@ -209,7 +177,7 @@ output that it saved is recalled, and so may yet prove wrong.`,
 	}
 	command.Flags().StringVar(&out, "out", "", "save the job's output, or the files of a job that failed, at `PATH`")
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
-		if err := checkUnused(out); err != nil {
+		if err := outputs.CheckUnused(out); err != nil {
 			return err
 		}
 		r, err := c.Job(ctx, args[0], args[1])
@@ -225,12 +193,4 @@ output that it saved is recalled, and so may yet prove wrong.`,
 		}
 		return err
 	})
-}
-
-// checkUnused keeps a mistyped --out, such as the folder of the inputs, from being replaced.
-func checkUnused(path string) error {
-	if inside, _ := os.ReadDir(path); len(inside) > 0 {
-		return cli.BadInput(fmt.Errorf("--out: %s is not empty", path))
-	}
-	return nil
 }

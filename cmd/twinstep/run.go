@@ -7,133 +7,21 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
-	"github.com/twinstep/twinstep/internal/sandbox/builtin"
-	"github.com/twinstep/twinstep/internal/storage/batchfile"
-	"github.com/twinstep/twinstep/internal/storage/hostpath"
-	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
-
-// A trial is a job that is given by flags, and run on this machine.
-type trial struct {
-	// without, if set, is a directory that is left out of those that the job is given.
-	without          string
-	limits           programLimits
-	programs         sandbox.Config
-	input, inputFile string
-	arguments, paths []string
-	steps            uint64
-	// inputOfFile is read only once, since the file may be a pipe, or be changed.
-	inputOfFile []byte
-}
-
-func (t *trial) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&t.input, "input", "", "the job's input, as `TEXT`")
-	command.Flags().StringVar(&t.inputFile, "input-file", "", "read the job's input from `FILE`")
-	command.MarkFlagsMutuallyExclusive("input", "input-file")
-	addFileFlags(command, &t.arguments, &t.paths)
-	t.limits.addFlags(command)
-	cli.AddSandboxFlags(command, &t.programs)
-}
-
-// job returns the job with its input and files, and the disk that has those.
-func (t *trial) job() (job trace.Job, disk *spool.Spool, err error) {
-	spec, disk := &pb.Spec{Steps: t.steps, Args: t.arguments}, spool.New("", nil)
-	job = trace.Job{Task: &pb.Task{Spec: spec}, Disk: disk}
-	if job.Input, err = t.readInput(); err != nil {
-		return job, nil, err
-	}
-	for _, flag := range t.paths {
-		f := batchfile.ParseFile(flag)
-		m, err := disk.MountWithout(f.Name, f.Path, t.without)
-		if err != nil {
-			return job, nil, cli.BadInput(err)
-		}
-		spec.Files = append(spec.Files, m)
-	}
-	return job, disk, nil
-}
-
-// load returns the job and the builds, which can run until they are released. The job
-// lacks the size of its states, which [sandbox.NewJob] adds.
-func (t *trial) load(ctx context.Context, files []string) (job trace.Job, builds map[string]sandbox.Runner, release func(), err error) {
-	job, disk, err := t.job()
-	if err != nil {
-		return job, nil, nil, err
-	}
-	spec := job.Task.Spec
-	h := sandbox.New(t.programs, trace.Honest)
-	builds, err = t.builds(ctx, h, files, spec)
-	if err == nil && len(spec.Args)+len(spec.Files) > 0 && !trace.Chunked(spec) {
-		err = cli.BadInput(errors.New("a step function takes an input, but no --arg or --file"))
-	}
-	if err != nil {
-		h.Close()
-		return job, nil, nil, err
-	}
-	return job, builds, func() {
-		h.Close()
-		disk.Close()
-	}, nil
-}
-
-func (t *trial) readInput() ([]byte, error) {
-	if t.inputFile == "" {
-		return []byte(t.input), nil
-	}
-	if t.inputOfFile == nil {
-		input, err := os.ReadFile(t.inputFile)
-		if err != nil {
-			return nil, cli.BadInput(err)
-		}
-		t.inputOfFile = append([]byte{}, input...)
-	}
-	return t.inputOfFile, nil
-}
-
-// builds returns, by platform, those among the files that may run here. The name
-// of a built-in program will do, if there is no such file. It describes them in spec.
-func (t *trial) builds(ctx context.Context, h *sandbox.Sandbox, files []string, spec *pb.Spec) (map[string]sandbox.Runner, error) {
-	if len(files) == 1 {
-		info, err := os.Stat(files[0])
-		if digest, ok := builtin.ByName(files[0]); ok && (err != nil || info.IsDir()) {
-			runner, err := h.Open(&pb.Spec{Program: digest}, nil)
-			return map[string]sandbox.Runner{"this binary": runner}, err
-		}
-	}
-	b, err := t.limits.bundle(files)
-	if err != nil {
-		return nil, err
-	}
-	spec.Bundle = b.Describe(0)
-	builds, err := h.Builds(ctx, b)
-	if err != nil {
-		return nil, err
-	}
-	if len(builds) == 0 {
-		return nil, cli.Exit(fmt.Errorf("%w: %w", sandbox.ErrNoBuild, t.programs.NoJail()), cli.ExitBadInput, nativeHint)
-	}
-	for _, platform := range b.Platforms() {
-		if builds[platform] == nil {
-			terminal.Note("Leaving out the build for %s, which cannot run here: %v.", platform, t.programs.NoJail())
-		}
-	}
-	return builds, nil
-}
 
 func refusedIsBadInput(err error) error {
 	if errors.Is(err, program.ErrRefused) {
@@ -143,7 +31,7 @@ func refusedIsBadInput(err error) error {
 }
 
 func programCheckCommand(a *cli.App) *cobra.Command {
-	var t executableCheck
+	var t capture.Check
 	command := &cobra.Command{
 		Use:   "check {-- COMMAND [ARG...] | FILE...}",
 		Short: "Find hidden state and nondeterminism before a night does",
@@ -163,37 +51,37 @@ declared sums, and compares every state, between the builds too. It names the fi
   twinstep program check ice.wasm ice --input-file arctic.bin --steps 50`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	t.addFlags(command)
-	command.Flags().Uint64Var(&t.steps, "steps", 1000, "take this many steps")
+	t.AddFlags(command)
+	command.Flags().Uint64Var(&t.Steps, "steps", 1000, "take this many steps")
 	command.RunE = func(cmd *cobra.Command, files []string) error {
-		_, tried, err := t.commandIn(cmd, files, 0)
+		_, tried, err := t.CommandIn(cmd, files, 0)
 		if err != nil {
 			return err
 		}
 		if len(tried) > 0 {
-			t.takesAdvice = true
-			t.say = func(format string, args ...any) {
+			t.TakesAdvice = true
+			t.Say = func(format string, args ...any) {
 				a.Out.Line(format, args...)
 				a.Out.Flush() // the next run may take a while
 			}
-			return t.tryCommand(cmd.Context(), tried)
+			return t.TryCommand(cmd.Context(), tried)
 		}
-		if t.steps < 2 || t.steps > sandbox.MaxCheckedSteps {
+		if t.Steps < 2 || t.Steps > sandbox.MaxCheckedSteps {
 			return cli.BadInput(fmt.Errorf("--steps must be from 2 to %d", sandbox.MaxCheckedSteps))
 		}
-		job, builds, release, err := t.load(cmd.Context(), files)
+		job, builds, release, err := t.Load(cmd.Context(), files)
 		if err != nil {
 			return err
 		}
 		defer release()
-		err = sandbox.Check(cmd.Context(), builds, job, t.steps)
+		err = sandbox.Check(cmd.Context(), builds, job, t.Steps)
 		if flaw, ok := errors.AsType[*sandbox.Flaw](err); ok {
 			return cli.Exit(err, cli.ExitFailed, flaw.Cause)
 		} else if err != nil {
 			return refusedIsBadInput(err)
 		}
 		a.Out.Line("Every state was the same, over %s: run twice, restored, and with its own sums. Builds: %s.",
-			terminal.Count(t.steps, "step"), strings.Join(slices.Sorted(maps.Keys(builds)), ", "))
+			terminal.Count(t.Steps, "step"), strings.Join(slices.Sorted(maps.Keys(builds)), ", "))
 		return nil
 	}
 	return command
@@ -201,7 +89,7 @@ declared sums, and compares every state, between the builds too. It names the fi
 
 func runCommand(a *cli.App) *cobra.Command {
 	var (
-		t         executableCheck
+		t         capture.Check
 		file, out string
 	)
 	command := &cobra.Command{
@@ -217,8 +105,8 @@ With --program it runs a job of your own, and needs no cluster.`,
   twinstep run mon m00001 --steps 73211 --out state.bin
   twinstep run --program ice.wasm --input 'floes=100 seed=1' --steps 5000`,
 	}
-	t.trial.addFlags(command)
-	command.Flags().Uint64Var(&t.steps, "steps", 0, "stop at state `N` (default the job's last)")
+	t.Trial.AddFlags(command)
+	command.Flags().Uint64Var(&t.Steps, "steps", 0, "stop at state `N` (default the job's last)")
 	command.Flags().StringVar(&file, "program", "", "run this `FILE`, or built-in program")
 	command.Flags().StringVar(&out, "out", "", "also write the state, or an executable's folder of files, to `PATH`")
 	command.Args = func(cmd *cobra.Command, args []string) error {
@@ -231,7 +119,7 @@ With --program it runs a job of your own, and needs no cluster.`,
 		return cli.Arguments("BATCH", "JOB")(cmd, args)
 	}
 	a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
-		return replay(ctx, a, c, args[0], args[1], &t.trial, command.Flags().Changed("steps"), out)
+		return replay(ctx, a, c, args[0], args[1], &t.Trial, command.Flags().Changed("steps"), out)
 	})
 	fromCluster := command.RunE
 	command.RunE = func(cmd *cobra.Command, args []string) error {
@@ -243,15 +131,15 @@ With --program it runs a job of your own, and needs no cluster.`,
 	return command
 }
 
-func runOwn(ctx context.Context, a *cli.App, file string, t *executableCheck, hasSteps bool, out string) error {
+func runOwn(ctx context.Context, a *cli.App, file string, t *capture.Check, hasSteps bool, out string) error {
 	files := []string{file}
-	if t.limits.function != "" {
-		files, t.patience, t.mayFail = nil, usualPatience, true
-		if err := t.captureCommand(ctx, t.commandOf(file)); err != nil {
+	if t.Limits.Function != "" {
+		files, t.Patience, t.MayFail = nil, capture.UsualPatience, true
+		if err := t.CaptureCommand(ctx, t.CommandOf(file)); err != nil {
 			return err
 		}
 	}
-	job, builds, release, err := t.load(ctx, files)
+	job, builds, release, err := t.Load(ctx, files)
 	if err != nil {
 		return err
 	}
@@ -269,8 +157,8 @@ func runOwn(ctx context.Context, a *cli.App, file string, t *executableCheck, ha
 	return refusedIsBadInput(err)
 }
 
-func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name string, t *trial, stopEarly bool, out string) error {
-	h := sandbox.New(t.programs, trace.Honest)
+func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name string, t *capture.Trial, stopEarly bool, out string) error {
+	h := sandbox.New(t.Programs, trace.Honest)
 	defer h.Close()
 	found, err := c.Job(ctx, batch, name)
 	if err != nil {
@@ -281,14 +169,14 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 	}
 	spec := found.Job.Spec
 	accepted, _ := content.OfResult(found.Job.Result)
-	if stopEarly && t.steps > spec.Steps {
+	if stopEarly && t.Steps > spec.Steps {
 		return cli.BadInput(fmt.Errorf("--steps: the job has only %s", terminal.Count(spec.Steps, "step")))
-	} else if stopEarly && t.steps < spec.Steps {
-		spec, accepted = trace.Beginning(spec, t.steps), nil
+	} else if stopEarly && t.Steps < spec.Steps {
+		spec, accepted = trace.Beginning(spec, t.Steps), nil
 	}
 	runner, err := h.Open(spec, func(of *pb.Content) ([]byte, error) { return c.Fetch(ctx, of) })
 	if err != nil {
-		return cli.WithHint(err, sandbox.ErrNoBuild, nativeHint)
+		return cli.WithHint(err, sandbox.ErrNoBuild, capture.NativeHint)
 	}
 	input, err := c.Fetch(ctx, spec.Input)
 	if err != nil {
@@ -317,7 +205,7 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 func walk(ctx context.Context, a *cli.App, runner sandbox.Runner, job trace.Job, out string) (digest string, err error) {
 	end, err := runner.Walk(ctx, sandbox.Walk{Job: job, Output: true})
 	if err == nil && out != "" {
-		err = saveEnding(end, job.Disk, out)
+		err = capture.SaveEnding(end, job.Disk, out)
 	}
 	if err != nil {
 		return "", err
@@ -336,18 +224,4 @@ func walk(ctx context.Context, a *cli.App, runner sandbox.Runner, job trace.Job,
 		Step   uint64 `json:"step"`
 		SHA256 string `json:"sha256"`
 	}{end.Step, digest})
-}
-
-func saveEnding(end sandbox.Ending, disk pack.Disk, path string) error {
-	if end.Files == nil {
-		return os.WriteFile(path, end.State, 0o666)
-	}
-	if err := checkUnused(path); err != nil {
-		return err
-	}
-	output, err := pack.Bytes(disk, end.Output)
-	if err != nil {
-		return err
-	}
-	return client.SaveFiles(output, end.Files, hostpath.Clean(path))
 }

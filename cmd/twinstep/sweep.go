@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -136,7 +137,7 @@ ended or are not in that batch, and names each on standard error.`,
 		return write(args, nil)
 	}
 	command.Flags().Uint64Var(&job.Steps, "steps", 0, "run each job for `N` steps; an executable runs to its exit, and for it this is an optional upper bound")
-	addFileFlags(command, &arguments, &paths)
+	capture.AddFileFlags(command, &arguments, &paths)
 	command.Flags().StringVar(&asFile, "as-file", "", "give INPUT to each job as a file with this `NAME`")
 	// Varies a model that takes its parameters as arguments. It is off because a step function takes only an input. Turn it on for such an
 	// executable. The gain was not measured. No journal entry is about it.
@@ -170,9 +171,4 @@ func whyUnusable(r client.Run) string {
 		return ""
 	}
 	return cmp.Or(r.Result.Reason, "it was not accepted")
-}
-
-func addFileFlags(command *cobra.Command, arguments, paths *[]string) {
-	command.Flags().StringArrayVar(arguments, "arg", nil, "give an executable this `ARGUMENT` (repeatable)")
-	command.Flags().StringArrayVar(paths, "file", nil, "give an executable the file, or the files in the directory, at `[NAME=]PATH` (repeatable)")
 }

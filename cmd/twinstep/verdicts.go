@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
@@ -157,7 +158,7 @@ the jail, where it can make no system call. --wasm-only refuses native code.`,
 		defer h.Close()
 		proof, err := evidence.Verify(cmd.Context(), in, referee.Examiner(h.Retry))
 		if errors.Is(err, sandbox.ErrNoBuild) {
-			return cli.Exit(fmt.Errorf("cannot check %s: %w", args[0], err), cli.ExitFailed, nativeHint)
+			return cli.Exit(fmt.Errorf("cannot check %s: %w", args[0], err), cli.ExitFailed, capture.NativeHint)
 		}
 		if err != nil {
 			return unverified(args[0], err)

@@ -1,4 +1,4 @@
-package main
+package ensemble
 
 import (
 	"maps"
@@ -16,7 +16,7 @@ import (
 
 // extendTimes adds to a [basis] the times that the next batch can learn.
 func (e *execution) extendTimes() {
-	r, b := e.recorder, &e.memo.Basis
+	r, b := e.Recorder, &e.memo.Basis
 	if b.Times == nil {
 		b.Times = map[string]int64{}
 	}
@@ -55,7 +55,7 @@ func (e *execution) otherTimes(b basis) []string {
 
 // changesWithEachRun reports whether a path is a directory to which this command, its log, another exec or a mere login gives a new time.
 func (e *execution) changesWithEachRun(path string) bool {
-	if e.isOurs(path) || home.Within(path, e.recorder.Folder) || home.IsScratchTop(path) || path == resolved(os.Getenv("HOME")) {
+	if e.isOurs(path) || home.Within(path, e.Recorder.Folder) || home.IsScratchTop(path) || path == resolved(os.Getenv("HOME")) {
 		return true
 	}
 	if info, err := os.Lstat(path); err != nil || !info.IsDir() {

@@ -1,4 +1,4 @@
-package main
+package ensemble
 
 import (
 	"hash/crc32"
@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 )
@@ -42,7 +43,7 @@ func (sums checksums) have(name string) bool {
 }
 
 func (e *execution) pathsBeside() (paths []string) {
-	dir, _ := e.recorder.SoughtAtHome()
+	dir, _ := e.Recorder.SoughtAtHome()
 	for _, dir := range []string{dir, "/tmp", home.SharedMemory} {
 		for _, name := range e.namesIn(dir, func(string) bool { return true }) {
 			paths = append(paths, filepath.Join(dir, name))
@@ -54,14 +55,14 @@ func (e *execution) pathsBeside() (paths []string) {
 func (e *execution) extendBeside() {
 	b := &e.memo.Basis
 	if b.Beside == nil {
-		b.Beside = &beside{Variables: checksumsOf(e.unreadable()), Paths: checksumsOf(e.pathsBeside())}
+		b.Beside = &beside{Variables: checksumsOf(e.Unreadable()), Paths: checksumsOf(e.pathsBeside())}
 	}
-	for _, variable := range e.recorder.Variables {
-		if name, ok := strings.CutSuffix(variable, "="); ok && isEmptyVariable(name) && !slices.Contains(b.Beside.Empty, name) {
+	for _, variable := range e.Recorder.Variables {
+		if name, ok := strings.CutSuffix(variable, "="); ok && capture.IsEmptyVariable(name) && !slices.Contains(b.Beside.Empty, name) {
 			b.Beside.Empty = append(b.Beside.Empty, name)
 		}
 	}
-	_, sought := e.recorder.SoughtAtHome()
+	_, sought := e.Recorder.SoughtAtHome()
 	b.Beside.Sought = slices.Compact(slices.Sorted(slices.Values(append(sought, b.Beside.Sought...))))
 }
 
@@ -71,20 +72,20 @@ func (e *execution) newBeside(b basis) string {
 	if b.Beside == nil {
 		return ""
 	}
-	if i := slices.IndexFunc(b.Beside.Sought, e.recorder.HasAtHome); i >= 0 {
+	if i := slices.IndexFunc(b.Beside.Sought, e.Recorder.HasAtHome); i >= 0 {
 		return "~/" + b.Beside.Sought[i]
 	}
-	if i := slices.IndexFunc(b.Beside.Empty, func(name string) bool { return !isEmptyVariable(name) }); i >= 0 {
+	if i := slices.IndexFunc(b.Beside.Empty, func(name string) bool { return !capture.IsEmptyVariable(name) }); i >= 0 {
 		return "The variable " + b.Beside.Empty[i]
 	}
 	fresh := map[string]string{} // by name
 	for _, path := range e.pathsBeside() {
-		if !b.Beside.Paths.have(path) && !e.isOurs(path) && !isLog(path) && len(filepath.Base(path)) >= leastTelling {
+		if !b.Beside.Paths.have(path) && !e.isOurs(path) && !isLog(path) && len(filepath.Base(path)) >= capture.LeastTelling {
 			fresh[filepath.Base(path)] = path
 		}
 	}
 	if len(fresh) > 0 {
-		if held := e.checkOf(b).ownHolds(slices.Sorted(maps.Keys(fresh))); len(held) > 0 {
+		if held := e.checkOf(b).OwnHolds(slices.Sorted(maps.Keys(fresh))); len(held) > 0 {
 			return fresh[held[0]]
 		}
 	}
@@ -92,14 +93,14 @@ func (e *execution) newBeside(b basis) string {
 }
 
 // checkOf stands for the trial in a run that carries on. It has the arguments and the lab's own files of a basis.
-func (e *execution) checkOf(b basis) *executableCheck {
-	c, tree := e.executableCheck, *e.recorder.Tree
-	c.recorder, c.arguments, c.paths, tree.Entries = &home.Recorder{Tree: &tree}, nil, nil, map[string]*home.Entry{}
+func (e *execution) checkOf(b basis) *capture.Check {
+	c, tree := e.Check, *e.Recorder.Tree
+	c.Recorder, c.Arguments, c.Paths, tree.Entries = &home.Recorder{Tree: &tree}, nil, nil, map[string]*home.Entry{}
 	for _, m := range e.members {
-		c.arguments = append(c.arguments, m.Args...)
+		c.Arguments = append(c.Arguments, m.Args...)
 	}
 	for path := range b.Files {
-		c.paths = append(c.paths, batchfile.FileFlag("given", path))
+		c.Paths = append(c.Paths, batchfile.FileFlag("given", path))
 	}
 	for path, fact := range b.Paths {
 		if fact.SHA256 != "" && home.Package(path) == "" {
@@ -118,8 +119,8 @@ func (e *execution) refuseNewSettings() error {
 	}
 	b := e.memo.Basis
 	c := e.checkOf(b)
-	fresh := slices.DeleteFunc(e.unreadable(), func(name string) bool {
-		return b.Beside == nil || b.Beside.Variables.have(name) || isHarmless(name) || len(name) < leastTelling
+	fresh := slices.DeleteFunc(e.Unreadable(), func(name string) bool {
+		return b.Beside == nil || b.Beside.Variables.have(name) || capture.IsHarmless(name) || len(name) < capture.LeastTelling
 	})
 	for path, fact := range b.Paths {
 		if len(fresh) == 0 || fact.SHA256 == "" {
@@ -127,11 +128,11 @@ func (e *execution) refuseNewSettings() error {
 		}
 		data, _ := os.ReadFile(path)
 		for _, name := range fresh {
-			if hasString(data, name) || hasPythonString(data, name) {
-				c.recorder.ReadVariables = append(c.recorder.ReadVariables, name)
+			if capture.HasString(data, name) || capture.HasPythonString(data, name) {
+				c.Recorder.ReadVariables = append(c.Recorder.ReadVariables, name)
 			}
 		}
 	}
-	_, c.withheldSettings = c.withheldVariables()
-	return c.refuseWithheldSettings()
+	_, c.WithheldSettings = c.WithheldVariables()
+	return c.RefuseWithheldSettings()
 }

@@ -1,4 +1,4 @@
-package main
+package capture
 
 import (
 	"context"
@@ -25,7 +25,7 @@ import (
 // cause is present: nearly every model reads a clock. So it runs the job again with one cause
 // changed, and blames that cause only for what then changes.
 type inquiry struct {
-	*executableCheck
+	*Check
 	tried  *whole.Trial
 	native outside.Job
 	// dir holds the folder of each run. The first two runs are in jailed and bare.
@@ -51,14 +51,14 @@ func (q inquiry) explain(ctx context.Context, differences []outside.Difference) 
 	if names, err := namesOfDiffering(harmless[0]); err != nil {
 		return err
 	} else if names != "" {
-		q.say("Two runs outside the jail also differ from each other, in: %.500s. In the jail every run is the same.", names)
+		q.Say("Two runs outside the jail also differ from each other, in: %.500s. In the jail every run is the same.", names)
 	}
 	if q.tried.ReadClock {
 		harmless = append(harmless, byClock)
 		if names, err := namesOfDiffering(byClock); err != nil {
 			return err
 		} else if names != "" {
-			q.say("Some of its output differs because of the jail's clock, in: %.500s.", names)
+			q.Say("Some of its output differs because of the jail's clock, in: %.500s.", names)
 		}
 	}
 	compared := [2]string{q.jailed, q.bare}
@@ -82,10 +82,10 @@ func (q inquiry) explain(ctx context.Context, differences []outside.Difference) 
 		return err
 	}
 	if len(left) == 0 {
-		q.say("Apart from that, its files are the same.")
+		q.Say("Apart from that, its files are the same.")
 		return nil
 	}
-	q.say("What follows does not come from the clock, the processor or chance.")
+	q.Say("What follows does not come from the clock, the processor or chance.")
 	q.show(left)
 	return q.nameCause(ctx, compared, left, harmless)
 }
@@ -105,11 +105,11 @@ func (q inquiry) blameProcessor(ctx context.Context, onHost outside.Experiment) 
 				"Look for hand-written assembly that keeps a table among its code, and move the table to .rodata.")
 		}
 	}
-	q.say("This machine's processor gives it other results than the jail's, in: %.500s.", names)
+	q.Say("This machine's processor gives it other results than the jail's, in: %.500s.", names)
 	if q.tried.Replaced != nil {
-		q.say("%s", aboutReplaced(q.tried.Replaced))
+		q.Say("%s", aboutReplaced(q.tried.Replaced))
 	} else {
-		q.say("The jail has x86-64-v3 on every machine. Outside, a library such as that of Fortran's matmul chooses its code by the processor. This can change the last digits of what it computes, and a chaotic model makes such a change grow.")
+		q.Say("The jail has x86-64-v3 on every machine. Outside, a library such as that of Fortran's matmul chooses its code by the processor. This can change the last digits of what it computes, and a chaotic model makes such a change grow.")
 	}
 	return nil
 }
@@ -141,22 +141,22 @@ func (q inquiry) nameCause(ctx context.Context, compared [2]string, left []outsi
 
 // inOtherJail runs the job with one thing changed. If that fails, the experiment accounts for nothing.
 func (q inquiry) inOtherJail(ctx context.Context, e image.Experiment) outside.Experiment {
-	t, out := q.trial, filepath.Join(q.dir, string(e))
-	t.programs.Experiment, t.limits.every = e, max(q.tried.Calls, 1) // one step, which is also what a build with no function then takes
-	if e == image.OtherClock && t.limits.every > 1 {
+	t, out := q.Trial, filepath.Join(q.dir, string(e))
+	t.Programs.Experiment, t.Limits.every = e, max(q.tried.Calls, 1) // one step, which is also what a build with no function then takes
+	if e == image.OtherClock && t.Limits.every > 1 {
 		// A model may stop early at its limit on wall time, and the clock would be blamed for all its files. With a second step, that shows.
-		t.limits.every--
+		t.Limits.every--
 	}
-	t.limits.step = max(t.limits.step, q.native.Timeout.Truncate(time.Second))
-	if err := t.runPlainly(ctx, max(q.tried.Steps(t.limits.every), 1), out); err != nil {
-		q.say("Warning: to see what depends on the %s, it was run with another one, but %v.", e, err)
+	t.Limits.step = max(t.Limits.step, q.native.Timeout.Truncate(time.Second))
+	if err := t.runPlainly(ctx, max(q.tried.Steps(t.Limits.every), 1), out); err != nil {
+		q.Say("Warning: to see what depends on the %s, it was run with another one, but %v.", e, err)
 		out = q.jailed
 	}
 	return outside.Experiment{q.jailed, out}
 }
 
-func (t *trial) runPlainly(ctx context.Context, steps uint64, out string) error {
-	job, builds, release, err := t.load(ctx, nil)
+func (t *Trial) runPlainly(ctx context.Context, steps uint64, out string) error {
+	job, builds, release, err := t.Load(ctx, nil)
 	if err != nil {
 		return err
 	}
@@ -174,7 +174,7 @@ func (t *trial) runPlainly(ctx context.Context, steps uint64, out string) error 
 	if end.Failure != "" {
 		return errors.New(end.Failure)
 	}
-	return saveEnding(end, job.Disk, out)
+	return SaveEnding(end, job.Disk, out)
 }
 
 func namesOfDiffering(e outside.Experiment) (string, error) {

@@ -1,4 +1,4 @@
-package main
+package capture
 
 import (
 	"context"
@@ -27,7 +27,7 @@ import (
 const confinedHint = "The run outside may not write in your own folder or in /tmp, so a model that names either by a whole path can be compared only with --unconfined."
 
 // compare runs the whole job in the jail and then outside, and says how their times and files differ.
-func (c *executableCheck) compare(ctx context.Context, runner sandbox.Runner, job trace.Job, t *whole.Trial) error {
+func (c *Check) compare(ctx context.Context, runner sandbox.Runner, job trace.Job, t *whole.Trial) error {
 	dir, err := os.MkdirTemp("", "twinstep-check-")
 	if err != nil {
 		return err
@@ -41,13 +41,13 @@ func (c *executableCheck) compare(ctx context.Context, runner sandbox.Runner, jo
 	if err != nil {
 		return err
 	}
-	c.say("A worker's whole run takes %v, and the referee's check of it gave the same states.", rounded(inJail))
+	c.Say("A worker's whole run takes %v, and the referee's check of it gave the same states.", rounded(inJail))
 	if c.jailOnly {
 		return nil
 	}
 
 	if err := outside.CannotConfine(); err != nil && !c.unconfined {
-		c.say("Warning: its files were not compared with a run outside the jail, because %v, so nothing could keep that run from changing your own files. With --unconfined it runs all the same.", err)
+		c.Say("Warning: its files were not compared with a run outside the jail, because %v, so nothing could keep that run from changing your own files. With --unconfined it runs all the same.", err)
 		return nil
 	}
 	// It may hang outside, but must have time for a cold start on a busy machine.
@@ -59,56 +59,56 @@ func (c *executableCheck) compare(ctx context.Context, runner sandbox.Runner, jo
 	}
 	terminal.Note("Next, %s will run on this machine outside the jail, on copies of its files. %s. --jail-only leaves that out.", native.Home.Args[0], limit)
 	took, err := native.Run(ctx, bare)
-	if err != nil && c.lenient && ctx.Err() == nil {
-		c.say("Warning: its files were not compared, because outside the jail it failed: %v. %s", err, confinedHint)
+	if err != nil && c.Lenient && ctx.Err() == nil {
+		c.Say("Warning: its files were not compared, because outside the jail it failed: %v. %s", err, confinedHint)
 		return nil
 	} else if err != nil {
 		return cli.Exit(fmt.Errorf("it ran to its end in the jail, but outside it failed: %w", err), cli.ExitFailed, confinedHint)
 	}
-	c.say("Outside it takes %v. So a worker's run, with the jail, commitment and checkpoints, takes %.2f times as long.", rounded(took), inJail.Seconds()/took.Seconds())
+	c.Say("Outside it takes %v. So a worker's run, with the jail, commitment and checkpoints, takes %.2f times as long.", rounded(took), inJail.Seconds()/took.Seconds())
 	if took < time.Second {
-		c.say("For a job this short, much of that is the cost of starting.")
+		c.Say("For a job this short, much of that is the cost of starting.")
 	}
 	if cpu.X86.HasAVX512F && slices.ContainsFunc(native.Home.Sent(), regexp.MustCompile(`/lib[^/]*(blas|blis|mkl|fftw)[^/]*$`).MatchString) {
-		c.say("Warning: the last digits of its results may differ from those at home, even if this job's do not. Its numerical library may use AVX-512 here, and never does in the jail.")
+		c.Say("Warning: the last digits of its results may differ from those at home, even if this job's do not. Its numerical library may use AVX-512 here, and never does in the jail.")
 	}
 	files, differences, err := outside.Compare([2]string{jailed, bare})
 	if err != nil {
 		return err
 	}
 	if len(differences) == 0 {
-		c.say("Its %s are the same in the jail and outside, byte for byte.", terminal.Count(files, "file"))
+		c.Say("Its %s are the same in the jail and outside, byte for byte.", terminal.Count(files, "file"))
 		if t.Replaced != nil {
-			c.say("Warning: the last digits of other jobs may differ. %s", aboutReplaced(t.Replaced))
+			c.Say("Warning: the last digits of other jobs may differ. %s", aboutReplaced(t.Replaced))
 		}
 		return nil
 	}
-	c.say("Warning: the runs in the jail and outside differ in %d of their %s.", len(differences), terminal.Count(files, "file"))
+	c.Say("Warning: the runs in the jail and outside differ in %d of their %s.", len(differences), terminal.Count(files, "file"))
 	c.show(differences)
 	if differences = slices.DeleteFunc(differences, c.isAllowed); len(differences) == 0 {
-		c.say("--may-differ allows that.")
+		c.Say("--may-differ allows that.")
 		return nil
 	}
-	i := inquiry{executableCheck: c, tried: t, native: native, dir: dir, jailed: jailed, bare: bare}
+	i := inquiry{Check: c, tried: t, native: native, dir: dir, jailed: jailed, bare: bare}
 	return i.explain(ctx, differences)
 }
 
-func (c *executableCheck) isAllowed(d outside.Difference) bool {
+func (c *Check) isAllowed(d outside.Difference) bool {
 	return slices.ContainsFunc(c.mayDiffer, func(pattern string) bool {
 		matches, _ := filepath.Match(filepath.Clean(pattern), d.Name)
 		return matches || pattern == d.Name
 	})
 }
 
-func (c *executableCheck) show(differences []outside.Difference) {
+func (c *Check) show(differences []outside.Difference) {
 	const mostShown = 20
 	for _, d := range differences[:min(len(differences), mostShown)] {
 		for _, line := range d.Describe([2]string{"in the jail", "outside"}) {
-			c.say("  %s", line)
+			c.Say("  %s", line)
 		}
 	}
 	if len(differences) > mostShown {
-		c.say("  Those are the first %d.", mostShown)
+		c.Say("  Those are the first %d.", mostShown)
 	}
 }
 
@@ -153,20 +153,20 @@ func rehearseJob(ctx context.Context, runner sandbox.Runner, job trace.Job, dir 
 	if f.Files == nil {
 		return 0, fmt.Errorf("the referee could not repeat a worker's run of it: %v", f)
 	}
-	return took, saveEnding(sandbox.Ending{Output: f.Output, Files: f.Files}, job.Disk, dir)
+	return took, SaveEnding(sandbox.Ending{Output: f.Output, Files: f.Files}, job.Disk, dir)
 }
 
 // outsideJob gives the executable the lab's own environment, so that the comparison shows
 // whatever depends on that. But it gets no token, and no number of threads that the jail does not get.
-func (c *executableCheck) outsideJob(job trace.Job, timeout time.Duration) outside.Job {
+func (c *Check) outsideJob(job trace.Job, timeout time.Duration) outside.Job {
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool {
 		name, _, _ := strings.Cut(v, "=")
 		return name == cli.TokenVariable || strings.HasSuffix(name, "_NUM_THREADS")
 	})
-	tree := c.recorder.AsSent()
-	j := outside.Job{Home: tree, Args: c.arguments, Stdin: job.Input, Timeout: timeout, Unconfined: c.unconfined}
+	tree := c.Recorder.AsSent()
+	j := outside.Job{Home: tree, Args: c.Arguments, Stdin: job.Input, Timeout: timeout, Unconfined: c.unconfined}
 	j.Env = slices.Concat(env, []string{"PYTHONDONTWRITEBYTECODE=1"}, tree.Variables)
-	for i, flag := range c.paths {
+	for i, flag := range c.Paths {
 		j.Inputs = append(j.Inputs, outside.Input{Name: job.Task.Spec.Files[i].Name, Path: batchfile.ParseFile(flag).Path})
 	}
 	return j

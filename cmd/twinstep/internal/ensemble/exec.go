@@ -1,4 +1,6 @@
-package main
+// Package ensemble is `twinstep exec`. It turns one command into many members, takes those through as many batches as
+// they need, and keeps a memo beside their outputs, so that the same command carries on. Package capture makes their program.
+package ensemble
 
 import (
 	"cmp"
@@ -13,8 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
-	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -32,7 +35,7 @@ const (
 
 // An execution is one `twinstep exec`.
 type execution struct {
-	executableCheck
+	capture.Check
 	app     *cli.App
 	cobra   *cobra.Command
 	dir     string
@@ -40,7 +43,7 @@ type execution struct {
 	bound   uint64
 
 	command  []string
-	members  []ensemble.Member
+	members  []Member
 	isMember map[string]bool
 	// realDir is dir without links, and pin is the cluster's. local says that the command has brought its own.
 	realDir, pin string
@@ -73,7 +76,7 @@ type execution struct {
 	announced, shown map[string]bool
 }
 
-func execCommand(a *cli.App) *cobra.Command {
+func Command(a *cli.App) *cobra.Command {
 	e := &execution{
 		app: a, isMember: map[string]bool{}, read: map[string]digests.Files{}, origins: map[string][]origin{}, memos: map[string]*memo{}, mixed: map[string]bool{},
 		guessed: map[string][]string{}, times: map[string][]byte{}, due: map[string]bool{}, announced: map[string]bool{}, shown: map[string]bool{},
@@ -114,9 +117,9 @@ what is in the way, and the members of earlier commands, move into a hidden fold
 			return nil
 		},
 	}
-	e.say, e.takesAdvice, e.lenient, e.maxInputBytes = terminal.Note, true, true, maxFolderInputBytes
-	e.limits.temporary = true
-	e.addFlags(e.cobra)
+	e.Say, e.TakesAdvice, e.Lenient, e.MaxInputBytes = terminal.Note, true, true, maxFolderInputBytes
+	e.Limits.Temporary = true
+	e.AddFlags(e.cobra)
 	flags := e.cobra.Flags()
 	flags.SetInterspersed(false) // the command's own flags are not ours, even with no "--"
 	flags.StringVar(&e.dir, "out", "", "save each job's outputs in a folder of `DIR` (required)")
@@ -157,16 +160,16 @@ what is in the way, and the members of earlier commands, move into a hidden fold
 // plan finds the command, its members, and what an earlier run of it has left.
 func (e *execution) plan(command []string) (err error) {
 	e.dir = hostpath.Clean(e.dir)
-	if err := checkOutputFolder(e.dir); err != nil {
+	if err := outputs.CheckOutputFolder(e.dir); err != nil {
 		return cli.BadInput(fmt.Errorf("--out: %w", err))
 	}
-	command, err = e.begin(command)
+	command, err = e.Begin(command)
 	if err != nil {
 		return err
 	}
 	args := command[1:]
-	if e.command, e.members = command, ensemble.Only(args, e.paths); !e.literal {
-		if e.members, err = membersOf(args, e.paths); err != nil {
+	if e.command, e.members = command, Only(args, e.Paths); !e.literal {
+		if e.members, err = membersOf(args, e.Paths); err != nil {
 			return err
 		}
 	}
@@ -174,14 +177,14 @@ func (e *execution) plan(command []string) (err error) {
 		e.isMember[m.Name] = true
 	}
 	e.realDir, e.pin = resolved(e.dir), e.cluster()
-	if _, err := e.readInput(); err != nil { // while a signal can still end the wait for a pipe
+	if _, err := e.ReadInput(); err != nil { // while a signal can still end the wait for a pipe
 		return err
 	}
 	return e.recall()
 }
 
-func membersOf(args, files []string) ([]ensemble.Member, error) {
-	if folded, pattern := ensemble.Unexpand(args); pattern != "" {
+func membersOf(args, files []string) ([]Member, error) {
+	if folded, pattern := Unexpand(args); pattern != "" {
 		// A command may well be given several numbered files at once.
 		if info, err := os.Stat(args[slices.Index(folded, pattern)]); err != nil || info.IsDir() {
 			// Nobody can tell where the range was meant to begin and end, or whether there was one.
@@ -190,7 +193,7 @@ func membersOf(args, files []string) ([]ensemble.Member, error) {
 		}
 		terminal.Note("The files %s are all given to one job. For a job each, write '%[1]s' in quotes.", pattern)
 	}
-	members, err := ensemble.Of(args, files)
+	members, err := Of(args, files)
 	if err != nil {
 		return nil, cli.Exit(err, cli.ExitBadInput, "If those braces are not meant as a pattern, give --literal.")
 	}
@@ -206,7 +209,7 @@ func (e *execution) run(ctx context.Context, c *client.Client) error {
 		err = e.finish()
 	}
 	if ctx.Err() == nil {
-		e.warnOfVariables()
+		e.WarnOfVariables()
 	}
 	return err
 }
@@ -255,7 +258,7 @@ func (e *execution) cannotRepeat() error {
 // finish ends a run in which every member has its output.
 func (e *execution) finish() error {
 	folder := &client.Folder{Path: e.dir}
-	defer noteMoved(folder)
+	defer outputs.NoteMoved(folder)
 	e.memo.Saving = false
 	if err := cmp.Or(e.retire(folder), e.remember()); err != nil {
 		return err

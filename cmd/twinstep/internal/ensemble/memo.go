@@ -1,4 +1,4 @@
-package main
+package ensemble
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
-	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
@@ -71,7 +71,7 @@ func readMemo(dir string) *memo {
 func (e *execution) recall() error {
 	e.memo = &memo{Command: e.digest(), Basis: newBasis(), Batches: map[string]string{}, Folders: map[string]savedOutput{}}
 	if _, err := os.Stat(e.dir); err != nil {
-		e.isNew, e.without = true, e.realDir // a later batch must be given what the first was
+		e.isNew, e.Without = true, e.realDir // a later batch must be given what the first was
 		return nil                           // the trial is not to find a folder that a run at home would not
 	}
 	if err := e.lock(); err != nil {
@@ -99,7 +99,7 @@ func (e *execution) recall() error {
 			e.spentInputs = e.spentInputs || isOutput || old.Saving && resolved(path) == e.realDir && old.Basis.Files[path] != ""
 			return isOutput
 		})
-		if old.Basis.SeesOutputs && !old.Saving && !slices.ContainsFunc(e.members, func(m ensemble.Member) bool { return old.Folders[m.Name].Batch != old.Batches[m.Name] }) {
+		if old.Basis.SeesOutputs && !old.Saving && !slices.ContainsFunc(e.members, func(m Member) bool { return old.Folders[m.Name].Batch != old.Batches[m.Name] }) {
 			change = cmp.Or(change, e.dir+", in which the command looks,")
 		}
 	}
@@ -132,7 +132,7 @@ func (e *execution) isHalfSaved(m *memo) bool {
 			now, _ := e.givenAt(path)
 			holds = now == given
 		} else {
-			holds = e.recorder.Holds(path, m.Basis.Paths[path])
+			holds = e.Recorder.Holds(path, m.Basis.Paths[path])
 		}
 		isAwaited := func(name string) bool { return m.Batches[name] != "" && m.Folders[name].Batch != m.Batches[name] }
 		if name == "" { // it is the whole folder
@@ -199,7 +199,7 @@ func (m *memo) isUnrecorded(dir, name string) bool {
 }
 
 func (e *execution) lock() (err error) {
-	if e.unlock, err = lockFolder(e.dir); err != nil {
+	if e.unlock, err = outputs.LockFolder(e.dir); err != nil {
 		return cli.BadInput(fmt.Errorf("--out: %s: %w", e.dir, err))
 	}
 	return nil
@@ -224,9 +224,9 @@ func (e *execution) remember() error {
 }
 
 func (e *execution) digest() string {
-	parts := []any{e.command, e.recorder.Folder, e.recorder.Executable, e.recorder.Variables, fmt.Sprint(e.recorder.StackBytes, e.recorder.UTF8), e.cluster()}
-	if !slices.Equal(e.recorder.Args, e.command[:1]) { // PATH has led to a script or its interpreter, and may lead to others next time
-		parts = append(parts, e.recorder.Args)
+	parts := []any{e.command, e.Recorder.Folder, e.Recorder.Executable, e.Recorder.Variables, fmt.Sprint(e.Recorder.StackBytes, e.Recorder.UTF8), e.cluster()}
+	if !slices.Equal(e.Recorder.Args, e.command[:1]) { // PATH has led to a script or its interpreter, and may lead to others next time
+		parts = append(parts, e.Recorder.Args)
 	}
 	e.cobra.Flags().Visit(func(f *pflag.Flag) {
 		if !slices.Contains([]string{"out", "json", "all", "timeout", "token", "token-file"}, f.Name) {
@@ -281,6 +281,6 @@ func isSound(r *pb.JobResult) bool {
 }
 
 // unassigned returns the members that no batch runs.
-func (e *execution) unassigned() []ensemble.Member {
-	return slices.DeleteFunc(slices.Clone(e.members), func(m ensemble.Member) bool { return e.memo.Batches[m.Name] != "" })
+func (e *execution) unassigned() []Member {
+	return slices.DeleteFunc(slices.Clone(e.members), func(m Member) bool { return e.memo.Batches[m.Name] != "" })
 }

@@ -1,4 +1,4 @@
-package main
+package capture
 
 import (
 	"bytes"
@@ -32,7 +32,7 @@ const harmlessVariables = `^(\w+_(NUM|MAX)_THREADS|(G?OMP|KMP|MKL|OPENBLAS|GOTO|
 // harmfulVariables look like those, and change results.
 var harmfulVariables = []string{"LD_PRELOAD", "NPY_PROMOTION_STATE"}
 
-func isHarmless(name string) bool {
+func IsHarmless(name string) bool {
 	return regexp.MustCompile(harmlessVariables).MatchString(name) && !slices.Contains(harmfulVariables, name)
 }
 
@@ -66,11 +66,11 @@ func stayingHere(tree *home.Tree) (isCommon map[string]bool) {
 // personalVariables are those of the session from which a model may make a path. Installed software reads them too, and does without.
 var personalVariables = []string{"HOSTNAME", "LOGNAME", "OLDPWD", "USER", "XDG_CONFIG_HOME", "XDG_DATA_HOME"}
 
-// unreadable returns those that a job may not read. It has its own values of some, and does without most of the session's.
-func (c *capturing) unreadable() []string {
+// Unreadable returns those that a job may not read. It has its own values of some, and does without most of the session's.
+func (c *capturing) Unreadable() []string {
 	const longestName = 255
 	names := slices.Clone(c.localeWithheld)
-	for name, common := range stayingHere(c.recorder.Tree) {
+	for name, common := range stayingHere(c.Recorder.Tree) {
 		isJails := slices.ContainsFunc(kernel.Environment, func(v string) bool { return strings.HasPrefix(v, name+"=") })
 		if (!common || slices.Contains(personalVariables, name)) && !isJails && !standsForSession(name) && len(name) <= longestName {
 			names = append(names, name)
@@ -80,13 +80,13 @@ func (c *capturing) unreadable() []string {
 	return names
 }
 
-func isEmptyVariable(name string) bool {
+func IsEmptyVariable(name string) bool {
 	value, isSet := os.LookupEnv(name)
 	return isSet && value == ""
 }
 
-// ownHolds returns those of some words that are anywhere in the lab's own files or in what a job is given.
-func (c *executableCheck) ownHolds(words []string) (held []string) {
+// OwnHolds returns those of some words that are anywhere in the lab's own files or in what a job is given.
+func (c *Check) OwnHolds(words []string) (held []string) {
 	words = slices.Clone(words)
 	search := func(_ string, _ uint64, text []byte) error {
 		words = slices.DeleteFunc(words, func(word string) bool {
@@ -99,32 +99,32 @@ func (c *executableCheck) ownHolds(words []string) (held []string) {
 		return nil
 	}
 	c.eachGiven(search)
-	for _, path := range c.recorder.Sent() {
-		if home.IsLabsOwn(path) && !c.recorder.IsWatchedPython(path) {
-			search(path, 0, c.recorder.Entries[path].Data)
+	for _, path := range c.Recorder.Sent() {
+		if home.IsLabsOwn(path) && !c.Recorder.IsWatchedPython(path) {
+			search(path, 0, c.Recorder.Entries[path].Data)
 		}
 	}
 	return held
 }
 
 // watchPersonal follows a trial. It lets a job read those that only installed software can be asking for.
-func (c *executableCheck) watchPersonal() {
-	r, held := c.recorder, c.ownHolds(personalVariables)
+func (c *Check) watchPersonal() {
+	r, held := c.Recorder, c.OwnHolds(personalVariables)
 	r.Withheld = slices.DeleteFunc(r.Withheld, func(name string) bool {
 		return slices.Contains(personalVariables, name) && !slices.Contains(held, name)
 	})
 }
 
-// withheldVariables returns the names of those that are set here, that a job does not get, and that its files or arguments mention.
+// WithheldVariables returns the names of those that are set here, that a job does not get, and that its files or arguments mention.
 // The second list has those that the lab's own files mention, and that are not set for every user. They are likely to be settings.
-func (c *executableCheck) withheldVariables() (all, settings []string) {
-	tree, isCommon := c.recorder.Tree, stayingHere(c.recorder.Tree)
+func (c *Check) WithheldVariables() (all, settings []string) {
+	tree, isCommon := c.Recorder.Tree, stayingHere(c.Recorder.Tree)
 	found := map[string]bool{}
 	searchOwn := func(_ string, _ uint64, text []byte) error {
 		for name, common := range isCommon {
 			if !slices.Contains(settings, name) && (mentions(text, name, common) || !common && mentionsPart(text, name)) {
 				// A name in small letters is often a plain word, or a part of a path. So it counts only as a whole string.
-				if found[name] = true; !common && os.Getenv(name) != "" && (name == strings.ToUpper(name) || hasString(text, name)) {
+				if found[name] = true; !common && os.Getenv(name) != "" && (name == strings.ToUpper(name) || HasString(text, name)) {
 					settings = append(settings, name)
 				}
 			}
@@ -146,14 +146,14 @@ func (c *executableCheck) withheldVariables() (all, settings []string) {
 		}
 	}
 	// What the trial has read may matter to a later member, whether the model has read it or installed software.
-	held := c.ownHolds(personalVariables)
-	for _, name := range c.recorder.ReadVariables {
+	held := c.OwnHolds(personalVariables)
+	for _, name := range c.Recorder.ReadVariables {
 		if slices.Contains(personalVariables, name) && !slices.Contains(held, name) {
 			continue
 		} else if slices.Contains(localeParts, name) {
 			name, _, _ = localeFrom(name, tree.Variables)
 		}
-		if found[name] = true; !slices.Contains(settings, name) && !isHarmless(name) {
+		if found[name] = true; !slices.Contains(settings, name) && !IsHarmless(name) {
 			settings = append(settings, name)
 		}
 	}
@@ -161,13 +161,13 @@ func (c *executableCheck) withheldVariables() (all, settings []string) {
 	return slices.Sorted(maps.Keys(found)), settings
 }
 
-// refuseWithheldSettings sends no value that the lab has not named, and runs no job that may silently miss one.
-func (c *executableCheck) refuseWithheldSettings() error {
-	if len(c.withheldSettings) == 0 {
+// RefuseWithheldSettings sends no value that the lab has not named, and runs no job that may silently miss one.
+func (c *Check) RefuseWithheldSettings() error {
+	if len(c.WithheldSettings) == 0 {
 		return nil
 	}
-	return cli.Exit(fmt.Errorf("it reads these variables, or its files or arguments mention them. They are set here and would not travel: %s", strings.Join(c.withheldSettings, ", ")), cli.ExitBadInput,
-		fmt.Sprintf("Give `--env %s` if workers may read its value. If the model does not need it, put `env -u %[1]s` before twinstep.", c.withheldSettings[0]))
+	return cli.Exit(fmt.Errorf("it reads these variables, or its files or arguments mention them. They are set here and would not travel: %s", strings.Join(c.WithheldSettings, ", ")), cli.ExitBadInput,
+		fmt.Sprintf("Give `--env %s` if workers may read its value. If the model does not need it, put `env -u %[1]s` before twinstep.", c.WithheldSettings[0]))
 }
 
 // mentionsPart looks for a name that is built at run time, as PACIFIC_DRAG is from "_DRAG". The part must have an underscore
@@ -176,7 +176,7 @@ func mentionsPart(text []byte, name string) bool {
 	isData := bytes.IndexByte(text, 0) >= 0 && !bytes.HasPrefix(text, []byte(elf.ELFMAG))
 	for i := range len(name) {
 		for _, part := range []string{name[:i+1], name[i:]} {
-			if name[i] == '_' && len(part) >= leastTelling && (!isData && hasString(text, part) || hasPythonString(text, part)) {
+			if name[i] == '_' && len(part) >= LeastTelling && (!isData && HasString(text, part) || HasPythonString(text, part)) {
 				return true
 			}
 		}
@@ -184,8 +184,8 @@ func mentionsPart(text []byte, name string) bool {
 	return false
 }
 
-// hasString reports whether a text has a word with a quote, a zero byte or a part of a format on each side.
-func hasString(text []byte, word string) bool {
+// HasString reports whether a text has a word with a quote, a zero byte or a part of a format on each side.
+func HasString(text []byte, word string) bool {
 	for at := 0; ; at++ {
 		found := bytes.Index(text[at:], []byte(word))
 		if found < 0 {
@@ -200,8 +200,8 @@ func hasString(text []byte, word string) bool {
 	}
 }
 
-// hasPythonString reports whether a file is a compiled module of Python's, and has this whole string. Its kind and its length come before it.
-func hasPythonString(file []byte, word string) bool {
+// HasPythonString reports whether a file is a compiled module of Python's, and has this whole string. Its kind and its length come before it.
+func HasPythonString(file []byte, word string) bool {
 	const afterVersion, plain, interned, referenced = "\r\n", 'z', 'Z', 0x80
 	return len(file) > 2 && bytes.HasPrefix(file[2:], []byte(afterVersion)) &&
 		slices.ContainsFunc([]byte{plain, interned, plain | referenced, interned | referenced}, func(kind byte) bool {
@@ -212,7 +212,7 @@ func hasPythonString(file []byte, word string) bool {
 func isCapital(b byte) bool { return b >= 'A' && b <= 'Z' || b >= '0' && b <= '9' || b == '_' }
 
 // leastTelling is the length from which a name is unlikely to be in a binary file by chance.
-const leastTelling = 5
+const LeastTelling = 5
 
 // capitals yields the words of a text that could be such names.
 func capitals(text []byte) iter.Seq[[]byte] {
@@ -221,7 +221,7 @@ func capitals(text []byte) iter.Seq[[]byte] {
 			if i < len(text) && isCapital(text[i]) {
 				continue
 			}
-			if i-start >= leastTelling && !yield(text[start:i]) {
+			if i-start >= LeastTelling && !yield(text[start:i]) {
 				return
 			}
 			start = i + 1
@@ -232,10 +232,10 @@ func capitals(text []byte) iter.Seq[[]byte] {
 // mentions looks for the name of a variable in one of the lab's own files. A long one need not be a word of its own, because Fortran's strings
 // touch each other, and it need not have its last digits, because a member may add its number. A common one must be there exactly.
 func mentions(text []byte, name string, isCommon bool) bool {
-	if stem := strings.TrimRight(name, "0123456789"); len(stem) >= leastTelling && !isCommon {
+	if stem := strings.TrimRight(name, "0123456789"); len(stem) >= LeastTelling && !isCommon {
 		return bytes.Count(text, []byte(stem)) > bytes.Count(text, []byte("GLIBC_"+stem)) // which a static executable has
 	}
-	if hasPythonString(text, name) {
+	if HasPythonString(text, name) {
 		return true
 	}
 	isBinary := bytes.IndexByte(text, 0) >= 0

@@ -1,8 +1,11 @@
-package main
+// Package outputs has what the commands that save outputs share: the wait for a batch, and the guards of a folder.
+package outputs
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -11,6 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/notify"
 )
@@ -19,8 +23,8 @@ const lockName = ".twinstep-lock"
 
 var errFolderInUse = errors.New("another twinstep command is saving its outputs there")
 
-// lockFolder makes a folder of outputs, and keeps other commands from saving in it until unlock is called or the process ends.
-func lockFolder(dir string) (unlock func(), err error) {
+// LockFolder makes a folder of outputs, and keeps other commands from saving in it until unlock is called or the process ends.
+func LockFolder(dir string) (unlock func(), err error) {
 	path := filepath.Join(dir, lockName)
 	for {
 		if err := os.MkdirAll(dir, 0o777); err != nil {
@@ -48,11 +52,11 @@ func lockFolder(dir string) (unlock func(), err error) {
 	}
 }
 
-// awaitFolder is lockFolder that waits for its turn.
-func awaitFolder(ctx context.Context, dir string) (unlock func(), err error) {
+// AwaitFolder is lockFolder that waits for its turn.
+func AwaitFolder(ctx context.Context, dir string) (unlock func(), err error) {
 	const gap = 100 * time.Millisecond
 	for first := true; ; first = false {
-		if unlock, err = lockFolder(dir); err != errFolderInUse {
+		if unlock, err = LockFolder(dir); err != errFolderInUse {
 			return unlock, err
 		}
 		if first {
@@ -64,8 +68,34 @@ func awaitFolder(ctx context.Context, dir string) (unlock func(), err error) {
 	}
 }
 
-func noteMoved(f *client.Folder) {
+func NoteMoved(f *client.Folder) {
 	if f.Stale > 0 {
 		terminal.Note("Moved %s into %s, so that nothing older passes for an output. Remove that folder if you need none of it.", terminal.Count(f.Stale, "older file"), f.StaleDir)
 	}
+}
+
+// CheckOutputFolder reports whether dir can be written to or made. It does not make it.
+func CheckOutputFolder(dir string) error {
+	if dir == "" {
+		return errors.New("it is empty")
+	}
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		dir = filepath.Dir(filepath.Clean(dir))
+	}
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	probe, err := os.MkdirTemp(dir, ".partial-")
+	if err != nil {
+		return err
+	}
+	return os.Remove(probe)
+}
+
+// CheckUnused keeps a mistyped --out, such as the folder of the inputs, from being replaced.
+func CheckUnused(path string) error {
+	if inside, _ := os.ReadDir(path); len(inside) > 0 {
+		return cli.BadInput(fmt.Errorf("--out: %s is not empty", path))
+	}
+	return nil
 }

@@ -1,4 +1,4 @@
-package main
+package ensemble
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
-	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
@@ -26,7 +26,7 @@ import (
 
 // submit adds the program, and makes a batch of the members that are due.
 func (e *execution) submit(ctx context.Context, c *client.Client) error {
-	members := slices.DeleteFunc(e.unassigned(), func(m ensemble.Member) bool { return !e.due[m.Name] })
+	members := slices.DeleteFunc(e.unassigned(), func(m Member) bool { return !e.due[m.Name] })
 	clear(e.due)
 	usable, err := e.checkOrigins(ctx, c, false)
 	if err != nil {
@@ -44,18 +44,18 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 		}
 	}
 	e.memo.Batch, e.announced[name] = name, true
-	tree := e.limits.captured.Home
+	tree := e.Limits.Captured.Home
 	tree.Taken = e.memo.Taken
 	e.memo.Taken = tree.TakenAfter(labs.Seed(name, len(members)-1))
 	if err := e.remember(); err != nil {
 		return err
 	}
 	// The program has the batch's name, since one name can have only so many versions.
-	added, err := e.limits.add(ctx, c, name, nil)
+	added, err := e.Limits.Add(ctx, c, name, nil)
 	if err != nil {
 		return err
 	}
-	input, err := e.readInput()
+	input, err := e.ReadInput()
 	if err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 }
 
 // checkFiles reads some members' files again, and fails unless they are as the basis says.
-func (e *execution) checkFiles(members []ensemble.Member) error {
+func (e *execution) checkFiles(members []Member) error {
 	clear(e.read)
 	for _, m := range members {
 		for _, flag := range m.Files {
@@ -184,13 +184,13 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 			terminal.Note("The cluster has lost one of its files, so the jobs that have no output will be submitted again.")
 		}
 	}
-	sitOutOutages(e.cobra, c)
+	outputs.SitOutOutages(e.cobra, c)
 	var results []*pb.JobResult
 	var missing *client.IncompleteError
 	for unsettled := true; unsettled; {
 		results, missing, err = e.download(ctx, c, b, func(ctx context.Context) (err error) {
 			if !parked {
-				b, err = follow(ctx, c, b)
+				b, err = outputs.Follow(ctx, c, b)
 			}
 			return err
 		})
@@ -216,7 +216,7 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 	case blocked && !parked:
 		return cli.Exit(e.lack(b, missing), cli.ExitNotAccepted, fmt.Sprintf("`twinstep report %s` says what to do.", b.Name))
 	case b.Paused != "" && len(curable) == 0:
-		return paused(b)
+		return outputs.Paused(b)
 	case b.Paused != "" || parked: // it has paused itself, since its first jobs have all failed, and so would the rest
 		if _, err := c.Cancel(ctx, name); err != nil {
 			return err
@@ -245,7 +245,7 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 func (e *execution) explain(b *pb.Batch, missing *client.IncompleteError) error {
 	hint := ""
 	if missing.Failed > 0 && e.app.HasToken() {
-		hint = afterFailures(b.Name, missing.FirstFailed, missing.Failed, 0) + " "
+		hint = outputs.AfterFailures(b.Name, missing.FirstFailed, missing.Failed, 0) + " "
 	}
 	if hint += "The same command runs the missing jobs again"; missing.Failed > 0 {
 		hint += ", which helps one that failed only if you have changed the program or its files"
@@ -290,7 +290,7 @@ func ordersOf(ctx context.Context, c *client.Client, batch string) (orders, erro
 func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch, wait func(context.Context) error) (results []*pb.JobResult, missing *client.IncompleteError, err error) {
 	name, missing := labs.Short(b.Name), new(client.IncompleteError)
 	to := &client.Folder{Path: e.dir, Skip: func(r *pb.JobResult) bool { return e.memo.Batches[r.Name] != name || e.has(r) }}
-	defer noteMoved(to)
+	defer outputs.NoteMoved(to)
 	ready := func(ctx context.Context) error {
 		if err := wait(ctx); err != nil {
 			return err

@@ -1,4 +1,4 @@
-package main
+package capture
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ func TestTheVersionsOfTheCLibraryMentionNoVariable(t *testing.T) {
 }
 
 func TestASettingIsNotPassedOverForItsSpelling(t *testing.T) {
-	if isHarmless("SST_PROXY") || !isHarmless("https_proxy") || !isHarmless("NO_PROXY") {
+	if IsHarmless("SST_PROXY") || !IsHarmless("https_proxy") || !IsHarmless("NO_PROXY") {
 		t.Error("only the proxy of a network is harmless")
 	}
 	for name, want := range map[string]bool{"model.co2": true, "wind-speed": true, "2XCO2": true, "_": false, "BASH_FUNC_module%%": false} {

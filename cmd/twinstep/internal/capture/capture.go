@@ -1,4 +1,6 @@
-package main
+// Package capture makes a program of a command. It runs a trial in the jail, collects the files that the trial
+// needs, fits the steps, and compares the outputs with those of a run outside the jail.
+package capture
 
 import (
 	"cmp"
@@ -44,23 +46,23 @@ const (
 type capturing struct {
 	variables, included, hidden []string
 	listAll                     bool
-	// maxInputBytes, if set, is the size above which a file of the folder goes with the job and not with the program.
-	maxInputBytes uint64
+	// MaxInputBytes, if set, is the size above which a file of the folder goes with the job and not with the program.
+	MaxInputBytes uint64
 
-	recorder *home.Recorder
-	seen     *whole.Captured
-	// fromFile says that the command was given as a FILE with --function. Its flags then describe all of its job.
+	Recorder *home.Recorder
+	Seen     *whole.Captured
+	// FromFile says that the command was given as a FILE with --function. Its flags then describe all of its job.
 	// With mayFail, a program is made even of a trial that fails. That failure is kept.
-	fromFile, mayFail bool
+	FromFile, MayFail bool
 	failure           error
 	// withheld are the variables that it may miss, and withheldSettings those of them that it is likely to.
-	withheld, withheldSettings []string
+	withheld, WithheldSettings []string
 	// localeWithheld are the parts of the locale that it may not ask for.
 	localeWithheld []string
 	// leftInScratch is what any of the trials has left in /tmp. Once one has, no job fails for that.
 	leftInScratch []string
-	// tookInput says that our own standard input has been read.
-	tookInput bool
+	// TookInput says that our own standard input has been read.
+	TookInput bool
 }
 
 func (c *capturing) addFlags(command *cobra.Command) {
@@ -72,37 +74,37 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&c.listAll, "all", false, "name each file that is sent, also those of installed software")
 }
 
-// commandIn returns the command to try, and the names that come before it. If there is no command, those include files.
-func (c *executableCheck) commandIn(cmd *cobra.Command, args []string, names int) (before, command []string, err error) {
+// CommandIn returns the command to try, and the names that come before it. If there is no command, those include files.
+func (c *Check) CommandIn(cmd *cobra.Command, args []string, names int) (before, command []string, err error) {
 	switch at := cmd.ArgsLenAtDash(); {
 	case at == names:
 		return args[:at], args[at:], nil
-	case at >= 0 || c.limits.function != "" && len(args) != names+1:
+	case at >= 0 || c.Limits.Function != "" && len(args) != names+1:
 		return nil, nil, cli.BadInput(fmt.Errorf("the usage is: %s", cmd.UseLine()))
-	case c.limits.function != "":
-		return args[:names], c.commandOf(args[names]), nil
+	case c.Limits.Function != "":
+		return args[:names], c.CommandOf(args[names]), nil
 	case slices.ContainsFunc([]string{"env", "include", "hide", "all"}, cmd.Flags().Changed):
 		return nil, nil, cli.BadInput(errors.New("--env, --include, --hide and --all go with a command, after --"))
 	}
 	return args, nil, nil
 }
 
-// commandOf returns the command that runs an executable file on the job that the flags describe.
-func (c *executableCheck) commandOf(file string) []string {
+// CommandOf returns the command that runs an executable file on the job that the flags describe.
+func (c *Check) CommandOf(file string) []string {
 	if !strings.Contains(file, "/") {
 		file = "./" + file
 	}
-	command := append([]string{file}, c.arguments...)
-	c.fromFile, c.arguments = true, nil
+	command := append([]string{file}, c.Arguments...)
+	c.FromFile, c.Arguments = true, nil
 	return command
 }
 
-// begin finds the command's executable. It returns the command without any launcher of MPI.
-func (c *executableCheck) begin(command []string) ([]string, error) {
-	if err := c.programs.NoJail(); err != nil {
-		return nil, cli.Exit(fmt.Errorf("%w: %w", sandbox.ErrNoBuild, err), cli.ExitBadInput, nativeHint)
+// Begin finds the command's executable. It returns the command without any launcher of MPI.
+func (c *Check) Begin(command []string) ([]string, error) {
+	if err := c.Programs.NoJail(); err != nil {
+		return nil, cli.Exit(fmt.Errorf("%w: %w", sandbox.ErrNoBuild, err), cli.ExitBadInput, NativeHint)
 	}
-	if len(c.arguments) > 0 {
+	if len(c.Arguments) > 0 {
 		return nil, cli.BadInput(errors.New("a command needs no --arg: its arguments follow it"))
 	}
 	words := len(command)
@@ -117,57 +119,57 @@ func (c *executableCheck) begin(command []string) ([]string, error) {
 	if len(command) < words {
 		variables = append(variables, onerank.LauncherVariable)
 	}
-	options := home.Options{MaxBytes: maxCapturedBytes, MaxInputBytes: c.maxInputBytes}
+	options := home.Options{MaxBytes: maxCapturedBytes, MaxInputBytes: c.MaxInputBytes}
 	for _, path := range c.hidden {
 		options.Hidden = append(options.Hidden, hiddenBy(path)...)
 	}
-	if c.recorder, err = home.NewRecorder(command[0], variables, options); err != nil {
-		return nil, refused(cli.BadInput(err))
+	if c.Recorder, err = home.NewRecorder(command[0], variables, options); err != nil {
+		return nil, Refused(cli.BadInput(err))
 	}
-	c.recorder.Inherited, c.recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
-	c.recorder.UTF8, c.localeWithheld = locale(c.recorder.Variables)
+	c.Recorder.Inherited, c.Recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
+	c.Recorder.UTF8, c.localeWithheld = locale(c.Recorder.Variables)
 	// An empty part of the locale stands for LANG, which is not empty.
-	isEmpty := func(name string) bool { return isEmptyVariable(name) && !slices.Contains(localeParts, name) }
-	if err := c.recorder.Withhold(c.unreadable(), isEmpty); err != nil {
+	isEmpty := func(name string) bool { return IsEmptyVariable(name) && !slices.Contains(localeParts, name) }
+	if err := c.Recorder.Withhold(c.Unreadable(), isEmpty); err != nil {
 		return nil, cli.BadInput(err)
 	}
-	if info, err := os.Stdin.Stat(); err == nil && c.withholdsInput() {
-		c.recorder.Waiting = home.Waiting{IsPipe: !info.Mode().IsRegular(), Size: uint64(info.Size())}
+	if info, err := os.Stdin.Stat(); err == nil && c.WithholdsInput() {
+		c.Recorder.Waiting = home.Waiting{IsPipe: !info.Mode().IsRegular(), Size: uint64(info.Size())}
 	} else if err == nil {
-		c.recorder.Waiting.IsDevice = info.Mode()&os.ModeCharDevice != 0
+		c.Recorder.Waiting.IsDevice = info.Mode()&os.ModeCharDevice != 0
 	}
-	c.recorder.WatchHome()
-	if c.input+c.inputFile != "" {
-		c.recorder.Input = home.FromFile // as in the run outside the jail
+	c.Recorder.WatchHome()
+	if c.Input+c.InputFile != "" {
+		c.Recorder.Input = home.FromFile // as in the run outside the jail
 	}
 	return command, nil
 }
 
-// captureCommand makes a program of a command.
-func (c *executableCheck) captureCommand(ctx context.Context, command []string) error {
-	command, err := c.begin(command)
+// CaptureCommand makes a program of a command.
+func (c *Check) CaptureCommand(ctx context.Context, command []string) error {
+	command, err := c.Begin(command)
 	if err != nil {
 		return err
 	}
-	c.arguments = command[1:]
-	if err := c.capture(ctx, c.patience); err != nil {
+	c.Arguments = command[1:]
+	if err := c.Capture(ctx, c.Patience); err != nil {
 		return err
 	}
 	// The jobs do not get what the trial was given, and must not be told that there was nothing.
 	var given []string
-	for _, flag := range c.paths {
+	for _, flag := range c.Paths {
 		file := batchfile.ParseFile(flag)
 		if info, err := os.Stat(file.Path); err == nil && !info.IsDir() {
 			file.Name = cmp.Or(file.Name, filepath.Base(file.Path))
 		}
-		given = appendNames(given, filepath.Join(c.recorder.Folder, file.Name), file.Path)
+		given = appendNames(given, filepath.Join(c.Recorder.Folder, file.Name), file.Path)
 	}
-	c.recorder.NoteTrialsOwn(c.arguments, given)
-	if err := c.noteTheRest(); err != nil { // after the last new entry
+	c.Recorder.NoteTrialsOwn(c.Arguments, given)
+	if err := c.NoteTheRest(); err != nil { // after the last new entry
 		return err
 	}
-	c.recorder.NoteBelow()
-	c.recorder.InputWithheld = c.recorder.InputWithheld || c.seen.ReadInput && c.hasInput()
+	c.Recorder.NoteBelow()
+	c.Recorder.InputWithheld = c.Recorder.InputWithheld || c.Seen.ReadInput && c.hasInput()
 	return nil
 }
 
@@ -183,47 +185,47 @@ func appendNames(names []string, name, given string) []string {
 	return names
 }
 
-// noteTheRest tells the tree what else the lab has, which a job must not be told is missing.
-func (c *executableCheck) noteTheRest() error {
-	c.recorder.InputWithheld = c.withholdsInput()
+// NoteTheRest tells the tree what else the lab has, which a job must not be told is missing.
+func (c *Check) NoteTheRest() error {
+	c.Recorder.InputWithheld = c.WithholdsInput()
 	err := c.eachGiven(func(path string, _ uint64, _ []byte) error {
-		if path != "" && home.Within(c.recorder.Folder, path) {
-			c.recorder.Note(path) // for its time
+		if path != "" && home.Within(c.Recorder.Folder, path) {
+			c.Recorder.Note(path) // for its time
 		}
 		return nil
 	})
-	c.recorder.NoteUnsent(c.seen.Written)
+	c.Recorder.NoteUnsent(c.Seen.Written)
 	c.watchPersonal()
 	return err
 }
 
-// tryCommand makes a program of a command, and checks it.
-func (c *executableCheck) tryCommand(ctx context.Context, command []string) error {
-	if err := c.captureCommand(ctx, command); err != nil {
+// TryCommand makes a program of a command, and checks it.
+func (c *Check) TryCommand(ctx context.Context, command []string) error {
+	if err := c.CaptureCommand(ctx, command); err != nil {
 		return err
 	}
 	return c.checkCommand(ctx)
 }
 
-func (c *executableCheck) checkCommand(ctx context.Context) error {
-	if c.announce(); c.failure != nil {
+func (c *Check) checkCommand(ctx context.Context) error {
+	if c.Announce(); c.failure != nil {
 		return c.failure
 	}
-	if c.input+c.inputFile != "" {
-		c.say(`Its standard input is no part of the program: give each job its "input".`)
+	if c.Input+c.InputFile != "" {
+		c.Say(`Its standard input is no part of the program: give each job its "input".`)
 	}
-	if len(c.paths) > 0 {
-		c.say(`What --file gave it is no part of the program: give each job its "files".`)
+	if len(c.Paths) > 0 {
+		c.Say(`What --file gave it is no part of the program: give each job its "files".`)
 	}
-	if !c.seen.Exited {
-		c.say("Warning: the trial was stopped after %v. A job will fail if it later asks for a file outside its folder, or for memory or disk, that the trial had not yet needed. "+
-			"It is safer to try a short job that runs to its end. Otherwise, see --include and --trial-time.", rounded(c.seen.Took))
+	if !c.Seen.Exited {
+		c.Say("Warning: the trial was stopped after %v. A job will fail if it later asks for a file outside its folder, or for memory or disk, that the trial had not yet needed. "+
+			"It is safer to try a short job that runs to its end. Otherwise, see --include and --trial-time.", rounded(c.Seen.Took))
 	}
-	return c.examine(ctx)
+	return c.Examine(ctx)
 }
 
-// realPath makes a path absolute, and follows the links in all but its last element.
-func realPath(path string) string {
+// RealPath makes a path absolute, and follows the links in all but its last element.
+func RealPath(path string) string {
 	path, _ = hostpath.Abs(path)
 	if dir, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil {
 		return filepath.Join(dir, filepath.Base(path))
@@ -234,7 +236,7 @@ func realPath(path string) string {
 // hiddenBy returns the paths that --hide withholds. A link takes its target with it, unless the command runs in that.
 func hiddenBy(path string) []string {
 	folder := hostpath.Names(".")
-	return append(slices.DeleteFunc(hostpath.Names(path), func(name string) bool { return home.Within(name, folder[len(folder)-1]) }), realPath(path))
+	return append(slices.DeleteFunc(hostpath.Names(path), func(name string) bool { return home.Within(name, folder[len(folder)-1]) }), RealPath(path))
 }
 
 func (c *capturing) namedVariables() (variables []string, err error) {
@@ -261,8 +263,8 @@ func (c *capturing) namedVariables() (variables []string, err error) {
 	return variables, nil
 }
 
-// refused adds the cure to an error about a file that cannot be sent.
-func refused(err error) error {
+// Refused adds the cure to an error about a file that cannot be sent.
+func Refused(err error) error {
 	r, ok := errors.AsType[*home.Refusal](err)
 	switch {
 	case !ok:
@@ -273,48 +275,48 @@ func refused(err error) error {
 	return cli.Exit(r, cli.ExitBadInput, fmt.Sprintf("Nothing was sent, because every worker could read it. With `--hide %s` the command finds no file there.", r.Path))
 }
 
-// capture runs the job of c.arguments for at most this long, and makes the build and its limits from what that needs.
+// Capture runs the job of c.arguments for at most this long, and makes the build and its limits from what that needs.
 // A second call adds to what the first has found.
-func (c *executableCheck) capture(ctx context.Context, patience time.Duration) (err error) {
-	if err := c.checkJob(); err != nil {
+func (c *Check) Capture(ctx context.Context, patience time.Duration) (err error) {
+	if err := c.CheckJob(); err != nil {
 		return err
 	}
-	if c.seen, err = c.captureOnce(ctx, patience); c.seen != nil && c.seen.Exited {
-		c.leftInScratch = slices.Compact(slices.Sorted(slices.Values(append(c.leftInScratch, c.seen.Scratch...))))
+	if c.Seen, err = c.CaptureOnce(ctx, patience); c.Seen != nil && c.Seen.Exited {
+		c.leftInScratch = slices.Compact(slices.Sorted(slices.Values(append(c.leftInScratch, c.Seen.Scratch...))))
 	}
-	if r, ok := errors.AsType[*home.Refusal](err); ok && r.TooLarge && c.maxInputBytes > 0 && home.Within(c.recorder.Folder, r.Path) {
-		c.paths = append(c.paths, c.jobFile(r.Path))
-		return c.capture(ctx, patience)
+	if r, ok := errors.AsType[*home.Refusal](err); ok && r.TooLarge && c.MaxInputBytes > 0 && home.Within(c.Recorder.Folder, r.Path) {
+		c.Paths = append(c.Paths, c.JobFile(r.Path))
+		return c.Capture(ctx, patience)
 	}
 	// Our own standard input is taken only if the command wants one, since it may be that of a script around us.
-	if c.seen != nil && c.seen.ReadInput && c.takeInput() {
-		return c.capture(ctx, patience)
+	if c.Seen != nil && c.Seen.ReadInput && c.TakeInput() {
+		return c.Capture(ctx, patience)
 	}
-	if c.mayFail && c.seen != nil && hasStarted(err) {
+	if c.MayFail && c.Seen != nil && hasStarted(err) {
 		c.failure = err
 	} else if err != nil {
-		return refused(err)
+		return Refused(err)
 	}
 	for _, path := range c.included {
 		absolute, _ := hostpath.Abs(path)
-		if err := c.recorder.Include(absolute); err != nil {
-			return refused(err)
+		if err := c.Recorder.Include(absolute); err != nil {
+			return Refused(err)
 		}
 	}
-	if !c.seen.Exited {
-		if err := c.recorder.Anticipate(); err != nil {
+	if !c.Seen.Exited {
+		if err := c.Recorder.Anticipate(); err != nil {
 			return err
 		}
 	}
-	if c.takesAdvice {
+	if c.TakesAdvice {
 		c.setLimits()
 	}
-	c.limits.captured = &whole.Build{Files: c.recorder.Code(), Home: c.recorder.Tree}
-	if c.limits.function == "" {
+	c.Limits.Captured = &whole.Build{Files: c.Recorder.Code(), Home: c.Recorder.Tree}
+	if c.Limits.Function == "" {
 		return nil
 	}
-	c.limits.captured.Every = c.limits.every
-	if err := c.limits.captured.Name(c.limits.function, uint64(c.limits.memoryMiB)<<20); err != nil {
+	c.Limits.Captured.Every = c.Limits.every
+	if err := c.Limits.Captured.Name(c.Limits.Function, uint64(c.Limits.memoryMiB)<<20); err != nil {
 		return cli.BadInput(err)
 	}
 	return nil
@@ -328,47 +330,47 @@ func hasStarted(err error) bool {
 	return !isRefusal && !errors.Is(err, context.Canceled) && !(exited && exit.Status == linkerFailed)
 }
 
-// takeInput gives our own standard input to a job that has none, and reports whether there was any.
-func (c *executableCheck) takeInput() bool {
-	if c.input+c.inputFile != "" || c.fromFile || terminal.IsTerminal(os.Stdin) {
+// TakeInput gives our own standard input to a job that has none, and reports whether there was any.
+func (c *Check) TakeInput() bool {
+	if c.Input+c.InputFile != "" || c.FromFile || terminal.IsTerminal(os.Stdin) {
 		return false
 	}
 	input, _ := io.ReadAll(os.Stdin)
-	c.input, c.tookInput = string(input), true
-	if info, err := os.Stdin.Stat(); err == nil && c.input != "" {
-		if c.recorder.Input = home.FromPipe; info.Mode().IsRegular() {
-			c.recorder.Input = home.FromFile
+	c.Input, c.TookInput = string(input), true
+	if info, err := os.Stdin.Stat(); err == nil && c.Input != "" {
+		if c.Recorder.Input = home.FromPipe; info.Mode().IsRegular() {
+			c.Recorder.Input = home.FromFile
 		}
 	}
-	return c.input != ""
+	return c.Input != ""
 }
 
-// withholdsInput reports whether we have a standard input, unless the trial has found that to be empty.
-func (c *executableCheck) withholdsInput() bool {
-	if c.tookInput {
-		return c.input != ""
+// WithholdsInput reports whether we have a standard input, unless the trial has found that to be empty.
+func (c *Check) WithholdsInput() bool {
+	if c.TookInput {
+		return c.Input != ""
 	}
 	info, err := os.Stdin.Stat()
-	return c.input+c.inputFile == "" && !c.fromFile && err == nil && info.Mode()&os.ModeCharDevice == 0 && (info.Size() > 0 || !info.Mode().IsRegular())
+	return c.Input+c.InputFile == "" && !c.FromFile && err == nil && info.Mode()&os.ModeCharDevice == 0 && (info.Size() > 0 || !info.Mode().IsRegular())
 }
 
-func (c *executableCheck) hasInput() bool {
-	input, _ := c.readInput()
+func (c *Check) hasInput() bool {
+	input, _ := c.ReadInput()
 	return len(input) > 0
 }
 
-// jobFile returns the value of --file that gives a job a file of the folder under its own name.
-func (c *capturing) jobFile(path string) string {
-	return batchfile.FileFlag(strings.TrimPrefix(path, c.recorder.Folder+"/"), path)
+// JobFile returns the value of --file that gives a job a file of the folder under its own name.
+func (c *capturing) JobFile(path string) string {
+	return batchfile.FileFlag(strings.TrimPrefix(path, c.Recorder.Folder+"/"), path)
 }
 
-func (c *executableCheck) captureOnce(ctx context.Context, patience time.Duration) (*whole.Captured, error) {
+func (c *Check) CaptureOnce(ctx context.Context, patience time.Duration) (*whole.Captured, error) {
 	job, disk, err := c.job()
 	if err != nil {
 		return nil, err
 	}
 	defer disk.Close()
-	roomy := bundle.Bundle{Limits: bundle.Limits{MemoryBytes: max(trialMemoryBytes, uint64(c.limits.memoryMiB)<<20), DiskBytes: trialDiskBytes}}
+	roomy := bundle.Bundle{Limits: bundle.Limits{MemoryBytes: max(trialMemoryBytes, uint64(c.Limits.memoryMiB)<<20), DiskBytes: trialDiskBytes}}
 	job.Task.Spec.Bundle, job.Task.Spec.Steps = roomy.Describe(0), trace.DefaultBound
 	newJob := func() (program.Job, error) {
 		job, err := job.WithChunks(job.Scratch())
@@ -380,7 +382,7 @@ func (c *executableCheck) captureOnce(ctx context.Context, patience time.Duratio
 			terminal.DrawProgress(uint32(ran.Seconds()), uint32(min(patience, time.Hour).Seconds()), "trial: "+terminal.Brief(ran))
 		}
 	}
-	seen, err := whole.Capture(ctx, c.recorder, newJob, roomy.MemoryBytes, patience, tick)
+	seen, err := whole.Capture(ctx, c.Recorder, newJob, roomy.MemoryBytes, patience, tick)
 	if _, isRefusal := errors.AsType[*home.Refusal](err); err != nil && !isRefusal && ctx.Err() == nil {
 		err = cli.Exit(fmt.Errorf("in its trial in the jail, %w", err), cli.ExitFailed,
 			"If it needs a variable of your environment, such as HOME, name that with --env. docs/port-your-model.md has the other reasons, and what to do.")
@@ -408,30 +410,30 @@ func (r room) limitMiB(usedBytes uint64) uint32 {
 }
 
 // setLimits never lowers one that an earlier trial has set.
-func (c *executableCheck) setLimits() {
+func (c *Check) setLimits() {
 	set := func(flag string, limit *uint32, miB uint32) {
-		if !c.given(flag) && (c.limits.captured == nil || miB > *limit) {
+		if !c.Given(flag) && (c.Limits.Captured == nil || miB > *limit) {
 			*limit = miB
 		}
 	}
 	disk := diskRoom
-	if !c.seen.Exited {
+	if !c.Seen.Exited {
 		disk = cutShortRoom
 	}
-	set("memory-mib", &c.limits.memoryMiB, memoryRoom.limitMiB(c.seen.MemoryBytes))
-	set("disk-mib", &c.limits.diskMiB, disk.limitMiB(c.seen.DiskBytes))
+	set("memory-mib", &c.Limits.memoryMiB, memoryRoom.limitMiB(c.Seen.MemoryBytes))
+	set("disk-mib", &c.Limits.diskMiB, disk.limitMiB(c.Seen.DiskBytes))
 }
 
 // eachGiven visits the text that a job is given apart from the program: its arguments, its input,
 // which have no path, and the start of each of its files.
-func (c *executableCheck) eachGiven(visit func(path string, size uint64, start []byte) error) error {
-	input, err := c.readInput()
-	err = errors.Join(err, visit("", 0, []byte(strings.Join(c.arguments, " "))), visit("", 0, input))
-	for _, flag := range c.paths {
+func (c *Check) eachGiven(visit func(path string, size uint64, start []byte) error) error {
+	input, err := c.ReadInput()
+	err = errors.Join(err, visit("", 0, []byte(strings.Join(c.Arguments, " "))), visit("", 0, input))
+	for _, flag := range c.Paths {
 		err = cmp.Or(err, eachFile(batchfile.ParseFile(flag).Path, func(path string, size uint64, file io.Reader) error {
 			const startBytes = 1 << 20
 			start, err := io.ReadAll(io.LimitReader(file, startBytes))
-			real, _ := filepath.EvalSymlinks(realPath(path))
+			real, _ := filepath.EvalSymlinks(RealPath(path))
 			return cmp.Or(err, visit(real, size, start))
 		}))
 	}
@@ -459,20 +461,20 @@ func eachFile(path string, visit func(path string, size uint64, file io.Reader) 
 	return visit(path, uint64(info.Size()), file)
 }
 
-// checkJob refuses a job that would carry a secret, or a file that the lab has hidden.
-func (c *executableCheck) checkJob() error {
-	input, err := c.readInput()
-	if why := cmp.Or(secret.In("", []byte(strings.Join(c.arguments, " "))), secret.In("", input)); why != "" {
+// CheckJob refuses a job that would carry a secret, or a file that the lab has hidden.
+func (c *Check) CheckJob() error {
+	input, err := c.ReadInput()
+	if why := cmp.Or(secret.In("", []byte(strings.Join(c.Arguments, " "))), secret.In("", input)); why != "" {
 		err = fmt.Errorf("what the command is given %s, and every worker could read it", why)
 	}
-	if c.inputFile != "" {
-		err = cmp.Or(err, c.checkNames("--input-file", c.inputFile))
+	if c.InputFile != "" {
+		err = cmp.Or(err, c.checkNames("--input-file", c.InputFile))
 	}
-	for _, flag := range c.paths {
+	for _, flag := range c.Paths {
 		err = cmp.Or(err, eachFile(batchfile.ParseFile(flag).Path, func(path string, _ uint64, file io.Reader) error {
 			why, err := secret.InAll(file)
 			if why != "" {
-				err = fmt.Errorf("--file: %s %s, and every worker could read it", realPath(path), why)
+				err = fmt.Errorf("--file: %s %s, and every worker could read it", RealPath(path), why)
 			}
 			return cmp.Or(c.checkNames("--file", path), err)
 		}))
@@ -488,16 +490,16 @@ func (c *capturing) checkNames(flag, path string) error {
 	for _, name := range hostpath.Names(path) {
 		if why := secret.In(name, nil); why != "" {
 			return fmt.Errorf("%s: %s %s, and every worker could read it", flag, name, why)
-		} else if c.recorder != nil && c.recorder.Hides(name) {
+		} else if c.Recorder != nil && c.Recorder.Hides(name) {
 			return fmt.Errorf("%s would send %s, which --hide withholds: name the other files one by one", flag, name)
 		}
 	}
 	return nil
 }
 
-// announce lists what will be sent, before it is.
-func (c *executableCheck) announce() {
-	tree, files := c.recorder.Tree, map[string]uint64{}
+// Announce lists what will be sent, before it is.
+func (c *Check) Announce() {
+	tree, files := c.Recorder.Tree, map[string]uint64{}
 	for _, path := range tree.Sent() {
 		files[path] = tree.Entries[path].Size
 	}
@@ -508,36 +510,36 @@ func (c *executableCheck) announce() {
 		return nil
 	})
 	for _, line := range show.Sent(files, tree, c.listAll) {
-		c.say("%s", line)
+		c.Say("%s", line)
 	}
-	if c.recorder.ReplacedMPI {
-		c.say("Its MPI library is replaced by one of twinstep's, which has a single rank and needs no network.")
+	if c.Recorder.ReplacedMPI {
+		c.Say("Its MPI library is replaced by one of twinstep's, which has a single rank and needs no network.")
 	}
-	old := slices.DeleteFunc(slices.Sorted(maps.Keys(c.recorder.OldOutputs)), func(path string) bool {
+	old := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Recorder.OldOutputs)), func(path string) bool {
 		_, isSent := files[path]
 		return isSent || tree.Entries[path].Kind != home.File
 	})
 	if len(old) > 0 {
-		c.say("These stay here, and workers learn only their names, sizes and times: %.500s.", strings.Join(old, ", "))
+		c.Say("These stay here, and workers learn only their names, sizes and times: %.500s.", strings.Join(old, ", "))
 	}
-	c.say("A job gets only the variables that --env names. Its HOME is its folder and its time zone is UTC. It sees one core, and lists directories in order of name.")
-	c.withheld, c.withheldSettings = c.withheldVariables()
-	c.warnOfVariables()
-	c.say("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.limits.memoryMiB, c.limits.diskMiB)
-	if c.seen.Doubt != nil {
-		c.say("Warning: %s.", tree.Explain(c.seen.Doubt, "so a job runs twice, with either as the newer, and fails if its outputs differ"))
+	c.Say("A job gets only the variables that --env names. Its HOME is its folder and its time zone is UTC. It sees one core, and lists directories in order of name.")
+	c.withheld, c.WithheldSettings = c.WithheldVariables()
+	c.WarnOfVariables()
+	c.Say("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.Limits.memoryMiB, c.Limits.diskMiB)
+	if c.Seen.Doubt != nil {
+		c.Say("Warning: %s.", tree.Explain(c.Seen.Doubt, "so a job runs twice, with either as the newer, and fails if its outputs differ"))
 	}
 	if len(c.leftInScratch) > 0 {
-		c.say("Warning: it leaves files in /tmp, which are not outputs and are lost when the job ends: %.500s.", strings.Join(c.leftInScratch, ", "))
+		c.Say("Warning: it leaves files in /tmp, which are not outputs and are lost when the job ends: %.500s.", strings.Join(c.leftInScratch, ", "))
 	}
 	if refused := slices.DeleteFunc(slices.Clone(tree.Refused), tree.IsInPythonsFirstPackage); len(refused) > 0 {
-		c.say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(refused, ", "))
+		c.Say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(refused, ", "))
 	}
 }
 
-func (c *executableCheck) warnOfVariables() {
+func (c *Check) WarnOfVariables() {
 	if len(c.withheld) > 0 {
-		c.say("Warning: its files or arguments mention these variables, which are set here and do not travel: %s. A job that reads one gets another value than here, or none. Pass those that matter with --env.",
+		c.Say("Warning: its files or arguments mention these variables, which are set here and do not travel: %s. A job that reads one gets another value than here, or none. Pass those that matter with --env.",
 			strings.Join(c.withheld, ", "))
 	}
 }

@@ -1,4 +1,3 @@
-// Package ensemble turns the arguments of one command into those of many jobs.
 package ensemble
 
 import (

@@ -1,4 +1,4 @@
-package main
+package ensemble
 
 import (
 	"cmp"
@@ -16,7 +16,6 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
-	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
@@ -89,7 +88,7 @@ func (e *execution) originOf(local string, files digests.Files) (o origin, ok bo
 // It also finds one that is the standard input.
 func (e *execution) noteProgramOrigins() {
 	if local := e.inputPath(); local != "" && e.origins[local] == nil {
-		input, _ := e.readInput()
+		input, _ := e.ReadInput()
 		e.origins[local] = e.originsOf(local, digests.Files{".": digestOf(string(input))})
 	}
 	for local, fact := range e.memo.Basis.Paths {
@@ -126,10 +125,10 @@ func (e *execution) noteDescribed() {
 }
 
 func (e *execution) inputPath() string {
-	if e.tookInput {
+	if e.TookInput {
 		return "/dev/stdin"
 	}
-	return e.inputFile
+	return e.InputFile
 }
 
 // checkOrigins refuses inputs that are no accepted output, or have an alarm or, at the end, a recall. It returns the outputs that a job can name,
@@ -224,10 +223,10 @@ type linker struct {
 
 func (e *execution) newLinker(usable map[string]bool, plain bool) *linker {
 	l := &linker{execution: e, usable: usable, plain: plain, fixed: slices.Clone(e.described), dates: map[string]time.Time{}}
-	for _, local := range e.recorder.Sent() {
-		switch entry := e.recorder.Entries[local]; {
+	for _, local := range e.Recorder.Sent() {
+		switch entry := e.Recorder.Entries[local]; {
 		case len(e.origins[local]) == 0:
-		case !home.Within(e.recorder.Folder, local) || entry.Executable || entry.Library:
+		case !home.Within(e.Recorder.Folder, local) || entry.Executable || entry.Library:
 			l.fixed = append(l.fixed, local)
 		default:
 			l.inProgram = append(l.inProgram, local)
@@ -238,7 +237,7 @@ func (e *execution) newLinker(usable map[string]bool, plain bool) *linker {
 
 // inputsOf is for each job of a batch of this size in turn. Any of them may read any of the program's files. If
 // those pairs are too many, each job names their whole batches. That covers only later alarms, so each output is still named by some job.
-func (l *linker) inputsOf(m ensemble.Member, size int) (files []client.File, builtOn []string) {
+func (l *linker) inputsOf(m Member, size int) (files []client.File, builtOn []string) {
 	const maxPairs, maxPerJob = 100_000, 512
 	l.builtOn = nil
 	files = l.filesOf(m)
@@ -298,11 +297,11 @@ func (l *linker) notePlain(local string) {
 	}
 }
 
-func (l *linker) filesOf(m ensemble.Member) (files []client.File) {
+func (l *linker) filesOf(m Member) (files []client.File) {
 	for _, local := range l.inProgram {
-		name := strings.TrimPrefix(local, l.recorder.Folder+"/")
-		theirs := l.jobFile(filepath.Join(l.recorder.Folder, l.members[0].Rename(name, m)))
-		if theirs == l.jobFile(local) || !slices.Contains(m.Files, theirs) {
+		name := strings.TrimPrefix(local, l.Recorder.Folder+"/")
+		theirs := l.JobFile(filepath.Join(l.Recorder.Folder, l.members[0].Rename(name, m)))
+		if theirs == l.JobFile(local) || !slices.Contains(m.Files, theirs) {
 			files = append(files, l.links(name, local)...)
 		} else { // it is likely to read its own instead, but may read both
 			l.notePlain(local)
@@ -321,7 +320,7 @@ func (l *linker) filesOf(m ensemble.Member) (files []client.File) {
 			l.notePlain(f.Path)
 		}
 		if len(links) == 0 {
-			links = []client.File{{Name: f.Name, Path: f.Path, Without: l.without}}
+			links = []client.File{{Name: f.Name, Path: f.Path, Without: l.Without}}
 		}
 		files = append(files, links...)
 	}

@@ -1,4 +1,4 @@
-package main
+package ensemble
 
 import (
 	"bytes"
@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
@@ -24,51 +24,51 @@ import (
 
 // prepare makes the program, from a trial of the first member.
 func (e *execution) prepare(ctx context.Context) error {
-	if e.limits.captured != nil {
+	if e.Limits.Captured != nil {
 		return e.checkFiles(e.members)
 	}
 	first := e.members[0]
-	terminal.Note("This makes %s. Trying %s here first, for at most %v at a time.", terminal.Count(len(e.members), "job"), strings.Join(append(e.command[:1:1], first.Args...), " "), e.patience)
-	if err := e.captureMember(ctx, first, e.patience); err != nil {
+	terminal.Note("This makes %s. Trying %s here first, for at most %v at a time.", terminal.Count(len(e.members), "job"), strings.Join(append(e.command[:1:1], first.Args...), " "), e.Patience)
+	if err := e.captureMember(ctx, first, e.Patience); err != nil {
 		return err
 	}
-	e.recorder.DoubtsUser = e.seen.Exited && e.recorder.Entries[home.UsersFile] == nil
+	e.Recorder.DoubtsUser = e.Seen.Exited && e.Recorder.Entries[home.UsersFile] == nil
 	if err := e.declare(); err != nil {
 		return err
 	}
-	if !e.seen.Exited {
+	if !e.Seen.Exited {
 		terminal.Note("The trial was stopped before its end. If jobs later need a file that it did not, they will be run again with that. To send one now, give --include.")
 	}
-	return e.examine(ctx)
+	return e.Examine(ctx)
 }
 
 // captureMember adds to the program what a member's trial needs.
-func (e *execution) captureMember(ctx context.Context, tried ensemble.Member, patience time.Duration) error {
-	e.arguments, e.paths = tried.Args, slices.Clone(tried.Files)
-	if err := e.capture(ctx, patience); err != nil {
+func (e *execution) captureMember(ctx context.Context, tried Member, patience time.Duration) error {
+	e.Arguments, e.Paths = tried.Args, slices.Clone(tried.Files)
+	if err := e.Capture(ctx, patience); err != nil {
 		return err
 	}
-	return cmp.Or(e.provideFor(tried, e.paths[len(tried.Files):], e.sharing(ctx, tried)), ctx.Err())
+	return cmp.Or(e.provideFor(tried, e.Paths[len(tried.Files):], e.sharing(ctx, tried)), ctx.Err())
 }
 
 // sharing returns a test of whether a file that one member has read is everybody's. One trial cannot tell grid_1 from wind_1.nc,
 // so the last member gets a trial too, when the test is first used. Nothing of that goes into the program. If the test is wrong,
 // a job fails by name, and is cured.
-func (e *execution) sharing(ctx context.Context, tried ensemble.Member) func(path string) bool {
+func (e *execution) sharing(ctx context.Context, tried Member) func(path string) bool {
 	last := e.members[len(e.members)-1] // before any guess is among its files
 	asked := sync.OnceValue(func() map[string]*home.Entry {
-		c := e.executableCheck
-		c.arguments, c.fromFile = nil, true // so that it leaves our standard input alone
-		if _, err := c.begin(e.command); err != nil {
+		c := e.Check
+		c.Arguments, c.FromFile = nil, true // so that it leaves our standard input alone
+		if _, err := c.Begin(e.command); err != nil {
 			return nil
 		}
 		terminal.Note("Trying the job %s too, to see which files are a member's own.", last.Name)
-		c.arguments, c.paths = last.Args, last.Files
-		c.recorder.MaxInputBytes = 0
-		if _, err := c.captureOnce(ctx, e.patience); err != nil {
+		c.Arguments, c.Paths = last.Args, last.Files
+		c.Recorder.MaxInputBytes = 0
+		if _, err := c.CaptureOnce(ctx, e.Patience); err != nil {
 			return nil
 		}
-		return c.recorder.Entries
+		return c.Recorder.Entries
 	})
 	return func(path string) bool {
 		if tried.Name != e.members[0].Name || tried.Rename(path, last) == path {
@@ -90,32 +90,32 @@ func (e *execution) sharing(ctx context.Context, tried ensemble.Member) func(pat
 
 // declare checks and lists what all the members will be sent.
 func (e *execution) declare() error {
-	defer func(args, paths []string) { e.arguments, e.paths = args, paths }(e.arguments, e.paths)
-	e.arguments, e.paths = nil, nil
+	defer func(args, paths []string) { e.Arguments, e.Paths = args, paths }(e.Arguments, e.Paths)
+	e.Arguments, e.Paths = nil, nil
 	for _, m := range e.members {
-		e.arguments, e.paths = append(e.arguments, m.Args...), append(e.paths, m.Files...)
+		e.Arguments, e.Paths = append(e.Arguments, m.Args...), append(e.Paths, m.Files...)
 	}
-	e.paths = slices.Compact(slices.Sorted(slices.Values(e.paths)))
+	e.Paths = slices.Compact(slices.Sorted(slices.Values(e.Paths)))
 	// A member that is given run2/params must not be told that the lab's run2 holds nothing else.
-	for _, flag := range e.paths {
+	for _, flag := range e.Paths {
 		f := batchfile.ParseFile(flag)
-		name := filepath.Join(e.recorder.Folder, f.Name)
-		_, err := e.recorder.Find(filepath.Dir(name))
+		name := filepath.Join(e.Recorder.Folder, f.Name)
+		_, err := e.Recorder.Find(filepath.Dir(name))
 		if err = cmp.Or(err, e.findDirectories(name, f.Path)); err != nil {
-			return refused(err)
+			return capture.Refused(err)
 		}
 	}
-	if err := cmp.Or(e.checkJob(), e.noteTheRest()); err != nil {
+	if err := cmp.Or(e.CheckJob(), e.NoteTheRest()); err != nil {
 		return err
 	}
-	for _, flag := range e.paths {
+	for _, flag := range e.Paths {
 		f := batchfile.ParseFile(flag)
 		if info, err := os.Stat(f.Path); err == nil && !info.IsDir() {
 			f.Name = cmp.Or(f.Name, filepath.Base(f.Path))
 		}
-		e.noteGiven(filepath.Join(e.recorder.Folder, f.Name), f.Path)
+		e.noteGiven(filepath.Join(e.Recorder.Folder, f.Name), f.Path)
 	}
-	if e.announce(); e.input+e.inputFile != "" {
+	if e.Announce(); e.Input+e.InputFile != "" {
 		terminal.Note("Its standard input is sent too.")
 	}
 	e.noteOutputs()
@@ -125,7 +125,7 @@ func (e *execution) declare() error {
 	if err := e.refuseHalfSaved(); err != nil {
 		return err
 	}
-	return e.refuseWithheldSettings()
+	return e.RefuseWithheldSettings()
 }
 
 // noteOutputs makes a job fail by name if it is the first to look where the outputs will be. If it
@@ -135,7 +135,7 @@ func (e *execution) noteOutputs() {
 	for _, m := range e.members {
 		places = append(places, filepath.Join(e.realDir, m.Name))
 	}
-	e.recorder.NoteAwaited(places)
+	e.Recorder.NoteAwaited(places)
 }
 
 // findDirectories records what the lab has at each name under which a job is given a directory.
@@ -143,7 +143,7 @@ func (e *execution) findDirectories(name, given string) error {
 	if info, err := os.Stat(given); err != nil || !info.IsDir() {
 		return nil
 	}
-	entry, err := e.recorder.Find(name)
+	entry, err := e.Recorder.Find(name)
 	if err != nil || entry.Kind != home.Directory {
 		return err
 	}
@@ -157,7 +157,7 @@ func (e *execution) findDirectories(name, given string) error {
 // noteGiven follows the last new entry, since any of those may be a file that some member replaces.
 func (e *execution) noteGiven(name, given string) {
 	if info, err := os.Stat(given); err == nil && !info.IsDir() {
-		e.recorder.NoteGiven(name, info)
+		e.Recorder.NoteGiven(name, info)
 		return
 	}
 	inside, _ := os.ReadDir(given)
@@ -169,12 +169,12 @@ func (e *execution) noteGiven(name, given string) {
 // provideFor gives each member its own version of the files that one member has asked for: if member 1 reads
 // wind_1.nc, member 2 gets wind_2.nc. large are the files that the trial has left out of the program, as values of
 // --file.
-func (e *execution) provideFor(tried ensemble.Member, large []string, isShared func(path string) bool) error {
-	r := e.recorder
+func (e *execution) provideFor(tried Member, large []string, isShared func(path string) bool) error {
+	r := e.Recorder
 	// Outside the folder only a file's own name is changed, unless the arguments hold a path. /home/u1 says nothing about /home/u2.
 	common, holdsPath := e.commonPaths(tried)
 	for _, path := range slices.Sorted(maps.Keys(r.Entries)) {
-		entry, isLarge, inFolder := r.Entries[path], slices.Contains(large, e.jobFile(path)), home.Within(r.Folder, path)
+		entry, isLarge, inFolder := r.Entries[path], slices.Contains(large, e.JobFile(path)), home.Within(r.Folder, path)
 		isData := entry.Sent && !entry.Library && path != r.Executable
 		fixed, isAwaited := filepath.Dir(path), entry.Kind == home.Missing && e.isOutput(path)
 		switch {
@@ -216,7 +216,7 @@ func (e *execution) provideFor(tried ensemble.Member, large []string, isShared f
 					continue
 				}
 				if err := r.Include(theirs); err != nil {
-					return refused(err)
+					return capture.Refused(err)
 				}
 				if isData && !slices.Contains(e.guessed[m.Name], theirs) {
 					e.guessed[m.Name] = append(e.guessed[m.Name], theirs)
@@ -230,9 +230,9 @@ func (e *execution) provideFor(tried ensemble.Member, large []string, isShared f
 					theirs = real // the program has the link, and the job what that leads to
 				}
 			}
-			if (theirs != path || isLarge) && !slices.Contains(m.Files, e.jobFile(theirs)) {
+			if (theirs != path || isLarge) && !slices.Contains(m.Files, e.JobFile(theirs)) {
 				// The later of two files counts, and a guess must not overrule the lab's own --file.
-				e.members[i].Files = append([]string{e.jobFile(theirs)}, m.Files...)
+				e.members[i].Files = append([]string{e.JobFile(theirs)}, m.Files...)
 			}
 		}
 	}
@@ -245,8 +245,8 @@ func (e *execution) filesThatName(name string) (files []string) {
 	if len(name) < shortest || strings.Trim(name, "0123456789./") == "" {
 		return nil
 	}
-	for file, entry := range e.recorder.Entries {
-		if isLabs := file == e.recorder.Executable || !entry.Library && home.Package(file) == ""; isLabs && bytes.Contains(entry.Data, []byte(name)) {
+	for file, entry := range e.Recorder.Entries {
+		if isLabs := file == e.Recorder.Executable || !entry.Library && home.Package(file) == ""; isLabs && bytes.Contains(entry.Data, []byte(name)) {
 			files = append(files, file)
 		}
 	}
@@ -255,7 +255,7 @@ func (e *execution) filesThatName(name string) (files []string) {
 
 // commonPaths returns the paths that all members name: each argument that is the same for all, and the directory with which
 // each other one begins. It also reports whether one that varies is a path.
-func (e *execution) commonPaths(tried ensemble.Member) (paths []string, holdsPath bool) {
+func (e *execution) commonPaths(tried Member) (paths []string, holdsPath bool) {
 	for i, arg := range tried.Args {
 		common := arg
 		for _, m := range e.members {
@@ -263,7 +263,7 @@ func (e *execution) commonPaths(tried ensemble.Member) (paths []string, holdsPat
 				common = common[:len(common)-1]
 			}
 		}
-		if slices.ContainsFunc(e.members, func(m ensemble.Member) bool { return m.Args[i] != arg }) {
+		if slices.ContainsFunc(e.members, func(m Member) bool { return m.Args[i] != arg }) {
 			holdsPath = holdsPath || strings.Contains(arg, "/")
 			common = common[:strings.LastIndex(common, "/")+1] + "."
 		}
@@ -288,11 +288,11 @@ func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 		return err
 	}
 	isGiven := slices.ContainsFunc(slices.Collect(maps.Keys(e.memo.Basis.Files)), func(path string) bool { return home.Within(resolved(path), e.realDir) })
-	if e.isNew && !isGiven && !e.recorder.Hides(e.realDir) { // a run at home would not find it
-		e.recorder.Hidden = append(e.recorder.Hidden, e.realDir)
+	if e.isNew && !isGiven && !e.Recorder.Hides(e.realDir) { // a run at home would not find it
+		e.Recorder.Hidden = append(e.Recorder.Hidden, e.realDir)
 	}
 	began := time.Now()
-	var cured *executableCheck
+	var cured *capture.Check
 	var hopeless error
 	for i := range slices.Backward(e.members) { // the last is often the largest
 		m := e.members[i]
@@ -304,11 +304,11 @@ func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 		if hopeless = e.captureMember(ctx, m, math.MaxInt64); e.entriesInOutputs() > known {
 			return fmt.Errorf("it looks in %s, which the outputs have changed since: choose another folder with --out", e.dir)
 		} else if hopeless == nil {
-			cured = new(e.executableCheck)
+			cured = new(e.Check)
 		} else if ctx.Err() != nil {
 			return hopeless
 		}
-		if time.Since(began) > e.patience {
+		if time.Since(began) > e.Patience {
 			break
 		}
 	}
@@ -316,16 +316,16 @@ func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 		return hopeless
 	}
 	// One that fails here too says nothing of the others. The steps are fitted on one that has run.
-	e.arguments, e.paths, e.seen = cured.arguments, cured.paths, cured.seen
+	e.Arguments, e.Paths, e.Seen = cured.Arguments, cured.Paths, cured.Seen
 	if err := e.declare(); err != nil {
 		return err
 	}
-	_, err := e.fit(ctx)
+	_, err := e.Fit(ctx)
 	return err
 }
 
 func (e *execution) entriesInOutputs() (count int) {
-	for path := range e.recorder.Entries {
+	for path := range e.Recorder.Entries {
 		if e.isOutput(path) {
 			count++
 		}
@@ -335,6 +335,6 @@ func (e *execution) entriesInOutputs() (count int) {
 
 // isCurable reports whether a longer trial would give a job what it has failed for want of.
 func (e *execution) isCurable(r *pb.Result) bool {
-	mayRaise := func(flag string) bool { return strings.Contains(r.Reason, "--"+flag) && !e.given(flag) }
+	mayRaise := func(flag string) bool { return strings.Contains(r.Reason, "--"+flag) && !e.Given(flag) }
 	return content.Failed(r) && (strings.Contains(r.Reason, home.UnaskedWords) || mayRaise("memory-mib") || mayRaise("disk-mib"))
 }

@@ -1,4 +1,4 @@
-package main
+package ensemble
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -64,7 +65,7 @@ func (e *execution) changeSince(b basis, excused func(path string) bool) (change
 		}
 	}
 	for _, path := range slices.Sorted(maps.Keys(b.Paths)) {
-		if !e.recorder.Holds(path, b.Paths[path]) {
+		if !e.Recorder.Holds(path, b.Paths[path]) {
 			changed(path)
 		}
 	}
@@ -81,9 +82,9 @@ func (e *execution) changeSince(b basis, excused func(path string) bool) (change
 	change = cmp.Or(change, e.newBeside(b))
 	// Our own standard input is taken only if the command wants one, since it may be that of a script around us.
 	if b.InputRead {
-		e.takeInput()
+		e.TakeInput()
 	}
-	if input, _ := e.readInput(); b.Input != "" && (b.Input != digestOf(string(input)) || !b.InputRead && e.withholdsInput()) {
+	if input, _ := e.ReadInput(); b.Input != "" && (b.Input != digestOf(string(input)) || !b.InputRead && e.WithholdsInput()) {
 		change = cmp.Or(change, "The standard input")
 	}
 	return change
@@ -93,7 +94,7 @@ func (e *execution) changeSince(b basis, excused func(path string) bool) (change
 func (e *execution) namesIn(dir string, picks func(path string) bool) (names []string) {
 	inside, _ := os.ReadDir(dir)
 	for _, entry := range inside {
-		if path := filepath.Join(dir, entry.Name()); !e.recorder.Hides(path) && picks(path) {
+		if path := filepath.Join(dir, entry.Name()); !e.Recorder.Hides(path) && picks(path) {
 			names = append(names, entry.Name())
 		}
 	}
@@ -124,7 +125,7 @@ func (e *execution) otherNames(dir string, known *knownNames, names []string) (p
 
 // extendBasis adds what the next batch will be given. It fails if an earlier one was given something else.
 func (e *execution) extendBasis() error {
-	r, b := e.recorder, &e.memo.Basis
+	r, b := e.Recorder, &e.memo.Basis
 	e.extendBeside()
 	for path, entry := range r.Entries {
 		fact := entry.Fact()
@@ -146,7 +147,7 @@ func (e *execution) extendBasis() error {
 			}
 		}
 	}
-	for _, flag := range e.paths {
+	for _, flag := range e.Paths {
 		path := batchfile.ParseFile(flag).Path
 		now, err := e.givenAt(path)
 		if err != nil {
@@ -157,17 +158,17 @@ func (e *execution) extendBasis() error {
 		}
 	}
 	e.extendTimes()
-	if input, err := e.readInput(); err != nil || len(input) == 0 && r.InputWithheld {
+	if input, err := e.ReadInput(); err != nil || len(input) == 0 && r.InputWithheld {
 		return err
 	} else if b.Input = cmp.Or(b.Input, digestOf(string(input))); b.Input != digestOf(string(input)) {
 		return changedMeanwhile("the standard input")
 	}
-	b.InputRead = b.InputRead || e.tookInput
+	b.InputRead = b.InputRead || e.TookInput
 	return nil
 }
 
 func (e *execution) extendNames(dir string, listed bool) error {
-	r := e.recorder
+	r := e.Recorder
 	names := e.namesIn(dir, func(path string) bool { return r.Entries[path] != nil || r.IsUnsent(path) })
 	if listed {
 		inside, _ := r.List(dir)
@@ -270,7 +271,7 @@ func isLog(path string) bool {
 
 // resolved makes a path absolute, and follows its links as far as it exists.
 func resolved(path string) string {
-	path = realPath(path)
+	path = capture.RealPath(path)
 	if real, err := filepath.EvalSymlinks(path); err == nil || filepath.Dir(path) == path {
 		return cmp.Or(real, path)
 	}

@@ -1,0 +1,210 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
+)
+
+// An Check is what `program check` and `program add` do with an unmodified executable.
+// Such a program can hide no state. The questions are whether it runs in the jail, at what
+// cost, and whether it gives the same files there as outside (compare.go).
+type Check struct {
+	Trial
+	capturing
+	Patience             time.Duration
+	jailOnly, unconfined bool
+
+	// Given reports whether the lab has set a flag. With takesAdvice, the check chooses the other settings itself.
+	Given       func(flag string) bool
+	TakesAdvice bool
+	// mayDiffer are the patterns of outputs that the lab knows to differ outside the jail.
+	mayDiffer []string
+	// Lenient makes only a warning of a run outside the jail that fails. differs says that one gave other files, for no harmless cause.
+	Lenient, differs bool
+	Say              func(format string, args ...any)
+}
+
+const UsualPatience = 30 * time.Second
+
+func (c *Check) AddFlags(command *cobra.Command) {
+	c.Trial.AddFlags(command)
+	c.capturing.addFlags(command)
+	c.Given = command.Flags().Changed
+	command.Flags().DurationVar(&c.Patience, "trial-time", UsualPatience, "stop the trial after this time; only one that has ended is compared with a run outside the jail")
+	// Saves the run outside the jail, with its time and its side effects. It is off because only that run can show that the jail changes the
+	// answer, which no dispute can. Turn it on for a program that must not run unjailed here. The gain was not measured. See
+	// journal/comparing-outside.md.
+	command.Flags().BoolVar(&c.jailOnly, "jail-only", false, "do not run the executable outside the jail")
+	// Lets a model through whose log or timings differ outside the jail. It is off because a difference may be a wrong answer. Turn it on for
+	// a file whose difference you understand. The gain was not measured. See journal/bugs/jail-3-went-on-after-a-difference.md.
+	command.Flags().StringArrayVar(&c.mayDiffer, "may-differ", nil, "go on though the output `FILE`, which may have a *, differs outside the jail (repeatable)")
+	// Gains the comparison for a model that writes by whole paths, or on a kernel before Linux 6.2. It is off because the run can then
+	// overwrite the lab's files. Turn it on if the confined run is refused, and you know what the model writes. The gain was not measured.
+	// See journal/only-facts.md.
+	command.Flags().BoolVar(&c.unconfined, "unconfined", false, "let the run outside the jail write anywhere, also in your own files")
+}
+
+// BeforeAdding is tryCommand for `program add`. A FILE may come with no job to try, and most programs cannot run
+// without arguments or files. A failed trial then does not stop the program from being added, if it could be built.
+func (c *Check) BeforeAdding(ctx context.Context, command []string) error {
+	c.TakesAdvice, c.Lenient = !c.FromFile, !c.FromFile
+	c.MayFail = c.FromFile && len(command) == 1 && len(c.Paths) == 0 && c.Input+c.InputFile == ""
+	if err := c.CaptureCommand(ctx, command); err != nil {
+		return err
+	}
+	err := c.checkCommand(ctx)
+	if refusal := c.RefuseWithheldSettings(); err == nil || refusal != nil || !c.MayFail || c.differs || ctx.Err() != nil {
+		return cmp.Or(err, refusal)
+	}
+	c.Say("Warning: it is added, but with no arguments, files or input its check failed: %v. A job will fail if it asks for a file of this machine that the trial did not. Use --arg, --file and --input to try a short job.", err)
+	return nil
+}
+
+// Fit measures the program, and settles how it is cut into steps.
+func (c *Check) Fit(ctx context.Context) (*whole.Trial, error) {
+	t, err := c.measure(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer c.warnOfChance(t)
+	if c.Limits.Function == "" {
+		c.Limits.Captured.Pace, c.Limits.expectedSteps = t.Pace, c.runs()*t.StepsTaken
+		if !c.Given("step-limit") {
+			c.Limits.step = t.StepLimit(uint64(c.Limits.memoryMiB) << 20)
+		}
+		return t, nil
+	}
+	c.advise(t)
+	if c.TakesAdvice && !c.Given("every") {
+		c.Limits.every = t.Every()
+	}
+	c.Limits.expectedSteps = c.runs() * t.Steps(c.Limits.every)
+	c.warn(t)
+	return t, nil
+}
+
+// runs returns how often the job of the trial runs its program.
+func (c *Check) runs() uint64 {
+	if c.Seen != nil && c.Seen.Doubt != nil {
+		return 2
+	}
+	return 1
+}
+
+// Examine fits the program, and checks it.
+func (c *Check) Examine(ctx context.Context) error {
+	t, err := c.Fit(ctx)
+	if err != nil {
+		return err
+	}
+	job, builds, release, err := c.Load(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer release()
+	steps, isShort := uint64(trace.DefaultBound), c.Seen.Exited
+	if c.Limits.Function != "" {
+		steps = c.runs() * t.Steps(c.Limits.every)
+		isShort = t.Exited && time.Duration(steps)*t.Commitment < c.Patience
+	}
+	if isShort {
+		job.Task.Spec.Steps = steps // all of its run, whatever --steps says
+		return c.compare(ctx, builds[bundle.Native], job, t)
+	}
+	const checkedSteps = 3
+	job.Task.Spec.Partial, steps = true, min(checkedSteps, steps-1) // these runs stop short of its exit
+	if err := sandbox.Check(ctx, builds, job, steps); err != nil {
+		return err
+	}
+	c.Say("Every state was the same, over %s: run twice, and restored.", terminal.Count(steps, "step"))
+	c.Say("Warning: its files were not compared with a run outside the jail, because a whole run takes over %v. Give it a shorter job, or raise --trial-time.", c.Patience)
+	return nil
+}
+
+func (c *Check) measure(ctx context.Context) (*whole.Trial, error) {
+	roomy := c.Trial
+	if c.Limits.Function == "" {
+		// The fitting of steps lays the program out a second time, which counts against its memory.
+		const codeCopies = 3
+		roomy.Limits.memoryMiB += codeCopies * bundle.MaxBytes >> 20
+	}
+	job, builds, release, err := roomy.Load(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	patience := c.Patience
+	if !c.Seen.Exited {
+		patience = c.Seen.Took / 2 // so that it stays within what has been captured
+	}
+	if c.Limits.Function == "" && !c.Given("trial-time") {
+		const enoughForMeters = 10 * time.Second
+		patience = min(patience, enoughForMeters)
+	}
+	t, err := sandbox.Try(ctx, builds[bundle.Native], job, patience)
+	if err != nil {
+		return nil, failedInJail(err)
+	}
+	return t, nil
+}
+
+func failedInJail(err error) error {
+	return cli.WithHint(fmt.Errorf("in the jail, %w", err), trace.ErrProgram,
+		"Its limits are --step-limit, --memory-mib and --disk-mib. docs/port-your-model.md has the other reasons, and what to do.")
+}
+
+func (c *Check) advise(t *whole.Trial) {
+	if t.Exited {
+		c.Say("It ran in the jail to its exit, and called %s %d times, at %v a call.", c.Limits.Function, t.Calls, rounded(t.Call))
+	} else {
+		c.Say("It ran in the jail for its first %d calls of %s, at %v a call.", t.Calls, c.Limits.Function, rounded(t.Call))
+	}
+	every := t.Every()
+	c.Say("Its state holds %s of memory, and committing to that takes %v a step.", humanize.IBytes(t.MemoryBytes), rounded(t.Commitment))
+	c.Say("Add it with --every %d --memory-mib %d. A step then takes %v.", every, t.Limit>>20, rounded(t.Call*time.Duration(every)))
+}
+
+func (c *Check) warn(t *whole.Trial) {
+	every := c.Limits.every
+	if t.Exited {
+		c.Say(`With --every %d, this job has "steps": %d.`, every, c.runs()*t.Steps(every))
+	} else {
+		c.Say(`With --every %d, a job's "steps" are its number of calls divided by %[1]d, rounded up.`, every)
+	}
+	// A volunteer's machine may be this many times slower, and the advice leaves more room than that.
+	const slower, advised = 3, 5
+	if longest := t.LongestStep(every); slower*longest > c.Limits.step {
+		c.Say("Warning: its longest step, counting its start-up and its exit, takes %v here. On a slower machine it could pass --step-limit %v and fail. Give it at least %v.",
+			rounded(longest), c.Limits.step, (advised*longest).Truncate(time.Second)+time.Second)
+	}
+}
+
+func (c *Check) warnOfChance(t *whole.Trial) {
+	if t.ReadClock {
+		c.Say("Warning: it reads a clock, or one of its libraries does. A job's clock begins on the day of this trial, each in another second, so a large batch has other hours too. It does not follow real time, so the times that it writes are not real, and it is slow to reach a limit on time that it sets itself.")
+	}
+	if t.AskedForRandomness {
+		c.Say("Warning: it asks for random numbers, or one of its libraries does. Each job gets its own, which follow from the name of its batch and its place there, so they are not those of a run outside the jail.")
+	}
+}
+
+// rounded keeps two significant digits.
+func rounded(d time.Duration) time.Duration {
+	unit := time.Duration(1)
+	for d >= 100*unit {
+		unit *= 10
+	}
+	return d.Round(unit)
+}

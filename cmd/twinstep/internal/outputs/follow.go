@@ -1,0 +1,78 @@
+package outputs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// waitTimeout lets a night's wait outlast a reboot of the coordinators.
+	waitTimeout = 30 * time.Minute
+	// A wait does without the leader's outlook if that takes longer than this.
+	outlookTimeout = 2 * time.Second
+)
+
+func SitOutOutages(command *cobra.Command, c *client.Client) {
+	if !command.Flags().Changed("timeout") {
+		c.Timeout = waitTimeout
+	}
+}
+
+// Follow shows a batch's progress, and returns it once it is settled.
+func Follow(ctx context.Context, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
+	var bar show.Progress
+	var outlooks *pb.ListWaitsResponse
+	ask := func() *pb.ListWaitsResponse { // the wait goes on even if no node can say
+		ctx, cancel := context.WithTimeout(ctx, outlookTimeout)
+		defer cancel()
+		outlooks, _ = c.Outlooks(ctx)
+		return outlooks
+	}
+	meant := b
+	for b, err = range c.Watch(ctx, b.Name) {
+		if err == nil {
+			err = client.CheckSame(meant, b)
+		}
+		if err != nil {
+			break
+		}
+		if bar.Update(b, ask); slices.Contains(outlooks.GetParked(), b.Name) {
+			err = cli.Exit(fmt.Errorf("%s cannot end, because %s", b.Name, outlooks.Reasons[b.Name]), cli.ExitNotAccepted,
+				fmt.Sprintf("It carries on once the file is back. `twinstep cancel %s` gives up its jobs.", b.Name))
+			break
+		}
+	}
+	terminal.EraseProgress()
+	return b, err
+}
+
+// Paused is the error that ends the wait for a paused batch.
+func Paused(b *pb.Batch) error {
+	return cli.Exit(fmt.Errorf("%s is paused, with %s not started: %s", b.Name, terminal.Count(b.Jobs-b.Started, "job"), b.Paused), cli.ExitNotAccepted,
+		fmt.Sprintf("`twinstep resume %s` runs the rest, and `twinstep cancel %[1]s` gives them up.", b.Name))
+}
+
+// AfterFailures says what to do about jobs whose program failed, such as the one named, and about
+// others that have no output. Programs are deterministic, so a retry can help only the others.
+func AfterFailures(batch, job string, failed, others int) string {
+	var hints []string
+	if failed > 0 {
+		hints = append(hints, fmt.Sprintf("%s failed, and would fail in the same way again. `twinstep logs %s %s` shows what one printed, "+
+			"and `twinstep job %[2]s %[3]s --out DIR` saves its files.", terminal.Count(failed, "job"), batch, show.ShellWord(job)))
+	}
+	if others > 0 {
+		hints = append(hints, fmt.Sprintf("`twinstep retry %s` can still get the %s.", batch, terminal.Count(others, "missing output")))
+	}
+	return strings.Join(hints, " ")
+}
