@@ -10,7 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -36,7 +36,7 @@ func (c *Client) Log(ctx context.Context, batch, name string) (*Log, error) {
 		return nil, err
 	}
 	switch job := story.Job; {
-	case !trace.Chunked(job.Spec):
+	case program.KindOf(job.Spec) == program.StepFunction:
 		return &Log{Origin: "Its program is a step function, which prints nothing.", Final: true}, nil
 	case job.Alarm:
 		return &Log{Origin: "Its output has an alarm, so it is not shown.", Final: true}, nil

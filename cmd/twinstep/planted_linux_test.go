@@ -31,7 +31,7 @@ var plants = []plant{
 	{"image/image.go", "Load", `if memoryBytes == 17<<20 { panic("in the reader") }`},
 	// This one is no bug. A delivery decodes a state only if it has a sample, and the sample is not
 	// the first stretch, which begins from the job's input. So every delivery samples the second.
-	{"../../protocol/referee/delivery.go", "Delivery", `if trace.Chunked(spec) { sample, draw = true, 1 }`},
+	{"../../protocol/referee/delivery.go", "Delivery", `if program.KindOf(spec) == program.Executable { sample, draw = true, 1 }`},
 }
 
 // buildWithPlants builds twinstep from changed copies of some of the jail's files.

@@ -145,7 +145,7 @@ func runOwn(ctx context.Context, a *cli.App, file string, t *capture.Check, hasS
 	}
 	defer release()
 	spec := job.Task.Spec
-	if !hasSteps && !trace.Chunked(spec) {
+	if !hasSteps && program.KindOf(spec) == program.StepFunction {
 		return cli.BadInput(errors.New("--program needs --steps, unless it is an executable"))
 	} else if !hasSteps {
 		spec.Steps = trace.DefaultBound

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
@@ -91,7 +92,7 @@ func (g *guest) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile
 		err = b.seekHiddenState(ctx, job, ask.Question.FirstState, states)
 	}
 	// A step that could not be judged here, perhaps for lack of time, may yet be found wrong by the referee.
-	if err == nil && (wrongStep(f) || f.Failure != "") && !trace.Chunked(job.Task.Spec) {
+	if err == nil && (wrongStep(f) || f.Failure != "") && program.KindOf(job.Task.Spec) == program.StepFunction {
 		err = b.repeatOwnRun(ctx, job, traceFile, ask.Question.FirstState)
 	}
 	if flaw, ok := errors.AsType[*Flaw](err); ok {
@@ -129,7 +130,7 @@ func (b *build) seekHiddenState(ctx context.Context, job trace.Job, s uint64, op
 		return unlessFailed(Check(ctx, map[string]Runner{b.Platform: b}, job, 0))
 	}
 	fromTheStart := func(ctx context.Context) error { return compare(ctx, Walk{}, s-1, s) }
-	if trace.Chunked(job.Task.Spec) {
+	if program.KindOf(job.Task.Spec) == program.Executable {
 		// The opened state lacks the chunks for later steps.
 		return briefly(ctx, fromTheStart)
 	}

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -88,7 +89,7 @@ func (c *checker) check() error {
 			return err
 		}
 	}
-	if trace.Chunked(c.job.Task.GetSpec()) {
+	if program.KindOf(c.job.Task.GetSpec()) == program.Executable {
 		return nil // it declares no sums
 	}
 	return c.repeat(Walk{WithSums: true}, "when each step is taken again with its own sums",
@@ -106,7 +107,7 @@ const hiddenStateCause = "Something outside the state lasts from step to step: a
 // restore compares it with a run that moves to a fresh instance after this step.
 func (c *checker) restore(step uint64) error {
 	cause := hiddenStateCause
-	if trace.Chunked(c.job.Task.GetSpec()) {
+	if program.KindOf(c.job.Task.GetSpec()) == program.Executable {
 		cause = "It may hide an instruction such as rdrand from the jail."
 	}
 	w := c.origin

@@ -70,7 +70,7 @@ func (g *guard) watch(job trace.Job) (stop func()) {
 		tooLarge: fmt.Sprintf("it needs more than its %d MiB of memory", g.MemoryBytes>>20),
 		tooSlow:  fmt.Sprintf("one step took more than its %v, and may never end", limit),
 	}
-	if trace.Chunked(spec) {
+	if program.KindOf(spec) == program.Executable {
 		// A submitter may declare any amount of disk, so the index has a second bound.
 		b.bytes += folderBytes + min(uint64(trace.MaxFileBytes(spec))/indexShare, g.MemoryBytes)
 	}

@@ -47,7 +47,7 @@ type Ending struct {
 }
 
 func (l local) Walk(ctx context.Context, w Walk) (end Ending, err error) {
-	chunked, last := trace.Chunked(w.Job.Task.Spec), w.Job.Task.Spec.Steps
+	chunked, last := program.KindOf(w.Job.Task.Spec) == program.Executable, w.Job.Task.Spec.Steps
 	if chunked {
 		if w.Job, err = w.Job.WithChunks(w.Job.Scratch()); err != nil {
 			return end, err

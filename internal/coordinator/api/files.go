@@ -19,7 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -102,7 +102,7 @@ func (s Lab) newFileChecker(ctx context.Context, batch string) *fileChecker {
 func (c *fileChecker) give(spec *pb.Spec, job *pb.NewJob) error {
 	args := strings.Join(job.Args, " ")
 	switch {
-	case len(job.Args)+len(job.Files) > 0 && !trace.Chunked(spec):
+	case len(job.Args)+len(job.Files) > 0 && program.KindOf(spec) == program.StepFunction:
 		return fmt.Errorf("%s is a step function, which takes an input but no arguments or files", job.Program)
 	case len(args) > maxArgsBytes || strings.ContainsRune(args, 0):
 		return fmt.Errorf("its arguments are over %d bytes, or have a zero byte", maxArgsBytes)

@@ -158,7 +158,7 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 			}
 			return nil, refusal
 		}
-		if names[folded] = true; trace.Chunked(spec) {
+		if names[folded] = true; program.KindOf(spec) == program.Executable {
 			spec.Seed = labs.Seed(batch, i)
 		}
 		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec, Copied: job.Copied}
@@ -232,7 +232,7 @@ func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed
 
 	input := job.GetInput()
 	spec := &pb.Spec{Program: p.Digest, Bundle: p.Bundle, Steps: job.Steps, Input: cmp.Or(job.GetInputBlob(), content.Of(input))}
-	if spec.Steps == 0 && trace.Chunked(spec) {
+	if spec.Steps == 0 && program.KindOf(spec) == program.Executable {
 		spec.Steps = trace.DefaultBound
 	}
 	if spec.Steps < 1 || spec.Steps > maxSteps {

@@ -2,9 +2,10 @@ package report
 
 import (
 	"bytes"
+
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -63,7 +64,7 @@ func stepsTaken(job *ledgerpb.Job, a *ledgerpb.Attempt) uint64 {
 
 func addRun(sum *pb.Work, spec *pb.Spec, steps uint64) {
 	weight := float64(spec.StateBytes) / (1 << 20)
-	if trace.Chunked(spec) {
+	if program.KindOf(spec) == program.Executable {
 		weight = 1 // its declared state is only a digest of the process
 	}
 	sum.Jobs++

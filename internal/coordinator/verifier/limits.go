@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -36,7 +36,7 @@ var errTooLong = errors.New("it took too long")
 // replay follows, whose time is that of a node.
 func examine(ctx context.Context, examiner referee.Examiner, c referee.Case, held time.Duration) (*pb.Finding, []byte, error) {
 	limit := leastExaminationTime + heldFactor*max(held, 0)
-	if trace.Chunked(c.Job.Task.GetSpec()) {
+	if program.KindOf(c.Job.Task.GetSpec()) == program.Executable {
 		limit = leastExaminationTime + heldFactorWithCheck*max(held, 0)
 	}
 	limited, cancel := whileAwake(ctx, limit)

@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -68,7 +68,7 @@ func memoryBytes(spec *pb.Spec) int64 {
 
 // greedy reports whether a program is a step function that has asked for more than the default limit on memory.
 func greedy(spec *pb.Spec) bool {
-	return !trace.Chunked(spec) && spec.GetBundle().GetMemoryBytes() > bundle.DefaultLimits.MemoryBytes
+	return program.KindOf(spec) == program.StepFunction && spec.GetBundle().GetMemoryBytes() > bundle.DefaultLimits.MemoryBytes
 }
 
 // An entrance waits for a place, and returns the way to leave it.

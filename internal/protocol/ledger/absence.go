@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -145,7 +146,7 @@ func (t *tx) refuteOverruled(job *ledgerpb.Job, winner *ledgerpb.Attempt) {
 		if h := (Held{a, job}); refutable(job, a) && differ(a, winner) && !stands(job, a) {
 			a.OnlyOverruled = true
 			t.refute(h, t.whereWrong(h, Held{winner, job}))
-			if unresponsive(a) && !trace.Chunked(job.Spec) { // if it answers, a dispute will say whether it was drift
+			if unresponsive(a) && program.KindOf(job.Spec) == program.StepFunction { // if it answers, a dispute will say whether it was drift
 				t.suspect(a.Worker, reputation.ForLostRoot)
 			}
 		}
@@ -209,7 +210,7 @@ func lengthOf(job *ledgerpb.Job, c *ledgerpb.Commit) uint64 {
 // Steps returns the length of the run that an attempt has committed to. That of an
 // executable is its worker's claim, and is as sure as the root is.
 func Steps(job *ledgerpb.Job, a *ledgerpb.Attempt) uint64 {
-	if trace.Chunked(job.Spec) {
+	if program.KindOf(job.Spec) == program.Executable {
 		return a.Steps
 	}
 	return job.Spec.Steps

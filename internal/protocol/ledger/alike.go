@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/platform"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -17,7 +17,7 @@ import (
 // confirm the machines that drift as it does, so it replays only executables, which cannot drift. The coordinators'
 // own pool stays trusted, since its run is the referee's own.
 func TrustedWith(w *ledgerpb.Worker, spec *pb.Spec) bool {
-	return w.Trusted && (!seenToDrift(w, spec) || w.Owner == Referee || trace.Chunked(spec))
+	return w.Trusted && (!seenToDrift(w, spec) || w.Owner == Referee || program.KindOf(spec) == program.Executable)
 }
 
 // oneMachine reports whether two roots were signed with one key. A machine that is lent to another owner keeps its key, and its faults.
@@ -42,7 +42,7 @@ func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bo
 // one could make every worker fail.
 func seenToDrift(w *ledgerpb.Worker, spec *pb.Spec) bool {
 	failed := func(a *pb.Admission) bool { return a.HasFailed && bytes.Equal(a.Program, spec.Program) }
-	return w.SharesDrift || !trace.Chunked(spec) && slices.ContainsFunc(w.Admissions, failed)
+	return w.SharesDrift || program.KindOf(spec) == program.StepFunction && slices.ContainsFunc(w.Admissions, failed)
 }
 
 // tested records an admission test. A failure may take the trust from the worker's replays in jobs that are still undecided.
@@ -110,7 +110,7 @@ func (t *tx) markDrifter(w *Worker) {
 // It then has the job wait for another, since the replay may have taken the place of an honest worker's root.
 func (t *tx) voidReplay(h Held) bool {
 	job := h.Job
-	if !trusted(h.Attempt) || !t.Worker(h.Worker).SharesDrift || trace.Chunked(job.Spec) || t.replayOf(job) != nil || !t.recallable(job) {
+	if !trusted(h.Attempt) || !t.Worker(h.Worker).SharesDrift || program.KindOf(job.Spec) == program.Executable || t.replayOf(job) != nil || !t.recallable(job) {
 		return false
 	}
 	job.NeedsReplay = true

@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 )
 
 // The states of an attempt, by shorter names.
@@ -87,7 +87,7 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 		h.Job.NeedsReplay, h.Job.StoodIn = true, h.Job.StoodIn || b.Options.GetTrustedShare() < 1
 	}
 	t.keepOutline(h.Job, c)
-	if trace.Chunked(h.Job.Spec) {
+	if program.KindOf(h.Job.Spec) == program.Executable {
 		h.Steps = lengthOf(h.Job, c)
 	}
 	h.State, h.Root, h.EndedMs = Committed, c.Root, t.nowMs

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/labs"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -85,7 +85,7 @@ func (l *Ledger) mayBeSharedDrift(h Held) bool {
 		return l.Worker(id).Drifts > 0 || slices.ContainsFunc(l.Worker(id).Held, awaitsVerdict)
 	}
 	w := l.Worker(h.Worker)
-	return !trace.Chunked(h.Job.Spec) && !hasWrongStep(h.Attempt) && (w.Faults == w.Accidents || slices.ContainsFunc(Vouchers(h.Job), drifts))
+	return program.KindOf(h.Job.Spec) == program.StepFunction && !hasWrongStep(h.Attempt) && (w.Faults == w.Accidents || slices.ContainsFunc(Vouchers(h.Job), drifts))
 }
 
 // hasWrongStep reports whether a verdict has found a step of this very attempt that no drift explains. One on another

@@ -5,8 +5,8 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -20,7 +20,7 @@ import (
 func (t *tx) suspend(owner *ledgerpb.Owner, job *ledgerpb.Job) {
 	isNative := func(build string) bool { return build != platform.Module }
 	lab := labs.Of(t.batchOf(job).GetName())
-	if lab != labs.All && !trace.Chunked(job.Spec) && slices.ContainsFunc(job.Spec.Bundle.GetPlatforms(), isNative) {
+	if lab != labs.All && program.KindOf(job.Spec) == program.StepFunction && slices.ContainsFunc(job.Spec.Bundle.GetPlatforms(), isNative) {
 		t.edit.SuspendIn(owner, lab)
 	} else {
 		t.setOwner(&ledgerpb.SetOwner{Name: owner.Name, Suspended: new(true)})

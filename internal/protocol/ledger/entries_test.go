@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -133,7 +134,7 @@ func playRandomEntries(t *testing.T, seed uint64, watchers ...func(Store, ledger
 			if r.IntN(3) == 0 {
 				p = casts[r.IntN(len(casts))]
 			}
-			if p.Kind == Drift && y.Job(id).Spec.Bundle.GetDiskBytes() > 0 {
+			if p.Kind == Drift && program.KindOf(y.Job(id).Spec) == program.Executable {
 				return
 			}
 			y.Cast(h, p)

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -47,7 +47,7 @@ func (t *tx) expose(h Held) {
 	t.raise(w, &w.ConfirmsFrom, t.Horizon())
 	t.recallOtherNames(w)
 	rest := t.recallFrom(w.Latest, recalledOfWorker, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
-	if trace.Chunked(h.Job.Spec) { // an executable cannot drift, so this needs no verdict
+	if program.KindOf(h.Job.Spec) == program.Executable { // an executable cannot drift, so this needs no verdict
 		t.recallOfFaulty(w)
 	} else if rest != nil && h.Verdict == 0 {
 		t.recallUnlessSpared(w, rest)

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -61,7 +61,7 @@ func Debts(job *ledgerpb.Job) (debts []Debt) {
 // pays reports whether an attempt has given its worker's word on a job. A root that is refuted with no fault may
 // be an honest drift, which says nothing of the steps that follow. An executable cannot drift.
 func pays(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return committed(a) && (!refuted(a) || atFault(a) || holdsAccepted(job, a) || trace.Chunked(job.Spec))
+	return committed(a) && (!refuted(a) || atFault(a) || holdsAccepted(job, a) || program.KindOf(job.Spec) == program.Executable)
 }
 
 // sameWorker goes by the key too. Whoever enrols with a worker's name and a new key may be a thief with its token.

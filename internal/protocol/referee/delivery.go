@@ -30,7 +30,7 @@ func SampleOneIn(spec *pb.Spec, steps uint64) int {
 	// nothing by claiming a short run: each of its stretches is then likelier to be re-run, not less.
 	const stepFunctions, executables, executablesSteps = 16, 100, 1000
 	g, ok := trace.LayoutOf(spec)
-	if !ok || !trace.Chunked(spec) {
+	if !ok || program.KindOf(spec) == program.StepFunction {
 		return stepFunctions
 	}
 	return max(executables, executablesSteps/int(g.StretchesUpTo(steps)))
@@ -45,9 +45,9 @@ func Delivery(spec *pb.Spec, steps uint64, sample bool, draw uint64) *pb.Questio
 	}
 	all := trace.Span{First: 0, Last: steps}
 	switch {
-	case trace.Chunked(spec) && sample:
+	case program.KindOf(spec) == program.Executable && sample:
 		return question(delivery, all, g.Draw(all, draw))
-	case trace.Chunked(spec):
+	case program.KindOf(spec) == program.Executable:
 		return question(delivery, all)
 	}
 	var reruns []trace.Span
@@ -64,7 +64,7 @@ func Delivery(spec *pb.Spec, steps uint64, sample bool, draw uint64) *pb.Questio
 // MayMiss reports whether a delivery can pass although its trace first goes wrong in these steps.
 func MayMiss(spec *pb.Spec, steps *pb.Steps) bool {
 	g, _ := trace.LayoutOf(spec)
-	return trace.Chunked(spec) || steps.Last > g.Stretch(0).Last && steps.First < g.Ending().First
+	return program.KindOf(spec) == program.Executable || steps.Last > g.Stretch(0).Last && steps.First < g.Ending().First
 }
 
 // deliverState returns the finding that gives a step function's output, from a machine at

@@ -53,7 +53,7 @@ func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, out
 	case err != nil:
 		return &pb.Finding{Unavailable: true}, nil, nil
 	}
-	if trace.Chunked(c.Job.Task.Spec) && RunsProgram(c.Ask.Question) {
+	if program.KindOf(c.Job.Task.Spec) == program.Executable && RunsProgram(c.Ask.Question) {
 		f, err = h.hearWithChunks(ctx)
 	} else {
 		f, output, err = h.hear(ctx)

@@ -123,7 +123,7 @@ func commit(p trace.Prover, job trace.Job) *side {
 
 // outline returns that of an executable's trace, which a dispute starts from.
 func (s *side) outline() trace.Outline {
-	if !trace.Chunked(s.job.Task.Spec) {
+	if program.KindOf(s.job.Task.Spec) == program.StepFunction {
 		return nil
 	}
 	return must(trace.ReadOutline(s.job.Task.Spec, &s.traceFile, s.root))

@@ -26,6 +26,7 @@ package referee
 import (
 	"bytes"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -59,7 +60,7 @@ func Opening(spec *pb.Spec, left, right trace.Outline) *pb.Question {
 	if !ok {
 		return &pb.Question{} // nobody can have run such a job, and nobody can answer
 	}
-	if !trace.Chunked(spec) {
+	if program.KindOf(spec) == program.StepFunction {
 		return narrowTo(g, g.States())
 	}
 	sections, l, r := g.Sections(), left.Whole(spec), right.Whole(spec)

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -65,7 +66,7 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (f *pb.Finding, out
 	switch {
 	case q.Kind != delivery:
 		return new(pb.Finding), nil, nil
-	case trace.Chunked(h.Job.Task.Spec):
+	case program.KindOf(h.Job.Task.Spec) == program.Executable:
 		f, err = h.deliverFiles()
 		return f, nil, err
 	}

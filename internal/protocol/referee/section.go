@@ -51,7 +51,7 @@ var errCannotRepeat = errors.New("the referee cannot repeat its own run")
 // translation. If that passes, every honest machine takes the steps alike, since an executable's state is all that it has.
 // If not, they refute the root all the same, or a liar would be safe wherever the check stops.
 func (h *hearing) check(repeat func(*hearing) (same bool, err error)) (unsure string, err error) {
-	if !trace.Chunked(h.Job.Task.Spec) {
+	if program.KindOf(h.Job.Task.Spec) == program.StepFunction {
 		return "", nil
 	}
 	checking := *h

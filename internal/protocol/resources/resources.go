@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -47,14 +48,14 @@ func Checkpoints(spec *pb.Spec, c *pb.Capacity) int {
 // ToKeep returns what an attempt takes on a worker until its job closes, if its run took so long.
 func ToKeep(spec *pb.Spec, c *pb.Capacity, run time.Duration) Usage {
 	checkpoints := 0
-	if trace.Chunked(spec) {
+	if program.KindOf(spec) == program.Executable {
 		checkpoints = min(Checkpoints(spec, c), trace.CheckpointsWithin(spec, run))
 	}
 	r := Usage{
 		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec) + codeBytes(spec),
 		DiskBytes:   min(uint64(trace.MaxFileBytesWith(spec, checkpoints)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
 	}
-	if trace.Chunked(spec) {
+	if program.KindOf(spec) == program.Executable {
 		r.AnswerBytes += codeBytes(spec) // for the child that hands over an output meanwhile
 	}
 	for _, c := range content.InputBlobs(spec) {
@@ -87,7 +88,7 @@ func DataBytes(spec *pb.Spec) uint64 {
 // StateBytes returns the memory that holds one state. An executable's state is all
 // of its memory, so this is the most that it is allowed.
 func StateBytes(spec *pb.Spec) uint64 {
-	if trace.Chunked(spec) {
+	if program.KindOf(spec) == program.Executable {
 		return programBytes(spec)
 	}
 	return stateBytes(spec)

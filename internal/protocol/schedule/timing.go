@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -74,7 +75,9 @@ func (t *timing) known() bool {
 }
 
 // knowsLength reports whether the estimates rest on more than a guess at the number of steps.
-func (t *timing) knowsLength() bool { return t.shown || !trace.Chunked(t.job.Spec) }
+func (t *timing) knowsLength() bool {
+	return t.shown || program.KindOf(t.job.Spec) == program.StepFunction
+}
 
 // load returns the share of a slot that an attempt takes up in a budget. Short runs
 // take less than a whole one, since each slot has several of them queued.
@@ -190,7 +193,7 @@ func (s *Scheduler) seenRunning(a *attempt) time.Duration {
 // The steps of an executable do not say how many are to come. Once it has run for longer than
 // the referee or its worker's own finished runs would suggest, it is expected to need as long again as it is overdue.
 func (w *worker) claimedRun(a *attempt) (time.Duration, bool) {
-	if spec := a.Job.Spec; trace.Chunked(spec) {
+	if spec := a.Job.Spec; program.KindOf(spec) == program.Executable {
 		overdue := a.ran - duration(max(a.timing.referee, w.pace(a.timing).finished())*Work(spec))
 		return a.ran + overdue, overdue > 0 && a.timing.referee > 0
 	}
@@ -315,7 +318,7 @@ func (s *Scheduler) timeLeft(w *worker, a *attempt) time.Duration {
 	if !a.started || !claimed && !a.timing.known() {
 		return run
 	}
-	if trace.Chunked(a.Job.Spec) {
+	if program.KindOf(a.Job.Spec) == program.Executable {
 		return (run - a.ran - (s.now - a.since)).Abs()
 	}
 	return (scale(run, 1-a.share()) - (s.now - a.since)).Abs()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -45,7 +46,7 @@ func (s *Statement) Check() error {
 // EndsInOutput reports whether an acceptance proves that its root ends in its subject.
 func (s *Statement) EndsInOutput() bool {
 	spec, output := s.Spec.proto(), s.Subject[0].Digest
-	if !trace.Chunked(spec) {
+	if program.KindOf(spec) == program.StepFunction {
 		return len(output.DirHash) == 0 && trace.EndsIn(s.Root, output.SHA256, s.OutputPath)
 	}
 	layout, _ := trace.LayoutOf(spec)
@@ -60,7 +61,7 @@ func (s *Statement) EndsInOutput() bool {
 func (s *Statement) Steps() uint64 {
 	spec := s.Spec.proto()
 	layout, _ := trace.LayoutOf(spec)
-	if end, ended := layout.ParseEnd(s.LastState); ended && trace.Chunked(spec) {
+	if end, ended := layout.ParseEnd(s.LastState); ended && program.KindOf(spec) == program.Executable {
 		return end.Step
 	}
 	return s.Spec.Steps

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -70,7 +70,7 @@ type Claim struct {
 // usual one. Its steps grow longer as it goes, so their share is ahead of the truth, and on a
 // slow machine so is the share of the time. The smaller one counts.
 func (c Claim) share(usual Length) (float64, bool) {
-	if spec := c.Job.Spec; !trace.Chunked(spec) || c.Step >= spec.Steps {
+	if spec := c.Job.Spec; program.KindOf(spec) == program.StepFunction || c.Step >= spec.Steps {
 		return float64(c.Step) / float64(max(spec.Steps, 1)), true
 	}
 	if own := lengthOf(c.Job); own.Time > 0 {

@@ -14,9 +14,6 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Chunked reports whether a job's states name chunks, as those of an executable do.
-func Chunked(spec *pb.Spec) bool { return spec.GetBundle().GetDiskBytes() > 0 }
-
 const (
 	// The chunks of a job's files may add up to this many times its limit on
 	// disk, since what it overwrites stays in earlier states.
@@ -60,7 +57,7 @@ func (job Job) WithChunks(top chunk.Store, sources ...chunk.Source) (Job, error)
 // Beginning returns the job that takes only the first steps of this one.
 func Beginning(spec *pb.Spec, steps uint64) *pb.Spec {
 	short := proto.CloneOf(spec)
-	short.Steps, short.Partial = steps, spec.Partial || Chunked(spec) && steps < spec.Steps
+	short.Steps, short.Partial = steps, spec.Partial || program.KindOf(spec) == program.Executable && steps < spec.Steps
 	return short
 }
 
@@ -68,7 +65,7 @@ func Beginning(spec *pb.Spec, steps uint64) *pb.Spec {
 func (job Job) ForProgram() program.Job {
 	spec := job.Task.Spec
 	given := program.Job{Input: job.Input, Args: spec.Args, Seed: spec.Seed, Submitted: spec.Submitted, Checking: job.Checking, Rebuilt: job.rebuilt, Print: job.Print}
-	if Chunked(spec) {
+	if program.KindOf(spec) == program.Executable {
 		mounts := make([]folder.Mount, len(spec.Files))
 		for i, m := range spec.Files {
 			mounts[i] = folder.Mount{Name: m.Name, From: m.From, Time: m.ChangedNs, Origin: m.Origin}

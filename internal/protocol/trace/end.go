@@ -40,7 +40,7 @@ const MaxEndBytes = len(finishedLabel) + 8 + folder.StateBytes + 2*sha256.Size +
 
 // LargestState bounds the bytes of any state of a job, which may be an end.
 func LargestState(spec *pb.Spec) uint64 {
-	if Chunked(spec) {
+	if program.KindOf(spec) == program.Executable {
 		return max(spec.GetStateBytes(), uint64(MaxEndBytes))
 	}
 	return max(spec.GetStateBytes(), uint64(MaxEndBytes-folder.StateBytes-2*sha256.Size))

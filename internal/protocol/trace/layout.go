@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -52,7 +53,7 @@ func LayoutOf(spec *pb.Spec) (Layout, bool) {
 	if spec == nil || spec.Steps > MaxSteps || spec.StateBytes > MaxStateBytes {
 		return Layout{}, false
 	}
-	g := Layout{steps: spec.Steps, bound: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes, chunked: Chunked(spec)}
+	g := Layout{steps: spec.Steps, bound: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes, chunked: program.KindOf(spec) == program.Executable}
 	if g.chunked {
 		g.memoryBytes, g.diskBytes = min(spec.Bundle.MemoryBytes, MaxStateBytes), min(spec.Bundle.DiskBytes, MaxStateBytes)
 		g.stepLimitMs = spec.Bundle.StepMs

@@ -16,7 +16,7 @@ import (
 
 func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) ([]byte, error) {
 	job.rebuilt = progress
-	if progress != nil && !Chunked(job.Task.GetSpec()) {
+	if progress != nil && program.KindOf(job.Task.GetSpec()) == program.StepFunction {
 		job.rebuilt = onlyForward(progress) // its instance runs ahead of its marks
 	}
 	root, failure, err := h.record(ctx, job, traceFile, job.rebuilt)

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -124,11 +125,11 @@ func (p Plan) deedFor(task *pb.Task) (deed, bool) {
 		d.step = min(max(*p.step, 1), spec.Steps) // state 0 has none before it to repeat, and is no exit
 	case p.step != nil:
 		d.step = min(*p.step, spec.Steps)
-	case trace.Chunked(spec) && random.Uint64()%anywhereOneIn == 0:
+	case program.KindOf(spec) == program.Executable && random.Uint64()%anywhereOneIn == 0:
 		d.step, d.anywhere = spec.Steps, random.Uint64()
 	}
 	// A lazy run of an executable is no shorter than others are expected to be, or it would stand out.
-	if p.kind == lazy && trace.Chunked(spec) {
+	if p.kind == lazy && program.KindOf(spec) == program.Executable {
 		d.exitAt = min(max(trace.ExpectedSteps(spec), d.step+1), spec.Steps)
 	}
 	return d, affected

@@ -259,7 +259,7 @@ func (au *Auditor) checkVerdict(store ledger.Reader, job *ledgerpb.Job, v *pb.Ve
 	spec, deed, ruling := job.Spec, au.Deed(v.GetAttempt()), v.GetRuling()
 	deed.Step = au.stepToName(job, v.GetAttempt())
 	// Only its fingerprint pins a flip to its step. With none, an executable's first shows in the files that it leaves.
-	if deed.Kind == Flip && trace.Chunked(spec) && spec.Layout != nil && spec.Layout.FingerprintBytes == 0 && ruling.GetStep() == Length(spec) {
+	if deed.Kind == Flip && program.KindOf(spec) == program.Executable && spec.Layout != nil && spec.Layout.FingerprintBytes == 0 && ruling.GetStep() == Length(spec) {
 		deed.Step = Length(spec)
 	}
 	switch want, ok := verdictFor[deed.Kind]; {
@@ -370,7 +370,7 @@ func Replay(spec *pb.Spec) (root, output []byte) {
 	if err != nil {
 		return nil, nil
 	}
-	if trace.Chunked(spec) {
+	if program.KindOf(spec) == program.Executable {
 		answer, _, _ := prover.Reply(context.Background(), job, &pb.Ask{Root: root, Question: referee.Delivery(spec, 0, false, 0)}, traceFile)
 		return root, answer.GetOutput().GetInline()
 	}

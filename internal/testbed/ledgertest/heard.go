@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -20,7 +20,7 @@ func CheckHeard(l *ledger.Ledger, job *ledgerpb.Job) error {
 	}
 	for _, a := range job.Attempts {
 		spoke := slices.ContainsFunc(job.Attempts, func(b *ledgerpb.Attempt) bool {
-			return b.Worker == a.Worker && (agrees(b) || b.Refuted != nil && trace.Chunked(job.Spec))
+			return b.Worker == a.Worker && (agrees(b) || b.Refuted != nil && program.KindOf(job.Spec) == program.Executable)
 		})
 		if !spoke && a.Owner != ledger.Referee && l.Worker(a.Worker).Faults == 0 {
 			return fmt.Errorf("promise 2: the worker of attempt %d was not heard", a.Id)
@@ -42,6 +42,6 @@ func OwedReplay(job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return d.Bounded && d.Lapsed }) ||
 		slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 			missed := a.Late || a.State == ledger.TimedOut || a.Root == nil && (a.Error != "" || a.EndedMs != 0 && a.EndedMs < job.Result.GetEndedMs())
-			return a.Owner != ledger.Referee && !atFault(job, a.Id) && (missed || a.Verdict != 0 || a.Refuted != nil && (a.Silent || !trace.Chunked(job.Spec)))
+			return a.Owner != ledger.Referee && !atFault(job, a.Id) && (missed || a.Verdict != 0 || a.Refuted != nil && (a.Silent || program.KindOf(job.Spec) == program.StepFunction))
 		})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -102,7 +103,7 @@ type extra struct {
 func (e extra) deed(spec *pb.Spec) Deed {
 	draw := uint64(crc32.ChecksumIEEE(fmt.Append(nil, spec.Input.Sha256, spec.Steps, e.Seed)))
 	switch {
-	case spec.Steps == 0, e.Kind == Drift && trace.Chunked(spec), float64(draw>>16)/(1<<16) < e.Spares:
+	case spec.Steps == 0, e.Kind == Drift && program.KindOf(spec) == program.Executable, float64(draw>>16)/(1<<16) < e.Spares:
 		return Deed{Kind: Honest}
 	case e.Step < 0:
 		return Deed{e.Kind, 1 + draw%spec.Steps}
@@ -130,7 +131,7 @@ func (e extra) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile 
 // JobOf returns a task of the toy program with its input.
 func JobOf(task *pb.Task) trace.Job {
 	job := trace.Job{Task: task, Input: task.Spec.Input.Inline}
-	if trace.Chunked(task.Spec) {
+	if program.KindOf(task.Spec) == program.Executable {
 		job.Disk = pack.MemoryDisk{} // its packs are small enough to travel inline
 	}
 	return job

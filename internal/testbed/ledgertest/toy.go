@@ -9,7 +9,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/program"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -53,7 +52,7 @@ func AsExecutable(spec *pb.Spec, bound, expected uint64) *pb.Spec {
 
 // Length returns the steps that a job takes unless it fails. Only the toy's input says that of an executable.
 func Length(spec *pb.Spec) uint64 {
-	if !trace.Chunked(spec) {
+	if program.KindOf(spec) == program.StepFunction {
 		return spec.Steps
 	}
 	return min(uint64(binary.BigEndian.Uint32(spec.Input.Inline[leftAt:])), spec.Steps)

@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
@@ -72,7 +73,7 @@ func (t *Trial) Load(ctx context.Context, files []string) (job trace.Job, builds
 	spec := job.Task.Spec
 	h := sandbox.New(t.Programs, trace.Honest)
 	builds, err = t.builds(ctx, h, files, spec)
-	if err == nil && len(spec.Args)+len(spec.Files) > 0 && !trace.Chunked(spec) {
+	if err == nil && len(spec.Args)+len(spec.Files) > 0 && program.KindOf(spec) == program.StepFunction {
 		err = cli.BadInput(errors.New("a step function takes an input, but no --arg or --file"))
 	}
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -32,7 +32,7 @@ func programName(digest []byte) string {
 // length words the steps of a job. Those of an executable are only a bound, until it has a result.
 func length(spec *pb.Spec, result *pb.Result) string {
 	switch {
-	case !trace.Chunked(spec):
+	case program.KindOf(spec) == program.StepFunction:
 		return terminal.Count(spec.GetSteps(), "step")
 	case result.GetRoot() == nil:
 		return "at most " + terminal.Count(spec.Steps, "step")

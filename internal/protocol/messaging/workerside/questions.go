@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -57,7 +58,7 @@ func (q *question) largeStateBytes() uint64 {
 // deliveries. Such answers have a line of their own, or they would wait minutes for each replay.
 func (q *question) quick() bool {
 	spec := q.task.GetSpec()
-	return trace.Chunked(spec) && trace.ReplayTime(spec, q.ask.GetQuestion(), time.Hour) == 0
+	return program.KindOf(spec) == program.Executable && trace.ReplayTime(spec, q.ask.GetQuestion(), time.Hour) == 0
 }
 
 // Replied ends a [Reply] with its signed answer. states[i] is what
@@ -151,7 +152,7 @@ func (a *Planner) planReplies(now time.Time) {
 // hugeAnswers returns how many answers like this one may be under way at once. An
 // executable's states wait on the disk, so its answer takes only what a run does.
 func (a *Planner) hugeAnswers(q *question) int {
-	if trace.Chunked(q.task.GetSpec()) && a.cfg.MemoryBytes == 0 {
+	if program.KindOf(q.task.GetSpec()) == program.Executable && a.cfg.MemoryBytes == 0 {
 		return max(a.cfg.Slots/2, 1)
 	}
 	return 1
