@@ -1,5 +1,5 @@
-// Package bugs has the scripts that show open bugs on real processes. Each is named after its bug.
-// Each exits 1 while its bug shows, 0 if it does not, and 2 if it cannot tell.
+// Package bugs has scripts that show bugs on real processes: the open ones here, and the others in fixed/.
+// preamble/common.sh says how to run one, and what its exit status means.
 package bugs
 
 import (
@@ -27,7 +27,7 @@ func TestKnownBugScripts(t *testing.T) {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()
 			known.Failing(t, id)
-			play(t, "check/bugs/"+script)
+			play(t, script, t.Skipf)
 		})
 	}
 }
@@ -41,12 +41,12 @@ func TestScriptsOfFixedBugs(t *testing.T) {
 	for _, script := range scripts {
 		t.Run(strings.TrimSuffix(filepath.Base(script), ".sh"), func(t *testing.T) {
 			t.Parallel()
-			play(t, "check/bugs/"+script)
+			play(t, script, t.Errorf) // a script that no longer reaches its case guards nothing
 		})
 	}
 }
 
-func play(t *testing.T, script string) {
+func play(t *testing.T, script string, cannotTell func(format string, args ...any)) {
 	if runtime.GOOS != "linux" || os.Geteuid() != 0 {
 		t.Skip("the scripts need root on Linux")
 	}
@@ -57,7 +57,7 @@ func play(t *testing.T, script string) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	// With process ids of its own, a script can signal nothing else, and nothing that it starts outlives it.
-	run := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-c", `"$0"; exit`, script)
+	run := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-c", `"$0"; exit`, "check/bugs/"+script)
 	run.Dir = project
 	run.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "PYTHONDONTWRITEBYTECODE=1")
 	printed, err := run.CombinedOutput()
@@ -65,6 +65,6 @@ func play(t *testing.T, script string) {
 	case run.ProcessState.ExitCode() == 1:
 		t.Errorf("%s", printed)
 	case err != nil:
-		t.Skipf("the script could not tell (%v):\n%s", err, printed)
+		cannotTell("the script could not tell (%v):\n%s", err, printed)
 	}
 }

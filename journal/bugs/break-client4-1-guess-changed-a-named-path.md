@@ -26,13 +26,13 @@ So the third fix gives the last member a trial too, before a guess sends any fil
 ## What is left
 
 A guess is still made if the last member's trial fails, would send too much, or does not get as far as the file, and a member in between need not read what the last one does.
-Only a trial of every member to its end could tell, and that is the whole night's work. A guess is listed among what is sent, and `--hide` keeps it at home. `check/bugs/break-client4-1.sh` shows a last member that does not read the file.
+Only a trial of every member to its end could tell, and that is the whole night's work. A guess is listed among what is sent, and `--hide` keeps it at home. `check/bugs/guess-sends-unread-file.sh` shows a last member that does not read the file.
 
 ## Test
 
 Three more cases of the script `guessed_siblings`, which failed without the fix. The cases above now send no file of `n2` or `n3`.
 The script `named_for_all` failed without the second rule, with `unexpected match for` and `grid_2`. The old script in check/bugs had that case, and now hides the name.
-`TestAFileThatEveryMemberReadsIsNotTakenForTheFirstMembersOwn` fails without the third fix. That script now passes too, and is `check/bugs/fixed/break-client4-1.sh`.
+`TestAFileThatEveryMemberReadsIsNotTakenForTheFirstMembersOwn` fails without the third fix. That script now passes too, and is `check/bugs/fixed/guess-changes-path-that-all-read.sh`.
 
 ## Cost
 

@@ -30,9 +30,9 @@ An earlier attempt kept only the times below the folder. It was left out then, s
 
 ## Test
 
-`TestARepeatedExecNoticesTheTimeOfADirectoryOrALink` fails in all its five cases without the fix. The tester's script passes, and is `check/bugs/fixed/break-client7-3.sh`.
+`TestARepeatedExecNoticesTheTimeOfADirectoryOrALink` fails in all its five cases without the fix. The tester's script passes, and is `check/bugs/fixed/repeat-sees-time-of-directory.sh`.
 `TestARepeatedExecKeepsItsOutputsThoughLogsAndOtherCommandsHaveChangedDirectories` and `TestAnInterruptedRunInPlaceIsFinishedThoughALinkIsNewer` guard against needless runs.
-`check/bugs/break-client7-3.sh` shows what is left, and is expected to fail.
+`check/bugs/repeat-misses-time-of-outer-directory.sh` shows what is left, and is expected to fail.
 
 ## Cost
 

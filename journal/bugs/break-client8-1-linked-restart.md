@@ -18,7 +18,7 @@ That attempt is undone. No trial can show what every member will write.
 
 ## Test
 
-`TestAMemberCanUpdateAGuessedFileBehindALinkThoughTheFirstDoesNot` fails without the fix. The tester's script passes, and is `check/bugs/fixed/break-client8-1.sh`.
+`TestAMemberCanUpdateAGuessedFileBehindALinkThoughTheFirstDoesNot` fails without the fix. The tester's script passes, and is `check/bugs/fixed/member-updates-linked-state.sh`.
 
 ## Cost
 

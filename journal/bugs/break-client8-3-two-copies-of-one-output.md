@@ -18,7 +18,7 @@ At most one of two such copies can be right, so `exec` exits 3 if they differ.
 
 ## Test
 
-`TestAWrongCopyOfAnOutputDoesNotPassBesideTheRightOne` fails without the fix. The tester's script passes, and is `check/bugs/fixed/break-client8-3.sh`.
+`TestAWrongCopyOfAnOutputDoesNotPassBesideTheRightOne` fails without the fix. The tester's script passes, and is `check/bugs/fixed/old-copy-of-replaced-outputs.sh`.
 
 ## Cost
 

@@ -41,13 +41,13 @@ That left the folder's directories, which also seemed to be in the home, though 
 ## What is left
 
 Once a job has done that, the two are one directory, and what it writes in `./data` is in `~/data` too. The job has one tree of outputs. To fail the `mkdir` by name instead was built and run.
-That stopped the member of `check/bugs/break-jail-2.sh`. It also failed one that only writes `~/data/r` and reads it back, which is right today. It was undone.
+That stopped the member of `check/bugs/home-shares-new-directory-with-folder.sh`. It also failed one that only writes `~/data/r` and reads it back, which is right today. It was undone.
 A directory with a dot that the trial looks for, such as Python's own packages in `~/.local`, is still said to be missing.
 
 ## Test
 
 The script `home_files`. Without the fix: `got exit status 0, want exit status 3`. A part of `unnamed_settings` is for the second fix, and has the tester's case below.
-Its members 8 to 10 and `.basinrc` are for the third, and it failed at member 8 without that. The script `session` has `realpath`, and the earlier script for that no longer succeeds in `exec`. The script `home_apart` is for the fifth, and failed at member 2 without it. So does `check/bugs/fixed/break-jail-2.sh`. `check/bugs/break-jail-2.sh` shows what is left, and is expected to fail.
+Its members 8 to 10 and `.basinrc` are for the third, and it failed at member 8 without that. The script `session` has `realpath`, and the earlier script for that no longer succeeds in `exec`. The script `home_apart` is for the fifth, and failed at member 2 without it. So does `check/bugs/fixed/home-lacks-folders-directory.sh`. `check/bugs/home-shares-new-directory-with-folder.sh` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -28,14 +28,14 @@ In turn, what it has made only in its home is missing from its folder and that f
 
 Two refusals were built and run with Python members, and undone, since each failed a member that is right today:
 
-- A given file with a dot was treated as any other. The member of `check/bugs/break-jail4-2.sh` then failed by name. So did one that reads the `~/.modelrc` which `--file .modelrc=...` gives it.
+- A given file with a dot was treated as any other. The member of `check/bugs/home-has-given-dot-file.sh` then failed by name. So did one that reads the `~/.modelrc` which `--file .modelrc=...` gives it.
 - To open a directory in the home failed by name, if the job had a name that only its home has. That stopped a member that lists `~/w` and then wrongly finds `./w`. It also failed one that makes `~/w` and removes it with `shutil.rmtree`.
 
 The refusal of a directory that is made in both places is in [break-jail-2](break-jail-2-home-files.md#what-is-left). Nothing was built for `chdir`, for over 64 names, or for a file that is moved from one place to the other.
 
 ## Test
 
-The script `other_spellings`. The second fix has the script `home_apart`, which failed without it, and `check/bugs/fixed/break-jail4-2.sh`. `check/bugs/break-jail4-2.sh` shows what is left, and is expected to fail.
+The script `other_spellings`. The second fix has the script `home_apart`, which failed without it, and `check/bugs/fixed/home-lacks-given-file.sh`. `check/bugs/home-has-given-dot-file.sh` shows what is left, and is expected to fail.
 
 ## Cost
 

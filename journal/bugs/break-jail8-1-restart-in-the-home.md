@@ -18,7 +18,7 @@ What a job was given is in its home if it is a file of an earlier job's output, 
 
 ## Test
 
-The tester's script failed without the fix, passes with it, and is `check/bugs/fixed/break-jail8-1.sh`. The script `home_apart` has the case too.
+The tester's script failed without the fix, passes with it, and is `check/bugs/fixed/restart-files-in-home.sh`. The script `home_apart` has the case too.
 
 ## Cost
 

@@ -18,7 +18,7 @@ For those two calls they are directories, and `exe`, `cwd` and `root` are links.
 
 ## Test
 
-The tester's script failed without the fix, passes with it, and is `check/bugs/fixed/break-jail8-2.sh`. The script `home_apart` has the case too.
+The tester's script failed without the fix, passes with it, and is `check/bugs/fixed/realpath-of-proc-self-exe.sh`. The script `home_apart` has the case too.
 
 ## Cost
 

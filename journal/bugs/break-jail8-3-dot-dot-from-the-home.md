@@ -18,7 +18,7 @@ To open a directory there counts too.
 
 ## Test
 
-The tester's script failed without the fix, passes with it, and is `check/bugs/fixed/break-jail8-3.sh`. The script `home_apart` has the case too.
+The tester's script failed without the fix, passes with it, and is `check/bugs/fixed/dot-dot-from-directory-in-home.sh`. The script `home_apart` has the case too.
 
 ## Cost
 

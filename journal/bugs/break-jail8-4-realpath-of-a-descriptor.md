@@ -18,7 +18,7 @@ A twin of [break-jail8-2](break-jail8-2-realpath-of-own-executable.md). `lstat` 
 
 ## Test
 
-`TestTheLinkToAnOpenFileIsOneForLstat`. Without the fix: `lstat gave the mode 100644`. The tester's script passes, and is `check/bugs/fixed/break-jail8-4.sh`.
+`TestTheLinkToAnOpenFileIsOneForLstat`. Without the fix: `lstat gave the mode 100644`. The tester's script passes, and is `check/bugs/fixed/realpath-of-proc-self-fd.sh`.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # `/proc/self` and `/proc/PID` seemed to be missing
 
 Ids: break-jail8-5
-State: fixed, but for `/proc` itself and `/proc/self/fd`, which `check/bugs/break-jail8-5.sh` shows
+State: fixed, but for `/proc` itself and `/proc/self/fd`, which `check/bugs/proc-fd-directory-is-missing.sh` shows
 Found by: an independent tester of the jail's last fixes
 
 ## How it showed
@@ -20,7 +20,7 @@ The jail makes up only some files and links in `/proc` ([clients4-6](clients4-6-
 
 ## Test
 
-`TestAProgramFindsItsOwnDirectoryInProc`. Without the fix: `stat of /proc/self gave -2`. The tester's script passes, and is `check/bugs/fixed/break-jail8-5.sh`.
+`TestAProgramFindsItsOwnDirectoryInProc`. Without the fix: `stat of /proc/self gave -2`. The tester's script passes, and is `check/bugs/fixed/own-directory-in-proc.sh`.
 A Python model with NumPy and netCDF, which resolves six paths in `/proc/self` with Python's `realpath` and with C's, gave the native answers.
 
 ## Cost

@@ -23,7 +23,7 @@ Before, 1,441 and 1,637 differed from MPICH, and none does now. From Open MPI, 8
 
 ## Test
 
-`TestItAnswersAsTheRealLibrariesDo` has `empty extents`, which differed from both libraries without the fix. The tester's script passes, and is `check/bugs/fixed/break-jail8-6.sh`.
+`TestItAnswersAsTheRealLibrariesDo` has `empty extents`, which differed from both libraries without the fix. The tester's script passes, and is `check/bugs/fixed/mpi-extent-of-empty-datatype.sh`.
 
 ## Cost
 

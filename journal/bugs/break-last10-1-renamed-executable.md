@@ -25,7 +25,7 @@ Give every file as `--file NAME=PATH`, with the name under which the model reads
 
 ## Test
 
-`check/bugs/break-last10-1.sh` and `check/bugs/break-last10-1-bin.sh`, which are expected to fail.
+`check/bugs/verify-renamed-executable.sh` and `check/bugs/verify-renamed-executable-in-bin.sh`, which are expected to fail.
 
 ## Cost
 

@@ -23,7 +23,7 @@ A long run's bookmark needs that call, as it did before. So such a worker still 
 
 ## Test
 
-`check/bugs/fixed/break-last10-2.sh`, which fails without the fix. `check/bugs/break-last10-2.sh` is expected to fail. Both need `strace`.
+`check/bugs/fixed/unsyncable-directory-short-run.sh`, which fails without the fix. `check/bugs/unsyncable-directory-long-run.sh` is expected to fail. Both need `strace`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ None was tried, since the script was written after the last change to the code. 
 
 ## Test
 
-`check/bugs/break-last10-3.sh`, which is expected to fail.
+`check/bugs/directory-in-place-of-lost-blob.sh`, which is expected to fail.
 
 ## Cost
 

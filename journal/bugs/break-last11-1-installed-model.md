@@ -21,7 +21,7 @@ That fix was undone, so `verify` is as it was on 7528288e, and break-last10-1 is
 
 ## Test
 
-`check/bugs/fixed/break-last11-1.sh` and `check/bugs/fixed/break-last11-2.sh`. Both fail on 511f7650.
+`check/bugs/fixed/verify-installed-model.sh` and `check/bugs/fixed/verify-installed-models-moved-table.sh`. Both fail on 511f7650.
 
 ## Cost
 

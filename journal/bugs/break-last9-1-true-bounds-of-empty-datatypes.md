@@ -22,4 +22,4 @@ None was built.
 
 ## Test
 
-`check/bugs/break-last9-1.sh` shows the first case, and is expected to fail. It passes with `CONTROL=1`.
+`check/bugs/mpi-true-extent-of-empty-datatype.sh` shows the first case, and is expected to fail. It passes with `CONTROL=1`.

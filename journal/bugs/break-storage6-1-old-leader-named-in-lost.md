@@ -20,7 +20,7 @@ If the restored cluster has never started the caller's node, it compares the cla
 
 ## Test
 
-`TestARestoreWithoutANodeStopsTheOldMajority` has the case. `check/bugs/fixed/break-storage6-1.sh` fails without the fix, and prints `the restored cluster has all 20` with it.
+`TestARestoreWithoutANodeStopsTheOldMajority` has the case. `check/bugs/fixed/restore-on-one-spare-machine.sh` fails without the fix, and prints `the restored cluster has all 20` with it.
 
 ## Cost
 

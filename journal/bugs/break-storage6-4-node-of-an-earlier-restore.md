@@ -29,8 +29,8 @@ It sees what the last node of a later restore would see, and there an old majori
 
 ## Test
 
-`TestARestoreWithoutANodeIsNotStoppedByThatNode` fails with the old rule for a parent, a grandparent and a sibling. `check/bugs/fixed/break-storage6-4.sh` prints `the later cluster serves`.
-`check/bugs/break-storage6-4.sh` shows what is left, and is expected to fail.
+`TestARestoreWithoutANodeIsNotStoppedByThatNode` fails with the old rule for a parent, a grandparent and a sibling. `check/bugs/fixed/earlier-restore-with-fast-clocks.sh` prints `the later cluster serves`.
+`check/bugs/earlier-restore-stops-later-one-way.sh` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -40,7 +40,7 @@ A restore that was *taken back*, but whose majority was left running, is not sto
 ## Test
 
 `internal/storage/replica/rival_test.go` gives the old side the later claims, on three nodes and five, for each kind of lineage. With the old rule, `TestAnOldMajorityStopsAtTheRestoredNodeWhateverItsClaims` fails in all its eight cases, and so do the other
-four tests that run two clusters. `check/bugs/fixed/break-storage7-1.sh` and `break-storage7-2.sh` print `the restored cluster has all 10`.
+four tests that run two clusters. `check/bugs/fixed/cut-off-site-with-fast-clocks.sh` and `break-storage7-2.sh` print `the restored cluster has all 10`.
 
 ## Cost
 

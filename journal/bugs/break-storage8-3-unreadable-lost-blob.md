@@ -18,7 +18,7 @@ It counts only a copy that can be opened.
 
 ## Test
 
-`check/bugs/fixed/break-storage8-3.sh`, the tester's script, fails without the fix.
+`check/bugs/fixed/blob-put-back-unreadable.sh`, the tester's script, fails without the fix.
 
 ## Cost
 

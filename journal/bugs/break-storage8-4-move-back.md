@@ -18,7 +18,7 @@ None. The new token is byte for byte the one from before the first move, which m
 
 ## Test
 
-`check/bugs/break-storage8-4.sh`, which is expected to fail.
+`check/bugs/node-moves-back.sh`, which is expected to fail.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Before a leader first replaces its history's note, it always checks the mark tha
 
 ## Test
 
-`check/bugs/fixed/break-storage9-1.sh` fails without the fix, also with `NODES=3`.
+`check/bugs/fixed/old-images-while-bucket-is-down.sh` fails without the fix, also with `NODES=3`.
 Its author also took sound clusters with a bucket, of one node and three, through six kills under load, two `--lost` on old images, a restore and growth, with a restart after each. No node stopped.
 
 ## Cost

@@ -20,7 +20,7 @@ The documents now tell such a rehearsal to use another state folder.
 
 ## Test
 
-`check/bugs/break-storage9-2.sh`, which is expected to fail.
+`check/bugs/rehearsal-reads-real-notes.sh`, which is expected to fail.
 
 ## Cost
 

@@ -25,7 +25,7 @@ To refuse a file that no job had under its own name was not built. The script `r
 
 ## Test
 
-`check/bugs/fixed/break-verify8-1.sh` shows all three without the fix. The script `reviewer` has the first, as `moved.receipt`. `check/bugs/break-verify8-1.sh` is expected to fail.
+`check/bugs/fixed/verify-file-moved-to-like-name.sh` shows all three without the fix. The script `reviewer` has the first, as `moved.receipt`. `check/bugs/verify-file-moved-to-allowed-directory.sh` is expected to fail.
 
 ## Cost
 

@@ -19,4 +19,4 @@ None was built.
 
 ## Test
 
-`check/bugs/break-verify8-2.sh` is expected to fail.
+`check/bugs/proc-links-of-pipes.sh` is expected to fail.

@@ -26,7 +26,7 @@ Nor is a job accepted on a trusted replay alone, since every receipt promises tw
 ## Test
 
 In `internal/protocol/ledger`, `TestAJobOnWhichItsOnlyOwnersDriftWaitsForASoundMachine`, `TestAJobIsGivenToItsDriftersAgainInCaseTheyHaveBeenMended` and `TestAJobOnWhichEverybodyDriftsForGoodStillEnds` fail without the fix.
-`check/bugs/fixed/checker5-2.sh` had 6 runs in 150 s, and the job was still open.
+`check/bugs/fixed/drifters-job-ends.sh` had 6 runs in 150 s, and the job was still open.
 
 ## Cost
 

@@ -21,7 +21,7 @@ The checker also read that two hostile parties can still use up a job's attempts
 
 ## Test
 
-`check/bugs/checker7-1.sh`, which is expected to fail.
+`check/bugs/drifters-job-is-never-accepted.sh`, which is expected to fail.
 
 ## Cost
 

@@ -34,7 +34,7 @@ Two refusals were built and run in that locale, and undone:
 The script `session`. Without the fix, member 2 differs from the native run. The tester's script gives -3.5 for both programs. By hand, in a real `en_US.UTF-8`, `sort` was refused for `LANG`, and was right with `--env LANG`.
 Fortran, `sh`, Perl, and Python with xarray and pandas ran as before.
 
-`check/bugs/clients3-1.sh` shows what is left, and is expected to fail.
+`check/bugs/perl-locale.sh` shows what is left, and is expected to fail.
 
 ## Cost
 

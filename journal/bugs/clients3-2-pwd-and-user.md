@@ -32,8 +32,8 @@ It turned away a Fortran model that puts `getlog` in a comment above its results
 
 ## Test
 
-The script `session`. The tester's script, which showed both members wrong, is now refused for `USER`. The second fix has the end of the script `home_apart`, and `check/bugs/fixed/clients3-2.sh`, which printed `member 2 has twinstep, and ada at home` without it.
-`check/bugs/clients3-2.sh` shows what is left, and is expected to fail.
+The script `session`. The tester's script, which showed both members wrong, is now refused for `USER`. The second fix has the end of the script `home_apart`, and `check/bugs/fixed/user-name-asked-by-later-member.sh`, which printed `member 2 has twinstep, and ada at home` without it.
+`check/bugs/user-name-printed-by-later-member.sh` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -27,12 +27,12 @@ The times and modes of files, and an empty directory in an input, are in no rece
 
 An attempt was built and run. The cover had the mode and the second of each file in the program's folder, and `verify` compared them with the reviewer's. Both forgeries were then refused, and an honest receipt passed in the lab's folder and in a copy by `tar`.
 But the honest one was refused in a copy by `cp` or `git clone`, for every file's time, and in one by `git archive` for every mode too. Such a reviewer can only allow them all, and the forgery then passes again.
-Nor can a receipt name only the files whose times mattered, since `fopen` and `fread` ask for each one's. So it was not kept. `check/bugs/clients3-21.sh` shows the mode and the time.
+Nor can a receipt name only the files whose times mattered, since `fopen` and `fread` ask for each one's. So it was not kept. `check/bugs/verify-copy-mode-or-time.sh` shows the mode and the time.
 
 ## Test
 
 The script `reviewer` fails without the fix. The tester's script now passes for all three.
-The script's cases with `copy.receipt` fail without the second fix. The copy in `check/bugs/clients3-21.sh` is now refused.
+The script's cases with `copy.receipt` fail without the second fix. The copy in `check/bugs/verify-copy-mode-or-time.sh` is now refused.
 
 ## Cost
 

@@ -21,12 +21,12 @@ or a name there or in `/tmp` that the lab's own files or arguments hold.
 
 A new name that is built at run time, or has under five letters, is not noticed. Only the job knows that it asked, and its result has no place to say so. To count every new name would cost a night for each new login, since each brings new variables and files in `/tmp`.
 
-To refuse the repeat for every new variable, as if a job had read it, was built and run. `check/bugs/clients3-3.sh` then passed. But the same command was also refused for each of `TMUX`, `STY`, `SLURM_JOB_ID`, `INVOCATION_ID` and `SUDO_USER`,
+To refuse the repeat for every new variable, as if a job had read it, was built and run. `check/bugs/repeat-misses-new-variable.sh` then passed. But the same command was also refused for each of `TMUX`, `STY`, `SLURM_JOB_ID`, `INVOCATION_ID` and `SUDO_USER`,
 so a night could not be taken up from `tmux`, `screen`, a batch system or a service. Two tests of what works today failed. No list of such names can be whole, so it was not kept.
 
 ## Test
 
-The script `settings_since`. Without the fix: `got exit status 0, want exit status 2`. The tester's three cases pass. `check/bugs/clients3-3.sh` shows what is left, and is expected to fail.
+The script `settings_since`. Without the fix: `got exit status 0, want exit status 2`. The tester's three cases pass. `check/bugs/repeat-misses-new-variable.sh` shows what is left, and is expected to fail.
 
 ## Cost
 

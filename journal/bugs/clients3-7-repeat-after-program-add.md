@@ -27,7 +27,7 @@ All of it, as on 00d50ebd. Leave out `program add`, or name the batch's version 
 
 ## Test
 
-`check/bugs/clients3-7.sh` shows it, and is expected to fail. The script `added_again` tests the way round it, and that no changed folder gets the old batch.
+`check/bugs/submit-after-repeated-program-add.sh` shows it, and is expected to fail. The script `added_again` tests the way round it, and that no changed folder gets the old batch.
 
 ## Cost
 

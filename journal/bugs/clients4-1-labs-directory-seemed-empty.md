@@ -18,7 +18,7 @@ Those names are noted last. The job now fails by name.
 
 ## Test
 
-The first two cases of `TestAJobIsNotToldThatAFileIsMissingWhichItsTrialOrTheLabHadInASubfolder` fail without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-1.sh`.
+The first two cases of `TestAJobIsNotToldThatAFileIsMissingWhichItsTrialOrTheLabHadInASubfolder` fail without the fix. The tester's script passes, and is `check/bugs/fixed/trial-given-unopened-file.sh`.
 
 ## Cost
 

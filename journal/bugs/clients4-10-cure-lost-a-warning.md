@@ -18,7 +18,7 @@ It comes from all of them, so the lab is told as it is when the first trial leav
 
 ## Test
 
-`TestACureWarnsOfWhatAnyOfItsTrialsLeavesInTmp` fails without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-10.sh`.
+`TestACureWarnsOfWhatAnyOfItsTrialsLeavesInTmp` fails without the fix. The tester's script passes, and is `check/bugs/fixed/result-left-in-tmp.sh`.
 
 ## Cost
 

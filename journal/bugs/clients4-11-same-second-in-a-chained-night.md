@@ -23,7 +23,7 @@ A job with an input whose time is later than the submission still counts from th
 
 ## Test
 
-`TestJobsWhoseInputsDifferInTimeBeginInOtherSeconds`. Without the fix: `they began in only 1`. The tester's script passes, and is `check/bugs/fixed/clients4-11.sh`.
+`TestJobsWhoseInputsDifferInTimeBeginInOtherSeconds`. Without the fix: `they began in only 1`. The tester's script passes, and is `check/bugs/fixed/second-night-shares-seconds.sh`.
 `TestKnownBugAJobWithANewInputCanShareTheSecondOfOneWithout` is expected to fail.
 
 ## Cost

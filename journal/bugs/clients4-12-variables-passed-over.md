@@ -18,7 +18,7 @@ A name may have dots and dashes, and begin with a digit. Only the proxies of the
 
 ## Test
 
-`TestASettingIsNotPassedOverForItsSpelling` fails without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-12.sh`.
+`TestASettingIsNotPassedOverForItsSpelling` fails without the fix. The tester's script passes, and is `check/bugs/fixed/variables-with-odd-names.sh`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It notes every name that the trial was given, and each directory above those tha
 
 ## Test
 
-The third to fifth cases of `TestAJobIsNotToldThatAFileIsMissingWhichItsTrialOrTheLabHadInASubfolder` fail without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-2.sh`.
+The third to fifth cases of `TestAJobIsNotToldThatAFileIsMissingWhichItsTrialOrTheLabHadInASubfolder` fail without the fix. The tester's script passes, and is `check/bugs/fixed/job-lacks-trials-file.sh`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The run outside gets the tree as a job has it, to which nothing can be added. Me
 
 ## Test
 
-`TestTheRunOutsideTheJailMakesNoDirectoryOfTheLabsSeemEmpty` fails without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-3.sh`.
+`TestTheRunOutsideTheJailMakesNoDirectoryOfTheLabsSeemEmpty` fails without the fix. The tester's script passes, and is `check/bugs/fixed/given-file-replaces-a-link.sh`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Those are part of what tells one command from another.
 
 ## Test
 
-`TestARepeatedExecNoticesThatPathLeadsToAnotherScript` fails without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-4.sh`.
+`TestARepeatedExecNoticesThatPathLeadsToAnotherScript` fails without the fix. The tester's script passes, and is `check/bugs/fixed/repeat-with-another-python.sh`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ All three are refused. The coordinator refuses the second, so that holds for eve
 
 ## Test
 
-`TestNothingInArgumentsOrFilesIsSilentlyDropped` and `TestAnOutputIsCheckedAgainstItsListingAndCanBeMounted` fail without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-5.sh`.
+`TestNothingInArgumentsOrFilesIsSilentlyDropped` and `TestAnOutputIsCheckedAgainstItsListingAndCanBeMounted` fail without the fix. The tester's script passes, and is `check/bugs/fixed/odd-items-in-batch-file.sh`.
 
 ## Cost
 

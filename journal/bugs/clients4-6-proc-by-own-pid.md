@@ -18,7 +18,7 @@ Only the files with a text in `/proc/self` had that second name.
 
 ## Test
 
-`TestTheLinksInProcAreFoundByEachOfTheirNames`. Without the fix: `leads to ""`. The tester's script passes, and is `check/bugs/fixed/clients4-6.sh`.
+`TestTheLinksInProcAreFoundByEachOfTheirNames`. Without the fix: `leads to ""`. The tester's script passes, and is `check/bugs/fixed/proc-pid-exe.sh`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The tree now says that such a directory of the folder, or the lab's home, is unl
 
 ## Test
 
-`TestNothingIsTakenForMissingInADirectoryThatCouldNotBeListed` failed in both its cases without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-7.sh`.
+`TestNothingIsTakenForMissingInADirectoryThatCouldNotBeListed` failed in both its cases without the fix. The tester's script passes, and is `check/bugs/fixed/unlistable-directory.sh`.
 
 ## Cost
 

@@ -28,9 +28,9 @@ These are not copied, since they are faults of one version, or undefined:
 
 ## Test
 
-`TestItAnswersAsTheRealLibrariesDo` has `odd extents` and `short reads`. Both differed from both libraries without the fix. The tester's script passes, and is `check/bugs/fixed/clients4-8.sh`.
+`TestItAnswersAsTheRealLibrariesDo` has `odd extents` and `short reads`. Both differed from both libraries without the fix. The tester's script passes, and is `check/bugs/fixed/mpi-unaligned-stride-and-append.sh`.
 
-`check/bugs/clients4-8-stride.sh`, `clients4-8-count.sh` and `clients4-8-gaps.sh` show what is left, and are expected to fail. Each passes with `CONTROL=1`.
+`check/bugs/mpi-negative-stride.sh`, `clients4-8-count.sh` and `clients4-8-gaps.sh` show what is left, and are expected to fail. Each passes with `CONTROL=1`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A twin of [jail-2](jail-2-members-all-alike.md). What `times` returns lacked the
 
 ## Test
 
-`TestEachSeedGivesOtherChancesAndAlwaysTheSame` prints three more numbers. Without the fix: `number 7 is the same`. The tester's script passes, and is `check/bugs/fixed/clients4-9.sh`.
+`TestEachSeedGivesOtherChancesAndAlwaysTheSame` prints three more numbers. Without the fix: `number 7 is the same`. The tester's script passes, and is `check/bugs/fixed/seed-from-times.sh`.
 
 ## Cost
 

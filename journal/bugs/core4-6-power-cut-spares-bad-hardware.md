@@ -20,7 +20,7 @@ A second fix syncs every trace, and its directory, before its root is sent.
 
 ## Test
 
-`check/bugs/fixed/core4-6-key.sh` fails without the fix. It has no case for the token, which the same function writes. `check/bugs/fixed/core4-6.sh` fails without the second fix. Both need loop devices.
+`check/bugs/fixed/power-loss-after-enrolling.sh` fails without the fix. It has no case for the token, which the same function writes. `check/bugs/fixed/power-loss-after-a-flip.sh` fails without the second fix. Both need loop devices.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A second attempt did so only for small files that the trial had not changed, and
 
 ## Test
 
-`check/bugs/guessed-link.sh` shows it, and is expected to fail. With `CONTROL=1` the link leads into the folder, and it passes.
+`check/bugs/guessed-file-is-a-link.sh` shows it, and is expected to fail. With `CONTROL=1` the link leads into the folder, and it passes.
 `TestKnownBugAGuessedLinkOutOfTheFolderIsALinkInTheJob`, which was the second attempt's test, is expected to fail too.
 
 ## Cost

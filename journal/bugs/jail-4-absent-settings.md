@@ -47,7 +47,7 @@ A member that does so fails by name if the trial did not, as one in C does.
 The trial too may make a copy, as Go always does, or go through the list. So does a Python that has its modules in an archive. What it
 then does is ordinary computing on its own memory. The only safe courses are to send every value, or to refuse every such model.
 
-A way between those was built and run for Python. Its copy got a stand-in key for each withheld name, which has that name's hash, and tells the jail when it is compared with it. That caught `check/bugs/jail-4.sh`.
+A way between those was built and run for Python. Its copy got a stand-in key for each withheld name, which has that name's hash, and tells the jail when it is compared with it. That caught `check/bugs/copied-environment.sh`.
 But it crashed a model that saves its variables with `yaml.safe_dump`, and refused one that only sets such a name in its copy. Both run today. A copy with names in small letters still missed the value silently. It was undone.
 
 To refuse for the variables on that list was built and run. A script that only imports NumPy was turned away for `OMP_NUM_THREADS`, `OPENBLAS_CORETYPE` and `PYTHONUNBUFFERED`.
@@ -62,7 +62,7 @@ The script `unnamed_settings` is for the second fix. Without it: `got exit statu
 
 The script `python_settings` is for the third fix, and failed in the same words. The end of `unnamed_settings` has a variable that the C library reads.
 The script `other_pythons` is for the fourth, and failed in the same words. Its part for Python 2 needs one, and was run with 2.7.18.
-`check/bugs/jail-4.sh` and `jail-4-tuning.sh` show what is left, and are expected to fail.
+`check/bugs/copied-environment.sh` and `jail-4-tuning.sh` show what is left, and are expected to fail.
 
 ## Cost
 

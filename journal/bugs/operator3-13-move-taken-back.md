@@ -24,7 +24,7 @@ A node with the new files cannot call the old machine of a node that has really 
 
 ## Test
 
-`TestAMoveThatWasTakenBackUnseatsNobody` fails without the fix. `TestANodeWithTheNewFilesStopsTheOldMachineBeforeTheNewOneStarts` holds what must stay. `check/bugs/fixed/operator3-13.sh` prints `the cluster goes on serving`.
+`TestAMoveThatWasTakenBackUnseatsNobody` fails without the fix. `TestANodeWithTheNewFilesStopsTheOldMachineBeforeTheNewOneStarts` holds what must stay. `check/bugs/fixed/address-in-wrong-place.sh` prints `the cluster goes on serving`.
 
 ## Cost
 

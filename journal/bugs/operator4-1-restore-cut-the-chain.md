@@ -18,7 +18,7 @@ The memo keeps the lab of each saved output, and the cluster tells a caller its 
 
 ## Test
 
-`TestNoExecGoesOnFromAnOutputThatTheClusterDoesNotVouchFor` fails without the fix. The tester's script passes, and is `check/bugs/fixed/operator4-1.sh`.
+`TestNoExecGoesOnFromAnOutputThatTheClusterDoesNotVouchFor` fails without the fix. The tester's script passes, and is `check/bugs/fixed/restore-forgets-middle-night.sh`.
 
 ## Cost
 

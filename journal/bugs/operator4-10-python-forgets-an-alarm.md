@@ -22,7 +22,7 @@ The tester read a narrow twin in the command line, which gives the same check 2 
 
 ## Test
 
-`check/bugs/fixed/operator4-10.sh`, the tester's script. It fails on 50c21cca.
+`check/bugs/fixed/restore-forgets-alarm-seen-in-python.sh`, the tester's script. It fails on 50c21cca.
 
 ## Cost
 

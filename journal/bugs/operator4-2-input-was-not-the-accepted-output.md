@@ -18,7 +18,7 @@ It exits 3 unless the job has been accepted, with the very files that were saved
 
 ## Test
 
-The second case of `TestNoExecGoesOnFromAnOutputThatTheClusterDoesNotVouchFor` fails without the fix. The tester's script passes, and is `check/bugs/fixed/operator4-2.sh`.
+The second case of `TestNoExecGoesOnFromAnOutputThatTheClusterDoesNotVouchFor` fails without the fix. The tester's script passes, and is `check/bugs/fixed/wrong-copy-after-restore.sh`.
 
 ## Cost
 

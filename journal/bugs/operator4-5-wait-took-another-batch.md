@@ -19,7 +19,7 @@ A new command or client that is given only a name still gets the batch that has 
 
 ## Test
 
-`TestABatchThatHasTakenTheNameAfterARestoreDoesNotPassForTheOneThatWasMeant` and Python's test of that name fail without the fix. The tester's script passes, and is `check/bugs/fixed/operator4-5.sh`.
+`TestABatchThatHasTakenTheNameAfterARestoreDoesNotPassForTheOneThatWasMeant` and Python's test of that name fail without the fix. The tester's script passes, and is `check/bugs/fixed/batch-name-reused-after-restore.sh`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ A team's dashboard remembers for the user who runs it. If that user has nowhere 
 
 ## Test
 
-`check/bugs/fixed/operator4-7.sh`, the tester's script. It fails on 50c21cca.
+`check/bugs/fixed/restore-forgets-alarm-in-dashboard.sh`, the tester's script. It fails on 50c21cca.
 
 ## Cost
 

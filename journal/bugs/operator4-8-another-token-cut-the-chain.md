@@ -18,7 +18,7 @@ The memo had the batch's name without its lab, so the second token found no such
 
 ## Test
 
-`TestAChainOfExecsIsNotCutByAnotherToken` fails without the fix. The tester's script passes, and is `check/bugs/fixed/operator4-8.sh`.
+`TestAChainOfExecsIsNotCutByAnotherToken` fails without the fix. The tester's script passes, and is `check/bugs/fixed/alarm-crosses-tokens.sh`.
 
 ## Cost
 

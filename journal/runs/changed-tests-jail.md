@@ -38,7 +38,7 @@ and the new one is as strict ([flaky-8](../bugs/flaky-8-lie-missed-the-output.md
 | `TestKnownBugARenameDoesNotChangeAFilesCtime`, `TestKnownBugFilesHaveNoModes` | Renamed, and no longer expected to fail. | The bugs are fixed. |
 | `TestFlockKeepsAnotherThreadWaiting`, `TestLocksOnRangesThatMayConflictFailTheJob` | They create their file with the mode 0644, and not 0. | A file of mode 0 cannot be opened again, in Linux either. |
 | `check/bugs/break-jail-3.sh`, `break-jail-4.sh`, `break-labs-4.sh` | Removed, after they passed. | Ordinary tests have their cases. |
-| `check/bugs/jail-4.sh` | Its model is in Python. | The one in C passes, and is a case of `unnamed_settings`. |
+| `check/bugs/copied-environment.sh` | Its model is in Python. | The one in C passes, and is a case of `unnamed_settings`. |
 | `compare.txtar` | The case `everything` reads the value of `SALINITY`, where it only asked whether that is set. No check has changed. | A job is now told truly that it is set, so the case had no difference left to find. |
 | `corpus/roots.txt` | Recorded again. No build and no comparison has changed. | States differ. |
 

@@ -6,7 +6,7 @@
 | `TestClocksAreReadWithoutAStop` | `Answer` is given the process. | It has a new argument. |
 | `statements.jsonl` | The commitment's format is 7. | clients3-22 |
 | `testdata/corpus/roots.txt` | The roots of the programs that read a clock were recorded again. | The code that reads a clock is longer. The comparisons with native runs are unchanged, and pass. |
-| `check/bugs/break-jail-2.sh`, `break-jail4-2.sh`, `clients3-2.sh` | Each moved to `fixed/` unchanged. A script of the same name now shows what is left. | Their cases are fixed. |
+| `check/bugs/home-shares-new-directory-with-folder.sh`, `break-jail4-2.sh`, `clients3-2.sh` | Each moved to `fixed/` unchanged. A script of the same name now shows what is left. | Their cases are fixed. |
 | `TestAReadOnlyPrivateMappingShowsWhatASharedOneHasStored` | It has a page that was never writable, beside one that was. **Its old case now fails**, and is kept as `TestKnownBugAPrivatePageThatWasOnceWritableMissesWhatASharedOneHasStored`. | The fix that it tested is undone for such pages, since it caused break-jail6-1. POSIX leaves the old case open, and promises the other. |
 | `TestKnownBugAPrivatePageThatWasMadeReadOnlyFollowsASharedOne`, `TestKnownBugAStackThatMayHoldCodeCannotBeProtected` | Each is an ordinary test with another name. | They pass. |
 | `peakMemory`, in `large_linux_test.go` | It looks for its process again if that has no memory. | [flaky-jail-1](../bugs/flaky-jail-1-memory-of-a-process-that-had-ended.md) |

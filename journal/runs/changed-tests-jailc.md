@@ -6,7 +6,7 @@
 | `times_own_code` | The reason ends in other words. | It no longer speaks of the model's code. |
 | `check/bugs/times-2.sh`, `break-client3-3.sh` | Removed. | The bugs are fixed, and the script `times_both_ways` has both cases. |
 | `check/bugs/break-jail3-3.sh` | Removed. | The bug is fixed, and the script `session` has its case. |
-| `check/bugs/jail-4.sh`, `break-jail-2.sh` | Each now shows what is left. | Their old cases are fixed, and are in the scripts `other_pythons` and `session`. |
+| `check/bugs/copied-environment.sh`, `break-jail-2.sh` | Each now shows what is left. | Their old cases are fixed, and are in the scripts `other_pythons` and `session`. |
 | `testdata/corpus/roots.txt` | The roots of `system`, `system-static` and `battery` were recorded again. | Their states differ: the first two call `fallocate`, and all three ask about `/tmp`, whose mode is now 1777. The comparisons with native runs are unchanged, and pass. |
 
 ## Verdict
