@@ -38,6 +38,9 @@ var importRules = []importRule{{
 	why:  "storage, the network and the sandbox know nothing of the processes that use them",
 	from: `^internal/(storage|network|sandbox|notify)`, to: `^(internal/(coordinator|worker|protocol/(ledger|schedule|messaging))|client)`,
 }, {
+	why:  "a file format needs nothing that runs a program",
+	from: `^internal/storage/`, to: `^internal/sandbox`, indirect: true,
+}, {
 	why:  "a worker knows nothing of the ledger or of a node",
 	from: `^internal/worker`, to: `^(internal/(coordinator|protocol/(ledger|schedule))|proto/twinstep/ledger)`, indirect: true,
 }, {

@@ -115,7 +115,7 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 func (c *Client) CheckVersion() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return format.Commitment.Check("the cluster", c.commitment)
+	return format.Rules.Check("the cluster", c.commitment)
 }
 
 // Addresses returns the cluster's addresses, as a node last told them or as the token has

@@ -24,7 +24,7 @@ const keptDir = "testdata/kept"
 
 // Saves writing the expected archive by hand. It is off because the test would then accept any change; turn it on after one that you
 // meant. The gain was not measured. See journal/upgrades.md.
-var keep = flag.Bool("keep", false, "add an archive of this version to "+keptDir+"; it never replaces one")
+var keep = flag.Bool("keep", false, "add an archive of this version to "+keptDir+", as a release must; it never replaces one")
 
 var keptFormats = []format.Format{format.Data, format.Receipt, format.Evidence}
 
@@ -40,13 +40,14 @@ func keptName() string {
 // What has this version's number must be read, with the answers that it gave when it was written.
 // What has another number must be refused in plain words, and never be taken for a fault.
 func TestWhatAVersionLeftBehindIsReadOrRefused(t *testing.T) {
-	current := filepath.Join(keptDir, keptName()+".zip")
+	current := filepath.Join(t.TempDir(), keptName()+".zip")
 	if *keep {
-		t.Run("write", func(t *testing.T) { writeKept(t, current) })
+		current = filepath.Join(keptDir, keptName()+".zip")
 	}
+	t.Run("write", func(t *testing.T) { writeKept(t, current) })
 	archives, _ := filepath.Glob(filepath.Join(keptDir, "*.zip"))
-	if !slices.Contains(archives, current) {
-		t.Errorf("%s is missing: run this test with -keep", current)
+	if !*keep {
+		archives = append(archives, current)
 	}
 	for _, archive := range archives {
 		name := strings.TrimSuffix(filepath.Base(archive), ".zip")
@@ -71,7 +72,11 @@ func readKept(t *testing.T, archive string, versions []string) {
 	params.Files = []string{filepath.Join(keptDir, "read.txtar")}
 	params.Condition = func(name string) (bool, error) {
 		return slices.ContainsFunc(keptFormats, func(f format.Format) bool {
-			return name == "same-"+f.Name && slices.Contains(versions, f.Name+"-"+f.Version)
+			known := []format.Numbers{format.Current}
+			if f.Name != format.Data.Name {
+				known = append(known, format.Releases...)
+			}
+			return name == "same-"+f.Name && slices.ContainsFunc(known, func(n format.Numbers) bool { return slices.Contains(versions, f.Name+"-"+f.In(n)) })
 		}), nil
 	}
 	params.Cmds["list"] = func(ts *testscript.TestScript, _ bool, args []string) {

@@ -81,7 +81,7 @@ func TestEveryProcedureBoundsItsRequests(t *testing.T) {
 		for _, web := range callers {
 			request := must(http.NewRequest("POST", r.url()+path, bytes.NewReader([]byte{0, 0x10, 0, 0, 0}))) // the start of 256 MiB
 			request.Header.Set("Content-Type", "application/grpc")
-			request.Header.Set(identity.CommitmentHeader, format.Commitment.Version)
+			request.Header.Set(identity.CommitmentHeader, format.Rules.Version)
 			r.until("the node answers", func() bool {
 				response := must(web.Do(request.Clone(r.ctx)))
 				defer response.Body.Close()

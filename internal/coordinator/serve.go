@@ -65,7 +65,7 @@ func (n *node) routes() http.Handler {
 			believed := identity.ParseNodes(cmp.Or(r.Header.Get(identity.BelievedNodesHeader), r.Header.Get(identity.KnownNodesHeader)))
 			w.Header().Set(identity.NodesHeader, identity.FormatNodes(n.cfg.NodesFor(believed)))
 		}
-		w.Header().Set(identity.CommitmentHeader, format.Commitment.Version)
+		w.Header().Set(identity.CommitmentHeader, format.Rules.Version)
 		if err := cmp.Or(n.checkMark(r), n.checkClusterSize(r)); err != nil {
 			connect.NewErrorWriter().Write(w, r, err)
 			return

@@ -146,7 +146,7 @@ func (h *Sandbox) noBuild(builds []string) error {
 }
 
 func (h *Sandbox) guest(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (*guest, error) {
-	name := bundle.Of(spec)
+	name := content.OfProgram(spec)
 	if name == nil {
 		return nil, fmt.Errorf("the program %.8x is not built into this twinstep, which may need upgrading", spec.GetProgram())
 	}

@@ -103,7 +103,7 @@ func (d *dialer) dial(ctx context.Context, node string) (Link, error) {
 
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set(identity.VersionHeader, identity.Version())
-	call.RequestHeader().Set(identity.CommitmentHeader, format.Commitment.Version)
+	call.RequestHeader().Set(identity.CommitmentHeader, format.Rules.Version)
 	call.RequestHeader().Set(identity.KnownNodesHeader, d.told)
 	call.RequestHeader().Set(identity.BelievedNodesHeader, identity.FormatNodes(d.believed))
 	call.RequestHeader().Set(identity.MarkHeader, d.mark.latest)
@@ -129,7 +129,7 @@ func (d *dialer) checkNode(ctx context.Context, conn http.RoundTripper, node str
 		return err
 	}
 	response.Body.Close()
-	if err := format.Commitment.Check("the coordinator", response.Header.Get(identity.CommitmentHeader)); err != nil {
+	if err := format.Rules.Check("the coordinator", response.Header.Get(identity.CommitmentHeader)); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	return nil

@@ -56,7 +56,7 @@ func newCluster(t testing.TB, nodes int) *cluster {
 	c := &cluster{
 		t: t, ca: must(identity.NewCA()), reports: make(chan *pb.Report, 4096),
 		orders: &pb.Orders{}, changed: make(chan struct{}), deaf: map[int]bool{},
-		header: http.Header{identity.CommitmentHeader: {format.Commitment.Version}},
+		header: http.Header{identity.CommitmentHeader: {format.Rules.Version}},
 	}
 	c.token = identity.Token{Pin: c.ca.Pin(), Secret: identity.NewSecret()}
 	for i := range nodes {

@@ -11,7 +11,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/sandbox"
-	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -52,7 +51,7 @@ type source struct {
 }
 
 func sourcesOf(r ledger.Reader, job *ledgerpb.Job) (sources []source) {
-	if program := bundle.Of(job.Spec); program != nil {
+	if program := content.OfProgram(job.Spec); program != nil {
 		sources = append(sources, source{program.Sha256, program, nil, true})
 	}
 	for _, m := range job.Spec.Files {

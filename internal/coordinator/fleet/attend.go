@@ -39,7 +39,7 @@ var (
 func (f *Fleet) Attend(ctx context.Context, stream *connect.BidiStream[pb.Report, pb.Orders]) error {
 	// A worker of another format would compute other roots. It is refused before the leader
 	// hears of it, so it is granted nothing, and can earn neither suspicion nor blame.
-	if err := format.Commitment.Check("this worker", stream.RequestHeader().Get(identity.CommitmentHeader)); err != nil {
+	if err := format.Rules.Check("this worker", stream.RequestHeader().Get(identity.CommitmentHeader)); err != nil {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%w; install the cluster's version, %s", err, identity.Version()))
 	}
 	return f.attend(ctx, auth.CallerOf(ctx).Peer, identity.CleanVersion(stream.RequestHeader().Get(identity.VersionHeader)), stream)

@@ -10,7 +10,7 @@ import (
 const VersionHeader = "Twinstep-Version"
 
 // CommitmentHeader is on a worker's stream and on every response of a node. It has the
-// version of their commitment format, and each refuses the other unless those are the same.
+// version of their commitment and their jail, and each refuses the other unless those are the same.
 const CommitmentHeader = "Twinstep-Commitment"
 
 // Version is the tag or the commit that the go command stamped on this binary.

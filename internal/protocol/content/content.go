@@ -75,6 +75,14 @@ func InputBlobs(spec *pb.Spec) (blobs []*pb.Content) {
 	return blobs
 }
 
+// OfProgram names the bundle of a job's program, or returns nil if that is built in.
+func OfProgram(spec *pb.Spec) *pb.Content {
+	if spec.GetBundle() == nil {
+		return nil
+	}
+	return &pb.Content{Sha256: spec.Program, Size: spec.Bundle.Size}
+}
+
 // OfResult returns the digest and size by which people know an accepted output. For
 // files, those are the digest of their listing and their total size.
 func OfResult(r *pb.Result) (digest []byte, size uint64) {

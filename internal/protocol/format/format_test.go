@@ -40,45 +40,50 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Saves writing the expected versions by hand. It is off because the test would then accept any change; turn it on after one that you
+// Saves writing the expected digests by hand. It is off because the test would then accept any change; turn it on after one that you
 // meant. The gain was not measured. See journal/format-versions.md.
-var record = flag.Bool("record", false, "add the versions that "+recordFile+" lacks; it never changes a line")
+var record = flag.Bool("record", false, "record the samples of the versions that have not been released")
 
-const recordFile = "testdata/versions.txt"
-
-// The record has a line for each version of each format, with the digest of a sample of it.
-func TestNoFormatChangesUnlessItsVersionIsRaised(t *testing.T) {
-	recorded := string(must(os.ReadFile(recordFile)))
+// testdata has a file for each version of each format, with the digest of a sample of it.
+func TestNoReleasedFormatChanges(t *testing.T) {
+	number := func(of func(format.Numbers) int) func(format.Numbers) string {
+		return func(n format.Numbers) string { return fmt.Sprint(of(n)) }
+	}
 	for _, c := range []struct {
-		format.Format
-		raise  string
-		sample func(io.Writer)
+		name    string
+		version func(format.Numbers) string
+		sample  func(io.Writer)
 	}{
-		{format.Commitment, "commitment, in format.go", sampleCommitment},
-		{format.Evidence, "evidence, in format.go", sampleEvidence},
-		{format.Receipt, "receipt, in format.go", sampleReceipt},
-		{format.Data, "data, in format.go", sampleBackup},
-		{
-			format.Format{Name: "records", Version: fmt.Sprintf("%s/%d", format.Data.Version, ledger.StateVersion)},
-			"ledger.StateVersion, and data in format.go too unless old records still mean the same", sampleRecords,
-		},
+		{"tree", number(func(n format.Numbers) int { return n.Tree }), sampleTree},
+		{"commitment", number(func(n format.Numbers) int { return n.Commitment }), sampleCommitment},
+		{"jail", format.Jail.In, sampleJail},
+		{"evidence", format.Evidence.In, sampleEvidence},
+		{"receipt", format.Receipt.In, sampleReceipt},
+		{"data", format.Data.In, sampleBackup},
+		{"records", format.Data.In, sampleRecords},
 	} {
-		digest := sha256.New()
+		digest, version := sha256.New(), c.version(format.Current)
 		c.sample(digest)
-		version := fmt.Sprintf("\n%s %s ", c.Name, c.Version)
-		switch line := fmt.Sprintf("%s%.8x\n", version, digest.Sum(nil)); {
-		case strings.Contains(recorded, line):
-		case strings.Contains(recorded, version):
-			t.Errorf("the format of the %s has changed, but still has version %s. Raise %s. If that version "+
-				"has never been released, you may delete its line from %s instead. Then run this test with -record.", c.Name, c.Version, c.raise, recordFile)
+		file, line := "testdata/"+c.name+"-"+version, fmt.Sprintf("%.8x\n", digest.Sum(nil))
+		released := slices.ContainsFunc(format.Releases, func(n format.Numbers) bool { return c.version(n) == version })
+		if c.name == "records" { // these may grow with the state version alone
+			file += fmt.Sprint("-", ledger.StateVersion)
+			released = released && ledger.StateVersion <= releasedStateVersion
+		}
+		switch recorded, _ := os.ReadFile(file); {
+		case string(recorded) == line:
+		case released:
+			t.Errorf("version %s of the %s has been released, and has changed. Undo that, or raise its number as docs/upgrading.md says.", version, c.name)
 		case *record:
-			recorded += line[1:]
-			must(0, os.WriteFile(recordFile, []byte(recorded), 0o666))
+			must(0, os.WriteFile(file, []byte(line), 0o666))
 		default:
-			t.Errorf("version %s of the %s is new: run this test with -record", c.Version, c.Name)
+			t.Errorf("version %s of the %s has changed. It has not been released, so if you meant that, run this test with -record.", version, c.name)
 		}
 	}
 }
+
+// releasedStateVersion is the ledger.StateVersion of the latest release.
+const releasedStateVersion = 18
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -124,6 +129,12 @@ func play(p program.Program, job trace.Job) (signatures []byte, last *pb.Evidenc
 	return signatures, last, states
 }
 
+// sampleTree leaves out the signatures, which belong to the commitment.
+func sampleTree(w io.Writer) {
+	_, last, _ := play(ocean.Program{}, oceanJob())
+	w.Write(slices.Concat(last.Ask.Root, last.Answer.Statement))
+}
+
 func sampleCommitment(w io.Writer) {
 	sample := func(p program.Program, job trace.Job) {
 		signatures, _, _ := play(p, job)
@@ -132,6 +143,9 @@ func sampleCommitment(w io.Writer) {
 	sample(ocean.Program{}, oceanJob())
 	sample(logbook.Program{}, logbookJob(100))
 	sample(logbook.Program{}, logbookJob(50))
+}
+
+func sampleJail(w io.Writer) {
 	// Not every machine has the jail, so this takes the digest of its golden trace from the source.
 	fromSource(w, "../../sandbox/jail/whole/golden.go", `goldenDigest = (".*")`)
 	// That trace is short. The corpus has automatic steps, threads and libraries, and its test holds the jail to these roots.

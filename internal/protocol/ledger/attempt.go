@@ -9,6 +9,7 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 )
 
@@ -34,6 +35,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 		t.dirtyBatches.add(b)
 		t.store.Set(openJobs.key().job(id), nil)
 		t.open(ReadJob(t.store, id))
+		t.jobs[id].Rules = rulesFor(t.jobs[id].Spec, format.Current)
 		t.reconsider(t.jobs[id])
 	}
 	job, w := t.jobs[id], t.Worker(c.Worker)

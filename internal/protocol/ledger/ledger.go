@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -22,7 +23,7 @@ import (
 
 // StateVersion numbers the rules. Raise it with any change to what Apply makes of a command, so that nodes with
 // different rules refuse each other instead of building different ledgers.
-const StateVersion = 18
+const StateVersion = 19
 
 // A Ledger is not safe for concurrent use. The records that it hands out are
 // its own: read them, and only until the next Apply.
@@ -51,7 +52,9 @@ type Held struct {
 }
 
 // Task returns what the attempt's worker may know of it.
-func (h Held) Task() *pb.Task { return &pb.Task{Attempt: h.Id, Spec: h.Job.Spec, Platform: h.Platform} }
+func (h Held) Task() *pb.Task {
+	return &pb.Task{Attempt: h.Id, Spec: h.Job.Spec, Platform: h.Platform, Jail: jailFor(h.Job.Spec, format.Current)}
+}
 
 // Ask returns the question that the attempt has yet to answer, or nil.
 func (h Held) Ask() *pb.Ask {

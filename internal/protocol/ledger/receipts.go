@@ -108,7 +108,7 @@ func ReadStatement(r Reader, b *ledgerpb.Batch, job *ledgerpb.Job) (*statement.S
 
 func outcomeStatement(b *ledgerpb.Batch, job *ledgerpb.Job, worker func(id uint32) *ledgerpb.Worker) *statement.Statement {
 	s := statement.OfResult(b.Name, job.Name, job.Spec, job.Result)
-	s.OutputPath, s.LastState = job.OutputPath, job.LastState
+	s.OutputPath, s.LastState, s.Jail = job.OutputPath, job.LastState, signedJail(job)
 	for _, a := range job.Attempts {
 		if a.VouchedAs != "" {
 			w := worker(a.Worker)

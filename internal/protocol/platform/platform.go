@@ -31,6 +31,11 @@ func Decides(build string, spec *pb.Spec) bool {
 	return build != Module || len(spec.GetBundle().GetPlatforms()) < 2
 }
 
+// NeedsJail reports whether some build of a job's program is native code.
+func NeedsJail(spec *pb.Spec) bool {
+	return slices.ContainsFunc(spec.GetBundle().GetPlatforms(), func(p string) bool { return p != Module })
+}
+
 // Plausible reports whether a worker could have so many platforms, with such long names.
 func Plausible(platforms []string) bool {
 	const maxPlatforms, maxBytes = 2, 256

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -22,10 +23,14 @@ func (s *Statement) Check() error {
 	if s.Spec == nil {
 		return errors.New("it does not say what was run")
 	}
+	version, err := format.Receipt.Read("it", s.Format)
+	if err != nil {
+		return err
+	}
 	spec, owners, replayed := s.Spec.proto(), map[string]bool{}, false
 	for _, c := range s.Commitments {
-		task := &pb.Task{Attempt: c.Attempt, Spec: spec, Platform: c.Platform}
-		if !trace.CommitmentSigned(ed25519.PublicKey(c.Key), task, &pb.Commitment{Attempt: c.Attempt, Root: s.Root, Signature: c.Signature}) {
+		task := &pb.Task{Attempt: c.Attempt, Spec: spec, Platform: c.Platform, Jail: s.Jail}
+		if !trace.CommitmentSignedUnder(version, ed25519.PublicKey(c.Key), task, &pb.Commitment{Attempt: c.Attempt, Root: s.Root, Signature: c.Signature}) {
 			return fmt.Errorf("%s/%s did not sign this root for this job", c.Owner, c.Worker)
 		}
 		if c.Trusted {

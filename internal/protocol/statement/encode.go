@@ -27,7 +27,10 @@ func (s *Statement) EncodeIn(buffer []byte) []byte {
 		l = l.spec(s.Spec)
 	}
 	l = l.optionalHex("root", s.Root).optionalHex("outputPath", s.OutputPath).optionalHex("lastState", s.LastState)
-	return list(l, "commitments", s.Commitments, line.commitment).close("}}\n")
+	if l = list(l, "commitments", s.Commitments, line.commitment); s.Jail != 0 {
+		l = l.number("jail", uint64(s.Jail))
+	}
+	return l.close("}}\n")
 }
 
 func (l line) spec(s *Spec) line {

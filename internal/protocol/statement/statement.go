@@ -70,6 +70,8 @@ type Predicate struct {
 	OutputPath  Hex          `json:"outputPath,omitempty"`
 	LastState   Hex          `json:"lastState,omitempty"`
 	Commitments []Commitment `json:"commitments,omitempty"`
+	// Jail is that of the tasks that the workers signed.
+	Jail uint32 `json:"jail,omitempty"`
 }
 
 // Unstarted is the rest of a batch that was stopped, by the jobs' positions in it, from 0.

@@ -39,6 +39,7 @@ func TestStatementsNeverChangeTheirBytes(t *testing.T) {
 		OfAlarm(&pb.Spec{}, &pb.Alarm{Batch: "mon", Job: "a", Accepted: result, Reason: "why", RaisedMs: 23}),
 		OfUnstarted("mon", []byte{24}, Unstarted{3, 25}, "why", 26),
 	} {
+		s.Format = "2.7" // what that release logged, this one must be able to write again
 		all = append(all, s.Encode()...)
 		decoded, err := Decode(s.Encode())
 		got, _ := json.Marshal(decoded)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -182,7 +183,7 @@ func (r *recording) finishStretch(marks []byte, last Hash) []byte {
 	if r.isCheckpoint(stretch) {
 		// After a power cut, a file may hold sound pieces of other files.
 		root := r.tree.root()
-		seal := sha256.Sum256(message("twinstep checkpoint\n").spec(r.spec).bytes(root[:]))
+		seal := sha256.Sum256(message("twinstep checkpoint\n").spec(format.Current.Commitment, r.spec).bytes(root[:]))
 		record = append(record, seal[:]...)
 	}
 	return record

@@ -4,6 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -12,40 +15,50 @@ import (
 // SignCommitment signs c as the commitment of the task's attempt.
 func SignCommitment(key ed25519.PrivateKey, task *pb.Task, c *pb.Commitment) {
 	c.Attempt = task.GetAttempt()
-	c.Signature = ed25519.Sign(key, commitmentMessage(task, c))
+	c.Signature = ed25519.Sign(key, commitmentMessage(format.Current.Commitment, task, c))
 }
 
 // CommitmentSigned reports whether c is a well-formed commitment to this very
 // task, by the holder of key.
 func CommitmentSigned(key ed25519.PublicKey, task *pb.Task, c *pb.Commitment) bool {
-	return len(c.GetRoot()) == sha256.Size && c.GetAttempt() == task.GetAttempt() &&
-		verify(key, commitmentMessage(task, c), c.GetSignature())
+	return CommitmentSignedUnder(format.Current, key, task, c)
+}
+
+// CommitmentSignedUnder is [CommitmentSigned] for a signature that an earlier release may have made.
+func CommitmentSignedUnder(version format.Numbers, key ed25519.PublicKey, task *pb.Task, c *pb.Commitment) bool {
+	return len(c.GetRoot()) == sha256.Size && c.GetAttempt() == task.GetAttempt() && signsAllOf(version.Commitment, task) &&
+		verify(key, commitmentMessage(version.Commitment, task, c), c.GetSignature())
 }
 
 // SignAnswer signs a as the reply to ask.
 func SignAnswer(key ed25519.PrivateKey, task *pb.Task, ask *pb.Ask, a *pb.Answer) {
 	a.Attempt, a.Serial = ask.GetAttempt(), ask.GetSerial()
-	a.Signature = ed25519.Sign(key, answerMessage(task, ask, a))
+	a.Signature = ed25519.Sign(key, answerMessage(format.Current.Commitment, task, ask, a))
 }
 
 // AnswerSigned reports whether the holder of key gave a as its reply to this
 // very question, about this root and this task. The signature covers the
 // digests of the states, and not their bytes.
 func AnswerSigned(key ed25519.PublicKey, task *pb.Task, ask *pb.Ask, a *pb.Answer) bool {
+	return AnswerSignedUnder(format.Current, key, task, ask, a)
+}
+
+// AnswerSignedUnder is [AnswerSigned] for a signature that an earlier release may have made.
+func AnswerSignedUnder(version format.Numbers, key ed25519.PublicKey, task *pb.Task, ask *pb.Ask, a *pb.Answer) bool {
 	return ask.GetAttempt() == task.GetAttempt() && a.GetAttempt() == ask.GetAttempt() && a.GetSerial() == ask.GetSerial() &&
-		verify(key, answerMessage(task, ask, a), a.GetSignature())
+		signsAllOf(version.Commitment, task) && verify(key, answerMessage(version.Commitment, task, ask, a), a.GetSignature())
 }
 
 func verify(key ed25519.PublicKey, m message, signature []byte) bool {
 	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, m, signature)
 }
 
-func commitmentMessage(task *pb.Task, c *pb.Commitment) message {
-	return message("twinstep commitment " + format.Commitment.Version + "\n").task(task).bytes(c.GetRoot())
+func commitmentMessage(version int, task *pb.Task, c *pb.Commitment) message {
+	return message("twinstep commitment "+strconv.Itoa(version)+"\n").task(version, task).bytes(c.GetRoot())
 }
 
-func answerMessage(task *pb.Task, ask *pb.Ask, a *pb.Answer) message {
-	m := message("twinstep answer " + format.Commitment.Version + "\n").task(task).numbers(uint64(ask.GetSerial())).bytes(ask.GetRoot()).question(ask.GetQuestion())
+func answerMessage(version int, task *pb.Task, ask *pb.Ask, a *pb.Answer) message {
+	m := message("twinstep answer "+strconv.Itoa(version)+"\n").task(version, task).numbers(uint64(ask.GetSerial())).bytes(ask.GetRoot()).question(ask.GetQuestion())
 	m = m.flag(a.GetUnavailable()).bytes(a.GetStatement()).numbers(uint64(len(a.GetStates())))
 	for _, state := range a.GetStates() {
 		m = m.content(state)
@@ -77,11 +90,49 @@ func (m message) bytes(b []byte) message { return append(m.numbers(uint64(len(b)
 
 func (m message) content(c *pb.Content) message { return m.bytes(c.GetSha256()).numbers(c.GetSize()) }
 
-func (m message) task(t *pb.Task) message {
-	return m.spec(t.GetSpec()).numbers(t.GetAttempt()).bytes([]byte(t.GetPlatform()))
+// task spells a task as a version of the commitment did. Stored signatures rest on what each
+// release spelled, so a new field is spelled only from the version that brings it.
+func (m message) task(version int, t *pb.Task) message {
+	m = m.spec(version, t.GetSpec()).numbers(t.GetAttempt()).bytes([]byte(t.GetPlatform()))
+	if version >= 8 {
+		m = m.numbers(uint64(t.GetJail()))
+	}
+	return m
 }
 
-func (m message) spec(s *pb.Spec) message {
+// signsAllOf reports whether a task has only fields that a version of the commitment signed. Anybody could have added another.
+func signsAllOf(version int, t *pb.Task) bool {
+	if version == format.Current.Commitment {
+		return true
+	}
+	s := t.GetSpec()
+	signed := &pb.Spec{
+		Program: s.GetProgram(), Input: s.GetInput(), Steps: s.GetSteps(), StateBytes: s.GetStateBytes(),
+		Layout: s.GetLayout(), Args: s.GetArgs(), Partial: s.GetPartial(),
+	}
+	if b := s.GetBundle(); b != nil {
+		signed.Bundle = &pb.Bundle{
+			Size: b.Size, Platforms: b.Platforms, MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes, ExpectedSteps: b.ExpectedSteps,
+		}
+	}
+	for _, m := range s.GetFiles() {
+		mount := &pb.Mount{Name: m.Name, Pack: m.Pack, Root: m.Root, From: m.From, OutputOf: m.OutputOf}
+		if version >= 7 {
+			mount.ChangedNs, mount.Origin = m.ChangedNs, m.Origin
+		}
+		signed.Files = append(signed.Files, mount)
+	}
+	if version >= 7 {
+		signed.Seed, signed.Submitted = s.GetSeed(), s.GetSubmitted()
+	}
+	task := &pb.Task{Attempt: t.GetAttempt(), Spec: signed, Platform: t.GetPlatform()}
+	if version >= 8 {
+		task.Jail = t.GetJail()
+	}
+	return proto.Equal(t, task)
+}
+
+func (m message) spec(version int, s *pb.Spec) message {
 	m = m.bytes(s.GetProgram()).content(s.GetInput()).numbers(s.GetSteps(), s.GetStateBytes())
 	layout := s.GetLayout()
 	m = m.flag(layout != nil).numbers(uint64(layout.GetStretchStates()), uint64(layout.GetFingerprintBytes()))
@@ -91,9 +142,14 @@ func (m message) spec(s *pb.Spec) message {
 	}
 	for _, mount := range s.GetFiles() {
 		m = m.bytes([]byte(mount.Name)).content(mount.Pack).bytes(mount.Root).bytes([]byte(mount.From)).bytes([]byte(mount.OutputOf))
-		m = m.numbers(uint64(mount.ChangedNs), uint64(mount.Origin))
+		if version >= 7 {
+			m = m.numbers(uint64(mount.ChangedNs), uint64(mount.Origin))
+		}
 	}
-	return m.bundle(s.GetBundle()).numbers(s.GetSeed(), uint64(s.GetSubmitted()))
+	if m = m.bundle(s.GetBundle()); version >= 7 {
+		m = m.numbers(s.GetSeed(), uint64(s.GetSubmitted()))
+	}
+	return m
 }
 
 func (m message) bundle(b *pb.Bundle) message {

@@ -136,11 +136,3 @@ func Unpack(file []byte) (*Bundle, error) {
 func (b *Bundle) Describe(size uint64) *pb.Bundle {
 	return &pb.Bundle{Size: size, Platforms: b.Platforms(), MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes, ExpectedSteps: b.ExpectedSteps}
 }
-
-// Of names the bundle of a job's program, or returns nil if that is built in.
-func Of(spec *pb.Spec) *pb.Content {
-	if spec.GetBundle() == nil {
-		return nil
-	}
-	return &pb.Content{Sha256: spec.Program, Size: spec.Bundle.Size}
-}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
@@ -96,11 +97,18 @@ func open(r io.Reader) (*files, error) {
 	if f.next(); !f.under(formatName) && !f.under(ledgerPrefix) { // early builds began with the ledger
 		return nil, f.explain(ErrDamaged)
 	}
-	if f.format = string(f.small(formatName)); f.err != nil || !format.HasDataLayout(f.format) {
+	if f.format = string(f.small(formatName)); f.err != nil || !hasKnownLayout(f.format) {
 		return nil, f.explain(format.Data.Check("this backup", f.format))
 	}
 	f.next()
 	return f, nil
+}
+
+// hasKnownLayout reports whether a version of the data has a layout that this program reads, whatever the formats in it.
+func hasKnownLayout(version string) bool {
+	first, _, _ := strings.Cut(version, ".")
+	layout, err := strconv.Atoi(first)
+	return err == nil && format.Releases[0].Data <= layout && layout <= format.Current.Data
 }
 
 // pass lets use read as much of r as it likes, and returns the digest and size of all of r, which reads from f.

@@ -5,6 +5,7 @@ package evidence
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -19,8 +20,8 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
-	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -51,6 +52,7 @@ type Proof struct {
 }
 
 // Write writes e as a file that needs nothing else. The disk has the blobs that e names.
+// The file has the version that e was signed under, so the release of that time can check it too.
 func Write(w io.Writer, e *pb.Evidence, caDER []byte, disk pack.Disk) error {
 	worker, pin, err := identity.CheckWorker(caDER, e.GetWorkerCertificate())
 	if err != nil {
@@ -62,7 +64,7 @@ func Write(w io.Writer, e *pb.Evidence, caDER []byte, disk pack.Disk) error {
 	}
 	out := bufio.NewWriter(w)
 	spec, q := e.GetTask().GetSpec(), e.GetAsk().GetQuestion()
-	fmt.Fprintf(out, "%s%s\nCheck it with: twinstep verify FILE\n\n", evidenceTitle, format.Evidence.Version)
+	fmt.Fprintf(out, "%s%s\nCheck it with: twinstep verify FILE\n\n", evidenceTitle, cmp.Or(e.GetFormat(), format.Evidence.Version))
 	fmt.Fprintf(out, "cluster  %s\nowner    %s\nworker   %s\nattempt  %d\n", pin, worker.Owner, worker.Name, e.GetTask().GetAttempt())
 	fmt.Fprintf(out, "program  %x\ninput    %x\nsteps    %d\n", spec.GetProgram(), spec.GetInput().GetSha256(), spec.GetSteps())
 	fmt.Fprintf(out, "root     %x\nabout    states %d to %d\n\n", e.GetAsk().GetRoot(), q.GetFirstState(), q.GetLastState())
@@ -102,6 +104,7 @@ func encodeEvidence(e *pb.Evidence) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	known.Format = "" // the title has it
 	return proto.MarshalOptions{Deterministic: true}.Marshal(known)
 }
 
@@ -113,7 +116,7 @@ func decodeEvidence(record []byte) (*pb.Evidence, error) {
 // BlobsOf returns the blobs that go into the file of a piece of evidence.
 func BlobsOf(e *pb.Evidence) []*pb.Content {
 	spec := e.GetTask().GetSpec()
-	all := append([]*pb.Content{bundle.Of(spec), spec.GetInput()}, e.GetAnswer().GetStates()...)
+	all := append([]*pb.Content{content.OfProgram(spec), spec.GetInput()}, e.GetAnswer().GetStates()...)
 	return slices.DeleteFunc(append(all, e.GetChunks()), func(c *pb.Content) bool { return !content.IsBlob(c) })
 }
 
@@ -133,6 +136,9 @@ func Verify(ctx context.Context, r io.Reader, examiner Examiner) (*Proof, error)
 		return nil, err
 	}
 	e := file.evidence
+	if err := checkRules(file.version, e.Task); err != nil {
+		return nil, fmt.Errorf("%s/%s signed this answer, but %w", file.worker.Owner, file.worker.Name, err)
+	}
 	ruling, err := examiner.Reexamine(ctx, e, disk)
 	if err != nil {
 		return nil, err
@@ -140,8 +146,31 @@ func Verify(ctx context.Context, r io.Reader, examiner Examiner) (*Proof, error)
 	return &Proof{CA: file.ca, Owner: file.worker.Owner, Worker: file.worker.Name, Task: e.Task, Ruling: ruling}, nil
 }
 
+// checkRules returns an error unless this program would take a task's steps exactly as its worker had to.
+func checkRules(signed format.Numbers, task *pb.Task) error {
+	if signed.Commitment >= format.OwnJailSince {
+		signed.Jail = int(task.GetJail())
+	}
+	judges := func(n format.Numbers) bool {
+		if platform.NeedsJail(task.GetSpec()) {
+			return n.Commitment == signed.Commitment && n.Jail == signed.Jail
+		}
+		return n.Tree == signed.Tree && n.Commitment >= signed.Commitment
+	}
+	if judges(format.Current) {
+		return nil
+	}
+	for _, n := range slices.Backward(format.Releases) {
+		if judges(n) {
+			return fmt.Errorf("only %w can run its step again: check it with release %s", format.ErrOtherVersion, n.Release)
+		}
+	}
+	return fmt.Errorf("only %w can run its step again: check it with a release whose jail has version %d", format.ErrOtherVersion, signed.Jail)
+}
+
 // An evidenceFile is intact and signed. Whether it shows a fault is another matter.
 type evidenceFile struct {
+	version  format.Numbers
 	ca       identity.Pin
 	worker   identity.Peer
 	evidence *pb.Evidence
@@ -157,7 +186,9 @@ func readEvidence(r io.Reader, disk pack.Disk) (*evidenceFile, error) {
 	if !isEvidence {
 		return nil, errors.New("this is not an evidence file")
 	}
-	if err := format.Evidence.Check("this evidence", strings.TrimSpace(version)); err != nil {
+	version = strings.TrimSpace(version)
+	numbers, err := format.Evidence.Read("this evidence", version)
+	if err != nil {
 		return nil, err
 	}
 	var ca, record bytes.Buffer
@@ -172,11 +203,12 @@ func readEvidence(r io.Reader, disk pack.Disk) (*evidenceFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the signed answer is damaged: %w", err)
 	}
-	f := &evidenceFile{evidence: e}
+	e.Format = version
+	f := &evidenceFile{version: numbers, evidence: e}
 	if f.worker, f.ca, err = identity.CheckWorker(caDER, e.WorkerCertificate); err != nil {
 		return nil, err
 	}
-	if !trace.AnswerSigned(f.worker.Key, e.Task, e.Ask, e.Answer) {
+	if !trace.AnswerSignedUnder(numbers, f.worker.Key, e.Task, e.Ask, e.Answer) {
 		return nil, errors.New("the worker did not sign this answer")
 	}
 	for _, c := range BlobsOf(e) {

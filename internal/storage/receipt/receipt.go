@@ -27,7 +27,8 @@ func checkVersion(text []byte) error {
 	if json.NewDecoder(bytes.NewReader(text)).Decode(&first) != nil || first.Predicate == nil {
 		return nil // it is no receipt of any version
 	}
-	return format.Receipt.Check("this receipt", first.Predicate.Format)
+	_, err := format.Receipt.Read("this receipt", first.Predicate.Format)
+	return err
 }
 
 // asIssued undoes what mail, editors and version control do to text: they change how lines

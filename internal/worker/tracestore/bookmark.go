@@ -80,7 +80,7 @@ func (s *Store) readUnfinished(name uint64) (*Trace, error) {
 		Task: new(pb.Task), Progress: &pb.Progress{Step: binary.LittleEndian.Uint64(data), RunUs: binary.LittleEndian.Uint64(data[8:])},
 		file: file{name: name, sizeBytes: info.Size(), saved: true}, traceFileBytes: info.Size() - headBytes,
 	}
-	return t, proto.Unmarshal(data[bookmarkHeadBytes:], t.Task)
+	return t, readTask(data[bookmarkHeadBytes:], t.Task)
 }
 
 // Resume turns an unfinished trace back into the trace file that was being written.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"os"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -83,11 +85,19 @@ func (t *File) syncIfSaved() {
 // checksum also covers the commitment's version, so no other version takes a trace for its
 // own. It would resume or defend the trace by other rules, and its worker would be blamed.
 func checksum(parts ...[]byte) uint32 {
-	sum := crc32.ChecksumIEEE([]byte(format.Commitment.Version))
+	sum := crc32.ChecksumIEEE([]byte(strconv.Itoa(format.Current.Commitment)))
 	for _, part := range parts {
 		sum = crc32.Update(sum, crc32.IEEETable, part)
 	}
 	return sum
+}
+
+// readTask refuses a task of another jail for the same reason. Those that need no jail outlive a change to it.
+func readTask(label []byte, task *pb.Task) error {
+	if err := proto.Unmarshal(label, task); err != nil || task.Jail == 0 {
+		return err
+	}
+	return format.Jail.Check("the trace", fmt.Sprint(task.Jail))
 }
 
 // read returns the sealed trace in a file.
@@ -119,5 +129,5 @@ func read(path string) (*Trace, error) {
 		return nil, errTorn
 	}
 	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{sizeBytes: info.Size()}, traceFileBytes: int64(traceFileBytes)}
-	return t, errors.Join(proto.Unmarshal(label[:taskBytes], t.Task), proto.Unmarshal(label[taskBytes:], t.Commitment))
+	return t, errors.Join(readTask(label[:taskBytes], t.Task), proto.Unmarshal(label[taskBytes:], t.Commitment))
 }

@@ -424,13 +424,15 @@ func (x *Batch) GetOdds() *v1.Odds {
 }
 
 type Job struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Batch    uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Index    uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Name     string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Spec     *v1.Spec               `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`
-	Attempts []*Attempt             `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
-	Disputes []*v1.Dispute          `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Name  string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Spec  *v1.Spec               `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`
+	// What its roots were computed under. Absent until it starts.
+	Rules    *Rules        `protobuf:"bytes,460,opt,name=rules,proto3" json:"rules,omitempty"`
+	Attempts []*Attempt    `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	Disputes []*v1.Dispute `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	// The parties that were drawn for its later attempts, in order.
 	Draws []*Draw `protobuf:"bytes,100,rep,name=draws,proto3" json:"draws,omitempty"`
 	// It was picked for a trusted replay, or two parties gave it back. It is not accepted without one.
@@ -533,6 +535,13 @@ func (x *Job) GetName() string {
 func (x *Job) GetSpec() *v1.Spec {
 	if x != nil {
 		return x.Spec
+	}
+	return nil
+}
+
+func (x *Job) GetRules() *Rules {
+	if x != nil {
+		return x.Rules
 	}
 	return nil
 }
@@ -719,6 +728,60 @@ func (x *Job) GetBuiltOnUnread() string {
 	return ""
 }
 
+// Rules are the versions of all that decides a job's roots, as package format numbers them.
+type Rules struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Commitment uint32                 `protobuf:"varint,1,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	// Zero if no build of its program needs the jail.
+	Jail          uint32 `protobuf:"varint,2,opt,name=jail,proto3" json:"jail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rules) Reset() {
+	*x = Rules{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rules) ProtoMessage() {}
+
+func (x *Rules) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rules.ProtoReflect.Descriptor instead.
+func (*Rules) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Rules) GetCommitment() uint32 {
+	if x != nil {
+		return x.Commitment
+	}
+	return 0
+}
+
+func (x *Rules) GetJail() uint32 {
+	if x != nil {
+		return x.Jail
+	}
+	return 0
+}
+
 // PendingRecall is the entry in an index of a recall that is open or blocked.
 type PendingRecall struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -739,7 +802,7 @@ type PendingRecall struct {
 
 func (x *PendingRecall) Reset() {
 	*x = PendingRecall{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +814,7 @@ func (x *PendingRecall) String() string {
 func (*PendingRecall) ProtoMessage() {}
 
 func (x *PendingRecall) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +827,7 @@ func (x *PendingRecall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRecall.ProtoReflect.Descriptor instead.
 func (*PendingRecall) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PendingRecall) GetBlocked() bool {
@@ -834,7 +897,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +909,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +922,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Draw) GetParty() string {
@@ -1008,7 +1071,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1083,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1096,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Attempt) GetId() uint64 {
@@ -1409,7 +1472,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1484,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1497,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Worker) GetId() uint32 {
@@ -1678,7 +1741,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1753,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1766,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Owner) GetName() string {
@@ -1823,7 +1886,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1898,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1911,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Party) GetName() string {
@@ -1930,7 +1993,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2005,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2018,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Voucher) GetBatch() uint32 {
@@ -2018,7 +2081,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2093,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2106,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Backlog) GetWorker() uint32 {
@@ -2094,7 +2157,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2169,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2182,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Moment) GetStatements() int64 {
@@ -2147,7 +2210,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2222,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2235,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Milestone) GetAtMs() int64 {
@@ -2235,12 +2298,13 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x12first_accounted_ms\x18\x84\x02 \x01(\x03R\x10firstAccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\xee\b\n" +
+	"\x14_unstarted_statement\"\x9d\t\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12%\n" +
-	"\x04spec\x18\x04 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x124\n" +
+	"\x04spec\x18\x04 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12-\n" +
+	"\x05rules\x18\xcc\x03 \x01(\v2\x16.twinstep.ledger.RulesR\x05rules\x124\n" +
 	"\battempts\x18\x05 \x03(\v2\x18.twinstep.ledger.AttemptR\battempts\x120\n" +
 	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12+\n" +
 	"\x05draws\x18d \x03(\v2\x15.twinstep.ledger.DrawR\x05draws\x12!\n" +
@@ -2271,7 +2335,12 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12'\n" +
 	"\x0fbuilt_on_unread\x18\x8c\x01 \x01(\tR\rbuiltOnUnreadB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
-	"\x10_alarm_statement\"\xbc\x01\n" +
+	"\x10_alarm_statement\";\n" +
+	"\x05Rules\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x01 \x01(\rR\n" +
+	"commitment\x12\x12\n" +
+	"\x04jail\x18\x02 \x01(\rR\x04jail\"\xbc\x01\n" +
 	"\rPendingRecall\x12\x18\n" +
 	"\ablocked\x18\x01 \x01(\bR\ablocked\x12\x1a\n" +
 	"\bchecking\x18\x02 \x01(\bR\bchecking\x12\x16\n" +
@@ -2452,71 +2521,73 @@ func file_twinstep_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_twinstep_ledger_state_proto_goTypes = []any{
 	(Purpose)(0),            // 0: twinstep.ledger.Purpose
 	(*Batch)(nil),           // 1: twinstep.ledger.Batch
 	(*Job)(nil),             // 2: twinstep.ledger.Job
-	(*PendingRecall)(nil),   // 3: twinstep.ledger.PendingRecall
-	(*Draw)(nil),            // 4: twinstep.ledger.Draw
-	(*Attempt)(nil),         // 5: twinstep.ledger.Attempt
-	(*Worker)(nil),          // 6: twinstep.ledger.Worker
-	(*Owner)(nil),           // 7: twinstep.ledger.Owner
-	(*Party)(nil),           // 8: twinstep.ledger.Party
-	(*Voucher)(nil),         // 9: twinstep.ledger.Voucher
-	(*Backlog)(nil),         // 10: twinstep.ledger.Backlog
-	(*Moment)(nil),          // 11: twinstep.ledger.Moment
-	(*Milestone)(nil),       // 12: twinstep.ledger.Milestone
-	(*v1.BatchOptions)(nil), // 13: twinstep.v1.BatchOptions
-	(*v1.Program)(nil),      // 14: twinstep.v1.Program
-	(*v1.Odds)(nil),         // 15: twinstep.v1.Odds
-	(*v1.Spec)(nil),         // 16: twinstep.v1.Spec
-	(*v1.Dispute)(nil),      // 17: twinstep.v1.Dispute
-	(*v1.Result)(nil),       // 18: twinstep.v1.Result
-	(v1.Recall)(0),          // 19: twinstep.v1.Recall
-	(*v1.Mount)(nil),        // 20: twinstep.v1.Mount
-	(v1.AttemptState)(0),    // 21: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 22: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 23: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 24: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 25: twinstep.v1.VerdictKind
-	(v1.Hold)(0),            // 26: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 27: twinstep.v1.Admission
+	(*Rules)(nil),           // 3: twinstep.ledger.Rules
+	(*PendingRecall)(nil),   // 4: twinstep.ledger.PendingRecall
+	(*Draw)(nil),            // 5: twinstep.ledger.Draw
+	(*Attempt)(nil),         // 6: twinstep.ledger.Attempt
+	(*Worker)(nil),          // 7: twinstep.ledger.Worker
+	(*Owner)(nil),           // 8: twinstep.ledger.Owner
+	(*Party)(nil),           // 9: twinstep.ledger.Party
+	(*Voucher)(nil),         // 10: twinstep.ledger.Voucher
+	(*Backlog)(nil),         // 11: twinstep.ledger.Backlog
+	(*Moment)(nil),          // 12: twinstep.ledger.Moment
+	(*Milestone)(nil),       // 13: twinstep.ledger.Milestone
+	(*v1.BatchOptions)(nil), // 14: twinstep.v1.BatchOptions
+	(*v1.Program)(nil),      // 15: twinstep.v1.Program
+	(*v1.Odds)(nil),         // 16: twinstep.v1.Odds
+	(*v1.Spec)(nil),         // 17: twinstep.v1.Spec
+	(*v1.Dispute)(nil),      // 18: twinstep.v1.Dispute
+	(*v1.Result)(nil),       // 19: twinstep.v1.Result
+	(v1.Recall)(0),          // 20: twinstep.v1.Recall
+	(*v1.Mount)(nil),        // 21: twinstep.v1.Mount
+	(v1.AttemptState)(0),    // 22: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 23: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 24: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 25: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 26: twinstep.v1.VerdictKind
+	(v1.Hold)(0),            // 27: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 28: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
-	13, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	14, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
-	15, // 2: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
-	16, // 3: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
-	5,  // 4: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	17, // 5: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
-	4,  // 6: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	18, // 7: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	19, // 8: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
-	20, // 9: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
-	21, // 10: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	22, // 11: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
-	0,  // 12: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	23, // 13: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	22, // 14: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	24, // 15: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	25, // 16: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	9,  // 17: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	9,  // 18: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	11, // 19: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	26, // 20: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	9,  // 21: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	27, // 22: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	9,  // 23: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	9,  // 24: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	9,  // 25: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	11, // 26: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	9,  // 27: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
+	15, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
+	16, // 2: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
+	17, // 3: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	3,  // 4: twinstep.ledger.Job.rules:type_name -> twinstep.ledger.Rules
+	6,  // 5: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
+	18, // 6: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	5,  // 7: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
+	19, // 8: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	20, // 9: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	21, // 10: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
+	22, // 11: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	23, // 12: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	0,  // 13: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
+	24, // 14: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	23, // 15: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	25, // 16: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	26, // 17: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	10, // 18: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	10, // 19: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	12, // 20: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
+	27, // 21: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	10, // 22: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	28, // 23: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	10, // 24: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	10, // 25: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	10, // 26: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	12, // 27: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	10, // 28: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }
@@ -2526,15 +2597,15 @@ func file_twinstep_ledger_state_proto_init() {
 	}
 	file_twinstep_ledger_state_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinstep_ledger_state_proto_msgTypes[1].OneofWrappers = []any{}
-	file_twinstep_ledger_state_proto_msgTypes[4].OneofWrappers = []any{}
-	file_twinstep_ledger_state_proto_msgTypes[6].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[5].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_state_proto_rawDesc), len(file_twinstep_ledger_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -473,7 +473,9 @@ type Task struct {
 	// The build to run, unless the program is built in. The worker signs it with
 	// its root and with every answer, and is judged by that build. An admission
 	// test leaves it empty, for the build that the worker would be granted.
-	Platform      string `protobuf:"bytes,3,opt,name=platform,proto3" json:"platform,omitempty"`
+	Platform string `protobuf:"bytes,3,opt,name=platform,proto3" json:"platform,omitempty"`
+	// The version of the jail, which is signed too. It is zero if no build of the program needs the jail.
+	Jail          uint32 `protobuf:"varint,4,opt,name=jail,proto3" json:"jail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *Task) GetPlatform() string {
 		return x.Platform
 	}
 	return ""
+}
+
+func (x *Task) GetJail() uint32 {
+	if x != nil {
+		return x.Jail
+	}
+	return 0
 }
 
 // Bundle describes the blob that holds a program's builds, for those who only
@@ -663,11 +672,12 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"mountsRead\"\\\n" +
 	"\x06Layout\x12%\n" +
 	"\x0estretch_states\x18\x01 \x01(\rR\rstretchStates\x12+\n" +
-	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"c\n" +
+	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"w\n" +
 	"\x04Task\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12\x1a\n" +
-	"\bplatform\x18\x03 \x01(\tR\bplatform\"\xbc\x01\n" +
+	"\bplatform\x18\x03 \x01(\tR\bplatform\x12\x12\n" +
+	"\x04jail\x18\x04 \x01(\rR\x04jail\"\xbc\x01\n" +
 	"\x06Bundle\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1c\n" +
 	"\tplatforms\x18\x02 \x03(\tR\tplatforms\x12!\n" +

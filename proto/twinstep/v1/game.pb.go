@@ -1009,7 +1009,9 @@ type Evidence struct {
 	WorkerCertificate []byte `protobuf:"bytes,4,opt,name=worker_certificate,json=workerCertificate,proto3" json:"worker_certificate,omitempty"`
 	// A pack of the chunks that the referee used, whether they came with the answer
 	// or from the job's files. The evidence needs neither of those.
-	Chunks        *Content `protobuf:"bytes,5,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	Chunks *Content `protobuf:"bytes,5,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	// The version of the evidence format that it was signed under, if the cluster has been upgraded since.
+	Format        string `protobuf:"bytes,460,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1079,13 @@ func (x *Evidence) GetChunks() *Content {
 		return x.Chunks
 	}
 	return nil
+}
+
+func (x *Evidence) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
 }
 
 var File_twinstep_v1_game_proto protoreflect.FileDescriptor
@@ -1158,13 +1167,14 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\acorrect\x18\x05 \x01(\fR\acorrect\x121\n" +
 	"\bevidence\x18\x06 \x01(\v2\x15.twinstep.v1.EvidenceR\bevidence\x12#\n" +
 	"\rbuilds_differ\x18\x14 \x01(\bR\fbuildsDiffer\x12\x14\n" +
-	"\x05place\x18\x15 \x01(\tR\x05place\"\xdf\x01\n" +
+	"\x05place\x18\x15 \x01(\tR\x05place\"\xf8\x01\n" +
 	"\bEvidence\x12%\n" +
 	"\x04task\x18\x01 \x01(\v2\x11.twinstep.v1.TaskR\x04task\x12\"\n" +
 	"\x03ask\x18\x02 \x01(\v2\x10.twinstep.v1.AskR\x03ask\x12+\n" +
 	"\x06answer\x18\x03 \x01(\v2\x13.twinstep.v1.AnswerR\x06answer\x12-\n" +
 	"\x12worker_certificate\x18\x04 \x01(\fR\x11workerCertificate\x12,\n" +
-	"\x06chunks\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06chunks*\xe7\x01\n" +
+	"\x06chunks\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06chunks\x12\x17\n" +
+	"\x06format\x18\xcc\x03 \x01(\tR\x06format*\xe7\x01\n" +
 	"\fQuestionKind\x12\x1d\n" +
 	"\x19QUESTION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13QUESTION_KIND_SPLIT\x10\x01\x12\x16\n" +

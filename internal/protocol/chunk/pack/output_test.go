@@ -32,7 +32,7 @@ func sampleOutput(t testing.TB) []byte {
 }
 
 // A node takes only the very pack that it would make itself. If this fails, perhaps under
-// a new version of Go, workers of the old build can deliver nothing: raise format.Commitment.
+// a new version of Go, workers of the old build can deliver nothing: raise the commitment in format.Current.
 func TestAnOutputNeverChangesItsBytes(t *testing.T) {
 	const want = "aa39e2436bb5227f8a0454a8a010a73064875082ca950c5681e4e4e0d62e1dd9"
 	if got := fmt.Sprintf("%x", content.Of(sampleOutput(t)).Sha256); got != want {

@@ -13,9 +13,8 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// The version changes whenever the jail would give a build different states, because
-// two versions of twinstep must never run the same build and disagree.
-var firstLine = bundle.ExecutablePrefix + format.Commitment.Version + "\n"
+// The first line names the jail for which a build was made. Every later jail must run it too.
+var firstLine = bundle.ExecutablePrefix + format.Jail.Version + "\n"
 
 const maxEvery = 1 << 32
 
@@ -60,13 +59,14 @@ func (b *Build) Pack() []byte {
 
 // Unpack reads a build's file. The build shares its bytes.
 func Unpack(file []byte) (*Build, error) {
-	rest, ok := bytes.CutPrefix(file, []byte(firstLine))
-	if !ok {
+	line, rest, _ := bytes.Cut(file, []byte{'\n'})
+	jail, _ := bytes.CutPrefix(line, []byte(bundle.ExecutablePrefix))
+	if _, err := format.Jail.Read("the executable", string(jail)); err != nil || !bundle.IsExecutable(file) {
 		return nil, errors.New("the executable was added by another version of twinstep")
 	}
-	line, rest, _ := bytes.Cut(rest, []byte{'\n'})
+	line, rest, _ = bytes.Cut(rest, []byte{'\n'})
 	var m manifest
-	ok = len(line) < maxManifestBytes && json.Unmarshal(line, &m) == nil
+	ok := len(line) < maxManifestBytes && json.Unmarshal(line, &m) == nil
 	take := func(n uint64) (part []byte) {
 		if ok = ok && n <= uint64(len(rest)); ok {
 			part, rest = rest[:n:n], rest[n:]

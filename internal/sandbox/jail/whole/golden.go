@@ -27,7 +27,7 @@ import (
 //go:embed golden/golden.elf
 var goldenExecutable []byte
 
-// goldenDigest changes with anything that changes states. So must the version of format.Commitment.
+// goldenDigest changes with anything that changes states. So must the version of format.Jail.
 const goldenDigest = "5350dd53d3d74e3c65491d75ef57c853"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
