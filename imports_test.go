@@ -25,8 +25,11 @@ var importRules = []importRule{{
 	why:  "the protocol depends on nothing else of ours but the schemas",
 	from: `^internal/protocol/`, to: `^(internal|client|cmd)`, except: `^internal/protocol/`, indirect: true,
 }, {
+	why:  "the game decides one run, and knows nothing of workers' standing, storage or scheduling",
+	from: `^internal/protocol/game$`, to: `^internal/protocol/(ledger|roster|reputation|trust|labs|schedule|messaging)`, indirect: true,
+}, {
 	why:  "the roster knows nothing of jobs",
-	from: `^internal/protocol/roster$`, to: `^internal/protocol/(ledger|referee|trace|schedule)`, indirect: true,
+	from: `^internal/protocol/roster$`, to: `^internal/protocol/(game|ledger|referee|trace|schedule)`, indirect: true,
 }, {
 	why:  "only the commands that rehearse faults use the test tools",
 	from: `^(internal/(coordinator|network|notify|sandbox|storage|worker)|client)`, to: `^internal/testbed/`,

@@ -2,6 +2,7 @@ package api
 
 import (
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -43,7 +44,7 @@ func publicJob(job *ledgerpb.Job) *pb.Job {
 	}
 	var awaited []string
 	for _, d := range job.Draws {
-		if ledger.Owed(d) {
+		if game.Owed(d) {
 			awaited = append(awaited, d.Party)
 		}
 	}

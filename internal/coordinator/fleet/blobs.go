@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
@@ -62,7 +63,7 @@ func (f *Fleet) mayUpload(worker uint32, d blob.Digest, size int64) (may bool) {
 		var owed []question
 		for _, h := range l.Worker(worker).Held {
 			q := question{h.Id, h.Serial, int64(h.Job.Spec.StateBytes), int64(trace.MaxPackBytes(h.Job.Spec))}
-			if ledger.Awaited(h.Attempt) && q.creditBytes() > 0 {
+			if game.Awaited(h.Attempt) && q.creditBytes() > 0 {
 				owed = append(owed, q)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 )
 
@@ -56,7 +57,7 @@ func dependsOn(h ledger.Held) []outage.Task {
 	switch {
 	case h.State == ledger.Granted:
 		return tasks
-	case ledger.Awaited(h.Attempt):
+	case game.Awaited(h.Attempt):
 		// Even a small answer may wait in the referee's line, behind some that cannot be stored.
 		return append(tasks, outage.Storing, outage.Running(spec.Program))
 	}

@@ -3,6 +3,7 @@ package report
 import (
 	"bytes"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
@@ -57,9 +58,9 @@ func Accounts(r ledger.Reader, lab labs.Lab, req *pb.ListAccountsRequest) (accou
 // stepsTaken stops at a failure. The states after it only repeat the last one.
 func stepsTaken(job *ledgerpb.Job, a *ledgerpb.Attempt) uint64 {
 	if job.Result.FailedStep != nil && bytes.Equal(a.Root, job.Result.Root) {
-		return min(*job.Result.FailedStep, ledger.Steps(job, a))
+		return min(*job.Result.FailedStep, game.Steps(job, a))
 	}
-	return ledger.Steps(job, a)
+	return game.Steps(job, a)
 }
 
 func addRun(sum *pb.Work, spec *pb.Spec, steps uint64) {

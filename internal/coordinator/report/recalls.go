@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -75,7 +76,7 @@ func (x *Recalls) In(b *ledgerpb.Batch) BatchRecalls {
 	}
 	if b.Unresolved > 0 { // a check that outlives its job may yet recall other jobs' results
 		for _, job := range ledger.FindJobs(x.store, b, pb.JobFilter_JOB_FILTER_OPEN, nil) {
-			if job.Result != nil && !ledger.Agreed(job) && b.Accepted > 0 {
+			if job.Result != nil && !game.Agreed(job) && b.Accepted > 0 {
 				in.Holds[job.Index] = Open
 			}
 		}

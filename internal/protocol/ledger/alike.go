@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -27,10 +28,10 @@ func oneMachine(a, b *ledgerpb.Attempt) bool { return len(a.Key) > 0 && bytes.Eq
 // been seen to drift, or by owners that have lately held a wrong result, or whether one is by an owner that another lab has suspended as a colluder.
 func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bool {
 	all := func(is func(*ledgerpb.Attempt) bool) bool {
-		return len(attempts) > 0 && count(attempts, is) == len(attempts) && !slices.ContainsFunc(attempts, trusted)
+		return len(attempts) > 0 && game.Count(attempts, is) == len(attempts) && !slices.ContainsFunc(attempts, game.Trusted)
 	}
 	exposed := func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).BarredSomewhere() }
-	return slices.ContainsFunc(attempts, exposed) && !slices.ContainsFunc(attempts, trusted) ||
+	return slices.ContainsFunc(attempts, exposed) && !slices.ContainsFunc(attempts, game.Trusted) ||
 		len(attempts) > 1 && all(func(a *ledgerpb.Attempt) bool { return oneMachine(a, attempts[0]) }) ||
 		all(func(a *ledgerpb.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
 		all(func(a *ledgerpb.Attempt) bool { return seenToDrift(l.Worker(a.Worker).Worker, job.Spec) }) ||
@@ -59,7 +60,7 @@ func (t *tx) tested(c *ledgerpb.Tested) {
 func (t *tx) noteSharedDrift(h Held) {
 	var sharers []*Worker
 	for _, a := range h.Job.Attempts {
-		if w := t.Worker(a.Worker); (a == h.Attempt || a.Refuted != nil && !differ(a, h.Attempt)) && !slices.Contains(sharers, w) {
+		if w := t.Worker(a.Worker); (a == h.Attempt || a.Refuted != nil && !game.Differ(a, h.Attempt)) && !slices.Contains(sharers, w) {
 			sharers = append(sharers, w)
 		}
 	}
@@ -70,7 +71,7 @@ func (t *tx) noteSharedDrift(h Held) {
 	for _, w := range sharers {
 		t.recallFrom(w.Latest, recalledOfParty, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, func(earlier Held) bool {
 			job := earlier.Job
-			vouchers := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !holdsAccepted(job, a) })
+			vouchers := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !game.HoldsAccepted(job, a) })
 			if !t.mayErrAlike(job, vouchers) || !t.recallable(job) {
 				return false
 			}
@@ -85,7 +86,7 @@ func (t *tx) noteSharedDrift(h Held) {
 // noteRefutedDrift follows the refutation of a root on which there may have been a drift verdict.
 func (t *tx) noteRefutedDrift(h Held) {
 	if i := slices.IndexFunc(h.Job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && !differ(a, h.Attempt) && t.Worker(a.Worker).SharesDrift
+		return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && !game.Differ(a, h.Attempt) && t.Worker(a.Worker).SharesDrift
 	}); i >= 0 {
 		t.noteSharedDrift(Held{h.Job.Attempts[i], h.Job})
 	}
@@ -110,7 +111,7 @@ func (t *tx) markDrifter(w *Worker) {
 // It then has the job wait for another, since the replay may have taken the place of an honest worker's root.
 func (t *tx) voidReplay(h Held) bool {
 	job := h.Job
-	if !trusted(h.Attempt) || !t.Worker(h.Worker).SharesDrift || program.KindOf(job.Spec) == program.Executable || t.replayOf(job) != nil || !t.recallable(job) {
+	if !game.Trusted(h.Attempt) || !t.Worker(h.Worker).SharesDrift || program.KindOf(job.Spec) == program.Executable || t.replayOf(job) != nil || !t.recallable(job) {
 		return false
 	}
 	job.NeedsReplay = true

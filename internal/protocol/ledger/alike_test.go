@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/known"
@@ -34,7 +35,7 @@ func TestTwoRunsOfTheModuleDoNotOutvoteTheNativeBuild(t *testing.T) {
 			y.Do(grant)
 			y.finish(job)
 		}
-		if ledger.Agreed(job) != c.accepted || !c.accepted && !y.Needs(job).Replay {
+		if game.Agreed(job) != c.accepted || !c.accepted && !y.Needs(job).Replay {
 			t.Errorf("%v: %s", c, Describe(job))
 		}
 	}
@@ -60,7 +61,7 @@ func TestKnownBugTwoWorkersThatDriftAlikeForTheFirstTimeAreBelieved(t *testing.T
 	known.Failing(t, "known-19")
 	y := newYard(t)
 	job := y.play(Lasting, y.join("ada", "a", Player{Kind: Drift, Step: 200}), y.join("bob", "b", Player{Kind: Drift, Step: 200}))
-	if root, _ := Replay(job.Spec); ledger.Agreed(job) && !bytes.Equal(job.Result.Root, root) {
+	if root, _ := Replay(job.Spec); game.Agreed(job) && !bytes.Equal(job.Result.Root, root) {
 		t.Error(Describe(job))
 	}
 }
@@ -88,7 +89,7 @@ func TestABadReplayThatFallsSilentOverrulesNobody(t *testing.T) {
 	bad := y.give(job, y.join(ledger.Referee, "bad", Player{Kind: Flip, Step: 200}))
 	y.Do(y.Run(bad))
 	y.do(&ledgerpb.Silence{Attempt: bad.Id, Serial: bad.Serial})
-	if y.drain(y.join(ledger.Referee, "pool", truthful)); !ledger.Agreed(job) || bad.Refuted == nil {
+	if y.drain(y.join(ledger.Referee, "pool", truthful)); !game.Agreed(job) || bad.Refuted == nil {
 		t.Error(Describe(job))
 	}
 }
@@ -183,7 +184,7 @@ func TestWorkersThatHaveEachFailedAnAdmissionTestAreNotEnough(t *testing.T) {
 	if job := y.play(Lasting, ada, bob); job.Result != nil || !y.Needs(job).Replay {
 		t.Error(Describe(job))
 	}
-	if y.Cast(y.Horizon(), truthful); !ledger.Agreed(y.play(Lasting, ada, north)) {
+	if y.Cast(y.Horizon(), truthful); !game.Agreed(y.play(Lasting, ada, north)) {
 		t.Error("beside a sound worker:", Describe(y.job(y.jobs)))
 	}
 }
@@ -289,7 +290,7 @@ func TestABadReplayAndAWorkerWithItsFaultOutvoteNobody(t *testing.T) {
 	y.do(&ledgerpb.Miss{Attempt: honest.Id})
 	bad := y.give(job, y.join(ledger.Referee, "bad", Player{Kind: Drift, Step: 200}))
 	y.Do(y.Run(honest), y.Run(bad))
-	if ledger.Awaited(bad.Attempt) { // it answers first
+	if game.Awaited(bad.Attempt) { // it answers first
 		y.Do(y.Answer(bad))
 	}
 	y.answerAll(job)

@@ -1,11 +1,10 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
-	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 
@@ -39,13 +38,13 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 		t.reconsider(t.jobs[id])
 	}
 	job, w := t.jobs[id], t.Worker(c.Worker)
-	if job == nil || len(job.Attempts) != int(c.After) || len(RecentAttempts(job)) >= MaxAttempts || w == nil || !t.MayWork(w) || t.ShutOut(job, w) {
+	if job == nil || len(job.Attempts) != int(c.After) || len(game.RecentAttempts(job)) >= game.MaxAttempts || w == nil || !t.MayWork(w) || t.ShutOut(job, w) {
 		return
 	}
 	if job.Cancelled && job.Result == nil {
 		return
 	}
-	owed := owedBy(job, w.Party())
+	owed := game.OwedBy(job, w.Party())
 	if len(owed) == 0 && !t.hasFreePlace(job, w) && !t.MayRerun(job, w) {
 		return
 	}
@@ -60,7 +59,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	for _, d := range owed {
 		d.Attempt = a.Id
 	}
-	takeOver(job, a)
+	game.TakeOver(job, a)
 	job.Attempts = append(job.Attempts, a)
 	t.hold(Held{a, job})
 	t.told.add(w.Id)
@@ -83,27 +82,23 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 	// too late for that pair to choose honesty. Each root is picked or not by itself, or else
 	// colluders could first spend two roots that cost nothing, to learn whether a lie is safe.
 	b := t.batches[h.Job.Batch]
-	sameRoot := func(a *ledgerpb.Attempt) bool { return committed(a) && bytes.Equal(a.Root, c.Root) }
-	if count(h.Job.Attempts, sameRoot) == 1 && t.rand.Float64() < b.Options.GetTrustedShare() {
+	holders := game.Count(h.Job.Attempts, game.CommitmentOf(c).HeldBy)
+	if holders == 1 && t.rand.Float64() < b.Options.GetTrustedShare() {
 		// No stop may call that replay off, if other jobs are accepted without one. It could expose their liars.
 		h.Job.NeedsReplay, h.Job.StoodIn = true, h.Job.StoodIn || b.Options.GetTrustedShare() < 1
 	}
-	t.keepOutline(h.Job, c)
-	if program.KindOf(h.Job.Spec) == program.Executable {
-		h.Steps = lengthOf(h.Job, c)
+	if holders == 0 && len(c.Outline) > 0 {
+		t.store.Set(outlineKey(h.Job, game.CommitmentOf(c)), c.Outline)
 	}
-	h.State, h.Root, h.EndedMs = Committed, c.Root, t.nowMs
-	h.Key, h.Signature, h.Failure, h.CommittedAt = c.Key, c.Signature, c.Failure, t.moment()
+	game.Commit(h.Job, h.Attempt, c)
+	h.EndedMs, h.CommittedAt = t.nowMs, t.moment()
 	h.RunUs = min(c.RunUs, uint64(max(0, t.nowMs-h.GrantedMs)+1)*1000) // no claim can stretch a timeout
-	for _, other := range h.Job.Attempts {
-		// The next check of a root might not look where an earlier one failed.
-		if other.Refuted != nil && !differ(other, h.Attempt) && h.Refuted == nil {
-			h.OnlyOverruled = other.OnlyOverruled
-			t.refute(h, other.Refuted)
-		}
+	if other := game.RefutedAlike(h.Job, h.Attempt); other != nil {
+		h.OnlyOverruled = other.OnlyOverruled
+		t.refute(h, other.Refuted)
 	}
 	for _, d := range h.Job.Draws { // nobody need take its place now
-		d.Lapsed = d.Lapsed || h.Late && Owed(d) && !d.Bounded
+		d.Lapsed = d.Lapsed || h.Late && game.Owed(d) && !d.Bounded
 	}
 	t.told.add(h.Worker)
 	t.reconsider(h.Job)
@@ -156,7 +151,7 @@ func (l *Ledger) open(job *ledgerpb.Job) {
 	l.jobs[IDOf(job)] = job
 	l.batches[job.Batch].openJobs++
 	for _, a := range job.Attempts {
-		if granted(a) || committed(a) && !a.Released {
+		if game.Granted(a) || game.Committed(a) && !a.Released {
 			l.hold(Held{a, job})
 		}
 	}
@@ -165,7 +160,7 @@ func (l *Ledger) open(job *ledgerpb.Job) {
 // close moves a job to history, which frees its traces.
 func (t *tx) close(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
-		if committed(a) && !a.Released {
+		if game.Committed(a) && !a.Released {
 			t.release(Held{a, job})
 		}
 		a.Released = true
@@ -183,7 +178,7 @@ func (t *tx) close(job *ledgerpb.Job) {
 
 // Spent reports whether an attempt's trace can no longer help its job to a result.
 func Spent(h Held) bool {
-	return committed(h.Attempt) && !stands(h.Job, h.Attempt) && !questioned(h.Attempt)
+	return game.Committed(h.Attempt) && !game.Stands(h.Job, h.Attempt) && !game.Questioned(h.Attempt)
 }
 
 func (t *tx) freeTrace(c *ledgerpb.FreeTrace) {
@@ -246,21 +241,5 @@ func (w *Worker) Queue() []Held {
 	return append(urgent, rest...)
 }
 
-func granted(a *ledgerpb.Attempt) bool { return a.State == Granted }
-
-// underWay reports whether an attempt is running, and its job waits for it.
-func underWay(a *ledgerpb.Attempt) bool { return granted(a) && !a.Late }
-
-func committed(a *ledgerpb.Attempt) bool { return a.State == Committed }
-
 // Commitments counts the runs of a job that have been finished.
-func Commitments(job *ledgerpb.Job) int { return count(job.Attempts, committed) }
-
-func count(attempts []*ledgerpb.Attempt, is func(*ledgerpb.Attempt) bool) (n int) {
-	for _, a := range attempts {
-		if is(a) {
-			n++
-		}
-	}
-	return n
-}
+func Commitments(job *ledgerpb.Job) int { return game.Count(job.Attempts, game.Committed) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -60,7 +61,9 @@ func (t *tx) recallUnlessSpared(w *Worker, rest *ledgerpb.Voucher) {
 // One whose worker has had its verdict, or has let its trace go, has been replaced already.
 func (t *tx) reviewBacklogs() {
 	// Others have finished the job, and no verdict can say that this build only differs from the one that decides.
-	unspared := func(h Held) bool { return unjudged(h) && Agreed(h.Job) && platform.Decides(h.Platform, h.Job.Spec) }
+	unspared := func(h Held) bool {
+		return unjudged(h) && game.Agreed(h.Job) && platform.Decides(h.Platform, h.Job.Spec)
+	}
 	for _, b := range slices.Clone(t.counters.Backlogs) {
 		switch w := t.Worker(b.Worker); {
 		case !b.Provisional:
@@ -161,7 +164,7 @@ func InBacklog(r Reader) func(*ledgerpb.Job) bool {
 	}
 	isOutput := func(m *pb.Mount) bool { return m.OutputOf != "" }
 	return func(job *ledgerpb.Job) bool {
-		return Agreed(job) && !job.Alarm &&
+		return game.Agreed(job) && !job.Alarm &&
 			(slices.ContainsFunc(job.Attempts, ofABacklog) || slices.ContainsFunc(slices.Concat(job.Spec.GetFiles(), job.Copied), isOutput))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -19,7 +20,7 @@ func buryALie(t *testing.T) (m *mill, eve *ledger.Worker) {
 	m = newMill(t, honest+1)
 	eve = m.join("eve", "e", truthful)
 	m.Cast(m.Horizon(), colluder)
-	if won := m.finish(m.commit(m.blind(eve)), m.join("mal", "m", colluder)); !ledger.Agreed(won) {
+	if won := m.finish(m.commit(m.blind(eve)), m.join("mal", "m", colluder)); !game.Agreed(won) {
 		t.Fatal(Describe(won))
 	}
 	m.work(eve, honest)
@@ -153,7 +154,7 @@ func TestNoBatchIsWholeWhileItsRefutedVoucherIsAway(t *testing.T) {
 	third := m.give(lost, m.join(ledger.Referee, "pool", truthful))
 	m.Do(m.Run(third))
 	m.Do(m.Answer(third))
-	if !ledger.Agreed(lost) || !ledger.Awaited(liar) || !ledger.Recalled(m.job(won.Batch)) {
+	if !game.Agreed(lost) || !game.Awaited(liar) || !ledger.Recalled(m.job(won.Batch)) {
 		t.Error(Describe(lost), Describe(m.job(won.Batch)))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -53,7 +54,7 @@ func TestAPoolsReplayStopsCountingOnceItHasBeenBarred(t *testing.T) {
 			t.Error(reinstated, Describe(job))
 			continue
 		}
-		if y.drain(pool, y.join("north", "n", truthful)); !ledger.Agreed(job) { // the auditor checks the root
+		if y.drain(pool, y.join("north", "n", truthful)); !game.Agreed(job) { // the auditor checks the root
 			t.Error(reinstated, Describe(job))
 		}
 	}
@@ -67,7 +68,7 @@ func TestAReinstatedPoolMakesItsOwnReplayAgain(t *testing.T) {
 	y.Do(y.Run(y.give(job, pool)))
 	y.measure(pool, pb.Action_ACTION_QUARANTINE)
 	y.measure(pool, pb.Action_ACTION_REINSTATE)
-	if y.finish(y.finish(job), pool); !ledger.Agreed(job) || len(job.Attempts) != 4 {
+	if y.finish(y.finish(job), pool); !game.Agreed(job) || len(job.Attempts) != 4 {
 		t.Error(Describe(job))
 	}
 }
@@ -82,7 +83,7 @@ func TestAPoolThatIsBarredAndThenCannotAnswerStopsNoNode(t *testing.T) {
 	y.Do(y.Run(replay))
 	y.measure(pool, pb.Action_ACTION_QUARANTINE)
 	y.do(&ledgerpb.Answered{Attempt: replay.Id, Serial: replay.Serial, Finding: &pb.Finding{Excuse: "the program failed"}})
-	if y.drain(y.join(ledger.Referee, "second", truthful)); !replay.Unanswerable || replay.Staked || !ledger.Agreed(job) {
+	if y.drain(y.join(ledger.Referee, "second", truthful)); !replay.Unanswerable || replay.Staked || !game.Agreed(job) {
 		t.Error(Describe(job))
 	}
 }
@@ -135,7 +136,7 @@ func TestADriftVerdictThatIsStagedOnTheTrueRootMarksNobodyElse(t *testing.T) {
 	y.Auditor.Confess(staged.Id, Deed{Kind: Drift, Step: step})
 	y.Auditor.Confess(other.Id, Deed{Kind: Lie, Step: step})
 	y.Do(openInstead(t, other, earlyDrift(step), state), openInstead(t, staged, truthful, state))
-	if y.drain(y.join("north", "n", truthful)); eve.Drifts != 1 || !ledger.Agreed(job) || lab.SharesDrift {
+	if y.drain(y.join("north", "n", truthful)); eve.Drifts != 1 || !game.Agreed(job) || lab.SharesDrift {
 		t.Error(lab.SharesDrift, Describe(job))
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -98,14 +99,14 @@ func hasWrongStep(a *ledgerpb.Attempt) bool {
 // It leaves alone an owner that the operator has resumed since then.
 func (t *tx) suspendSpared(h Held) {
 	owner := t.Owner(t.Worker(h.Worker).Owner)
-	if hasWrongStep(h.Attempt) && holdsAccepted(h.Job, h.Attempt) && h.Refuted != nil && !unsure(h.Job) && owner.SparedAt > 0 && !owner.Suspended {
+	if hasWrongStep(h.Attempt) && game.HoldsAccepted(h.Job, h.Attempt) && h.Refuted != nil && !unsure(h.Job) && owner.SparedAt > 0 && !owner.Suspended {
 		t.suspend(owner, h.Job)
 	}
 }
 
 // awaitsVerdict reports whether an attempt is refuted, and its worker is still there to be judged at the step.
 func awaitsVerdict(h Held) bool {
-	return h.Refuted != nil && h.Verdict == 0 && !h.Silent && !holdsAccepted(h.Job, h.Attempt)
+	return h.Refuted != nil && h.Verdict == 0 && !h.Silent && !game.HoldsAccepted(h.Job, h.Attempt)
 }
 
 // heldWrongResult reports whether an owner has vouched for a wrong result, and is still suspended or in doubt.
@@ -151,16 +152,16 @@ func (l *Ledger) mayHaveColluded(owner *ledgerpb.Owner) bool {
 // Two faulty machines do not get the same wrong root by chance. Two drifting machines can, so drift is left out.
 // So is a root that only a replay speaks against: that may have flipped a bit, or the program may have drawn a hidden one.
 func sharersOfWrongRoots(job *ledgerpb.Job) (sharers []*ledgerpb.Attempt) {
-	if replay := unfinishable(job); replay != nil && replay.Refuted != nil { // the program is to blame
+	if replay := game.Unfinishable(job); replay != nil && replay.Refuted != nil { // the program is to blame
 		return nil
 	}
 	for _, a := range job.Attempts {
-		if !committed(a) || a.Released || holdsAccepted(job, a) {
+		if !game.Committed(a) || a.Released || game.HoldsAccepted(job, a) {
 			continue
 		}
 		var shared, wrong, drift bool
 		for _, b := range job.Attempts {
-			if committed(b) && !differ(a, b) {
+			if game.Committed(b) && !game.Differ(a, b) {
 				shared = shared || b.Owner != a.Owner
 				wrong = wrong || b.Refuted != nil && !b.OnlyOverruled || b.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP
 				drift = drift || b.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT

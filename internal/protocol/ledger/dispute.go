@@ -3,35 +3,16 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const (
-	disputing  = ledgerpb.Purpose_PURPOSE_DISPUTE
-	delivery   = ledgerpb.Purpose_PURPOSE_DELIVERY
-	spotCheck  = ledgerpb.Purpose_PURPOSE_SPOT_CHECK
-	witnessing = ledgerpb.Purpose_PURPOSE_WITNESS
-)
-
 // MaxAsks is how many of its questions a worker is sent at a time, oldest attempt first.
 const MaxAsks = 256
-
-// An attempt faces one question at a time.
-func questioned(a *ledgerpb.Attempt) bool { return a.Question != nil }
-
-// Awaited reports whether an attempt owes an answer.
-func Awaited(a *ledgerpb.Attempt) bool { return questioned(a) && a.Finding == nil }
-
-// available reports whether an attempt can be put into a dispute or asked to deliver. An attempt gets at most one
-// verdict.
-func available(a *ledgerpb.Attempt) bool {
-	return committed(a) && a.Verdict == 0 && !a.Silent && !a.Released && !questioned(a)
-}
 
 func (t *tx) ask(a *ledgerpb.Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
 	t.withdraw(a)
@@ -52,36 +33,23 @@ func (t *tx) withdraw(a *ledgerpb.Attempt) {
 // nothing.
 func (t *tx) awaited(id uint64, serial uint32) (Held, bool) {
 	h, ok := t.attempts[id]
-	return h, ok && Awaited(h.Attempt) && h.Serial == serial
+	return h, ok && game.Awaited(h.Attempt) && h.Serial == serial
 }
 
-// openDisputes pairs each root that stands with a different root, in a dispute. The same two attempts never have a
-// second dispute.
 func (t *tx) openDisputes(job *ledgerpb.Job) {
-	for _, a := range job.Attempts {
-		if !available(a) || !stands(job, a) {
-			continue
-		}
-		// While two roots stand, disputes with refuted attempts wait. Such disputes do not decide the job, and a
-		// cheat with many refuted attempts could otherwise keep the two standing roots from ever meeting.
-		contested := opposed(job, a)
-		for _, b := range job.Attempts {
-			if available(b) && differ(a, b) && !haveMet(job, a, b) && (stands(job, b) || !contested || job.Result != nil) {
-				d := &pb.Dispute{Left: a.Id, Right: b.Id, State: pb.DisputeState_DISPUTE_STATE_OPEN}
-				job.Disputes = append(job.Disputes, d)
-				t.countDisputes(job, +1)
-				t.indexDispute(job)
-				t.playRound(d, referee.Opening(job.Spec, t.outline(job, a), t.outline(job, b)))
-				break
-			}
-		}
+	for a, b := range game.Pairs(job) {
+		d := &pb.Dispute{Left: a.Id, Right: b.Id, State: pb.DisputeState_DISPUTE_STATE_OPEN}
+		job.Disputes = append(job.Disputes, d)
+		t.countDisputes(job, +1)
+		t.indexDispute(job)
+		t.playRound(d, t.gameOf(job).Opening(a, b))
 	}
 }
 
 func (t *tx) playRound(d *pb.Dispute, q *pb.Question) {
 	d.Rounds = append(d.Rounds, &pb.Round{FirstState: q.FirstState, LastState: q.LastState, AskedMs: t.nowMs})
-	t.ask(t.attempts[d.Left].Attempt, disputing, q)
-	t.ask(t.attempts[d.Right].Attempt, disputing, q)
+	t.ask(t.attempts[d.Left].Attempt, game.Disputing, q)
+	t.ask(t.attempts[d.Right].Attempt, game.Disputing, q)
 }
 
 func (t *tx) answered(c *ledgerpb.Answered) {
@@ -104,11 +72,11 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 		t.noteUnanswerable(h, "it could not answer the referee: "+f.Excuse)
 	case f == nil || f.Unavailable:
 		t.fallSilent(h)
-	case h.Purpose == disputing:
+	case h.Purpose == game.Disputing:
 		t.weigh(h, f)
-	case h.Purpose == witnessing:
+	case h.Purpose == game.Witnessing:
 		t.witnessed(h, f.Summary)
-	case h.Purpose == spotCheck:
+	case h.Purpose == game.SpotCheck:
 		t.withdraw(h.Attempt)
 		if f.FailedCheck != nil {
 			t.suspect(h.Worker, reputation.ForGarbage)
@@ -117,7 +85,7 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 		// The check shows that the root itself is wrong, whoever holds it.
 		t.withdraw(h.Attempt)
 		for _, a := range h.Job.Attempts {
-			if committed(a) && !differ(a, h.Attempt) && a.Refuted == nil {
+			if game.CommitmentOf(h.Attempt).HeldBy(a) && a.Refuted == nil {
 				t.refute(Held{a, h.Job}, f.FailedCheck)
 			}
 		}
@@ -150,7 +118,7 @@ func (t *tx) fallSilent(h Held) {
 
 func (t *tx) badProof(h Held, ruling *pb.Ruling) {
 	rounds := 1
-	if d := disputeOf(h); d != nil {
+	if d := game.DisputeOf(h.Job, h.Attempt); d != nil {
 		rounds = len(d.Rounds)
 	}
 	t.breakOff(h, pb.DisputeState_DISPUTE_STATE_RULED)
@@ -168,7 +136,7 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 	for _, state := range evidenceContent(f.Ruling) {
 		t.useBlob(state, t.batches[h.Job.Batch].Name)
 	}
-	d := disputeOf(h)
+	d := game.DisputeOf(h.Job, h.Attempt)
 	left, right := t.attempts[d.Left], t.attempts[d.Right]
 	if left.Finding == nil || right.Finding == nil {
 		return
@@ -187,13 +155,7 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 	t.breakOff(h, pb.DisputeState_DISPUTE_STATE_RULED)
 	t.rule(left, onLeft, len(d.Rounds))
 	t.rule(right, onRight, len(d.Rounds))
-	// The job does not end both-wrong while an earlier attempt is still running or stands. Otherwise two cheats who
-	// came later could throw away an honest worker's job. A run that missed its deadline has lost its place
-	// to others, so it counts as the last to come.
-	preceded := slices.ContainsFunc(h.Job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return (a.Id < max(left.Id, right.Id) || left.Late || right.Late) && (granted(a) || stands(h.Job, a))
-	})
-	if isFault(onLeft) && isFault(onRight) && !preceded {
+	if game.BothWrong(h.Job, left.Attempt, right.Attempt) {
 		t.end(h.Job, &pb.Result{
 			Outcome: pb.Outcome_OUTCOME_BOTH_WRONG,
 			Reason:  fmt.Sprintf("both workers were wrong at step %d", onLeft.Step),
@@ -203,7 +165,7 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 
 // breakOff withdraws an attempt's question, and ends its dispute if it has one.
 func (t *tx) breakOff(h Held, state pb.DisputeState) {
-	d := disputeOf(h)
+	d := game.DisputeOf(h.Job, h.Attempt)
 	if d == nil {
 		t.withdraw(h.Attempt)
 		return
@@ -211,7 +173,7 @@ func (t *tx) breakOff(h Held, state pb.DisputeState) {
 	d.State = state
 	t.countDisputes(h.Job, -1)
 	for _, id := range []uint64{d.Left, d.Right} {
-		if side := t.attempts[id]; id == h.Id || side.Purpose == disputing { // a witness goes on
+		if side := t.attempts[id]; id == h.Id || side.Purpose == game.Disputing { // a witness goes on
 			t.withdraw(side.Attempt)
 		}
 	}
@@ -243,7 +205,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 			t.recallOfDrifter(h)
 		}
 		if q := referee.SpotCheck(h.Job.Spec, ruling.Step, t.rand.Uint64()); q != nil {
-			t.ask(h.Attempt, spotCheck, q)
+			t.ask(h.Attempt, game.SpotCheck, q)
 		}
 	}
 	// This follows the conviction, so that recalls which ended on the worker's word open again.
@@ -267,20 +229,6 @@ func (t *tx) countDisputes(job *ledgerpb.Job, change int) {
 	b := t.batches[job.Batch]
 	b.OpenDisputes = uint32(int(b.OpenDisputes) + change)
 	t.dirtyBatches.add(b)
-}
-
-// InDispute reports whether an attempt is a side of an open dispute. It may have put that aside to be a witness.
-func InDispute(h Held) bool { return disputeOf(h) != nil }
-
-// disputeOf returns the open dispute that an attempt is in, or nil.
-func disputeOf(h Held) *pb.Dispute {
-	i := slices.IndexFunc(h.Job.Disputes, func(d *pb.Dispute) bool {
-		return d.State == pb.DisputeState_DISPUTE_STATE_OPEN && (d.Left == h.Id || d.Right == h.Id)
-	})
-	if i < 0 {
-		return nil
-	}
-	return h.Job.Disputes[i]
 }
 
 func isFault(r *pb.Ruling) bool { return r != nil && r.Kind != pb.VerdictKind_VERDICT_KIND_DRIFT }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/draw"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -17,46 +18,23 @@ import (
 // chance that it is an accomplice. The leader supplies only the ranking, so nothing that
 // fools the scheduler can change the odds.
 
-// checksLacking returns how many more draws must end in agreement, before the attempts
-// that vouch for one root are enough to accept it. It is zero or less if none must.
-//
-// A draw counts for the root if it was held to check one of those attempts, and an
-// independent party met it with another. A party that was drawn to check a different
-// root does not count, since nobody gambled on that draw for this one.
-//
-// A draw that is missed is still owed (heard.go). If a conviction releases it, it counts against
-// the root. Otherwise a liar could wait through one draw after another until an accomplice won. As it is, colluders must win more draws than they
-// lose. If they win each with a chance of p, then by the gambler's ruin they ever get
-// ahead with a chance of at most p / (1 - p), even if no honest party finishes at all.
-//
-// A trusted replay needs no draw, and a batch can do without them at its own risk.
-func (l *Ledger) checksLacking(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) int {
-	lacking := 1
-	if l.options(job).GetBothAtOnce() || slices.ContainsFunc(vouchers, trusted) {
-		if l.voices(vouchers, (*ledgerpb.Attempt).GetParty) >= 2 {
-			lacking--
-		}
-		return lacking
-	}
-	for _, d := range job.Draws {
-		checked, checker := withID(job.Attempts, d.Checks), withID(job.Attempts, d.Attempt)
-		switch {
-		case checked == nil || len(vouchers) == 0 || differ(checked, vouchers[0]):
-		case d.Lapsed || checker != nil && !committed(checker) && !underWay(checker):
-			lacking++
-		case slices.Contains(vouchers, checked) && slices.Contains(vouchers, checker) && l.Independent(checked.Party, checker.Party):
-			lacking--
-		}
-	}
-	return lacking
-}
+const (
+	// One party may fail a job this many times, so that it cannot use up all of the job's attempts alone.
+	maxFailuresOfOneParty = game.MaxAttempts / 2
+	// So that one party cannot use up its draws either, it rests from a job once more than this many have lapsed.
+	lapsesBeforeRest = 4
+	// Once this many runs of a job have given one refuted root, their parties rest from it. The rest doubles with each
+	// further run, up to a limit, so that the job still ends if nobody else comes.
+	repeatsBeforeRest          = 4
+	firstRestMs, restDoublings = 60_000, 4
+)
 
 // Checkable returns the attempts whose root a draw could now be held to check.
 func (l *Ledger) Checkable(job *ledgerpb.Job) []*ledgerpb.Attempt {
 	if job.Result != nil || l.options(job).GetBothAtOnce() {
 		return nil
 	}
-	return l.vouchers(job)
+	return l.gameOf(job).Vouchers()
 }
 
 // Ranks turns the names of parties into their places in [Ledger.Parties].
@@ -139,7 +117,7 @@ func onlyOf(ranking []int, weights []uint64) []uint64 {
 
 // MayStandIn reports whether the referee could take the place of the weight that a draw lacks.
 func MayStandIn(job *ledgerpb.Job, checked *ledgerpb.Attempt) bool {
-	return bounded(job, checked) && !replayed(job)
+	return bounded(job, checked) && !game.Replayed(job)
 }
 
 // bounded reports whether acceptance, or the end of a recall, would rest on a draw.
@@ -160,19 +138,19 @@ func (l *Ledger) leftOut(job *ledgerpb.Job, party string) bool {
 		}
 	}
 	return l.ClockMs() < restsUntilMs || l.RestsAfterRepeats(job, party) ||
-		count(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Party == party && fellShort(job, a) }) >= maxFailuresOfOneParty
+		game.Count(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Party == party && fellShort(job, a) }) >= maxFailuresOfOneParty
 }
 
 // RestsAfterRepeats reports whether a party has lately given a root that run after run of a job has given, and that is refuted.
 // A machine that drifts will do so again, and would use up the job's attempts before a sound one came. But it
 // is not kept out for good, since its drift may pass, and it may be the only one to ask. Its weight stays in every draw.
 func (l *Ledger) RestsAfterRepeats(job *ledgerpb.Job, party string) bool {
-	attempts := RecentAttempts(job)
+	attempts := game.RecentAttempts(job)
 	return l.restsBesideReplay(job, party) || slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool {
-		if a.Party != party || !refuted(a) || !platform.Decides(a.Platform, job.Spec) { // no wait mends a program whose builds differ
+		if a.Party != party || !game.Refuted(a) || !platform.Decides(a.Platform, job.Spec) { // no wait mends a program whose builds differ
 			return false
 		}
-		repeats := count(attempts, func(b *ledgerpb.Attempt) bool { return refuted(b) && !differ(a, b) }) - repeatsBeforeRest
+		repeats := game.Count(attempts, func(b *ledgerpb.Attempt) bool { return game.Refuted(b) && !game.Differ(a, b) }) - repeatsBeforeRest
 		return repeats >= 0 && l.ClockMs() < a.SinceMs+firstRestMs<<min(repeats, restDoublings)
 	})
 }
@@ -180,12 +158,12 @@ func (l *Ledger) RestsAfterRepeats(job *ledgerpb.Job, party string) bool {
 // restsBesideReplay is the same for a party that keeps differing from a trusted replay, or keeps giving back a job that
 // the replay has finished. Any party can then be drawn, so two such could use up all attempts while the honest ones are busy.
 func (l *Ledger) restsBesideReplay(job *ledgerpb.Job, party string) bool {
-	attempts := RecentAttempts(job)
-	if len(attempts) < maxAttemptsBeforeReplay || !slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && stands(job, a) && !a.Silent }) {
+	attempts := game.RecentAttempts(job)
+	if len(attempts) < maxAttemptsBeforeReplay || !slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool { return game.Trusted(a) && game.Stands(job, a) && !a.Silent }) {
 		return false
 	}
 	wasted := slices.DeleteFunc(slices.Clone(attempts), func(a *ledgerpb.Attempt) bool {
-		useless := committed(a) && !stands(job, a) || lost(a) && a.Error != ""
+		useless := game.Committed(a) && !game.Stands(job, a) || game.IsLost(a) && a.Error != ""
 		// A worker chooses its own build, so only a verdict shows that the program's builds differ.
 		buildsDiffer := !platform.Decides(a.Platform, job.Spec) && a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT
 		return a.Party != party || !useless || buildsDiffer
@@ -197,7 +175,7 @@ func (l *Ledger) restsBesideReplay(job *ledgerpb.Job, party string) bool {
 // fellShort reports whether a run was late, lost, refuted or silent. A root that a trusted replay overrules
 // counts at once, although it is marked as refuted only when the job is accepted.
 func fellShort(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return !underWay(a) && (!stands(job, a) || unresponsive(a))
+	return !game.UnderWay(a) && (!game.Stands(job, a) || game.Unresponsive(a))
 }
 
 // failures counts, for each party, its runs of a job that fell short, and its lapsed draws.
@@ -220,10 +198,10 @@ func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {
 	ranking := t.Ranks(c.Ranking)
 	for _, want := range c.Jobs {
 		job := t.jobs[JobID{want.Batch, want.Index}]
-		if job == nil || len(job.Draws) != int(want.After) || Exhausted(job) || !t.takesRuns(job) {
+		if job == nil || len(job.Draws) != int(want.After) || game.Exhausted(job) || !t.takesRuns(job) {
 			continue
 		}
-		checked := withID(t.Checkable(job), want.Checks)
+		checked := game.WithID(t.Checkable(job), want.Checks)
 		if checked == nil && want.Checks != 0 {
 			continue
 		}
@@ -245,7 +223,7 @@ func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {
 			t.countOdds(job, d, list)
 			// The party may have this root already, or be running the job. Once is enough.
 			for _, a := range job.Attempts {
-				if a.Party == d.Party && (underWay(a) || t.vouches(job, a) && !differ(a, checked) && !unresponsive(a)) {
+				if a.Party == d.Party && (game.UnderWay(a) || t.gameOf(job).Vouches(a) && !game.Differ(a, checked) && !game.Unresponsive(a)) {
 					d.Attempt = a.Id
 				}
 			}
@@ -269,25 +247,10 @@ func (t *tx) countOdds(job *ledgerpb.Job, d *ledgerpb.Draw, list draw.Shortlist)
 
 func (t *tx) lapse(c *ledgerpb.Lapse) {
 	job := t.jobs[JobID{c.Batch, c.Index}]
-	if int(c.Draw) < len(job.GetDraws()) && Owed(job.Draws[c.Draw]) {
+	if int(c.Draw) < len(job.GetDraws()) && game.Owed(job.Draws[c.Draw]) {
 		job.Draws[c.Draw].Lapsed = true
 		t.reconsider(job)
 	}
-}
-
-// Owed reports whether a drawn party has yet to start its run.
-func Owed(d *ledgerpb.Draw) bool { return d.Attempt == 0 && !d.Lapsed }
-
-// owedBy returns the draws of a job that a party has yet to meet. One run meets them all.
-func owedBy(job *ledgerpb.Job, party string) []*ledgerpb.Draw {
-	return slices.DeleteFunc(slices.Clone(job.Draws), func(d *ledgerpb.Draw) bool { return !Owed(d) || d.Party != party })
-}
-
-func withID(attempts []*ledgerpb.Attempt, id uint64) *ledgerpb.Attempt {
-	if i := slices.IndexFunc(attempts, func(a *ledgerpb.Attempt) bool { return a.Id == id }); i >= 0 {
-		return attempts[i]
-	}
-	return nil
 }
 
 func (l *Ledger) options(job *ledgerpb.Job) *pb.BatchOptions { return l.batchOf(job).GetOptions() }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -124,7 +125,7 @@ func TestATrustedWorkerThatHasDriftedStillReplaysExecutables(t *testing.T) {
 	}
 	before := run(1)
 	s.seeDrift(s.lab)
-	if after := run(2); s.job(before.Batch).Recall != 0 || !ledger.Agreed(after) || after.Attempts[1].Owner != ledger.Referee {
+	if after := run(2); s.job(before.Batch).Recall != 0 || !game.Agreed(after) || after.Attempts[1].Owner != ledger.Referee {
 		t.Error(Describe(before), Describe(after))
 	}
 }
@@ -222,7 +223,7 @@ func TestALaterVerdictDoesNotSuspendAnOwnerThatTheOperatorHasResumed(t *testing.
 	job := m.finish(m.begin(m.join("eve", "e", colluder)), m.join("mal", "m", colluder))
 	m.give(job, m.south)
 	for m.commit(job); m.Owner("mal").SparedAt == 0; {
-		m.Do(m.Answer(ledger.Held{Attempt: job.Attempts[slices.IndexFunc(job.Attempts, ledger.Awaited)], Job: job}))
+		m.Do(m.Answer(ledger.Held{Attempt: job.Attempts[slices.IndexFunc(job.Attempts, game.Awaited)], Job: job}))
 	}
 	m.want(m.WorkerNamed("mal", "m"), "")
 	m.do(&ledgerpb.SetOwner{Name: "mal", Suspended: new(false)})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -54,7 +55,7 @@ func checksFrom(r Reader, ms int64) bool {
 			if len(job.GetAttempts()) > 0 && job.Attempts[0].GrantedMs > ms {
 				break // jobs start in order
 			}
-			if job != nil && !Agreed(job) && Commitments(job) > 0 && !idle(job) {
+			if job != nil && !game.Agreed(job) && Commitments(job) > 0 && !game.Idle(job) {
 				return true
 			}
 		}
@@ -112,8 +113,8 @@ func (t *tx) pruneOutlines(b *ledgerpb.Batch, first uint32) {
 	for index := first; index < b.PrunedInputs; index++ {
 		if job := t.findJob(JobID{b.Id, index}); !InputsKept(b, job) {
 			for _, a := range job.Attempts {
-				if committed(a) {
-					t.store.Delete(outlines.key().job(IDOf(job)).bytes(a.Root))
+				if game.Committed(a) {
+					t.store.Delete(outlineKey(job, game.CommitmentOf(a)))
 				}
 			}
 		}
@@ -124,12 +125,8 @@ func unneededInputs(job *ledgerpb.Job) (inputs []*pb.Content) {
 	for _, m := range job.Spec.Files {
 		inputs = append(inputs, m.Pack)
 	}
-	if !slices.ContainsFunc(job.Attempts, atFault) { // or its evidence needs the input
+	if !slices.ContainsFunc(job.Attempts, game.AtFault) { // or its evidence needs the input
 		inputs = append(inputs, job.Spec.Input)
 	}
 	return inputs
-}
-
-func atFault(a *ledgerpb.Attempt) bool {
-	return a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -53,7 +54,7 @@ func (t *tx) dateInAccounts(job *ledgerpb.Job) int64 {
 // Earned returns when an attempt earned its owner pay, and when that was taken back.
 // Zero is never.
 func Earned(job *ledgerpb.Job, a *ledgerpb.Attempt) (confirmedMs, reversedMs int64) {
-	if a.ConfirmedMs != 0 && job.OverturnedMs != 0 && holdsAccepted(job, a) {
+	if a.ConfirmedMs != 0 && job.OverturnedMs != 0 && game.HoldsAccepted(job, a) {
 		return a.ConfirmedMs, max(job.OverturnedMs, a.ConfirmedMs)
 	}
 	return a.ConfirmedMs, 0

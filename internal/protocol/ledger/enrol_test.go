@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -106,7 +107,7 @@ func (y *yard) finish(job *ledgerpb.Job, more ...*ledger.Worker) *ledgerpb.Job {
 	for asked := true; asked; {
 		asked = false
 		for _, a := range job.Attempts {
-			if ledger.Awaited(a) {
+			if game.Awaited(a) {
 				asked = true
 				y.Do(y.Answer(ledger.Held{Attempt: a, Job: job}))
 			}

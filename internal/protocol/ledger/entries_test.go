@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -304,7 +305,7 @@ func playRandomEntries(t *testing.T, seed uint64, watchers ...func(Store, ledger
 			need := y.Needs(job)
 			lapsed := false
 			for i, d := range job.Draws {
-				if ledger.Owed(d) {
+				if game.Owed(d) {
 					lapsed = true
 					y.do(&ledgerpb.Lapse{Batch: id.Batch, Draw: uint32(i)})
 				}

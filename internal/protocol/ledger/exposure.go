@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -39,7 +40,7 @@ const (
 func (t *tx) expose(h Held) {
 	// A false root that comes after acceptance cannot be accepted, so it starts no recalls without a conviction.
 	// Otherwise parties could take turns to lie in recalls or in late runs, and keep a batch from ending.
-	if h.Exposed || h.Job.Recall != pb.Recall_RECALL_UNSPECIFIED || Agreed(h.Job) && h.CommittedAt.GetStatements() > h.Job.GetOutcomeStatement() {
+	if h.Exposed || h.Job.Recall != pb.Recall_RECALL_UNSPECIFIED || game.Agreed(h.Job) && h.CommittedAt.GetStatements() > h.Job.GetOutcomeStatement() {
 		return
 	}
 	h.Exposed = true
@@ -91,7 +92,7 @@ func lastForRecalls(p *Party) bool { return p.SpoiltRecalls > resultsPerGamble }
 // unjudged reports whether an attempt is exposed, and its trace can still show whether that was a drift.
 // If a trusted replay could not finish the job either, it is the program that has kept it from a verdict.
 func unjudged(h Held) bool {
-	return h.Exposed && h.Verdict == 0 && !h.Released && (Agreed(h.Job) || unfinishable(h.Job) == nil)
+	return h.Exposed && h.Verdict == 0 && !h.Released && (game.Agreed(h.Job) || game.Unfinishable(h.Job) == nil)
 }
 
 // awaitsVerdict reports whether a worker has such an attempt. It may still work, but its word alone settles nothing.
@@ -122,7 +123,7 @@ func (l *Ledger) formerParties(owner *ledgerpb.Owner) (former []*Party) {
 // make of it. In a job that had no draws, it is true of the earliest attempt that has committed.
 func wasChecked(h Held) bool {
 	if len(h.Job.Draws) == 0 {
-		return h.Job.Attempts[slices.IndexFunc(h.Job.Attempts, committed)] == h.Attempt
+		return h.Job.Attempts[slices.IndexFunc(h.Job.Attempts, game.Committed)] == h.Attempt
 	}
 	return slices.ContainsFunc(h.Job.Draws, func(d *ledgerpb.Draw) bool { return d.Checks == h.Id })
 }
@@ -171,7 +172,7 @@ func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 	if newest := newestBatch(a.EarlierOfWorker); newest > job.Batch {
 		w.Latest.NewerBatch = newest
 	}
-	w.Replayed = w.Replayed || trusted(a)
+	w.Replayed = w.Replayed || game.Trusted(a)
 	p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
 	if p.Latest = w.Latest; p.Doubt > 0 {
 		p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()

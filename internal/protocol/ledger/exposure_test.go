@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -290,7 +291,7 @@ func TestATrustedShareOfOnePaysNoLengthThatIsOnlyClaimed(t *testing.T) {
 	y.drain(y.join(ledger.Referee, "pool", truthful))
 	y.finish(job, y.join("north", "n", truthful))
 	for _, a := range job.Attempts {
-		if paidMs, _ := ledger.Earned(job, a); !ledger.Agreed(job) || paidMs != 0 && a.Steps > steps {
+		if paidMs, _ := ledger.Earned(job, a); !game.Agreed(job) || paidMs != 0 && a.Steps > steps {
 			t.Fatal(Describe(job))
 		}
 	}

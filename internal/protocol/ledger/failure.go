@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -19,9 +20,6 @@ const (
 	// While a party owes this much, the jobs that it gives back get no more trusted replays.
 	maxReplayDebt = 4 * replayStake
 )
-
-// Agreed reports whether a job has ended with a root: it is accepted, or its program failed.
-func Agreed(job *ledgerpb.Job) bool { return job.GetResult().GetRoot() != nil }
 
 // reasonForFailure describes the failure that the vouchers have committed to. The root does not cover the text, so
 // if their texts differ, each is quoted with its owner's name.
@@ -40,10 +38,6 @@ func reasonForFailure(step uint64, vouchers []*ledgerpb.Attempt) string {
 	return fmt.Sprintf("the program failed %s: %s", where, text)
 }
 
-// defeated reports whether an attempt says that the job itself cannot be finished: the worker gave the job back and
-// blamed the program, or the program failed during an answer.
-func defeated(a *ledgerpb.Attempt) bool { return a.State == failed || a.Unanswerable }
-
 // noteUnanswerable records that the program failed during an answer. A bug in the code that restores a state does
 // that on every machine, and the job would go from worker to worker until its attempts ran out. So this counts
 // toward a trusted replay, as giving the job back does. A worker gains nothing by a false excuse: it earns as much
@@ -59,7 +53,7 @@ func (t *tx) noteUnanswerable(h Held, reason string) {
 // keeps something outside its state, which the referee's fresh instance lacks. A trusted replay then gives it too, and ends the job.
 func (t *tx) doubtProgram(h Held) {
 	const leastRuns = 3
-	alike := slices.DeleteFunc(slices.Clone(h.Job.Attempts), func(a *ledgerpb.Attempt) bool { return a.Refuted == nil || differ(a, h.Attempt) })
+	alike := slices.DeleteFunc(slices.Clone(h.Job.Attempts), func(a *ledgerpb.Attempt) bool { return a.Refuted == nil || game.Differ(a, h.Attempt) })
 	if len(alike) < leastRuns || h.Job.Spec.Bundle == nil {
 		return
 	}
@@ -79,7 +73,7 @@ func (t *tx) stakeReplay(job *ledgerpb.Job) {
 	var stakers []*ledgerpb.Attempt
 	for _, a := range job.Attempts {
 		// The replay of a pool that has been barred is no longer trusted, and still has no party.
-		if p := t.Party(a.Party); defeated(a) && !trusted(a) && p != nil && p.ReplayDebt+replayStake <= maxReplayDebt &&
+		if p := t.Party(a.Party); game.Defeated(a) && !game.Trusted(a) && p != nil && p.ReplayDebt+replayStake <= maxReplayDebt &&
 			(stakers == nil || len(stakers) == 1 && t.Independent(stakers[0].Party, a.Party)) {
 			stakers = append(stakers, a)
 		}
@@ -110,14 +104,4 @@ func (t *tx) payOff(a *ledgerpb.Attempt, amount uint32) {
 		p.ReplayDebt -= min(p.ReplayDebt, amount)
 		t.dirtyParties.add(p)
 	}
-}
-
-// unfinishable returns the trusted replay that failed to finish a job which two parties also failed to finish, or
-// nil.
-func unfinishable(job *ledgerpb.Job) *ledgerpb.Attempt {
-	i := slices.IndexFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && defeated(a) })
-	if i < 0 || !slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetStaked) {
-		return nil
-	}
-	return job.Attempts[i]
 }

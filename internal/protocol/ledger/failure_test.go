@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -118,7 +119,7 @@ func TestGivingBackEndsNoJobAndBringsFewReplays(t *testing.T) {
 
 // excuse has each question about a job answered with the claim that the program failed on it.
 func (y *yard) excuse(job *ledgerpb.Job) {
-	for i := slices.IndexFunc(job.Attempts, ledger.Awaited); i >= 0; i = slices.IndexFunc(job.Attempts, ledger.Awaited) {
+	for i := slices.IndexFunc(job.Attempts, game.Awaited); i >= 0; i = slices.IndexFunc(job.Attempts, game.Awaited) {
 		a := job.Attempts[i]
 		y.do(&ledgerpb.Answered{Attempt: a.Id, Serial: a.Serial, Finding: &pb.Finding{Unavailable: true, Excuse: "it panicked"}})
 	}

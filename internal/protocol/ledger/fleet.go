@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -86,7 +87,7 @@ func (t *tx) review(id uint32) {
 		t.raise(w, &w.BelievedFrom, t.Horizon())
 	}
 	for _, h := range slices.Clone(w.Held) {
-		untrusted := trusted(h.Attempt) && !StillTrusted(w.Worker, h.Job, h.Attempt) && Undecided(h.Job)
+		untrusted := game.Trusted(h.Attempt) && !StillTrusted(w.Worker, h.Job, h.Attempt) && Undecided(h.Job)
 		if h.State == Granted && (untrusted || w.Barred() || t.ShutOut(h.Job, w)) {
 			t.takeBack(h, cancelled)
 		} else if untrusted {
@@ -117,7 +118,7 @@ func (t *tx) enrol(c *ledgerpb.Enrol) {
 			h.Error = "the worker changed its key"
 			t.takeBack(h, cancelled)
 			t.suspectOfOutage(h.Attempt, reputation.ForGivingBack)
-		case questioned(h.Attempt):
+		case game.Questioned(h.Attempt):
 			t.fallSilent(h)
 		default:
 			h.Silent = true

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -43,7 +44,7 @@ func (a *ambush) fooled() bool {
 		a.answerAll(a.job)
 	}
 	root, _ := Replay(a.job.Spec)
-	return ledger.Agreed(a.job) && !bytes.Equal(a.job.Result.Root, root)
+	return game.Agreed(a.job) && !bytes.Equal(a.job.Result.Root, root)
 }
 
 func (a *ambush) timeOut() { a.do(&ledgerpb.Revoke{Attempt: a.offer(a.north)}) }
@@ -123,7 +124,7 @@ func TestAWorkerThatComesBackCostsNoReplayAndNoDraw(t *testing.T) {
 	a.Draw(a.job, "north")
 	a.timeOut()
 	a.offer(a.north)
-	if a.finish(a.job); !ledger.Agreed(a.job) || len(a.job.Draws) != 1 || len(a.job.Attempts) != 3 {
+	if a.finish(a.job); !game.Agreed(a.job) || len(a.job.Draws) != 1 || len(a.job.Attempts) != 3 {
 		t.Error(Describe(a.job))
 	}
 }
@@ -158,7 +159,7 @@ func TestARecallIsNotConfirmedOverALostRun(t *testing.T) {
 func TestAJobThatNobodyCanReplayEndsUnresolved(t *testing.T) {
 	for name, end := range map[string]func(*ambush){
 		"every replay is lost": func(a *ambush) {
-			for i := 0; i < ledger.MaxAttempts && a.job.Result == nil; i++ {
+			for i := 0; i < game.MaxAttempts && a.job.Result == nil; i++ {
 				a.do(&ledgerpb.Revoke{Attempt: a.offer(a.pool)})
 			}
 		},
@@ -223,7 +224,7 @@ func TestNobodyIsToldThatAllIsWellWhileALateRootStands(t *testing.T) {
 	a := newAmbush(t)
 	a.do(&ledgerpb.Miss{Attempt: a.offer(a.north)})
 	a.fooled()
-	if a.commit(a.job); ledger.Agreed(a.job) && a.allClear() {
+	if a.commit(a.job); game.Agreed(a.job) && a.allClear() {
 		t.Error(Describe(a.job))
 	}
 }
@@ -247,7 +248,7 @@ func TestAStopForgetsNoReplayThatTheTrustedShareHasPicked(t *testing.T) {
 		if job := y.finish(y.finish(y.open(&pb.BatchOptions{TrustedShare: 0.5}, Spec(Lasting, seed, 400)), eve), mal); job.NeedsReplay {
 			picked = job
 			y.do(&ledgerpb.Stop{Batch: job.Batch, Recalls: true})
-		} else if ledger.Agreed(job) {
+		} else if game.Agreed(job) {
 			won = job
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
@@ -47,7 +48,7 @@ func (y *yard) open(options *pb.BatchOptions, spec *pb.Spec) *ledgerpb.Job {
 // answerAll has everyone answer, and nobody run.
 func (y *yard) answerAll(job *ledgerpb.Job) {
 	for i := 0; i < len(job.Attempts); i++ {
-		if a := job.Attempts[i]; ledger.Awaited(a) {
+		if a := job.Attempts[i]; game.Awaited(a) {
 			y.Do(y.Answer(ledger.Held{Attempt: a, Job: job}))
 			i = -1
 		}

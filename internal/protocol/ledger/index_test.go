@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -39,7 +40,7 @@ func playPair(table *ledgertest.Table, id ledger.JobID, workers ...uint32) {
 			if h, held := table.Attempt(a.Id); held && a.State == ledger.Granted {
 				table.Do(table.Run(h))
 				moved = true
-			} else if held && ledger.Awaited(a) {
+			} else if held && game.Awaited(a) {
 				table.Do(table.Answer(h))
 				moved = true
 			}

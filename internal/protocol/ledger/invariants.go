@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -27,13 +28,13 @@ func (t *tx) assertInvariants() {
 }
 
 func (l *Ledger) brokenInvariant(job *ledgerpb.Job, open bool) string {
-	accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED || Agreed(job)
+	accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED || game.Agreed(job)
 	switch {
-	case accepted && l.voices(job.Attempts, (*ledgerpb.Attempt).GetVouchedAs) < 2:
+	case accepted && l.gameOf(job).Voices(job.Attempts, (*ledgerpb.Attempt).GetVouchedAs) < 2:
 		return "is accepted without the word of two independent parties"
-	case accepted && !HasRoot(job, job.Result.Root):
+	case accepted && !game.CommitmentOf(job.Result).In(job):
 		return "is accepted with a root that nobody committed"
-	case accepted && challenged(job) && !knownToBeChallenged(job, open):
+	case accepted && game.Challenged(job) && !knownToBeChallenged(job, open):
 		return "is accepted while another root stands"
 	case !accepted && job.Recall != pb.Recall_RECALL_UNSPECIFIED:
 		return "is recalled, and was never accepted"
@@ -42,11 +43,11 @@ func (l *Ledger) brokenInvariant(job *ledgerpb.Job, open bool) string {
 	}
 	for _, a := range job.Attempts {
 		switch {
-		case questioned(a) && (!committed(a) || a.Released || a.Silent):
+		case game.Questioned(a) && (!game.Committed(a) || a.Released || a.Silent):
 			return "puts a question to an attempt that cannot answer"
-		case granted(a) && !open:
+		case game.Granted(a) && !open:
 			return "has closed with an attempt running"
-		case a.Purpose == disputing && disputeOf(Held{a, job}) == nil:
+		case a.Purpose == game.Disputing && game.DisputeOf(job, a) == nil:
 			return "has an attempt in a dispute that is over"
 		}
 	}
@@ -59,5 +60,5 @@ func (l *Ledger) brokenInvariant(job *ledgerpb.Job, open bool) string {
 // knownToBeChallenged reports whether the ledger has dealt with, or is dealing with, a root other than the accepted
 // one.
 func knownToBeChallenged(job *ledgerpb.Job, open bool) bool {
-	return recallPending(job) || overturned(job) || job.Alarm || open && hasLateChallenger(job)
+	return recallPending(job) || game.Overturned(job) || job.Alarm || open && hasLateChallenger(job)
 }

@@ -3,8 +3,9 @@
 //
 // Every coordinator applies the same log to its own Ledger, so the package
 // reads no clock, socket or random source: time and chance arrive in the Entry.
-// Commands say only what happened ("this attempt committed that root"). What
-// follows from it is decided here, in rules.go, which is the place to start.
+// Commands say only what happened ("this attempt committed that root"). Package
+// game decides what follows for the job, and is the place to start. rules.go
+// acts on its decisions.
 //
 // Open jobs, live batches and the fleet are held in memory and written through
 // to a store. Everything else is only in the store, so memory does not grow
@@ -16,6 +17,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -58,7 +60,7 @@ func (h Held) Task() *pb.Task {
 
 // Ask returns the question that the attempt has yet to answer, or nil.
 func (h Held) Ask() *pb.Ask {
-	if !Awaited(h.Attempt) {
+	if !game.Awaited(h.Attempt) {
 		return nil
 	}
 	return &pb.Ask{Attempt: h.Id, Serial: h.Serial, Root: h.Root, Question: h.Question}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -23,14 +24,14 @@ func TestAJobThatKeepsLosingItsWorkersIsGivenUp(t *testing.T) {
 	table := NewTable(func(err error) { t.Fatal(err) })
 	staller := table.Seat("eve", "eve", Player{Kind: Stall})
 	table.Do(Command(Stage("a", nil, Spec(Lasting, 0, 5))))
-	for range ledger.MaxAttempts {
+	for range game.MaxAttempts {
 		runOn(table, theJob, staller)
 	}
-	if job := table.Job(theJob); job == nil || len(job.Attempts) != ledger.MaxAttempts/2 {
+	if job := table.Job(theJob); job == nil || len(job.Attempts) != game.MaxAttempts/2 {
 		t.Fatalf("one owner has had more than half of the attempts: %v", ledger.ReadJob(table.Store, theJob))
 	}
 	other := table.Seat("mal", "mal", Player{Kind: Stall})
-	for range ledger.MaxAttempts / 2 {
+	for range game.MaxAttempts / 2 {
 		runOn(table, theJob, other)
 	}
 	result := ledger.ReadJob(table.Store, theJob).Result
@@ -50,7 +51,7 @@ func TestAnOwnerWhoseRootStandsIsNotGivenTheJobAgain(t *testing.T) {
 func TestAJobsLastAttemptsMayStillAnswerAndNoMoreAreGranted(t *testing.T) {
 	y := newYard(t)
 	job := y.start()
-	for i := range ledger.MaxAttempts - 3 {
+	for i := range game.MaxAttempts - 3 {
 		y.Do(y.Grant(ledger.IDOf(job), y.join(fmt.Sprint("owner", i), "w", truthful).Id))
 		y.do(&ledgerpb.Fail{Attempt: y.Horizon() - 1})
 	}
@@ -59,7 +60,7 @@ func TestAJobsLastAttemptsMayStillAnswerAndNoMoreAreGranted(t *testing.T) {
 	}
 	y.Do(y.Grant(ledger.IDOf(y.commit(job)), y.join("east", "e", truthful).Id))
 	y.do(&ledgerpb.Fail{Attempt: y.Horizon() - 1})
-	if y.Do(y.Grant(ledger.IDOf(job), y.join("south", "s", truthful).Id)); job.Result != nil || len(job.Attempts) != ledger.MaxAttempts {
+	if y.Do(y.Grant(ledger.IDOf(job), y.join("south", "s", truthful).Id)); job.Result != nil || len(job.Attempts) != game.MaxAttempts {
 		t.Fatalf("in its dispute: %s", Describe(job))
 	}
 	if y.finish(job); job.Result.GetOutcome() != pb.Outcome_OUTCOME_UNRESOLVED {
@@ -72,7 +73,7 @@ func TestAJobThatNeedsAReplayEndsOnceItsAttemptsAreUsedUp(t *testing.T) {
 	y.do(Stage("night", &pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 0, 20)))
 	y.again(1, y.join("north", "n", truthful), y.join("south", "s", truthful))
 	pool := y.join(ledger.Referee, "pool", truthful)
-	for range ledger.MaxAttempts - 2 {
+	for range game.MaxAttempts - 2 {
 		y.Do(y.Grant(ledger.JobID{Batch: 1}, pool.Id))
 		y.do(&ledgerpb.Revoke{Attempt: y.Horizon() - 1})
 	}

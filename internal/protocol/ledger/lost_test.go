@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -41,7 +42,7 @@ func (c chain) deliver(w *ledger.Worker, blob string) {
 	for asked := true; asked; {
 		asked = false
 		for _, a := range job.Attempts {
-			if ledger.Awaited(a) {
+			if game.Awaited(a) {
 				answer := c.Answer(ledger.Held{Attempt: a, Job: job})
 				if f := answer.GetAnswered().GetFinding(); f.GetOutput() != nil {
 					f.Output = blobNamed(blob)

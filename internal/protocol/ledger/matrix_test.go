@@ -7,6 +7,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -74,7 +75,7 @@ func (m match) play(t *testing.T) *ledgerpb.Job {
 		for _, a := range job.Attempts {
 			if h := (ledger.Held{Attempt: a, Job: job}); a.State == ledger.Granted {
 				moves = append(moves, func() *ledgerpb.Command { return table.Run(h) })
-			} else if ledger.Awaited(a) {
+			} else if game.Awaited(a) {
 				moves = append(moves, func() *ledgerpb.Command { return table.Answer(h) })
 			}
 		}
@@ -159,7 +160,7 @@ func TestAnHonestWorkerBeatsEveryCheatAtEveryStep(t *testing.T) {
 					continue
 				}
 				job := m.play(t)
-				if !ledger.Agreed(job) || (job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED) == (m.nature == Failing) {
+				if !game.Agreed(job) || (job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED) == (m.nature == Failing) {
 					t.Fatalf("%+v: %v", m, job.Result)
 				}
 				// Only its fingerprint pins down what a worker cannot do again.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -32,7 +33,7 @@ func (l *Ledger) Needs(job *ledgerpb.Job) Need {
 	switch {
 	case job.Result == nil:
 		return l.withDebts(job, l.runsLacking(job))
-	case len(l.stillChecked(job)) > 0 && len(Unheard(job)) > 0 && !replaying(job):
+	case len(l.stillChecked(job)) > 0 && len(game.Unheard(job)) > 0 && !game.Replaying(job):
 		return Need{Replay: true, Hearing: true}
 	}
 	return l.recallNeeds(job)
@@ -53,15 +54,15 @@ func (l *Ledger) runsLacking(job *ledgerpb.Job) Need {
 	if l.Parked(job.Spec) || l.heldBack(job) {
 		return Need{}
 	}
-	if awaitsReplay(job) {
-		return Need{Replay: !replaying(job)}
+	if game.AwaitsReplay(job) {
+		return Need{Replay: !game.Replaying(job)}
 	}
-	vouchers, lacking := l.vouchers(job), 1
+	vouchers, lacking := l.gameOf(job).Vouchers(), 1
 	for _, a := range vouchers {
-		same := slices.DeleteFunc(slices.Clone(vouchers), func(b *ledgerpb.Attempt) bool { return differ(a, b) })
-		checks := l.checksLacking(job, same)
+		same := slices.DeleteFunc(slices.Clone(vouchers), func(b *ledgerpb.Attempt) bool { return game.Differ(a, b) })
+		checks := l.gameOf(job).ChecksLacking(same)
 		// Agreement is no use unless one of those who agree can hand over the output.
-		if checks <= 0 && l.canDeliver(job, a) {
+		if checks <= 0 && game.CanDeliver(job, a) {
 			return Need{}
 		}
 		if len(same) == len(vouchers) {
@@ -71,61 +72,45 @@ func (l *Ledger) runsLacking(job *ledgerpb.Job) Need {
 	switch bothAtOnce := l.options(job).GetBothAtOnce(); {
 	case bothAtOnce && len(vouchers) == 0:
 		lacking = 2
-	case !bothAtOnce && len(vouchers) > 0 && opposed(job, vouchers[0]) && busy(job):
+	case !bothAtOnce && len(vouchers) > 0 && game.Opposed(job, vouchers[0]) && game.Busy(job):
 		lacking = 0 // the referee is about to say which root is worth checking
 	case replayInQuestion(job):
 		lacking = 0
 	}
 	// Liars and give-backs can use up a job's attempts without any draw counting as missed, and so
 	// can lapses its draws.
-	stuck := (lacking > maxChecksLacking || muchTried(job)) && !replayed(job)
-	if halfSpent := len(job.Attempts) >= MaxAttempts/2 || len(job.Draws) >= maxDraws/2; stuck && halfSpent && l.anyTrusted(job) {
+	stuck := (lacking > maxChecksLacking || muchTried(job)) && !game.Replayed(job)
+	if halfSpent := len(job.Attempts) >= game.MaxAttempts/2 || len(job.Draws) >= game.MaxDraws/2; stuck && halfSpent && l.anyTrusted(job) {
 		lacking = 0 // or the job could be given up before its replay has ended
 	}
-	return Need{Runs: max(0, min(lacking, maxChecksAtOnce)-expectedRuns(job)), Replay: stuck && !replaying(job)}
+	return Need{Runs: max(0, min(lacking, maxChecksAtOnce)-game.ExpectedRuns(job)), Replay: stuck && !game.Replaying(job)}
 }
 
 // replayInQuestion reports whether a replay that overrules more than a pair's roots owes an answer. Until it gives that
 // or falls silent, it would overrule further runs too, and short ones would use up the job's attempts.
 func replayInQuestion(job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(replay *ledgerpb.Attempt) bool {
-		overruled := func(a *ledgerpb.Attempt) bool { return committed(a) && !refuted(a) && differ(a, replay) }
-		return trusted(replay) && stands(job, replay) && Awaited(replay) && !replay.Silent && count(job.Attempts, overruled) > 2
+		overruled := func(a *ledgerpb.Attempt) bool { return game.Committed(a) && !game.Refuted(a) && game.Differ(a, replay) }
+		return game.Trusted(replay) && game.Stands(job, replay) && game.Awaited(replay) && !replay.Silent && game.Count(job.Attempts, overruled) > 2
 	})
 }
 
 // muchTried reports whether untrusted workers have had so many goes at a job, or at its latest recall, that a trusted one should.
 func muchTried(job *ledgerpb.Job) bool {
-	attempts := RecentAttempts(job)
-	timeouts := count(attempts, func(a *ledgerpb.Attempt) bool { return a.State == TimedOut })
-	return max(len(attempts), recentDraws(job)) >= maxAttemptsBeforeReplay || timeouts >= maxTimeoutsBeforeReplay
+	attempts := game.RecentAttempts(job)
+	timeouts := game.Count(attempts, func(a *ledgerpb.Attempt) bool { return a.State == TimedOut })
+	return max(len(attempts), game.RecentDraws(job)) >= maxAttemptsBeforeReplay || timeouts >= maxTimeoutsBeforeReplay
 }
 
 func (l *Ledger) anyTrusted(job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(l.Workers(), func(w *Worker) bool { return TrustedWith(w.Worker, job.Spec) && l.MayWork(w) && !l.ShutOut(job, w) })
 }
 
-// vouchers returns the attempts that count in favour of their roots.
-func (l *Ledger) vouchers(job *ledgerpb.Job) []*ledgerpb.Attempt {
-	return slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !l.vouches(job, a) })
-}
-
-// expectedRuns counts the runs that a job waits for, whether they have started or not. A
-// run that meets several draws counts for each.
-func expectedRuns(job *ledgerpb.Job) (runs int) {
-	for _, d := range job.Draws {
-		if a := withID(job.Attempts, d.Attempt); Owed(d) || a != nil && underWay(a) {
-			runs++
-		}
-	}
-	return max(runs, count(job.Attempts, underWay))
-}
-
 // Barred reports whether a run by a party would add nothing to a job, because it, or a
 // party that it may not check, already has an attempt that counts.
 func (l *Ledger) Barred(job *ledgerpb.Job, party string) bool {
 	return l.barredFromRecall(job, party) || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return !l.Independent(a.Party, party) && (underWay(a) || l.vouches(job, a) && !unresponsive(a))
+		return !l.Independent(a.Party, party) && (game.UnderWay(a) || l.gameOf(job).Vouches(a) && !game.Unresponsive(a))
 	})
 }
 
@@ -144,8 +129,8 @@ func (l *Ledger) MayYetNeed(w *Worker, canRun func(program []byte) bool) bool {
 		return false
 	}
 	for _, job := range l.jobs {
-		wanted := Undecided(job) && !l.Barred(job, w.Party()) || len(owedBy(job, w.Party())) > 0 || l.MayRerun(job, w)
-		if wanted && !l.ShutOut(job, w) && !l.Parked(job.Spec) && !l.heldBack(job) && !awaitsReplay(job) && canRun(job.Spec.Program) {
+		wanted := Undecided(job) && !l.Barred(job, w.Party()) || len(game.OwedBy(job, w.Party())) > 0 || l.MayRerun(job, w)
+		if wanted && !l.ShutOut(job, w) && !l.Parked(job.Spec) && !l.heldBack(job) && !game.AwaitsReplay(job) && canRun(job.Spec.Program) {
 			return true
 		}
 	}

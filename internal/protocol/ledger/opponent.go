@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -12,10 +13,10 @@ import (
 
 // seekOpponent begins that audit of a job that is about to close, if it needs one, and reports whether it did.
 func (t *tx) seekOpponent(job *ledgerpb.Job) bool {
-	accused := func(a *ledgerpb.Attempt) bool { return a.Refuted != nil && available(a) }
-	opponent := func(a *ledgerpb.Attempt) bool { return stands(job, a) && available(a) }
+	accused := func(a *ledgerpb.Attempt) bool { return a.Refuted != nil && game.Available(a) }
+	opponent := func(a *ledgerpb.Attempt) bool { return game.Stands(job, a) && game.Available(a) }
 	if !slices.ContainsFunc(job.Attempts, accused) || slices.ContainsFunc(job.Attempts, opponent) ||
-		job.OpponentFrom != 0 || recallPending(job) || overturned(job) || !t.recallable(job) || !t.anyTrusted(job) {
+		job.OpponentFrom != 0 || recallPending(job) || game.Overturned(job) || !t.recallable(job) || !t.anyTrusted(job) {
 		return false
 	}
 	job.Audited, job.AuditUnasked, job.OpponentFrom = true, true, t.Horizon()

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -19,18 +20,6 @@ func ReadParty(r Reader, name string) *ledgerpb.Party {
 // ReadParties lists the parties, by name.
 func ReadParties(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Party] {
 	return scan[ledgerpb.Party](r, parties.key(), page)
-}
-
-// voices counts the parties of some attempts. All invited parties count as one. It skips
-// an attempt for which party returns "".
-func (l *Ledger) voices(attempts []*ledgerpb.Attempt, party func(*ledgerpb.Attempt) string) (n int) {
-	for i, a := range attempts {
-		heard := func(b *ledgerpb.Attempt) bool { return !l.Independent(party(a), party(b)) }
-		if party(a) != "" && !slices.ContainsFunc(attempts[:i], heard) {
-			n++
-		}
-	}
-	return n
 }
 
 // setOwner changes an owner, and handles a move to another party. The owner's attempts in open jobs then count for
@@ -61,7 +50,7 @@ func (t *tx) setOwner(c *ledgerpb.SetOwner) {
 // updateParties gives each attempt of an open job the party that its owner is in now.
 func (t *tx) updateParties(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
-		if party := t.Owner(a.Owner).GetParty(); !trusted(a) && a.Owner != formerReferee && a.Party != party {
+		if party := t.Owner(a.Owner).GetParty(); !game.Trusted(a) && a.Owner != formerReferee && a.Party != party {
 			a.Party = party
 			t.reconsider(job)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -40,7 +41,7 @@ func (l *Ledger) SampleFailures(b *ledgerpb.Batch) int {
 		switch {
 		case job == nil || job.Result != nil:
 			ended++
-		case slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return len(a.Root) > 0 && a.Failure == "" }):
+		case slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return game.Committed(a) && a.Failure == "" }):
 			return 0
 		case slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Failure != "" }):
 			reported++

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -26,7 +27,7 @@ func (y *yard) drain(workers ...*ledger.Worker) {
 				if job == nil {
 					break
 				}
-				owes := slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return ledger.Owed(d) && d.Party == w.Party() })
+				owes := slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return game.Owed(d) && d.Party == w.Party() })
 				if need := y.Needs(job); owes || w.Trusted && need.Replay || !w.Trusted && need.Runs > 0 {
 					y.finish(job, w)
 				} else {

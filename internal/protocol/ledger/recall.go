@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -41,7 +42,7 @@ func recallPending(job *ledgerpb.Job) bool { return Recalled(job) || job.Recall 
 func (t *tx) recall(job *ledgerpb.Job) {
 	// A job whose inputs are gone can never be cleared. So it is recalled only if nobody's word is left for it,
 	// or else one flipped bit would hold up a chain of nights for ever.
-	gone := Agreed(job) && !job.Alarm && !t.recallable(job) && t.restsOnNobody(job) && !overturned(job)
+	gone := game.Agreed(job) && !job.Alarm && !t.recallable(job) && t.restsOnNobody(job) && !game.Overturned(job)
 	// A job may inherit an alarm while it is audited. If its replay then differs, only this lets the audit end.
 	if (t.recallable(job) || gone || job.Audited && Recalled(job)) && !job.Doubted && !t.cleared(job, t.recheckers(job)) {
 		job.Doubted, job.InputsGone = true, gone
@@ -54,7 +55,7 @@ func (t *tx) recall(job *ledgerpb.Job) {
 func (t *tx) audit(c *ledgerpb.Audit) {
 	for _, index := range c.Jobs {
 		job := t.findJob(JobID{c.Batch, index})
-		if !t.recallable(job) || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return t.replays(job, a) && !failedAsWitness(job, a) }) {
+		if !t.recallable(job) || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return t.replays(job, a) && !game.FailedAsWitness(job, a) }) {
 			continue
 		}
 		if !job.Audited || !c.Unasked && (job.Recall == recallBlocked || job.AuditUnasked) {
@@ -72,13 +73,13 @@ func countAfresh(job *ledgerpb.Job) {
 }
 
 func (t *tx) recallable(job *ledgerpb.Job) bool {
-	return Agreed(job) && !job.Alarm && InputsKept(t.batchRecord(job.Batch), job)
+	return game.Agreed(job) && !job.Alarm && InputsKept(t.batchRecord(job.Batch), job)
 }
 
 func (t *tx) openRecall(job *ledgerpb.Job) {
 	t.reopen(job)
 	for _, a := range job.Attempts {
-		if w := t.Worker(a.Worker); trusted(a) && !StillTrusted(w.Worker, job, a) {
+		if w := t.Worker(a.Worker); game.Trusted(a) && !StillTrusted(w.Worker, job, a) {
 			w.demote(a)
 		}
 	}
@@ -100,15 +101,15 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 	if job.AuditUnasked && !t.recallLacks(job).Replay {
 		job.Audited, job.AuditUnasked = false, false // it has raised no doubt, so it must not block the batch
 	}
-	inProgress := expectedRuns(job) > 0 || busy(job)
+	inProgress := game.ExpectedRuns(job) > 0 || game.Busy(job)
 	switch {
 	case !t.hasReason(job):
 		t.endRecall(job)
 	case t.recallLacks(job) != Need{} || inProgress && !t.Parked(job.Spec):
 		t.setRecall(job, recallOpen)
-	case contradicted(job) && job.Doubted:
+	case game.Contradicted(job) && job.Doubted:
 		t.condemn(job, anotherOutput)
-	case overturned(job) && job.Doubted:
+	case game.Overturned(job) && job.Doubted:
 		// The output may still be right, but no run that stands supports it.
 		t.condemn(job, "the referee refuted its root, and no other run was finished")
 	default:

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -125,7 +126,7 @@ func TestTwoLiarsCannotThrowAwayTheJobOfAnEarlierRunThatIsStillGoing(t *testing.
 	for _, a := range job.Attempts[1:] {
 		y.Do(y.Run(ledger.Held{Attempt: a, Job: job}))
 	}
-	for ledger.Awaited(job.Attempts[1]) {
+	for game.Awaited(job.Attempts[1]) {
 		y.Do(y.Answer(ledger.Held{Attempt: job.Attempts[1], Job: job}), y.Answer(ledger.Held{Attempt: job.Attempts[2], Job: job}))
 	}
 	if first.Faults+second.Faults != 2 || job.Result != nil {
@@ -177,7 +178,7 @@ func TestANewKeyIsNeverAskedAboutARootThatTheOldOneCommitted(t *testing.T) {
 	job := y.commit(y.start(w))
 	y.enrol("north", "n", "a thief's key", w.Token)
 	y.Do(y.Grant(ledger.IDOf(job), y.join("rogue", "r", liar).Id))
-	if y.commit(job); ledger.Awaited(job.Attempts[0]) {
+	if y.commit(job); game.Awaited(job.Attempts[0]) {
 		t.Error(Describe(job))
 	}
 }

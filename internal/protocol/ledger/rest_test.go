@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
@@ -30,17 +31,17 @@ func TestAJobOnWhichItsOnlyOwnersDriftWaitsForASoundMachine(t *testing.T) {
 	if reason := leader.Waits(y.Store)["mon"]; !strings.Contains(reason, "refuted") {
 		t.Errorf("the reason is %q", reason)
 	}
-	if y.lead(leader, time.Minute, append(online, y.join("north", "n", truthful))...); !ledger.Agreed(y.job(1)) {
+	if y.lead(leader, time.Minute, append(online, y.join("north", "n", truthful))...); !game.Agreed(y.job(1)) {
 		t.Error(Describe(y.job(1)))
 	}
 }
 
 func TestAJobIsGivenToItsDriftersAgainInCaseTheyHaveBeenMended(t *testing.T) {
 	y, leader, online := amongDrifters(t)
-	for id := range uint64(ledger.MaxAttempts) {
+	for id := range uint64(game.MaxAttempts) {
 		y.Cast(y.Horizon()+id, truthful)
 	}
-	if y.lead(leader, 20*time.Minute, online...); !ledger.Agreed(y.job(1)) {
+	if y.lead(leader, 20*time.Minute, online...); !game.Agreed(y.job(1)) {
 		t.Error(Describe(y.job(1)))
 	}
 }
@@ -66,7 +67,7 @@ func TestTwoHostilePartiesCannotUseUpAJobsAttemptsWhileTheHonestOnesAreAway(t *t
 		north, pool := y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful)
 		job := y.open(&pb.BatchOptions{}, Spec(Lasting, 1, 400))
 		y.Do(y.Run(y.give(job, pool)))
-		for turn := range 2 * ledger.MaxAttempts {
+		for turn := range 2 * game.MaxAttempts {
 			y.pass(time.Second)
 			y.Cast(y.Horizon(), Player{Kind: Mute, Step: 200, Seed: uint64(turn)})
 			next := y.Horizon()
@@ -77,7 +78,7 @@ func TestTwoHostilePartiesCannotUseUpAJobsAttemptsWhileTheHonestOnesAreAway(t *t
 				y.finish(h.Job)
 			}
 		}
-		if y.Cast(y.Horizon(), truthful); job.Result != nil || len(job.Attempts) > ledger.MaxAttempts/2 || !ledger.Agreed(y.finish(job, north)) {
+		if y.Cast(y.Horizon(), truthful); job.Result != nil || len(job.Attempts) > game.MaxAttempts/2 || !game.Agreed(y.finish(job, north)) {
 			t.Error(deed, Describe(job))
 		}
 	}
@@ -90,14 +91,14 @@ func TestLiarsThatRunTheModuleRestToo(t *testing.T) {
 	spec.Bundle = &pb.Bundle{Platforms: []string{Platform, platform.Module}}
 	job := y.open(nil, spec)
 	y.Do(y.Run(y.give(job, y.join(ledger.Referee, "pool", truthful))))
-	for turn := range 2 * ledger.MaxAttempts {
+	for turn := range 2 * game.MaxAttempts {
 		y.Cast(y.Horizon(), Player{Kind: Mute, Step: 10, Seed: uint64(turn)})
 		grant := y.Grant(monday, hostile[turn%2].Id)
 		grant.GetGrant().Platform = platform.Module
 		y.Do(grant)
 		y.finish(job)
 	}
-	if job.Result != nil || len(job.Attempts) > ledger.MaxAttempts/2 {
+	if job.Result != nil || len(job.Attempts) > game.MaxAttempts/2 {
 		t.Error(Describe(job))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -174,7 +175,7 @@ func (s *search) checkPosition(p *position) {
 func (s *search) checkNotStuck(p *position) {
 	wanting := p.job.Result == nil || ledger.Recalled(p.job)
 	if slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return a.State == ledger.Granted && (!a.Late || !wanting) || ledger.Awaited(a) && (!a.Bypassed || !wanting)
+		return a.State == ledger.Granted && (!a.Late || !wanting) || game.Awaited(a) && (!a.Bypassed || !wanting)
 	}) {
 		return
 	}
@@ -202,7 +203,7 @@ func (s *search) checkRepeats(p *position) {
 			stale = append(stale, &ledgerpb.Commit{Attempt: a.Id, Root: r.root, Outline: r.outline}, &ledgerpb.Revoke{Attempt: a.Id}, &ledgerpb.Miss{Attempt: a.Id}, &ledgerpb.Fail{Attempt: a.Id})
 		}
 		serial := a.Serial
-		if ledger.Awaited(a) {
+		if game.Awaited(a) {
 			serial--
 		}
 		stale = append(stale, &ledgerpb.Answered{Attempt: a.Id, Serial: serial, Finding: &pb.Finding{FailedCheck: &pb.Steps{}}},

@@ -16,6 +16,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -266,7 +267,7 @@ func (s *search) visit(p *position) {
 func (s *search) skipEarlyRounds(p *position) {
 	for i := 0; s.briefDisputes && i < len(p.job.Attempts); i++ {
 		a := p.job.Attempts[i]
-		if ledger.Awaited(a) && a.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE && a.Question.Kind != pb.QuestionKind_QUESTION_KIND_STEP {
+		if game.Awaited(a) && a.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE && a.Question.Kind != pb.QuestionKind_QUESTION_KIND_STEP {
 			p.do(&ledgerpb.Answered{Attempt: a.Id, Serial: a.Serial, Finding: s.runs[s.lineup[i]].finding(a.Question)})
 			i = -1
 		}
@@ -357,7 +358,7 @@ func drawsWithNoRun(p *position) (moves []move) {
 		for _, party := range parties {
 			moves = append(moves, move{name: fmt.Sprintf("draw %s to check place %d, and no run", party, i+1), play: func(p *position) {
 				p.idleDraws++
-				if p.draw(party, i); len(p.draws) > 0 && ledger.Owed(p.job.Draws[len(p.draws)-1]) {
+				if p.draw(party, i); len(p.draws) > 0 && game.Owed(p.job.Draws[len(p.draws)-1]) {
 					p.do(&ledgerpb.Lapse{Batch: 1, Draw: uint32(len(p.draws) - 1)})
 					p.draws[len(p.draws)-1].lapsed = true
 				}
@@ -396,7 +397,7 @@ func (s *search) movesOf(a *ledgerpb.Attempt, i int) (moves []move) {
 		if hostile {
 			add("says that the program fails", &ledgerpb.Fail{Attempt: a.Id, InProgram: true})
 		}
-	case ledger.Awaited(a):
+	case game.Awaited(a):
 		f := r.finding(a.Question)
 		answer("answers", f)
 		add("falls silent", &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial})

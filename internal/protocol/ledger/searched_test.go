@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -15,7 +16,7 @@ import (
 func (y *yard) lieOnNewMachines(name string) uint32 {
 	b, c := y.join("bonnie", "b"+name, colluder), y.join("clyde", "c"+name, colluder)
 	job := y.finish(y.open(nil, AsExecutable(Spec(Lasting, uint16(y.jobs), 400), 400, 400)), b, c)
-	if !ledger.Agreed(job) || ledger.Recalled(job) {
+	if !game.Agreed(job) || ledger.Recalled(job) {
 		y.t.Fatal(Describe(job))
 	}
 	return job.Batch

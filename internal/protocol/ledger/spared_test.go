@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -17,7 +18,7 @@ func TestAReportDoubtsWhatTheOtherMachinesOfAnExposedOwnerVouchedFor(t *testing.
 	old := m.finish(m.begin(m.join("eve", "e1", colluder)), m.join("mal", "m1", colluder))
 	m.pass(25 * time.Hour)
 	found := m.finish(m.commit(m.blind(m.join("eve", "e2", colluder))), m.join("mal", "m2", colluder))
-	if job := m.again(m.audit(found.Batch), m.join(ledger.Referee, "pool", truthful)); !job.Alarm || !ledger.Agreed(old) {
+	if job := m.again(m.audit(found.Batch), m.join(ledger.Referee, "pool", truthful)); !job.Alarm || !game.Agreed(old) {
 		t.Fatal(Describe(old), Describe(job))
 	}
 	doubtful := func() uint32 { return report.Gather(m.Store, ledger.ReadBatchByID(m.Store, 1)).Doubtful }
@@ -25,7 +26,7 @@ func TestAReportDoubtsWhatTheOtherMachinesOfAnExposedOwnerVouchedFor(t *testing.
 		t.Error("nothing is said of", Describe(m.job(1)))
 	}
 	later := m.finish(m.commit(m.blind(m.north)), m.join("eve", "sound", truthful))
-	if !ledger.Agreed(later) || report.Gather(m.Store, ledger.ReadBatchByID(m.Store, later.Batch)).Doubtful != 0 {
+	if !game.Agreed(later) || report.Gather(m.Store, ledger.ReadBatchByID(m.Store, later.Batch)).Doubtful != 0 {
 		t.Error("a later night is held against it:", Describe(later))
 	}
 	for _, owner := range []string{"eve", "mal"} {

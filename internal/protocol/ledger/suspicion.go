@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -58,14 +59,14 @@ func (t *tx) credit(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
 		switch w := t.Worker(a.Worker); {
 		case a.Released:
-		case a.State == failed && (!Agreed(job) || unfinishable(job) != nil): // nothing shows that any machine could have finished
+		case a.State == failed && (!game.Agreed(job) || game.Unfinishable(job) != nil): // nothing shows that any machine could have finished
 			t.repay(a, reputation.ForGivingBack)
-		case a.Unanswerable && !Agreed(job) && unfinishable(job) != nil, a.Silent && unsure(job):
+		case a.Unanswerable && !game.Agreed(job) && game.Unfinishable(job) != nil, a.Silent && unsure(job):
 			t.repay(a, reputation.ForTimeout)
-		case !Agreed(job), refuted(a):
+		case !game.Agreed(job), game.Refuted(a):
 		case a.State == failed:
 			t.suspect(a.Worker, reputation.ForLostRoot)
-		case committed(a) && !a.Silent:
+		case game.Committed(a) && !a.Silent:
 			t.edit.Confirmed(w.Member, job.Spec.Program)
 			t.payOff(a, 1)
 		}

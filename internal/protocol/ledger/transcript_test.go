@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -242,7 +243,7 @@ func (s *script) play(args []string) {
 	for asked := true; asked; {
 		asked = false
 		for _, arg := range args {
-			if h, ok := s.Attempt(s.number(arg)); ok && ledger.Awaited(h.Attempt) {
+			if h, ok := s.Attempt(s.number(arg)); ok && game.Awaited(h.Attempt) {
 				asked = true
 				s.log(&ledgerpb.Proposal{Commands: []*ledgerpb.Command{s.Answer(h)}})
 			}
@@ -266,7 +267,7 @@ func (s *script) finish(job string, workers []string) {
 		}
 		do(s.Run(h))
 		for i := 0; i < len(h.Job.Attempts); i++ {
-			if a := h.Job.Attempts[i]; ledger.Awaited(a) {
+			if a := h.Job.Attempts[i]; game.Awaited(a) {
 				do(s.Answer(ledger.Held{Attempt: a, Job: h.Job}))
 				i = -1
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -29,7 +30,7 @@ func TestAResultIsRecalledIfItsCheckerIsExposedAndHasNoVerdictYet(t *testing.T) 
 	eve, mal := m.join("eve", "e", colluder), m.join("mal", "m", colluder)
 	m.exposeAsChecker(eve)
 	won := m.finish(m.begin(mal), eve)
-	if !ledger.Agreed(won) || m.allClear() || !m.again(1, m.south).Alarm {
+	if !game.Agreed(won) || m.allClear() || !m.again(1, m.south).Alarm {
 		t.Error(Describe(m.job(1)))
 	}
 }
@@ -63,7 +64,7 @@ func TestOneMachineIsNotBothVouchersOfAJob(t *testing.T) {
 	if job.Result != nil || !m.Needs(job).Replay {
 		t.Fatal(Describe(job))
 	}
-	if m.finish(job, pool); ledger.Agreed(job) && len(ledger.Vouchers(job)) > 1 {
+	if m.finish(job, pool); game.Agreed(job) && len(ledger.Vouchers(job)) > 1 {
 		t.Error(Describe(job))
 	}
 }
@@ -132,7 +133,7 @@ func (y *yard) lead(leader *schedule.Scheduler, d time.Duration, online ...*ledg
 		for _, w := range online {
 			if queue := w.Queue(); len(queue) > 0 {
 				y.Do(y.Run(queue[0]))
-			} else if i := slices.IndexFunc(w.Held, func(h ledger.Held) bool { return ledger.Awaited(h.Attempt) }); i >= 0 {
+			} else if i := slices.IndexFunc(w.Held, func(h ledger.Held) bool { return game.Awaited(h.Attempt) }); i >= 0 {
 				y.Do(y.Answer(w.Held[i]))
 			}
 		}

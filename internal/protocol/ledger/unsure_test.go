@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -92,7 +93,7 @@ func TestAWorkerThatCannotRepeatSuchAJobKeepsNoSuspicion(t *testing.T) {
 	y.give(job, north)
 	y.commit(job)
 	y.do(&ledgerpb.Answered{Attempt: first.Id, Serial: first.Serial, Finding: &pb.Finding{Unavailable: true, Excuse: "it gave other states"}})
-	if y.finish(y.finish(job), south); !ledger.Agreed(job) {
+	if y.finish(y.finish(job), south); !game.Agreed(job) {
 		t.Fatal(Describe(job))
 	}
 	y.wantNothingAgainst(a)
@@ -137,7 +138,7 @@ func TestOwnersWhoseRootIsOverruledAfterAStepsCheckStopsAreNotTakenForColluders(
 func (y *yard) cannotRepeat(job *ledgerpb.Job, workers ...*ledger.Worker) {
 	for i := 0; i < len(job.Attempts); i++ {
 		a := job.Attempts[i]
-		if ledger.Awaited(a) && slices.Contains(workers, y.Worker(a.Worker)) {
+		if game.Awaited(a) && slices.Contains(workers, y.Worker(a.Worker)) {
 			y.do(&ledgerpb.Answered{Attempt: a.Id, Serial: a.Serial, Finding: &pb.Finding{Unavailable: true, Excuse: "it gave other states"}})
 			i = -1
 		}

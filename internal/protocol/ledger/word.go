@@ -3,6 +3,7 @@ package ledger
 import (
 	"math"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -20,12 +21,12 @@ const noAttempt = math.MaxUint64
 
 // StillTrusted reports whether an attempt by this worker was a trusted replay, and still counts as one.
 func StillTrusted(w *ledgerpb.Worker, job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return trusted(a) && a.Id >= w.ReplaysFrom && TrustedWith(w, job.Spec)
+	return game.Trusted(a) && a.Id >= w.ReplaysFrom && TrustedWith(w, job.Spec)
 }
 
 // MayConfirm reports whether an attempt by this worker can end a recall, as far as these horizons go.
 func MayConfirm(w *ledgerpb.Worker, job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return StillTrusted(w, job, a) || !trusted(a) && a.Id >= w.ConfirmsFrom && !disowned(w, a)
+	return StillTrusted(w, job, a) || !game.Trusted(a) && a.Id >= w.ConfirmsFrom && !disowned(w, a)
 }
 
 // formerReferee is the owner of a pool's replay that has lost its trust. No real owner can have such a name.

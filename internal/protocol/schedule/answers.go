@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -37,12 +38,12 @@ func (s *Scheduler) hearAnswering(w *worker, answering []uint64) {
 		if a != nil && len(a.Job.Disputes) > 0 {
 			w.disputedAt = s.now
 		}
-		if a != nil && ledger.Awaited(a.Attempt) {
+		if a != nil && game.Awaited(a.Attempt) {
 			a.since, blocked = s.now, blocked || a.hasLargeStates()
 		}
 	}
 	for i := 0; blocked && i < len(w.attempts); i++ {
-		if a := w.attempts[i]; a.hasLargeStates() && ledger.Awaited(a.Attempt) {
+		if a := w.attempts[i]; a.hasLargeStates() && game.Awaited(a.Attempt) {
 			a.since = s.now
 		}
 	}
@@ -54,7 +55,7 @@ func (s *Scheduler) checkAnswers(w *worker) {
 	var making, usualMaking, uploading, usualUploading time.Duration
 	var asks int
 	for _, a := range w.attempts {
-		if !ledger.Awaited(a.Attempt) {
+		if !game.Awaited(a.Attempt) {
 			continue
 		}
 		if a.serial != a.Serial || a.heldUp {
@@ -106,13 +107,13 @@ func (s *Scheduler) checkAnswers(w *worker) {
 // mayReturnToBeJudged reports whether to keep a dispute open for a worker that is away. Its root is refuted and its
 // job has gone on, but only its answer can name the step. Hardware that flips bits also tends to crash.
 func (s *Scheduler) mayReturnToBeJudged(w *worker, a *attempt) bool {
-	return !w.present && ledger.InDispute(a.Held) && a.Refuted != nil && a.Bypassed && s.now-s.at(a.SinceMs) < timeToReturn
+	return !w.present && game.DisputeOf(a.Job, a.Attempt) != nil && a.Refuted != nil && a.Bypassed && s.now-s.at(a.SinceMs) < timeToReturn
 }
 
 // otherSideIsBusy reports whether a worker that is there owes an answer about a's job. Until it gives that or falls
 // silent, an absent side holds up nothing.
 func (s *Scheduler) otherSideIsBusy(a *attempt) bool {
-	return slices.ContainsFunc(a.Job.Attempts, func(b *ledgerpb.Attempt) bool { return ledger.Awaited(b) && s.worker(b.Worker).present })
+	return slices.ContainsFunc(a.Job.Attempts, func(b *ledgerpb.Attempt) bool { return game.Awaited(b) && s.worker(b.Worker).present })
 }
 
 // hasWitness reports whether the other side of a's dispute has answered, and is still there.
@@ -131,7 +132,7 @@ func timeToAnswer(a *attempt, run time.Duration) time.Duration {
 // already. It works on one at a time, and does not put that one aside for a new question.
 func (w *worker) longestReplay(besides *attempt) (longest time.Duration) {
 	for _, a := range w.attempts {
-		if a != besides && a.hasLargeStates() && ledger.Awaited(a.Attempt) {
+		if a != besides && a.hasLargeStates() && game.Awaited(a.Attempt) {
 			longest = max(longest, timeToAnswer(a, a.believedRun()))
 		}
 	}
@@ -191,7 +192,7 @@ func (s *Scheduler) bypassIfLate(w *worker, a *attempt, making, uploading time.D
 	} else {
 		// Half of a job's attempts are kept for the runs that it cannot do without. The
 		// cluster's clock ends the wait for a worker that never finds any of the leaders.
-		if s.findingUs(w) && s.now-s.at(a.SinceMs) < s.timeouts.Answer || len(a.Job.Attempts) >= ledger.MaxAttempts/2 {
+		if s.findingUs(w) && s.now-s.at(a.SinceMs) < s.timeouts.Answer || len(a.Job.Attempts) >= game.MaxAttempts/2 {
 			return
 		}
 		if !w.present {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -33,7 +34,7 @@ func (s *shift) answerEvery(beats int, w *ledger.Worker) {
 		beat.Capacity.Draining = true
 		for _, after := range []uint64{last, 0} {
 			for _, h := range w.Held {
-				if s.beats%beats == 0 && h.Id > after && ledger.Awaited(h.Attempt) {
+				if s.beats%beats == 0 && h.Id > after && game.Awaited(h.Attempt) {
 					last, beat.Answering = h.Id, []uint64{h.Id}
 					s.Do(s.Answer(h))
 					return
@@ -110,7 +111,7 @@ func TestADeliveryThatWaitsBehindABacklogOfDisputesIsNotTakenForSilent(t *testin
 		s.run(w.Held[len(w.Held)-1])
 	}
 	delivery := ada.Held[jobs]
-	if s.stalling[bob.Id] = stuck; !ledger.Awaited(delivery.Attempt) {
+	if s.stalling[bob.Id] = stuck; !game.Awaited(delivery.Attempt) {
 		t.Fatal(ledgertest.Describe(delivery.Job))
 	}
 	s.answerEvery(5, ada)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -45,7 +46,7 @@ func BenchmarkPlanningForManyBatches(b *testing.B) {
 						reports[len(reports)-1].GetCommit().RunUs = uint64(beatsPerRun * beat.Microseconds())
 					}
 					for _, h := range w.Held {
-						if ledger.Awaited(h.Attempt) {
+						if game.Awaited(h.Attempt) {
 							reports = append(reports, table.Answer(h))
 						}
 					}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
@@ -232,11 +233,11 @@ func (s *Scheduler) grantOwed(q *queue, w *worker, urgent bool) bool {
 	if o == nil {
 		return false
 	}
-	for len(o.debts) > 0 && !ledger.Owed(o.debts[0].Draw) {
+	for len(o.debts) > 0 && !game.Owed(o.debts[0].Draw) {
 		o.debts = o.debts[1:]
 	}
 	i := slices.IndexFunc(o.debts[:min(len(o.debts), maxSearch)], func(d debt) bool {
-		return ledger.Owed(d.Draw) && len(ledger.RecentAttempts(d.job)) < ledger.MaxAttempts && s.fits(w, d.job)
+		return game.Owed(d.Draw) && len(game.RecentAttempts(d.job)) < game.MaxAttempts && s.fits(w, d.job)
 	})
 	if i < 0 {
 		return false

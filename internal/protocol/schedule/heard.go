@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -14,9 +15,9 @@ import (
 
 // fileDebts offers a job to those who owe it a root.
 func (s *Scheduler) fileDebts(job *ledgerpb.Job, open bool) {
-	var debts []ledger.Debt
+	var debts []game.Debt
 	if open {
-		debts = ledger.Unheard(job)
+		debts = game.Unheard(job)
 	}
 	s.unheard.set(job, len(debts) > 0, s.now)
 	for _, d := range debts {
@@ -61,7 +62,7 @@ func (s *Scheduler) worthRerun(q *queue, job *ledgerpb.Job, w *worker) bool {
 }
 
 func triesOf(job *ledgerpb.Job, worker uint32) (n int) {
-	for _, a := range ledger.RecentAttempts(job) {
+	for _, a := range game.RecentAttempts(job) {
 		if a.Worker == worker {
 			n++
 		}
@@ -99,7 +100,7 @@ func (s *Scheduler) outOfPatience(job *ledgerpb.Job) bool {
 	// A debtor that is there gets the time to free a slot, if the batch can spare that.
 	grace := s.graceForAbsence(q)
 	ample := max(grace, min(absentAfter+run, s.backlog(q)/2))
-	return slices.ContainsFunc(ledger.Unheard(job), func(d ledger.Debt) bool {
+	return slices.ContainsFunc(game.Unheard(job), func(d game.Debt) bool {
 		a := d.Attempt
 		switch {
 		case d.Draw != nil && len(s.party(d.Party).workers) == 0:
@@ -146,7 +147,7 @@ func (s *Scheduler) checkDebts() {
 			s.unheard.entries[i].since = s.now
 			continue
 		}
-		for _, d := range ledger.Unheard(e.job) {
+		for _, d := range game.Unheard(e.job) {
 			if a := d.Attempt; forfeited(a) && a.State != ledger.Granted {
 				s.party(d.Party).unheard++
 				for _, b := range s.worker(a.Worker).budgets {
@@ -198,7 +199,7 @@ func (s *Scheduler) debtorsAreBusy(job *ledgerpb.Job) bool {
 		return s.working(w) && slices.ContainsFunc(w.queue, func(a *attempt) bool { return a.started && a.Job != job && earlier(a) }) &&
 			!slices.ContainsFunc(w.queue, func(a *attempt) bool { return a.started && a.Job == job })
 	}
-	return !slices.ContainsFunc(ledger.Unheard(job), func(d ledger.Debt) bool {
+	return !slices.ContainsFunc(game.Unheard(job), func(d game.Debt) bool {
 		if d.Attempt != nil {
 			return !busy(s.worker(d.Attempt.Worker), func(a *attempt) bool { return a.Id < d.Attempt.Id })
 		}
@@ -236,7 +237,7 @@ func forfeited(a *ledgerpb.Attempt) bool {
 
 // chargeForReplay is called when a job is granted to a trusted worker.
 func (s *Scheduler) chargeForReplay(job *ledgerpb.Job) {
-	for _, d := range ledger.Unheard(job) {
+	for _, d := range game.Unheard(job) {
 		if forfeited(d.Attempt) {
 			for _, b := range s.worker(d.Attempt.Worker).budgets {
 				b.replayed += s.timing(job).load(job.Spec)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -47,7 +48,7 @@ func TestASlowRunBuysLittleTimeForAnAnswerThatIsAlwaysOnItsWay(t *testing.T) {
 		s.pass(beat)
 	}
 	s.stalling[liar] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Answering = []uint64{held.Id} }
-	if s.pass(run); !ledger.Awaited(held.Attempt) {
+	if s.pass(run); !game.Awaited(held.Attempt) {
 		t.Fatalf("a slow answer was not waited for: %s", ledgertest.Describe(held.Job))
 	}
 	if s.pass(3 * run); !held.Silent {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -27,7 +28,7 @@ func (s *shift) answerSlowly(workers []*ledger.Worker, usual time.Duration) ledg
 				s.Do(s.Run(queue[0]))
 			}
 		}
-		awaited = slices.DeleteFunc(slices.Concat(workers[0].Held, workers[1].Held), func(h ledger.Held) bool { return !ledger.Awaited(h.Attempt) })
+		awaited = slices.DeleteFunc(slices.Concat(workers[0].Held, workers[1].Held), func(h ledger.Held) bool { return !game.Awaited(h.Attempt) })
 	}
 	return awaited[0]
 }

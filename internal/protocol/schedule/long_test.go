@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
@@ -180,7 +181,7 @@ func TestALargeAnswerIsNotTimedOutWhileTheRefereeIsBusyWithTheOneBeforeIt(t *tes
 	s.stalling[b] = func(p *ledgerpb.Heartbeat, held []ledger.Held) { p.Answering = []uint64{held[0].Id} }
 	s.pass(25 * time.Second) // five timeouts
 	for _, h := range asked {
-		if !ledger.Awaited(h.Attempt) {
+		if !game.Awaited(h.Attempt) {
 			t.Errorf("it is no longer asked in %s", ledgertest.Describe(h.Job))
 		}
 	}

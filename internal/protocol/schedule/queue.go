@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -129,10 +130,10 @@ func (s *Scheduler) awaitsSample(q *queue) bool {
 func (s *Scheduler) file(job *ledgerpb.Job) {
 	var need ledger.Need
 	open := s.ledger.Job(ledger.IDOf(job)) == job
-	if open && !ledger.Exhausted(job) {
+	if open && !game.Exhausted(job) {
 		need = s.ledger.Needs(job)
 	}
-	s.fileDebts(job, open && !ledger.Exhausted(job))
+	s.fileDebts(job, open && !game.Exhausted(job))
 	s.replays.set(job, need.Replay && !need.Background && (!need.Hearing || s.outOfPatience(job)), s.now)
 	s.audits.set(job, need.Background, s.now)
 	s.accused.set(job, open && ledger.SeeksOpponent(job), s.now)
@@ -147,7 +148,7 @@ func (s *Scheduler) file(job *ledgerpb.Job) {
 	q.passed.set(job, need.Runs > 0 && len(job.Attempts) == 0, s.now)
 	q.undrawn.set(job, need.Runs > 0 && !free, s.now)
 	for _, d := range job.Draws {
-		if !ledger.Owed(d) {
+		if !game.Owed(d) {
 			delete(q.filed, d)
 		} else if !q.filed[d] {
 			if q.filed[d] = true; q.owed[d.Party] == nil {
@@ -167,7 +168,7 @@ func (q *queue) owedBy(party string) int {
 
 // tidy forgets the runs that a party no longer owes.
 func (q *queue) tidy(o *owed) {
-	o.debts = slices.DeleteFunc(o.debts, func(d debt) bool { return !ledger.Owed(d.Draw) })
+	o.debts = slices.DeleteFunc(o.debts, func(d debt) bool { return !game.Owed(d.Draw) })
 }
 
 // inOrder readies the queues that have work to give, and puts them in order.

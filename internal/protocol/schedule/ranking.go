@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/draw"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -251,7 +252,7 @@ func (s *Scheduler) requestDraws(q *queue) {
 		case slices.ContainsFunc(candidates, func(a *ledgerpb.Attempt) bool {
 			// With a trusted replay, any ranking is enough for a draw. One that left out the only
 			// honest parties would let the others use up the job's attempts.
-			if len(ledger.RecentAttempts(e.job)) >= ledger.MaxAttempts/4 && s.requestDraw(short.online, q, r, e.job, a) {
+			if len(game.RecentAttempts(e.job)) >= game.MaxAttempts/4 && s.requestDraw(short.online, q, r, e.job, a) {
 				return true
 			}
 			return len(e.job.Draws) > 0 && s.requestDraw(again, q, r, e.job, a) || s.requestDraw(checks, q, r, e.job, a)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -99,7 +100,7 @@ func (s *shift) work(w *ledger.Worker) {
 	}
 	var answers []*ledgerpb.Command
 	for _, h := range w.Held {
-		if ledger.Awaited(h.Attempt) {
+		if game.Awaited(h.Attempt) {
 			answers = append(answers, s.Answer(h))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -22,7 +23,7 @@ func (s *shift) slowly(worker uint32, takes, claims time.Duration) {
 	s.stalling[worker] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 		var commands []*ledgerpb.Command
 		for _, h := range held {
-			if ledger.Awaited(h.Attempt) {
+			if game.Awaited(h.Attempt) {
 				commands = append(commands, s.Answer(h))
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/twinstep/twinstep/internal/protocol/draw"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
@@ -96,7 +97,7 @@ func (s *Scheduler) awaitedReplays(q *queue) string {
 // whyNothingRuns is for a batch that has long had no run, and has no other obstacle. It returns "" if only answers are awaited.
 func (s *Scheduler) whyNothingRuns(q *queue, next []*ledgerpb.Job) string {
 	for _, party := range slices.Sorted(maps.Keys(q.owed)) {
-		if slices.ContainsFunc(q.owed[party].debts, func(d debt) bool { return ledger.Owed(d.Draw) }) {
+		if slices.ContainsFunc(q.owed[party].debts, func(d debt) bool { return game.Owed(d.Draw) }) {
 			return "a party that was drawn to check it has yet to start its run"
 		}
 	}

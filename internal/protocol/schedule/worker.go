@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
@@ -213,7 +214,7 @@ func (s *Scheduler) refresh(w *worker) {
 			}
 			continue
 		// A cheat could take checks without limit, if it committed at once and never answered.
-		case ledger.Awaited(a.Attempt) && a.Purpose != ledgerpb.Purpose_PURPOSE_DELIVERY:
+		case game.Awaited(a.Attempt) && a.Purpose != ledgerpb.Purpose_PURPOSE_DELIVERY:
 			w.charge(charge{open: load, unconfirmed: load})
 		// A wait for a trusted replay is not the owner's doing. If it were charged, one batch
 		// with many replays could use up every budget, and leave the fleet idle.

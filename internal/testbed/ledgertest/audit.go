@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
@@ -79,7 +80,7 @@ func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.C
 
 func (au *Auditor) checkHeard(l *ledger.Ledger, job *ledgerpb.Job) error {
 	id := ledger.IDOf(job)
-	if ledger.Agreed(job) && au.results[id] == nil || job.Recall == pb.Recall_RECALL_CONFIRMED && au.recalls[id] != job.Recall {
+	if game.Agreed(job) && au.results[id] == nil || job.Recall == pb.Recall_RECALL_CONFIRMED && au.recalls[id] != job.Recall {
 		return CheckHeard(l, job)
 	}
 	return nil

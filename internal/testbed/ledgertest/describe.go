@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -38,7 +39,7 @@ func Describe(job *ledgerpb.Job) string {
 		parts = append(parts, part)
 	}
 	for _, d := range job.Draws {
-		if ledger.Owed(d) {
+		if game.Owed(d) {
 			parts = append(parts, d.Party+" drawn")
 		}
 	}

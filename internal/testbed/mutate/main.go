@@ -2,7 +2,7 @@
 // time, such as skipping a check, and prints each change that no test notices, or that
 // makes the tests hang.
 //
-//	packages=$(echo internal/protocol/{content,draw,ledger,messaging/nodeside,messaging/workerside,referee,roster,trace})
+//	packages=$(echo internal/protocol/{content,draw,game,ledger,messaging/nodeside,messaging/workerside,referee,roster,trace})
 //	go run ./internal/testbed/mutate -n 200 $packages > survivors
 //	go run ./internal/testbed/mutate -only survivors $packages
 //

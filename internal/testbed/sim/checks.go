@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -54,7 +55,7 @@ func (n *Night) noteOwedReplays(changes ledger.Changes) {
 	for _, job := range changes.Jobs {
 		for _, a := range job.Attempts {
 			if _, seen := n.log.owedReplays[a.Id]; !seen && a.Owner == ledger.Referee {
-				n.log.owedReplays[a.Id] = ledgertest.OwedReplay(job) && len(ledger.Unheard(job)) > 0
+				n.log.owedReplays[a.Id] = ledgertest.OwedReplay(job) && len(game.Unheard(job)) > 0
 			}
 		}
 	}
@@ -108,7 +109,7 @@ func (n *Night) checkEnd() {
 // checkJob objects to a job being given up without need, and counts what it saw.
 func (n *Night) checkJob(b *ledgerpb.Batch, job *ledgerpb.Job) {
 	root, _ := ledgertest.Replay(job.Spec)
-	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED && !ledger.Agreed(job) && b.Stopped == "" && root != nil {
+	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED && !game.Agreed(job) && b.Stopped == "" && root != nil {
 		n.fail(fmt.Errorf("job %s was given up: %s", job.Name, job.Result.Reason))
 	}
 	// An honest run that was late must be heard.

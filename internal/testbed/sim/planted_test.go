@@ -16,29 +16,25 @@ type plantedBug struct{ name, file, right, wrong string }
 
 var plantedBugs = []plantedBug{
 	{
-		"accept the dispute's winner", "ledger/rules.go",
-		"if l.checksLacking(job, vouchers) > 0 ||",
-		"if len(vouchers) == 0 || l.checksLacking(job, vouchers) > 0 && len(job.Disputes) == 0 ||",
+		"accept the dispute's winner", "game/accept.go",
+		"if g.ChecksLacking(vouchers) > 0 ||", "if len(vouchers) == 0 || g.ChecksLacking(vouchers) > 0 && len(g.Job.Disputes) == 0 ||",
 	},
 	{
-		"accept over an unrefuted attempt", "ledger/rules.go",
+		"accept over an unrefuted attempt", "game/accept.go",
 		"\t\tif first == nil {",
-		`if count(job.Attempts, func(b *ledgerpb.Attempt) bool { return stands(job, b) && !differ(a, b) }) < 2 {
-			continue // outvoted
-		}
-		if first == nil {`,
+		"if Count(g.Job.Attempts, func(b *Attempt) bool { return Stands(g.Job, b) && !Differ(a, b) }) < 2 {\ncontinue\n}\nif first == nil {",
 	},
 	{
-		"stop counting a worker that has lost its attempt", "ledger/heard.go",
-		"if trusted(a) || a.Excused || pays(job, a) {", "if trusted(a) || a.Excused || pays(job, a) || lost(a) {",
+		"stop counting a worker that has lost its attempt", "game/heard.go",
+		"if Trusted(a) || a.Excused || pays(job, a) {", "if Trusted(a) || a.Excused || pays(job, a) || IsLost(a) {",
 	},
 	{
-		"stop counting a worker that is late", "ledger/heard.go",
-		"if trusted(a) || a.Excused || pays(job, a) {", "if trusted(a) || a.Excused || pays(job, a) || a.Late {",
+		"stop counting a worker that is late", "game/heard.go",
+		"if Trusted(a) || a.Excused || pays(job, a) {", "if Trusted(a) || a.Excused || pays(job, a) || a.Late {",
 	},
 	{
-		"take a drift for its worker's word", "ledger/heard.go",
-		"!refuted(a) || atFault(a) ||", "a.Refuted == nil || atFault(a) ||",
+		"take a drift for its worker's word", "game/heard.go",
+		"!Refuted(a) || AtFault(a) ||", "a.Refuted == nil || AtFault(a) ||",
 	},
 	{
 		"skip the fence on attempts", "ledger/attempt.go",
@@ -67,8 +63,8 @@ var plantedBugs = []plantedBug{
 		"over := !t.mentioned && t.id < o.Horizon", "over := !t.mentioned",
 	},
 	{
-		"apply a verdict twice", "ledger/dispute.go",
-		"committed(a) && a.Verdict == 0 && !a.Silent", "committed(a) && !a.Silent",
+		"apply a verdict twice", "game/attempt.go",
+		"Committed(a) && a.Verdict == 0 && !a.Silent", "Committed(a) && !a.Silent",
 	},
 	{
 		"forget on restart that a job is open", "ledger/attempt.go",
@@ -79,54 +75,53 @@ var plantedBugs = []plantedBug{
 // subtleBugs need a rarer order of events than a night is sure to bring.
 var subtleBugs = []plantedBug{
 	{
-		"accept while a run is under way", "ledger/rules.go",
-		"&& !slices.ContainsFunc(vouchers, trusted) {\n\t\treturn nil\n\t}\n\treturn vouchers",
-		"&& false {\n\t\treturn nil\n\t}\n\treturn vouchers",
+		"accept while a run is under way", "game/accept.go",
+		" || !AllHeard(g.Job, vouchers) {", " {",
 	},
 	{
-		"take silence for a refutation", "ledger/absence.go",
+		"take silence for a refutation", "game/attempt.go",
 		"return a.Verdict != 0 || a.Refuted != nil", "return a.Verdict != 0 || a.Refuted != nil || a.Silent",
 	},
 	{
-		"refute the absent side whatever the section shows", "ledger/absence.go",
-		"!bytes.Equal(outline.Section(i), hash)", "!bytes.Equal(outline.Section(i), witness.Section(i))",
+		"refute the absent side whatever the section shows", "game/absence.go",
+		"!bytes.Equal(outline.Section(i), hash)", "!bytes.Equal(outline.Section(i), opened.Section(i))",
 	},
 	{
 		"take the side that was evaded for silent", "ledger/dispute.go",
 		"// One side has evaded", "left.Silent, right.Silent = true, true // One side has evaded",
 	},
 	{
-		"let two attempts meet again", "ledger/dispute.go",
+		"let two attempts meet again", "game/dispute.go",
 		"&& !haveMet(job, a, b) ", "",
 	},
 	{
-		"call no witness when a dispute is evaded", "ledger/absence.go",
-		"(unresponsive(a) || haveMet(job, a, witness))", "unresponsive(a)",
+		"call no witness when a dispute is evaded", "game/absence.go",
+		"(Unresponsive(a) || haveMet(job, a, witness))", "Unresponsive(a)",
 	},
 	{
-		"give both-wrong over an honest worker's head", "ledger/dispute.go",
-		"isFault(onRight) && !preceded", "isFault(onRight) && (preceded || true)",
+		"give both-wrong over an honest worker's head", "game/dispute.go",
+		"AtFault(right) && !preceded", "AtFault(right) && (preceded || true)",
 	},
 	{
 		"raise an alarm on the word of the new run", "ledger/recheck.go",
-		"switch recheckers := t.recheckers(job); {", "switch recheckers := t.recheckers(job); {\ncase challenged(job):\nt.condemn(job, \"\")",
+		"switch recheckers := t.recheckers(job); {", "switch recheckers := t.recheckers(job); {\ncase game.Challenged(job):\nt.condemn(job, \"\")",
 	},
 	{
-		"accept two parties of which neither was drawn", "ledger/draw.go",
-		"if l.options(job).GetBothAtOnce() || slices.ContainsFunc(vouchers, trusted) {", "if true {",
+		"accept two parties of which neither was drawn", "game/accept.go",
+		"if g.Host.BothAtOnce(g.Job) || slices.ContainsFunc(vouchers, Trusted) {", "if true {",
 	},
 	{
-		"count a draw that was held before the root was logged", "ledger/draw.go",
-		"case checked == nil || len(vouchers) == 0 || differ(checked, vouchers[0]):",
-		"case checked == nil && len(vouchers) > 1 && slices.Contains(vouchers, checker):\nlacking--\ncase checked == nil || len(vouchers) == 0 || differ(checked, vouchers[0]):",
+		"count a draw that was held before the root was logged", "game/accept.go",
+		"case checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):",
+		"case checked == nil && len(vouchers) > 1 && slices.Contains(vouchers, checker):\nlacking--\ncase checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):",
 	},
 	{
-		"count a draw that was held for another root", "ledger/draw.go",
-		"case checked == nil || len(vouchers) == 0 || differ(checked, vouchers[0]):",
-		"case checked != nil && len(vouchers) > 1 && differ(checked, vouchers[0]) && slices.Contains(vouchers, checker):\nlacking--\ncase checked == nil || len(vouchers) == 0 || differ(checked, vouchers[0]):",
+		"count a draw that was held for another root", "game/accept.go",
+		"case checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):",
+		"case checked != nil && len(vouchers) > 1 && Differ(checked, vouchers[0]) && slices.Contains(vouchers, checker):\nlacking--\ncase checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):",
 	},
 	{
-		"forget a draw that came to nothing", "ledger/heard.go",
+		"forget a draw that came to nothing", "game/heard.go",
 		"d.Attempt == 0 && !d.Excused {", "Owed(d) {",
 	},
 	{
@@ -134,7 +129,7 @@ var subtleBugs = []plantedBug{
 		"if checked != nil && l.Independent(checked.Party, p.Name) ||", "if checked != nil ||",
 	},
 	{
-		"let another machine of its owner speak for a worker", "ledger/heard.go",
+		"let another machine of its owner speak for a worker", "game/heard.go",
 		"a.Worker == b.Worker && a.KeyChanges == b.KeyChanges", "a.Owner == b.Owner",
 	},
 	{

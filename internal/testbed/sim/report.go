@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -243,7 +244,7 @@ func (n *Night) count(r *Report, job *ledgerpb.Job, alarmed bool, caught map[uin
 		}
 	case alarmed:
 		r.FalseAlarms++
-	case !ledger.Agreed(job):
+	case !game.Agreed(job):
 		r.Unresolved++
 	}
 	if len(rooted) < 2 {
@@ -251,7 +252,7 @@ func (n *Night) count(r *Report, job *ledgerpb.Job, alarmed bool, caught map[uin
 	}
 
 	first := slices.MinFunc(rooted, func(a, b *ledgerpb.Attempt) int { return cmp.Compare(a.EndedMs, b.EndedMs) })
-	won := ledger.Agreed(job) && !slices.ContainsFunc(rooted, func(a *ledgerpb.Attempt) bool {
+	won := game.Agreed(job) && !slices.ContainsFunc(rooted, func(a *ledgerpb.Attempt) bool {
 		stoodIn := job.StoodIn && a.Owner == ledger.Referee
 		return stoodIn || n.honest(a.Worker) && (a.VouchedAs != "" || a.Late)
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -121,7 +122,7 @@ func (n *Night) watchStatus() {
 	n.Every(every, func() {
 		s := n.Scheduler()
 		if s == nil || slices.ContainsFunc(n.Ledger().Workers(), func(w *ledger.Worker) bool {
-			return slices.ContainsFunc(w.Held, func(h ledger.Held) bool { return h.State == ledger.Granted || ledger.Awaited(h.Attempt) })
+			return slices.ContainsFunc(w.Held, func(h ledger.Held) bool { return h.State == ledger.Granted || game.Awaited(h.Attempt) })
 		}) {
 			clear(unexplained)
 			return

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
@@ -150,7 +151,7 @@ func FuzzReports(f *testing.F) {
 			}
 			for _, a := range job.Attempts {
 				switch h, running := (ledger.Held{Attempt: a, Job: job}), a.State == ledger.Granted; {
-				case !running && !ledger.Awaited(a):
+				case !running && !game.Awaited(a):
 				case a.Worker != rogue && running:
 					table.Do(table.Run(h))
 				case a.Worker != rogue:

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -133,7 +134,7 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 	}
 	for _, c := range r.Commitments {
 		if h, ok := d.take(l, item{attempt: c.Attempt}); ok {
-			news.commitments = append(news.commitments, commitment{c, h.Task(), ledger.HasRoot(h.Job, c.Root)})
+			news.commitments = append(news.commitments, commitment{c, h.Task(), game.CommitmentOf(c).In(h.Job)})
 		}
 	}
 	for _, a := range r.Answers {
@@ -183,7 +184,7 @@ func (d *Conversation) wanted(l *ledger.Ledger, it item) (ledger.Held, bool) {
 	if it.serial == 0 {
 		return h, h.State == ledger.Granted
 	}
-	return h, ledger.Awaited(h.Attempt) && h.Serial == it.serial
+	return h, game.Awaited(h.Attempt) && h.Serial == it.serial
 }
 
 func (d *Conversation) take(l *ledger.Ledger, it item) (ledger.Held, bool) {

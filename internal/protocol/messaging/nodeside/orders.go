@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -87,7 +88,7 @@ func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 			continue
 		}
 		orders.Keep = append(orders.Keep, h.Id)
-		if ledger.Awaited(h.Attempt) && len(orders.Asks) < ledger.MaxAsks && room > 0 {
+		if game.Awaited(h.Attempt) && len(orders.Asks) < ledger.MaxAsks && room > 0 {
 			orders.Asks = append(orders.Asks, h.Ask())
 			addTask(h) // a worker that has lost the trace needs it to sign that it has
 		}

@@ -1,0 +1,114 @@
+package game
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A dispute needs both sides to answer. When one does not, its root is judged in
+// its absence, from the outline that came with its commitment. A worker with another
+// root, the witness, opens the state before the first section in which the two
+// outlines differ. The referee re-runs that section, and at most one of the two can
+// match it. That refutes a root but names no step, so it is never a verdict.
+
+// Witness returns the witness to call and its question, if two roots stand that no dispute can tell apart.
+// With no witness to call, the job needs another run, as it does in any dispute.
+func (g Game) Witness() (*Attempt, *pb.Question) {
+	if has(g.Job, func(a *Attempt) bool { return a.Purpose == Witnessing && !a.Bypassed }) {
+		return nil, nil
+	}
+	for _, witness := range g.Job.Attempts {
+		if !Stands(g.Job, witness) || Unresponsive(witness) || engaged(witness) {
+			continue
+		}
+		for _, a := range g.Job.Attempts {
+			if !Differ(a, witness) || !beyondDispute(g.Job, a, witness) {
+				continue
+			}
+			if section, ok := g.firstDifference(a, witness); ok {
+				return witness, referee.Section(section)
+			}
+		}
+	}
+	return nil, nil
+}
+
+// engaged reports whether an attempt has a question that it cannot put aside to be a witness.
+func engaged(a *Attempt) bool { return Questioned(a) && a.Purpose != Disputing }
+
+// beyondDispute reports whether a's root blocks the witness's root, and no dispute can settle which is right. A
+// dispute never settles that for an accepted root, because a verdict on its holder does not refute the root.
+func beyondDispute(job *Job, a, witness *Attempt) bool {
+	if HoldsAccepted(job, a) {
+		return a.Refuted == nil
+	}
+	return Stands(job, a) && (Unresponsive(a) || haveMet(job, a, witness))
+}
+
+// Overruled reports whether only a trusted replay speaks against an attempt.
+func Overruled(job *Job, a *Attempt) bool { return Committed(a) && !Refuted(a) && !Stands(job, a) }
+
+// WitnessOfOverruled returns the question that must be answered before these vouchers' root is accepted, or nil. The
+// replay that overrules a root may share a drift or a fault with the other vouchers, so one of them is first the witness
+// against that root. This needs no answer from the other side, which therefore cannot hold the job up. The witness
+// is nil if none can be called now.
+func (g Game) WitnessOfOverruled(vouchers []*Attempt) (*Attempt, *pb.Question) {
+	for _, a := range g.Job.Attempts {
+		if !Overruled(g.Job, a) {
+			continue
+		}
+		section, ok := g.firstDifference(a, vouchers[0])
+		if !ok {
+			continue
+		}
+		witnesses := slices.DeleteFunc(slices.Clone(vouchers), Unresponsive)
+		if replay := find(witnesses, Trusted); replay != nil {
+			witnesses = []*Attempt{replay}
+		}
+		if len(witnesses) == 0 || slices.ContainsFunc(witnesses, engaged) {
+			return nil, referee.Section(section)
+		}
+		return witnesses[len(witnesses)-1], referee.Section(section)
+	}
+	return nil, nil
+}
+
+// RefutedBy takes the true hash of the section that a witness was asked about, and yields the attempts that it refutes,
+// with that section's steps. They agree with the witness up to the section, so the referee began from their own
+// state, and they have a different hash for the section itself. The witness may be one of them.
+func (g Game) RefutedBy(witness *Attempt, hash []byte) iter.Seq2[*Attempt, *pb.Steps] {
+	section := trace.Span{First: witness.Question.FirstState, Last: witness.Question.LastState}
+	i, opened := slices.Index(g.sections(), section), g.outline(witness).Whole(g.Job.Spec)
+	return func(yield func(*Attempt, *pb.Steps) bool) {
+		for _, a := range g.Job.Attempts {
+			if !Refutable(g.Job, a) {
+				continue
+			}
+			outline := g.outline(a).Whole(g.Job.Spec)
+			if outline != nil && outline.Shared(opened) >= i && !bytes.Equal(outline.Section(i), hash) && !yield(a, stepsOf(section)) {
+				return
+			}
+		}
+	}
+}
+
+// Refutable reports whether refuting a's root would add anything to what is known.
+func Refutable(job *Job, a *Attempt) bool {
+	return Committed(a) && a.Refuted == nil && (a.Verdict == 0 || HoldsAccepted(job, a))
+}
+
+// RefutedAlike returns an attempt that has the same root as a, and whose steps the referee has refuted, or nil. That
+// refutes a too. The next check of the root might not look where the earlier one failed.
+func RefutedAlike(job *Job, a *Attempt) *Attempt {
+	return find(job.Attempts, func(b *Attempt) bool { return b.Refuted != nil && !Differ(a, b) })
+}
+
+// FailedAsWitness reports whether an attempt differs from the accepted root, and can no longer be asked to prove it.
+func FailedAsWitness(job *Job, a *Attempt) bool {
+	return a.Silent && Stands(job, a) && !HoldsAccepted(job, a)
+}

@@ -1,0 +1,163 @@
+package game
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Stands reports whether an attempt has committed a root and is not refuted. Only a ruling on it, steps that the
+// referee re-ran, or a trusted replay refutes it. Silence never does, since an attacker can silence an honest
+// worker. Nor does a majority, since an attacker can be one.
+func Stands(job *Job, a *Attempt) bool {
+	if !Committed(a) || Refuted(a) {
+		return false
+	}
+	return Trusted(a) || !has(job, func(replay *Attempt) bool {
+		// A replay may have flipped a bit. If it cannot be questioned, the other root is the witness against it.
+		return Trusted(replay) && Stands(job, replay) && Differ(a, replay) && (!replay.Silent || HoldsAccepted(job, replay))
+	})
+}
+
+// Opposed reports whether a root other than a's stands.
+func Opposed(job *Job, a *Attempt) bool {
+	return has(job, func(b *Attempt) bool { return Differ(a, b) && Stands(job, b) })
+}
+
+// Vouches reports whether an attempt counts in favour of its root. A convicted
+// worker's attempt does not, though it still blocks every other root.
+func (g Game) Vouches(a *Attempt) bool { return Stands(g.Job, a) && g.Host.MayVouch(g.Job, a) }
+
+// Vouchers returns the attempts that count in favour of their roots.
+func (g Game) Vouchers() []*Attempt {
+	return slices.DeleteFunc(slices.Clone(g.Job.Attempts), func(a *Attempt) bool { return !g.Vouches(a) })
+}
+
+// Agreement returns the attempts on whose word a job may be accepted, or nil. At least two must agree, and no other
+// root may stand. Without the second condition, two colluders could outvote an honest worker.
+func (g Game) Agreement() []*Attempt {
+	var first *Attempt
+	var vouchers []*Attempt
+	for _, a := range g.Job.Attempts {
+		if !Stands(g.Job, a) {
+			continue
+		}
+		if first == nil {
+			first = a
+		} else if Differ(first, a) {
+			return nil
+		}
+		if g.Vouches(a) {
+			vouchers = append(vouchers, a)
+		}
+	}
+	if g.ChecksLacking(vouchers) > 0 || AwaitsReplay(g.Job) || !AllHeard(g.Job, vouchers) {
+		return nil
+	}
+	return vouchers
+}
+
+// ChecksLacking returns how many more draws must end in agreement, before the attempts
+// that vouch for one root are enough to accept it. It is zero or less if none must.
+//
+// A draw counts for the root if it was held to check one of those attempts, and an
+// independent party met it with another. A party that was drawn to check a different
+// root does not count, since nobody gambled on that draw for this one.
+//
+// A draw that is missed is still owed (heard.go). If a conviction releases it, it counts against the root. Otherwise a
+// liar could wait through one draw after another until an accomplice won. As it is, colluders must win more draws than
+// they lose. If they win each with a chance of p, then by the gambler's ruin they ever get ahead with a chance of at
+// most p / (1 - p), even if no honest party finishes at all.
+//
+// A trusted replay needs no draw, and a batch can do without them at its own risk.
+func (g Game) ChecksLacking(vouchers []*Attempt) int {
+	lacking := 1
+	if g.Host.BothAtOnce(g.Job) || slices.ContainsFunc(vouchers, Trusted) {
+		if g.Voices(vouchers, (*Attempt).GetParty) >= 2 {
+			lacking--
+		}
+		return lacking
+	}
+	for _, d := range g.Job.Draws {
+		checked, checker := WithID(g.Job.Attempts, d.Checks), WithID(g.Job.Attempts, d.Attempt)
+		switch {
+		case checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):
+		case d.Lapsed || checker != nil && !Committed(checker) && !UnderWay(checker):
+			lacking++
+		case slices.Contains(vouchers, checked) && slices.Contains(vouchers, checker) && g.Host.Independent(checked.Party, checker.Party):
+			lacking--
+		}
+	}
+	return lacking
+}
+
+// Voices counts the independent parties of some attempts. It skips an attempt for which party returns "".
+func (g Game) Voices(attempts []*Attempt, party func(*Attempt) string) (n int) {
+	for i, a := range attempts {
+		heard := func(b *Attempt) bool { return !g.Host.Independent(party(a), party(b)) }
+		if party(a) != "" && !slices.ContainsFunc(attempts[:i], heard) {
+			n++
+		}
+	}
+	return n
+}
+
+// AwaitsReplay reports whether only a trusted replay can move a job on.
+func AwaitsReplay(job *Job) bool { return job.NeedsReplay && !Replayed(job) }
+
+// Replayed reports whether a trusted replay of a job stands.
+func Replayed(job *Job) bool {
+	return has(job, func(a *Attempt) bool { return Trusted(a) && Stands(job, a) })
+}
+
+// Deliverer returns the voucher to ask for the output, or nil if one has been asked already or none is free. If one
+// of them is a trusted replay, it is asked even while an untrusted worker still owes the output.
+func Deliverer(vouchers []*Attempt) (latest *Attempt) {
+	if replay := find(vouchers, func(a *Attempt) bool {
+		return Trusted(a) && !Unresponsive(a) && (Available(a) || a.Purpose == Delivering)
+	}); replay != nil {
+		vouchers = []*Attempt{replay}
+	}
+	for _, a := range vouchers {
+		if a.Purpose == Delivering && !Unresponsive(a) {
+			return nil
+		}
+		if Available(a) && (latest == nil || a.EndedMs >= latest.EndedMs) { // the likeliest to be online
+			latest = a
+		}
+	}
+	return latest
+}
+
+// Delivery returns the question that asks an attempt for its output, and notes what chance has decided about it.
+// A job stays in the sample, or colluders could leave it by not answering the first time. A root gets only one
+// stretch, or a colluder could keep silent about one that would expose it, and leave another to its accomplice.
+func Delivery(job *Job, a *Attempt, chance *rand.Rand) *pb.Question {
+	steps := Steps(job, a)
+	job.Sampled = chance.IntN(referee.SampleOneIn(job.Spec, steps)) == 0 || job.Sampled
+	stretch := chance.Uint64()
+	if other := find(job.Attempts, func(b *Attempt) bool { return b.StretchDraw != nil && !Differ(a, b) }); other != nil {
+		stretch = *other.StretchDraw
+	} else if job.Sampled {
+		a.StretchDraw = new(stretch)
+	}
+	return referee.Delivery(job.Spec, steps, job.Sampled, stretch)
+}
+
+// Challenged reports whether a root other than the accepted one stands.
+func Challenged(job *Job) bool {
+	return has(job, func(a *Attempt) bool { return Stands(job, a) && !HoldsAccepted(job, a) })
+}
+
+// Contradicted reports whether a root that stands has given another output than the accepted one.
+func Contradicted(job *Job) bool {
+	return has(job, func(a *Attempt) bool { return a.OtherOutput && Stands(job, a) })
+}
+
+// Overturned reports whether the referee has refuted a job's accepted root. A verdict
+// on its holder does not, since a cheat that holds the true root can lose on purpose.
+func Overturned(job *Job) bool {
+	return has(job, func(a *Attempt) bool { return HoldsAccepted(job, a) && a.Refuted != nil })
+}

@@ -1,0 +1,92 @@
+package game
+
+import (
+	"bytes"
+
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Commitment is what a worker has bound itself to: the root of a whole trace. The rules compare commitments only
+// through this file. The root's outline, which the [Host] keeps, says in which section two of them part.
+type Commitment struct{ root []byte }
+
+// CommitmentOf returns that of an attempt, of a result, or of a message from a worker.
+func CommitmentOf(holder interface{ GetRoot() []byte }) Commitment {
+	return Commitment{holder.GetRoot()}
+}
+
+// Key is the same for two commitments only if they are the same.
+func (c Commitment) Key() []byte { return c.root }
+
+// HeldBy reports whether an attempt has made this commitment.
+func (c Commitment) HeldBy(a *Attempt) bool { return Committed(a) && bytes.Equal(a.Root, c.root) }
+
+// In reports whether any attempt of a job has made this commitment, in which case the host has its outline.
+func (c Commitment) In(job *Job) bool { return has(job, c.HeldBy) }
+
+// Differ reports whether two attempts have different commitments.
+func Differ(a, b *Attempt) bool { return !bytes.Equal(a.Root, b.Root) }
+
+// Agreed reports whether a job has ended with a root: it is accepted, or its program failed.
+func Agreed(job *Job) bool { return job.GetResult().GetRoot() != nil }
+
+// HoldsAccepted reports whether a committed the root with which its job was accepted.
+func HoldsAccepted(job *Job, a *Attempt) bool { return CommitmentOf(job.Result).HeldBy(a) }
+
+// Commit binds an attempt to a root. An outline is left out if the job has its root already, and one root has only one length.
+func Commit(job *Job, a *Attempt, c *ledgerpb.Commit) {
+	if same := find(job.Attempts, CommitmentOf(c).HeldBy); same != nil {
+		a.Steps = same.Steps
+	} else if program.KindOf(job.Spec) == program.Executable {
+		a.Steps = trace.Outline(c.Outline).Steps(job.Spec)
+	}
+	a.State, a.Root = pb.AttemptState_ATTEMPT_STATE_COMMITTED, c.Root
+	a.Key, a.Signature, a.Failure = c.Key, c.Signature, c.Failure
+}
+
+// Steps returns the length of the run that an attempt has committed to. That of an
+// executable is its worker's claim, and is as sure as the root is.
+func Steps(job *Job, a *Attempt) uint64 {
+	if program.KindOf(job.Spec) == program.Executable {
+		return a.Steps
+	}
+	return job.Spec.Steps
+}
+
+// Delivered returns the result that a job has if it is accepted with a's delivery.
+func Delivered(a *Attempt, f *pb.Finding) *pb.Result {
+	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: f.Files, FailedStep: f.FailedStep, Root: a.Root, Steps: a.Steps}
+	if f.Output != nil {
+		result.Output = &pb.Content{Sha256: f.Output.Sha256, Size: f.Output.Size}
+	}
+	return result
+}
+
+// WhereWrong returns the steps in which a trace first differs from the true one. That is anywhere, if the outlines do not tell.
+func (g Game) WhereWrong(a, truth *Attempt) *pb.Steps {
+	if section, ok := g.firstDifference(a, truth); ok {
+		return stepsOf(section)
+	}
+	return &pb.Steps{Last: g.Job.Spec.Steps}
+}
+
+// firstDifference returns the first section in which two attempts differ.
+func (g Game) firstDifference(a, b *Attempt) (trace.Span, bool) {
+	ours, theirs, sections := g.outline(a).Whole(g.Job.Spec), g.outline(b).Whole(g.Job.Spec), g.sections()
+	if i := ours.Shared(theirs); ours != nil && theirs != nil && i < len(sections) {
+		return sections[i], true
+	}
+	return trace.Span{}, false
+}
+
+func (g Game) outline(a *Attempt) trace.Outline { return g.Host.Outline(g.Job, CommitmentOf(a)) }
+
+func (g Game) sections() []trace.Span {
+	layout, _ := trace.LayoutOf(g.Job.Spec) // a node takes no commitment to a job that has none
+	return layout.Sections()
+}
+
+func stepsOf(states trace.Span) *pb.Steps { return &pb.Steps{First: states.First, Last: states.Last} }

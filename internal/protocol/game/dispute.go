@@ -1,0 +1,86 @@
+package game
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// In a dispute, both sides are asked the same question, round after round, until the referee has the first step in which
+// they differ (package referee). Its verdict refutes one attempt, and not that attempt's root: a cheat that holds the
+// true root can lose on purpose. Nor does a verdict bear the other side out, since both may be wrong.
+
+// Pairs yields the attempts that are to have a dispute now: one whose root stands, and one with a different root.
+// The caller opens each dispute before it takes the next. The same two attempts never have a second one.
+func Pairs(job *Job) iter.Seq2[*Attempt, *Attempt] {
+	return func(yield func(a, b *Attempt) bool) {
+		for _, a := range job.Attempts {
+			if !Available(a) || !Stands(job, a) {
+				continue
+			}
+			// While two roots stand, disputes with refuted attempts wait. Such disputes do not decide the job, and a
+			// cheat with many refuted attempts could otherwise keep the two standing roots from ever meeting.
+			contested := job.Result == nil && Opposed(job, a)
+			b := find(job.Attempts, func(b *Attempt) bool {
+				return Available(b) && Differ(a, b) && !haveMet(job, a, b) && (Stands(job, b) || !contested)
+			})
+			if b != nil && !yield(a, b) {
+				return
+			}
+		}
+	}
+}
+
+// Opening returns the first question of a dispute.
+func (g Game) Opening(a, b *Attempt) *pb.Question {
+	return referee.Opening(g.Job.Spec, g.outline(a), g.outline(b))
+}
+
+// DisputeOf returns the open dispute that an attempt is in, or nil. It may have put that aside to be a witness.
+func DisputeOf(job *Job, a *Attempt) *pb.Dispute {
+	for _, d := range job.Disputes {
+		if d.State == pb.DisputeState_DISPUTE_STATE_OPEN && (d.Left == a.Id || d.Right == a.Id) {
+			return d
+		}
+	}
+	return nil
+}
+
+// haveMet reports whether two attempts have had a dispute that is over. If both still
+// stand and answer, one of them has evaded the last question, and would do so again.
+func haveMet(job *Job, a, b *Attempt) bool {
+	return slices.ContainsFunc(job.Disputes, func(d *pb.Dispute) bool {
+		return d.State != pb.DisputeState_DISPUTE_STATE_OPEN && (d.Left == a.Id && d.Right == b.Id || d.Left == b.Id && d.Right == a.Id)
+	})
+}
+
+// BothWrong reports whether the verdicts of a dispute end its job. They do not while an earlier attempt is still
+// running or stands. Otherwise two cheats who came later could throw away an honest worker's job. A run that missed
+// its deadline has lost its place to others, so it counts as the last to come.
+func BothWrong(job *Job, left, right *Attempt) bool {
+	preceded := has(job, func(a *Attempt) bool {
+		return (a.Id < max(left.Id, right.Id) || left.Late || right.Late) && (Granted(a) || Stands(job, a))
+	})
+	return AtFault(left) && AtFault(right) && !preceded
+}
+
+// CanDeliver reports whether a can be expected to hand over its output. It cannot
+// while it waits in a dispute for a side that does not answer.
+func CanDeliver(job *Job, a *Attempt) bool {
+	if d := DisputeOf(job, a); d != nil {
+		return !WithID(job.Attempts, d.Left).Bypassed && !WithID(job.Attempts, d.Right).Bypassed
+	}
+	return !Unresponsive(a)
+}
+
+// Busy reports whether a root that stands owes an answer that is not yet late.
+func Busy(job *Job) bool {
+	return has(job, func(a *Attempt) bool { return Awaited(a) && !a.Bypassed && Stands(job, a) })
+}
+
+// Idle reports whether nobody has a run to make for a job, or an answer to give.
+func Idle(job *Job) bool {
+	return !has(job, Questioned) && !has(job, Granted) && !slices.ContainsFunc(job.Draws, Owed)
+}

@@ -1,0 +1,146 @@
+package game
+
+import (
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// Every member of a pair is heard. An honest machine that is paused, killed or cut off looks the same as a hostile
+// one that stalls, so nobody else can speak for it: not other parties, and not another machine of its owner.
+//
+// A worker owes a job a root from the moment that it is given the job, and a party from the moment that it is drawn
+// to check it. Nothing is accepted or confirmed while a root is owed. Only the worker's own root, its own conviction
+// or a trusted replay releases the debt. The leader decides how long to wait for the first, since a replay is safe
+// at any time.
+
+// A Debt is a root that a job cannot do without, unless it gets a trusted replay.
+type Debt struct {
+	Party string
+	// Attempt is the latest of the worker that owes the root. It is nil if the party has yet to start.
+	Attempt *Attempt
+	// Draw is the one that the party did not start, if so.
+	Draw *ledgerpb.Draw
+}
+
+// Debts returns the roots that a job is owed.
+func Debts(job *Job) (debts []Debt) {
+	switch {
+	case Agreed(job) && !job.Doubted, Replayed(job):
+		return nil
+	case job.Result != nil && !Agreed(job):
+		return unendedChecks(job)
+	}
+	for i, a := range job.Attempts {
+		if Trusted(a) && Granted(a) && a.Late { // a replay that is late is not outvoted either
+			debts = append(debts, Debt{Party: a.Party, Attempt: a})
+		}
+		if Trusted(a) || a.Excused || pays(job, a) {
+			continue
+		}
+		paid := has(job, func(b *Attempt) bool { return sameWorker(a, b) && pays(job, b) })
+		if !paid && !slices.ContainsFunc(job.Attempts[i+1:], func(b *Attempt) bool { return sameWorker(a, b) && !Trusted(b) }) {
+			debts = append(debts, Debt{Party: a.Party, Attempt: a})
+		}
+	}
+	for _, d := range job.Draws {
+		if d.Bounded && d.Attempt == 0 && !d.Excused {
+			debts = append(debts, Debt{Party: d.Party, Draw: d})
+		}
+	}
+	if Contradicted(job) {
+		debts = append(debts, Debt{Party: Referee})
+	}
+	return debts
+}
+
+// pays reports whether an attempt has given its worker's word on a job. A root that is refuted with no fault may
+// be an honest drift, which says nothing of the steps that follow. An executable cannot drift.
+func pays(job *Job, a *Attempt) bool {
+	return Committed(a) && (!Refuted(a) || AtFault(a) || HoldsAccepted(job, a) || program.KindOf(job.Spec) == program.Executable)
+}
+
+// sameWorker goes by the key too. Whoever enrols with a worker's name and a new key may be a thief with its token.
+func sameWorker(a, b *Attempt) bool {
+	return a.Worker == b.Worker && a.KeyChanges == b.KeyChanges
+}
+
+// Unheard returns the debts of a job that nothing is settling in time.
+func Unheard(job *Job) []Debt {
+	return slices.DeleteFunc(Debts(job), func(d Debt) bool {
+		a := d.Attempt
+		return d.Draw != nil && Owed(d.Draw) || a != nil && (UnderWay(a) || Committed(a) && mayBeConvicted(job, a))
+	})
+}
+
+// mayBeConvicted reports whether a is in a dispute that is moving, or will be in one when the other side is free.
+func mayBeConvicted(job *Job, a *Attempt) bool {
+	return a.Verdict == 0 && !Unresponsive(a) && has(job, func(b *Attempt) bool { return Awaited(b) && !b.Bypassed })
+}
+
+// AllHeard reports whether these attempts may decide a job, as far as other workers' roots go. A root that is still
+// owed may be the one honest worker's, so only a trusted replay can do without it.
+func AllHeard(job *Job, deciders []*Attempt) bool {
+	return ExpectedRuns(job) == 0 && len(Debts(job)) == 0 || slices.ContainsFunc(deciders, Trusted)
+}
+
+// ExpectedRuns counts the runs that a job waits for, whether they have started or not. A
+// run that meets several draws counts for each.
+func ExpectedRuns(job *Job) (runs int) {
+	for _, d := range job.Draws {
+		if a := WithID(job.Attempts, d.Attempt); Owed(d) || a != nil && UnderWay(a) {
+			runs++
+		}
+	}
+	return max(runs, Count(job.Attempts, UnderWay))
+}
+
+// Replaying reports whether a job waits for a trusted replay that is running.
+func Replaying(job *Job) bool {
+	return has(job, func(a *Attempt) bool { return Trusted(a) && UnderWay(a) })
+}
+
+// Owed reports whether a drawn party has yet to start its run.
+func Owed(d *ledgerpb.Draw) bool { return d.Attempt == 0 && !d.Lapsed }
+
+// OwedBy returns the draws of a job that a party has yet to meet. One run meets them all.
+func OwedBy(job *Job, party string) []*ledgerpb.Draw {
+	return slices.DeleteFunc(slices.Clone(job.Draws), func(d *ledgerpb.Draw) bool { return !Owed(d) || d.Party != party })
+}
+
+// TakeOver has a new attempt meet the draws that its party let lapse, and those of its worker's lost attempts.
+func TakeOver(job *Job, a *Attempt) {
+	for _, d := range job.Draws {
+		earlier := WithID(job.Attempts, d.Attempt)
+		if earlier != nil && IsLost(earlier) && sameWorker(earlier, a) || d.Lapsed && d.Bounded && !d.Excused && d.Party == a.Party {
+			d.Attempt, d.Lapsed = a.Id, false
+		}
+	}
+}
+
+// A job can end with no root while one is being checked, at a deadline or by a cancel. It has its outcome at once.
+// But a check that was drawn is still owed, and so is the dispute that it leads to. Otherwise a gamble that is
+// lost just then would never be exposed, and those that were won beside it would never be recalled.
+
+// unendedChecks returns the debts of a job that has ended with no root: the checks that have yet to bear a root
+// out or refute it.
+func unendedChecks(job *Job) (debts []Debt) {
+	if job.GivenUp || Exhausted(job) || !MayReplay(job) || Unfinishable(job) != nil {
+		return nil
+	}
+	inQuestion := func(a *Attempt) bool { return a != nil && Committed(a) && a.Refuted == nil && !AtFault(a) }
+	for _, d := range job.Draws {
+		switch checked, checker := WithID(job.Attempts, d.Checks), WithID(job.Attempts, d.Attempt); {
+		case !inQuestion(checked) || d.Excused:
+		case checker == nil:
+			debts = append(debts, Debt{Party: d.Party, Draw: d})
+		case !checker.Excused && !pays(job, checker), Stands(job, checked) && Opposed(job, checked):
+			debts = append(debts, Debt{Party: d.Party, Attempt: checker})
+		}
+	}
+	if job.StoodIn && has(job, inQuestion) {
+		debts = append(debts, Debt{Party: Referee})
+	}
+	return debts
+}

@@ -1,0 +1,42 @@
+package game
+
+import (
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// MaxAttempts is where a job that keeps losing its workers is given up.
+	MaxAttempts = 64
+	// MaxDraws is the same for draws, since one whose party never starts uses up no attempt.
+	MaxDraws = 2 * MaxAttempts
+	// A recall gets no more trusted replays once this many have ended with no root or no answer. That proves
+	// nothing against the result, since a node that is paused runs out of time too.
+	maxFailedReplays = 3
+)
+
+// Exhausted reports whether a job has had all the attempts, or all the draws, that it may.
+func Exhausted(job *Job) bool {
+	return len(RecentAttempts(job)) >= MaxAttempts || RecentDraws(job) >= MaxDraws
+}
+
+// RecentAttempts returns those that count toward a job's limits. Each new reason for a recall starts the count again.
+func RecentAttempts(job *Job) []*Attempt { return job.Attempts[job.AttemptsBeforeRecall:] }
+
+// RecentDraws counts the draws that do.
+func RecentDraws(job *Job) int { return len(job.Draws) - int(job.DrawsBeforeRecall) }
+
+// MayReplay reports whether a job may have one more trusted replay.
+func MayReplay(job *Job) bool {
+	useless := func(a *Attempt) bool {
+		return Trusted(a) && (a.State == pb.AttemptState_ATTEMPT_STATE_FAILED || FailedAsWitness(job, a))
+	}
+	return Count(RecentAttempts(job), useless) < maxFailedReplays
+}
+
+// Unfinishable returns the trusted replay that failed to finish a job which two parties also failed to finish, or nil.
+func Unfinishable(job *Job) *Attempt {
+	if !has(job, (*Attempt).GetStaked) {
+		return nil
+	}
+	return find(job.Attempts, func(a *Attempt) bool { return Trusted(a) && Defeated(a) })
+}
