@@ -34,7 +34,7 @@ type process struct {
 	*layout
 	executable *Executable
 	jailed     *jail.Process
-	kernel     *kernel.Kernel
+	kernel     *kernel.Job
 	fresh      *snapshot // nil if it is used only once
 	failed     bool
 	stepLimit  time.Duration
@@ -67,7 +67,7 @@ func (e *Executable) start(r room, checking bool) (_ *process, err error) {
 		p.jailed.Translate(false).Allow(image.NeverReached)
 		p.stepLimit *= image.CheckingIsSlower
 	}
-	if err = p.kernel.Boot(&p.jailed.Regs); err == nil {
+	if err = p.kernel.Lane().Running().Boot(&p.jailed.Regs); err == nil {
 		p.functions, err = p.resume(max(p.stepLimit, time.Second))
 	}
 	if err == nil {
@@ -105,7 +105,7 @@ func (p *process) resume(limit time.Duration) (result uint64, err error) {
 			err = nil
 		case paused, err != nil:
 		case stop == jail.SystemCall:
-			err = p.kernel.Call(regs)
+			err = p.kernel.Lane().Call(regs)
 		case regs.Rdx == version:
 			return regs.Rax, nil
 		default:

@@ -50,199 +50,199 @@ func unanswered(format string, args ...any) error {
 	return failure("it made the system call %s, which the jail does not answer", fmt.Sprintf(format, args...))
 }
 
-func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
+func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	call := nameOf(r.Orig_rax)
-	if k.inChild() {
-		return k.answerChild(r, call, a)
+	if p.inChild() {
+		return p.answerChild(r, call, a)
 	}
 	switch call {
 	case "brk", "mmap", "mremap", "munmap", "mprotect", "clone", "clone3", "exit": // a thread has a page for its registers
-		k.forbidden = nil
+		p.mm.forbidden = nil
 	}
 	switch call {
 	// Memory.
 	case "brk":
-		return k.brk(a[0]), nil
+		return p.mm.brk(a[0]), nil
 	case "mmap":
-		if err := k.mayMap(a[2], a[3], a[4]); err != nil {
+		if err := p.fds.mayMap(a[2], a[3], a[4]); err != nil {
 			return 0, err
 		}
-		addr, err := k.mmap(a[0], a[1], a[3], a[4], a[5])
+		addr, err := p.mmap(a[0], a[1], a[3], a[4], a[5])
 		if err != nil {
 			return 0, err
 		}
-		return addr, k.mprotect(addr, a[1], uint32(a[2]))
+		return addr, p.mm.mprotect(addr, a[1], uint32(a[2]))
 	case "mprotect":
-		return 0, k.mprotect(a[0], a[1], uint32(a[2]))
+		return 0, p.mm.mprotect(a[0], a[1], uint32(a[2]))
 	case "mremap":
-		return k.mremap(a[0], a[1], a[2], a[3])
+		return p.mm.mremap(a[0], a[1], a[2], a[3])
 	case "munmap":
-		return 0, k.munmap(a[0], a[1])
+		return 0, p.mm.munmap(a[0], a[1])
 	case "msync": // this dates the file
-		for _, m := range k.Shared {
-			if err := k.store(m.part(a[0], a[0]+a[1])); err != nil {
+		for _, m := range p.mm.Shared {
+			if err := p.mm.store(m.part(a[0], a[0]+a[1])); err != nil {
 				return 0, err
 			}
 		}
 		return 0, nil
 	case "madvise":
-		return 0, k.madvise(a[0], a[1], a[2])
+		return 0, p.mm.madvise(a[0], a[1], a[2])
 
 	// Open files.
 	case "read", "write", "pread64", "pwrite64", "readv", "writev", "preadv", "pwritev", "lseek", "ftruncate", "fallocate", "fstat", "fstatfs",
 		"getdents64", "fchmod", "fchdir", "close", "dup", "dup2", "dup3", "fcntl", "flock", "ioctl", "epoll_ctl", "epoll_wait", "epoll_pwait":
-		return k.onDescriptor(call, a)
+		return p.onDescriptor(call, a)
 	case "poll", "ppoll": // no handler ever runs, so a mask of signals changes nothing
-		return k.poll(call, a[0], a[1], a[2])
+		return p.poll(call, a[0], a[1], a[2])
 	case "select", "pselect6":
-		return k.selectFiles(call, a)
+		return p.selectFiles(call, a)
 	case "sendfile":
-		return k.copyBetween(call, a[1], a[2], a[0], 0, a[3])
+		return p.copyBetween(call, a[1], a[2], a[0], 0, a[3])
 	case "copy_file_range":
 		if uint32(a[5]) != 0 { // it has no flags yet
 			return 0, invalid
 		}
-		return k.copyBetween(call, a[0], a[1], a[2], a[3], a[4])
+		return p.copyBetween(call, a[0], a[1], a[2], a[3], a[4])
 	case "epoll_create", "epoll_create1":
-		return k.epollCreate()
+		return p.fds.epollCreate()
 	case "close_range":
-		return 0, k.closeRange(uint32(a[0]), uint32(a[1]), uint32(a[2]))
+		return 0, p.fds.closeRange(uint32(a[0]), uint32(a[1]), uint32(a[2]))
 	case "pipe":
-		return 0, k.pipe2(a[0], 0)
+		return 0, p.pipe2(a[0], 0)
 	case "pipe2":
-		return 0, k.pipe2(a[0], uint32(a[1]))
+		return 0, p.pipe2(a[0], uint32(a[1]))
 	case "eventfd2":
-		return k.eventfd(uint32(a[0]), uint32(a[1]))
+		return p.fds.eventfd(uint32(a[0]), uint32(a[1]))
 
 	// Names.
 	case "open":
-		return k.open(workingDirectory, a[0], a[1], a[2])
+		return p.paths.open(workingDirectory, a[0], a[1], a[2])
 	case "creat":
-		return k.open(workingDirectory, a[0], create|writeOnly|truncate, a[1])
+		return p.paths.open(workingDirectory, a[0], create|writeOnly|truncate, a[1])
 	case "openat":
-		return k.open(a[0], a[1], a[2], a[3])
+		return p.paths.open(a[0], a[1], a[2], a[3])
 	case "stat", "lstat":
-		return 0, k.stat(workingDirectory, a[0], a[1], call == "stat")
+		return 0, p.paths.stat(workingDirectory, a[0], a[1], call == "stat")
 	case "newfstatat":
-		return 0, k.stat(a[0], a[1], a[2], a[3]&noFollowing == 0)
+		return 0, p.paths.stat(a[0], a[1], a[2], a[3]&noFollowing == 0)
 	case "statx":
-		return 0, k.statx(a[0], a[1], a[4], a[2]&noFollowing == 0)
+		return 0, p.paths.statx(a[0], a[1], a[4], a[2]&noFollowing == 0)
 	case "statfs":
-		if err := k.access(workingDirectory, a[0], 0); err != nil {
+		if err := p.paths.access(workingDirectory, a[0], 0); err != nil {
 			return 0, err
 		}
-		return 0, k.put(a[1], fileSystem)
+		return 0, p.mm.put(a[1], statfs)
 	case "access":
-		return 0, k.access(workingDirectory, a[0], a[1])
+		return 0, p.paths.access(workingDirectory, a[0], a[1])
 	case "faccessat", "faccessat2":
-		return 0, k.access(a[0], a[1], a[2])
+		return 0, p.paths.access(a[0], a[1], a[2])
 	case "chmod":
-		return 0, k.chmodAt(workingDirectory, a[0], a[1])
+		return 0, p.paths.chmodAt(workingDirectory, a[0], a[1])
 	case "fchmodat":
-		return 0, k.chmodAt(a[0], a[1], a[2])
+		return 0, p.paths.chmodAt(a[0], a[1], a[2])
 	case "chown": // as for fchown there is nothing to change, but the file must be there
-		return 0, k.access(workingDirectory, a[0], 0)
+		return 0, p.paths.access(workingDirectory, a[0], 0)
 	case "fchownat":
-		return 0, k.access(a[0], a[1], 0)
+		return 0, p.paths.access(a[0], a[1], 0)
 	case "utime", "utimes":
-		return 0, k.setTime(call, workingDirectory, a[0], a[1], followLink)
+		return 0, p.paths.setTime(call, workingDirectory, a[0], a[1], followLink)
 	case "utimensat":
-		return 0, k.setTime(call, a[0], a[1], a[2], a[3]&noFollowing == 0)
+		return 0, p.paths.setTime(call, a[0], a[1], a[2], a[3]&noFollowing == 0)
 	case "readlink":
-		return k.readlink(workingDirectory, a[0], a[1], a[2])
+		return p.paths.readlink(workingDirectory, a[0], a[1], a[2])
 	case "readlinkat":
-		return k.readlink(a[0], a[1], a[2], a[3])
+		return p.paths.readlink(a[0], a[1], a[2], a[3])
 	case "mkdir":
-		return 0, k.mkdir(workingDirectory, a[0], a[1])
+		return 0, p.paths.mkdir(workingDirectory, a[0], a[1])
 	case "mkdirat":
-		return 0, k.mkdir(a[0], a[1], a[2])
+		return 0, p.paths.mkdir(a[0], a[1], a[2])
 	case "unlink", "rmdir":
-		return 0, k.remove(workingDirectory, a[0], call == "rmdir")
+		return 0, p.paths.remove(workingDirectory, a[0], call == "rmdir")
 	case "unlinkat":
-		return 0, k.remove(a[0], a[1], uint32(a[2]) != 0)
+		return 0, p.paths.remove(a[0], a[1], uint32(a[2]) != 0)
 	case "rename":
-		return 0, k.rename(workingDirectory, a[0], workingDirectory, a[1])
+		return 0, p.paths.rename(workingDirectory, a[0], workingDirectory, a[1])
 	case "renameat":
-		return 0, k.rename(a[0], a[1], a[2], a[3])
+		return 0, p.paths.rename(a[0], a[1], a[2], a[3])
 	case "renameat2":
-		return 0, k.renameWithFlags(a[0], a[1], a[2], a[3], uint32(a[4]))
+		return 0, p.paths.renameWithFlags(a[0], a[1], a[2], a[3], uint32(a[4]))
 	case "link":
-		return 0, k.link(workingDirectory, a[0], workingDirectory, a[1])
+		return 0, p.paths.link(workingDirectory, a[0], workingDirectory, a[1])
 	case "linkat":
 		if uint32(a[4]) == 0 {
-			return 0, k.link(a[0], a[1], a[2], a[3])
+			return 0, p.paths.link(a[0], a[1], a[2], a[3])
 		}
 	case "truncate":
-		return 0, k.truncate(a[0], a[1])
+		return 0, p.paths.truncate(a[0], a[1])
 	case "chdir":
-		f, err := k.lookUp(workingDirectory, a[0], followLink)
+		f, err := p.paths.lookUp(workingDirectory, a[0], followLink)
 		if err != nil {
 			return 0, err
 		}
-		spelled, _ := k.spelled(workingDirectory, a[0])
-		if _, fromHome := k.Home.FirstAtHome(spelled); fromHome {
-			k.HomeIsFolder, k.OnlyAtHome = true, nil
+		spelled, _ := p.paths.spelled(workingDirectory, a[0])
+		if _, fromHome := p.fs.Home.FirstAtHome(spelled); fromHome {
+			p.fs.HomeIsFolder, p.fs.OnlyAtHome = true, nil
 		}
-		f.IsHome = k.Home.IsHome(spelled)
-		return 0, k.chdir(f)
+		f.IsHome = p.fs.Home.IsHome(spelled)
+		return 0, p.paths.chdir(f)
 	case "getcwd":
-		dir := string(k.Directory)
-		if k.InHome {
-			dir = k.Home.Home()
+		dir := string(p.paths.Directory)
+		if p.paths.InHome {
+			dir = p.fs.Home.Home()
 		}
 		if uint64(len(dir)) >= a[1] {
 			return 0, outOfRange
 		}
-		return uint64(len(dir)) + 1, k.put(a[0], []byte(dir+"\x00"))
+		return uint64(len(dir)) + 1, p.mm.put(a[0], []byte(dir+"\x00"))
 
 	// Threads.
 	case "clone":
-		return k.clone(r, cloneArguments{Flags: uint64(uint32(a[0])), Stack: a[1], ParentID: a[2], ChildID: a[3], ThreadPointer: a[4]})
+		return p.clone(r, cloneArguments{Flags: uint64(uint32(a[0])), Stack: a[1], ParentID: a[2], ChildID: a[3], ThreadPointer: a[4]})
 	case "clone3":
-		return k.clone3(r, a[0])
+		return p.clone3(r, a[0])
 	case "exit":
-		return 0, k.exitThread(uint8(a[0]))
+		return 0, p.exitThread(uint8(a[0]))
 	case "futex":
-		return k.futex(a)
+		return p.group.futex(a)
 	case "sched_yield":
-		k.endTurn()
+		p.lane.endTurn()
 		return 0, nil
 	case "gettid":
-		return uint64(k.running.ID), nil
+		return uint64(p.group.running.ID), nil
 	case "set_tid_address":
-		k.running.ClearAtEnd = a[0]
-		return uint64(k.running.ID), nil
+		p.group.running.ClearAtEnd = a[0]
+		return uint64(p.group.running.ID), nil
 	case "set_robust_list":
-		k.running.RobustList = a[0]
+		p.group.running.RobustList = a[0]
 		return 0, nil
 
 	// The one process.
 	case "exit_group":
-		return 0, k.exitProgram(uint8(a[0]))
+		return 0, p.exitProgram(uint8(a[0]))
 	case "fork", "execveat":
 		return 0, otherProcess("")
 	case "vfork":
-		return 0, k.vfork(r, 0)
+		return 0, p.vfork(r, 0)
 	case "execve":
-		return 0, k.exec(a[0], a[1], a[2])
+		return 0, p.exec(a[0], a[1], a[2])
 	case "wait4":
-		return k.waitForChild(a[1])
+		return p.waitForChild(a[1])
 	case "waitid":
-		if k.Child == nil {
+		if p.Child == nil {
 			return 0, noChild
 		}
 	case "arch_prctl":
-		return 0, k.setThreadPointer(r, a[0], a[1])
+		return 0, p.group.setThreadPointer(r, a[0], a[1])
 	case "prctl":
-		return k.prctl(uint32(a[0]), a[1])
+		return p.prctl(uint32(a[0]), a[1])
 	case "getpid", "getpgrp", "getpgid", "getsid":
-		return uint64(k.processID()), nil
+		return uint64(p.group.id), nil
 	case "getppid":
 		return 1, nil
 	case "getuid", "getgid", "geteuid", "getegid":
 		return user, nil
 	case "getresuid", "getresgid":
-		return 0, cmp.Or(k.put(a[0], uint32(user)), k.put(a[1], uint32(user)), k.put(a[2], uint32(user)))
+		return 0, cmp.Or(p.mm.put(a[0], uint32(user)), p.mm.put(a[1], uint32(user)), p.mm.put(a[2], uint32(user)))
 	case "setuid", "setgid":
 		return 0, keepUser(a[:1])
 	case "setreuid", "setregid":
@@ -250,88 +250,88 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "setresuid", "setresgid":
 		return 0, keepUser(a[:3])
 	case "sched_getparam":
-		return 0, k.put(a[1], uint32(0))
+		return 0, p.mm.put(a[1], uint32(0))
 	case "getgroups", "sched_getscheduler", "sched_get_priority_min", "sched_get_priority_max":
 		return 0, nil
 	case "getpriority":
 		const usualNiceness = 20
 		return usualNiceness, nil
 	case "umask":
-		old := k.Umask
-		k.Umask = a[0] & 0o777
+		old := p.paths.Umask
+		p.paths.Umask = a[0] & 0o777
 		return old, nil
 	case "getrlimit":
-		return 0, k.prlimit(uint32(a[0]), 0, a[1])
+		return 0, p.prlimit(uint32(a[0]), 0, a[1])
 	case "setrlimit":
-		return 0, k.prlimit(uint32(a[0]), a[1], 0)
+		return 0, p.prlimit(uint32(a[0]), a[1], 0)
 	case "prlimit64":
-		return 0, k.prlimit(uint32(a[1]), a[2], a[3])
+		return 0, p.prlimit(uint32(a[1]), a[2], a[3])
 
 	// Signals.
 	case "rt_sigaction":
-		return 0, k.sigaction(uint32(a[0]), a[1], a[2])
+		return 0, p.sigaction(uint32(a[0]), a[1], a[2])
 	case "rt_sigprocmask":
-		return 0, k.sigprocmask(uint32(a[0]), a[1], a[2])
+		return 0, p.group.sigprocmask(uint32(a[0]), a[1], a[2])
 	case "sigaltstack":
 		const disabled = 2 // no handler ever runs, so it needs no stack
-		return 0, k.putIfAsked(a[1], [3]uint64{1: disabled})
+		return 0, p.mm.putIfAsked(a[1], [3]uint64{1: disabled})
 	case "kill", "tkill":
-		return 0, k.raise(a[0], uint32(a[1]))
+		return 0, p.raise(a[0], uint32(a[1]))
 	case "tgkill":
-		return 0, k.raise(a[1], uint32(a[2]))
+		return 0, p.raise(a[1], uint32(a[2]))
 	case "pause", "rt_sigsuspend":
-		return 0, k.sleep(never, nil)
+		return 0, p.group.sleep(never, nil)
 	case "rt_sigtimedwait":
-		return 0, cmp.Or[error](k.sleep(k.timeAfter(a[2])), tryAgain)
+		return 0, cmp.Or[error](p.group.sleep(p.lane.clock.timeAfter(a[2])), tryAgain)
 	case "alarm":
-		return k.alarm(uint32(a[0]))
+		return p.alarm(uint32(a[0]))
 	case "getitimer":
-		return 0, k.put(a[1], [4]uint64{})
+		return 0, p.mm.put(a[1], [4]uint64{})
 	case "timer_create": // Ruby makes one in case it is needed
-		return 0, k.put(a[2], uint32(0))
+		return 0, p.mm.put(a[2], uint32(0))
 	case "timer_settime":
-		if timer := [4]uint64{}; k.get(a[2], &timer) == nil && timer == [4]uint64{} {
-			return 0, k.putIfAsked(a[3], timer)
+		if timer := [4]uint64{}; p.mm.get(a[2], &timer) == nil && timer == [4]uint64{} {
+			return 0, p.mm.putIfAsked(a[3], timer)
 		}
 	case "setitimer":
-		if timer := [4]uint64{}; k.get(a[1], &timer) == nil && timer == [4]uint64{} {
-			return 0, k.putIfAsked(a[2], timer)
+		if timer := [4]uint64{}; p.mm.get(a[1], &timer) == nil && timer == [4]uint64{} {
+			return 0, p.mm.putIfAsked(a[2], timer)
 		}
 
 	// Time.
 	case "clock_gettime", "gettimeofday", "time", "times", "getrusage":
-		return k.readClock(call, image.ClockCalls[r.Orig_rax], a)
+		return p.group.readClock(call, image.ClockCalls[r.Orig_rax], a)
 	case "clock_getres":
-		if _, _, err := k.findClock(a[0]); err != nil {
+		if _, _, err := p.group.findClock(a[0]); err != nil {
 			return 0, err
 		}
-		return 0, k.putIfAsked(a[1], timespec{Nanoseconds: 1})
+		return 0, p.mm.putIfAsked(a[1], timespec{Nanoseconds: 1})
 	case "nanosleep":
-		return 0, k.sleep(k.timeAfter(a[0]))
+		return 0, p.group.sleep(p.lane.clock.timeAfter(a[0]))
 	case "clock_nanosleep":
-		if _, _, err := k.findClock(a[0]); err != nil {
+		if _, _, err := p.group.findClock(a[0]); err != nil {
 			return 0, err
 		}
 		if uint32(a[1]) != 0 {
-			return 0, k.sleep(k.timeAt(a[0], a[2]))
+			return 0, p.group.sleep(p.lane.clock.timeAt(a[0], a[2]))
 		}
-		return 0, k.sleep(k.timeAfter(a[2]))
+		return 0, p.group.sleep(p.lane.clock.timeAfter(a[2]))
 
 	// The machine.
 	case "uname":
-		return 0, k.put(a[0], k.systemName())
+		return 0, p.mm.put(a[0], p.systemName())
 	case "sysinfo":
-		return 0, k.put(a[0], k.sysinfo())
+		return 0, p.mm.put(a[0], p.sysinfo())
 	case "sched_getaffinity":
-		return 8, k.put(a[2], uint64(1))
+		return 8, p.mm.put(a[2], uint64(1))
 	case "getcpu":
-		return 0, cmp.Or(k.putIfAsked(a[0], uint32(0)), k.putIfAsked(a[1], uint32(0)))
+		return 0, cmp.Or(p.mm.putIfAsked(a[0], uint32(0)), p.mm.putIfAsked(a[1], uint32(0)))
 	case "getrandom":
-		return k.getrandom(a[0], a[1], uint32(a[2]))
+		return p.getrandom(a[0], a[1], uint32(a[2]))
 	case "getpeername", "getsockname", "getsockopt", "sendto", "recvfrom":
-		return k.onSocket(call, a)
+		return p.onSocket(call, a)
 	case "socketpair":
-		return 0, k.socketpair(uint32(a[0]), uint32(a[1]), a[3])
+		return 0, p.socketpair(uint32(a[0]), uint32(a[1]), a[3])
 	case "socket":
 		// glibc asks a local cache for names of users, and reads the files itself if there is none.
 		if local := uint32(1); uint32(a[0]) == local {

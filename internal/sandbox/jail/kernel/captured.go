@@ -23,17 +23,17 @@ import (
 func hidingMark(abs string) string { return fmt.Sprintf("/hidden/%x", xxh3.HashString128(abs).Bytes()) }
 
 // isScratchTop reports whether a path is /tmp or /dev/shm, unless that is the job's folder.
-func (k *Kernel) isScratchTop(abs string) bool {
-	return home.IsScratchTop(abs) && abs != k.Home.Folder
+func (fs *fileSystem) isScratchTop(abs string) bool {
+	return home.IsScratchTop(abs) && abs != fs.Home.Folder
 }
 
 // own returns what the job's folder has at a path, or nil.
-func (k *Kernel) own(abs string) (*home.Entry, error) {
-	name, ok := k.folderName(abs)
+func (fs *fileSystem) own(abs string) (*home.Entry, error) {
+	name, ok := fs.folderName(abs)
 	if !ok {
 		return nil, nil
 	}
-	switch info, err := k.Files.Stat(k.ownName(name)); {
+	switch info, err := fs.Files.Stat(fs.ownName(name)); {
 	case err == folder.ErrNotExist || err == folder.ErrBadName:
 		return nil, nil
 	case err != nil:
@@ -45,75 +45,75 @@ func (k *Kernel) own(abs string) (*home.Entry, error) {
 }
 
 // captured returns what the lab's machine has at a path, unless the job has hidden that.
-func (k *Kernel) captured(abs string) (*home.Entry, error) {
+func (fs *fileSystem) captured(abs string) (*home.Entry, error) {
 	if home.IsMadeUp(abs) {
 		return &home.Entry{Kind: home.Missing}, nil
 	}
-	e, err := k.Home.Find(abs)
+	e, err := fs.Home.Find(abs)
 	_, unasked := err.(home.Unasked)
-	if unasked && k.image.Experiment == image.HostProcessor {
+	if unasked && fs.experiment == image.HostProcessor {
 		return &home.Entry{Kind: home.Missing}, nil // the dynamic linker looks for libraries that are made for that processor
 	}
-	if _, changeable := k.folderName(abs); !changeable || !unasked && (err != nil || e.Kind == home.Missing) {
+	if _, changeable := fs.folderName(abs); !changeable || !unasked && (err != nil || e.Kind == home.Missing) {
 		return e, err
 	}
-	if _, statErr := k.Files.Stat(hidingMark(abs)); statErr != folder.ErrNotExist {
+	if _, statErr := fs.Files.Stat(hidingMark(abs)); statErr != folder.ErrNotExist {
 		return &home.Entry{Kind: home.Missing}, statErr
 	}
 	return e, err
 }
 
 // checkExecutable fails a job that was given another executable in the place of its program's, which is the one that runs.
-func (k *Kernel) checkExecutable() error {
-	paths := []string{k.Home.Executable}
-	if command := k.Home.Args[0]; strings.Contains(command, "/") {
+func (fs *fileSystem) checkExecutable() error {
+	paths := []string{fs.Home.Executable}
+	if command := fs.Home.Args[0]; strings.Contains(command, "/") {
 		if !path.IsAbs(command) {
-			command = k.Home.Folder + "/" + command
+			command = fs.Home.Folder + "/" + command
 		}
-		if abs, err := home.Follow(command, followLink, k.entry); err == nil {
+		if abs, err := home.Follow(command, followLink, fs.entry); err == nil {
 			paths = append(paths, abs)
 		}
 	}
 	for _, abs := range slices.Compact(paths) {
-		name, inFolder := k.folderName(abs)
+		name, inFolder := fs.folderName(abs)
 		if !inFolder {
 			continue
 		}
-		info, err := k.Files.Stat(name)
+		info, err := fs.Files.Stat(name)
 		if _, refused := err.(folder.Error); err != nil && !refused {
 			return err
-		} else if err == nil && info.Given && !k.Home.IsExecutable(info) {
+		} else if err == nil && info.Given && !fs.Home.IsExecutable(info) {
 			return failure("it was given another %.100q than its program's, and a job cannot bring its own executable: make a program, or an exec, of each build", name)
 		}
 	}
-	return k.checkScripts()
+	return fs.checkScripts()
 }
 
 // checkScripts does the same for a script. The job's own runs, but with the interpreter and the options of the lab's #! line.
-func (k *Kernel) checkScripts() error {
-	for _, script := range k.Home.Args[1:] {
+func (fs *fileSystem) checkScripts() error {
+	for _, script := range fs.Home.Args[1:] {
 		if !strings.Contains(script, "/") {
 			continue
 		} else if !path.IsAbs(script) {
-			script = k.Home.Folder + "/" + script
+			script = fs.Home.Folder + "/" + script
 		}
-		abs, err := home.Follow(script, followLink, k.entry)
-		name, inFolder := k.folderName(abs)
+		abs, err := home.Follow(script, followLink, fs.entry)
+		name, inFolder := fs.folderName(abs)
 		if err != nil || !inFolder {
 			continue
 		}
-		info, err := k.Files.Stat(name)
+		info, err := fs.Files.Stat(name)
 		if _, refused := err.(folder.Error); err != nil && !refused {
 			return err
 		} else if err != nil || info.Dir {
 			continue
 		}
-		line := k.Home.ScriptLine(script)
+		line := fs.Home.ScriptLine(script)
 		if line == nil {
 			continue
 		}
 		given := make([]byte, len(line))
-		if _, err := k.Files.ReadAt(name, given, 0); err != nil {
+		if _, err := fs.Files.ReadAt(name, given, 0); err != nil {
 			return err
 		} else if !bytes.Equal(given, line) {
 			return failure("it was given a %.100q with another #! line than its program's: name the interpreter in the command, or make a program of each script", name)
@@ -123,29 +123,29 @@ func (k *Kernel) checkScripts() error {
 }
 
 // entry returns what the program sees at a path.
-func (k *Kernel) entry(abs string) (*home.Entry, error) {
-	if e, err := k.own(abs); e != nil || err != nil {
+func (fs *fileSystem) entry(abs string) (*home.Entry, error) {
+	if e, err := fs.own(abs); e != nil || err != nil {
 		return e, err
 	}
-	if theirs := k.behindLink(abs); theirs != abs {
+	if theirs := fs.behindLink(abs); theirs != abs {
 		return &home.Entry{Kind: home.Link, Target: theirs}, nil
 	}
-	e, err := k.captured(abs)
+	e, err := fs.captured(abs)
 	if err != nil {
 		return e, err
 	}
-	return e, k.checkTwins(abs, e)
+	return e, fs.checkTwins(abs, e)
 }
 
 // A job that is given input/data has a directory called input, though the lab's may be a link to another disk.
 // It must still find the rest of what the lab has there.
 
 // labsDirectory returns where the lab's link leads, if the job has a directory in its place. Otherwise it returns the path.
-func (k *Kernel) labsDirectory(abs string) string {
-	if own, _ := k.own(abs); own == nil || abs == k.Home.Folder || !home.Within(k.Home.Folder, abs) {
+func (fs *fileSystem) labsDirectory(abs string) string {
+	if own, _ := fs.own(abs); own == nil || abs == fs.Home.Folder || !home.Within(fs.Home.Folder, abs) {
 		return abs
 	}
-	theirs, err := home.Follow(abs, followLink, k.captured)
+	theirs, err := home.Follow(abs, followLink, fs.captured)
 	if unknown, unasked := err.(home.Unasked); unasked {
 		return string(unknown)
 	} else if err != nil {
@@ -155,67 +155,67 @@ func (k *Kernel) labsDirectory(abs string) string {
 }
 
 // behindLink returns the lab's own path for one in such a directory, unless the job has that, or the lab is known not to.
-func (k *Kernel) behindLink(abs string) string {
-	dir := k.labsDirectory(path.Dir(abs))
+func (fs *fileSystem) behindLink(abs string) string {
+	dir := fs.labsDirectory(path.Dir(abs))
 	if dir == path.Dir(abs) {
 		return abs
 	}
 	theirs := path.Join(dir, path.Base(abs))
-	own, _ := k.own(abs)
-	if k.wasGiven(abs) { // the lab's does not come back if the job removes it
+	own, _ := fs.own(abs)
+	if fs.wasGiven(abs) { // the lab's does not come back if the job removes it
 		return abs
 	}
-	if written, _ := k.own(theirs); own == nil && written != nil {
+	if written, _ := fs.own(theirs); own == nil && written != nil {
 		return theirs
 	}
-	if e, err := k.captured(theirs); own != nil || k.Home.Entries[dir] != nil && err == nil && e.Kind == home.Missing {
+	if e, err := fs.captured(theirs); own != nil || fs.Home.Entries[dir] != nil && err == nil && e.Kind == home.Missing {
 		return abs
 	}
 	return theirs
 }
 
 // follow is [home.Follow] on what the program sees. It fails a job that leaves such a directory by "..", if that leads elsewhere at home.
-func (k *Kernel) follow(name string, last bool) (string, error) {
+func (fs *fileSystem) follow(name string, last bool) (string, error) {
 	var previous string
 	return home.Follow(name, last, func(abs string) (*home.Entry, error) {
 		left := previous
-		if previous = abs; abs != left && abs == path.Dir(left) && path.Dir(k.labsDirectory(left)) != abs {
-			name, _ := k.folderName(left)
+		if previous = abs; abs != left && abs == path.Dir(left) && path.Dir(fs.labsDirectory(left)) != abs {
+			name, _ := fs.folderName(left)
 			return nil, failure(`it left %.100q by "..", but was given files there, and the lab's is a link: give it the path that the link leads to`, name)
 		}
-		return k.entry(abs)
+		return fs.entry(abs)
 	})
 }
 
 // orFree is for a path that the program is about to create or remove, or is making sure is free. A job names its
 // scratch files as it likes, so in /tmp a name is free unless the lab's machine is known to have it.
-func (k *Kernel) orFree(abs string, err error) error {
-	if _, unasked := err.(home.Unasked); unasked && k.isScratchTop(path.Dir(abs)) && !k.Home.IsUnsent(abs) {
+func (fs *fileSystem) orFree(abs string, err error) error {
+	if _, unasked := err.(home.Unasked); unasked && fs.isScratchTop(path.Dir(abs)) && !fs.Home.IsUnsent(abs) {
 		return noSuchFile
 	}
 	return err
 }
 
 // makeParents gives the job's folder the directories above a path, which only the lab's machine may have had.
-func (k *Kernel) makeParents(abs string) error {
+func (fs *fileSystem) makeParents(abs string) error {
 	dir := path.Dir(abs)
-	if e, err := k.own(dir); e != nil || err != nil {
+	if e, err := fs.own(dir); e != nil || err != nil {
 		return err
 	}
-	name, changeable := k.folderName(dir)
+	name, changeable := fs.folderName(dir)
 	if !changeable {
 		return nil
 	}
-	if err := k.makeParents(dir); err != nil {
+	if err := fs.makeParents(dir); err != nil {
 		return err
 	}
-	isReadOnly := k.isReadOnly(dir)
-	err := k.Files.Mkdir(name)
-	if e := k.Home.Entries[dir]; e != nil && err == nil {
-		err = k.Files.SetTime(name, e.Time)
+	isReadOnly := fs.isReadOnly(dir)
+	err := fs.Files.Mkdir(name)
+	if e := fs.Home.Entries[dir]; e != nil && err == nil {
+		err = fs.Files.SetTime(name, e.Time)
 	}
 	if isReadOnly && err == nil {
-		err = k.Files.SetStatus(name, folder.Status{Mode: hasMode | readOnlyDirectoryMode})
+		err = fs.Files.SetStatus(name, folder.Status{Mode: hasMode | readOnlyDirectoryMode})
 	}
 	return err
 }
@@ -231,58 +231,58 @@ const (
 )
 
 // takeOver makes a path the job's own, before the job creates, changes or removes what is there.
-func (k *Kernel) takeOver(abs string, fate contents) error {
-	name, _ := k.folderName(abs)
-	own, err := k.own(abs)
-	if err = cmp.Or(err, k.displaceStream(name)); err != nil {
+func (fs *fileSystem) takeOver(abs string, fate contents) error {
+	name, _ := fs.folderName(abs)
+	own, err := fs.own(abs)
+	if err = cmp.Or(err, fs.displaceStream(name)); err != nil {
 		return err
 	}
-	e, err := k.captured(abs)
+	e, err := fs.captured(abs)
 	_, unasked := err.(home.Unasked)
-	switch replaced := unasked && (own != nil || fate < edited && k.Home.IsReplaceable(abs)); {
-	case replaced && home.Within(k.Home.Folder, abs): // the lab has such a file
-		return cmp.Or(k.makeParents(abs), k.Files.Create(hidingMark(abs)))
+	switch replaced := unasked && (own != nil || fate < edited && fs.Home.IsReplaceable(abs)); {
+	case replaced && home.Within(fs.Home.Folder, abs): // the lab has such a file
+		return cmp.Or(fs.makeParents(abs), fs.Files.Create(hidingMark(abs)))
 	case replaced || err == nil && e.Kind == home.Missing:
-		return k.makeParents(abs)
+		return fs.makeParents(abs)
 	case err != nil:
 		return err
 	}
-	if err := cmp.Or(k.makeParents(abs), k.Files.Create(hidingMark(abs))); err != nil || own != nil {
+	if err := cmp.Or(fs.makeParents(abs), fs.Files.Create(hidingMark(abs))); err != nil || own != nil {
 		return err
 	}
 	switch {
 	case e.Kind == home.Directory:
-		return cmp.Or(k.Files.Mkdir(name), k.Files.SetTime(name, e.Time))
+		return cmp.Or(fs.Files.Mkdir(name), fs.Files.SetTime(name, e.Time))
 	case e.Kind == home.Forbidden:
 		return failure("it changed %.100q, which the lab itself may not read", abs)
-	case (fate == discarded || fate == edited) && k.Home.OtherName(abs) != "":
-		return failure("it changed %.100q, which is also %.100q by a hard link, and a job has two files for those: make one a copy", abs, k.Home.OtherName(abs))
+	case (fate == discarded || fate == edited) && fs.Home.OtherName(abs) != "":
+		return failure("it changed %.100q, which is also %.100q by a hard link, and a job has two files for those: make one a copy", abs, fs.Home.OtherName(abs))
 	case e.Kind == home.Link && fate == moved:
 		return unanswered("rename of the link %.100q", abs)
 	}
-	if fate == removed && slices.ContainsFunc(k.Open, func(f *openFile) bool { return f.isCaptured(abs) }) {
+	if fate == removed && slices.ContainsFunc(fs.opened.Files, func(f *openFile) bool { return f.isCaptured(abs) }) {
 		fate = moved // it can still be read
 	}
 	if fate == moved { // under its new name, nothing says whose time it has
-		k.timeOf(&openFile{Kind: library, Name: []byte(abs)}, true)
+		fs.timeOf(&openFile{Kind: library, Name: []byte(abs)}, true)
 	}
-	k.moveMappings(abs, name)
+	fs.moveMappings(abs, name)
 	var status folder.Status
-	if mode := k.permissionsOf(&openFile{Kind: library, Name: []byte(abs)}); mode != usualFileMode || len(k.Modes) > 0 {
+	if mode := fs.permissionsOf(&openFile{Kind: library, Name: []byte(abs)}); mode != usualFileMode || len(fs.Modes) > 0 {
 		status.Mode = hasMode | mode
 	}
 	var data []byte
 	if fate < edited {
-		k.Home.Replace(abs)
-	} else if data, err = k.Home.Read(abs); err != nil {
+		fs.Home.Replace(abs)
+	} else if data, err = fs.Home.Read(abs); err != nil {
 		return err
 	}
-	for _, f := range k.Open {
+	for _, f := range fs.opened.Files {
 		if f.isCaptured(abs) {
 			f.Kind, f.Name = regular, []byte(name)
 		}
 	}
-	return cmp.Or(k.Files.Create(name), k.Files.WriteAt(name, data, 0), k.Files.SetTime(name, e.Time), k.Files.SetStatus(name, status))
+	return cmp.Or(fs.Files.Create(name), fs.Files.WriteAt(name, data, 0), fs.Files.SetTime(name, e.Time), fs.Files.SetStatus(name, status))
 }
 
 func (f *openFile) isCaptured(abs string) bool {
@@ -292,60 +292,60 @@ func (f *openFile) isCaptured(abs string) bool {
 // mayWrite prepares an open file to be changed from this offset on.
 //
 // Fortran replaces a file by writing over it from its start, and only then cuts it short. The old contents do not matter
-// then, and need not have been sent. So the job's copy starts empty, and gets the rest only if [Kernel.needTail] finds that it must.
-func (k *Kernel) mayWrite(f *openFile, offset uint64) error {
+// then, and need not have been sent. So the job's copy starts empty, and gets the rest only if [fileSystem.needTail] finds that it must.
+func (fs *fileSystem) mayWrite(f *openFile, offset uint64) error {
 	if f.Kind != library {
-		return k.needTail(string(f.Name), offset)
+		return fs.needTail(string(f.Name), offset)
 	}
 	abs := string(f.Name)
-	if err := k.mayChange(abs); err != nil {
+	if err := fs.mayChange(abs); err != nil {
 		return wroteOutside(abs)
 	}
-	if e := k.Home.Entries[abs]; offset == 0 && !e.Sent {
+	if e := fs.Home.Entries[abs]; offset == 0 && !e.Sent {
 		f.HomeSize = min(e.Size, maxOffset)
-		return k.takeOver(abs, discarded)
+		return fs.takeOver(abs, discarded)
 	}
-	return k.takeOver(abs, edited)
+	return fs.takeOver(abs, edited)
 }
 
 // unfinished returns the open file that is being written over, and still lacks the tail of the lab's, or nil.
-func (k *Kernel) unfinished(name string) *openFile {
-	if i := slices.IndexFunc(k.Open, func(f *openFile) bool { return f.is(name) && f.HomeSize > 0 }); i >= 0 {
-		return k.Open[i]
+func (ft *fileTable) unfinished(name string) *openFile {
+	if i := slices.IndexFunc(ft.Files, func(f *openFile) bool { return f.is(name) && f.HomeSize > 0 }); i >= 0 {
+		return ft.Files[i]
 	}
 	return nil
 }
 
 // needTail makes sure that a file of the job's is whole up to an offset.
-func (k *Kernel) needTail(name string, end uint64) error {
-	f := k.unfinished(name)
+func (fs *fileSystem) needTail(name string, end uint64) error {
+	f := fs.opened.unfinished(name)
 	if f == nil {
 		return nil
 	}
-	info, err := k.Files.Stat(name)
+	info, err := fs.Files.Stat(name)
 	if err != nil || min(end, f.HomeSize) <= info.Size {
 		return err
 	}
 	f.HomeSize = 0
-	data, err := k.Home.Read(k.pathOf(name))
+	data, err := fs.Home.Read(fs.pathOf(name))
 	if err != nil {
 		return err
 	}
-	return k.Files.WriteAt(name, data[min(info.Size, uint64(len(data))):], info.Size)
+	return fs.Files.WriteAt(name, data[min(info.Size, uint64(len(data))):], info.Size)
 }
 
 // dropTail is for a file that has been cut short.
-func (k *Kernel) dropTail(name string) {
-	if f := k.unfinished(name); f != nil {
+func (ft *fileTable) dropTail(name string) {
+	if f := ft.unfinished(name); f != nil {
 		f.HomeSize = 0
 	}
 }
 
 // needTails is for the exit.
-func (k *Kernel) needTails() (err error) {
-	for _, f := range k.Open {
+func (fs *fileSystem) needTails() (err error) {
+	for _, f := range fs.opened.Files {
 		if f != nil && f.HomeSize > 0 {
-			err = cmp.Or(err, k.needTail(string(f.Name), maxOffset))
+			err = cmp.Or(err, fs.needTail(string(f.Name), maxOffset))
 		}
 	}
 	return err
@@ -353,19 +353,19 @@ func (k *Kernel) needTails() (err error) {
 
 // mayChange returns nil for a path in the job's folder, and for a scratch file. A directory that the lab has in /tmp may be
 // meant for results, and what a job writes there is lost. So it may do that only if the trial did, and the lab has been warned.
-func (k *Kernel) mayChange(abs string) error {
-	_, canHold := k.folderName(abs)
-	dir := k.Home.Entries[path.Dir(abs)]
-	isLabs := dir != nil && dir.Kind == home.Directory && !home.IsScratchTop(path.Dir(abs)) && !home.Within(k.Home.Folder, abs)
+func (fs *fileSystem) mayChange(abs string) error {
+	_, canHold := fs.folderName(abs)
+	dir := fs.Home.Entries[path.Dir(abs)]
+	isLabs := dir != nil && dir.Kind == home.Directory && !home.IsScratchTop(path.Dir(abs)) && !home.Within(fs.Home.Folder, abs)
 	switch {
-	case k.Files == nil || home.IsMadeUp(abs):
+	case fs.Files == nil || home.IsMadeUp(abs):
 		return denied
-	case !canHold && k.Home.Refuse(abs):
+	case !canHold && fs.Home.Refuse(abs):
 		return denied
-	case !canHold, isLabs && !k.Home.Refuse(path.Dir(abs)):
+	case !canHold, isLabs && !fs.Home.Refuse(path.Dir(abs)):
 		return wroteOutside(abs)
 	case isLabs:
-		k.Home.Refuse(abs) // so that the warning names the file too
+		fs.Home.Refuse(abs) // so that the warning names the file too
 	}
 	return nil
 }
@@ -375,9 +375,9 @@ func wroteOutside(abs string) error {
 }
 
 // LeftInScratch returns the names that the job has at the top of /tmp and /dev/shm.
-func (k *Kernel) LeftInScratch() (names []string) {
+func (j *Job) LeftInScratch() (names []string) {
 	for _, dir := range []string{scratchDirectory, home.SharedMemory} {
-		inside, _ := k.Files.List(dir)
+		inside, _ := j.Files.List(dir)
 		names = append(names, inside...)
 	}
 	return names
@@ -385,28 +385,28 @@ func (k *Kernel) LeftInScratch() (names []string) {
 
 // checkScratch is for the exit. What a job leaves in a scratch directory is lost, and it may be a result.
 // So it may leave data there only if the trial did, and the lab has been warned.
-func (k *Kernel) checkScratch(status uint8) error {
-	if status != 0 || k.Files == nil || k.Home.Began == 0 {
+func (fs *fileSystem) checkScratch(status uint8) error {
+	if status != 0 || fs.Files == nil || fs.Home.Began == 0 {
 		return nil
 	}
-	name, err := k.Files.FirstWithData(scratchDirectory, home.SharedMemory)
-	if name == "" || k.Home.MayLeaveScratch() {
+	name, err := fs.Files.FirstWithData(scratchDirectory, home.SharedMemory)
+	if name == "" || fs.Home.MayLeaveScratch() {
 		return err
 	}
 	return failure("it left %.100q behind, %s, and that file would be lost: have it write its outputs in its own folder, and remove its scratch files", name, home.UnaskedWords)
 }
 
 // readCaptured reads from a library, or another file that is part of the program.
-func (k *Kernel) readCaptured(name string, to []byte, offset uint64) (uint64, error) {
-	if o := k.image.Libraries[name]; o != nil {
+func (p *Process) readCaptured(name string, to []byte, offset uint64) (uint64, error) {
+	if o := p.mm.image.Libraries[name]; o != nil {
 		return uint64(o.Read(to, offset)), nil
 	}
-	data, err := k.Home.Read(name)
+	data, err := p.fs.Home.Read(name)
 	if name == home.UsersFile && err == nil && offset >= uint64(len(data)) { // a search for the jail's one user ends before this
 		return 0, failure("it looked up a user of the lab's machine, as for ~NAME, and the jail has none of those: write the path out, or else --hide /etc/passwd")
 	}
-	if rest, isMadeUp := bytes.CutPrefix(data, []byte(home.MadeUpUser+":")); name == home.UsersFile && isMadeUp && k.Home.DoubtsUser {
-		if k.ReadUser = true; k.Again != nil && k.Again.OtherUser {
+	if rest, isMadeUp := bytes.CutPrefix(data, []byte(home.MadeUpUser+":")); name == home.UsersFile && isMadeUp && p.fs.Home.DoubtsUser {
+		if p.job.ReadUser = true; p.job.Again != nil && p.job.Again.OtherUser {
 			data = append([]byte(home.OtherUser+":"), rest...)
 		}
 	}
@@ -414,66 +414,66 @@ func (k *Kernel) readCaptured(name string, to []byte, offset uint64) (uint64, er
 }
 
 // contentsOf returns the names in a directory, in order, and what each is.
-func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.Kind, err error) {
-	if err := k.checkOldName(); err != nil {
+func (fs *fileSystem) contentsOf(abs string) (names []string, kinds map[string]home.Kind, err error) {
+	if err := fs.checkOldName(); err != nil {
 		return nil, nil, err
 	}
 	if kinds = systemDirectory(abs); len(kinds) > 0 {
 		return slices.Sorted(maps.Keys(kinds)), kinds, nil
 	}
-	own, err := k.own(abs)
+	own, err := fs.own(abs)
 	if err != nil {
 		return nil, nil, err
 	}
 	if own == nil && home.IsMadeUp(abs) {
 		return nil, nil, unanswered("getdents64 on %.100q", abs)
 	}
-	dir := k.labsDirectory(abs)
-	if dir != abs && k.Home.Entries[dir] == nil {
+	dir := fs.labsDirectory(abs)
+	if dir != abs && fs.Home.Entries[dir] == nil {
 		return nil, nil, home.Unasked(dir)
 	}
-	captured, err := k.Home.List(dir)
+	captured, err := fs.Home.List(dir)
 	if err != nil {
 		return nil, nil, err
 	}
 	maps.Copy(kinds, captured)
 	if own != nil { // or else it has hidden nothing here
 		for _, name := range slices.Sorted(maps.Keys(kinds)) {
-			if _, err := k.Files.Stat(hidingMark(path.Join(dir, name))); err == nil || dir != abs && k.wasGiven(path.Join(abs, name)) {
+			if _, err := fs.Files.Stat(hidingMark(path.Join(dir, name))); err == nil || dir != abs && fs.wasGiven(path.Join(abs, name)) {
 				delete(kinds, name)
 			} else if err != folder.ErrNotExist {
 				return nil, nil, err
 			}
 		}
-		if theirs, _ := k.folderName(dir); dir != abs {
-			written, err := k.Files.List(theirs)
+		if theirs, _ := fs.folderName(dir); dir != abs {
+			written, err := fs.Files.List(theirs)
 			if _, refused := err.(folder.Error); err != nil && !refused {
 				return nil, nil, err
 			}
 			for _, name := range written {
-				if e, _ := k.own(path.Join(dir, name)); e != nil && !k.isStream(path.Join(theirs, name)) {
+				if e, _ := fs.own(path.Join(dir, name)); e != nil && !fs.isStream(path.Join(theirs, name)) {
 					kinds[name] = e.Kind
 				}
 			}
 		}
-		dir, _ := k.folderName(abs)
-		if k.Home.MayHide(abs) {
-			if names, err = k.Files.ListWithRemoved(dir); err != nil || !k.Home.HasOnly(abs, names) {
+		dir, _ := fs.folderName(abs)
+		if fs.Home.MayHide(abs) {
+			if names, err = fs.Files.ListWithRemoved(dir); err != nil || !fs.Home.HasOnly(abs, names) {
 				return nil, nil, cmp.Or[error](err, home.Unasked(abs+"/"))
 			}
 		}
-		if names, err = k.Files.List(dir); err != nil {
+		if names, err = fs.Files.List(dir); err != nil {
 			return nil, nil, err
 		}
 	}
 	for _, name := range names {
-		if e, err := k.own(path.Join(abs, name)); err != nil {
+		if e, err := fs.own(path.Join(abs, name)); err != nil {
 			return nil, nil, err
-		} else if e != nil && !(abs == k.Home.Folder && slices.Contains(k.OnlyAtHome, name)) {
+		} else if e != nil && !(abs == fs.Home.Folder && slices.Contains(fs.OnlyAtHome, name)) {
 			kinds[name] = e.Kind
 		}
 	}
-	return slices.Sorted(maps.Keys(kinds)), kinds, k.checkListedTwins(abs, kinds)
+	return slices.Sorted(maps.Keys(kinds)), kinds, fs.checkListedTwins(abs, kinds)
 }
 
 // answerForHome turns what the tree has said into an answer for the program, or its failure.

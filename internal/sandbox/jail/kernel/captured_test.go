@@ -17,7 +17,7 @@ const labTree = `{"executable": "/lab/a", "args": ["./a"], "folder": "/lab", "en
 	"/lab/d": {"kind": 3}, "/lab/d/a": {"kind": 5, "target": "../a"}}}`
 
 // capturedKernel returns nil if no worker would take the tree.
-func capturedKernel(t testing.TB, manifest string) *Kernel {
+func capturedKernel(t testing.TB, manifest string) *Process {
 	tree := new(home.Tree)
 	if json.Unmarshal([]byte(manifest), tree) != nil || tree.Check() != nil {
 		return nil
@@ -26,15 +26,15 @@ func capturedKernel(t testing.TB, manifest string) *Kernel {
 		tree.Entries[name].Data = []byte("home")
 	}
 	k := newKernel(t)
-	k.Home, k.Directory = tree, []byte(tree.Folder)
+	k.fs.Home, k.paths.Directory = tree, []byte(tree.Folder)
 	return k
 }
 
 const scratchBuffer = jailtest.DataAddr + page
 
-func readBack(k *Kernel, descriptor uint64) string {
+func readBack(k *Process, descriptor uint64) string {
 	n, _ := call(k, "pread64", descriptor, scratchBuffer, 100, 0)
-	view, _ := k.memory.Memory(scratchBuffer, n)
+	view, _ := k.mm.memory.Memory(scratchBuffer, n)
 	return string(view)
 }
 
@@ -42,12 +42,12 @@ func TestAChangeToACapturedFileShowsThroughEveryDescriptor(t *testing.T) {
 	k := capturedKernel(t, labTree)
 	reading, _ := call(k, "open", pathAddr("d/a"))
 	writing, _ := call(k, "open", pathAddr("a"), 2)
-	if _, err := k.Files.Stat("a"); err == nil {
+	if _, err := k.fs.Files.Stat("a"); err == nil {
 		t.Error("to open a file has made it an output")
 	}
 	call(k, "write", writing, pathAddr("d"), 1)
-	if got := readBack(k, reading); got != "dome" || string(k.Home.Entries["/lab/a"].Data) != "home" {
-		t.Errorf("the job reads %q, and the next job would read %q", got, k.Home.Entries["/lab/a"].Data)
+	if got := readBack(k, reading); got != "dome" || string(k.fs.Home.Entries["/lab/a"].Data) != "home" {
+		t.Errorf("the job reads %q, and the next job would read %q", got, k.fs.Home.Entries["/lab/a"].Data)
 	}
 }
 
@@ -73,7 +73,7 @@ func TestACapturedFileAndItsSharedMappingStayTheSame(t *testing.T) {
 		addr, _ := call(k, "mmap", 0, page, 1, shared, mapped)
 		writing, _ := call(k, "open", pathAddr("a"), writeOnly)
 		call(k, "write", writing, pathAddr("d"), 1)
-		view, _ := k.memory.Memory(addr, 4)
+		view, _ := k.mm.memory.Memory(addr, 4)
 		if mode == readAndWrite {
 			view[2] = 's'
 		}
@@ -84,22 +84,22 @@ func TestACapturedFileAndItsSharedMappingStayTheSame(t *testing.T) {
 }
 
 func TestWhatTheTrialDidNotLearnIsNeverMadeUp(t *testing.T) {
-	for name, ask := range map[string]func(*Kernel) (uint64, error){
-		"/lab/b": func(k *Kernel) (uint64, error) {
+	for name, ask := range map[string]func(*Process) (uint64, error){
+		"/lab/b": func(k *Process) (uint64, error) {
 			file, _ := call(k, "open", pathAddr("b"))
 			return call(k, "read", file, scratchBuffer, 1)
 		},
-		"/lab/d/": func(k *Kernel) (uint64, error) {
+		"/lab/d/": func(k *Process) (uint64, error) {
 			dir, _ := call(k, "open", pathAddr("d"))
 			return call(k, "getdents64", dir, scratchBuffer, 100)
 		},
-		"/lab/d/a": func(k *Kernel) (uint64, error) { // as Fortran opens an input
-			delete(k.Home.Entries, "/lab/d/a")
-			k.Home.Entries["/lab/d"].Names = map[string]home.Kind{"a": home.File}
+		"/lab/d/a": func(k *Process) (uint64, error) { // as Fortran opens an input
+			delete(k.fs.Home.Entries, "/lab/d/a")
+			k.fs.Home.Entries["/lab/d"].Names = map[string]home.Kind{"a": home.File}
 			return call(k, "open", pathAddr("d/a"), create|2)
 		},
-		"/tmp/a":      func(k *Kernel) (uint64, error) { return call(k, "open", pathAddr("/tmp/a")) },
-		"/unlinked/1": func(k *Kernel) (uint64, error) { return call(k, "access", pathAddr("/unlinked/1")) },
+		"/tmp/a":      func(k *Process) (uint64, error) { return call(k, "open", pathAddr("/tmp/a")) },
+		"/unlinked/1": func(k *Process) (uint64, error) { return call(k, "access", pathAddr("/unlinked/1")) },
 	} {
 		if _, err := ask(capturedKernel(t, labTree)); err == nil || !strings.Contains(err.Error(), `"`+name+`", `+home.UnaskedWords) {
 			t.Errorf("for %s it got %v", name, err)
@@ -113,8 +113,8 @@ func TestWhatTheTrialDidNotLearnIsNeverMadeUp(t *testing.T) {
 func TestAJobWritesInOneOfTheLabsScratchDirectoriesOnlyIfItsTrialDid(t *testing.T) {
 	for _, refused := range [][]string{nil, {"/tmp/d"}} {
 		k := capturedKernel(t, labTree)
-		k.Home.Entries["/tmp/d"], k.Home.Refused = &home.Entry{Kind: home.Directory}, refused
-		k.put(scratchBuffer, []byte("/tmp/d/result\x00"))
+		k.fs.Home.Entries["/tmp/d"], k.fs.Home.Refused = &home.Entry{Kind: home.Directory}, refused
+		k.mm.put(scratchBuffer, []byte("/tmp/d/result\x00"))
 		if _, err := call(k, "creat", scratchBuffer); (err == nil) != (refused != nil) {
 			t.Errorf("after a warning of %q it got %v", refused, err)
 		}
@@ -124,9 +124,9 @@ func TestAJobWritesInOneOfTheLabsScratchDirectoriesOnlyIfItsTrialDid(t *testing.
 func TestOnlyOneDirectoryForTemporaryFilesIsSaidToBeWritable(t *testing.T) {
 	const write = 2
 	k := capturedKernel(t, labTree)
-	k.Home.Entries["/var"], k.Home.Entries["/var/tmp"] = &home.Entry{Kind: home.Directory}, &home.Entry{Kind: home.Directory}
+	k.fs.Home.Entries["/var"], k.fs.Home.Entries["/var/tmp"] = &home.Entry{Kind: home.Directory}, &home.Entry{Kind: home.Directory}
 	for dir, want := range map[string]errno{"/tmp": 0, "/var/tmp": denied} {
-		k.put(scratchBuffer, []byte(dir+"\x00"))
+		k.mm.put(scratchBuffer, []byte(dir+"\x00"))
 		if result, err := call(k, "access", scratchBuffer, write); err != nil || errno(-result) != want {
 			t.Errorf("for %s it got %d, %v", dir, int64(result), err)
 		}
@@ -140,12 +140,12 @@ func FuzzCapturedFiles(f *testing.F) {
 	call(opened, "open", pathAddr("."))
 	for _, name := range strings.Fields("open creat stat lstat readlink unlink rmdir rename mkdir truncate chdir") {
 		for path := range byte(len(paths)) {
-			f.Add(labTree, opened.Save(), append(binary.LittleEndian.AppendUint16(nil, uint16(numberOf(name))), 1, path, 1, 1, 0, 9, 0, 0, 0, 0, 0, 0))
+			f.Add(labTree, opened.job.Save(), append(binary.LittleEndian.AppendUint16(nil, uint16(numberOf(name))), 1, path, 1, 1, 0, 9, 0, 0, 0, 0, 0, 0))
 		}
 	}
 	for _, name := range strings.Fields("read write ftruncate fstat getdents64 fchdir") {
 		for _, descriptor := range []byte{3, 4} {
-			f.Add(labTree, opened.Save(), append(binary.LittleEndian.AppendUint16(nil, uint16(numberOf(name))), 0, descriptor, 2, 1, 0, 99, 0, 0, 0, 0, 0, 0))
+			f.Add(labTree, opened.job.Save(), append(binary.LittleEndian.AppendUint16(nil, uint16(numberOf(name))), 0, descriptor, 2, 1, 0, 99, 0, 0, 0, 0, 0, 0))
 		}
 	}
 	f.Fuzz(func(t *testing.T, manifest string, tables, calls []byte) {

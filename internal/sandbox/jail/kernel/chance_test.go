@@ -12,9 +12,9 @@ func TestEachJobOfALargeBatchBeginsInAnotherSecond(t *testing.T) {
 	const startUp = 100 * time.Millisecond
 	k, places := newKernel(t), map[time.Duration]uint64{}
 	for place := range uint64(jobs) {
-		k.Seed = batch + place
-		k.setClocks(0)
-		late := (time.Duration(image.Shift(k.memory)) + startUp).Truncate(time.Second)
+		k.job.Seed = batch + place
+		k.lane.clock.set(0)
+		late := (time.Duration(image.Shift(k.mm.memory)) + startUp).Truncate(time.Second)
 		if other, isTaken := places[late]; isTaken {
 			t.Fatalf("jobs %d and %d both begin %v after the trial", other, place, late)
 		}

@@ -21,25 +21,25 @@ type epollEvent struct {
 	Data   uint64
 }
 
-func (k *Kernel) epollCreate() (uint64, error) {
-	k.EpollSets++
-	return k.addDescriptor(&openFile{Kind: epollSet, Flags: readAndWrite, Serial: k.EpollSets}, 0)
+func (fds *descriptorTable) epollCreate() (uint64, error) {
+	fds.fs.opened.EpollSets++
+	return fds.addDescriptor(&openFile{Kind: epollSet, Flags: readAndWrite, Serial: fds.fs.opened.EpollSets}, 0)
 }
 
-func (k *Kernel) onEpollSet(call string, set *openFile, a arguments) (uint64, error) {
+func (p *Process) onEpollSet(call string, set *openFile, a arguments) (uint64, error) {
 	switch {
 	case set.Kind != epollSet:
 		return 0, invalid
 	case call == "epoll_ctl":
-		return 0, k.epollControl(set, uint32(a[1]), a[2], a[3])
+		return 0, p.epollControl(set, uint32(a[1]), a[2], a[3])
 	}
-	return k.epollWait(set, a[1], int32(a[2]), int32(a[3]))
+	return p.epollWait(set, a[1], int32(a[2]), int32(a[3]))
 }
 
-func (k *Kernel) epollControl(set *openFile, operation uint32, descriptor, eventAddr uint64) error {
+func (p *Process) epollControl(set *openFile, operation uint32, descriptor, eventAddr uint64) error {
 	const add, remove, change = 1, 2, 3
 	const otherThanByLevel = 0xffff_0000 // EPOLLET, EPOLLONESHOT and the like
-	f, err := k.file(descriptor)
+	f, err := p.fds.file(descriptor)
 	if err != nil {
 		return err
 	}
@@ -58,33 +58,33 @@ func (k *Kernel) epollControl(set *openFile, operation uint32, descriptor, event
 	case operation == remove:
 		f.Interest = nil
 		return nil
-	case k.get(eventAddr, &wanted.epollEvent) != nil:
+	case p.mm.get(eventAddr, &wanted.epollEvent) != nil:
 		return badAddress
 	case wanted.Events&otherThanByLevel != 0 || f.Interest != nil && !isIn:
 		return unanswered("epoll_ctl(%#x), for edges or for a pipe that is in another set", wanted.Events)
 	}
 	f.Interest = &wanted
-	k.changed(f)
+	p.fs.opened.changed(f)
 	return nil
 }
 
-func (k *Kernel) epollWait(set *openFile, to uint64, room, milliseconds int32) (uint64, error) {
+func (p *Process) epollWait(set *openFile, to uint64, room, milliseconds int32) (uint64, error) {
 	if room <= 0 {
 		return 0, invalid
 	}
 	until := uint64(never)
 	if milliseconds >= 0 {
-		until = k.now() + uint64(milliseconds)*uint64(time.Millisecond)
+		until = p.lane.clock.now() + uint64(milliseconds)*uint64(time.Millisecond)
 	}
 	var watches []watch
 	var interests []*interest
-	for descriptor := range k.Descriptors {
-		if f, _ := k.file(uint64(descriptor)); f.isPipe() && f.Interest != nil && f.Interest.Set == set.Serial && !slices.Contains(interests, f.Interest) {
+	for descriptor := range p.fds.Descriptors {
+		if f, _ := p.fds.file(uint64(descriptor)); f.isPipe() && f.Interest != nil && f.Interest.Set == set.Serial && !slices.Contains(interests, f.Interest) {
 			watches, interests = append(watches, watch{Descriptor: int32(descriptor), Wanted: uint16(f.Interest.Events)}), append(interests, f.Interest)
 		}
 	}
-	if _, err := k.await(watches, until); err != nil {
-		k.running.Wait.Pipes = math.MaxUint64 // another thread may add any pipe to the set
+	if _, err := p.await(watches, until); err != nil {
+		p.group.running.Wait.Pipes = math.MaxUint64 // another thread may add any pipe to the set
 		return 0, err
 	}
 	var ready []epollEvent
@@ -93,5 +93,5 @@ func (k *Kernel) epollWait(set *openFile, to uint64, room, milliseconds int32) (
 			ready = append(ready, epollEvent{uint32(w.Found), interests[i].Data})
 		}
 	}
-	return uint64(len(ready)), k.put(to, ready)
+	return uint64(len(ready)), p.mm.put(to, ready)
 }

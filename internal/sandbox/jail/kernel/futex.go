@@ -11,7 +11,7 @@ import (
 const anyBits = 1<<32 - 1
 
 // futex has no use for the private flag, since there is one process.
-func (k *Kernel) futex(a arguments) (uint64, error) {
+func (tg *threadGroup) futex(a arguments) (uint64, error) {
 	const operations, byRealTime = 0x7f, 0x100
 	const wait, wake, requeue, compareAndRequeue, waitForBits, wakeForBits = 0, 1, 3, 4, 9, 10
 	addr, operation, value, lastValue := a[0], a[1]&operations, uint32(a[2]), uint32(a[5])
@@ -20,27 +20,27 @@ func (k *Kernel) futex(a arguments) (uint64, error) {
 	}
 	switch operation {
 	case wait:
-		until, err := k.timeAfter(a[3])
+		until, err := tg.lane.clock.timeAfter(a[3])
 		if err != nil {
 			return 0, err
 		}
-		return 0, k.waitAtFutex(addr, value, anyBits, until)
+		return 0, tg.waitAtFutex(addr, value, anyBits, until)
 	case waitForBits:
 		clock := uint64(steadyClock)
 		if a[1]&byRealTime != 0 {
 			clock = realTimeClock
 		}
-		until, err := k.timeAt(clock, a[3])
+		until, err := tg.lane.clock.timeAt(clock, a[3])
 		if err != nil {
 			return 0, err
 		}
-		return 0, k.waitAtFutex(addr, value, lastValue, until)
+		return 0, tg.waitAtFutex(addr, value, lastValue, until)
 	case wake:
-		return k.wake(addr, max(int32(value), 1), anyBits), nil
+		return tg.wake(addr, max(int32(value), 1), anyBits), nil
 	case wakeForBits:
-		return k.wake(addr, max(int32(value), 1), lastValue), nil
+		return tg.wake(addr, max(int32(value), 1), lastValue), nil
 	case compareAndRequeue:
-		if err := k.expectAt(addr, lastValue); err != nil {
+		if err := tg.expectAt(addr, lastValue); err != nil {
 			return 0, err
 		}
 		fallthrough
@@ -48,7 +48,7 @@ func (k *Kernel) futex(a arguments) (uint64, error) {
 		if int32(value) < 0 || int32(a[3]) < 0 {
 			return 0, invalid
 		}
-		woken, moved := k.wake(addr, int32(value), anyBits), k.waitingAt(addr, int32(a[3]), anyBits)
+		woken, moved := tg.wake(addr, int32(value), anyBits), tg.waitingAt(addr, int32(a[3]), anyBits)
 		for _, t := range moved {
 			t.Wait.Futex = a[4]
 		}
@@ -57,27 +57,27 @@ func (k *Kernel) futex(a arguments) (uint64, error) {
 	return 0, unanswered("futex(%d)", operation)
 }
 
-func (k *Kernel) expectAt(addr uint64, expected uint32) error {
+func (tg *threadGroup) expectAt(addr uint64, expected uint32) error {
 	var word uint32
-	if err := k.get(addr, &word); err != nil || word == expected {
+	if err := tg.mm.get(addr, &word); err != nil || word == expected {
 		return err
 	}
 	return tryAgain
 }
 
 // waitAtFutex gives the answer that holds if nobody wakes the thread.
-func (k *Kernel) waitAtFutex(addr uint64, expected, bits uint32, until uint64) error {
-	if err := k.expectAt(addr, expected); err != nil {
+func (tg *threadGroup) waitAtFutex(addr uint64, expected, bits uint32, until uint64) error {
+	if err := tg.expectAt(addr, expected); err != nil {
 		return err
 	}
-	k.Tickets++
-	k.running.Wait = &wait{Until: until, Futex: addr, Bits: bits, Ticket: k.Tickets}
+	tg.lane.Tickets++
+	tg.running.Wait = &wait{Until: until, Futex: addr, Bits: bits, Ticket: tg.lane.Tickets}
 	return timedOut
 }
 
 // waitingAt returns the threads that have waited longest at a futex.
-func (k *Kernel) waitingAt(addr uint64, most int32, bits uint32) (waiting []*thread) {
-	for _, t := range k.Threads {
+func (tg *threadGroup) waitingAt(addr uint64, most int32, bits uint32) (waiting []*thread) {
+	for _, t := range tg.Threads {
 		if t.Wait != nil && t.Wait.Futex == addr && t.Wait.Bits&bits != 0 {
 			waiting = append(waiting, t)
 		}
@@ -87,11 +87,11 @@ func (k *Kernel) waitingAt(addr uint64, most int32, bits uint32) (waiting []*thr
 }
 
 // wake changes the answer in each thread's context. The process saved that before it ran any other thread.
-func (k *Kernel) wake(addr uint64, most int32, bits uint32) (woken uint64) {
-	for _, t := range k.waitingAt(addr, most, bits) {
-		k.put(t.Context+uint64(unsafe.Offsetof(image.Context{}.Rax)), uint64(0))
+func (tg *threadGroup) wake(addr uint64, most int32, bits uint32) (woken uint64) {
+	for _, t := range tg.waitingAt(addr, most, bits) {
+		tg.mm.put(t.Context+uint64(unsafe.Offsetof(image.Context{}.Rax)), uint64(0))
 		t.Wait, woken = nil, woken+1
-		k.endTurn()
+		tg.lane.endTurn()
 	}
 	return woken
 }

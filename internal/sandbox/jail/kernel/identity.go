@@ -13,11 +13,11 @@ import (
 func inodeAt(abs string) uint64 { return xxh3.HashString(abs)>>1 | 1 }
 
 // inodeOf takes a name in the job's folder, or a path.
-func (k *Kernel) inodeOf(name string) uint64 {
-	abs := k.pathOf(name)
-	if inFolder, ok := k.folderName(abs); ok && !k.isStream(inFolder) || k.Files != nil && isUnlinked(name) {
-		info, _ := k.Files.Stat(inFolder)
-		if e := k.Home.Entries[abs]; info.ID == 0 && !info.Given && e != nil && e.Inode != 0 { // it has other names
+func (fs *fileSystem) inodeOf(name string) uint64 {
+	abs := fs.pathOf(name)
+	if inFolder, ok := fs.folderName(abs); ok && !fs.isStream(inFolder) || fs.Files != nil && isUnlinked(name) {
+		info, _ := fs.Files.Stat(inFolder)
+		if e := fs.Home.Entries[abs]; info.ID == 0 && !info.Given && e != nil && e.Inode != 0 { // it has other names
 			return e.Inode<<1 | 1
 		}
 		return cmp.Or(info.ID, inodeAt(abs))
@@ -26,7 +26,7 @@ func (k *Kernel) inodeOf(name string) uint64 {
 }
 
 // register is for a file or a directory that the program has made.
-func (k *Kernel) register(name string) error {
-	k.Made++
-	return cmp.Or(k.Files.SetID(name, 2*k.Made), k.touchParent(k.pathOf(name)))
+func (fs *fileSystem) register(name string) error {
+	fs.Made++
+	return cmp.Or(fs.Files.SetID(name, 2*fs.Made), fs.touchParent(fs.pathOf(name)))
 }

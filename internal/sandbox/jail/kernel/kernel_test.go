@@ -56,7 +56,7 @@ func pathAddr(path string) uint64 {
 	return jailtest.DataAddr + pathBytes*uint64(slices.Index(paths, path))
 }
 
-func newKernel(t testing.TB) *Kernel {
+func newKernel(t testing.TB) *Process {
 	library := jailtest.Executable("\x90")
 	library[16] = 3 // ET_DYN
 	img, err := image.Load(image.Files{Executable: jailtest.Executable("\x90"), Libraries: map[string][]byte{"libx.so": library}}, 32*page)
@@ -72,7 +72,7 @@ func newKernel(t testing.TB) *Kernel {
 		view, _ := memory.Memory(pathAddr(path), pathBytes)
 		copy(view, path)
 	}
-	return New(img, memory, Config{Stdin: []byte("input"), Files: folder.New(chunk.Map{}, nil, 1<<20)})
+	return New(img, memory, Config{Stdin: []byte("input"), Files: folder.New(chunk.Map{}, nil, 1<<20)}).Lane().Running()
 }
 
 func numberOf(call string) uint64 {
@@ -82,11 +82,11 @@ func numberOf(call string) uint64 {
 	return uint64(slices.Index(earlierCalls, call))
 }
 
-func call(k *Kernel, name string, args ...uint64) (uint64, error) {
+func call(k *Process, name string, args ...uint64) (uint64, error) {
 	var a arguments
 	copy(a[:], args)
 	r := jail.Registers{Orig_rax: numberOf(name), Rdi: a[0], Rsi: a[1], Rdx: a[2], R10: a[3], R8: a[4], R9: a[5]}
-	err := k.Call(&r)
+	err := k.lane.Call(&r)
 	followRing(k, &r)
 	return r.Rax, err
 }
@@ -95,7 +95,7 @@ func TestMemoryThatIsGivenBackIsClearedAndUsedAgain(t *testing.T) {
 	k := newKernel(t)
 	allocate := func(pages uint64) uint64 {
 		addr, err := call(k, "mmap", 0, pages*page, 3, 0x22)
-		view, ok := k.memory.Memory(addr, pages*page)
+		view, ok := k.mm.memory.Memory(addr, pages*page)
 		if err != nil || !ok || slices.Max(view) != 0 {
 			t.Fatalf("got %#x, %v", addr, err)
 		}
@@ -104,16 +104,16 @@ func TestMemoryThatIsGivenBackIsClearedAndUsedAgain(t *testing.T) {
 	}
 	first := allocate(6)
 	call(k, "munmap", first+page, 2*page)
-	if view, _ := k.memory.Memory(first+page-1, 2*page+2); bytes.Count(view, []byte{1}) != 2 {
+	if view, _ := k.mm.memory.Memory(first+page-1, 2*page+2); bytes.Count(view, []byte{1}) != 2 {
 		t.Error("munmap cleared the wrong bytes")
 	}
-	if large, small := allocate(3), allocate(2); large != first-3*page || small != first+page || len(k.Mapped) != 1 {
-		t.Errorf("they are at %#x and %#x, in %x", large, small, k.Mapped)
+	if large, small := allocate(3), allocate(2); large != first-3*page || small != first+page || len(k.mm.Mapped) != 1 {
+		t.Errorf("they are at %#x and %#x, in %x", large, small, k.mm.Mapped)
 	}
-	if end, _ := call(k, "brk", k.Mapped[0].Addr+1); end != k.image.Heap.Addr {
+	if end, _ := call(k, "brk", k.mm.Mapped[0].Addr+1); end != k.mm.image.Heap.Addr {
 		t.Error("brk ran into what mmap has given")
 	}
-	call(k, "brk", k.Mapped[0].Addr)
+	call(k, "brk", k.mm.Mapped[0].Addr)
 	if _, err := call(k, "mmap", 0, page, 3, 0x22); err == nil || !strings.Contains(err.Error(), "memory") {
 		t.Errorf("with a full heap, mmap gave %v", err)
 	}
@@ -129,11 +129,11 @@ func TestAFileThatIsReplacedWhileOpenKeepsItsContents(t *testing.T) {
 	if n, _ := call(k, "pread64", old, buffer, 100, 0); n != 6 {
 		t.Errorf("the old file has %d bytes", int64(n))
 	}
-	if info, err := k.Files.Stat("a"); err != nil || info.Size != 0 {
+	if info, err := k.fs.Files.Stat("a"); err != nil || info.Size != 0 {
 		t.Errorf("the new file is %v, %v", info, err)
 	}
 	call(k, "close", old)
-	if _, err := k.Files.Stat(unlinkedPrefix + "1"); err != folder.ErrNotExist {
+	if _, err := k.fs.Files.Stat(unlinkedPrefix + "1"); err != folder.ErrNotExist {
 		t.Errorf("the old file still takes room: %v", err)
 	}
 }
@@ -144,7 +144,7 @@ func TestDescriptorsRunOut(t *testing.T) {
 	for range maxDescriptors {
 		_, err = call(k, "open", pathAddr("/dev/null"))
 	}
-	if _, failed := err.(*jail.Failure); !failed || !strings.Contains(err.Error(), "1024 files open") || k.Restore(k.Save()) != nil {
+	if _, failed := err.(*jail.Failure); !failed || !strings.Contains(err.Error(), "1024 files open") || k.job.Restore(k.job.Save()) != nil {
 		t.Errorf("the last open gave %v", err)
 	}
 }
@@ -180,11 +180,11 @@ func TestACallThatIsNotAnsweredFailsByName(t *testing.T) {
 func TestALongAlarmFailsTheJobOnlyIfItWouldRing(t *testing.T) {
 	k := newKernel(t)
 	call(k, "alarm", 3600)
-	image.PassTime(k.memory, 600e9)
+	image.PassTime(k.mm.memory, 600e9)
 	if left, err := call(k, "alarm", 60); left != 3000 || err != nil {
 		t.Errorf("%d s are left: %v", left, err)
 	}
-	image.PassTime(k.memory, 60e9)
+	image.PassTime(k.mm.memory, 60e9)
 	if _, err := call(k, "exit_group"); err == nil || !strings.Contains(err.Error(), "would ring") {
 		t.Error(err)
 	}
@@ -207,11 +207,11 @@ func TestAFileThatMayBeWrittenIsMappedOnlyOnce(t *testing.T) {
 
 func TestHostileMappingsAreRefused(t *testing.T) {
 	k := newKernel(t)
-	first := image.Span{Addr: k.image.Heap.Addr, Size: page}
+	first := image.Span{Addr: k.mm.image.Heap.Addr, Size: page}
 	for name, shared := range map[string][]mapping{
-		"outside the heap": {{Span: k.image.Stack}}, "overlapping": {{Span: first}, {Span: first}}, "beyond any file": {{Span: first, Offset: maxOffset}},
+		"outside the heap": {{Span: k.mm.image.Stack}}, "overlapping": {{Span: first}, {Span: first}}, "beyond any file": {{Span: first, Offset: maxOffset}},
 	} {
-		if k.Shared = shared; newKernel(t).Restore(k.Save()) == nil {
+		if k.mm.Shared = shared; newKernel(t).job.Restore(k.job.Save()) == nil {
 			t.Errorf("mappings that are %s were restored", name)
 		}
 	}
@@ -233,12 +233,12 @@ func TestMemoryThatGrowsPageByPageSeldomMoves(t *testing.T) {
 	k, moves := newKernel(t), 0
 	addr, _ := call(k, "mmap", 0, page, 3, anonymous)
 	for n := uint64(1); n < pages; n++ {
-		view, _ := k.memory.Memory(addr, n*page)
+		view, _ := k.mm.memory.Memory(addr, n*page)
 		view[len(view)-1] = 1
 		next, err := call(k, "mremap", addr, n*page, (n+1)*page, mayMove)
-		view, _ = k.memory.Memory(next, (n+1)*page)
-		if err != nil || bytes.Count(view, []byte{1}) != int(n) || !slices.Equal(k.Mapped, []image.Span{{Addr: next, Size: (n + 1) * page}}) {
-			t.Fatalf("with %d pages it got %#x, %v, and has %x", n+1, next, err, k.Mapped)
+		view, _ = k.mm.memory.Memory(next, (n+1)*page)
+		if err != nil || bytes.Count(view, []byte{1}) != int(n) || !slices.Equal(k.mm.Mapped, []image.Span{{Addr: next, Size: (n + 1) * page}}) {
+			t.Fatalf("with %d pages it got %#x, %v, and has %x", n+1, next, err, k.mm.Mapped)
 		}
 		if next != addr {
 			addr, moves = next, moves+1
@@ -275,15 +275,15 @@ func TestAMappedFileNeverTurnsToZeros(t *testing.T) {
 func TestLastWordsOutlastARestore(t *testing.T) {
 	k, restored := newKernel(t), newKernel(t)
 	call(k, "write", 2, pathAddr("stdout"), 3)
-	if err := restored.Restore(k.Save()); err != nil || restored.LastWords() != "std" {
-		t.Error(restored.LastWords(), err)
+	if err := restored.job.Restore(k.job.Save()); err != nil || restored.job.LastWords() != "std" {
+		t.Error(restored.job.LastWords(), err)
 	}
 }
 
 // FuzzCalls makes any calls on any tables. None may panic, and the tables must always
 // be fit to restore, or an honest worker could not defend its state.
 func FuzzCalls(f *testing.F) {
-	fresh, busy := newKernel(f).Save(), busyKernel(f).Save()
+	fresh, busy := newKernel(f).job.Save(), busyKernel(f).job.Save()
 	for number := range uint16(firstLaterCall + len(laterCalls)) {
 		opening := []byte{byte(numberOf("open")), 0, 1, 0, 5, 1, 0, 0, 0, 0, 0, 0, 0, 0}
 		calls := append(binary.LittleEndian.AppendUint16(opening, number), 0, 3, 1, 1, 0, 9, 0, 34, 0, 3, 0, 0)
@@ -295,30 +295,30 @@ func FuzzCalls(f *testing.F) {
 	})
 }
 
-func makeCalls(t *testing.T, k *Kernel, tables, calls []byte) {
+func makeCalls(t *testing.T, k *Process, tables, calls []byte) {
 	// A call is two bytes for its number, and two for each argument: a kind and a value.
 	const callBytes = 2 + 2*6
-	argument := func(k *Kernel, kind, value byte) uint64 {
+	argument := func(k *Process, kind, value byte) uint64 {
 		v := uint64(value)
 		return [...]uint64{
-			v, jailtest.DataAddr + pathBytes*v, k.image.Heap.Addr + v*page, k.image.Heap.End() - v, v << 6, v<<6 | 2, v * page, -v,
-			1 << (v % 64), 1<<(v%64) - 1, workingDirectory, jailtest.CodeAddr + v, k.image.Libraries["libx.so"].Addr + v*page,
+			v, jailtest.DataAddr + pathBytes*v, k.mm.image.Heap.Addr + v*page, k.mm.image.Heap.End() - v, v << 6, v<<6 | 2, v * page, -v,
+			1 << (v % 64), 1<<(v%64) - 1, workingDirectory, jailtest.CodeAddr + v, k.mm.image.Libraries["libx.so"].Addr + v*page,
 			asThread | v<<19, image.RunningAddr + 8*v,
 		}[kind%15]
 	}
-	k.Restore(tables)
-	k.put(image.RunningAddr, k.Threads[len(k.Threads)-1].Context)
+	k.job.Restore(tables)
+	k.mm.put(image.RunningAddr, k.group.Threads[len(k.group.Threads)-1].Context)
 	for ; len(calls) >= callBytes; calls = calls[callBytes:] {
 		var a arguments
 		for i := range a {
 			a[i] = argument(k, calls[2+2*i], calls[3+2*i])
 		}
-		if _, err := call(k, nameOf(uint64(binary.LittleEndian.Uint16(calls)%512)), a[:]...); err != nil || k.check() != nil {
+		if _, err := call(k, nameOf(uint64(binary.LittleEndian.Uint16(calls)%512)), a[:]...); err != nil || k.lane.check() != nil {
 			return
 		}
 	}
-	saved := k.Save()
-	if err := k.Restore(saved); err != nil || !bytes.Equal(k.Save(), saved) {
+	saved := k.job.Save()
+	if err := k.job.Restore(saved); err != nil || !bytes.Equal(k.job.Save(), saved) {
 		t.Errorf("%v: %s", err, saved)
 	}
 }

@@ -16,15 +16,18 @@ const timeLimit, fileSizeLimit, dataLimit, stackLimit, descriptorsLimit, memoryL
 // A limit is Linux's struct rlimit.
 type limit struct{ Soft, Hard uint64 }
 
-func (k *Kernel) limitOn(resource uint32) limit {
-	set, isSet := k.Limits[resource]
-	switch labs := k.Home.StackBytes; {
+// limits has those that a process has set itself, by their numbers.
+type limits struct{ Set map[uint32]limit }
+
+func (p *Process) limitOn(resource uint32) limit {
+	set, isSet := p.limits.Set[resource]
+	switch labs := p.fs.Home.StackBytes; {
 	case isSet:
 		return set
 	case resource == stackLimit && labs != 0: // its threads then have the room that they have at home
-		return limit{labs, max(labs, k.image.Stack.Size)}
+		return limit{labs, max(labs, p.mm.image.Stack.Size)}
 	case resource == stackLimit:
-		return limit{min(usualStackBytes, k.image.Stack.Size), k.image.Stack.Size}
+		return limit{min(usualStackBytes, p.mm.image.Stack.Size), p.mm.image.Stack.Size}
 	case resource == descriptorsLimit:
 		return limit{maxDescriptors, maxDescriptors}
 	}
@@ -32,36 +35,36 @@ func (k *Kernel) limitOn(resource uint32) limit {
 }
 
 // prlimit lets it raise a hard limit, because the lab's may be higher than ours.
-func (k *Kernel) prlimit(resource uint32, from, oldTo uint64) error {
-	old, next := k.limitOn(resource), limit{}
+func (p *Process) prlimit(resource uint32, from, oldTo uint64) error {
+	old, next := p.limitOn(resource), limit{}
 	switch {
 	case resource >= limitKinds:
 		return invalid
 	case from == 0:
-	case k.get(from, &next) != nil:
+	case p.mm.get(from, &next) != nil:
 		return badAddress
 	case next.Soft > next.Hard:
 		return invalid
-	case k.Limits == nil:
-		k.Limits = map[uint32]limit{resource: next}
+	case p.limits.Set == nil:
+		p.limits.Set = map[uint32]limit{resource: next}
 	default:
-		k.Limits[resource] = next
+		p.limits.Set[resource] = next
 	}
-	return k.putIfAsked(oldTo, old)
+	return p.mm.putIfAsked(oldTo, old)
 }
 
-func (k *Kernel) within(resource uint32, used uint64) error {
-	if set, isSet := k.Limits[resource]; !isSet || used <= set.Soft {
+func (ls *limits) within(resource uint32, used uint64) error {
+	if set, isSet := ls.Set[resource]; !isSet || used <= set.Soft {
 		return nil
 	}
 	what := map[uint32]string{timeLimit: "processor time", fileSizeLimit: "the size of a file", descriptorsLimit: "open files"}[resource]
 	return failure("it passed a limit on %s that it had set itself, with setrlimit: have it set a higher one, or none", cmp.Or(what, "memory"))
 }
 
-func (k *Kernel) checkLimits() error {
-	if len(k.Limits) == 0 {
+func (p *Process) checkLimits() error {
+	if len(p.limits.Set) == 0 {
 		return nil
 	}
-	seconds, memory := image.ProcessorTime(k.memory)/uint64(time.Second), k.usedBytes()
-	return cmp.Or(k.within(timeLimit, seconds), k.within(dataLimit, memory), k.within(memoryLimit, memory))
+	seconds, memory := image.ProcessorTime(p.mm.memory)/uint64(time.Second), p.mm.usedBytes()
+	return cmp.Or(p.limits.within(timeLimit, seconds), p.limits.within(dataLimit, memory), p.limits.within(memoryLimit, memory))
 }

@@ -22,12 +22,12 @@ import (
 
 // These tests hold the kernel to answers that Linux gives, and on which a model's result has been seen to depend.
 
-func statOf(t *testing.T, k *Kernel, name string, argument uint64) (s stat) {
+func statOf(t *testing.T, k *Process, name string, argument uint64) (s stat) {
 	t.Helper()
 	if result, err := call(k, name, argument, scratchBuffer); result != 0 || err != nil {
 		t.Fatalf("%s gave %d, %v", name, int64(result), err)
 	}
-	view, _ := k.memory.Memory(scratchBuffer, uint64(binary.Size(s)))
+	view, _ := k.mm.memory.Memory(scratchBuffer, uint64(binary.Size(s)))
 	binary.Decode(view, binary.LittleEndian, &s)
 	return s
 }
@@ -35,16 +35,16 @@ func statOf(t *testing.T, k *Kernel, name string, argument uint64) (s stat) {
 func identity(s stat) [2]uint64 { return [2]uint64{s.Device, s.Inode} }
 
 // at puts a path in the program's memory.
-func at(k *Kernel, path string) uint64 {
+func at(k *Process, path string) uint64 {
 	const addr = scratchBuffer + page/2
-	k.put(addr, []byte(path+"\x00"))
+	k.mm.put(addr, []byte(path+"\x00"))
 	return addr
 }
 
-func listing(t *testing.T, k *Kernel, dir string) []string {
+func listing(t *testing.T, k *Process, dir string) []string {
 	t.Helper()
 	call(k, "getpid") // the first call makes the streams
-	names, _, err := k.contentsOf(dir)
+	names, _, err := k.fs.contentsOf(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,7 +60,7 @@ func TestAFileKeepsItsIdentityAndANewOneHasAnother(t *testing.T) {
 		t.Error("its first write has changed it")
 	}
 	call(k, "rename", pathAddr("a"), at(k, "c"))
-	k.Files.Restore(must(k.Files.Save(true)))
+	k.fs.Files.Restore(must(k.fs.Files.Save(true)))
 	if identity(statOf(t, k, "stat", at(k, "c"))) != first {
 		t.Error("a new name has changed it")
 	}
@@ -125,7 +125,7 @@ func TestAJobLeavesDataInScratchOnlyIfItsTrialDid(t *testing.T) {
 		for _, warned := range []bool{false, true} {
 			k := capturedKernel(t, scratchTree)
 			if warned {
-				json.Unmarshal([]byte(`{"leaves_scratch": true}`), k.Home)
+				json.Unmarshal([]byte(`{"leaves_scratch": true}`), k.fs.Home)
 			}
 			file, _ := call(k, "creat", at(k, path))
 			call(k, "write", file, pathAddr("a"), 1)
@@ -145,10 +145,10 @@ func TestFlockKeepsAnotherThreadWaiting(t *testing.T) {
 	if result, _ := call(k, "flock", second, exclude|doNotWait); errno(-result) != tryAgain {
 		t.Errorf("the second lock gave %d", int64(result))
 	}
-	if call(k, "flock", second, exclude); k.Threads[0].Wait == nil {
+	if call(k, "flock", second, exclude); k.group.Threads[0].Wait == nil {
 		t.Fatal("the thread does not wait")
 	}
-	if call(k, "close", first); k.Threads[0].Wait != nil {
+	if call(k, "close", first); k.group.Threads[0].Wait != nil {
 		t.Error("it still waits")
 	}
 	if result, err := call(k, "flock", second, exclude|doNotWait); result != 0 || err != nil {
@@ -161,7 +161,7 @@ func TestLocksOnRangesThatMayConflictFailTheJob(t *testing.T) {
 	k := newKernel(t)
 	first, _ := call(k, "open", pathAddr("a"), create|readAndWrite, 0o644)
 	second, _ := call(k, "open", pathAddr("a"), readAndWrite)
-	k.put(scratchBuffer, [4]uint64{write})
+	k.mm.put(scratchBuffer, [4]uint64{write})
 	call(k, "fcntl", first, ownLock, scratchBuffer)
 	if _, err := call(k, "fcntl", second, ownLock, scratchBuffer); err == nil {
 		t.Error("both hold the lock")
@@ -182,13 +182,13 @@ func TestADirectorysTimeChangesWithItsNames(t *testing.T) {
 }
 
 // give makes a file the job's only input.
-func give(k *Kernel, name, contents string, changed int64) {
+func give(k *Process, name, contents string, changed int64) {
 	store := chunk.Map{}
 	ref := chunk.Ref{Size: uint64(len(contents)), Root: chunk.Sum([]byte(contents))}
 	store[ref.Root] = []byte(contents)
 	root := must(folder.BuildWithTimes(store, map[string]chunk.Ref{name: ref}, nil, map[string]int64{name: changed}))
-	k.Files = folder.New(store, []folder.Mount{{Name: ".", Root: root, From: "."}}, 1<<20)
-	k.Files.Clock = k.timeOfChange
+	k.fs.Files = folder.New(store, []folder.Mount{{Name: ".", Root: root, From: "."}}, 1<<20)
+	k.fs.Files.Clock = k.fs.timeOfChange
 }
 
 // withOtherExecutable lets a job replace the lab's "a".
@@ -221,7 +221,7 @@ func TestAThreadHasTheStackThatItHasAtHome(t *testing.T) {
 	const stack = 3
 	k := capturedKernel(t, strings.Replace(labTree, "{", `{"stack_bytes": 67108864, `, 1))
 	call(k, "getrlimit", stack, scratchBuffer)
-	if view, _ := k.memory.Memory(scratchBuffer, 8); !bytes.Equal(view, binary.LittleEndian.AppendUint64(nil, 64<<20)) {
+	if view, _ := k.mm.memory.Memory(scratchBuffer, 8); !bytes.Equal(view, binary.LittleEndian.AppendUint64(nil, 64<<20)) {
 		t.Errorf("the limit is %d", binary.LittleEndian.Uint64(view))
 	}
 }
@@ -252,14 +252,14 @@ func TestPagesBeyondTheEndOfAMappedFileFault(t *testing.T) {
 	k := capturedKernel(t, labTree)
 	file, _ := call(k, "open", pathAddr("a"))
 	addr, _ := call(k, "mmap", 0, 2*page, read, private, file)
-	if overlaps(k.Forbidden(), image.Span{Addr: addr, Size: page}) || !overlaps(k.Forbidden(), image.Span{Addr: addr + page, Size: page}) {
-		t.Errorf("for the mapping at %#x, these are forbidden: %#x", addr, k.Forbidden())
+	if overlaps(k.mm.forbiddenPages(), image.Span{Addr: addr, Size: page}) || !overlaps(k.mm.forbiddenPages(), image.Span{Addr: addr + page, Size: page}) {
+		t.Errorf("for the mapping at %#x, these are forbidden: %#x", addr, k.mm.forbiddenPages())
 	}
 }
 
 func TestAChangeThatAHardLinkWouldShowFailsTheJob(t *testing.T) {
 	k := capturedKernel(t, labTree)
-	k.Home.Entries["/lab/a"].Inode, k.Home.Entries["/lab/b"].Inode = 7, 7
+	k.fs.Home.Entries["/lab/a"].Inode, k.fs.Home.Entries["/lab/b"].Inode = 7, 7
 	if _, err := call(k, "creat", pathAddr("b")); err == nil || !strings.Contains(err.Error(), "hard link") {
 		t.Error(err)
 	}
@@ -284,7 +284,7 @@ func TestChmodChangesTheCtimeOfALabsFile(t *testing.T) {
 
 func TestADirectoryCannotTakeThePlaceOfAFileThatStayedAtHome(t *testing.T) {
 	k := capturedKernel(t, labTree)
-	delete(k.Home.Entries, "/lab/b")
+	delete(k.fs.Home.Entries, "/lab/b")
 	call(k, "mkdir", at(k, "own"), 0o755)
 	if result, err := call(k, "rename", at(k, "own"), pathAddr("b")); result == 0 && err == nil {
 		t.Error("it was renamed")
@@ -300,8 +300,8 @@ func TestAClockThatDoesNotExistIsRefused(t *testing.T) {
 func TestKnownBugALinkedFolderWithAGivenFileIsNoLink(t *testing.T) {
 	known.Failing(t, "clients2-9")
 	k := capturedKernel(t, labTree)
-	k.Home.Entries["/lab/b"] = &home.Entry{Kind: home.Link, Target: "d"}
-	must(0, k.Files.Mkdir("b")) // as for --file b/input
+	k.fs.Home.Entries["/lab/b"] = &home.Entry{Kind: home.Link, Target: "d"}
+	must(0, k.fs.Files.Mkdir("b")) // as for --file b/input
 	if mode := statOf(t, k, "lstat", pathAddr("b")).Mode; mode != linkMode|0o777 {
 		t.Errorf("its mode is %o", mode)
 	}
@@ -312,8 +312,8 @@ func TestKnownBugALabsFileHasNoCtimeOfItsOwn(t *testing.T) {
 	t.Chdir(t.TempDir())
 	must(0, errors.Join(os.WriteFile("a", nil, 0o644), os.Chtimes("a", time.Time{}, time.Unix(1e9, 0))))
 	k := newKernel(t)
-	k.Home = must(home.NewRecorder("/bin/sh", nil, home.Options{MaxBytes: 1 << 30})).Tree
-	k.Directory = []byte(k.Home.Folder)
+	k.fs.Home = must(home.NewRecorder("/bin/sh", nil, home.Options{MaxBytes: 1 << 30})).Tree
+	k.paths.Directory = []byte(k.fs.Home.Folder)
 	if s := statOf(t, k, "stat", pathAddr("a")); s.Changed == s.Modified {
 		t.Error("it is the time of its contents")
 	}
@@ -331,13 +331,13 @@ func TestKnownBugAGivenFileIsNeverReadOnly(t *testing.T) {
 
 func TestALabsFileHasItsModeAndKeepsANewOne(t *testing.T) {
 	k := capturedKernel(t, labTree)
-	k.Home.Entries["/lab/a"].Mode = 0o440
+	k.fs.Home.Entries["/lab/a"].Mode = 0o440
 	if result, _ := call(k, "open", pathAddr("a"), writeOnly); errno(-result) != denied || statOf(t, k, "stat", pathAddr("a")).Mode&0o777 != 0o440 {
 		t.Errorf("it is not read-only: open gave %d", int64(result))
 	}
 	call(k, "chmod", pathAddr("a"), 0o600)
-	must(0, k.Restore(k.Save()))
-	if _, err := k.Files.Stat("a"); err == nil {
+	must(0, k.job.Restore(k.job.Save()))
+	if _, err := k.fs.Files.Stat("a"); err == nil {
 		t.Error("chmod has made it an output")
 	}
 	if call(k, "rename", pathAddr("a"), at(k, "c")); statOf(t, k, "stat", at(k, "c")).Mode&0o777 != 0o600 {
@@ -348,7 +348,7 @@ func TestALabsFileHasItsModeAndKeepsANewOne(t *testing.T) {
 func TestAFileThatIsReadOnlyCannotBeOpenedToBeWritten(t *testing.T) {
 	k := newKernel(t)
 	call(k, "creat", pathAddr("a"), 0o444)
-	k.Files.Restore(must(k.Files.Save(true)))
+	k.fs.Files.Restore(must(k.fs.Files.Save(true)))
 	if result, _ := call(k, "open", pathAddr("a"), readAndWrite); errno(-result) != denied {
 		t.Errorf("it got %d", int64(result))
 	}
@@ -356,9 +356,9 @@ func TestAFileThatIsReadOnlyCannotBeOpenedToBeWritten(t *testing.T) {
 
 func TestPollAndSelectDoNotSayThatALabsDescriptorIsClosed(t *testing.T) {
 	k := capturedKernel(t, labTree)
-	k.Home.Inherited = []uint32{3}
-	k.put(scratchBuffer, watch{Descriptor: 3, Wanted: mayRead})
-	k.put(scratchBuffer+8, uint64(1<<3))
+	k.fs.Home.Inherited = []uint32{3}
+	k.mm.put(scratchBuffer, watch{Descriptor: 3, Wanted: mayRead})
+	k.mm.put(scratchBuffer+8, uint64(1<<3))
 	for name, a := range map[string][]uint64{"poll": {scratchBuffer, 1}, "select": {4, scratchBuffer + 8}} {
 		if _, err := call(k, name, a...); err == nil || !strings.Contains(err.Error(), "descriptor 3") {
 			t.Errorf("%s gave %v", name, err)
@@ -387,7 +387,7 @@ func TestAPathThatStandsForADescriptorIsOpenedAsAtHomeOrFailsTheJob(t *testing.T
 	if n, err := call(k, "read", again, scratchBuffer, 4); n != 4 || err != nil {
 		t.Errorf("the second opening gave %d bytes: %v", n, err)
 	}
-	k.Stdin = []byte("wind")
+	k.job.Stdin = []byte("wind")
 	input, _ := call(k, "open", at(k, "/dev/stdin"))
 	call(k, "read", input, scratchBuffer, 4)
 	if _, err := call(k, "open", at(k, "/dev/stdin")); err == nil {
@@ -398,7 +398,7 @@ func TestAPathThatStandsForADescriptorIsOpenedAsAtHomeOrFailsTheJob(t *testing.T
 func TestRareFlagsAreHeededOrFailTheJob(t *testing.T) {
 	const noFollow, readWrite, privateAnonymous, low, remove = 0x2_0000, 3, 0x22, 0x40, 9
 	k := capturedKernel(t, labTree)
-	k.Home.Entries["/lab/link"] = &home.Entry{Kind: home.Link, Target: "a"}
+	k.fs.Home.Entries["/lab/link"] = &home.Entry{Kind: home.Link, Target: "a"}
 	if result, _ := call(k, "open", at(k, "link"), noFollow); errno(-result) != tooManyLinks {
 		t.Errorf("O_NOFOLLOW on a link gave %d", int64(result))
 	}
@@ -416,8 +416,8 @@ func TestFilesThatReplaceTheLabsKeepTheirOrderBeforeWhatAJobWrites(t *testing.T)
 	for i, name := range names { // the lab has only the first
 		files[name], times[name] = chunk.Ref{}, int64(1_600_000_000+60*i)*int64(time.Second)
 	}
-	k.Files = folder.New(store, []folder.Mount{{Name: ".", Root: must(folder.BuildWithTimes(store, files, nil, times)), From: "."}}, 1<<20)
-	k.Files.Clock = k.timeOfChange
+	k.fs.Files = folder.New(store, []folder.Mount{{Name: ".", Root: must(folder.BuildWithTimes(store, files, nil, times)), From: "."}}, 1<<20)
+	k.fs.Files.Clock = k.fs.timeOfChange
 	call(k, "creat", at(k, "next"))
 	last := uint64(1_600_000_000 - 1)
 	for _, name := range append(names, "next") {

@@ -13,9 +13,9 @@ import (
 
 const release = "6.1.0"
 
-func (k *Kernel) systemName() (name [6][65]byte) {
+func (p *Process) systemName() (name [6][65]byte) {
 	host := "twinstep"
-	if k.image.Experiment == image.OtherMachine {
+	if p.mm.image.Experiment == image.OtherMachine {
 		host = "other"
 	}
 	for i, s := range []string{"Linux", host, release, "1", "x86_64"} {
@@ -26,22 +26,13 @@ func (k *Kernel) systemName() (name [6][65]byte) {
 
 // machineBytes is the machine's memory, which is not the job's limit. glibc's qsort is stable only for
 // arrays up to a quarter of it, so it must be large, and the result should not change with the limit.
-func (k *Kernel) machineBytes() uint64 {
+func (p *Process) machineBytes() uint64 {
 	const usual, timesTheLimit = 64 << 30, 4
-	size := max(usual, timesTheLimit*k.image.MemoryBytes)
-	if k.image.Experiment == image.OtherMachine {
+	size := max(usual, timesTheLimit*p.mm.image.MemoryBytes)
+	if p.mm.image.Experiment == image.OtherMachine {
 		return 2 * size
 	}
 	return size
-}
-
-// usedBytes is the memory that the program has been given, apart from its stack.
-func (k *Kernel) usedBytes() uint64 {
-	used := k.image.MemoryBytes - k.image.Heap.Size - k.image.Stack.Size + image.RoundUp(k.Break) - k.image.Heap.Addr
-	for _, s := range k.Mapped {
-		used += s.Size
-	}
-	return used
 }
 
 // A sysinfo is Linux's struct of that name.
@@ -55,18 +46,18 @@ type sysinfo struct {
 	UnitBytes   uint64
 }
 
-func (k *Kernel) sysinfo() sysinfo {
-	uptime := (k.now() + image.Shift(k.memory)) / uint64(time.Second)
-	return sysinfo{Uptime: uptime, Total: k.machineBytes(), Free: k.machineBytes() - k.usedBytes(), Processes: 1, UnitBytes: 1}
+func (p *Process) sysinfo() sysinfo {
+	uptime := (p.lane.clock.now() + image.Shift(p.mm.memory)) / uint64(time.Second)
+	return sysinfo{Uptime: uptime, Total: p.machineBytes(), Free: p.machineBytes() - p.mm.usedBytes(), Processes: 1, UnitBytes: 1}
 }
 
-// fileSystem is Linux's struct statfs, for a tmpfs of 1 TiB that is empty. The job's own limit is met by failing.
-var fileSystem = [15]uint64{0x0102_1994, image.PageBytes, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 0, 255, image.PageBytes}
+// statfs is Linux's struct of that name, for a tmpfs of 1 TiB that is empty. The job's own limit is met by failing.
+var statfs = [15]uint64{0x0102_1994, image.PageBytes, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 0, 255, image.PageBytes}
 
 // systemFile returns the text of a file in /proc or /sys.
-func (k *Kernel) systemFile(path string) (text string, ok bool) {
-	used := k.usedBytes()
-	switch strings.Replace(path, fmt.Sprintf("/proc/%d/", k.processID()), "/proc/self/", 1) {
+func (p *Process) systemFile(path string) (text string, ok bool) {
+	used := p.mm.usedBytes()
+	switch strings.Replace(path, fmt.Sprintf("/proc/%d/", p.group.id), "/proc/self/", 1) {
 	case "/proc/cpuinfo":
 		return "processor\t: 0\nvendor_id\t: GenuineIntel\ncpu family\t: 6\nmodel\t\t: 60\nmodel name\t: x86-64-v3\ncpu MHz\t\t: 1000.000\n" +
 			"physical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\ncpu cores\t: 1\n" +
@@ -74,11 +65,11 @@ func (k *Kernel) systemFile(path string) (text string, ok bool) {
 	case "/proc/stat":
 		return "cpu  0 0 0 0 0 0 0 0 0 0\ncpu0 0 0 0 0 0 0 0 0 0 0\n", true
 	case "/proc/loadavg":
-		return fmt.Sprintf("0.00 0.00 0.00 1/1 %d\n", k.processID()), true
+		return fmt.Sprintf("0.00 0.00 0.00 1/1 %d\n", p.group.id), true
 	case "/proc/meminfo":
-		free := (k.machineBytes() - used) >> 10
+		free := (p.machineBytes() - used) >> 10
 		return fmt.Sprintf("MemTotal: %d kB\nMemFree: %d kB\nMemAvailable: %[2]d kB\nBuffers: 0 kB\nCached: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\n",
-			k.machineBytes()>>10, free), true
+			p.machineBytes()>>10, free), true
 	case "/proc/version":
 		return "Linux version " + release + "\n", true
 	case "/proc/filesystems":
@@ -92,17 +83,17 @@ func (k *Kernel) systemFile(path string) (text string, ok bool) {
 	case "/proc/self/cgroup":
 		return "0::/\n", true
 	case "/proc/self/cmdline":
-		return strings.Join(k.command(), "\x00") + "\x00", true
+		return strings.Join(p.command(), "\x00") + "\x00", true
 	case "/proc/self/stat":
 		return fmt.Sprintf("%d (%s) R 1 %[1]d %[1]d 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 %[3]d %d%s\n",
-			k.processID(), programName, used, used/image.PageBytes, strings.Repeat(" 0", 28)), true
+			p.group.id, programName, used, used/image.PageBytes, strings.Repeat(" 0", 28)), true
 	case "/proc/self/statm":
 		return fmt.Sprintf("%d %[1]d 0 0 0 %[1]d 0\n", used/image.PageBytes), true
 	case "/proc/self/status":
 		return fmt.Sprintf("Name:\t%s\nPid:\t%d\nTracerPid:\t0\nVmPeak:\t%d kB\nVmSize:\t%[3]d kB\nVmHWM:\t%[3]d kB\nVmRSS:\t%[3]d kB\n"+
-			"Threads:\t1\nCpus_allowed:\t1\nMems_allowed:\t1\n", programName, k.processID(), used>>10), true
+			"Threads:\t1\nCpus_allowed:\t1\nMems_allowed:\t1\n", programName, p.group.id, used>>10), true
 	case "/proc/self/maps": // in which glibc looks for the stack
-		heap, stack := k.image.Heap, k.image.Stack
+		heap, stack := p.mm.image.Heap, p.mm.image.Stack
 		return fmt.Sprintf("%x-%x rw-p 00000000 00:00 0 [heap]\n%x-%x rw-p 00000000 00:00 0 [stack]\n", heap.Addr, heap.End(), stack.Addr, stack.End()), true
 	}
 	text, ok = topology[path]

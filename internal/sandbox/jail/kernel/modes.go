@@ -18,15 +18,15 @@ const (
 )
 
 // changedByJob returns what the job's folder calls a file that the job has made or changed.
-func (k *Kernel) changedByJob(f *openFile) (name string, info folder.Info, isOwn bool) {
+func (fs *fileSystem) changedByJob(f *openFile) (name string, info folder.Info, isOwn bool) {
 	name, isOwn = string(f.Name), f.Kind == regular
 	if f.Kind == directory {
-		name, isOwn = k.folderName(name)
+		name, isOwn = fs.folderName(name)
 	}
-	if !isOwn || k.isStream(name) {
+	if !isOwn || fs.isStream(name) {
 		return "", info, false
 	}
-	info, err := k.Files.Stat(name)
+	info, err := fs.Files.Stat(name)
 	return name, info, err == nil && !info.Given
 }
 
@@ -38,20 +38,20 @@ func usualMode(isDirectory bool) uint32 {
 }
 
 // permissionsOf is for a regular file or a directory, the lab's or the job's.
-func (k *Kernel) permissionsOf(f *openFile) uint32 {
-	_, info, isOwn := k.changedByJob(f)
+func (fs *fileSystem) permissionsOf(f *openFile) uint32 {
+	_, info, isOwn := fs.changedByJob(f)
 	if isOwn && info.Status.Mode&hasMode != 0 {
 		return info.Status.Mode & permissions
 	}
-	if len(k.Modes) > 0 {
-		if mode, isSet := k.Modes[k.inodeOf(string(f.Name))]; isSet {
+	if len(fs.Modes) > 0 {
+		if mode, isSet := fs.Modes[fs.inodeOf(string(f.Name))]; isSet {
 			return mode & permissions
 		}
 	}
 	if info.Status.Mode == folder.Executable { // it was given so
 		return folder.Executable
 	}
-	if e := k.Home.Entries[string(f.Name)]; f.Kind == library && e != nil && e.Mode != 0 {
+	if e := fs.Home.Entries[string(f.Name)]; f.Kind == library && e != nil && e.Mode != 0 {
 		return e.Mode & permissions
 	} else if f.Kind == library && e != nil && e.Executable {
 		return usualFileMode | 0o111
@@ -60,85 +60,85 @@ func (k *Kernel) permissionsOf(f *openFile) uint32 {
 }
 
 // hasOwnersMode reports whether a file is one whose mode says what the program may do with it. Those elsewhere may be anybody's.
-func (k *Kernel) hasOwnersMode(f *openFile) bool {
-	_, inFolder := k.folderName(string(f.Name))
+func (fs *fileSystem) hasOwnersMode(f *openFile) bool {
+	_, inFolder := fs.folderName(string(f.Name))
 	return f.Kind == regular || f.Kind == library && inFolder
 }
 
 // isReadOnly reports whether the lab may not write to what is at a path, unless the job has replaced that or changed its mode.
-func (k *Kernel) isReadOnly(abs string) bool {
-	if e := k.Home.Entries[abs]; e == nil || !e.ReadOnly {
+func (fs *fileSystem) isReadOnly(abs string) bool {
+	if e := fs.Home.Entries[abs]; e == nil || !e.ReadOnly {
 		return false
 	}
 	const ownerWrites = 0o200
-	if own, _ := k.own(abs); own != nil {
-		return own.Kind == home.Directory && k.permissionsOf(&openFile{Kind: directory, Name: []byte(abs)})&ownerWrites == 0
+	if own, _ := fs.own(abs); own != nil {
+		return own.Kind == home.Directory && fs.permissionsOf(&openFile{Kind: directory, Name: []byte(abs)})&ownerWrites == 0
 	}
-	return len(k.Modes) == 0 || k.Modes[k.inodeOf(abs)]&ownerWrites == 0
+	return len(fs.Modes) == 0 || fs.Modes[fs.inodeOf(abs)]&ownerWrites == 0
 }
 
 // permits takes the bits of access: 4 to read, 2 to write and 1 to execute.
-func (k *Kernel) permits(f *openFile, wanted uint32) bool {
+func (fs *fileSystem) permits(f *openFile, wanted uint32) bool {
 	const toOwner, execute = 6, 1
-	if k.Home.Superuser {
+	if fs.Home.Superuser {
 		wanted &= execute
 	}
-	return wanted&^(k.permissionsOf(f)>>toOwner) == 0
+	return wanted&^(fs.permissionsOf(f)>>toOwner) == 0
 }
 
 // giveFirstMode is for a file or a directory that the program has just made.
-func (k *Kernel) giveFirstMode(name string, mode uint64, isDirectory bool) error {
-	if first := uint32(mode & permissions &^ k.Umask); first != usualMode(isDirectory) {
-		return k.Files.SetStatus(name, folder.Status{Mode: hasMode | first})
+func (fc *fsContext) giveFirstMode(name string, mode uint64, isDirectory bool) error {
+	if first := uint32(mode & permissions &^ fc.Umask); first != usualMode(isDirectory) {
+		return fc.fs.Files.SetStatus(name, folder.Status{Mode: hasMode | first})
 	}
 	return nil
 }
 
-func (k *Kernel) chmod(f *openFile, mode uint64) error {
-	if name, _, isOwn := k.changedByJob(f); isOwn {
-		return k.Files.SetStatus(name, folder.Status{Time: k.timeOfChange(), Mode: hasMode | uint32(mode&permissions)})
+func (fs *fileSystem) chmod(f *openFile, mode uint64) error {
+	if name, _, isOwn := fs.changedByJob(f); isOwn {
+		return fs.Files.SetStatus(name, folder.Status{Time: fs.timeOfChange(), Mode: hasMode | uint32(mode&permissions)})
 	}
-	if f.Kind != regular && f.Kind != library && f.Kind != directory || k.isStream(string(f.Name)) {
+	if f.Kind != regular && f.Kind != library && f.Kind != directory || fs.isStream(string(f.Name)) {
 		return nil
 	}
-	if k.Modes == nil || k.ModeTimes == nil {
-		k.Modes, k.ModeTimes = map[uint64]uint32{}, map[uint64]int64{}
+	if fs.Modes == nil || fs.ModeTimes == nil {
+		fs.Modes, fs.ModeTimes = map[uint64]uint32{}, map[uint64]int64{}
 	}
-	inode := k.inodeOf(string(f.Name))
-	_, isSet := k.Modes[inode]
-	if isFull := !isSet && len(k.Modes) >= maxModes; isFull && uint32(mode&permissions) == k.permissionsOf(f) {
+	inode := fs.inodeOf(string(f.Name))
+	_, isSet := fs.Modes[inode]
+	if isFull := !isSet && len(fs.Modes) >= maxModes; isFull && uint32(mode&permissions) == fs.permissionsOf(f) {
 		return nil
 	} else if isFull {
 		return unanswered("chmod, for more than %d files that it has not made", maxModes)
 	}
-	k.Modes[inode], k.ModeTimes[inode] = uint32(mode&permissions), k.timeOfChange()
+	fs.Modes[inode], fs.ModeTimes[inode] = uint32(mode&permissions), fs.timeOfChange()
 	return nil
 }
 
-func (k *Kernel) chmodAt(from, addr, mode uint64) error {
-	f, err := k.lookUp(from, addr, followLink)
+func (fc *fsContext) chmodAt(from, addr, mode uint64) error {
+	f, err := fc.lookUp(from, addr, followLink)
 	if err != nil {
 		return err
 	}
-	return k.chmod(f, mode)
+	return fc.fs.chmod(f, mode)
 }
 
 // touchStatus follows a change to a file of the job's that leaves its contents alone.
-func (k *Kernel) touchStatus(name string) error {
-	info, err := k.Files.Stat(name)
+func (fs *fileSystem) touchStatus(name string) error {
+	info, err := fs.Files.Stat(name)
 	if err != nil {
 		return err
 	}
-	return k.Files.SetStatus(name, folder.Status{Time: k.timeOfChange(), Mode: info.Status.Mode})
+	return fs.Files.SetStatus(name, folder.Status{Time: fs.timeOfChange(), Mode: info.Status.Mode})
 }
 
 // timeOfStatus returns a file's ctime, given the time of its contents.
-func (k *Kernel) timeOfStatus(f *openFile, modified timespec) timespec {
+func (fs *fileSystem) timeOfStatus(f *openFile, modified timespec) timespec {
 	var changed int64
-	if _, info, isOwn := k.changedByJob(f); isOwn {
+	if _, info, isOwn := fs.changedByJob(f); isOwn {
 		changed = info.Status.Time
-	} else if len(k.ModeTimes) > 0 && len(f.Name) > 0 {
-		changed = k.ModeTimes[k.inodeOf(string(f.Name))]
+	} else if len(fs.ModeTimes) > 0 && len(f.Name) > 0 {
+		changed = fs.ModeTimes[fs.inodeOf(string(f.Name))]
 	}
 	if t := time.Unix(0, changed); changed != 0 {
 		return timespec{uint64(t.Unix()), uint64(t.Nanosecond())}

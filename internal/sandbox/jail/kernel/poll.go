@@ -15,7 +15,7 @@ type watch struct {
 }
 
 // events finds every file but a pipe ready, as Linux does for files on a disk.
-func (k *Kernel) events(f *openFile) (events uint16) {
+func (ft *fileTable) events(f *openFile) (events uint16) {
 	if !f.isPipe() {
 		return mayRead | mayWrite
 	}
@@ -24,33 +24,33 @@ func (k *Kernel) events(f *openFile) (events uint16) {
 			events |= event
 		}
 	}
-	switch p := k.Pipes[f.Pipe]; {
+	switch fifo := ft.Pipes[f.Pipe]; {
 	case f.Kind == eventCounter:
-		add(mayRead, p.Count > 0)
-		add(mayWrite, p.Count < maxCount)
+		add(mayRead, fifo.Count > 0)
+		add(mayWrite, fifo.Count < maxCount)
 	case f.Kind == socketEnd:
-		add(mayRead, k.unread(f) > 0 || !k.hasOtherEnd(f))
-		add(mayWrite, k.unread(f) > 0 || pipeBytes-len(p.Data) >= wholeWriteBytes)
-		add(hasHungUp, !k.hasOtherEnd(f))
+		add(mayRead, ft.unread(f) > 0 || !ft.hasOtherEnd(f))
+		add(mayWrite, ft.unread(f) > 0 || pipeBytes-len(fifo.Data) >= wholeWriteBytes)
+		add(hasHungUp, !ft.hasOtherEnd(f))
 	case f.Flags&accessModes == readOnly:
-		add(mayRead, len(p.Data) > 0)
-		add(hasHungUp, !k.hasOtherEnd(f))
+		add(mayRead, len(fifo.Data) > 0)
+		add(hasHungUp, !ft.hasOtherEnd(f))
 	default:
-		add(mayWrite, pipeBytes-len(p.Data) >= wholeWriteBytes)
-		add(hasFailed, !k.hasOtherEnd(f))
+		add(mayWrite, pipeBytes-len(fifo.Data) >= wholeWriteBytes)
+		add(hasFailed, !ft.hasOtherEnd(f))
 	}
 	return events
 }
 
 // await fills the watches in, or makes the thread wait if they have found nothing and there is time left.
-func (k *Kernel) await(watches []watch, until uint64) (found uint64, err error) {
-	if k.running.Begun != nil {
-		until = k.running.Begun.Until
+func (p *Process) await(watches []watch, until uint64) (found uint64, err error) {
+	if p.group.running.Begun != nil {
+		until = p.group.running.Begun.Until
 	}
 	var pipes uint64
 	for i := range watches {
 		w := &watches[i]
-		f, err := k.file(uint64(w.Descriptor))
+		f, err := p.fds.file(uint64(w.Descriptor))
 		switch {
 		case w.Descriptor < 0:
 			w.Found = 0
@@ -59,7 +59,7 @@ func (k *Kernel) await(watches []watch, until uint64) (found uint64, err error) 
 		case err != nil:
 			return 0, err
 		default:
-			w.Found = k.events(f) & (w.Wanted | hasFailed | hasHungUp)
+			w.Found = p.fs.opened.events(f) & (w.Wanted | hasFailed | hasHungUp)
 		}
 		if f.isPipe() {
 			pipes |= 1 << f.Pipe
@@ -68,33 +68,33 @@ func (k *Kernel) await(watches []watch, until uint64) (found uint64, err error) 
 			found++
 		}
 	}
-	if found == 0 && (until > k.now() || until == never) {
-		k.running.Begun, k.running.Wait = &begun{Until: until}, &wait{Until: until, Pipes: pipes}
+	if found == 0 && (until > p.lane.clock.now() || until == never) {
+		p.group.running.Begun, p.group.running.Wait = &begun{Until: until}, &wait{Until: until, Pipes: pipes}
 		return 0, errAgain
 	}
 	return found, nil
 }
 
-func (k *Kernel) poll(call string, addr, count, timeout uint64) (uint64, error) {
+func (p *Process) poll(call string, addr, count, timeout uint64) (uint64, error) {
 	until, err := uint64(never), error(nil)
 	if call == "ppoll" {
-		until, err = k.timeAfter(timeout)
+		until, err = p.lane.clock.timeAfter(timeout)
 	} else if int32(timeout) >= 0 {
-		until = k.now() + uint64(int32(timeout))*uint64(time.Millisecond)
+		until = p.lane.clock.now() + uint64(int32(timeout))*uint64(time.Millisecond)
 	}
 	if err != nil || count > maxDescriptors {
 		return 0, cmp.Or[error](err, invalid)
 	}
 	watches := make([]watch, count)
-	if err := k.get(addr, watches); err != nil {
+	if err := p.mm.get(addr, watches); err != nil {
 		return 0, err
 	}
-	found, err := k.await(watches, until)
-	return found, cmp.Or(err, k.put(addr, watches))
+	found, err := p.await(watches, until)
+	return found, cmp.Or(err, p.mm.put(addr, watches))
 }
 
 // selectFiles answers select and pselect6, whose three sets are of the files to read, to write, and to watch for urgent data.
-func (k *Kernel) selectFiles(call string, a arguments) (found uint64, err error) {
+func (p *Process) selectFiles(call string, a arguments) (found uint64, err error) {
 	if int32(a[0]) < 0 {
 		return 0, invalid
 	}
@@ -102,14 +102,14 @@ func (k *Kernel) selectFiles(call string, a arguments) (found uint64, err error)
 	if call == "select" {
 		unit = uint64(time.Microsecond)
 	}
-	until, err := k.timeAfterIn(timeoutAddr, unit)
+	until, err := p.lane.clock.timeAfterIn(timeoutAddr, unit)
 	var sets [3][]uint64
 	var watches []watch
 	wanted := [3]uint16{mayRead | hasHungUp | hasFailed, mayWrite | hasFailed, 0}
 	for s := range sets {
 		if a[1+s] != 0 {
 			sets[s] = make([]uint64, (count+63)/64)
-			err = cmp.Or(err, k.get(a[1+s], sets[s]))
+			err = cmp.Or(err, p.mm.get(a[1+s], sets[s]))
 		}
 		for n := range min(count, int32(64*len(sets[s]))) {
 			if sets[s][n/64]>>(n%64)&1 != 0 && wanted[s] != 0 {
@@ -117,11 +117,11 @@ func (k *Kernel) selectFiles(call string, a arguments) (found uint64, err error)
 			}
 		}
 	}
-	if k.running.Begun != nil {
-		until = k.running.Begun.Until
+	if p.group.running.Begun != nil {
+		until = p.group.running.Begun.Until
 	}
 	if err == nil {
-		_, err = k.await(watches, until)
+		_, err = p.await(watches, until)
 	}
 	if err != nil {
 		return 0, err
@@ -138,9 +138,9 @@ func (k *Kernel) selectFiles(call string, a arguments) (found uint64, err error)
 		}
 	}
 	for s, set := range sets {
-		err = cmp.Or(err, k.putIfAsked(a[1+s], set))
+		err = cmp.Or(err, p.mm.putIfAsked(a[1+s], set))
 	}
-	left := until - min(until, k.now()) // Linux tells the program, if it can
-	k.putIfAsked(timeoutAddr, timespec{left / uint64(time.Second), left % uint64(time.Second) / unit})
+	left := until - min(until, p.lane.clock.now()) // Linux tells the program, if it can
+	p.mm.putIfAsked(timeoutAddr, timespec{left / uint64(time.Second), left % uint64(time.Second) / unit})
 	return found, err
 }

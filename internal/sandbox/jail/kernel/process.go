@@ -1,12 +1,82 @@
 package kernel
 
 import (
+	"cmp"
+	"errors"
 	"slices"
-	"unsafe"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
+
+// A Process is what Linux keeps for one.
+type Process struct {
+	job  *Job
+	lane *Lane
+	fs   *fileSystem
+
+	group  *threadGroup
+	mm     *addressSpace
+	fds    *descriptorTable
+	paths  *fsContext
+	limits *limits
+
+	Actions map[uint32]action // by signal
+	Alarm   uint64            // a time on its lane's clock
+	Child   *child
+	// InMPI is set between MPI_Init and MPI_Finalize, if the command had a launcher.
+	InMPI bool
+	// PythonHasCopied is set once Python has its copy of the variables. See package home.
+	PythonHasCopied bool
+}
+
+// newProcess returns one that has a thread, the three standard streams, and the job's folder as its working directory.
+func newProcess(l *Lane, id uint32, mm *addressSpace) *Process {
+	p := &Process{job: l.job, lane: l, fs: l.job.fs, mm: mm, limits: new(limits), Actions: map[uint32]action{}}
+	p.group = &threadGroup{id: id, lane: l, mm: mm, Threads: []*thread{{ID: id, Context: image.FirstContextAddr}}}
+	p.fds = &descriptorTable{fs: p.fs, limits: p.limits, Descriptors: []int{0, 1, 2}}
+	p.paths = &fsContext{process: p, fs: p.fs, Directory: []byte(p.fs.Home.Folder), Umask: 0o22}
+	return p
+}
+
+func (p *Process) isSound() bool {
+	return p.mm.isSound() && p.fds.isSound() && p.group.isSound() && len(p.paths.Directory) <= maxPathBytes &&
+		p.Actions != nil && len(p.Actions) <= maxSignal && len(p.limits.Set) <= limitKinds
+}
+
+// MostHeapBytes is the most of its heap that the process has had at once, since it started on this machine.
+func (p *Process) MostHeapBytes() uint64 { return p.mm.mostHeapBytes }
+
+// call answers the running thread's system call in its registers. That may leave the thread waiting, or ended.
+func (p *Process) call(r *jail.Registers) error {
+	if err := cmp.Or(p.job.createOutputs(), p.group.findRunning(), p.checkAlarm()); err != nil {
+		return err
+	}
+	result, err := p.answer(r, arguments{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9})
+	err = answerForHome(cmp.Or(p.checkLimits(), err))
+	if refusal, ok := errors.AsType[folder.Error](err); ok {
+		err = answerTo(refusal)
+	}
+	if number, ok := err.(errno); ok {
+		result, err = -uint64(number), nil
+	}
+	if err == errAgain {
+		const callBytes = 2
+		result, r.Rip, err = r.Orig_rax, r.Rip-callBytes, nil
+	} else {
+		p.group.running.Begun = nil
+	}
+	r.Rax = result
+	return err
+}
+
+func (p *Process) exitProgram(status uint8) error {
+	if p.InMPI && status == 0 {
+		return failure("it exited without calling MPI_Finalize, which mpirun takes for a failure")
+	}
+	return cmp.Or[error](p.group.checkStacks(p.group.Threads...), p.fs.checkOldName(), p.fs.needTails(), p.mm.store(p.mm.Shared...), p.fs.checkScratch(status), &Exit{status})
+}
 
 const user = 1000
 
@@ -19,92 +89,21 @@ func keepUser(ids []uint64) error {
 	return nil
 }
 
-func (k *Kernel) setThreadPointer(r *jail.Registers, operation, addr uint64) error {
-	const setFS, firstForShadowStacks = 0x1002, 0x3001
-	switch {
-	case uint32(operation) >= firstForShadowStacks: // glibc asks, and this processor has none
-		return invalid
-	case uint32(operation) != setFS || addr > k.image.Stack.End():
-		return unanswered("arch_prctl(%#x)", uint32(operation))
-	}
-	r.Fs_base = addr
-	return k.put(k.running.Context+uint64(unsafe.Offsetof(image.Context{}.ThreadPointer)), addr)
-}
-
-func (k *Kernel) prctl(operation uint32, argument uint64) (uint64, error) {
+func (p *Process) prctl(operation uint32, argument uint64) (uint64, error) {
 	const setName, getName, readCapability, refuseHugePages, nameMemory = 15, 16, 23, 41, 0x5356_4d41
 	const forbidExit = 0x7477_4d50 // ours, for package onerank
 	switch operation {
 	case forbidExit:
-		k.InMPI = argument != 0
+		p.InMPI = argument != 0
 		return 0, nil
 	case setName, nameMemory: // labels for a debugger
 		return 0, nil
 	case refuseHugePages: // it affects only speed
 		return 0, nil
 	case getName:
-		return 0, k.put(argument, [16]byte(append([]byte(programName), make([]byte, 16)...)))
+		return 0, p.mm.put(argument, [16]byte(append([]byte(programName), make([]byte, 16)...)))
 	case readCapability: // libcap counts them when it is loaded
 		return 0, invalid
 	}
 	return 0, unanswered("prctl(%d)", operation)
-}
-
-// Nothing outside the program sends it a signal, and a crash ends it whatever handler it has.
-// So its handlers never run, and are kept only to be given back.
-
-const maxSignal = 64
-
-// ignored is the handler SIG_IGN.
-const ignored = 1
-
-// An action is Linux's struct sigaction. It begins with the handler.
-type action [4]uint64
-
-func (k *Kernel) sigaction(signal uint32, from, oldTo uint64) error {
-	if signal == 0 || signal > maxSignal {
-		return invalid
-	}
-	old, next := k.Actions[signal], k.Actions[signal]
-	if from != 0 {
-		if err := k.get(from, &next); err != nil {
-			return err
-		}
-		k.Actions[signal] = next
-	}
-	return k.putIfAsked(oldTo, old)
-}
-
-func (k *Kernel) sigprocmask(how uint32, from, oldTo uint64) error {
-	const block, unblock, set = 0, 1, 2
-	old, signals := k.running.BlockedSignals, uint64(0)
-	switch {
-	case from == 0:
-	case k.get(from, &signals) != nil:
-		return badAddress
-	case how == block:
-		k.running.BlockedSignals |= signals
-	case how == unblock:
-		k.running.BlockedSignals &^= signals
-	case how == set:
-		k.running.BlockedSignals = signals
-	default:
-		return invalid
-	}
-	return k.putIfAsked(oldTo, old)
-}
-
-func (k *Kernel) raise(target uint64, signal uint32) error {
-	const abort, cancel = 6, 32
-	switch {
-	case signal == 0 && int32(target) > 1 && uint32(target) != k.processID() && !k.hasThread(uint32(target)):
-		return noSuchProcess
-	case signal == abort:
-		return failure("it aborted")
-	case signal == cancel:
-		return failure("it called pthread_cancel on a thread that was waiting, and the jail cannot interrupt one: wake the thread and let it return")
-	case signal == 0 || k.Actions[signal][0] == ignored:
-		return nil
-	}
-	return failure("it raised signal %d, and the jail runs no handler", signal)
 }

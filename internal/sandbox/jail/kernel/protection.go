@@ -3,8 +3,8 @@ package kernel
 import (
 	"cmp"
 	"slices"
-	"sort"
 
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
@@ -52,79 +52,68 @@ func marked(spans []image.Span, span image.Span, with bool) []image.Span {
 const mayWritePage = 2
 
 // mprotect heeds whether the pages may be touched at all, as a thread's guard may not, and whether they may be written.
-func (k *Kernel) mprotect(addr, size uint64, protection uint32) error {
+func (mm *addressSpace) mprotect(addr, size uint64, protection uint32) error {
 	if addr%image.PageBytes != 0 {
 		return invalid
 	}
 	if size == 0 || !image.ProgramsMemory.Holds(addr, size) {
 		return nil
 	}
-	for _, s := range k.image.Writable {
+	for _, s := range mm.image.Writable {
 		from, to := max(addr, s.Addr), min(addr+image.RoundUp(size), s.End())
-		if span := (image.Span{Addr: from, Size: to - from}); from < to && protectable(k.image, span) {
-			isClosed := protection == 0 && !mayHoldCode(k.image, span)
-			k.Closed = marked(k.Closed, span, isClosed)
-			k.ReadOnly = marked(k.ReadOnly, span, !isClosed && protection&mayWritePage == 0)
+		if span := (image.Span{Addr: from, Size: to - from}); from < to && protectable(mm.image, span) {
+			isClosed := protection == 0 && !mayHoldCode(mm.image, span)
+			mm.Closed = marked(mm.Closed, span, isClosed)
+			mm.ReadOnly = marked(mm.ReadOnly, span, !isClosed && protection&mayWritePage == 0)
 		}
 	}
-	for _, m := range k.Shared {
+	for _, m := range mm.Shared {
 		if part := m.part(addr, addr+image.RoundUp(size)); m.Private && part.Size > 0 && protection&mayWritePage != 0 {
-			k.WereWritable = marked(k.WereWritable, part.Span, true)
+			mm.WereWritable = marked(mm.WereWritable, part.Span, true)
 		}
 	}
-	k.forbidden = nil
+	mm.forbidden = nil
 	return nil
 }
 
-// mayUse fails a program that gives a call a buffer which it could not read itself, or write.
-func (k *Kernel) mayUse(addr, size uint64, write bool) error {
-	meets := func(spans []image.Span) bool {
-		i := sort.Search(len(spans), func(i int) bool { return spans[i].End() > addr })
-		return i < len(spans) && spans[i].Addr < addr+size
-	}
-	if size == 0 || !image.ProgramsMemory.Holds(addr, size) || !meets(k.Forbidden()) && !(write && meets(k.ReadOnly)) {
-		return nil
-	}
-	if isVariable, err := k.ReadsVariable(addr); isVariable {
-		return err
-	}
-	// Linux would refuse, or stop at the first bad page.
-	return failure("it gave a system call a buffer that it may not use itself: look for a stray pointer, or a size that is too large")
+// Protection returns the pages that the host must keep the process from.
+func (p *Process) Protection() jail.Protection {
+	return jail.Protection{Forbidden: p.mm.forbiddenPages(), ReadOnly: p.mm.ReadOnly}
 }
 
-// Forbidden returns the whole pages that the program may not touch, in order and apart.
-func (k *Kernel) Forbidden() []image.Span {
-	if k.forbidden != nil {
-		return k.forbidden
+// forbiddenPages returns the whole pages that the program may not touch, in order and apart.
+func (mm *addressSpace) forbiddenPages() []image.Span {
+	if mm.forbidden != nil {
+		return mm.forbidden
 	}
-	spans, free := slices.Clone(k.Closed), image.RoundUp(k.Break)
-	for _, s := range slices.Concat(k.Mapped, []image.Span{{Addr: k.image.Heap.End()}}) {
+	spans, free := slices.Clone(mm.Closed), image.RoundUp(mm.Break)
+	for _, s := range slices.Concat(mm.Mapped, []image.Span{{Addr: mm.image.Heap.End()}}) {
 		if end := s.Addr &^ (image.PageBytes - 1); free < end {
 			spans = append(spans, image.Span{Addr: free, Size: end - free})
 		}
 		free = image.RoundUp(s.End())
 	}
-	for _, m := range k.Shared { // Linux ends a program that touches a page which lies wholly beyond a file's end
+	for _, m := range mm.Shared { // Linux ends a program that touches a page which lies wholly beyond a file's end
 		if held := image.RoundUp(m.FileBytes - min(m.Offset, m.FileBytes)); held < m.Size {
 			spans = append(spans, image.Span{Addr: m.Addr + held, Size: m.Size - held})
 		}
 	}
 	slices.SortFunc(spans, byAddress)
-	k.forbidden = []image.Span{}
+	mm.forbidden = []image.Span{}
 	for _, s := range spans {
-		if n := len(k.forbidden); n > 0 && s.Addr <= k.forbidden[n-1].End() {
-			k.forbidden[n-1].Size = max(k.forbidden[n-1].Size, s.End()-k.forbidden[n-1].Addr)
+		if n := len(mm.forbidden); n > 0 && s.Addr <= mm.forbidden[n-1].End() {
+			mm.forbidden[n-1].Size = max(mm.forbidden[n-1].Size, s.End()-mm.forbidden[n-1].Addr)
 		} else if n < maxForbidden {
-			k.forbidden = append(k.forbidden, s)
+			mm.forbidden = append(mm.forbidden, s)
 		}
 	}
-	return k.forbidden
+	return mm.forbidden
 }
 
 // ExplainCrash returns a better reason for a segmentation fault with this stack pointer, or nil.
-func (k *Kernel) ExplainCrash(stackPointer uint64) error {
+func (p *Process) ExplainCrash(stackPointer uint64) error {
 	const redZone = 128
-	if k.findRunning() == nil && k.running.Guard != 0 && stackPointer-redZone < k.running.Guard+image.PageBytes {
+	if p.group.findRunning() == nil && p.group.running.Guard != 0 && stackPointer-redZone < p.group.running.Guard+image.PageBytes {
 		return threadOverflow()
 	}
 	return nil

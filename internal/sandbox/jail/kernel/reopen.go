@@ -15,8 +15,8 @@ import (
 // A shell can give a command more than three descriptors, as in `./model <(sed ... namelist)`. Those do not travel. A job
 // that is told that one is closed may run on its defaults, so it fails instead. Its own files never take their numbers.
 
-func (k *Kernel) isInherited(descriptor uint32) bool {
-	_, found := slices.BinarySearch(k.Home.Inherited, descriptor)
+func (fds *descriptorTable) isInherited(descriptor uint32) bool {
+	_, found := slices.BinarySearch(fds.fs.Home.Inherited, descriptor)
 	return found
 }
 
@@ -46,11 +46,11 @@ var ownLink = sync.OnceValue(func() *regexp.Regexp {
 })
 
 // bySelf spells a path through one of the program's own links as the rest of the kernel knows it.
-func (k *Kernel) bySelf(name string) string {
+func (fc *fsContext) bySelf(name string) string {
 	isOwn := func(id string) bool {
 		n, err := strconv.ParseUint(id, 10, 32)
 		return id == "" || strings.HasSuffix(id, "self") ||
-			err == nil && (uint32(n) == k.processID() || slices.ContainsFunc(k.Threads, func(t *thread) bool { return t.ID == uint32(n) }))
+			err == nil && (uint32(n) == fc.process.group.id || slices.ContainsFunc(fc.process.group.Threads, func(t *thread) bool { return t.ID == uint32(n) }))
 	}
 	if !strings.Contains(name, "/proc/") {
 		return name
@@ -59,48 +59,48 @@ func (k *Kernel) bySelf(name string) string {
 	case found == nil || !isOwn(found[1]) || !isOwn(found[2]):
 		return name
 	case found[3] == "root/":
-		return k.bySelf("/" + name[len(found[0]):])
+		return fc.bySelf("/" + name[len(found[0]):])
 	default:
 		return "/proc/self/" + found[3] + name[len(found[0]):]
 	}
 }
 
 // leadsToOwnLinks is true of the directories that realpath asks about on its way to those links.
-func (k *Kernel) leadsToOwnLinks(abs string) bool {
-	return abs == "/proc" || abs == "/proc/self/fd" || k.isOwnProcess(abs)
+func (fc *fsContext) leadsToOwnLinks(abs string) bool {
+	return abs == "/proc" || abs == "/proc/self/fd" || fc.isOwnProcess(abs)
 }
 
 // isOwnProcess is true of each name of the program's own directory in /proc. Of those above, stat finds only this one:
 // a program that finds /proc or /proc/self/fd goes on to list it, which would fail its job.
-func (k *Kernel) isOwnProcess(abs string) bool {
-	return strings.HasPrefix(abs, "/proc/") && k.bySelf(abs+"/exe") == ownExecutable
+func (fc *fsContext) isOwnProcess(abs string) bool {
+	return strings.HasPrefix(abs, "/proc/") && fc.bySelf(abs+"/exe") == ownExecutable
 }
 
 // procLink returns where a link in /proc leads, if it stands for the working directory, or for an open file that has a name.
-func (k *Kernel) procLink(abs string) (target string, ok bool) {
+func (fc *fsContext) procLink(abs string) (target string, ok bool) {
 	if abs == ownDirectory {
-		return string(k.Directory), true
+		return string(fc.Directory), true
 	} else if abs == ownRoot {
 		return "/", true
 	}
 	n, ok := descriptorAt(abs)
-	f, err := k.file(n)
+	f, err := fc.process.fds.file(n)
 	if !ok || err != nil || path.Dir(abs) == "/dev" {
 		return "", false
 	}
 	name := string(f.Name)
-	hasName := f.Kind == directory || f.Kind == library || f.Kind == regular && !k.isStream(name) && !isUnlinked(name)
-	return k.pathOf(strings.TrimPrefix(name, folder.AsGiven)), hasName
+	hasName := f.Kind == directory || f.Kind == library || f.Kind == regular && !fc.fs.isStream(name) && !isUnlinked(name)
+	return fc.fs.pathOf(strings.TrimPrefix(name, folder.AsGiven)), hasName
 }
 
 // throughProc replaces such a link where a path goes on beyond it.
-func (k *Kernel) throughProc(name string) string {
+func (fc *fsContext) throughProc(name string) string {
 	const longest = len("/proc/self/fd/4294967295")
 	for i := range min(len(name), longest+1) {
 		if name[i] != '/' || !home.IsMadeUp(name[:i]) {
 			continue
 		}
-		if target, ok := k.procLink(name[:i]); ok {
+		if target, ok := fc.procLink(name[:i]); ok {
 			return target + name[i:]
 		}
 	}
@@ -108,11 +108,11 @@ func (k *Kernel) throughProc(name string) string {
 }
 
 // fileAt is for such a path. One that a shell makes was meant to be there, even if the trial had no such descriptor.
-func (k *Kernel) fileAt(abs string, descriptor uint64) (*openFile, error) {
-	switch f, err := k.file(descriptor); {
+func (fc *fsContext) fileAt(abs string, descriptor uint64) (*openFile, error) {
+	switch f, err := fc.process.fds.file(descriptor); {
 	case err != badDescriptor:
 		return f, err
-	case descriptor > 2 && (strings.HasPrefix(abs, "/dev/fd/") || slices.Contains(k.Args, abs)):
+	case descriptor > 2 && (strings.HasPrefix(abs, "/dev/fd/") || slices.Contains(fc.process.job.Args, abs)):
 		return nil, staysAtHome(uint32(descriptor))
 	}
 	return nil, noSuchFile
@@ -120,8 +120,8 @@ func (k *Kernel) fileAt(abs string, descriptor uint64) (*openFile, error) {
 
 // reopen opens such a path. As in Linux, a file is opened anew, with its own offset and flags. A pipe goes on from where
 // it is, and so does what the program prints.
-func (k *Kernel) reopen(abs string, descriptor, flags uint64) (uint64, error) {
-	f, err := k.fileAt(abs, descriptor)
+func (fc *fsContext) reopen(abs string, descriptor, flags uint64) (uint64, error) {
+	f, err := fc.fileAt(abs, descriptor)
 	switch changing := flags&accessModes != readOnly; {
 	case err != nil:
 		return 0, err
@@ -131,16 +131,16 @@ func (k *Kernel) reopen(abs string, descriptor, flags uint64) (uint64, error) {
 		return 0, notDirectory
 	case changing && f.Kind == directory:
 		return 0, isDirectory
-	case f.Kind == standardInput && f.Offset > 0 && k.Home.Input == "":
+	case f.Kind == standardInput && f.Offset > 0 && fc.fs.Home.Input == "":
 		return 0, failure("it opened %.100q after it had read from its standard input, which starts a file again but not a pipe: give that input as a file", abs)
-	case f.Kind == standardInput && k.Home.Input == home.FromFile, f.Kind == directory, f.Kind == system:
-		return k.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name}, 0)
-	case f.Kind == library, f.Kind == regular && !k.isStream(string(f.Name)):
-		n, err := k.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name, Flags: flags & (accessModes | appendOnly)}, 0)
+	case f.Kind == standardInput && fc.fs.Home.Input == home.FromFile, f.Kind == directory, f.Kind == system:
+		return fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name}, 0)
+	case f.Kind == library, f.Kind == regular && !fc.fs.isStream(string(f.Name)):
+		n, err := fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name, Flags: flags & (accessModes | appendOnly)}, 0)
 		if err == nil && changing && flags&truncate != 0 {
-			_, err = k.onDescriptor("ftruncate", arguments{n, 0})
+			_, err = fc.process.onDescriptor("ftruncate", arguments{n, 0})
 		}
 		return n, err
 	}
-	return k.addDescriptor(f, 0)
+	return fc.process.fds.addDescriptor(f, 0)
 }

@@ -9,8 +9,8 @@ import (
 
 func TestADescriptorThatOnlyTheLabHadFailsTheJob(t *testing.T) {
 	k := capturedKernel(t, labTree)
-	json.Unmarshal([]byte(`{"inherited": [3]}`), k.Home)
-	k.Args = []string{"/proc/self/fd/11"}
+	json.Unmarshal([]byte(`{"inherited": [3]}`), k.fs.Home)
+	k.job.Args = []string{"/proc/self/fd/11"}
 	if own, _ := call(k, "open", pathAddr("a")); own != 4 {
 		t.Errorf("its own file has the descriptor %d", own)
 	}
@@ -45,7 +45,7 @@ func TestAFileThatIsOpenedThroughADescriptorBeginsAgain(t *testing.T) {
 		want       uint64
 	}{{`{"input": "file"}`, "/dev/stdin", 5}, {`{"input": "pipe"}`, "/dev/stdin", 0}, {`{}`, "/dev/fd/3", 4}} {
 		k := capturedKernel(t, labTree)
-		json.Unmarshal([]byte(c.tree), k.Home)
+		json.Unmarshal([]byte(c.tree), k.fs.Home)
 		call(k, "open", pathAddr("a"))
 		var n uint64
 		for range 2 {
@@ -67,21 +67,21 @@ func TestAFileThatIsOpenedThroughADescriptorHasItsOwnFlags(t *testing.T) {
 	}
 	call(k, "write", 1, pathAddr("a"), 1)
 	again, _ := call(k, "open", at(k, "/dev/stdout"), writeOnly|create|truncate)
-	if call(k, "write", again, pathAddr("b"), 1); must(k.Files.Stat(stdoutName)).Size != 2 {
+	if call(k, "write", again, pathAddr("b"), 1); must(k.fs.Files.Stat(stdoutName)).Size != 2 {
 		t.Error("some of what it printed is lost")
 	}
 }
 
 func TestTheLinksInProcAreFoundByEachOfTheirNames(t *testing.T) {
 	k := capturedKernel(t, labTree)
-	k.Seed = 7<<32 + 1
+	k.group.id = 1980282
 	file, _ := call(k, "open", pathAddr("a"))
-	for _, dir := range []string{"self", "thread-self", fmt.Sprint(k.processID()), fmt.Sprintf("self/task/%d", k.Threads[0].ID)} {
+	for _, dir := range []string{"self", "thread-self", fmt.Sprint(k.group.id), fmt.Sprintf("self/task/%d", k.group.Threads[0].ID)} {
 		for link, want := range map[string]string{"exe": "/lab/a", "cwd": "/lab", "root": "/", fmt.Sprint("fd/", file): "/lab/a", "root/lab/d/a": "../a", "cwd/d/a": "../a"} {
 			name := "/proc/" + dir + "/" + link
-			must(0, k.put(scratchBuffer+200, []byte(name+"\x00")))
+			must(0, k.mm.put(scratchBuffer+200, []byte(name+"\x00")))
 			n, err := call(k, "readlink", scratchBuffer+200, scratchBuffer, 100)
-			if got, _ := k.memory.Memory(scratchBuffer, n); string(got) != want {
+			if got, _ := k.mm.memory.Memory(scratchBuffer, n); string(got) != want {
 				t.Errorf("%s leads to %q (%d, %v)", name, got, int64(n), err)
 			}
 		}
@@ -92,11 +92,11 @@ func TestTheLinksInProcAreFoundByEachOfTheirNames(t *testing.T) {
 func TestTheLinkToAnOpenFileIsOneForLstat(t *testing.T) {
 	k := capturedKernel(t, labTree)
 	file, _ := call(k, "open", pathAddr("a"))
-	must(0, k.put(scratchBuffer+200, fmt.Appendf(nil, "/proc/self/fd/%d\x00", file)))
+	must(0, k.mm.put(scratchBuffer+200, fmt.Appendf(nil, "/proc/self/fd/%d\x00", file)))
 	for name, want := range map[string]uint32{"lstat": linkMode, "stat": regularMode} {
 		var s stat
 		must(call(k, name, scratchBuffer+200, scratchBuffer))
-		if must(0, k.get(scratchBuffer, &s)); s.Mode&^0o7777 != want {
+		if must(0, k.mm.get(scratchBuffer, &s)); s.Mode&^0o7777 != want {
 			t.Errorf("%s gave the mode %o", name, s.Mode)
 		}
 	}
@@ -104,17 +104,17 @@ func TestTheLinkToAnOpenFileIsOneForLstat(t *testing.T) {
 
 func TestAProgramFindsItsOwnDirectoryInProc(t *testing.T) {
 	k := capturedKernel(t, labTree)
-	k.Seed = 7<<32 + 1
-	id := fmt.Sprint(k.processID())
+	k.group.id = 1980282
+	id := fmt.Sprint(k.group.id)
 	for name, want := range map[string]bool{"self": true, id: true, "thread-self": true, id + "0": false} {
-		must(0, k.put(scratchBuffer+200, []byte("/proc/"+name+"\x00")))
+		must(0, k.mm.put(scratchBuffer+200, []byte("/proc/"+name+"\x00")))
 		if result, err := call(k, "stat", scratchBuffer+200, scratchBuffer); err != nil || (result == 0) != want {
 			t.Errorf("stat of /proc/%s gave %d, %v", name, int64(result), err)
 		}
 	}
-	must(0, k.put(scratchBuffer+200, []byte("/proc/self\x00")))
+	must(0, k.mm.put(scratchBuffer+200, []byte("/proc/self\x00")))
 	n, err := call(k, "readlink", scratchBuffer+200, scratchBuffer, 100)
-	if got, _ := k.memory.Memory(scratchBuffer, n); string(got) != id {
+	if got, _ := k.mm.memory.Memory(scratchBuffer, n); string(got) != id {
 		t.Errorf("/proc/self leads to %q (%d, %v)", got, int64(n), err)
 	}
 	if mode := statOf(t, k, "lstat", scratchBuffer+200).Mode; mode != linkMode|0o777 {

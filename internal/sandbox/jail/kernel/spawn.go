@@ -37,7 +37,7 @@ func kept(r *jail.Registers) [keptRegisters]*uint64 {
 	return [...]*uint64{&r.Rip, &r.Rsp, &r.Rbx, &r.Rbp, &r.Rdi, &r.Rsi, &r.Rdx, &r.R8, &r.R9, &r.R10, &r.R12, &r.R13, &r.R14, &r.R15}
 }
 
-func (k *Kernel) inChild() bool { return k.Child != nil && !k.Child.Ended }
+func (p *Process) inChild() bool { return p.Child != nil && !p.Child.Ended }
 
 // otherProcess ends the program. An error number would often be ignored, or end in a message that hides the cause.
 func otherProcess(doing string) error {
@@ -45,74 +45,74 @@ func otherProcess(doing string) error {
 }
 
 // vfork takes the top of the child's stack, or zero if that is its parent's.
-func (k *Kernel) vfork(r *jail.Registers, stack uint64) error {
-	if k.Child != nil {
+func (p *Process) vfork(r *jail.Registers, stack uint64) error {
+	if p.Child != nil {
 		return otherProcess("")
 	}
-	k.Child = new(child)
+	p.Child = new(child)
 	for i, register := range kept(r) {
-		k.Child.Parent[i] = *register
+		p.Child.Parent[i] = *register
 	}
 	r.Rsp = cmp.Or(stack, r.Rsp)
 	return nil
 }
 
-func (k *Kernel) answerChild(r *jail.Registers, call string, a arguments) (uint64, error) {
+func (p *Process) answerChild(r *jail.Registers, call string, a arguments) (uint64, error) {
 	switch call {
 	case "close", "close_range", "fcntl", "chdir", "setsid", "setpgid", "umask":
 		return 0, nil // they prepare for a program that will never start
 	case "dup2", "dup3":
 		return uint64(uint32(a[1])), nil
 	case "rt_sigaction":
-		return 0, k.sigaction(uint32(a[0]), 0, a[2])
+		return 0, p.sigaction(uint32(a[0]), 0, a[2])
 	case "rt_sigprocmask":
-		return 0, k.sigprocmask(uint32(a[0]), 0, a[2])
+		return 0, p.group.sigprocmask(uint32(a[0]), 0, a[2])
 	case "execve":
-		if name, _ := k.text(a[0]); slices.Contains(absentCommands, path.Base(name)) {
-			k.Child.Refused = true
+		if name, _ := p.text(a[0]); slices.Contains(absentCommands, path.Base(name)) {
+			p.Child.Refused = true
 			return 0, noSuchFile
 		}
 		const mostWords = 8
-		return 0, otherProcess(fmt.Sprintf(" to run %.150q", strings.Join(k.words(a[1], mostWords), " ")))
+		return 0, otherProcess(fmt.Sprintf(" to run %.150q", strings.Join(p.words(a[1], mostWords), " ")))
 	case "write": // Python's child reports the failure through a pipe of its own
-		if f, _ := k.file(a[0]); uint32(a[0]) > 2 && f.isPipe() && a[2] <= wholeWriteBytes && k.events(f) == mayWrite {
-			return k.onDescriptor(call, a)
+		if f, _ := p.fds.file(a[0]); uint32(a[0]) > 2 && f.isPipe() && a[2] <= wholeWriteBytes && p.fs.opened.events(f) == mayWrite {
+			return p.onDescriptor(call, a)
 		}
 	case "exit", "exit_group":
-		if !k.Child.Refused {
+		if !p.Child.Refused {
 			break
 		}
 		for i, register := range kept(r) {
-			*register = k.Child.Parent[i]
+			*register = p.Child.Parent[i]
 		}
-		k.Child, r.Rcx = &child{Ended: true, Status: uint8(a[0])}, r.Rip
+		p.Child, r.Rcx = &child{Ended: true, Status: uint8(a[0])}, r.Rip
 		return childID, nil
 	}
 	return 0, otherProcess("")
 }
 
 // words reads the first strings of a list of addresses.
-func (k *Kernel) words(list uint64, most int) (words []string) {
-	for addr := uint64(0); len(words) < most && k.get(list+8*uint64(len(words)), &addr) == nil && addr != 0; {
-		word, _ := k.text(addr)
+func (p *Process) words(list uint64, most int) (words []string) {
+	for addr := uint64(0); len(words) < most && p.mm.get(list+8*uint64(len(words)), &addr) == nil && addr != 0; {
+		word, _ := p.text(addr)
 		words = append(words, word)
 	}
 	return words
 }
 
 // exec fails a program that ends by becoming another, as a wrapper script does. The reason has the command to give in its place.
-func (k *Kernel) exec(fileAddr, arguments, environment uint64) error {
+func (p *Process) exec(fileAddr, arguments, environment uint64) error {
 	const mostWords = 256
 	var command []string
-	ours := Variables(k.Home)
-	for _, v := range slices.Sorted(slices.Values(k.words(environment, mostWords))) {
+	ours := Variables(p.fs.Home)
+	for _, v := range slices.Sorted(slices.Values(p.words(environment, mostWords))) {
 		name, _, _ := strings.Cut(v, "=")
 		if !slices.Contains(ours, v) && !slices.Contains([]string{"_", "PWD", "OLDPWD", "SHLVL"}, name) { // which a shell sets for itself
 			command = append(command, "--env", v)
 		}
 	}
-	file, _ := k.text(fileAddr)
-	words := k.words(arguments, mostWords)
+	file, _ := p.text(fileAddr)
+	words := p.words(arguments, mostWords)
 	command = append(append(command, "--", file), words[min(1, len(words)):]...)
 	for i, word := range command {
 		if word == "" || strings.ContainsAny(word, " \t\n!\"#$&'()*;<>?[\\]`{|}~") {
@@ -120,17 +120,17 @@ func (k *Kernel) exec(fileAddr, arguments, environment uint64) error {
 		}
 	}
 	where := ""
-	if string(k.Directory) != k.Home.Folder {
-		where = fmt.Sprintf(", from the directory %.200q", k.Directory)
+	if string(p.paths.Directory) != p.fs.Home.Folder {
+		where = fmt.Sprintf(", from the directory %.200q", p.paths.Directory)
 	}
 	return failure("it ends by running another program with exec, which a job may not. Without your variables, it comes to this. Give that in its place%s: %.1000s", where, strings.Join(command, " "))
 }
 
-func (k *Kernel) waitForChild(statusTo uint64) (uint64, error) {
-	if k.Child == nil {
+func (p *Process) waitForChild(statusTo uint64) (uint64, error) {
+	if p.Child == nil {
 		return 0, noChild
 	}
-	status := uint32(k.Child.Status) << 8
-	k.Child = nil
-	return childID, k.putIfAsked(statusTo, status)
+	status := uint32(p.Child.Status) << 8
+	p.Child = nil
+	return childID, p.mm.putIfAsked(statusTo, status)
 }

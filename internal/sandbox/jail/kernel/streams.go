@@ -16,37 +16,37 @@ const stdoutName, stderrName = "stdout", "stderr"
 var streamNames = []string{stdoutName, stderrName}
 
 // isStream reports whether a name in the folder is that of a stream.
-func (k *Kernel) isStream(name string) bool {
+func (fs *fileSystem) isStream(name string) bool {
 	i := slices.Index(streamNames, name)
-	return i >= 0 && !k.Displaced[i]
+	return i >= 0 && !fs.Displaced[i]
 }
 
 // ownName returns what the folder calls the file that the program sees under a name. It may have been given one with a stream's.
-func (k *Kernel) ownName(name string) string {
-	if k.isStream(name) {
+func (fs *fileSystem) ownName(name string) string {
+	if fs.isStream(name) {
 		return folder.AsGiven + name
 	}
 	return name
 }
 
 // displaceStream frees a name that the program is about to use, if a stream has it. A given file of that name moves there.
-func (k *Kernel) displaceStream(name string) error {
-	if !k.isStream(name) {
+func (fs *fileSystem) displaceStream(name string) error {
+	if !fs.isStream(name) {
 		return nil
 	}
-	if info, err := k.Files.Stat(name); err != nil || info.Size > 0 {
+	if info, err := fs.Files.Stat(name); err != nil || info.Size > 0 {
 		return cmp.Or(err, sharedName(name))
 	}
-	for _, f := range k.Open {
+	for _, f := range fs.opened.Files {
 		if f.is(name) {
 			f.Kind = displacedStream
 		}
 	}
-	k.Displaced[slices.Index(streamNames, name)] = true
-	if _, err := k.Files.Stat(folder.AsGiven + name); err != folder.ErrNotExist {
-		return cmp.Or(err, k.move(folder.AsGiven+name, name))
+	fs.Displaced[slices.Index(streamNames, name)] = true
+	if _, err := fs.Files.Stat(folder.AsGiven + name); err != folder.ErrNotExist {
+		return cmp.Or(err, fs.move(folder.AsGiven+name, name))
 	}
-	return k.Files.Remove(name)
+	return fs.Files.Remove(name)
 }
 
 func sharedName(name string) error {

@@ -1,15 +1,15 @@
 package kernel
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// This file starts and ends threads. turns.go says when each one runs.
+// This file starts and ends threads. lane.go says when each one runs.
 
 const (
 	maxThreads = 1024
@@ -18,6 +18,19 @@ const (
 	// glibc gives each thread as much stack as RLIMIT_STACK says, and takes that from the heap. This is Linux's usual limit.
 	usualStackBytes = 8 << 20
 )
+
+// A threadGroup is the threads of one process.
+type threadGroup struct {
+	id      uint32 // the process's, which is that of its first thread
+	lane    *Lane
+	mm      *addressSpace
+	running *thread // whose call is being answered
+
+	// Threads are in order of their IDs.
+	Threads []*thread
+	// WaitsNoted is the processor's time up to which the threads' contexts say how long they have waited.
+	WaitsNoted uint64
+}
 
 // A thread's registers are not here, but in the program's memory, at its Context.
 type thread struct {
@@ -34,11 +47,11 @@ type thread struct {
 	ended bool // by the call that is being answered
 }
 
-// soundThreads checks what the kernel relies on. The other fields are addresses, which are checked
+// isSound checks what the kernel relies on. The other fields are addresses, which are checked
 // at each use, and numbers, of which any value only changes the order or the time of a wake-up.
-func (t *tables) soundThreads(heap image.Span) bool {
-	previous := uint32(process - 1)
-	for _, thread := range t.Threads {
+func (tg *threadGroup) isSound() bool {
+	previous, heap := uint32(firstID-1), tg.mm.image.Heap
+	for _, thread := range tg.Threads {
 		if thread == nil || thread.ID <= previous {
 			return false
 		}
@@ -48,8 +61,7 @@ func (t *tables) soundThreads(heap image.Span) bool {
 		}
 		previous = thread.ID
 	}
-	return len(t.Threads) > 0 && len(t.Threads) <= maxThreads &&
-		previous <= t.LastThread && t.LastThread <= maxThreadID && t.CallsLeft <= callsInTurn
+	return len(tg.Threads) > 0 && len(tg.Threads) <= maxThreads && previous <= tg.lane.job.LastThread
 }
 
 // Flags of clone.
@@ -66,63 +78,64 @@ type cloneArguments struct {
 	Flags, _, ChildID, ParentID, _, Stack, StackBytes, ThreadPointer uint64
 }
 
-func (k *Kernel) clone3(r *jail.Registers, addr uint64) (uint64, error) {
+func (p *Process) clone3(r *jail.Registers, addr uint64) (uint64, error) {
 	var c cloneArguments
-	if err := k.get(addr, &c); err != nil {
+	if err := p.mm.get(addr, &c); err != nil {
 		return 0, err
 	}
-	return k.clone(r, c)
+	return p.clone(r, c)
 }
 
-func (k *Kernel) clone(r *jail.Registers, c cloneArguments) (uint64, error) {
+func (p *Process) clone(r *jail.Registers, c cloneArguments) (uint64, error) {
 	const asVfork, signalAtEnd, resetHandlers = 0x4100, 0xff, 1 << 32
 	switch {
 	case c.Flags&^(signalAtEnd|resetHandlers) == asVfork:
-		return 0, k.vfork(r, c.Stack+c.StackBytes)
+		return 0, p.vfork(r, c.Stack+c.StackBytes)
 	case c.Flags&asThread != asThread:
 		return 0, otherProcess("")
 	case c.Flags&^(asThread|withThreadPointer|tellParent|clearAtEnd|tellChild|withoutEffect) != 0:
 		return 0, unanswered("clone(%#x)", c.Flags)
-	case len(k.Threads) == maxThreads || k.LastThread == maxThreadID:
+	}
+	return p.group.start(r, c)
+}
+
+// start adds a thread, which begins with these registers.
+func (tg *threadGroup) start(r *jail.Registers, c cloneArguments) (uint64, error) {
+	if len(tg.Threads) == maxThreads || tg.lane.job.LastThread == maxThreadID {
 		return 0, failure("it started more than %d threads at once, or a billion in all: they share one core, so use fewer", maxThreads)
 	}
-	floats, err := k.memory.Floats()
+	floats, err := tg.mm.memory.Floats()
 	if err != nil {
 		return 0, err
 	}
-	t := &thread{ID: k.LastThread + 1, BlockedSignals: k.running.BlockedSignals}
-	if t.Context, err = k.allocate(image.PageBytes); err != nil {
+	t := &thread{ID: tg.lane.job.LastThread + 1, BlockedSignals: tg.running.BlockedSignals}
+	if t.Context, err = tg.mm.allocate(image.PageBytes); err != nil {
 		return 0, err
 	}
-	k.Threads, k.LastThread = append(k.Threads, t), t.ID
-	k.WaitsNoted = image.ProcessorTime(k.memory)
+	tg.Threads, tg.lane.job.LastThread = append(tg.Threads, t), t.ID
+	tg.WaitsNoted = image.ProcessorTime(tg.mm.memory)
 	context := image.Context{
 		ThreadPointer: r.Fs_base, Rsp: cmp.Or(c.Stack+c.StackBytes, r.Rsp), Rip: r.Rip,
 		Rcx: r.Rcx, Rdx: r.Rdx, Rbx: r.Rbx, Rbp: r.Rbp, Rsi: r.Rsi, Rdi: r.Rdi,
 		R8: r.R8, R9: r.R9, R10: r.R10, R12: r.R12, R13: r.R13, R14: r.R14, R15: r.R15,
-		X87Control: floats.X87Control, MXCSR: floats.MXCSR, Lower: floats.Lower, Upper: floats.Upper, Waited: k.WaitsNoted,
+		X87Control: floats.X87Control, MXCSR: floats.MXCSR, Lower: floats.Lower, Upper: floats.Upper, Waited: tg.WaitsNoted,
 	}
 	if c.Flags&withThreadPointer != 0 {
 		context.ThreadPointer = c.ThreadPointer
 	}
 	if c.Flags&tellParent != 0 {
-		k.put(c.ParentID, t.ID) // Linux too ignores a bad address here
+		tg.mm.put(c.ParentID, t.ID) // Linux too ignores a bad address here
 	}
 	if c.Flags&tellChild != 0 {
-		k.put(c.ChildID, t.ID)
+		tg.mm.put(c.ChildID, t.ID)
 	}
 	if c.Flags&clearAtEnd != 0 {
 		t.ClearAtEnd = c.ChildID
 	}
-	if c.StackBytes > image.PageBytes && c.Stack%image.PageBytes == 0 && k.isEmpty(c.Stack) {
+	if c.StackBytes > image.PageBytes && c.Stack%image.PageBytes == 0 && tg.mm.isEmpty(c.Stack) {
 		t.Guard = c.Stack
 	}
-	return uint64(t.ID), k.put(t.Context, context)
-}
-
-func (k *Kernel) isEmpty(page uint64) bool {
-	view, ok := k.memory.Memory(page, image.PageBytes)
-	return ok && bytes.Equal(view, emptyPage[:])
+	return uint64(t.ID), tg.mm.put(t.Context, context)
 }
 
 func threadOverflow() error {
@@ -130,52 +143,48 @@ func threadOverflow() error {
 }
 
 // checkStacks is for threads whose guard pages are not forbidden, as when a program has too many. See [maxForbidden].
-func (k *Kernel) checkStacks(threads ...*thread) error {
-	if slices.ContainsFunc(threads, func(t *thread) bool { return t.Guard != 0 && !k.isEmpty(t.Guard) }) {
+func (tg *threadGroup) checkStacks(threads ...*thread) error {
+	if slices.ContainsFunc(threads, func(t *thread) bool { return t.Guard != 0 && !tg.mm.isEmpty(t.Guard) }) {
 		return threadOverflow()
 	}
 	return nil
 }
 
-func (k *Kernel) exitProgram(status uint8) error {
-	if k.InMPI && status == 0 {
-		return failure("it exited without calling MPI_Finalize, which mpirun takes for a failure")
+func (p *Process) exitThread(status uint8) error {
+	if len(p.group.Threads) == 1 {
+		return p.exitProgram(status)
 	}
-	return cmp.Or[error](k.checkStacks(k.Threads...), k.checkOldName(), k.needTails(), k.store(k.Shared...), k.checkScratch(status), &Exit{status})
-}
-
-func (k *Kernel) exitThread(status uint8) error {
-	t := k.running
-	if len(k.Threads) == 1 {
-		return k.exitProgram(status)
-	}
-	k.Threads, t.ended = slices.DeleteFunc(k.Threads, func(other *thread) bool { return other == t }), true
-	k.abandonLocks(t)
-	if t.ClearAtEnd != 0 && k.put(t.ClearAtEnd, uint32(0)) == nil {
-		k.wake(t.ClearAtEnd, 1, anyBits) // the thread that has called pthread_join
-	}
-	if t.Context != image.FirstContextAddr {
-		k.munmap(t.Context, image.PageBytes)
-	}
+	p.group.end(p.group.running)
 	return nil
 }
 
+func (tg *threadGroup) end(t *thread) {
+	tg.Threads, t.ended = slices.DeleteFunc(tg.Threads, func(other *thread) bool { return other == t }), true
+	tg.abandonLocks(t)
+	if t.ClearAtEnd != 0 && tg.mm.put(t.ClearAtEnd, uint32(0)) == nil {
+		tg.wake(t.ClearAtEnd, 1, anyBits) // the thread that has called pthread_join
+	}
+	if t.Context != image.FirstContextAddr {
+		tg.mm.munmap(t.Context, image.PageBytes)
+	}
+}
+
 // abandonLocks marks the robust locks that a thread still holds, so that the next to take one learns that its owner died.
-func (k *Kernel) abandonLocks(t *thread) {
+func (tg *threadGroup) abandonLocks(t *thread) {
 	const mostLocks, hasWaiters, ownerDied = 2048, 1 << 31, 1 << 30
 	var head struct{ First, WordOffset, Pending uint64 }
-	if t.RobustList == 0 || k.get(t.RobustList, &head) != nil {
+	if t.RobustList == 0 || tg.mm.get(t.RobustList, &head) != nil {
 		return
 	}
 	abandon := func(entry uint64) {
 		var word uint32
-		if addr := entry&^1 + head.WordOffset; k.get(addr, &word) == nil && word&maxThreadID == t.ID {
-			k.put(addr, word&hasWaiters|ownerDied)
-			k.wake(addr, 1, anyBits)
+		if addr := entry&^1 + head.WordOffset; tg.mm.get(addr, &word) == nil && word&maxThreadID == t.ID {
+			tg.mm.put(addr, word&hasWaiters|ownerDied)
+			tg.wake(addr, 1, anyBits)
 		}
 	}
 	for entry, n := head.First, 0; entry != t.RobustList && n < mostLocks; n++ {
-		if abandon(entry); k.get(entry&^1, &entry) != nil {
+		if abandon(entry); tg.mm.get(entry&^1, &entry) != nil {
 			break
 		}
 	}
@@ -184,6 +193,31 @@ func (k *Kernel) abandonLocks(t *thread) {
 	}
 }
 
-func (k *Kernel) hasThread(id uint32) bool {
-	return slices.ContainsFunc(k.Threads, func(t *thread) bool { return t.ID == id })
+func (tg *threadGroup) hasThread(id uint32) bool {
+	return slices.ContainsFunc(tg.Threads, func(t *thread) bool { return t.ID == id })
+}
+
+func (tg *threadGroup) setThreadPointer(r *jail.Registers, operation, addr uint64) error {
+	const setFS, firstForShadowStacks = 0x1002, 0x3001
+	switch {
+	case uint32(operation) >= firstForShadowStacks: // glibc asks, and this processor has none
+		return invalid
+	case uint32(operation) != setFS || addr > tg.mm.image.Stack.End():
+		return unanswered("arch_prctl(%#x)", uint32(operation))
+	}
+	r.Fs_base = addr
+	return tg.mm.put(tg.running.Context+uint64(unsafe.Offsetof(image.Context{}.ThreadPointer)), addr)
+}
+
+// A wait is what keeps a thread from running. Any one of its parts ends it.
+type wait struct {
+	// Until is a time on the program's clock, or never.
+	Until uint64
+	// Bits is not zero for a wait at a Futex. Those with the lowest Ticket are woken first.
+	Futex, Ticket uint64 `json:",omitempty"`
+	Bits          uint32 `json:",omitempty"`
+	// Pipes has a bit for each pipe whose next change wakes it.
+	Pipes uint64 `json:",omitempty"`
+	// FileLock says that it is woken when any file is unlocked.
+	FileLock bool `json:",omitempty"`
 }

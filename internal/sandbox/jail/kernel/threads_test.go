@@ -18,22 +18,22 @@ const (
 )
 
 // followRing does what the routine in the process would, if the kernel has sent the process there.
-func followRing(k *Kernel, r *jail.Registers) {
+func followRing(k *Process, r *jail.Registers) {
 	var context uint64
 	if r.Rip == image.SwitchAddr {
-		k.get(image.RunningAddr, &context)
-		k.get(context, &context)
-		k.put(image.RunningAddr, context)
+		k.mm.get(image.RunningAddr, &context)
+		k.mm.get(context, &context)
+		k.mm.put(image.RunningAddr, context)
 	}
 }
 
 // whoRuns returns the running thread's number, counted from 0.
-func whoRuns(k *Kernel) uint64 {
+func whoRuns(k *Process) uint64 {
 	id, _ := call(k, "gettid")
-	return id - process
+	return id - firstID
 }
 
-func withThreads(t testing.TB, n int) *Kernel {
+func withThreads(t testing.TB, n int) *Process {
 	k := newKernel(t)
 	for range n - 1 {
 		if id, err := call(k, "clone", asThread); err != nil || int64(id) < 0 {
@@ -44,7 +44,7 @@ func withThreads(t testing.TB, n int) *Kernel {
 }
 
 // busyKernel has threads that wait at a futex and for a pipe.
-func busyKernel(t testing.TB) *Kernel {
+func busyKernel(t testing.TB) *Process {
 	k := withThreads(t, 4)
 	call(k, "pipe", scratch)
 	call(k, "eventfd2", 1)
@@ -79,12 +79,12 @@ func TestAFutexWakesThoseThatWaitedLongest(t *testing.T) {
 func TestSleepersWakeInTheOrderOfTheirTimes(t *testing.T) {
 	k := withThreads(t, 3)
 	for _, seconds := range []uint64{3, 1, 2} {
-		k.put(scratch, timespec{Seconds: seconds})
+		k.mm.put(scratch, timespec{Seconds: seconds})
 		call(k, "nanosleep", scratch)
 	}
 	for i, want := range []uint64{1, 2, 0} {
-		if got := whoRuns(k); got != want || k.now() != uint64(i+1)*uint64(time.Second) {
-			t.Fatalf("thread %d woke at %d ns", got, k.now())
+		if got := whoRuns(k); got != want || k.lane.clock.now() != uint64(i+1)*uint64(time.Second) {
+			t.Fatalf("thread %d woke at %d ns", got, k.lane.clock.now())
 		}
 		call(k, "exit")
 	}
@@ -101,8 +101,8 @@ func TestAThreadThatPollsLetsTheOthersRun(t *testing.T) {
 }
 
 func TestHostileThreadsAndPipesAreRefused(t *testing.T) {
-	honest := busyKernel(t).Save()
-	if err := newKernel(t).Restore(honest); err != nil {
+	honest := busyKernel(t).job.Save()
+	if err := newKernel(t).job.Restore(honest); err != nil {
 		t.Fatal(err)
 	}
 	for lie, tell := range map[string]func(*tables){
@@ -129,7 +129,7 @@ func TestHostileThreadsAndPipesAreRefused(t *testing.T) {
 		var hostile tables
 		json.Unmarshal(honest, &hostile)
 		tell(&hostile)
-		if saved, _ := json.Marshal(hostile); newKernel(t).Restore(saved) == nil {
+		if saved, _ := json.Marshal(hostile); newKernel(t).job.Restore(saved) == nil {
 			t.Errorf("it took a state with %s", lie)
 		}
 	}
@@ -137,8 +137,8 @@ func TestHostileThreadsAndPipesAreRefused(t *testing.T) {
 
 func TestMemoryThatNamesTheWrongThreadFailsOnlyTheProgram(t *testing.T) {
 	k := busyKernel(t)
-	running, _ := k.memory.Memory(image.RunningAddr, 8)
-	for _, context := range []uint64{0, never, k.Threads[0].Context} { // the first thread is waiting
+	running, _ := k.mm.memory.Memory(image.RunningAddr, 8)
+	for _, context := range []uint64{0, never, k.group.Threads[0].Context} { // the first thread is waiting
 		binary.LittleEndian.PutUint64(running, context)
 		if _, err := call(k, "sched_yield"); err == nil {
 			t.Errorf("a thread ran at %#x", context)

@@ -67,7 +67,7 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 		return nil, err
 	}
 	defer m.Close()
-	if err := m.process.SetFloats(m.Floats); err != nil {
+	if err := m.lane.running.SetFloats(m.lane.running.saved.Floats); err != nil {
 		return nil, err
 	}
 
@@ -75,9 +75,9 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 	const slice, quiet, startUp = 100 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second
 	c, began := new(Captured), time.Now()
 	for known, learned := 0, time.Duration(0); !c.Exited; {
-		m.process.Allow(slice)
+		m.lane.running.Allow(slice)
 		err := m.answerCalls(c)
-		c.ReadInput = m.kernel.ReadInput
+		c.ReadInput = m.kernel.Observed().ReadInput
 		if exit, ok := errors.AsType[*kernel.Exit](err); ok && exit.Status == 0 {
 			c.Exited = true
 		} else if failure, ok := errors.AsType[*jail.Failure](err); !ok || !failure.OutOfTime {
@@ -91,7 +91,7 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 		}
 		tick(c.Took)
 	}
-	c.MemoryBytes = m.neededMemory()
+	c.MemoryBytes = m.lane.running.neededMemory()
 	c.Scratch, c.Doubt = m.kernel.LeftInScratch(), m.kernel.Looks.Doubt(r.Epoch())
 	return c, errors.Join(ctx.Err(), job.Files.EachOutput(func(name string, _ uint64, _ io.Reader) error {
 		c.Written = append(c.Written, name)
@@ -102,14 +102,14 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 // answerCalls runs the process until it ends, fails or has used the time that it was allowed.
 func (m *instance) answerCalls(c *Captured) error {
 	for {
-		stop, err := m.resumeOnce()
+		stop, err := m.lane.running.runToStop()
 		if err != nil {
 			return err
 		}
 		if stop != jail.SystemCall {
-			return m.strayTrap()
+			return m.lane.running.strayTrap()
 		}
-		if err := m.kernel.Call(&m.process.Regs); err != nil {
+		if err := m.lane.kernel.Call(&m.lane.running.Regs); err != nil {
 			return err
 		}
 		c.DiskBytes = max(c.DiskBytes, m.job.Files.UsedBytes())

@@ -108,12 +108,12 @@ func TestGoingBackLeavesAFlippedBitInTheTrace(t *testing.T) {
 			must(faulty.Save(true))
 		}
 		step()
-		unused, _ := faulty.process.Memory(p.image.Stack.End()-1<<16, 1)
+		unused, _ := faulty.lane.running.Memory(p.image.Stack.End()-1<<16, 1)
 		unused[0] ^= 1
 		must(faulty.Save(false))
 		step()
 		must(0, faulty.rebuild(faulty.Steps))
-		if step(); faulty.Fingerprint() != sound.Fingerprint() || faulty.Program != p || faulty.translateFor != sound.translateFor {
+		if step(); faulty.Fingerprint() != sound.Fingerprint() || faulty.Program != p || faulty.lane.translateFor != sound.lane.translateFor {
 			t.Error("it does not go on as a sound machine does")
 		}
 	}
@@ -127,7 +127,7 @@ func TestGoingBackBlamesNoMachineForStepsThatHaveADraw(t *testing.T) {
 	for range stepsOf(t, p, "rdrand") / 2 {
 		must(0, m.Step())
 	}
-	unused, _ := m.process.Memory(p.image.Stack.End()-1<<16, 1)
+	unused, _ := m.lane.running.Memory(p.image.Stack.End()-1<<16, 1)
 	unused[0] ^= 1
 	must(m.Save(false))
 	must(0, m.Step())

@@ -2,7 +2,6 @@ package whole
 
 import (
 	"encoding/binary"
-	"errors"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,32 +20,22 @@ type watched struct{ Registers, Whole uint64 }
 
 // settleUnlessEndless takes the registers into the header, after this many steps.
 func (m *instance) settleUnlessEndless(steps uint64) error {
-	if err := m.settle(); err != nil {
+	if err := m.lane.running.settle(); err != nil {
 		return err
 	}
-	registers, _ := binary.Append(nil, binary.LittleEndian, &m.Regs)
+	registers, _ := binary.Append(nil, binary.LittleEndian, &m.lane.running.saved.Regs)
 	now := watched{Registers: xxh3.Hash(registers)}
-	if now.Registers != m.Watched.Registers && steps%stepsPerWatch != 0 {
+	if now.Registers != m.lane.Watched.Registers && steps%stepsPerWatch != 0 {
 		return nil
 	}
-	kept := m.header
-	m.Steps, m.progress = 0, progress{}
-	image.PassTime(m.process, -kept.Passed) // a loop that reads the clock moves it by more than this
+	kept := m.header()
+	m.Steps, m.lane.progress = 0, progress{}
+	image.PassTime(m.lane.running, -kept.Progress.Passed) // a loop that reads the clock moves it by more than this
 	now.Whole = m.Fingerprint()
-	image.PassTime(m.process, kept.Passed)
-	if m.header = kept; now == m.Watched {
-		return &jail.Failure{Reason: "it is in a loop that can never end, in " + m.function() + m.kernel.Advice()}
+	image.PassTime(m.lane.running, kept.Progress.Passed)
+	if m.setHeader(kept); now == m.lane.Watched {
+		return &jail.Failure{Reason: "it is in a loop that can never end, in " + m.lane.running.function() + m.lane.running.kernel.Advice()}
 	}
-	m.Watched = now
+	m.lane.Watched = now
 	return nil
-}
-
-// locateIfOutOfTime adds the function in which a process that is not translated has used up its time.
-func (m *instance) locateIfOutOfTime(err error) error {
-	if failure, ok := errors.AsType[*jail.Failure](err); ok && failure.OutOfTime {
-		if function := m.image.Function(m.process.Regs.Rip); function != "" {
-			failure.Reason += "; it was in " + function + m.kernel.Advice()
-		}
-	}
-	return err
 }

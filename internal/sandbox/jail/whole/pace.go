@@ -3,11 +3,9 @@ package whole
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
-	"math/bits"
 	"strings"
 	"time"
 
@@ -106,7 +104,7 @@ func (p Pace) StepLimit(memoryBytes uint64) time.Duration {
 	return min(timesThePatience*p.patience(p.budget(math.MaxUint32, memoryBytes), memoryBytes), longest).Round(time.Minute)
 }
 
-// progress is the part of a state's header that only automatic steps use.
+// progress is a lane's part of a state's header. Only automatic steps use it.
 type progress struct {
 	// Elapsed is the sum of the steps' budgets.
 	Elapsed time.Duration
@@ -141,8 +139,8 @@ func (m *instance) runPaced() error {
 			// One slow step should not slow all the rest. But to go back can cost as much as the
 			// run so far, so the instance waits much longer each time before it tries again.
 			const timesLonger = 8
-			m.caution = timesLonger * max(m.caution, 1)
-			m.translateFor = m.caution
+			m.lane.caution = timesLonger * max(m.lane.caution, 1)
+			m.lane.translateFor = m.lane.caution
 			err = m.attempt()
 		}
 	}
@@ -156,95 +154,12 @@ var errTooLong = errors.New("the step took too long to be sure of its state")
 
 // attempt takes a step in the way that the instance runs at present.
 func (m *instance) attempt() error {
-	pace := m.build.Pace
-	m.stepBegan = m.Elapsed
-	budget := pace.budget(m.runSteps(), m.stateBytes())
-	patience := pace.patience(budget, m.image.MemoryBytes)
-	weight, instructions := pace.instructions(budget), mostInstructionsPerNanosecond*patience.Nanoseconds()
-	counted := m.Counted || len(pace.Meters) == 0
-	if counted {
-		weight, instructions = unlimited, weight
-	} else {
-		weight <<= min(int(m.Doublings), bits.LeadingZeros64(uint64(weight))-2)
-	}
-	if err := m.begin(); err != nil {
+	steps := m.runSteps()
+	m.Steps++
+	if err := m.lane.spendBudget(m.build.Pace, steps, m.stepLimit, !m.rebuilding); err != nil {
 		return err
 	}
-	var translator *image.Translator
-	checksMeters := !counted && (m.runSteps()%stepsPerCheck == 0 || m.needsExcess())
-	if counted || checksMeters || m.translateFor > 0 {
-		m.translateFor, translator = max(m.translateFor-1, 0), m.process.Translate(false)
-		translator.Allow(instructions)
-	} else if m.process.StopTranslating(); !m.rebuilding {
-		m.process.Alarm = m.process.OwnTime() + patience
-	}
-	calls := int64(unlimited)
-	if !counted && !checksMeters {
-		calls = int64(callsPerStep * budget / pace.step())
-	}
-	stop, err := m.runMetered(weight, calls)
-	alarm := m.process.Alarm
-	if m.process.Alarm = 0; alarm != 0 && m.process.OwnTime() > alarm {
-		return errTooLong
-	}
-	if err != nil {
-		return err
-	}
-	weighed := uint64(max(weight-m.counter(), 0))
-	ran := weighed / max(m.Excess, 1)
-	if counted || checksMeters {
-		ran = uint64(max(instructions-translator.Left(), 1))
-	}
-	if checksMeters {
-		m.Doublings, m.Excess = doublingsFor(int64(weighed), int64(ran)), max((weighed+ran/2)/ran, 1)
-	}
-	if err := m.passWork(ran, !counted && m.Excess == 0); err != nil {
-		return err
-	}
-	m.Elapsed += budget
-	m.Counted = m.Counted || stop == jail.Counted
-	m.setCounter(0)
 	return m.settleUnlessEndless(m.runSteps())
-}
-
-// doublingsFor returns those that suit a step in which the meters took this weight for this many instructions.
-// One step may not be typical, so it leaves a small excess alone, and corrects only a part of a large one.
-func doublingsFor(weight, instructions int64) uint8 {
-	const leastExcess, excessLeft = 16, 4
-	excess := weight / max(instructions, 1)
-	if excess < leastExcess {
-		return 0
-	}
-	return uint8(bits.Len64(uint64(excess/excessLeft)) - 1)
-}
-
-// runMetered runs the process until its meters have taken this weight, until it has
-// made so many system calls, or until it stops for another reason.
-func (m *instance) runMetered(weight, calls int64) (jail.Stop, error) {
-	m.setCounter(weight)
-	stop, err := m.resume(calls)
-	if stop == jail.Trap && !m.image.IsAfterMeter(m.process.Regs.Rip) {
-		err = m.strayTrap()
-	}
-	return stop, err
-}
-
-func (m *instance) counter() int64 {
-	counter, _ := m.process.Memory(image.CounterAddr, 8)
-	return int64(binary.LittleEndian.Uint64(counter))
-}
-
-func (m *instance) setCounter(n int64) {
-	counter, _ := m.process.Memory(image.CounterAddr, 8)
-	binary.LittleEndian.PutUint64(counter, uint64(n))
-}
-
-// stateBytes returns the size of the memory that is not zero.
-func (m *instance) stateBytes() (size uint64) {
-	for _, piece := range m.pieces() {
-		size += uint64(len(piece))
-	}
-	return size
 }
 
 // rebuild brings the instance to the state after this many steps, which it has been in before.
@@ -266,7 +181,7 @@ func (m *instance) rebuild(steps uint64) error {
 
 // isOnlyOutcome reports whether a checking translation leads from the origin to this state. The instance must then go back again.
 func (m *instance) isOnlyOutcome(outcome named) bool {
-	defer func(p *Program, n int) { m.Program, m.translateFor = p, n }(m.Program, m.translateFor)
+	defer func(p *Program, n int) { m.Program, m.lane.translateFor = p, n }(m.Program, m.lane.translateFor)
 	return m.beginChecking() == nil && m.retrace(outcome.steps, outcome) == nil
 }
 
@@ -308,20 +223,17 @@ func (m *instance) returnTo(o origin) error {
 	return m.job.Files.Restore(m.firstFiles)
 }
 
-// function names the one in which the last step ended.
-func (m *instance) function() string { return m.image.Function(m.Regs.Rip) }
-
 // Place implements [program.Locator]. Its times are those of the machine that made the trial, roughly.
 func (m *instance) Place() string {
 	if m.image.Translation.Size == 0 || m.Steps == 0 {
 		return ""
 	}
 	unit := time.Second
-	if m.stepBegan < 10*time.Second {
+	if m.lane.stepBegan < 10*time.Second {
 		unit /= 100
 	}
-	when := fmt.Sprintf("about %v into the run", m.stepBegan.Round(unit))
-	if m.stepBegan == 0 {
+	when := fmt.Sprintf("about %v into the run", m.lane.stepBegan.Round(unit))
+	if m.lane.stepBegan == 0 {
 		when = "at the start of the run"
 	}
 	if m.runSteps() == 0 {
@@ -329,9 +241,9 @@ func (m *instance) Place() string {
 	} else if m.kernel.Again != nil {
 		when = strings.Replace(when, "the run", "the second run", 1)
 	}
-	if function := m.function(); m.Exited {
+	if function := m.lane.running.function(); m.Exited {
 		return when + ", as the program exited"
-	} else if m.Elapsed != m.stepBegan && function != "" { // a step that fails leaves the registers as they were
+	} else if m.lane.Elapsed != m.lane.stepBegan && function != "" { // a step that fails leaves the registers as they were
 		return when + ", ending in " + function
 	}
 	return when

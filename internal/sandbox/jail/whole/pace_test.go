@@ -88,7 +88,7 @@ func TestEveryKindOfLoopIsCutIntoStepsThatAreTheSameHoweverTheyAreComputed(t *te
 				var digests []string
 				for _, translateFor := range []int{0, math.MaxInt} {
 					m := start(t, p, newJob(chunk.Map{}, path, fmt.Sprint(n), l.plugin))
-					m.translateFor = translateFor
+					m.lane.translateFor = translateFor
 					digest, err := digestOfSteps(m)
 					if err != nil {
 						t.Fatal(err)
@@ -115,7 +115,7 @@ func TestMetersCoverTheTrialsPathWhateverTheLengthOfItsInnerLoop(t *testing.T) {
 	for _, path := range []string{"usual", "wider", "tight"} {
 		m, counted := start(t, p, newJob(chunk.Map{}, path, "8000000")), false
 		for step(m) == nil && !m.Exited {
-			counted = m.Counted
+			counted = m.lane.Counted
 		}
 		if !m.Exited || counted != (path == "tight") {
 			t.Errorf("on the path %q, its instructions were counted: %v", path, counted)
@@ -131,7 +131,7 @@ func TestCodeOnTheStackCountsAsAnyOther(t *testing.T) {
 	var steps [2]uint64
 	for i, calls := range []string{"0", "100000"} {
 		m := start(t, p, newJob(chunk.Map{}, "nested", calls))
-		m.translateFor = math.MaxInt
+		m.lane.translateFor = math.MaxInt
 		if err := finish(m); err != nil {
 			t.Fatal(err)
 		}
@@ -150,7 +150,7 @@ func TestCodeThatKeepsChangingMayFillTheTranslatorsMemory(t *testing.T) {
 	const changes = "40000"
 	l := fitLoops(t)
 	m := start(t, l.load(), newJob(chunk.Map{}, "renested", changes))
-	m.translateFor = math.MaxInt
+	m.lane.translateFor = math.MaxInt
 	if err := finish(m); err != nil || read(t, m, "stdout") != l.outside(t, "renested", changes) {
 		t.Errorf("it printed %q: %v", read(t, m, "stdout"), err)
 	}
@@ -165,7 +165,7 @@ func TestMetersThatAreFarTooHeavyDoNotMakeAJobAllSteps(t *testing.T) {
 	var digests [2]string
 	for i, translateFor := range []int{0, math.MaxInt} {
 		m := start(t, l.load(), newJob(chunk.Map{}, "usual", "1000"))
-		m.translateFor = translateFor
+		m.lane.translateFor = translateFor
 		if digests[i] = must(digestOfSteps(m)); m.Steps > 8*stepsPerCheck {
 			t.Errorf("it took %d steps", m.Steps)
 		}
@@ -183,7 +183,7 @@ func TestManySystemCallsEndAStepWhereThereIsNoMeter(t *testing.T) {
 	var digests [2]string
 	for i, translateFor := range []int{0, math.MaxInt} {
 		m := start(t, l.load(), newJob(chunk.Map{}, "calling", fmt.Sprint((wantSteps-1)*callsPerStep+callsPerStep/2)))
-		m.translateFor = translateFor
+		m.lane.translateFor = translateFor
 		if digests[i] = must(digestOfSteps(m)); m.Steps != wantSteps {
 			t.Errorf("it took %d steps", m.Steps)
 		}
@@ -283,8 +283,8 @@ func TestAStateHasTheX87sConditionCodesOnlyWhereTheyMayBeRead(t *testing.T) {
 			"\xb8\xe7\x00\x00\x00\x0f\x05\x0f\x0b" // exit_group(0); wrong: ud2
 		for _, meters := range [][]image.Meter{nil, {{Addr: jailtest.CodeAddr + meterAt, Weight: 100}}} {
 			m := startCode(t, code, meters...)
-			if err := m.Step(); err != nil || (m.Floats.X87Status&codes != 0) != live {
-				t.Errorf("before %x, its status was %#x: %v", reader, m.Floats.X87Status, err)
+			if err := m.Step(); err != nil || (m.lane.running.saved.Floats.X87Status&codes != 0) != live {
+				t.Errorf("before %x, its status was %#x: %v", reader, m.lane.running.saved.Floats.X87Status, err)
 			}
 			if err := finish(m); err != nil {
 				t.Error(err)
@@ -342,8 +342,8 @@ func endOf(t *testing.T, code []byte, pace Pace) (end string, ended bool) {
 	if errors.Is(err, program.ErrUnfit) {
 		t.Fatal(err)
 	}
-	data, _ := m.process.Memory(jailtest.DataAddr, jailtest.DataBytes)
-	stack, _ := m.process.Memory(p.image.Stack.Addr, p.image.Stack.Size)
+	data, _ := m.lane.running.Memory(jailtest.DataAddr, jailtest.DataBytes)
+	stack, _ := m.lane.running.Memory(p.image.Stack.Addr, p.image.Stack.Size)
 	return fmt.Sprintf("%v; data %x; stack %x", err, sha256.Sum256(data), sha256.Sum256(stack)), m.Steps == 1 && !errors.Is(err, program.ErrUnrepeatable)
 }
 

@@ -55,17 +55,17 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 	}
 	m := started.(*instance)
 	defer m.Close()
-	translator, began := m.process.Translate(true), m.process.OwnTime()
+	translator, began := m.lane.running.Translate(true), m.lane.running.OwnTime()
 	var total int64
 	var zeros float64 // the sum of each window's, times its instructions
-	for entries := 0; !t.Exited && m.process.OwnTime()-began < patience && entries < mostEntries; {
+	for entries := 0; !t.Exited && m.lane.running.OwnTime()-began < patience && entries < mostEntries; {
 		allowed := int64(leastInstructions)
 		if len(windows) >= shortWindows {
 			allowed = max(allowed, total/share)
 		}
 		translator.Allow(allowed)
-		m.process.Allow(p.stepLimit + patience)
-		_, err := m.runMetered(unlimited, unlimited)
+		m.lane.running.Allow(p.stepLimit + patience)
+		_, err := m.lane.runMetered(unlimited, unlimited)
 		if err == nil {
 			err = m.settleUnlessEndless(uint64(len(windows)))
 		}
@@ -73,18 +73,18 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 			return nil, m.explain(err)
 		}
 		taken := max(allowed-translator.Left(), 1)
-		w := window{instructions: float64(taken), stateBytes: m.stateBytes()}
+		w := window{instructions: float64(taken), stateBytes: m.lane.running.stateBytes()}
 		for addr, runs := range translator.Tallies() {
 			w.runs = append(w.runs, blockRuns{addr, runs})
 		}
 		windows, total, entries = append(windows, w), total+taken, entries+len(w.runs)
 		t.MemoryBytes = max(t.MemoryBytes, w.stateBytes)
-		zeros += w.instructions * max(0, float64(m.touchedBytes())-float64(w.stateBytes))
+		zeros += w.instructions * max(0, float64(m.lane.running.touchedBytes())-float64(w.stateBytes))
 	}
 	if mean := zeros / float64(total); mean > bytesPerStep {
 		t.Pace.ZeroBytes = powerOfTwo(mean)
 	}
-	t.Limit, t.Observed = m.enoughMemory(), m.observed()
+	t.Limit, t.Observed = m.lane.running.enoughMemory(), m.observed()
 	return windows, nil
 }
 
@@ -100,18 +100,18 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 	}
 	m := started.(*instance)
 	defer m.Close()
-	m.process.Allow(p.stepLimit + longest)
+	m.lane.running.Allow(p.stepLimit + longest)
 	var speed float64
-	began := m.process.OwnTime()
+	began := m.lane.running.OwnTime()
 	for part := 0; part < parts && err == nil; part++ {
-		from, weight := m.process.OwnTime(), int64(instructions/parts)+1
-		m.process.Alarm = from + min(patience, longest)/parts
-		if _, err = m.runMetered(weight, unlimited); err != nil && !isCleanExit(err) {
+		from, weight := m.lane.running.OwnTime(), int64(instructions/parts)+1
+		m.lane.running.Alarm = from + min(patience, longest)/parts
+		if _, err = m.lane.runMetered(weight, unlimited); err != nil && !isCleanExit(err) {
 			return 0, m.explain(err)
 		}
-		speed = max(speed, float64(weight-m.counter())/float64((m.process.OwnTime()-from).Microseconds()+1))
+		speed = max(speed, float64(weight-m.lane.running.counter())/float64((m.lane.running.OwnTime()-from).Microseconds()+1))
 	}
-	if m.process.OwnTime()-began < shortest {
+	if m.lane.running.OwnTime()-began < shortest {
 		speed = max(speed, usualSpeed)
 	}
 	return powerOfTwo(min(max(speed, slowest), fastest)), nil
@@ -119,14 +119,6 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 
 // powerOfTwo rounds what depends on the machine, so that the same trial mostly gives the same build.
 func powerOfTwo(x float64) uint32 { return 1 << min(int(math.Round(math.Log2(x))), 31) }
-
-// touchedBytes returns the size of the memory that the host has handed out.
-func (m *instance) touchedBytes() (size uint64) {
-	for _, run := range m.process.Touched(image.Span{Size: m.image.Stack.End()}) {
-		size += uint64(len(run))
-	}
-	return size
-}
 
 // meter is an edit for [image.Load]. An experiment runs in one step, and needs no meters.
 func (p Pace) meter(img *image.Image) error {

@@ -5,13 +5,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"iter"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 )
 
@@ -35,40 +33,29 @@ var (
 	errMalformed = fmt.Errorf("%w: it is not the state of this executable", chunk.ErrMalformed)
 )
 
-// pieceAt returns the piece that holds an address, or an empty span.
-func (m *instance) pieceAt(addr uint64) image.Span {
-	i := image.Find(m.image.Writable, addr)
-	if i < 0 {
-		return image.Span{}
-	}
-	segment, aligned := m.image.Writable[i], addr&^(pieceBytes-1)
-	from := max(aligned, segment.Addr)
-	return image.Span{Addr: from, Size: min(aligned+pieceBytes, segment.End()) - from}
+// The header is the part of a state that has a fixed size. Its fields are stored in this order, without their names.
+type header struct {
+	Steps     uint64
+	Exited    bool
+	Registers registers
+	Progress  progress
 }
 
-// pieces yields those that are not all zeros, in order of address.
-func (m *instance) pieces() iter.Seq2[uint64, []byte] {
-	return func(yield func(uint64, []byte) bool) {
-		var span image.Span
-		for addr, run := range m.process.Touched(image.Span{Size: m.image.Stack.End()}) {
-			for max(addr, span.End()) < addr+uint64(len(run)) {
-				span = m.pieceAt(max(addr, span.End()))
-				piece, _ := m.process.Memory(span.Addr, span.Size)
-				if !bytes.Equal(piece, zeros[:len(piece)]) && !yield(span.Addr, piece) {
-					return
-				}
-			}
-		}
-	}
+func (m *instance) header() header {
+	return header{m.Steps, m.Exited, m.lane.running.saved, m.lane.progress}
+}
+
+func (m *instance) setHeader(h header) {
+	m.Steps, m.Exited, m.lane.running.saved, m.lane.progress = h.Steps, h.Exited, h.Registers, h.Progress
 }
 
 // record lays a state out, given the bytes that stand for its files and its pieces.
 func (m *instance) record(files []byte, digest func(piece []byte) []byte) []byte {
 	tables := m.kernel.Save()
-	record, _ := binary.Append(nil, binary.LittleEndian, &m.header)
+	record, _ := binary.Append(nil, binary.LittleEndian, m.header())
 	record = append(record, files...)
 	record = append(binary.LittleEndian.AppendUint32(record, uint32(len(tables))), tables...)
-	for addr, piece := range m.pieces() {
+	for addr, piece := range m.lane.running.pieces() {
 		record = append(binary.LittleEndian.AppendUint64(record, addr), digest(piece)...)
 	}
 	return record
@@ -115,7 +102,7 @@ func (m *instance) Restore(from io.Reader) error {
 	if err != nil {
 		return err
 	}
-	fixedBytes := binary.Size(m.header) + folder.StateBytes + 4
+	fixedBytes := binary.Size(header{}) + folder.StateBytes + 4
 	maxPieces := m.image.MemoryBytes/pieceBytes + 2*uint64(len(m.image.Writable))
 	record, err := chunk.LoadBytes(m.job.Chunks, ref, uint64(fixedBytes+kernel.MaxSavedBytes)+maxPieces*uint64(entryBytes))
 	if err != nil {
@@ -125,33 +112,43 @@ func (m *instance) Restore(from io.Reader) error {
 		return errMalformed
 	}
 	in := bytes.NewBuffer(record)
-	binary.Read(in, binary.LittleEndian, &m.header)
+	var h header
+	binary.Read(in, binary.LittleEndian, &h)
+	m.setHeader(h)
 	if err := m.job.Files.Restore(in.Next(folder.StateBytes)); err != nil {
 		return err
 	}
 	tables := in.Next(int(binary.LittleEndian.Uint32(in.Next(4)) & (1<<31 - 1)))
 	// Linux would refuse a base beyond the process's addresses, and that would pass for the machine's trouble.
-	if m.kernel.Restore(tables) != nil || in.Len()%entryBytes != 0 || max(m.Regs.Fs_base, m.Regs.Gs_base) > m.image.Stack.End() {
+	if m.kernel.Restore(tables) != nil || in.Len()%entryBytes != 0 || max(h.Registers.Regs.Fs_base, h.Registers.Regs.Gs_base) > m.image.Stack.End() {
 		return errMalformed
 	}
-	m.clearMemory()
+	if err := m.lane.running.restorePieces(in, m.job.Chunks); err != nil {
+		return err
+	}
+	m.remember(ref)
+	return nil
+}
+
+// restorePieces fills its memory from the entries of a record.
+func (p *process) restorePieces(in *bytes.Buffer, chunks chunk.Store) error {
+	p.clearMemory()
 	for end := uint64(0); in.Len() > 0; {
 		addr, digest := binary.LittleEndian.Uint64(in.Next(8)), chunk.Digest(in.Next(entryBytes-8))
-		span := m.pieceAt(addr)
+		span := p.pieceAt(addr)
 		if span.Size == 0 || span.Addr != addr || addr < end {
 			return errMalformed
 		}
-		data, err := m.job.Chunks.Get(digest)
+		data, err := chunks.Get(digest)
 		if err != nil {
 			return err
 		}
 		if uint64(len(data)) != span.Size {
 			return errMalformed
 		}
-		piece, _ := m.process.Memory(span.Addr, span.Size)
+		piece, _ := p.Memory(span.Addr, span.Size)
 		copy(piece, data)
 		end = span.End()
 	}
-	m.remember(ref)
 	return nil
 }

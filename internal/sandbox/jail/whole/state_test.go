@@ -55,8 +55,8 @@ func TestNothingIsLostBetweenSteps(t *testing.T) {
 			}
 			m = next
 		}
-		if m.Regs.Rbx != steps {
-			t.Errorf("%s, it counted to %d", place, m.Regs.Rbx)
+		if m.lane.running.saved.Regs.Rbx != steps {
+			t.Errorf("%s, it counted to %d", place, m.lane.running.saved.Regs.Rbx)
 		}
 	}
 }
@@ -68,7 +68,7 @@ func TestFlagsThatAnInstructionLeavesUndefinedAreNoPartOfTheState(t *testing.T) 
 		if err := m.Step(); err != nil {
 			t.Fatal(err)
 		}
-		headers[i] = m.header
+		headers[i] = m.header()
 	}
 	if headers[0] != headers[1] {
 		t.Errorf("the registers are\n%v\n%v", headers[0], headers[1])

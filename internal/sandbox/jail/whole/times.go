@@ -21,8 +21,8 @@ func (m *instance) conclude() error {
 		again.Steps, m.origin = m.Steps, origin{again: again}
 		return m.returnTo(m.origin)
 	}
-	m.header = header{Steps: m.Steps, Exited: true}
-	m.clearMemory()
+	m.setHeader(header{Steps: m.Steps, Exited: true})
+	m.lane.running.clearMemory()
 	return program.ErrExited
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/program"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 )
 
@@ -80,8 +79,8 @@ func (p *Program) Try(start func(program.Program) (program.Instance, error), pat
 	var running time.Duration // since the first call
 	for turn, calls := uint64(0), uint64(0); running < patience && !t.Exited; turn++ {
 		begun, began := min(turn, 1), time.Now()
-		m.process.Allow(p.stepLimit)
-		made, err := m.run(calls - begun)
+		m.lane.running.Allow(p.stepLimit)
+		made, err := m.lane.runCalls(calls-begun, p.boundary)
 		took := time.Since(began)
 		exit, exited := errors.AsType[*kernel.Exit](err)
 		switch {
@@ -109,22 +108,8 @@ func (p *Program) Try(start func(program.Program) (program.Instance, error), pat
 	if t.Call == 0 {
 		return nil, m.explain(errors.New("it exited before its second call of " + p.build.Function + ", which should be called for each time step; if the compiler has inlined it, build with -fno-inline"))
 	}
-	t.Limit, t.Observed = m.enoughMemory(), m.observed()
+	t.Limit, t.Observed = m.lane.running.enoughMemory(), m.observed()
 	return t, nil
-}
-
-func (m *instance) enoughMemory() uint64 {
-	const unit = 16 << 20
-	return (m.neededMemory()*3/2 + unit - 1) / unit * unit
-}
-
-func (m *instance) neededMemory() uint64 {
-	var stackBytes uint64
-	for addr := range m.process.Touched(m.image.Stack) {
-		stackBytes = max(stackBytes, m.image.Stack.End()-addr)
-	}
-	staticBytes := m.image.MemoryBytes - m.image.Heap.Size - m.image.Stack.Size
-	return max((staticBytes+m.kernel.MostHeapBytes)*image.StackShare/(image.StackShare-1), stackBytes*image.StackShare)
 }
 
 // measure times what a worker does to commit to a state.
@@ -132,8 +117,8 @@ func (t *Trial) measure(m *instance) error {
 	// Every state gets a fingerprint. In a typical run, one in this many gets a digest.
 	const stepsPerDigest = 32
 	const stopCost = 50 * time.Microsecond
-	size, began := m.stateBytes(), time.Now()
-	err := m.settle()
+	size, began := m.lane.running.stateBytes(), time.Now()
+	err := m.lane.running.settle()
 	m.Fingerprint()
 	marked := time.Now()
 	_, saveErr := m.Save(false)

@@ -22,17 +22,17 @@ type work struct {
 }
 
 // needsExcess reports whether the clock is waiting for the meters to be checked. They may run far ahead of the instructions.
-func (m *instance) needsExcess() bool {
-	return m.Excess == 0 && m.Instructions > idleInstructions && m.kernel.MindsTime()
+func (l *lane) needsExcess() bool {
+	return l.Excess == 0 && l.Instructions > idleInstructions && l.kernel.MindsTime()
 }
 
 // passWork follows a step that has run this many instructions. If that is only a guess, the clock stays.
-func (m *instance) passWork(instructions uint64, guess bool) error {
-	before := m.Instructions
-	if m.Instructions += instructions; guess || before <= idleInstructions {
+func (l *lane) passWork(instructions uint64, guess bool) error {
+	before := l.Instructions
+	if l.Instructions += instructions; guess || before <= idleInstructions {
 		return nil
 	}
-	passed, err := m.kernel.Work(&m.process.Regs, instructions/mostInstructionsPerNanosecond, before/instructionsInTurn != m.Instructions/instructionsInTurn)
-	m.Passed += passed
+	passed, err := l.kernel.Work(&l.running.Regs, instructions/mostInstructionsPerNanosecond, before/instructionsInTurn != l.Instructions/instructionsInTurn)
+	l.Passed += passed
 	return err
 }

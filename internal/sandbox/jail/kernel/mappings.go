@@ -29,16 +29,17 @@ type mapping struct {
 }
 
 // soundMappings requires them to be in order and apart, so that no call has more than the heap to copy.
-func (t *tables) soundMappings(heap image.Span) bool {
+func (mm *addressSpace) soundMappings() bool {
+	heap := mm.image.Heap
 	free := heap.Addr
-	for _, m := range t.Shared {
+	for _, m := range mm.Shared {
 		if m.Addr < free || !heap.Holds(m.Addr, m.Size) || m.Offset > maxOffset-m.Size || m.FileBytes > maxOffset ||
 			(m.Addr|m.Size)%image.PageBytes != 0 || len(m.Name) > maxPathBytes {
 			return false
 		}
 		free = m.End()
 	}
-	return len(t.Shared) <= maxDescriptors
+	return len(mm.Shared) <= maxDescriptors
 }
 
 // part returns what a mapping has of the addresses from and up to. It may be empty.
@@ -50,8 +51,8 @@ func (m mapping) part(from, to uint64) mapping {
 }
 
 // mappingsOf returns the mappings of some bytes of a file, cut to those bytes.
-func (k *Kernel) mappingsOf(name string, offset, size uint64) (parts []mapping) {
-	for _, m := range k.Shared {
+func (mm *addressSpace) mappingsOf(name string, offset, size uint64) (parts []mapping) {
+	for _, m := range mm.Shared {
 		addrOf := func(offset uint64) uint64 { return m.Addr + min(max(offset, m.Offset)-m.Offset, m.Size) }
 		if part := m.part(addrOf(offset), addrOf(offset+size)); string(m.Name) == name && part.Size > 0 {
 			parts = append(parts, part)
@@ -61,20 +62,20 @@ func (k *Kernel) mappingsOf(name string, offset, size uint64) (parts []mapping) 
 }
 
 // store writes to their files the pages that differ. As in Linux, what lies beyond a file's end is lost.
-func (k *Kernel) store(mappings ...mapping) error {
+func (mm *addressSpace) store(mappings ...mapping) error {
 	for _, m := range mappings {
 		if !m.MayWrite || len(m.Name) == 0 {
 			continue
 		}
-		view, _ := k.memory.Memory(m.Addr, m.Size)
+		view, _ := mm.memory.Memory(m.Addr, m.Size)
 		old := make([]byte, image.PageBytes)
 		for page := range slices.Chunk(view, image.PageBytes) {
-			n, err := k.Files.ReadAt(string(m.Name), old[:len(page)], m.Offset)
+			n, err := mm.fs.Files.ReadAt(string(m.Name), old[:len(page)], m.Offset)
 			if err == folder.ErrNotExist || err == nil && n == 0 { // a removed file ends with its last descriptor
 				break
 			}
 			if err == nil && !bytes.Equal(page[:n], old[:n]) {
-				err = cmp.Or(k.showInPrivate(string(m.Name), page[:n], m.Offset, true), k.Files.WriteAt(string(m.Name), page[:n], m.Offset))
+				err = cmp.Or(mm.fs.showInPrivate(string(m.Name), page[:n], m.Offset, true), mm.fs.Files.WriteAt(string(m.Name), page[:n], m.Offset))
 			}
 			if m.Offset += image.PageBytes; err != nil {
 				return err
@@ -84,18 +85,18 @@ func (k *Kernel) store(mappings ...mapping) error {
 	return nil
 }
 
-// showInPrivate comes before a write to a file. It takes a page for one that the program has not written to if it is still as the file has it.
+// showInPrivate takes a page for one that the program has not written to if it is still as the file has it.
 // That can be wrong of a page that could ever be written, so a store leaves those alone, as POSIX allows.
-func (k *Kernel) showInPrivate(name string, data []byte, offset uint64, isStore bool) error {
+func (mm *addressSpace) showInPrivate(name string, data []byte, offset uint64, isStore bool) error {
 	first := offset &^ (image.PageBytes - 1)
-	for _, m := range k.mappingsOf(name, first, image.RoundUp(offset+uint64(len(data)))-first) {
-		if !m.Private || isStore && overlaps(k.WereWritable, m.Span) {
+	for _, m := range mm.mappingsOf(name, first, image.RoundUp(offset+uint64(len(data)))-first) {
+		if !m.Private || isStore && overlaps(mm.WereWritable, m.Span) {
 			continue
 		}
-		view, _ := k.memory.Memory(m.Addr, m.Size)
+		view, _ := mm.memory.Memory(m.Addr, m.Size)
 		for page := range slices.Chunk(view, image.PageBytes) {
 			old := make([]byte, len(page))
-			if _, err := k.Files.ReadAt(name, old, m.Offset); err != nil {
+			if _, err := mm.fs.Files.ReadAt(name, old, m.Offset); err != nil {
 				return err
 			}
 			if from := max(offset, m.Offset); bytes.Equal(page, old) && from-offset < uint64(len(data)) && from-m.Offset < uint64(len(page)) {
@@ -108,24 +109,24 @@ func (k *Kernel) showInPrivate(name string, data []byte, offset uint64, isStore 
 }
 
 // load shows in their mappings that these bytes of a file have changed. If they have been cut off, private pages go too.
-func (k *Kernel) load(name string, offset, size uint64, cut bool) error {
-	for i, m := range k.Shared {
+func (mm *addressSpace) load(name string, offset, size uint64, cut bool) error {
+	for i, m := range mm.Shared {
 		if string(m.Name) != name {
 			continue
 		}
-		fileBytes, err := k.size(&openFile{Kind: regular, Name: m.Name})
+		fileBytes, err := mm.fs.size(&openFile{Kind: regular, Name: m.Name})
 		if err != nil {
 			return err
 		} else if fileBytes != m.FileBytes {
-			k.Shared[i].FileBytes, k.forbidden = fileBytes, nil
+			mm.Shared[i].FileBytes, mm.forbidden = fileBytes, nil
 		}
 	}
-	for _, m := range k.mappingsOf(name, offset, size) {
+	for _, m := range mm.mappingsOf(name, offset, size) {
 		if m.Private && !cut {
 			continue
 		}
-		view, _ := k.memory.Memory(m.Addr, m.Size)
-		n, err := k.Files.ReadAt(name, view, m.Offset)
+		view, _ := mm.memory.Memory(m.Addr, m.Size)
+		n, err := mm.fs.Files.ReadAt(name, view, m.Offset)
 		if clear(view[n:]); err != nil {
 			return err
 		}
@@ -133,40 +134,69 @@ func (k *Kernel) load(name string, offset, size uint64, cut bool) error {
 	return nil
 }
 
-func (k *Kernel) share(m mapping) error {
+func (mm *addressSpace) share(m mapping) error {
 	clashes := func(other mapping) bool { return !m.Private && !other.Private && (m.MayWrite || other.MayWrite) }
-	if slices.ContainsFunc(k.mappingsOf(string(m.Name), m.Offset, m.Size), clashes) {
+	if slices.ContainsFunc(mm.mappingsOf(string(m.Name), m.Offset, m.Size), clashes) {
 		return unanswered("mmap with MAP_SHARED, for a part of the file %.100q that it may write and has already mapped", m.Name)
 	}
-	k.Shared = append(k.Shared, m)
-	slices.SortFunc(k.Shared, func(a, b mapping) int { return cmp.Compare(a.Addr, b.Addr) })
-	if !k.soundMappings(k.image.Heap) {
+	mm.Shared = append(mm.Shared, m)
+	slices.SortFunc(mm.Shared, func(a, b mapping) int { return cmp.Compare(a.Addr, b.Addr) })
+	if !mm.soundMappings() {
 		return unanswered("mmap with MAP_SHARED, outside its heap or for more than %d files at once", maxDescriptors)
 	}
 	return nil
 }
 
 // unshare ends the mappings in some memory.
-func (k *Kernel) unshare(s image.Span) error {
+func (mm *addressSpace) unshare(s image.Span) error {
 	var left []mapping
-	k.WereWritable = marked(k.WereWritable, s, false)
-	for _, m := range k.Shared {
-		if err := k.store(m.part(s.Addr, s.End())); err != nil {
+	mm.WereWritable = marked(mm.WereWritable, s, false)
+	for _, m := range mm.Shared {
+		if err := mm.store(m.part(s.Addr, s.End())); err != nil {
 			return err
 		}
 		left = append(left, m.part(0, s.Addr), m.part(s.End(), m.End()))
 	}
-	if k.Shared = slices.DeleteFunc(left, func(m mapping) bool { return m.Size == 0 }); len(k.Shared) > maxDescriptors {
+	if mm.Shared = slices.DeleteFunc(left, func(m mapping) bool { return m.Size == 0 }); len(mm.Shared) > maxDescriptors {
 		return unanswered("munmap, which leaves more than %d parts of files mapped", maxDescriptors)
 	}
 	return nil
 }
 
+// The file system tells every address space of what happens to a file.
+
+// eachSpace stops at the first error.
+func (fs *fileSystem) eachSpace(do func(*addressSpace) error) error {
+	for p := range fs.processes {
+		if err := do(p.mm); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storeMapped comes before these bytes of a file are read.
+func (fs *fileSystem) storeMapped(name string, offset, size uint64) error {
+	return fs.eachSpace(func(mm *addressSpace) error { return mm.store(mm.mappingsOf(name, offset, size)...) })
+}
+
+// showInPrivate comes before a write to a file.
+func (fs *fileSystem) showInPrivate(name string, data []byte, offset uint64, isStore bool) error {
+	return fs.eachSpace(func(mm *addressSpace) error { return mm.showInPrivate(name, data, offset, isStore) })
+}
+
+// loadMapped follows a change to these bytes of a file.
+func (fs *fileSystem) loadMapped(name string, offset, size uint64, cut bool) error {
+	return fs.eachSpace(func(mm *addressSpace) error { return mm.load(name, offset, size, cut) })
+}
+
 // moveMappings follows a file to its new name, which is empty if it has been removed.
-func (k *Kernel) moveMappings(name, newName string) {
-	for i, m := range k.Shared {
-		if string(m.Name) == name {
-			k.Shared[i].Name = []byte(newName)
+func (fs *fileSystem) moveMappings(name, newName string) {
+	for p := range fs.processes {
+		for i, m := range p.mm.Shared {
+			if string(m.Name) == name {
+				p.mm.Shared[i].Name = []byte(newName)
+			}
 		}
 	}
 }

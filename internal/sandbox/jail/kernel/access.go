@@ -1,0 +1,84 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// This file reads and writes the memory to which the arguments of a call point.
+
+// writable returns n bytes of the program's memory, to be changed.
+func (mm *addressSpace) writable(addr, n uint64) ([]byte, error) {
+	if view, ok := mm.memory.Memory(addr, n); ok || n == 0 {
+		return view, nil
+	}
+	return nil, badAddress
+}
+
+// readable returns n bytes of the program's memory or of its constants.
+func (mm *addressSpace) readable(addr, n uint64) ([]byte, error) {
+	if constant := mm.image.Constant(addr); uint64(len(constant)) >= n {
+		return constant[:n], nil
+	}
+	return mm.writable(addr, n)
+}
+
+// put writes a value of fixed size to the program's memory.
+func (mm *addressSpace) put(addr uint64, value any) error {
+	view, err := mm.writable(addr, uint64(binary.Size(value)))
+	if err == nil {
+		binary.Encode(view, binary.LittleEndian, value)
+	}
+	return err
+}
+
+// putIfAsked is for a result that the program may decline, by giving no address for it.
+func (mm *addressSpace) putIfAsked(addr uint64, value any) error {
+	if addr == 0 {
+		return nil
+	}
+	return mm.put(addr, value)
+}
+
+// get reads a value of fixed size from the program's memory.
+func (mm *addressSpace) get(addr uint64, value any) error {
+	view, err := mm.readable(addr, uint64(binary.Size(value)))
+	if err == nil {
+		binary.Decode(view, binary.LittleEndian, value)
+	}
+	return err
+}
+
+// text reads a string that ends in a zero byte.
+func (p *Process) text(addr uint64) (string, error) {
+	var text []byte
+	for ; len(text) < maxPathBytes; addr++ {
+		if _, err := p.ReadsVariable(addr); err != nil {
+			return "", err
+		}
+		next, err := p.mm.readable(addr, 1)
+		if err != nil || next[0] == 0 {
+			return string(text), err
+		}
+		text = append(text, next[0])
+	}
+	return "", nameTooLong
+}
+
+// mayUse fails a program that gives a call a buffer which it could not read itself, or write.
+func (p *Process) mayUse(addr, size uint64, write bool) error {
+	meets := func(spans []image.Span) bool {
+		i := sort.Search(len(spans), func(i int) bool { return spans[i].End() > addr })
+		return i < len(spans) && spans[i].Addr < addr+size
+	}
+	if size == 0 || !image.ProgramsMemory.Holds(addr, size) || !meets(p.mm.forbiddenPages()) && !(write && meets(p.mm.ReadOnly)) {
+		return nil
+	}
+	if isVariable, err := p.ReadsVariable(addr); isVariable {
+		return err
+	}
+	// Linux would refuse, or stop at the first bad page.
+	return failure("it gave a system call a buffer that it may not use itself: look for a stray pointer, or a size that is too large")
+}

@@ -1,0 +1,115 @@
+package kernel
+
+import (
+	"iter"
+	"slices"
+)
+
+// A fileTable has the open files of a job. Any number of descriptors, in any process, may stand for one.
+type fileTable struct {
+	processes iter.Seq[*Process]
+
+	Files     []*openFile // with nil for a free place
+	Pipes     []*pipe     // likewise
+	EpollSets uint64      // how many there have been
+}
+
+// newFileTable has the standard streams. A job with no folder has nowhere to keep what it prints.
+func newFileTable(hasFolder bool, processes iter.Seq[*Process]) *fileTable {
+	output := null
+	if hasFolder {
+		output = regular
+	}
+	return &fileTable{processes: processes, Files: []*openFile{
+		{Kind: standardInput},
+		{Kind: output, Name: []byte(stdoutName), Flags: writeOnly},
+		{Kind: output, Name: []byte(stderrName), Flags: writeOnly},
+	}}
+}
+
+type kind uint8
+
+const (
+	regular   kind = iota // its name is the folder's
+	directory             // its name is an absolute path
+	library               // or any other file that is part of the program; its name is an absolute path
+	system                // its name is an absolute path, in /proc or /sys
+	standardInput
+	null
+	zeroDevice
+	randomDevice
+	pipeEnd
+	eventCounter
+	epollSet
+	socketEnd
+	displacedStream // see streams.go
+	kinds           // how many there are
+)
+
+// An openFile is what open returns a descriptor for.
+type openFile struct {
+	Kind   kind
+	Name   []byte // not a string, which JSON would change unless it is UTF-8
+	Flags  uint64
+	Offset uint64
+	// HomeSize is that of the lab's file, while the job's copy has only what it has written over the start of it. See [fileSystem.mayWrite].
+	HomeSize uint64 `json:",omitempty"`
+	// IsHome says that it is the job's folder, and was reached by way of HOME.
+	IsHome bool `json:",omitempty"`
+	// Listed is the last name that a directory has given. Counting entries would skip some, if others were removed meanwhile.
+	Listed []byte `json:",omitempty"`
+	// AtEnd says that it has given all its names. As in ext4, it then gives none that are made later.
+	AtEnd bool  `json:",omitempty"`
+	Pipe  uint8 `json:",omitempty"` // an index into the table of pipes
+	// An epoll set or a socket has a Serial number, and a file that is in a set has an Interest.
+	Serial   uint64    `json:",omitempty"`
+	Interest *interest `json:",omitempty"`
+	// Lock is that of flock, and RangeLock the strongest that it may hold on any part of the file.
+	Lock, RangeLock lock `json:",omitempty"`
+}
+
+// indexOf gives a file a place, unless it has one.
+func (ft *fileTable) indexOf(f *openFile) int {
+	index := slices.Index(ft.Files, f)
+	if index < 0 {
+		index = slices.Index(ft.Files, nil)
+	}
+	if index < 0 {
+		index, ft.Files = len(ft.Files), append(ft.Files, nil)
+	}
+	ft.Files[index] = f
+	return index
+}
+
+// hasDescriptor reports whether any stands for the file at an index.
+func (ft *fileTable) hasDescriptor(index int) bool {
+	for p := range ft.processes {
+		if slices.Contains(p.fds.Descriptors, index) {
+			return true
+		}
+	}
+	return false
+}
+
+// threads yields every thread that could wait for a file, with its lane.
+func (ft *fileTable) threads(yield func(*Lane, *thread) bool) {
+	for p := range ft.processes {
+		for _, t := range p.group.Threads {
+			if !yield(p.lane, t) {
+				return
+			}
+		}
+	}
+}
+
+func (ft *fileTable) isOpen(name string) bool {
+	return slices.ContainsFunc(ft.Files, func(f *openFile) bool { return f.is(name) })
+}
+
+func (f *openFile) is(name string) bool {
+	return f != nil && f.Kind == regular && string(f.Name) == name
+}
+
+func (f *openFile) isFile() bool {
+	return f.Kind == regular || f.Kind == library || f.Kind == standardInput
+}

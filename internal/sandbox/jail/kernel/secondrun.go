@@ -1,0 +1,59 @@
+package kernel
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+)
+
+// doubts decide whether a job runs twice.
+type doubts struct {
+	Looks home.Looks
+	// ReadUser makes it run twice too. See [home.OtherUser].
+	ReadUser bool
+	// Again is set in the second run.
+	Again *SecondRun
+}
+
+// A SecondRun is what a job in doubt keeps of its first.
+type SecondRun struct {
+	home.Doubt
+	// Outputs is a digest of their names and contents, and Order is theirs in time, which the result keeps.
+	Outputs, Order []byte
+	// Steps is how many it took.
+	Steps uint64
+	// OtherUser says that the first has read its user's name.
+	OtherUser bool `json:",omitempty"`
+}
+
+// Conclude follows an exit with status 0. It returns nil and no error if the job's files are its result.
+func (j *Job) Conclude() (*SecondRun, error) {
+	doubt := j.Looks.Doubt(j.Home.Epoch())
+	if doubt == nil && j.Again == nil && !j.ReadUser || j.fs.experiment != "" { // an experiment is only compared with a job that has ended well
+		return nil, nil
+	}
+	outputs, order, err := j.Files.DescribeOutputs()
+	switch {
+	case err != nil:
+		return nil, err
+	case j.Again == nil:
+		return &SecondRun{Doubt: *cmp.Or(doubt, new(home.Doubt)), Outputs: outputs, Order: order, OtherUser: j.ReadUser}, nil
+	case doubt != nil || !bytes.Equal(outputs, j.Again.Outputs): // it can be in a new doubt only if it has taken another way
+		return nil, j.HeedsTimes()
+	}
+	return nil, j.Files.Reorder(j.Again.Order)
+}
+
+// HeedsTimes is the failure of a job whose second run has not ended as the first did.
+func (j *Job) HeedsTimes() error {
+	const user = "the name of its user, which does not travel: give --env USER"
+	times := j.Home.Explain(&j.Again.Doubt, "and its result depends on that")
+	switch {
+	case !j.Again.OtherUser:
+		return failure("%s", times)
+	case j.Again.Later == 0:
+		return failure("its result depends on %s", user)
+	}
+	return failure("%s; or else it depends on %s", times, user)
+}
