@@ -41,8 +41,7 @@ const maxMapped = 1 << 16
 
 func (mm *addressSpace) isSound() bool {
 	img, heap := mm.image, mm.image.Heap
-	if !heap.Holds(mm.Break, 0) || len(mm.Mapped) > maxMapped || !mm.soundMappings() || len(mm.FromFiles) > maxDescriptors ||
-		len(mm.Loaded) > len(img.Libraries) || len(mm.Shared) > 0 && mm.fs.Files == nil ||
+	if !heap.Holds(mm.Break, 0) || !mm.soundMappings() || len(mm.Shared) > 0 && mm.fs.Files == nil ||
 		!soundPages(mm.Closed, img) || !soundPages(mm.ReadOnly, img) || !soundPages(mm.Kept, img) || !soundPages(mm.WereWritable, img) ||
 		slices.ContainsFunc(mm.Closed, func(s image.Span) bool { return mayHoldCode(img, s) }) {
 		return false

@@ -25,8 +25,7 @@ type descriptorTable struct {
 
 func (fds *descriptorTable) isSound() bool {
 	files := fds.fs.opened.Files
-	return len(fds.Descriptors) <= maxDescriptors &&
-		!slices.ContainsFunc(fds.Descriptors, func(i int) bool { return i != closed && (uint(i) >= uint(len(files)) || files[i] == nil) })
+	return !slices.ContainsFunc(fds.Descriptors, func(i int) bool { return i != closed && (uint(i) >= uint(len(files)) || files[i] == nil) })
 }
 
 func (fds *descriptorTable) file(descriptor uint64) (*openFile, error) {

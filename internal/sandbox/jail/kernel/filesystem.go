@@ -54,11 +54,10 @@ type fileSystem struct {
 
 func (fs *fileSystem) isSound() bool {
 	isUnsound := func(f *openFile) bool {
-		return f != nil && (f.Kind >= kinds || max(len(f.Name), len(f.Listed)) > maxPathBytes || max(f.Offset, f.HomeSize) > maxOffset ||
+		return f != nil && (f.Kind >= kinds || max(f.Offset, f.HomeSize) > maxOffset ||
 			f.Kind == library && fs.Home.Entries[string(f.Name)] == nil || f.Kind == regular && fs.Files == nil)
 	}
-	return !slices.ContainsFunc(fs.opened.Files, isUnsound) && fs.opened.soundPipes() && len(fs.opened.Files) <= maxDescriptors && len(fs.OldName) <= maxPathBytes &&
-		max(len(fs.Modes), len(fs.ModeTimes)) <= maxModes && len(fs.Looks) <= home.MaxLooks && max(len(fs.MadeAtHome), len(fs.OnlyAtHome)) <= maxMadeAtHome
+	return !slices.ContainsFunc(fs.opened.Files, isUnsound) && fs.opened.soundPipes()
 }
 
 // folderName returns what the job's folder calls a path, if it can hold it.

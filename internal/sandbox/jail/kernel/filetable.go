@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// Each open file has at least one descriptor.
+const maxOpenFiles = maxDescriptors
+
 // A fileTable has the open files of a job. Any number of descriptors, in any process, may stand for one.
 type fileTable struct {
 	processes iter.Seq[*Process]
@@ -49,23 +52,23 @@ const (
 // An openFile is what open returns a descriptor for.
 type openFile struct {
 	Kind   kind
-	Name   []byte // not a string, which JSON would change unless it is UTF-8
+	Name   []byte
 	Flags  uint64
 	Offset uint64
 	// HomeSize is that of the lab's file, while the job's copy has only what it has written over the start of it. See [fileSystem.mayWrite].
-	HomeSize uint64 `json:",omitempty"`
+	HomeSize uint64
 	// IsHome says that it is the job's folder, and was reached by way of HOME.
-	IsHome bool `json:",omitempty"`
+	IsHome bool
 	// Listed is the last name that a directory has given. Counting entries would skip some, if others were removed meanwhile.
-	Listed []byte `json:",omitempty"`
+	Listed []byte
 	// AtEnd says that it has given all its names. As in ext4, it then gives none that are made later.
-	AtEnd bool  `json:",omitempty"`
-	Pipe  uint8 `json:",omitempty"` // an index into the table of pipes
+	AtEnd bool
+	Pipe  uint8 // an index into the table of pipes
 	// An epoll set or a socket has a Serial number, and a file that is in a set has an Interest.
-	Serial   uint64    `json:",omitempty"`
-	Interest *interest `json:",omitempty"`
+	Serial   uint64
+	Interest *interest
 	// Lock is that of flock, and RangeLock the strongest that it may hold on any part of the file.
-	Lock, RangeLock lock `json:",omitempty"`
+	Lock, RangeLock lock
 }
 
 // indexOf gives a file a place, unless it has one.

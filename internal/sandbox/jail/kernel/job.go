@@ -51,7 +51,7 @@ func newJob(img *image.Image, memory Memory, cfg Config) *Job {
 	return j
 }
 
-// isSound checks what the kernel relies on, in tables that may be hostile.
+// isSound checks what the kernel relies on, in tables that may be hostile. state.go has bounded their sizes.
 func (j *Job) isSound() bool {
 	return j.LastThread <= maxThreadID && j.fs.isSound() && !slices.ContainsFunc(j.lanes, func(l *Lane) bool { return !l.isSound() })
 }
@@ -96,8 +96,9 @@ func (j *Job) LastWords() string {
 	return strings.Join(strings.Fields(printable), " ")
 }
 
+const lastWordsBytes = 240
+
 func keepEnd(end, more []byte) []byte {
-	const keptBytes = 240
-	end = append(end, more[max(0, len(more)-keptBytes):]...)
-	return end[max(0, len(end)-keptBytes):]
+	end = append(end, more[max(0, len(more)-lastWordsBytes):]...)
+	return end[max(0, len(end)-lastWordsBytes):]
 }

@@ -23,7 +23,7 @@
 // A job has one lane, and that has one process. But whatever Linux shares between processes is in an object above them,
 // and reaches them only through [Job.processes].
 //
-// In each object, the fields with a capital letter are its part of a state. The others follow from the program, or from those.
+// In each object, the fields with a capital letter are its part of a state. See state.go.
 package kernel
 
 import (

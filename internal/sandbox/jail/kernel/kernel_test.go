@@ -319,7 +319,7 @@ func makeCalls(t *testing.T, k *Process, tables, calls []byte) {
 	}
 	saved := k.job.Save()
 	if err := k.job.Restore(saved); err != nil || !bytes.Equal(k.job.Save(), saved) {
-		t.Errorf("%v: %s", err, saved)
+		t.Errorf("%v: %x", err, saved)
 	}
 }
 

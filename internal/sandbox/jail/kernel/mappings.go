@@ -25,7 +25,7 @@ type mapping struct {
 	FileBytes uint64
 	// MayWrite says that what the program writes to it reaches the file.
 	MayWrite bool
-	Private  bool `json:",omitempty"`
+	Private  bool
 }
 
 // soundMappings requires them to be in order and apart, so that no call has more than the heap to copy.

@@ -18,11 +18,11 @@ const (
 
 // A pipe holds Data. That of an eventfd holds a Count.
 type pipe struct {
-	Data        []byte `json:",omitempty"`
-	Count       uint64 `json:",omitempty"`
-	IsSemaphore bool   `json:",omitempty"`
+	Data        []byte
+	Count       uint64
+	IsSemaphore bool
 	// Sender is the Serial of the socket that has written the Data.
-	Sender uint64 `json:",omitempty"`
+	Sender uint64
 }
 
 // begun is how far a call had got when its thread began to wait.
@@ -36,8 +36,7 @@ func (f *openFile) isPipe() bool {
 }
 
 func (ft *fileTable) soundPipes() bool {
-	return len(ft.Pipes) <= maxPipes &&
-		!slices.ContainsFunc(ft.Pipes, func(fifo *pipe) bool { return fifo != nil && (len(fifo.Data) > pipeBytes || fifo.Count > maxCount) }) &&
+	return !slices.ContainsFunc(ft.Pipes, func(fifo *pipe) bool { return fifo != nil && fifo.Count > maxCount }) &&
 		!slices.ContainsFunc(ft.Files, func(f *openFile) bool { return f.isPipe() && (int(f.Pipe) >= len(ft.Pipes) || ft.Pipes[f.Pipe] == nil) })
 }
 

@@ -40,10 +40,7 @@ func newProcess(l *Lane, id uint32, mm *addressSpace) *Process {
 	return p
 }
 
-func (p *Process) isSound() bool {
-	return p.mm.isSound() && p.fds.isSound() && p.group.isSound() && len(p.paths.Directory) <= maxPathBytes &&
-		p.Actions != nil && len(p.Actions) <= maxSignal && len(p.limits.Set) <= limitKinds
-}
+func (p *Process) isSound() bool { return p.mm.isSound() && p.fds.isSound() && p.group.isSound() }
 
 // MostHeapBytes is the most of its heap that the process has had at once, since it started on this machine.
 func (p *Process) MostHeapBytes() uint64 { return p.mm.mostHeapBytes }

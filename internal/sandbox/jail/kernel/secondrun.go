@@ -24,7 +24,7 @@ type SecondRun struct {
 	// Steps is how many it took.
 	Steps uint64
 	// OtherUser says that the first has read its user's name.
-	OtherUser bool `json:",omitempty"`
+	OtherUser bool
 }
 
 // Conclude follows an exit with status 0. It returns nil and no error if the job's files are its result.

@@ -36,13 +36,13 @@ type threadGroup struct {
 type thread struct {
 	ID      uint32
 	Context uint64
-	Wait    *wait `json:",omitempty"`
+	Wait    *wait
 	// Begun is set while it is in a call that it makes again each time that it is woken.
-	Begun *begun `json:",omitempty"`
+	Begun *begun
 
-	BlockedSignals uint64 `json:",omitempty"`
+	BlockedSignals uint64
 	// These are addresses, or zero: the lowest page of its stack, a word to clear when it ends, and its list of robust locks.
-	Guard, ClearAtEnd, RobustList uint64 `json:",omitempty"`
+	Guard, ClearAtEnd, RobustList uint64
 
 	ended bool // by the call that is being answered
 }
@@ -61,7 +61,7 @@ func (tg *threadGroup) isSound() bool {
 		}
 		previous = thread.ID
 	}
-	return len(tg.Threads) > 0 && len(tg.Threads) <= maxThreads && previous <= tg.lane.job.LastThread
+	return len(tg.Threads) > 0 && previous <= tg.lane.job.LastThread
 }
 
 // Flags of clone.
@@ -214,10 +214,10 @@ type wait struct {
 	// Until is a time on the program's clock, or never.
 	Until uint64
 	// Bits is not zero for a wait at a Futex. Those with the lowest Ticket are woken first.
-	Futex, Ticket uint64 `json:",omitempty"`
-	Bits          uint32 `json:",omitempty"`
+	Futex, Ticket uint64
+	Bits          uint32
 	// Pipes has a bit for each pipe whose next change wakes it.
-	Pipes uint64 `json:",omitempty"`
+	Pipes uint64
 	// FileLock says that it is woken when any file is unlocked.
-	FileLock bool `json:",omitempty"`
+	FileLock bool
 }

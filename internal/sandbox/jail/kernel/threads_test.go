@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"testing"
 	"time"
 
@@ -105,31 +104,29 @@ func TestHostileThreadsAndPipesAreRefused(t *testing.T) {
 	if err := newKernel(t).job.Restore(honest); err != nil {
 		t.Fatal(err)
 	}
-	for lie, tell := range map[string]func(*tables){
-		"no thread":               func(t *tables) { t.Threads = nil },
-		"a null thread":           func(t *tables) { t.Threads[1] = nil },
-		"an ID twice":             func(t *tables) { t.Threads[1].ID = t.Threads[0].ID },
-		"an ID that is to come":   func(t *tables) { t.LastThread-- },
-		"an ID too large":         func(t *tables) { t.LastThread = maxThreadID + 1 },
-		"registers in the code":   func(t *tables) { t.Threads[1].Context = jailtest.CodeAddr },
-		"registers across a page": func(t *tables) { t.Threads[1].Context += 8 },
-		"an endless turn":         func(t *tables) { t.CallsLeft = never },
-		"a pipe that is not":      func(t *tables) { t.Pipes[0] = nil },
-		"a pipe beyond the table": func(t *tables) { t.Pipes = t.Pipes[:1] },
-		"a pipe too full":         func(t *tables) { t.Pipes[0].Data = make([]byte, pipeBytes+1) },
-		"a count too large":       func(t *tables) { t.Pipes[1].Count = maxCount + 1 },
-		"too many pipes":          func(t *tables) { t.Pipes = append(t.Pipes, make([]*pipe, maxPipes)...) },
-		"too many threads": func(t *tables) {
+	for lie, tell := range map[string]func(*Process){
+		"no thread":               func(k *Process) { k.group.Threads = nil },
+		"a null thread":           func(k *Process) { k.group.Threads[1] = nil },
+		"an ID twice":             func(k *Process) { k.group.Threads[1].ID = k.group.Threads[0].ID },
+		"an ID that is to come":   func(k *Process) { k.job.LastThread-- },
+		"an ID too large":         func(k *Process) { k.job.LastThread = maxThreadID + 1 },
+		"registers in the code":   func(k *Process) { k.group.Threads[1].Context = jailtest.CodeAddr },
+		"registers across a page": func(k *Process) { k.group.Threads[1].Context += 8 },
+		"an endless turn":         func(k *Process) { k.lane.CallsLeft = never },
+		"a pipe that is not":      func(k *Process) { k.fs.opened.Pipes[0] = nil },
+		"a pipe beyond the table": func(k *Process) { k.fs.opened.Pipes = k.fs.opened.Pipes[:1] },
+		"a pipe too full":         func(k *Process) { k.fs.opened.Pipes[0].Data = make([]byte, pipeBytes+1) },
+		"a count too large":       func(k *Process) { k.fs.opened.Pipes[1].Count = maxCount + 1 },
+		"too many pipes":          func(k *Process) { k.fs.opened.Pipes = append(k.fs.opened.Pipes, make([]*pipe, maxPipes)...) },
+		"too many threads": func(k *Process) {
 			for range maxThreads {
-				t.LastThread++
-				t.Threads = append(t.Threads, &thread{ID: t.LastThread, Context: image.FirstContextAddr})
+				k.job.LastThread++
+				k.group.Threads = append(k.group.Threads, &thread{ID: k.job.LastThread, Context: image.FirstContextAddr})
 			}
 		},
 	} {
-		var hostile tables
-		json.Unmarshal(honest, &hostile)
-		tell(&hostile)
-		if saved, _ := json.Marshal(hostile); newKernel(t).job.Restore(saved) == nil {
+		hostile := busyKernel(t)
+		if tell(hostile); newKernel(t).job.Restore(hostile.job.Save()) == nil {
 			t.Errorf("it took a state with %s", lie)
 		}
 	}

@@ -28,7 +28,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Jail.
-const goldenDigest = "5350dd53d3d74e3c65491d75ef57c853"
+const goldenDigest = "752148759fee68031c991e6d9667963e"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not. It tries once, and keeps its answer until [ProbeAgain] changes that.
