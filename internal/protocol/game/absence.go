@@ -19,7 +19,7 @@ import (
 // Witness returns the witness to call and its question, if two roots stand that no dispute can tell apart.
 // With no witness to call, the job needs another run, as it does in any dispute.
 func (g Game) Witness() (*Attempt, *pb.Question) {
-	if has(g.Job, func(a *Attempt) bool { return a.Purpose == Witnessing && !a.Bypassed }) {
+	if has(g.Job, func(a *Attempt) bool { return a.Purpose == Witnessing && Is(a, Asked) }) {
 		return nil, nil
 	}
 	for _, witness := range g.Job.Attempts {

@@ -8,6 +8,20 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+// Referee is the owner of every trusted replay.
+const Referee = "referee"
+
+// Trusted reports whether an attempt is a trusted replay.
+func Trusted(a *Attempt) bool { return a.Owner == Referee }
+
+// Refuted reports whether the referee has found against this very attempt.
+func Refuted(a *Attempt) bool { return a.Verdict != 0 || a.Refuted != nil }
+
+// AtFault reports whether an attempt has a verdict that no drift explains.
+func AtFault(a *Attempt) bool {
+	return a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
+}
+
 // Stands reports whether an attempt has committed a root and is not refuted. Only a ruling on it, steps that the
 // referee re-ran, or a trusted replay refutes it. Silence never does, since an attacker can silence an honest
 // worker. Nor does a majority, since an attacker can be one.
@@ -84,7 +98,7 @@ func (g Game) ChecksLacking(vouchers []*Attempt) int {
 		checked, checker := WithID(g.Job.Attempts, d.Checks), WithID(g.Job.Attempts, d.Attempt)
 		switch {
 		case checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):
-		case d.Lapsed || checker != nil && !Committed(checker) && !UnderWay(checker):
+		case d.Lapsed || checker != nil && Is(checker, Late|Lost):
 			lacking++
 		case slices.Contains(vouchers, checked) && slices.Contains(vouchers, checker) && g.Host.Independent(checked.Party, checker.Party):
 			lacking--
@@ -115,13 +129,12 @@ func Replayed(job *Job) bool {
 // Deliverer returns the voucher to ask for the output, or nil if one has been asked already or none is free. If one
 // of them is a trusted replay, it is asked even while an untrusted worker still owes the output.
 func Deliverer(vouchers []*Attempt) (latest *Attempt) {
-	if replay := find(vouchers, func(a *Attempt) bool {
-		return Trusted(a) && !Unresponsive(a) && (Available(a) || a.Purpose == Delivering)
-	}); replay != nil {
+	delivering := func(a *Attempt) bool { return a.Purpose == Delivering && Is(a, Asked) }
+	if replay := find(vouchers, func(a *Attempt) bool { return Trusted(a) && (Available(a) || delivering(a)) }); replay != nil {
 		vouchers = []*Attempt{replay}
 	}
 	for _, a := range vouchers {
-		if a.Purpose == Delivering && !Unresponsive(a) {
+		if delivering(a) {
 			return nil
 		}
 		if Available(a) && (latest == nil || a.EndedMs >= latest.EndedMs) { // the likeliest to be online

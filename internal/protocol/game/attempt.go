@@ -5,8 +5,86 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Referee is the owner of every trusted replay.
-const Referee = "referee"
+// A State is where an attempt is in its life. Only the functions that name the arrows change it.
+//
+//	Running, Late                     --TakeBack--> Lost
+//	Running                           --Miss------> Late
+//	Running, Late                     --Commit----> Ready
+//	Ready, Asked, Bypassed, Answered  --Ask-------> Asked
+//	Asked                             --Bypass----> Bypassed
+//	Asked, Bypassed                   --Answer----> Answered
+//	Asked, Bypassed, Answered         --Withdraw--> Ready
+//	Ready                             --Silence---> Silent
+//	Ready, Silent                     --Release---> Released
+//
+// No state says whether a root is true: that is for [Stands]. The record's Late and Silent stay set when their states
+// are over, for the rules that ask what an attempt has been. States are bits, so that [Is] can ask for several.
+type State uint16
+
+const (
+	Running  State = 1 << iota // It may commit, and its job waits for it.
+	Late                       // It may still commit, but has missed its deadline, so its job looks for another run.
+	Lost                       // It has ended with no root.
+	Ready                      // It has a root, and no question.
+	Asked                      // It owes an answer.
+	Bypassed                   // It owes an answer that is late, and its job goes on without it. That still counts if it comes.
+	Answered                   // It has answered in a dispute, and waits for the other side.
+	Silent                     // It has failed to answer, and is asked no more.
+	Released                   // Its worker has let go of its trace.
+)
+
+// StateOf returns the state that an attempt's record stands for.
+func StateOf(a *Attempt) State {
+	switch {
+	case Granted(a) && a.Late:
+		return Late
+	case Granted(a):
+		return Running
+	case !Committed(a):
+		return Lost
+	case a.Released:
+		return Released
+	case a.Silent:
+		return Silent
+	case a.Question == nil:
+		return Ready
+	case a.Finding != nil:
+		return Answered
+	case a.Bypassed:
+		return Bypassed
+	}
+	return Asked
+}
+
+// Is reports whether an attempt is in one of these states.
+func Is(a *Attempt, states State) bool { return StateOf(a)&states != 0 }
+
+// Granted reports whether an attempt is Running or Late.
+func Granted(a *Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_RUNNING }
+
+// Committed reports whether an attempt has a root, as it has in Ready and in every later state.
+func Committed(a *Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_COMMITTED }
+
+// UnderWay reports whether a job waits for an attempt's run.
+func UnderWay(a *Attempt) bool { return Is(a, Running) }
+
+// Questioned reports whether an attempt faces a question. It faces one at a time.
+func Questioned(a *Attempt) bool { return Is(a, Asked|Bypassed|Answered) }
+
+// Awaited reports whether an attempt owes an answer.
+func Awaited(a *Attempt) bool { return Is(a, Asked|Bypassed) }
+
+// Available reports whether an attempt can be put into a dispute or asked to deliver. It gets at most one verdict.
+func Available(a *Attempt) bool { return Is(a, Ready) && a.Verdict == 0 }
+
+// Unresponsive reports whether a job has stopped counting on a's answers.
+func Unresponsive(a *Attempt) bool { return Is(a, Bypassed|Silent|Released) }
+
+// Miss notes that a run has passed its deadline. It may be the job's only honest one, so it goes on.
+func Miss(a *Attempt) { a.Late = true }
+
+// TakeBack ends a run with no root. That is final, though its worker may still owe the job one (heard.go).
+func TakeBack(a *Attempt, how pb.AttemptState) { a.State = how }
 
 // The reasons for which an attempt is asked a question.
 const (
@@ -16,45 +94,25 @@ const (
 	Witnessing = ledgerpb.Purpose_PURPOSE_WITNESS
 )
 
-// Trusted reports whether an attempt is a trusted replay.
-func Trusted(a *Attempt) bool { return a.Owner == Referee }
-
-// Granted reports whether an attempt may still commit.
-func Granted(a *Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_RUNNING }
-
-// UnderWay reports whether an attempt is running, and its job waits for it.
-func UnderWay(a *Attempt) bool { return Granted(a) && !a.Late }
-
-// Committed reports whether an attempt has a root.
-func Committed(a *Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_COMMITTED }
-
-// IsLost reports whether an attempt has ended with no root.
-func IsLost(a *Attempt) bool { return !Granted(a) && !Committed(a) }
-
-// Questioned reports whether an attempt faces a question. It faces one at a time.
-func Questioned(a *Attempt) bool { return a.Question != nil }
-
-// Awaited reports whether an attempt owes an answer.
-func Awaited(a *Attempt) bool { return Questioned(a) && a.Finding == nil }
-
-// Available reports whether an attempt can be put into a dispute or asked to deliver. It gets at most one verdict.
-func Available(a *Attempt) bool {
-	return Committed(a) && a.Verdict == 0 && !a.Silent && !a.Released && !Questioned(a)
+// Ask puts a question to an attempt, in place of any other. It has a new serial, so that no answer to an earlier one counts.
+func Ask(a *Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
+	Withdraw(a)
+	a.Question, a.Purpose, a.Serial = q, purpose, a.Serial+1
 }
 
-// Unresponsive reports whether a job has stopped counting on a's answers.
-func Unresponsive(a *Attempt) bool { return a.Silent || a.Bypassed || a.Released }
+// Bypass lets a job go on without an answer, while the question stays open.
+func Bypass(a *Attempt) { a.Bypassed = true }
 
-// Refuted reports whether the referee has found against this very attempt.
-func Refuted(a *Attempt) bool { return a.Verdict != 0 || a.Refuted != nil }
+// Answer keeps what the referee has made of one side's answer.
+func Answer(a *Attempt, f *pb.Finding) { a.Finding, a.Bypassed = f, false }
 
-// AtFault reports whether an attempt has a verdict that no drift explains.
-func AtFault(a *Attempt) bool {
-	return a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
+// Withdraw takes an attempt's question back.
+func Withdraw(a *Attempt) {
+	a.Question, a.Purpose, a.PutAside, a.Finding, a.Bypassed = nil, ledgerpb.Purpose_PURPOSE_UNSPECIFIED, nil, nil, false
 }
 
-// Defeated reports whether an attempt says that the job itself cannot be finished: the worker gave the job back and
-// blamed the program, or the program failed during an answer.
-func Defeated(a *Attempt) bool {
-	return a.State == pb.AttemptState_ATTEMPT_STATE_FAILED || a.Unanswerable
-}
+// Silence stops asking an attempt. Its root still stands: a silent side does not lose a dispute, and the other side does not win it.
+func Silence(a *Attempt) { a.Silent = true }
+
+// Release lets an attempt's trace go. One that is Lost stays so, and its record only says that its job has closed since.
+func Release(a *Attempt) { a.Released = true }

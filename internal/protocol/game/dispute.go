@@ -70,14 +70,14 @@ func BothWrong(job *Job, left, right *Attempt) bool {
 // while it waits in a dispute for a side that does not answer.
 func CanDeliver(job *Job, a *Attempt) bool {
 	if d := DisputeOf(job, a); d != nil {
-		return !WithID(job.Attempts, d.Left).Bypassed && !WithID(job.Attempts, d.Right).Bypassed
+		return !Is(WithID(job.Attempts, d.Left), Bypassed) && !Is(WithID(job.Attempts, d.Right), Bypassed)
 	}
 	return !Unresponsive(a)
 }
 
 // Busy reports whether a root that stands owes an answer that is not yet late.
 func Busy(job *Job) bool {
-	return has(job, func(a *Attempt) bool { return Awaited(a) && !a.Bypassed && Stands(job, a) })
+	return has(job, func(a *Attempt) bool { return Is(a, Asked) && Stands(job, a) })
 }
 
 // Idle reports whether nobody has a run to make for a job, or an answer to give.

@@ -33,7 +33,7 @@ func Debts(job *Job) (debts []Debt) {
 		return unendedChecks(job)
 	}
 	for i, a := range job.Attempts {
-		if Trusted(a) && Granted(a) && a.Late { // a replay that is late is not outvoted either
+		if Trusted(a) && Is(a, Late) { // a replay that is late is not outvoted either
 			debts = append(debts, Debt{Party: a.Party, Attempt: a})
 		}
 		if Trusted(a) || a.Excused || pays(job, a) {
@@ -76,7 +76,7 @@ func Unheard(job *Job) []Debt {
 
 // mayBeConvicted reports whether a is in a dispute that is moving, or will be in one when the other side is free.
 func mayBeConvicted(job *Job, a *Attempt) bool {
-	return a.Verdict == 0 && !Unresponsive(a) && has(job, func(b *Attempt) bool { return Awaited(b) && !b.Bypassed })
+	return a.Verdict == 0 && !Unresponsive(a) && has(job, func(b *Attempt) bool { return Is(b, Asked) })
 }
 
 // AllHeard reports whether these attempts may decide a job, as far as other workers' roots go. A root that is still
@@ -113,7 +113,7 @@ func OwedBy(job *Job, party string) []*ledgerpb.Draw {
 func TakeOver(job *Job, a *Attempt) {
 	for _, d := range job.Draws {
 		earlier := WithID(job.Attempts, d.Attempt)
-		if earlier != nil && IsLost(earlier) && sameWorker(earlier, a) || d.Lapsed && d.Bounded && !d.Excused && d.Party == a.Party {
+		if earlier != nil && Is(earlier, Lost) && sameWorker(earlier, a) || d.Lapsed && d.Bounded && !d.Excused && d.Party == a.Party {
 			d.Attempt, d.Lapsed = a.Id, false
 		}
 	}

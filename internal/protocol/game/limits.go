@@ -33,6 +33,12 @@ func MayReplay(job *Job) bool {
 	return Count(RecentAttempts(job), useless) < maxFailedReplays
 }
 
+// Defeated reports whether an attempt says that the job itself cannot be finished: the worker gave the job back and
+// blamed the program, or the program failed during an answer.
+func Defeated(a *Attempt) bool {
+	return a.State == pb.AttemptState_ATTEMPT_STATE_FAILED || a.Unanswerable
+}
+
 // Unfinishable returns the trusted replay that failed to finish a job which two parties also failed to finish, or nil.
 func Unfinishable(job *Job) *Attempt {
 	if !has(job, (*Attempt).GetStaked) {

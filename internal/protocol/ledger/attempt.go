@@ -70,7 +70,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 // one does nothing.
 func (t *tx) running(id uint64) (Held, bool) {
 	h, ok := t.attempts[id]
-	return h, ok && h.State == Granted
+	return h, ok && game.Granted(h.Attempt)
 }
 
 func (t *tx) commit(c *ledgerpb.Commit) {
@@ -122,12 +122,11 @@ func (t *tx) fail(c *ledgerpb.Fail) {
 	}
 }
 
-// miss has a job look for another run, beside one that has passed its deadline. That may be the
-// job's only honest one, so it is not taken back, and its root is still owed. A miss brings no suspicion, because
+// miss has a job look for another run, beside one that has passed its deadline. A miss brings no suspicion, because
 // the deadline rests on an estimate that may be far too short for this job.
 func (t *tx) miss(c *ledgerpb.Miss) {
-	if h, ok := t.running(c.Attempt); ok && !h.Late {
-		h.Late = true
+	if h, ok := t.attempts[c.Attempt]; ok && game.Is(h.Attempt, game.Running) {
+		game.Miss(h.Attempt)
 		t.reconsider(h.Job)
 	}
 }
@@ -141,7 +140,8 @@ func (t *tx) revoke(c *ledgerpb.Revoke) {
 
 // takeBack ends an attempt that has not committed.
 func (t *tx) takeBack(h Held, state pb.AttemptState) {
-	h.State, h.EndedMs, h.SinceMs = state, t.nowMs, t.ClockMs()
+	game.TakeBack(h.Attempt, state)
+	h.EndedMs, h.SinceMs = t.nowMs, t.ClockMs()
 	t.release(h)
 	t.reconsider(h.Job)
 }
@@ -151,7 +151,7 @@ func (l *Ledger) open(job *ledgerpb.Job) {
 	l.jobs[IDOf(job)] = job
 	l.batches[job.Batch].openJobs++
 	for _, a := range job.Attempts {
-		if game.Granted(a) || game.Committed(a) && !a.Released {
+		if !game.Is(a, game.Lost|game.Released) {
 			l.hold(Held{a, job})
 		}
 	}
@@ -160,10 +160,10 @@ func (l *Ledger) open(job *ledgerpb.Job) {
 // close moves a job to history, which frees its traces.
 func (t *tx) close(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
-		if game.Committed(a) && !a.Released {
+		if game.Is(a, game.Ready|game.Silent) {
 			t.release(Held{a, job})
 		}
-		a.Released = true
+		game.Release(a)
 	}
 	if t.closed == nil {
 		t.closed = map[JobID]*ledgerpb.Job{}
@@ -178,7 +178,7 @@ func (t *tx) close(job *ledgerpb.Job) {
 
 // Spent reports whether an attempt's trace can no longer help its job to a result.
 func Spent(h Held) bool {
-	return game.Committed(h.Attempt) && !game.Stands(h.Job, h.Attempt) && !game.Questioned(h.Attempt)
+	return game.Is(h.Attempt, game.Ready|game.Silent) && !game.Stands(h.Job, h.Attempt)
 }
 
 func (t *tx) freeTrace(c *ledgerpb.FreeTrace) {
@@ -189,7 +189,7 @@ func (t *tx) freeTrace(c *ledgerpb.FreeTrace) {
 		if unjudged(h) {
 			t.recallOfUnjudged(h.Attempt)
 		}
-		h.Released = true
+		game.Release(h.Attempt)
 		t.release(h)
 		t.reconsider(h.Job)
 	}
@@ -228,7 +228,7 @@ func (w *Worker) Queue() []Held {
 	var urgent, rest []Held
 	for _, h := range w.Held {
 		switch {
-		case h.State != Granted:
+		case !game.Granted(h.Attempt):
 		case h.Urgent:
 			urgent = append(urgent, h)
 		default:

@@ -16,16 +16,15 @@ const MaxAsks = 256
 
 func (t *tx) ask(a *ledgerpb.Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
 	t.withdraw(a)
-	a.Serial++
-	a.Question, a.Purpose, a.SinceMs = q, purpose, t.ClockMs()
+	game.Ask(a, purpose, q)
+	a.SinceMs = t.ClockMs()
 }
 
 func (t *tx) withdraw(a *ledgerpb.Attempt) {
 	for _, state := range evidenceContent(a.Finding.GetRuling()) {
 		t.releaseBlob(state)
 	}
-	a.Question, a.Purpose, a.Finding, a.Bypassed = nil, ledgerpb.Purpose_PURPOSE_UNSPECIFIED, nil, false
-	a.PutAside = nil
+	game.Withdraw(a)
 	t.told.add(a.Worker)
 }
 
@@ -63,9 +62,7 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 	case f.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_BAD_PROOF:
 		t.badProof(h, f.Ruling)
 	case f.GetFailure() != "":
-		// The worker did answer, so it earns no suspicion.
-		h.Silent = true
-		t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
+		t.stopAsking(h) // the worker did answer, so it earns no suspicion
 		t.noteUnanswerable(h, "the referee could not judge its answer: "+f.Failure)
 	case f.GetExcuse() != "":
 		t.fallSilent(h)
@@ -99,8 +96,7 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 
 func (t *tx) silence(c *ledgerpb.Silence) {
 	if h, ok := t.awaited(c.Attempt, c.Serial); ok && c.Unjudged {
-		h.Silent = true // but its worker did answer, so it earns no suspicion
-		t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
+		t.stopAsking(h) // but its worker did answer, so it earns no suspicion
 		t.reconsider(h.Job)
 	} else if ok {
 		t.reconsider(h.Job)
@@ -108,12 +104,23 @@ func (t *tx) silence(c *ledgerpb.Silence) {
 	}
 }
 
-// fallSilent stops asking an attempt. Its root still stands: a silent side does not lose the dispute, and the other
-// side does not win it.
+// bypass lets a job go on without a late answer, while the question stays open. The worker is not penalised, so the
+// leader may do this early. It is logged so that the next leader does not begin the wait again.
+func (t *tx) bypass(c *ledgerpb.Bypass) {
+	if h, ok := t.awaited(c.Attempt, c.Serial); ok {
+		game.Bypass(h.Attempt)
+		t.reconsider(h.Job)
+	}
+}
+
 func (t *tx) fallSilent(h Held) {
-	h.Silent = true
 	t.suspectOfOutage(h.Attempt, reputation.ForTimeout)
+	t.stopAsking(h)
+}
+
+func (t *tx) stopAsking(h Held) {
 	t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
+	game.Silence(h.Attempt)
 }
 
 func (t *tx) badProof(h Held, ruling *pb.Ruling) {
@@ -131,7 +138,7 @@ func (t *tx) badProof(h Held, ruling *pb.Ruling) {
 
 // weigh keeps one side's finding and, once both are in, ends the round.
 func (t *tx) weigh(h Held, f *pb.Finding) {
-	h.Finding, h.Bypassed = f, false
+	game.Answer(h.Attempt, f)
 	t.told.add(h.Worker)
 	for _, state := range evidenceContent(f.Ruling) {
 		t.useBlob(state, t.batches[h.Job.Batch].Name)

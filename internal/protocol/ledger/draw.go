@@ -163,7 +163,7 @@ func (l *Ledger) restsBesideReplay(job *ledgerpb.Job, party string) bool {
 		return false
 	}
 	wasted := slices.DeleteFunc(slices.Clone(attempts), func(a *ledgerpb.Attempt) bool {
-		useless := game.Committed(a) && !game.Stands(job, a) || game.IsLost(a) && a.Error != ""
+		useless := game.Committed(a) && !game.Stands(job, a) || game.Is(a, game.Lost) && a.Error != ""
 		// A worker chooses its own build, so only a verdict shows that the program's builds differ.
 		buildsDiffer := !platform.Decides(a.Platform, job.Spec) && a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT
 		return a.Party != party || !useless || buildsDiffer

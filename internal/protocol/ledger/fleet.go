@@ -88,7 +88,7 @@ func (t *tx) review(id uint32) {
 	}
 	for _, h := range slices.Clone(w.Held) {
 		untrusted := game.Trusted(h.Attempt) && !StillTrusted(w.Worker, h.Job, h.Attempt) && Undecided(h.Job)
-		if h.State == Granted && (untrusted || w.Barred() || t.ShutOut(h.Job, w)) {
+		if game.Granted(h.Attempt) && (untrusted || w.Barred() || t.ShutOut(h.Job, w)) {
 			t.takeBack(h, cancelled)
 		} else if untrusted {
 			w.demote(h.Attempt)
@@ -114,14 +114,14 @@ func (t *tx) enrol(c *ledgerpb.Enrol) {
 	}
 	for _, h := range slices.Clone(t.WorkerNamed(c.Owner, c.Name).Held) {
 		switch {
-		case h.State == Granted:
+		case game.Granted(h.Attempt):
 			h.Error = "the worker changed its key"
 			t.takeBack(h, cancelled)
 			t.suspectOfOutage(h.Attempt, reputation.ForGivingBack)
 		case game.Questioned(h.Attempt):
 			t.fallSilent(h)
 		default:
-			h.Silent = true
+			game.Silence(h.Attempt)
 		}
 	}
 }

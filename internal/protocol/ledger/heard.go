@@ -15,7 +15,7 @@ func (l *Ledger) MayRerun(job *ledgerpb.Job, w *Worker) bool {
 	return (Undecided(job) || !game.Agreed(job)) && !w.Trusted && !l.Parked(job.Spec) && !game.AwaitsReplay(job) && !l.leftOut(job, w.Party()) &&
 		slices.ContainsFunc(game.Unheard(job), func(d game.Debt) bool {
 			if a := d.Attempt; a != nil {
-				return game.IsLost(a) && a.Worker == w.Id && a.KeyChanges == w.KeyChanges
+				return game.Is(a, game.Lost) && a.Worker == w.Id && a.KeyChanges == w.KeyChanges
 			}
 			return d.Party == w.Party()
 		})

@@ -43,7 +43,7 @@ func (l *Ledger) brokenInvariant(job *ledgerpb.Job, open bool) string {
 	}
 	for _, a := range job.Attempts {
 		switch {
-		case game.Questioned(a) && (!game.Committed(a) || a.Released || a.Silent):
+		case a.Question != nil && !game.Questioned(a):
 			return "puts a question to an attempt that cannot answer"
 		case game.Granted(a) && !open:
 			return "has closed with an attempt running"

@@ -91,7 +91,7 @@ func (l *Ledger) runsLacking(job *ledgerpb.Job) Need {
 func replayInQuestion(job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(replay *ledgerpb.Attempt) bool {
 		overruled := func(a *ledgerpb.Attempt) bool { return game.Committed(a) && !game.Refuted(a) && game.Differ(a, replay) }
-		return game.Trusted(replay) && game.Stands(job, replay) && game.Awaited(replay) && !replay.Silent && game.Count(job.Attempts, overruled) > 2
+		return game.Trusted(replay) && game.Stands(job, replay) && game.Awaited(replay) && game.Count(job.Attempts, overruled) > 2
 	})
 }
 

@@ -110,6 +110,12 @@ func (t *tx) askForOutput(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 	}
 }
 
+// HasOtherHolder reports whether the output that h is asked for could be had
+// from another attempt, with nothing run again.
+func (l *Ledger) HasOtherHolder(h Held) bool {
+	return h.Purpose == game.Delivering && slices.ContainsFunc(l.gameOf(h.Job).Agreement(), game.Available)
+}
+
 // delivered ends a job with a's output or failure, if a is still among those who agree.
 func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
 	result := game.Delivered(a, f)

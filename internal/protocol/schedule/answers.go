@@ -92,7 +92,7 @@ func (s *Scheduler) checkAnswers(w *worker) {
 		}
 		if s.mayReturnToBeJudged(w, a) {
 			a.began, a.since = s.now, s.now
-		} else if s.overdue(w, a, s.now-a.since, limit) && !w.present && a.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE && !a.Bypassed && s.hasWitness(a) {
+		} else if s.overdue(w, a, s.now-a.since, limit) && !w.present && a.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE && !game.Is(a.Attempt, game.Bypassed) && s.hasWitness(a) {
 			// Its root is judged in its absence first. If that refutes it, the question stays open.
 			a.since += scale(limit, shareOfWaitAfterSilence)
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Bypass{Bypass: &ledgerpb.Bypass{Attempt: a.Id, Serial: a.Serial}}})
@@ -107,7 +107,7 @@ func (s *Scheduler) checkAnswers(w *worker) {
 // mayReturnToBeJudged reports whether to keep a dispute open for a worker that is away. Its root is refuted and its
 // job has gone on, but only its answer can name the step. Hardware that flips bits also tends to crash.
 func (s *Scheduler) mayReturnToBeJudged(w *worker, a *attempt) bool {
-	return !w.present && game.DisputeOf(a.Job, a.Attempt) != nil && a.Refuted != nil && a.Bypassed && s.now-s.at(a.SinceMs) < timeToReturn
+	return !w.present && game.DisputeOf(a.Job, a.Attempt) != nil && a.Refuted != nil && game.Is(a.Attempt, game.Bypassed) && s.now-s.at(a.SinceMs) < timeToReturn
 }
 
 // otherSideIsBusy reports whether a worker that is there owes an answer about a's job. Until it gives that or falls
@@ -178,7 +178,7 @@ func (s *Scheduler) bypassIfLate(w *worker, a *attempt, making, uploading time.D
 		return // no other witness would be quicker, and in a recall only a second replay could take its place
 	}
 	q := s.queues[a.Job.Batch]
-	if q == nil || !q.allStarted() || a.Bypassed || s.full() || !holdsUpJob(a) {
+	if q == nil || !q.allStarted() || game.Is(a.Attempt, game.Bypassed) || s.full() || !holdsUpJob(a) {
 		return
 	}
 	late := s.now - a.since - s.timeouts.delay()

@@ -32,9 +32,10 @@ type Auditor struct {
 	deeds    map[uint64]Deed
 	results  map[ledger.JobID]*pb.Result
 	recalls  map[ledger.JobID]pb.Recall
-	verdicts map[uint64]uint64 // by attempt
-	dropped  map[uint64]bool   // attempts that were taken back
-	commits  map[uint64]commit // by attempt
+	verdicts map[uint64]uint64     // by attempt
+	dropped  map[uint64]bool       // attempts that were taken back
+	commits  map[uint64]commit     // by attempt
+	states   map[uint64]game.State // by attempt
 }
 
 // A commit is an attempt's root, and when it was logged.
@@ -47,7 +48,7 @@ type commit struct {
 func NewAuditor() *Auditor {
 	return &Auditor{
 		deeds: map[uint64]Deed{}, results: map[ledger.JobID]*pb.Result{}, recalls: map[ledger.JobID]pb.Recall{},
-		verdicts: map[uint64]uint64{}, dropped: map[uint64]bool{}, commits: map[uint64]commit{},
+		verdicts: map[uint64]uint64{}, dropped: map[uint64]bool{}, commits: map[uint64]commit{}, states: map[uint64]game.State{},
 	}
 }
 
@@ -196,6 +197,9 @@ func (au *Auditor) checkRecall(l *ledger.Ledger, job *ledgerpb.Job) error {
 	return nil
 }
 
+// leftBehind gives the states to which an attempt can never return, beyond those that fencing rules out.
+var leftBehind = map[game.State]game.State{game.Late: game.Running, game.Silent: ^(game.Silent | game.Released), game.Released: ^game.Released}
+
 func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *ledgerpb.Job) error {
 	for _, a := range job.Attempts {
 		live := a.State == ledger.Granted || a.State == ledger.Committed
@@ -210,6 +214,10 @@ func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *led
 		if a.State == ledger.Committed {
 			au.commits[a.Id] = now
 		}
+		if was, is := au.states[a.Id], game.StateOf(a); is&leftBehind[was] != 0 {
+			return fmt.Errorf("attempt %d went back from state %#x to state %#x", a.Id, was, is)
+		}
+		au.states[a.Id] = game.StateOf(a)
 		if _, held := l.Attempt(a.Id); held != (live && !a.Released && l.Job(ledger.IDOf(job)) != nil) {
 			return fmt.Errorf("attempt %d is held for longer or shorter than its job is open", a.Id)
 		}

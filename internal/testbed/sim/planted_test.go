@@ -26,7 +26,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		"stop counting a worker that has lost its attempt", "game/heard.go",
-		"if Trusted(a) || a.Excused || pays(job, a) {", "if Trusted(a) || a.Excused || pays(job, a) || IsLost(a) {",
+		"if Trusted(a) || a.Excused || pays(job, a) {", "if Trusted(a) || a.Excused || pays(job, a) || Is(a, Lost) {",
 	},
 	{
 		"stop counting a worker that is late", "game/heard.go",
@@ -38,7 +38,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		"skip the fence on attempts", "ledger/attempt.go",
-		"return h, ok && h.State == Granted", "return h, ok",
+		"return h, ok && game.Granted(h.Attempt)", "return h, ok",
 	},
 	{
 		"skip the fence on rounds", "ledger/dispute.go",
@@ -64,7 +64,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		"apply a verdict twice", "game/attempt.go",
-		"Committed(a) && a.Verdict == 0 && !a.Silent", "Committed(a) && !a.Silent",
+		"Is(a, Ready) && a.Verdict == 0", "Is(a, Ready)",
 	},
 	{
 		"forget on restart that a job is open", "ledger/attempt.go",
@@ -79,7 +79,7 @@ var subtleBugs = []plantedBug{
 		" || !AllHeard(g.Job, vouchers) {", " {",
 	},
 	{
-		"take silence for a refutation", "game/attempt.go",
+		"take silence for a refutation", "game/accept.go",
 		"return a.Verdict != 0 || a.Refuted != nil", "return a.Verdict != 0 || a.Refuted != nil || a.Silent",
 	},
 	{
