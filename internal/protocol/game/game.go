@@ -10,8 +10,9 @@
 //  5. Whoever was given the job owes it a root, and only a trusted replay can speak for it (heard.go).
 //  6. The job is accepted when one root stands, a drawn party agrees with it, and no root is owed (accept.go).
 //
-// So one honest worker among a job's attempts is enough. Its root is owed until it comes, by rule 5. Nothing refutes it,
-// by rule 2. And no other root is accepted while it stands, by rule 6. Rule 1 makes it likely that there is such a worker.
+// So one honest worker among a job's attempts is enough, if the trusted machines are right. Its root is owed until it
+// comes, by rule 5. Nothing refutes it, by rule 2. And no other root is accepted while it stands, by rule 6. Rule 1 makes
+// it likely that there is such a worker, and package draw says how likely.
 package game
 
 import (

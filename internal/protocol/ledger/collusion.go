@@ -83,7 +83,7 @@ func unsure(job *ledgerpb.Job) bool { return job.Unsure != "" }
 // only what silence would have given it.
 func (l *Ledger) mayBeSharedDrift(h Held) bool {
 	drifts := func(id uint32) bool {
-		return l.Worker(id).Drifts > 0 || slices.ContainsFunc(l.Worker(id).Held, awaitsVerdict)
+		return l.Worker(id).Drifts > 0 || slices.ContainsFunc(l.Worker(id).Held, mayYetBeJudged)
 	}
 	w := l.Worker(h.Worker)
 	return program.KindOf(h.Job.Spec) == program.StepFunction && !hasWrongStep(h.Attempt) && (w.Faults == w.Accidents || slices.ContainsFunc(Vouchers(h.Job), drifts))
@@ -104,8 +104,8 @@ func (t *tx) suspendSpared(h Held) {
 	}
 }
 
-// awaitsVerdict reports whether an attempt is refuted, and its worker is still there to be judged at the step.
-func awaitsVerdict(h Held) bool {
+// mayYetBeJudged reports whether an attempt is refuted, and its worker is still there to be judged at the step.
+func mayYetBeJudged(h Held) bool {
 	return h.Refuted != nil && h.Verdict == 0 && !h.Silent && !game.HoldsAccepted(h.Job, h.Attempt)
 }
 

@@ -89,13 +89,7 @@ func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking
 	if !bounded(job, checked) {
 		// The run will need a checker of its own, so this draw only spreads the work. It
 		// can leave out those that are offline, and those that have failed more than others.
-		all := weights
-		weights = make([]uint64, len(all))
-		for _, i := range ranking {
-			if failed(i) == failed(ranking[0]) {
-				weights[i] = all[i]
-			}
-		}
+		weights = onlyOf(slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return failed(i) != failed(ranking[0]) }), weights)
 	}
 	share := DrawShare(l.batchOf(job))
 	list, ok := draw.Prepare(weights, ranking, share)
