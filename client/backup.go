@@ -147,7 +147,7 @@ func poorerThan(path string, m Manifest, droppedAtStart int) string {
 	}
 	defer file.Close()
 	switch earlier, err := backup.Describe(file); {
-	case errors.Is(err, format.ErrOtherVersion), err == nil && (earlier.CA != m.CA || earlier.Format != m.Format):
+	case errors.Is(err, format.ErrOtherVersion), err == nil && (earlier.CA != m.CA || !supersedes(m.Format, earlier.Format)):
 		return fmt.Sprintf("the backup holds nothing of %s, which is from another cluster or another version of twinstep", path)
 	case err == nil && earlier.Statements > m.Statements:
 		// A cluster that has lost its disks starts afresh, and its next backup is of nothing.
@@ -175,4 +175,10 @@ func (n *node) streamBackup(ctx context.Context, request *pb.BackupRequest, w io
 		return nil // the manifest says how much
 	}
 	return stream.Err()
+}
+
+// supersedes reports whether a cluster of one data format can hold all that it held in another.
+func supersedes(later, earlier string) bool {
+	_, err := format.Data.Read("it", earlier)
+	return later == earlier || later == format.Data.Version && err == nil
 }

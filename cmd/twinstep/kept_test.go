@@ -72,10 +72,7 @@ func readKept(t *testing.T, archive string, versions []string) {
 	params.Files = []string{filepath.Join(keptDir, "read.txtar")}
 	params.Condition = func(name string) (bool, error) {
 		return slices.ContainsFunc(keptFormats, func(f format.Format) bool {
-			known := []format.Numbers{format.Current}
-			if f.Name != format.Data.Name {
-				known = append(known, format.Releases...)
-			}
+			known := append([]format.Numbers{format.Current}, format.Releases...)
 			return name == "same-"+f.Name && slices.ContainsFunc(known, func(n format.Numbers) bool { return slices.Contains(versions, f.Name+"-"+f.In(n)) })
 		}), nil
 	}

@@ -43,7 +43,7 @@ FILE must be a regular file, or a link to one.`,
 			return cli.Exit(err, cli.ExitFailed, "Keep the earlier backups: they may hold the only copy of what is missing. See docs/recovery.md.")
 		} else if err == nil {
 			describeBackup(a, "Saved and checked", manifest)
-			if manifest.Format != format.Data.Version {
+			if _, err := format.Data.Read("it", manifest.Format); err != nil {
 				terminal.Note("It has the cluster's data format, %q. Only a twinstep with that format can restore it, and this one has %q.", manifest.Format, format.Data.Version)
 			}
 		}

@@ -48,6 +48,9 @@ func RestoreWith(
 		return backup.Manifest{}, err
 	}
 	manifest, err := unpack(ctx, cfg, dataDir, from)
+	if err == nil {
+		err = replica.Convert(filepath.Join(dataDir, ledgerDir), manifest.Format, convertLedger)
+	}
 	if err == nil && amend != nil {
 		var amended error
 		err = replica.Amend(filepath.Join(dataDir, ledgerDir), func(w replica.Writer) { amended = amend(manifest, w) })

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/revoked"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -60,4 +61,11 @@ func (m *stateMachine) Apply(w replica.Writer, e replica.Entry) []byte {
 		m.verifier.Restock()
 	}
 	return nil
+}
+
+// convertLedger is the [replica.Conversion] of a ledger.
+func convertLedger(from format.Numbers, update func(func(replica.Writer)) error) error {
+	return ledger.Upgrade(from, func(change func(ledger.Writer)) error {
+		return update(func(w replica.Writer) { change(w) })
+	})
 }

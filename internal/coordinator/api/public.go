@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -39,7 +41,7 @@ func judgedNow(l Ledger, b *ledgerpb.Batch) (public *pb.Batch, err error) {
 
 func publicJob(job *ledgerpb.Job) *pb.Job {
 	var attempts []*pb.Attempt
-	for _, a := range job.Attempts {
+	for _, a := range slices.Concat(job.EarlierAttempts, job.Attempts) {
 		attempts = append(attempts, publicAttempt(a))
 	}
 	var awaited []string
@@ -49,7 +51,7 @@ func publicJob(job *ledgerpb.Job) *pb.Job {
 		}
 	}
 	return &pb.Job{
-		Batch: job.Batch, Index: job.Index, Name: job.Name, Spec: job.Spec, Attempts: attempts, Disputes: job.Disputes,
+		Batch: job.Batch, Index: job.Index, Name: job.Name, Spec: job.Spec, Attempts: attempts, Disputes: slices.Concat(job.EarlierDisputes, job.Disputes),
 		Drawn: job.NeedsReplay, Result: job.Result, Recall: job.Recall, Alarm: job.Alarm, AwaitedParties: awaited, Cancelled: job.Cancelled,
 	}
 }

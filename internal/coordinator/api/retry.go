@@ -160,7 +160,7 @@ func replacement(r ledger.Reader, retries map[uint32][]*ledgerpb.Batch, b *ledge
 }
 
 func sound(job *ledgerpb.Job) bool {
-	return job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !job.Alarm
+	return job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !job.Alarm && !job.Unrepeated
 }
 
 func alarmedSince(r ledger.Reader, b *ledgerpb.Batch, ms int64) bool {

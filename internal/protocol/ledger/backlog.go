@@ -129,7 +129,8 @@ func (l *Ledger) dueBacklog(r Reader) *ledgerpb.Backlog {
 func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {
 	n := 0
 	for _, recall := range ReadPendingRecalls(r, 0) {
-		if counts(recall) && !recall.OnlyAudited { // audits have their own limit, and can take days
+		// Audits have their own limit, and can take days. What an upgrade has blocked stays so, and must not stop later recalls.
+		if counts(recall) && !recall.OnlyAudited && !recall.Unrepeated {
 			if n++; n >= recalledAtOnce {
 				return true
 			}

@@ -56,7 +56,10 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 	if !ok {
 		return
 	}
-	t.reconsider(h.Job)
+	if t.reconsider(h.Job); Older(h.Job) {
+		t.answeredOlder(h, c.Finding)
+		return
+	}
 	h.Job.Unsure = cmp.Or(h.Job.Unsure, c.Finding.GetUnsure())
 	switch f := c.Finding; {
 	case f.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_BAD_PROOF:

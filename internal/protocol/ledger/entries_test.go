@@ -189,6 +189,10 @@ func playRandomEntries(t *testing.T, seed uint64, watchers ...func(Store, ledger
 	}
 	keys := 0
 	for range 100 + r.IntN(400) {
+		if seed&firstUpgradingSeed != 0 && r.IntN(100) == 0 {
+			ws = y.upgrade(ws...)
+			restarted = maps.Clone(y.Store)
+		}
 		w := ws[r.IntN(len(ws))]
 		if seed&firstTestingSeed != 0 && r.IntN(30) == 0 {
 			if r.IntN(2) == 0 {
@@ -317,6 +321,11 @@ func playRandomEntries(t *testing.T, seed uint64, watchers ...func(Store, ledger
 			case need.Runs > 0:
 				grant(id, fresh[1+round%3], false)
 			}
+		}
+	}
+	for _, id := range y.OpenJobs() {
+		if job := y.Job(id); ledger.Older(job) {
+			t.Errorf("an older job never closes, and needs %+v: %s", y.Needs(job), Describe(job))
 		}
 	}
 	for b := range y.jobs {

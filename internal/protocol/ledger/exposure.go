@@ -215,8 +215,7 @@ func (l *Ledger) moment() *ledgerpb.Moment {
 	return &ledgerpb.Moment{Statements: l.counters.Statements, ClockMs: l.ClockMs()}
 }
 
-// A reach says whether a search goes back as far as a voucher. A wall clock may be wrong, so it never ends a
-// search, except at a voucher that an earlier version listed with no other date.
+// A reach says whether a search goes back as far as a voucher. A wall clock may be wrong, so it never ends a search.
 type reach func(*ledgerpb.Voucher) bool
 
 // after reaches the results that were accepted after an attempt had committed.
@@ -229,10 +228,7 @@ func after(a *ledgerpb.Attempt) reach {
 // fromADayBefore reaches those of the day before that too.
 func fromADayBefore(a *ledgerpb.Attempt) reach {
 	return func(v *ledgerpb.Voucher) bool {
-		if v.ListedAt == nil {
-			return v.AtMs > a.EndedMs-recallWithinMs
-		}
-		return v.ListedAt.ClockMs > a.CommittedAt.GetClockMs()-recallWithinMs
+		return v.ListedAt.GetClockMs() > a.CommittedAt.GetClockMs()-recallWithinMs
 	}
 }
 

@@ -133,15 +133,28 @@ func (l *Ledger) Apply(w Writer, e Entry) Changes {
 	if slices.ContainsFunc(e.Proposal.Commands, wasAsked) {
 		w = watched
 	}
-	l.applying = w
+	t := l.begin(w, e)
 	defer func() { l.applying = nil }()
-	t := &tx{Ledger: l, store: w, nowMs: e.NowMs, rand: rand.New(rand.NewChaCha8(e.Seed)), lostOrFound: map[string]bool{}}
-	t.edit = roster.Editor{Roster: l.Roster, NowMs: e.NowMs, Changed: t.rosterChanged, Review: t.review}
 	for _, command := range e.Proposal.Commands {
 		t.do(command)
 		t.settleAll()
 	}
-	// These look at many jobs, so they wait for the end of the entry.
+	changes := t.finish()
+	if watched.changed {
+		t.recordAsked(e.Proposal.Commands)
+	}
+	return changes
+}
+
+func (l *Ledger) begin(w Writer, e Entry) *tx {
+	l.applying = w
+	t := &tx{Ledger: l, store: w, nowMs: e.NowMs, rand: rand.New(rand.NewChaCha8(e.Seed)), lostOrFound: map[string]bool{}}
+	t.edit = roster.Editor{Roster: l.Roster, NowMs: e.NowMs, Changed: t.rosterChanged, Review: t.review}
+	return t
+}
+
+// finish applies the rules that look at many jobs, and so wait for the end of an entry. Then it saves the entry.
+func (t *tx) finish() Changes {
 	if len(t.lostOrFound) > 0 {
 		t.reviewParking()
 	}
@@ -152,11 +165,7 @@ func (l *Ledger) Apply(w Writer, e Entry) Changes {
 		t.reviewRecalls()
 	}
 	t.assertInvariants()
-	changes := t.save()
-	if watched.changed {
-		t.recordAsked(e.Proposal.Commands)
-	}
-	return changes
+	return t.save()
 }
 
 // Disowns reports whether a proposal is void because its token has been revoked since the call began.

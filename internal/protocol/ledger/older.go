@@ -1,11 +1,30 @@
 package ledger
 
 import (
+	"bytes"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
+
+// A job is older if its roots were computed under other rules than this program's. A new run of it may have another
+// root, and even another output, with nobody at fault. So the rules that compare roots never see an older job: it has
+// no dispute, no verdict and no refutation. Only the recall of an accepted one is left, and this file has all of it.
+//
+// Whatever the recall's reason, a trusted worker runs the job under today's rules and delivers the output. If that is
+// the accepted output, the replay counts as one of the accepted root. If not, the job is blocked, and nobody is blamed.
+// No other worker's word would do, since a liar in such a recall could not be convicted.
+
+// Older reports whether a job has started under other rules than this program's. It has a result then, because an
+// upgrade starts the others again.
+func Older(job *ledgerpb.Job) bool {
+	r := job.GetRules()
+	return r != nil && (int(r.Commitment) != format.Current.Commitment || r.Jail != jailFor(job.Spec, format.Current))
+}
 
 // rulesFor returns those under which a build of twinstep runs a job.
 func rulesFor(spec *pb.Spec, build format.Numbers) *ledgerpb.Rules {
@@ -25,4 +44,106 @@ func signedJail(job *ledgerpb.Job) uint32 {
 		return 0
 	}
 	return job.Rules.Jail
+}
+
+// olderLacks is recallLacks for an older job. One conviction can recall thousands, so they let other replays go first.
+func (l *Ledger) olderLacks(job *ledgerpb.Job) Need {
+	if job.Unrepeated || job.InputsGone || l.Parked(job.Spec) || !game.MayReplay(job) || game.Exhausted(job) {
+		return Need{}
+	}
+	return Need{Replay: true, Background: !l.outputLost(job) && !game.Overturned(job)}
+}
+
+// settleOlder is settle for an older job.
+func (t *tx) settleOlder(job *ledgerpb.Job) {
+	// Nobody but a trusted worker is given the job again, so nobody owes it a root.
+	for _, d := range job.Draws {
+		d.Excused = true
+	}
+	for _, a := range job.Attempts {
+		switch a.Excused = true; {
+		case !game.Committed(a) || a.Released: // so the rest are replays since the upgrade
+		case a.Silent || game.Refuted(a):
+			t.voidReplayOfOlder(Held{a, job}, failed)
+		case !Recalled(job) || !StillTrusted(t.Worker(a.Worker).Worker, job, a):
+			t.voidReplayOfOlder(Held{a, job}, cancelled)
+		case !game.Questioned(a):
+			t.ask(a, game.Delivering, game.Delivery(job, a, t.rand))
+		}
+	}
+	if Recalled(job) {
+		t.settleOlderRecall(job)
+	} else if game.Idle(job) {
+		t.close(job)
+	}
+}
+
+func (t *tx) settleOlderRecall(job *ledgerpb.Job) {
+	job.Doubted = job.Doubted && !t.believedAgain(job)
+	job.Unrepeated = job.Unrepeated || !game.MayReplay(job) || game.Exhausted(job) && game.Idle(job)
+	helps := t.olderLacks(job) != Need{} || !game.Idle(job) && !job.Unrepeated && !t.Parked(job.Spec)
+	if job.AuditUnasked && !helps {
+		job.Audited, job.AuditUnasked = false, false
+	}
+	switch {
+	case !t.hasReason(job):
+		job.Unrepeated = false
+		t.endRecall(job)
+	case helps:
+		t.setRecall(job, recallOpen)
+	case job.Unrepeated && job.Doubted && game.Overturned(job): // by the referee of its own time
+		t.condemn(job, "the referee refuted its root before an upgrade, and no run since has given its output")
+	default:
+		t.setRecall(job, recallBlocked)
+	}
+}
+
+// answeredOlder takes a replay's answer to the only question that is put for an older job, which is for the output.
+func (t *tx) answeredOlder(h Held, f *pb.Finding) {
+	job := h.Job
+	t.withdraw(h.Attempt)
+	if f.GetOutput() == nil && (f == nil || f.FailedStep == nil) || f.Ruling != nil || f.FailedCheck != nil {
+		h.Error = "it did not deliver an output"
+		t.voidReplayOfOlder(h, failed)
+		return
+	}
+	again := game.Delivered(h.Attempt, f)
+	if !sameAcrossRules(again, job.Result) {
+		// The accepted output may be a lie, so cancelling an audit must not make it pass for a good one.
+		job.Doubted, job.Unrepeated, job.AuditUnasked = true, true, false
+		h.Error = "the job was accepted before an upgrade, and gives another output since"
+		t.voidReplayOfOlder(h, cancelled)
+		return
+	}
+	if h.SameOutput, h.Signature = true, nil; !game.Overturned(job) {
+		h.Root = job.Result.Root
+		for _, a := range job.Attempts {
+			if a.Released && game.Committed(a) && !game.Refuted(a) && !game.HoldsAccepted(job, a) { // nothing can judge it now
+				a.State, a.Root, a.Signature = cancelled, nil, nil
+			}
+		}
+	}
+	h.Released = true
+	t.release(h)
+	job.Doubted, job.Audited, job.AuditUnasked = false, false, false
+	t.confirm(job, []*ledgerpb.Attempt{h.Attempt})
+	t.noteVoucher(job, h.Attempt)
+	if bytes.Equal(again.Output.GetSha256(), job.Result.Output.GetSha256()) {
+		t.setLost(again.Output.GetSha256(), false)
+	}
+	job.Unrepeated = t.outputLost(job) // the same files, in a pack with other bytes
+}
+
+// sameAcrossRules is sameOutput but for the step of a failure, since other rules may cut a run into other steps.
+func sameAcrossRules(a, b *pb.Result) bool {
+	first, _ := content.OfResult(a)
+	second, _ := content.OfResult(b)
+	return bytes.Equal(first, second) && content.Failed(a) == content.Failed(b)
+}
+
+// voidReplayOfOlder takes a root out of an older job, where it would pass for a challenge to the accepted one.
+func (t *tx) voidReplayOfOlder(h Held, state pb.AttemptState) {
+	t.withdraw(h.Attempt)
+	h.Root, h.Signature = nil, nil
+	t.takeBack(h, state)
 }

@@ -68,7 +68,7 @@ func (t *tx) audit(c *ledgerpb.Audit) {
 
 // countAfresh gives a new reason for a recall its own attempts. What kept earlier runs from ending may have passed.
 func countAfresh(job *ledgerpb.Job) {
-	job.GivenUp = false
+	job.GivenUp, job.Unrepeated = false, false
 	job.AttemptsBeforeRecall, job.DrawsBeforeRecall = uint32(len(job.Attempts)), uint32(len(job.Draws))
 }
 
@@ -153,7 +153,7 @@ func (t *tx) setRecall(job *ledgerpb.Job, state pb.Recall) {
 	if k := pendingRecalls.key().job(IDOf(job)); recallPending(job) {
 		put(t.store, k, &ledgerpb.PendingRecall{
 			Blocked: !Recalled(job), Checking: job.Doubted || job.Audited, Replay: t.recallLacks(job).Replay, OnlyAudited: job.Audited && !job.Doubted,
-			InputsGone: job.InputsGone, GivenUp: job.GivenUp,
+			InputsGone: job.InputsGone, GivenUp: job.GivenUp, Unrepeated: job.Unrepeated,
 		})
 	} else {
 		t.store.Delete(k)

@@ -95,6 +95,14 @@ func ReadLog(r Reader) (size int64, hashes tlog.HashReader) {
 // ReadStatement returns the statement that counts for a job of b, and its place in the
 // log. An alarm overrides the outcome. It returns nil if the job has neither.
 func ReadStatement(r Reader, b *ledgerpb.Batch, job *ledgerpb.Job) (*statement.Statement, int64) {
+	s, index := latestStatement(r, b, job)
+	if s != nil {
+		s.Format = statementFormat(r, index)
+	}
+	return s, index
+}
+
+func latestStatement(r Reader, b *ledgerpb.Batch, job *ledgerpb.Job) (*statement.Statement, int64) {
 	switch {
 	case job.AlarmStatement != nil:
 		return statement.OfAlarm(job.Spec, get[pb.Alarm](r, alarms.key().job(IDOf(job)))), *job.AlarmStatement

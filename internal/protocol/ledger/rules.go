@@ -45,6 +45,10 @@ func (t *tx) settle(job *ledgerpb.Job) {
 	if t.jobs[IDOf(job)] == nil {
 		return
 	}
+	if Older(job) {
+		t.settleOlder(job)
+		return
+	}
 	if job.Result == nil {
 		if reason := t.deadEnd(job); reason != "" {
 			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: reason})

@@ -32,7 +32,7 @@ func Check(r io.Reader) (Manifest, error) {
 func Read(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Size]byte, size int64, data io.Reader) error) (Manifest, error) {
 	f, err := open(r)
 	if err == nil {
-		err = format.Data.Check("this backup", f.format)
+		_, err = format.Data.Read("this backup", f.format)
 	}
 	if err != nil {
 		return Manifest{}, err

@@ -49,6 +49,7 @@ type Config struct {
 	Moves        [5]int64 // for each node, a number that rises when its address changes
 	Dir          string
 	StateVersion int // of the state machine's rules; it rises with any change to what Apply does
+	Convert      Conversion
 
 	ServerTLS, ClientTLS *tls.Config // mutual TLS that admits only this cluster's nodes
 	Log                  *slog.Logger
@@ -221,19 +222,25 @@ func (r *Replica) claimDisk() error {
 	}
 	switch {
 	case id.Node == 0:
-		id = id.Versioned(cmp.Or(id.StateVersion, cfg.StateVersion)) // a restored disk has one already
-		id.Cluster, id.Node, id.Nodes = cfg.Cluster, cfg.Node, len(cfg.Peers)
-		r.disk.Log.SetIdentity(id)
 	case id.Cluster != cfg.Cluster:
 		return fmt.Errorf("%s belongs to another cluster: give this node its own directory, or an empty one", cfg.Dir)
 	case id.Node != cfg.Node:
 		return fmt.Errorf("%s belongs to node %d, not node %d: give this node its own directory, or an empty one", cfg.Dir, id.Node, cfg.Node)
 	case id.Nodes > len(cfg.Peers):
 		return fmt.Errorf("%s belongs to a cluster of %d nodes, and the configuration lists %d: a cluster cannot shrink, so use its latest configuration", cfg.Dir, id.Nodes, len(cfg.Peers))
+	}
+	if err := r.upgrade(); err != nil {
+		return err
+	}
+	switch id = r.disk.Log.Identity(); {
+	case id.Node == 0:
+		id = id.Versioned(cfg.StateVersion)
+		id.Cluster, id.Node, id.Nodes = cfg.Cluster, cfg.Node, len(cfg.Peers)
+		r.disk.Log.SetIdentity(id)
 	case id.Nodes < len(cfg.Peers):
 		r.grow(id)
 	}
-	return cmp.Or(r.claimSeat(), r.adoptStateVersion())
+	return r.claimSeat()
 }
 
 // join takes the node through the gate, starts Raft, and catches up.

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/hashicorp/raft"
 
@@ -25,32 +27,72 @@ func withStateVersion(config *tls.Config, stateVersion int) *tls.Config {
 	return config
 }
 
-// CheckFormat refuses a directory of another format without changing it, as opening it would.
+// CheckFormat refuses a directory that this program cannot read, without changing it, as opening it would.
 func CheckFormat(dir string) error { return checkFormat(dir, store.PeekIdentity(standard.fs, dir)) }
 
-// checkFormat refuses a disk that another format wrote. Its roots and receipts would not
-// match those that this program computes, and honest workers would be blamed for that.
 func checkFormat(dir string, id store.Identity) error {
 	if id == (store.Identity{}) {
 		return nil // the disk is empty
 	}
-	if err := format.Data.Check(dir, id.Format); err != nil {
+	if _, err := format.Data.Read(dir, id.Format); err != nil {
 		return fmt.Errorf("%w; its data has been left as it is: run the version that wrote it, or start a new cluster in another directory", err)
 	}
 	return nil
 }
 
-// adoptStateVersion takes over a disk from an earlier state version, if that left nothing to apply.
-func (r *Replica) adoptStateVersion() error {
+// A Conversion brings a state that an earlier release has written up to date. Each call of update is atomic.
+// After a crash it runs again, on what some first calls have left, and must come to the same end.
+type Conversion func(from format.Numbers, update func(func(Writer)) error) error
+
+// upgrade takes over a disk from an earlier version, if that left nothing to apply. It writes in this order:
+//
+//  1. It cuts the log. The earlier version can still run on that.
+//  2. It writes an identity that the earlier version refuses, and that names the format to convert from.
+//  3. It converts the state, and flushes it.
+//  4. It takes that name out of the identity.
+//
+// Each node converts its own state, so a conversion may depend on nothing else.
+func (r *Replica) upgrade() error {
 	log, applied := r.disk.Log, r.disk.State.Applied().Index
 	id := log.Identity()
-	if id.StateVersion == r.cfg.StateVersion {
-		return nil
+	if id.Format == "" {
+		return nil // the disk is empty
 	}
 	if id.StateVersion > r.cfg.StateVersion {
 		return fmt.Errorf("%s has state version %d of the rules, and this twinstep has state version %d: upgrade it", r.cfg.Dir, id.StateVersion, r.cfg.StateVersion)
 	}
-	for index := applied + 1; index <= log.Last().Index; index++ {
+	if id.ConvertFrom != "" && id.Format != format.Data.Version {
+		return fmt.Errorf("another version of twinstep has begun to upgrade %s: start that once more, and then this one", r.cfg.Dir)
+	}
+	if id.StateVersion != r.cfg.StateVersion || id.Format != format.Data.Version {
+		if err := r.checkAllApplied(); err != nil {
+			return err
+		}
+		if applied > 0 { // the state has just been opened, so all of it is flushed
+			log.DropBefore(applied)
+		}
+		if id.Format != format.Data.Version {
+			id.ConvertFrom = id.Format
+		}
+		id = id.Versioned(r.cfg.StateVersion)
+		log.SetIdentity(id)
+	}
+	if id.ConvertFrom == "" {
+		return nil
+	}
+	r.cfg.Log.Warn("converting the data of an earlier version, which cannot open it from now on", "from", id.ConvertFrom, "to", id.Format)
+	if err := convert(r.disk, id.ConvertFrom, r.cfg.Convert); err != nil {
+		return fmt.Errorf("upgrade %s: %w", r.cfg.Dir, err)
+	}
+	id.ConvertFrom = ""
+	log.SetIdentity(id)
+	return nil
+}
+
+// checkAllApplied refuses a log with entries that the state lacks. They may have been confirmed, and only their own rules can apply them.
+func (r *Replica) checkAllApplied() error {
+	log := r.disk.Log
+	for index := r.disk.State.Applied().Index + 1; index <= log.Last().Index; index++ {
 		var entry raft.Log
 		if err := log.GetLog(index, &entry); err != nil {
 			return err
@@ -60,11 +102,31 @@ func (r *Replica) adoptStateVersion() error {
 				"and stop them cleanly; or, if the other nodes are upgraded and running, empty the directory", r.cfg.Dir)
 		}
 	}
-	// The state has just been opened, so all of it is flushed. A crash between
-	// these two writes only repeats them.
-	if applied > 0 {
-		log.DropBefore(applied)
-	}
-	log.SetIdentity(id.Versioned(r.cfg.StateVersion))
 	return nil
+}
+
+// Convert is for a directory that [Restore] has made from a backup of this version of [format.Data], and that no node has run on.
+func Convert(dir, version string, conversion Conversion) error {
+	if version == format.Data.Version {
+		return nil
+	}
+	disk, err := store.Open(standard.fs, dir, slog.New(slog.DiscardHandler), nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(disk.Guard(func() error { return convert(disk, version, conversion) }), disk.Close())
+}
+
+func convert(disk *store.Disk, version string, conversion Conversion) error {
+	from, err := format.Data.Read("it", version)
+	if err != nil {
+		return err
+	}
+	err = conversion(from, func(change func(Writer)) error {
+		return disk.State.Update(disk.State.Applied(), func(w *store.Writer) { change(w) })
+	})
+	if err != nil {
+		return err
+	}
+	return disk.State.Flush()
 }

@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
@@ -107,4 +111,116 @@ func TestADiskOfAnotherFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// leaveAsRelease makes a stopped node's disk pass for one of the latest release.
+func (c *testCluster) leaveAsRelease(number int) {
+	disk, err := store.Open(c.nodes[number].disk, "data", slog.New(slog.DiscardHandler), nil)
+	if err != nil {
+		c.Fatal(err)
+	}
+	id := disk.Log.Identity()
+	id.Format = format.Data.In(format.Releases[len(format.Releases)-1])
+	disk.Log.SetIdentity(id)
+	if err := disk.Close(); err != nil {
+		c.Fatal(err)
+	}
+}
+
+// startConverting starts a version that wants the values of a and b in capitals.
+func (c *testCluster) startConverting(number int) error {
+	return c.open(number, func(cfg *Config) {
+		cfg.StateVersion = 1
+		cfg.Convert = func(_ format.Numbers, update func(func(Writer)) error) (err error) {
+			for _, key := range []string{"k/a", "k/b"} {
+				err = errors.Join(err, update(func(w Writer) {
+					if value, ok := w.Get([]byte(key)); ok {
+						w.Set([]byte(key), bytes.ToUpper(value))
+					}
+				}))
+			}
+			return err
+		}
+	})
+}
+
+func TestThePowerMayFailAtAnyWriteOfAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.put(1, "a", "x")
+	c.put(1, "b", "y")
+	c.stopCleanly(1)
+	c.leaveAsRelease(1)
+	var mu sync.Mutex
+	var disks []*vfs.MemFS // as a cut before each write would leave it
+	n, chance := c.nodes[1], rand.New(rand.NewPCG(1, 1))
+	n.fault.Store(new(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			disks = append(disks, c.copyDisk(1), n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: chance}))
+		}
+		return nil
+	}))
+	if err := c.startConverting(1); err != nil {
+		t.Fatal(err)
+	}
+	n.fault.Store(nil)
+	c.crash(1)
+	stages := map[string]int{}
+	for _, n.disk = range append(disks, n.disk) {
+		id := store.PeekIdentity(n.disk, "data")
+		stages[id.Format+" from "+id.ConvertFrom]++
+		if id.Format != format.Data.Version { // the release may still run on it, so it must be as it was
+			disk, err := store.Open(n.disk.CrashClone(vfs.CrashCloneCfg{}), "data", slog.New(slog.DiscardHandler), nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if value, _ := disk.State.Reader().Get([]byte("k/a")); string(value) != "x" || disk.Close() != nil {
+				t.Fatalf("the release would find %q", value)
+			}
+		}
+		if err := c.startConverting(1); err != nil {
+			t.Fatal(err)
+		}
+		c.settle()
+		c.expect("a", "X")
+		c.expect("b", "Y")
+		c.crash(1)
+	}
+	if len(stages) != 3 {
+		t.Errorf("the cuts came at these stages: %v", stages)
+	}
+}
+
+func TestANodeThatLagsOrHasEntriesToApplyRejoinsAnUpgradedCluster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.put(1, "a", "x")
+	c.expect("a", "x")
+	c.stopCleanly(5)
+	c.settle()
+	c.put(1, "b", "y")
+	c.expect("b", "y")
+	c.crash(4)
+	c.settle()
+	c.expect("b", "y")
+	c.stopCleanly(1, 2, 3)
+	for _, number := range c.all() {
+		c.leaveAsRelease(number)
+		if err := c.startConverting(number); (err != nil) != (number == 4) {
+			t.Fatalf("node %d: %v", number, err)
+		}
+	}
+	if id := store.PeekIdentity(c.nodes[4].disk, "data"); id.Format == format.Data.Version {
+		t.Errorf("the refusal has left %+v", id)
+	}
+	c.wipe(4)
+	if err := c.startConverting(4); err != nil {
+		t.Fatal(err)
+	}
+	c.settle()
+	c.expect("a", "X")
+	c.expect("b", "Y")
+	c.expectSnapshotOn(5)
 }

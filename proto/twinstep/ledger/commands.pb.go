@@ -3105,8 +3105,12 @@ type Counters struct {
 	Statements int64 `protobuf:"varint,80,opt,name=statements,proto3" json:"statements,omitempty"`
 	// No run is confirmed or overturned with an earlier date than this.
 	AccountsClosedMs int64 `protobuf:"varint,260,opt,name=accounts_closed_ms,json=accountsClosedMs,proto3" json:"accounts_closed_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The version of the data format to which the ledger was last converted, if it ever was.
+	UpgradedTo string `protobuf:"bytes,460,opt,name=upgraded_to,json=upgradedTo,proto3" json:"upgraded_to,omitempty"`
+	// The oldest first. A statement must be written again just as it was logged.
+	EarlierStatements []*Statements `protobuf:"bytes,461,rep,name=earlier_statements,json=earlierStatements,proto3" json:"earlier_statements,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
@@ -3202,6 +3206,75 @@ func (x *Counters) GetAccountsClosedMs() int64 {
 	return 0
 }
 
+func (x *Counters) GetUpgradedTo() string {
+	if x != nil {
+		return x.UpgradedTo
+	}
+	return ""
+}
+
+func (x *Counters) GetEarlierStatements() []*Statements {
+	if x != nil {
+		return x.EarlierStatements
+	}
+	return nil
+}
+
+// Statements are those of the receipt log that an earlier release wrote.
+type Statements struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of the log when that release was replaced.
+	Before int64 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	// Its version of the receipt format.
+	Format        string `protobuf:"bytes,2,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Statements) Reset() {
+	*x = Statements{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Statements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Statements) ProtoMessage() {}
+
+func (x *Statements) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Statements.ProtoReflect.Descriptor instead.
+func (*Statements) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Statements) GetBefore() int64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *Statements) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
 // BlobUse counts the records that name a blob.
 type BlobUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3215,7 +3288,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3300,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3313,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -3274,7 +3347,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3359,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3372,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -3531,7 +3604,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\":\n" +
 	"\x06Bypass\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"\xa5\x02\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\x94\x03\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
@@ -3543,7 +3616,14 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18P \x01(\x03R\n" +
 	"statements\x12-\n" +
-	"\x12accounts_closed_ms\x18\x84\x02 \x01(\x03R\x10accountsClosedMs\"E\n" +
+	"\x12accounts_closed_ms\x18\x84\x02 \x01(\x03R\x10accountsClosedMs\x12 \n" +
+	"\vupgraded_to\x18\xcc\x03 \x01(\tR\n" +
+	"upgradedTo\x12K\n" +
+	"\x12earlier_statements\x18\xcd\x03 \x03(\v2\x1b.twinstep.ledger.StatementsR\x11earlierStatements\"<\n" +
+	"\n" +
+	"Statements\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x16\n" +
+	"\x06format\x18\x02 \x01(\tR\x06format\"E\n" +
 	"\aBlobUse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04uses\x18\x02 \x01(\x04R\x04uses\x12\x12\n" +
@@ -3563,7 +3643,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),        // 0: twinstep.ledger.Proposal
 	(*Call)(nil),            // 1: twinstep.ledger.Call
@@ -3607,28 +3687,29 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Fade)(nil),            // 39: twinstep.ledger.Fade
 	(*Bypass)(nil),          // 40: twinstep.ledger.Bypass
 	(*Counters)(nil),        // 41: twinstep.ledger.Counters
-	(*BlobUse)(nil),         // 42: twinstep.ledger.BlobUse
-	(*Versions)(nil),        // 43: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 44: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 45: twinstep.v1.Token
-	(*v1.Program)(nil),      // 46: twinstep.v1.Program
-	(*Batch)(nil),           // 47: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 48: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 49: twinstep.v1.Mount
-	(v1.Action)(0),          // 50: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 51: twinstep.v1.Finding
-	(*Backlog)(nil),         // 52: twinstep.ledger.Backlog
+	(*Statements)(nil),      // 42: twinstep.ledger.Statements
+	(*BlobUse)(nil),         // 43: twinstep.ledger.BlobUse
+	(*Versions)(nil),        // 44: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 45: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 46: twinstep.v1.Token
+	(*v1.Program)(nil),      // 47: twinstep.v1.Program
+	(*Batch)(nil),           // 48: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 49: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 50: twinstep.v1.Mount
+	(v1.Action)(0),          // 51: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 52: twinstep.v1.Finding
+	(*Backlog)(nil),         // 53: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	2,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	1,  // 1: twinstep.ledger.Proposal.call:type_name -> twinstep.ledger.Call
-	44, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	45, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	3,  // 3: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	5,  // 4: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	6,  // 5: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
 	9,  // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
 	7,  // 7: twinstep.ledger.Command.close_accounts:type_name -> twinstep.ledger.CloseAccounts
-	45, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	46, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	16, // 9: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	17, // 10: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
 	18, // 11: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
@@ -3636,7 +3717,7 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	10, // 13: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
 	11, // 14: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
 	12, // 15: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	46, // 16: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	47, // 16: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
 	23, // 17: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
 	20, // 18: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
 	21, // 19: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
@@ -3661,20 +3742,21 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	33, // 38: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
 	8,  // 39: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
 	34, // 40: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
-	47, // 41: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	48, // 41: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
 	4,  // 42: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	48, // 43: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	49, // 44: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	50, // 45: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	51, // 46: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	49, // 43: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	50, // 44: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	51, // 45: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	52, // 46: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
 	31, // 47: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	52, // 48: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	46, // 49: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	53, // 48: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	42, // 49: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
+	47, // 50: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -3731,7 +3813,7 @@ func file_twinstep_ledger_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -430,9 +430,14 @@ type Job struct {
 	Name  string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Spec  *v1.Spec               `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`
 	// What its roots were computed under. Absent until it starts.
-	Rules    *Rules        `protobuf:"bytes,460,opt,name=rules,proto3" json:"rules,omitempty"`
-	Attempts []*Attempt    `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
-	Disputes []*v1.Dispute `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	Rules *Rules `protobuf:"bytes,460,opt,name=rules,proto3" json:"rules,omitempty"`
+	// What it had when an upgrade started it again. No rule reads them.
+	EarlierAttempts []*Attempt    `protobuf:"bytes,461,rep,name=earlier_attempts,json=earlierAttempts,proto3" json:"earlier_attempts,omitempty"`
+	EarlierDisputes []*v1.Dispute `protobuf:"bytes,462,rep,name=earlier_disputes,json=earlierDisputes,proto3" json:"earlier_disputes,omitempty"`
+	// It is recalled, and no run since an upgrade has given its output again.
+	Unrepeated bool          `protobuf:"varint,463,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
+	Attempts   []*Attempt    `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	Disputes   []*v1.Dispute `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	// The parties that were drawn for its later attempts, in order.
 	Draws []*Draw `protobuf:"bytes,100,rep,name=draws,proto3" json:"draws,omitempty"`
 	// It was picked for a trusted replay, or two parties gave it back. It is not accepted without one.
@@ -544,6 +549,27 @@ func (x *Job) GetRules() *Rules {
 		return x.Rules
 	}
 	return nil
+}
+
+func (x *Job) GetEarlierAttempts() []*Attempt {
+	if x != nil {
+		return x.EarlierAttempts
+	}
+	return nil
+}
+
+func (x *Job) GetEarlierDisputes() []*v1.Dispute {
+	if x != nil {
+		return x.EarlierDisputes
+	}
+	return nil
+}
+
+func (x *Job) GetUnrepeated() bool {
+	if x != nil {
+		return x.Unrepeated
+	}
+	return false
 }
 
 func (x *Job) GetAttempts() []*Attempt {
@@ -795,7 +821,9 @@ type PendingRecall struct {
 	// No run can ever end it.
 	InputsGone bool `protobuf:"varint,5,opt,name=inputs_gone,json=inputsGone,proto3" json:"inputs_gone,omitempty"`
 	// Its wait for a trusted worker was given up.
-	GivenUp       bool `protobuf:"varint,6,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp bool `protobuf:"varint,6,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// As in its Job.
+	Unrepeated    bool `protobuf:"varint,460,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +896,13 @@ func (x *PendingRecall) GetInputsGone() bool {
 func (x *PendingRecall) GetGivenUp() bool {
 	if x != nil {
 		return x.GivenUp
+	}
+	return false
+}
+
+func (x *PendingRecall) GetUnrepeated() bool {
+	if x != nil {
+		return x.Unrepeated
 	}
 	return false
 }
@@ -2298,13 +2333,19 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x12first_accounted_ms\x18\x84\x02 \x01(\x03R\x10firstAccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\x9d\t\n" +
+	"\x14_unstarted_statement\"\xc6\n" +
+	"\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x04 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12-\n" +
-	"\x05rules\x18\xcc\x03 \x01(\v2\x16.twinstep.ledger.RulesR\x05rules\x124\n" +
+	"\x05rules\x18\xcc\x03 \x01(\v2\x16.twinstep.ledger.RulesR\x05rules\x12D\n" +
+	"\x10earlier_attempts\x18\xcd\x03 \x03(\v2\x18.twinstep.ledger.AttemptR\x0fearlierAttempts\x12@\n" +
+	"\x10earlier_disputes\x18\xce\x03 \x03(\v2\x14.twinstep.v1.DisputeR\x0fearlierDisputes\x12\x1f\n" +
+	"\n" +
+	"unrepeated\x18\xcf\x03 \x01(\bR\n" +
+	"unrepeated\x124\n" +
 	"\battempts\x18\x05 \x03(\v2\x18.twinstep.ledger.AttemptR\battempts\x120\n" +
 	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12+\n" +
 	"\x05draws\x18d \x03(\v2\x15.twinstep.ledger.DrawR\x05draws\x12!\n" +
@@ -2340,7 +2381,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\rR\n" +
 	"commitment\x12\x12\n" +
-	"\x04jail\x18\x02 \x01(\rR\x04jail\"\xbc\x01\n" +
+	"\x04jail\x18\x02 \x01(\rR\x04jail\"\xdd\x01\n" +
 	"\rPendingRecall\x12\x18\n" +
 	"\ablocked\x18\x01 \x01(\bR\ablocked\x12\x1a\n" +
 	"\bchecking\x18\x02 \x01(\bR\bchecking\x12\x16\n" +
@@ -2348,7 +2389,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\fonly_audited\x18\x04 \x01(\bR\vonlyAudited\x12\x1f\n" +
 	"\vinputs_gone\x18\x05 \x01(\bR\n" +
 	"inputsGone\x12\x19\n" +
-	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\"\xd4\x01\n" +
+	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\x12\x1f\n" +
+	"\n" +
+	"unrepeated\x18\xcc\x03 \x01(\bR\n" +
+	"unrepeated\"\xd4\x01\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
 	"\x06checks\x18\x02 \x01(\x04R\x06checks\x12\x18\n" +
@@ -2559,35 +2603,37 @@ var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	16, // 2: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
 	17, // 3: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
 	3,  // 4: twinstep.ledger.Job.rules:type_name -> twinstep.ledger.Rules
-	6,  // 5: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	18, // 6: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
-	5,  // 7: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	19, // 8: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	20, // 9: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
-	21, // 10: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
-	22, // 11: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	23, // 12: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
-	0,  // 13: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	24, // 14: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	23, // 15: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	25, // 16: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	26, // 17: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	10, // 18: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	10, // 19: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	12, // 20: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	27, // 21: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	10, // 22: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	28, // 23: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	10, // 24: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	10, // 25: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	10, // 26: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	12, // 27: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	10, // 28: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 5: twinstep.ledger.Job.earlier_attempts:type_name -> twinstep.ledger.Attempt
+	18, // 6: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
+	6,  // 7: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
+	18, // 8: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	5,  // 9: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
+	19, // 10: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	20, // 11: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	21, // 12: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
+	22, // 13: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	23, // 14: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	0,  // 15: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
+	24, // 16: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	23, // 17: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	25, // 18: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	26, // 19: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	10, // 20: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	10, // 21: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	12, // 22: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
+	27, // 23: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	10, // 24: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	28, // 25: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	10, // 26: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	10, // 27: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	10, // 28: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	12, // 29: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	10, // 30: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }

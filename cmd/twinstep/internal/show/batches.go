@@ -37,7 +37,7 @@ func Unsettled(b *pb.Batch) string {
 		parts = append(parts, terminal.Count(b.LostOutputs, "output")+" lost from storage")
 	}
 	if b.BlockedRecalls > 0 {
-		parts = append(parts, terminal.Count(b.BlockedRecalls, "recall")+" blocked, for want of a third party or of a lost input")
+		parts = append(parts, terminal.Count(b.BlockedRecalls, "recall")+" blocked, for want of a third party or of a lost input, or by an upgrade")
 	}
 	if len(b.RecalledSources) > 0 {
 		parts = append(parts, "built on recalled results of "+strings.Join(b.RecalledSources, " and "))

@@ -128,7 +128,7 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 
 var recallMeanings = map[pb.Recall]string{
 	pb.Recall_RECALL_OPEN:      "it is run again: one that vouched for it was wrong elsewhere, it is audited, or its output is lost",
-	pb.Recall_RECALL_BLOCKED:   "it waits for a third party to enrol, or for a lost input",
+	pb.Recall_RECALL_BLOCKED:   "it waits for a third party to enrol, or for a lost input, or it gives another output since an upgrade",
 	pb.Recall_RECALL_CONFIRMED: "a third party or a trusted replay came to the same result",
 	pb.Recall_RECALL_REFUTED:   "the referee has shown that the accepted run went wrong",
 }

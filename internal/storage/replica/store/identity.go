@@ -17,6 +17,8 @@ type Identity struct {
 	Node, Nodes  int    // 0 on a restored disk that no node has used yet
 	StateVersion int    // of the rules under which the log's entries were proposed
 	Format       string // the version of [format.Data]
+	// ConvertFrom is the version that the state may still have in part, while an upgrade is under way.
+	ConvertFrom string `json:",omitempty"`
 	// Edition is the name that the earliest builds had for StateVersion. They would
 	// take a disk without it for an older one, and run on it.
 	Edition int

@@ -103,7 +103,7 @@ function outcome({ result, alarm, recall }) {
   if (result.reason) return notice(toneOf(word(result.outcome)), `No result, as of ${clock(result.endedMs)}.`, sentence(result.reason));
   if (alarm) return notice("bad", "This output is wrong. Do not use it.", `It was accepted at ${clock(result.endedMs)}, on the word of ${result.owners.join(" and ")}.`);
   if (word(recall) === "open") return notice("warn", "Accepted, and being run again.", "One who vouched for it was wrong elsewhere, or it is audited, or its output is lost.");
-  if (word(recall) === "blocked") return notice("warn", "Accepted, but its recall cannot be made yet.", "It waits for a third party to enrol, or for a lost input.");
+  if (word(recall) === "blocked") return notice("warn", "Accepted, but its recall cannot be made yet.", "It waits for a third party to enrol, or for a lost input, or it gives another output since an upgrade.");
   return notice("good", `Accepted at ${clock(result.endedMs)},`, `on the word of ${result.owners.join(" and ")}.`);
 }
 

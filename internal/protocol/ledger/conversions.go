@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// conversions bring stored records up to date, in this order, so that no rule has to know of an earlier release.
+// To add one, append it. It must leave a record that it has converted as it is, since a crash makes it run again.
+var conversions = []struct {
+	isFor   func(from format.Numbers) bool
+	convert func(*upgrade)
+}{
+	{func(from format.Numbers) bool { return from.Commitment < 7 }, fillInWhatTheFirstReleaseLacked},
+	{func(from format.Numbers) bool { return from.Commitment < format.OwnJailSince }, recordRules},
+	{func(from format.Numbers) bool { return format.Evidence.In(from) != format.Evidence.Version }, recordEvidenceFormat},
+}
+
+// fillInWhatTheFirstReleaseLacked takes for each new field the value with which recalls reach furthest.
+func fillInWhatTheFirstReleaseLacked(u *upgrade) {
+	now := &ledgerpb.Moment{Statements: u.counters.Statements, ClockMs: u.counters.ClockMs}
+	date := func(vouchers ...*ledgerpb.Voucher) {
+		for _, v := range vouchers {
+			if v != nil {
+				v.ListedAt, v.NewerBatch = now, u.counters.Batch
+			}
+		}
+	}
+	convertEach(u, jobs, func(_ Writer, _ key, job *ledgerpb.Job) {
+		for _, a := range job.Attempts {
+			if date(a.EarlierOfWorker, a.EarlierOfParty); game.Committed(a) {
+				a.CommittedAt = now
+			}
+		}
+	})
+	convertEach(u, parties, func(_ Writer, _ key, p *ledgerpb.Party) { date(p.Latest, p.Unsearched) })
+	convertEach(u, workers, func(_ Writer, _ key, w *ledgerpb.Worker) {
+		date(w.Latest)
+		w.SharesDrift, w.Replayed = w.Drifts > 0, w.Latest != nil
+		if w.Hold == pb.Hold_HOLD_CONVICTED || w.Hold == pb.Hold_HOLD_QUARANTINED {
+			w.BelievedFrom, w.ReplaysFrom = u.counters.Attempt+1, u.counters.Attempt+1
+		}
+	})
+	convertEach(u, batches, func(_ Writer, _ key, b *ledgerpb.Batch) {
+		if b.EndedMs != 0 {
+			b.EndedClockMs = now.ClockMs
+		}
+	})
+	convertEach(u, blobs, func(w Writer, k key, use *ledgerpb.BlobUse) {
+		w.Set(blobNamings.key().bytes(k[1:]), key(nil).u64(use.Uses))
+	})
+}
+
+// recordRules is for releases whose jobs did not say what they had started under.
+func recordRules(u *upgrade) {
+	var batch *ledgerpb.Batch
+	convertEach(u, jobs, func(w Writer, _ key, job *ledgerpb.Job) {
+		if batch.GetId() != job.Batch {
+			batch = ReadBatchByID(w, job.Batch)
+		}
+		if job.Index < batch.GetStarted() {
+			job.Rules = rulesFor(job.Spec, u.from)
+		}
+	})
+}
+
+func recordEvidenceFormat(u *upgrade) {
+	convertEach(u, evidence, func(_ Writer, _ key, e *pb.Evidence) { e.Format = cmp.Or(e.Format, format.Evidence.In(u.from)) })
+}
+
+// An upgrade does nothing more once an update has failed.
+type upgrade struct {
+	from     format.Numbers
+	counters *ledgerpb.Counters // as that release left them
+	update   func(func(Writer)) error
+	err      error
+}
+
+func (u *upgrade) do(change func(Writer)) {
+	if u.err == nil {
+		u.err = u.update(change)
+	}
+}
+
+// convertedBytes bounds what one update reads, so that memory does not grow with the ledger.
+const convertedBytes = 4 << 20
+
+// convertEach lets change amend each record of a table.
+func convertEach[T any, R record[T]](u *upgrade, of table, change func(Writer, key, R)) {
+	for next := of.key(); next != nil && u.err == nil; {
+		u.do(func(w Writer) {
+			var keys []key // the store cannot be written while it is scanned
+			var records []R
+			from, size := next, 0
+			next = nil
+			for k, data := range w.Scan(from, of.key().end()) {
+				if size >= convertedBytes {
+					next = bytes.Clone(k)
+					break
+				}
+				keys, records, size = append(keys, bytes.Clone(k)), append(records, decode[T, R](k, data)), size+len(k)+len(data)
+			}
+			for i, k := range keys {
+				change(w, k, records[i])
+				put(w, k, records[i])
+			}
+		})
+	}
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Upgrade converts the ledger that an earlier release has left. Each call of update must be atomic.
+//
+// Every node does this by itself, so nothing here may read a clock or depend on a map's order. It may be cut short
+// after any update and run again. It changes no result, no statement and no entry of the history.
+func Upgrade(from format.Numbers, update func(func(Writer)) error) error {
+	u := &upgrade{from: from, update: update}
+	u.do(func(w Writer) { u.counters = get[ledgerpb.Counters](w, counters.key()) })
+	if u.counters == nil || u.counters.UpgradedTo == format.Data.Version {
+		return u.err
+	}
+	for _, c := range conversions {
+		if c.isFor(from) {
+			c.convert(u)
+		}
+	}
+	u.do(func(w Writer) { finishUpgrade(w, from) })
+	return u.err
+}
+
+// finishUpgrade is the one update that must not be repeated, so it is the last.
+func finishUpgrade(w Writer, from format.Numbers) {
+	l := Load(w)
+	var open []*ledgerpb.Job
+	var lastMs int64 // stands in for the time
+	for _, id := range l.OpenJobs() {
+		if job := l.jobs[id]; Older(job) {
+			open = append(open, job)
+			for _, a := range job.Attempts {
+				lastMs = max(lastMs, a.GrantedMs, a.EndedMs)
+			}
+		}
+	}
+	t := l.begin(w, Entry{NowMs: lastMs})
+	t.counters.UpgradedTo = format.Data.Version
+	if version := format.Receipt.In(from); version != format.Receipt.Version {
+		t.counters.EarlierStatements = append(t.counters.EarlierStatements, &ledgerpb.Statements{Before: t.counters.Statements, Format: version})
+	}
+	for _, job := range open {
+		t.followUpUndecided(job)
+	}
+	for _, job := range open {
+		t.stopOlder(job)
+	}
+	var pending []JobID // the store cannot be written while it is scanned
+	for id := range ReadPendingRecalls(w, 0) {
+		pending = append(pending, id)
+	}
+	for _, id := range pending {
+		if job := t.findJob(id); Older(job) {
+			countAfresh(job)
+			t.openRecall(job)
+		}
+	}
+	t.finish()
+}
+
+// followUpUndecided keeps an upgrade from being an amnesty. No verdict can come for a job's earlier roots, so
+// the results that a verdict would have put in question are recalled without one. Nobody is blamed.
+func (t *tx) followUpUndecided(job *ledgerpb.Job) {
+	t.warnOf(job, sharersOfWrongRoots(job))
+	for _, a := range job.Attempts {
+		switch h := (Held{a, job}); {
+		case unjudged(h):
+			t.recallOfUnjudged(a)
+		case !a.Released && !game.Trusted(a) && game.Stands(job, a) && game.Opposed(job, a) && wasChecked(h): // it may have lost a gamble
+			w := t.Worker(a.Worker)
+			t.recallFrom(w.Latest, recalledOfWorker, fromADayBefore(a), (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
+			if p := t.PartyOf(w.Owner); p != nil && !p.Invited {
+				t.doubt(p, after(a))
+			}
+		}
+	}
+	if game.Agreed(job) && game.Challenged(job) {
+		t.recall(job)
+	}
+}
+
+// stopOlder ends all that is under way in an older job, at no cost to any worker. If the job has no result, it starts again.
+func (t *tx) stopOlder(job *ledgerpb.Job) {
+	if job.Result != nil && !game.Agreed(job) && len(game.Debts(job)) > 0 {
+		job.GivenUp = true // so the report asks for an audit in place of the check
+	}
+	if job.OpponentFrom != 0 && job.AuditUnasked {
+		job.Audited, job.AuditUnasked = false, false // there is no liar left to dispute with
+	}
+	for _, a := range job.Attempts {
+		if game.Committed(a) && !a.Released {
+			t.breakOff(Held{a, job}, pb.DisputeState_DISPUTE_STATE_ABANDONED)
+		}
+	}
+	for _, a := range job.Attempts {
+		if h := (Held{a, job}); game.Granted(a) {
+			t.takeBack(h, cancelled)
+		} else if game.Committed(a) && !a.Released {
+			t.withdraw(a)
+			t.release(h)
+		}
+		a.Released = true
+	}
+	for _, d := range job.Draws {
+		d.Lapsed = d.Lapsed || game.Owed(d)
+	}
+	if t.reconsider(job); job.Result != nil {
+		return
+	}
+	// The one honest worker may be among those that can no longer be heard. Only a trusted replay may stand in for it.
+	job.NeedsReplay = job.NeedsReplay || len(job.Attempts) > 0
+	job.EarlierAttempts, job.EarlierDisputes = slices.Concat(job.EarlierAttempts, job.Attempts), slices.Concat(job.EarlierDisputes, job.Disputes)
+	job.Attempts, job.Disputes, job.Draws = nil, nil, nil
+	job.Rules = rulesFor(job.Spec, format.Current)
+}
+
+// statementFormat returns the version of [format.Receipt] that the statement at a place in the log was written in.
+func statementFormat(r Reader, index int64) string {
+	for _, earlier := range get[ledgerpb.Counters](r, counters.key()).GetEarlierStatements() {
+		if index < earlier.Before {
+			return earlier.Format
+		}
+	}
+	return format.Receipt.Version
+}
