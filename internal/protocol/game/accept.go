@@ -119,7 +119,7 @@ func (g Game) Voices(attempts []*Attempt, party func(*Attempt) string) (n int) {
 }
 
 // AwaitsReplay reports whether only a trusted replay can move a job on.
-func AwaitsReplay(job *Job) bool { return job.NeedsReplay && !Replayed(job) }
+func AwaitsReplay(job *Job) bool { return (job.NeedsReplay || job.AllMarked) && !Replayed(job) }
 
 // Replayed reports whether a trusted replay of a job stands.
 func Replayed(job *Job) bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -18,32 +19,56 @@ import (
 // confirm the machines that drift as it does, so it replays only executables, which cannot drift. The coordinators'
 // own pool stays trusted, since its run is the referee's own.
 func TrustedWith(w *ledgerpb.Worker, spec *pb.Spec) bool {
-	return w.Trusted && (!seenToDrift(w, spec) || w.Owner == Referee || program.KindOf(spec) == program.Executable)
+	return w.Trusted && (w.Owner == Referee || !trust.EverDrifted(w, spec))
 }
 
 // oneMachine reports whether two roots were signed with one key. A machine that is lent to another owner keeps its key, and its faults.
 func oneMachine(a, b *ledgerpb.Attempt) bool { return len(a.Key) > 0 && bytes.Equal(a.Key, b.Key) }
 
-// mayErrAlike reports whether all of some attempts are by one machine, or ran a build that does not decide, or are by workers that have
-// been seen to drift, or by owners that have lately held a wrong result, or whether one is by an owner that another lab has suspended as a colluder.
-func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bool {
-	all := func(is func(*ledgerpb.Attempt) bool) bool {
-		return len(attempts) > 0 && game.Count(attempts, is) == len(attempts) && !slices.ContainsFunc(attempts, game.Trusted)
+// believedAgreement returns the attempts on whose word a job may be accepted. If they may all err alike, it has the job wait for a replay instead.
+func (t *tx) believedAgreement(job *ledgerpb.Job) []*ledgerpb.Attempt {
+	// Marks are read afresh until a replay has begun. Otherwise two marked workers could queue any number of replays before the first had ended.
+	job.NeedsReplay, job.AllMarked = job.NeedsReplay || job.AllMarked && game.Replaying(job), false
+	switch vouchers := t.gameOf(job).Agreement(); {
+	case t.mayErrAlike(job, vouchers):
+		job.NeedsReplay = true
+	case t.allMarked(job, vouchers):
+		job.AllMarked = true
+	default:
+		return vouchers
 	}
-	exposed := func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).BarredSomewhere() }
-	return slices.ContainsFunc(attempts, exposed) && !slices.ContainsFunc(attempts, game.Trusted) ||
-		len(attempts) > 1 && all(func(a *ledgerpb.Attempt) bool { return oneMachine(a, attempts[0]) }) ||
-		all(func(a *ledgerpb.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
-		all(func(a *ledgerpb.Attempt) bool { return seenToDrift(l.Worker(a.Worker).Worker, job.Spec) }) ||
-		all(func(a *ledgerpb.Attempt) bool { return l.mayHaveColluded(l.Owner(a.Owner)) })
+	return nil
 }
 
-// seenToDrift reports whether a worker has had a drift verdict, or has given another root in an admission test of this step function.
-// A machine that drifts only on some inputs passes a later test. A failure counts for that program alone, since a hostile
-// one could make every worker fail.
-func seenToDrift(w *ledgerpb.Worker, spec *pb.Spec) bool {
-	failed := func(a *pb.Admission) bool { return a.HasFailed && bytes.Equal(a.Program, spec.Program) }
-	return w.SharesDrift || program.KindOf(spec) == program.StepFunction && slices.ContainsFunc(w.Admissions, failed)
+// mayErrAlike reports whether all of some attempts are by one machine, or ran a build that does not decide, or are by
+// owners that have lately held a wrong result, or whether one is by an owner that another lab has suspended as a colluder.
+func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bool {
+	exposed := func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).BarredSomewhere() }
+	return slices.ContainsFunc(attempts, exposed) && !slices.ContainsFunc(attempts, game.Trusted) ||
+		len(attempts) > 1 && allUntrusted(attempts, func(a *ledgerpb.Attempt) bool { return oneMachine(a, attempts[0]) }) ||
+		allUntrusted(attempts, func(a *ledgerpb.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
+		allUntrusted(attempts, func(a *ledgerpb.Attempt) bool { return l.mayHaveColluded(l.Owner(a.Owner)) })
+}
+
+func (l *Ledger) allMarked(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bool {
+	return allUntrusted(attempts, func(a *ledgerpb.Attempt) bool { return trust.Marked(l.Worker(a.Worker).Worker, job.Spec) })
+}
+
+func allUntrusted(attempts []*ledgerpb.Attempt, is func(*ledgerpb.Attempt) bool) bool {
+	return len(attempts) > 0 && game.Count(attempts, is) == len(attempts) && !slices.ContainsFunc(attempts, game.Trusted)
+}
+
+// workOffMark counts an accepted result toward the end of its worker's mark, for which other jobs may be waiting.
+func (t *tx) workOffMark(w *Worker, job *ledgerpb.Job) {
+	if len(w.Watches) == 0 {
+		return
+	}
+	trust.Agreed(w.Worker, job.Spec)
+	for _, h := range w.Held {
+		if h.Job.AllMarked && !trust.Marked(w.Worker, h.Job.Spec) {
+			t.reconsider(h.Job)
+		}
+	}
 }
 
 // tested records an admission test. A failure may take the trust from the worker's replays in jobs that are still undecided.
@@ -54,64 +79,64 @@ func (t *tx) tested(c *ledgerpb.Tested) {
 	}
 }
 
-// noteSharedDrift follows a drift verdict. Its worker may drift like any other that has drifted. So the results that
-// rest on such workers alone are replayed, and so are those to come. That goes for the root's other holders too, but only
-// once it is refuted: two accomplices can stage a verdict on the true root.
-func (t *tx) noteSharedDrift(h Held) {
-	var sharers []*Worker
+// noteDrift follows a drift verdict. It marks the root's other holders too, but only once that root is
+// refuted: two accomplices can stage a verdict on the true root.
+func (t *tx) noteDrift(h Held, step uint64) {
+	hidden := trust.Hidden(h.Job.Spec, &pb.Steps{First: step, Last: step})
 	for _, a := range h.Job.Attempts {
-		if w := t.Worker(a.Worker); (a == h.Attempt || a.Refuted != nil && !game.Differ(a, h.Attempt)) && !slices.Contains(sharers, w) {
-			sharers = append(sharers, w)
+		if a == h.Attempt || a.Refuted != nil && a.Verdict == 0 && !game.Differ(a, h.Attempt) {
+			t.markDrifter(Held{a, h.Job}, hidden || trust.Hidden(h.Job.Spec, a.Refuted))
 		}
-	}
-	sharers = slices.DeleteFunc(sharers, func(w *Worker) bool { return w.SharesDrift })
-	for _, w := range sharers {
-		t.markDrifter(w)
-	}
-	for _, w := range sharers {
-		t.recallFrom(w.Latest, recalledOfParty, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, func(earlier Held) bool {
-			job := earlier.Job
-			vouchers := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !game.HoldsAccepted(job, a) })
-			if !t.mayErrAlike(job, vouchers) || !t.recallable(job) {
-				return false
-			}
-			if job.NeedsReplay = true; job.Doubted {
-				t.openRecall(job) // it may be blocked
-			}
-			return true
-		})
 	}
 }
 
 // noteRefutedDrift follows the refutation of a root on which there may have been a drift verdict.
 func (t *tx) noteRefutedDrift(h Held) {
 	if i := slices.IndexFunc(h.Job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && !game.Differ(a, h.Attempt) && t.Worker(a.Worker).SharesDrift
+		return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && !game.Differ(a, h.Attempt) && trust.HasDrifted(t.Worker(a.Worker).Worker)
 	}); i >= 0 {
-		t.noteSharedDrift(Held{h.Job.Attempts[i], h.Job})
+		t.markDrifter(h, t.Worker(h.Job.Attempts[i].Worker).SharesDrift || trust.Hidden(h.Job.Spec, h.Refuted))
 	}
 }
 
-// markDrifter records for good that a worker may drift, and takes back the trust in its replays of step functions.
-func (t *tx) markDrifter(w *Worker) {
+// markDrifter records that an attempt has drifted. Its worker's latest results are replayed if they rest on marked workers alone.
+func (t *tx) markDrifter(h Held, hidden bool) {
+	w := t.Worker(h.Worker)
 	if w.SharesDrift {
 		return
 	}
-	w.SharesDrift = true
+	first := !trust.HasDrifted(w.Worker)
+	if w.SharesDrift = hidden; !hidden {
+		trust.Watch(w.Worker, h.Job.Spec)
+	}
 	t.dirtyWorkers.add(w)
-	if w.Trusted {
+	if first && w.Trusted {
 		t.review(w.Id)
 	}
-	if w.Replayed {
+	if first && w.Replayed {
 		t.recallReplays(w)
 	}
+	newer := 0
+	t.recallFrom(w.Latest, min(trust.LookBack(w.Worker), recalledOfParty), fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, func(earlier Held) bool {
+		job := earlier.Job
+		reached := trust.MarkedAfter(w.Worker, job.Spec, newer)
+		newer++
+		vouchers := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !game.HoldsAccepted(job, a) })
+		if !reached || !t.allMarked(job, vouchers) && !t.mayErrAlike(job, vouchers) || !t.recallable(job) {
+			return false
+		}
+		if job.NeedsReplay = true; job.Doubted {
+			t.openRecall(job) // it may be blocked
+		}
+		return true
+	})
 }
 
 // voidReplay reports whether an accepted result rests on a replay by a worker that has since been seen to drift.
 // It then has the job wait for another, since the replay may have taken the place of an honest worker's root.
 func (t *tx) voidReplay(h Held) bool {
 	job := h.Job
-	if !game.Trusted(h.Attempt) || !t.Worker(h.Worker).SharesDrift || program.KindOf(job.Spec) == program.Executable || t.replayOf(job) != nil || !t.recallable(job) {
+	if !game.Trusted(h.Attempt) || !trust.HasDrifted(t.Worker(h.Worker).Worker) || program.KindOf(job.Spec) == program.Executable || t.replayOf(job) != nil || !t.recallable(job) {
 		return false
 	}
 	job.NeedsReplay = true

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -142,7 +143,7 @@ func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {
 // giveUpBacklog is for a convicted worker, or a quarantined drifter, that the operator reinstates, and so believes again. Otherwise
 // one flipped bit or one drift could hold up a chain of nights until a year's results had been run again.
 func (t *tx) giveUpBacklog(w *Worker) {
-	if b := t.takeBacklog(w.Id); b != nil && w.SharesDrift && w.Replayed {
+	if b := t.takeBacklog(w.Id); b != nil && trust.HasDrifted(w.Worker) && w.Replayed {
 		b.OnlyReplays, t.counters.Backlogs = true, append(t.counters.Backlogs, b)
 	}
 }

@@ -38,7 +38,7 @@ func (t *tx) suspendVoucher(h Held) {
 		return
 	case t.mayBeSharedDrift(h):
 		owner.SparedAt = t.counters.Statements
-		t.markDrifter(t.Worker(h.Worker))
+		t.markDrifter(h, true)
 	default:
 		t.suspend(owner, h.Job)
 	}

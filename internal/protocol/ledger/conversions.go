@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -19,6 +20,7 @@ var conversions = []struct {
 	{func(from format.Numbers) bool { return from.Commitment < 7 }, fillInWhatTheFirstReleaseLacked},
 	{func(from format.Numbers) bool { return from.Commitment < format.OwnJailSince }, recordRules},
 	{func(from format.Numbers) bool { return format.Evidence.In(from) != format.Evidence.Version }, recordEvidenceFormat},
+	{func(from format.Numbers) bool { return from.Data < 3 }, gradeDriftMarks},
 }
 
 // fillInWhatTheFirstReleaseLacked takes for each new field the value with which recalls reach furthest.
@@ -71,6 +73,37 @@ func recordRules(u *upgrade) {
 
 func recordEvidenceFormat(u *upgrade) {
 	convertEach(u, evidence, func(_ Writer, _ key, e *pb.Evidence) { e.Format = cmp.Or(e.Format, format.Evidence.In(u.from)) })
+}
+
+// gradeDriftMarks is for releases that marked a worker for good after any drift. The mark stays if a stored job shows
+// that the worker was ever wrong after a first stretch. Otherwise the worker is only watched for its latest drifts.
+func gradeDriftMarks(u *upgrade) {
+	hidden := map[uint32]bool{}
+	convertEach(u, jobs, func(w Writer, _ key, job *ledgerpb.Job) {
+		for _, a := range job.Attempts {
+			var step uint64
+			if a.Verdict != 0 {
+				step = get[pb.Verdict](w, verdicts.key().u32(job.Batch).u64(a.Verdict)).GetRuling().GetStep()
+			}
+			refuted := a.Refuted != nil && (game.HoldsAccepted(job, a) || trust.Hidden(job.Spec, a.Refuted))
+			if a.Exposed || refuted || step > 0 && trust.Hidden(job.Spec, &pb.Steps{First: step, Last: step}) {
+				hidden[a.Worker] = true
+			}
+		}
+	})
+	convertEach(u, workers, func(_ Writer, _ key, w *ledgerpb.Worker) {
+		if !w.SharesDrift || hidden[w.Id] {
+			return
+		}
+		w.SharesDrift, w.ShowedDrift = false, true
+		// A drift adds this much to an admission's moving average, and 16 results later a quarter of it is left.
+		const milliPerDrift = 62
+		for _, a := range w.Admissions {
+			for range (a.DriftMilli + milliPerDrift*3/4) / milliPerDrift {
+				trust.Watch(w, &pb.Spec{Program: a.Program})
+			}
+		}
+	})
 }
 
 // An upgrade does nothing more once an update has failed.

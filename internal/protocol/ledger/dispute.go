@@ -211,7 +211,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	} else {
 		t.edit.Drifted(w.Member, h.Job.Spec.Program)
 		if !ruling.BuildsDiffer { // which is the program's doing
-			t.noteSharedDrift(h)
+			t.noteDrift(h, ruling.Step)
 			t.recallOfDrifter(h)
 		}
 		if q := referee.SpotCheck(h.Job.Spec, ruling.Step, t.rand.Uint64()); q != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -82,7 +83,8 @@ func (t *tx) recallOfConvict(h Held) {
 // byte for byte, so it has the same reach as a fault. Honest drift nearly always shows in the first stretch, and exposes
 // nobody. A worker that is not marked has only run a program whose builds differ, which is the lab's doing.
 func (t *tx) recallOfDrifter(h Held) {
-	if w := t.Worker(h.Worker); h.Exposed && h.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && w.SharesDrift {
+	if w := t.Worker(h.Worker); h.Exposed && h.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && trust.HasDrifted(w.Worker) {
+		t.markDrifter(h, true)
 		t.recallOfFaulty(w)
 	}
 }
@@ -173,6 +175,7 @@ func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 		w.Latest.NewerBatch = newest
 	}
 	w.Replayed = w.Replayed || game.Trusted(a)
+	t.workOffMark(w, job)
 	p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
 	if p.Latest = w.Latest; p.Doubt > 0 {
 		p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()

@@ -54,9 +54,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: reason})
 			return
 		}
-		if vouchers := t.gameOf(job).Agreement(); t.mayErrAlike(job, vouchers) {
-			job.NeedsReplay = true
-		} else if vouchers != nil && !t.judgeOverruled(job, vouchers) {
+		if vouchers := t.believedAgreement(job); vouchers != nil && !t.judgeOverruled(job, vouchers) {
 			t.askForOutput(job, vouchers)
 		}
 	}
@@ -127,7 +125,7 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
 		t.redelivered(job, a, result)
 	}
 	vouchers := t.gameOf(job).Agreement()
-	if job.Result != nil || !slices.Contains(vouchers, a) || t.mayErrAlike(job, vouchers) || t.judgeOverruled(job, vouchers) {
+	if job.Result != nil || !slices.Contains(vouchers, a) || t.mayErrAlike(job, vouchers) || t.allMarked(job, vouchers) || t.judgeOverruled(job, vouchers) {
 		return
 	}
 	if len(f.Output.GetInline()) > 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -86,7 +87,7 @@ func (s *Scheduler) awaitedReplays(q *queue) string {
 	case 1:
 		reason = "1 job is waiting for a trusted replay"
 	}
-	if drifted := func(w *worker) bool { return w.SharesDrift && w.Owner != ledger.Referee }; !possible && slices.ContainsFunc(s.trusted, drifted) {
+	if drifted := func(w *worker) bool { return trust.HasDrifted(w.Worker.Worker) && w.Owner != ledger.Referee }; !possible && slices.ContainsFunc(s.trusted, drifted) {
 		reason += ", which no trusted worker that is online can make: one that has drifted replays only executables"
 	} else if !possible && failedTest {
 		reason += ", which no trusted worker that is online can make: one that has failed an admission test of the program does not replay it"

@@ -218,7 +218,7 @@ func (s *Scheduler) refresh(w *worker) {
 			w.charge(charge{open: load, unconfirmed: load})
 		// A wait for a trusted replay is not the owner's doing. If it were charged, one batch
 		// with many replays could use up every budget, and leave the fleet idle.
-		case a.Job.Result != nil || a.Job.NeedsReplay || s.replays.has(a.Job):
+		case a.Job.Result != nil || a.Job.NeedsReplay || a.Job.AllMarked || s.replays.has(a.Job):
 		// Nor is a wait that only this batch has. It holds back this batch's new jobs, and no other's.
 		case s.stranded(a.Job):
 			w.chargeInBatch(a.Job.Batch, load)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
-	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -68,29 +67,22 @@ func TestWhatHearingCosts(t *testing.T) {
 		}
 	}
 	for name, fill := range map[string]func(*Night){
-		"night":            func(n *Night) { realNight(n, 0); n.DeclareAll() },
-		"executable":       func(n *Night) { realNight(n, 0); n.DeclareAll() },
-		"churn":            func(n *Night) { n.Leave(n.AddLabFleet(slots), 0.05); n.DeclareAll() },
-		"invited":          func(n *Night) { realNight(n, slots*4/10); n.DeclareAll() },
-		"stalling":         attacked("stalling"),
-		"give-backs":       attacked("give-backs"),
-		"last-step":        attacked("giving-back-at-the-last-step"),
-		"back-checks":      attacked("giving-back-checks"),
-		"stall-checks":     attacked("stalling-on-checks"),
-		"creeping":         attacked("creeping"),
-		"hiding":           attacked("hiding-when-drawn"),
-		"fresh-give-backs": volunteers(gang.Named("give-backs")),
-		"fresh-stalling":   volunteers(gang.Named("stalling")),
-		"fresh-known":      volunteers(known),
-		"turncoat":         attackedBy(turncoat),
-		"drift": func(n *Night) {
-			for i, w := range n.AddLabFleet(slots) {
-				w.Down()
-				w.Player = ledgertest.Player{Kind: ledgertest.Drift, Step: 3, Seed: uint64(i), Spares: 1 - 0.0025}
-				w.Up()
-			}
-			n.DeclareAll()
-		},
+		"night":             func(n *Night) { realNight(n, 0); n.DeclareAll() },
+		"executable":        func(n *Night) { realNight(n, 0); n.DeclareAll() },
+		"churn":             func(n *Night) { n.Leave(n.AddLabFleet(slots), 0.05); n.DeclareAll() },
+		"invited":           func(n *Night) { realNight(n, slots*4/10); n.DeclareAll() },
+		"stalling":          attacked("stalling"),
+		"give-backs":        attacked("give-backs"),
+		"last-step":         attacked("giving-back-at-the-last-step"),
+		"back-checks":       attacked("giving-back-checks"),
+		"stall-checks":      attacked("stalling-on-checks"),
+		"creeping":          attacked("creeping"),
+		"hiding":            attacked("hiding-when-drawn"),
+		"fresh-give-backs":  volunteers(gang.Named("give-backs")),
+		"fresh-stalling":    volunteers(gang.Named("stalling")),
+		"fresh-known":       volunteers(known),
+		"turncoat":          attackedBy(turncoat),
+		"drift":             func(n *Night) { drifting(n, n.AddLabFleet(slots)) },
 		"third":             vanishing(10),
 		"sixty":             vanishing(18),
 		"undeclared-honest": func(n *Night) { n.Leave(n.AddLabFleet(slots), 0.05) },

@@ -442,6 +442,8 @@ type Job struct {
 	Draws []*Draw `protobuf:"bytes,100,rep,name=draws,proto3" json:"draws,omitempty"`
 	// It was picked for a trusted replay, or two parties gave it back. It is not accepted without one.
 	NeedsReplay bool `protobuf:"varint,7,opt,name=needs_replay,json=needsReplay,proto3" json:"needs_replay,omitempty"`
+	// Only workers that are marked for drift agree on it. It waits for a trusted replay, or for one of those marks to end.
+	AllMarked bool `protobuf:"varint,410,opt,name=all_marked,json=allMarked,proto3" json:"all_marked,omitempty"`
 	// Absent until the job has its outcome.
 	Result *v1.Result `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
 	// How its latest recall stands, if it has had one.
@@ -596,6 +598,13 @@ func (x *Job) GetDraws() []*Draw {
 func (x *Job) GetNeedsReplay() bool {
 	if x != nil {
 		return x.NeedsReplay
+	}
+	return false
+}
+
+func (x *Job) GetAllMarked() bool {
+	if x != nil {
+		return x.AllMarked
 	}
 	return false
 }
@@ -1467,8 +1476,11 @@ type Worker struct {
 	KeyChanges uint32 `protobuf:"varint,150,opt,name=key_changes,json=keyChanges,proto3" json:"key_changes,omitempty"`
 	// The last few of its earlier keys.
 	FormerKeys [][]byte `protobuf:"bytes,260,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
-	// It has committed a root that was ruled a drift, so it may share the next with another worker.
+	// It has drifted after the first stretch of a run, so it may share a drift with another worker at any time.
 	SharesDrift bool `protobuf:"varint,151,opt,name=shares_drift,json=sharesDrift,proto3" json:"shares_drift,omitempty"`
+	// It has drifted in the first stretch of a run.
+	ShowedDrift bool     `protobuf:"varint,410,opt,name=showed_drift,json=showedDrift,proto3" json:"showed_drift,omitempty"`
+	Watches     []*Watch `protobuf:"bytes,411,rep,name=watches,proto3" json:"watches,omitempty"`
 	// An accepted result rests on a trusted replay of its.
 	Replayed bool `protobuf:"varint,190,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	// Its attempts with fewer key changes than this cannot vouch.
@@ -1619,6 +1631,20 @@ func (x *Worker) GetSharesDrift() bool {
 	return false
 }
 
+func (x *Worker) GetShowedDrift() bool {
+	if x != nil {
+		return x.ShowedDrift
+	}
+	return false
+}
+
+func (x *Worker) GetWatches() []*Watch {
+	if x != nil {
+		return x.Watches
+	}
+	return nil
+}
+
 func (x *Worker) GetReplayed() bool {
 	if x != nil {
 		return x.Replayed
@@ -1745,6 +1771,61 @@ func (x *Worker) GetLatest() *Voucher {
 	return nil
 }
 
+// Watch is what is left of a worker's mark for drifts that showed.
+type Watch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The step function that it applies to. Empty for all of them.
+	Program []byte `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
+	// It ends once the worker has vouched for this many more results of that.
+	Results       uint32 `protobuf:"varint,2,opt,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watch) Reset() {
+	*x = Watch{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watch) ProtoMessage() {}
+
+func (x *Watch) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watch.ProtoReflect.Descriptor instead.
+func (*Watch) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Watch) GetProgram() []byte {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+func (x *Watch) GetResults() uint32 {
+	if x != nil {
+		return x.Results
+	}
+	return 0
+}
+
 type Owner struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1776,7 +1857,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1869,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1882,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Owner) GetName() string {
@@ -1921,7 +2002,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2014,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2027,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Party) GetName() string {
@@ -2028,7 +2109,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2121,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2134,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Voucher) GetBatch() uint32 {
@@ -2116,7 +2197,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2209,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2222,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Backlog) GetWorker() uint32 {
@@ -2192,7 +2273,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2285,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2298,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Moment) GetStatements() int64 {
@@ -2245,7 +2326,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2338,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2351,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Milestone) GetAtMs() int64 {
@@ -2333,7 +2414,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x12first_accounted_ms\x18\x84\x02 \x01(\x03R\x10firstAccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\xc6\n" +
+	"\x14_unstarted_statement\"\xe6\n" +
 	"\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
@@ -2349,7 +2430,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\battempts\x18\x05 \x03(\v2\x18.twinstep.ledger.AttemptR\battempts\x120\n" +
 	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12+\n" +
 	"\x05draws\x18d \x03(\v2\x15.twinstep.ledger.DrawR\x05draws\x12!\n" +
-	"\fneeds_replay\x18\a \x01(\bR\vneedsReplay\x12+\n" +
+	"\fneeds_replay\x18\a \x01(\bR\vneedsReplay\x12\x1e\n" +
+	"\n" +
+	"all_marked\x18\x9a\x03 \x01(\bR\tallMarked\x12+\n" +
 	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12+\n" +
 	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x18\n" +
 	"\adoubted\x18n \x01(\bR\adoubted\x12\x18\n" +
@@ -2455,7 +2538,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aexcused\x18\x97\x01 \x01(\bR\aexcused\x12 \n" +
 	"\vkey_changes\x18\x98\x01 \x01(\rR\n" +
 	"keyChangesB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xd6\a\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xad\b\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2471,7 +2554,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"keyChanges\x12 \n" +
 	"\vformer_keys\x18\x84\x02 \x03(\fR\n" +
 	"formerKeys\x12\"\n" +
-	"\fshares_drift\x18\x97\x01 \x01(\bR\vsharesDrift\x12\x1b\n" +
+	"\fshares_drift\x18\x97\x01 \x01(\bR\vsharesDrift\x12\"\n" +
+	"\fshowed_drift\x18\x9a\x03 \x01(\bR\vshowedDrift\x121\n" +
+	"\awatches\x18\x9b\x03 \x03(\v2\x16.twinstep.ledger.WatchR\awatches\x12\x1b\n" +
 	"\breplayed\x18\xbe\x01 \x01(\bR\breplayed\x12)\n" +
 	"\x10vouches_from_key\x18\xbf\x01 \x01(\rR\x0evouchesFromKey\x12\"\n" +
 	"\freplays_from\x18\xc0\x01 \x01(\x04R\vreplaysFrom\x12$\n" +
@@ -2493,7 +2578,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\tplatforms\x18\x1e \x03(\tR\tplatforms\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
 	"\aremoved\x18) \x01(\bR\aremoved\x120\n" +
-	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xbf\x03\n" +
+	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\";\n" +
+	"\x05Watch\x12\x18\n" +
+	"\aprogram\x18\x01 \x01(\fR\aprogram\x12\x18\n" +
+	"\aresults\x18\x02 \x01(\rR\aresults\"\xbf\x03\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x15\n" +
@@ -2565,7 +2653,7 @@ func file_twinstep_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_twinstep_ledger_state_proto_goTypes = []any{
 	(Purpose)(0),            // 0: twinstep.ledger.Purpose
 	(*Batch)(nil),           // 1: twinstep.ledger.Batch
@@ -2575,65 +2663,67 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(*Draw)(nil),            // 5: twinstep.ledger.Draw
 	(*Attempt)(nil),         // 6: twinstep.ledger.Attempt
 	(*Worker)(nil),          // 7: twinstep.ledger.Worker
-	(*Owner)(nil),           // 8: twinstep.ledger.Owner
-	(*Party)(nil),           // 9: twinstep.ledger.Party
-	(*Voucher)(nil),         // 10: twinstep.ledger.Voucher
-	(*Backlog)(nil),         // 11: twinstep.ledger.Backlog
-	(*Moment)(nil),          // 12: twinstep.ledger.Moment
-	(*Milestone)(nil),       // 13: twinstep.ledger.Milestone
-	(*v1.BatchOptions)(nil), // 14: twinstep.v1.BatchOptions
-	(*v1.Program)(nil),      // 15: twinstep.v1.Program
-	(*v1.Odds)(nil),         // 16: twinstep.v1.Odds
-	(*v1.Spec)(nil),         // 17: twinstep.v1.Spec
-	(*v1.Dispute)(nil),      // 18: twinstep.v1.Dispute
-	(*v1.Result)(nil),       // 19: twinstep.v1.Result
-	(v1.Recall)(0),          // 20: twinstep.v1.Recall
-	(*v1.Mount)(nil),        // 21: twinstep.v1.Mount
-	(v1.AttemptState)(0),    // 22: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 23: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 24: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 25: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 26: twinstep.v1.VerdictKind
-	(v1.Hold)(0),            // 27: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 28: twinstep.v1.Admission
+	(*Watch)(nil),           // 8: twinstep.ledger.Watch
+	(*Owner)(nil),           // 9: twinstep.ledger.Owner
+	(*Party)(nil),           // 10: twinstep.ledger.Party
+	(*Voucher)(nil),         // 11: twinstep.ledger.Voucher
+	(*Backlog)(nil),         // 12: twinstep.ledger.Backlog
+	(*Moment)(nil),          // 13: twinstep.ledger.Moment
+	(*Milestone)(nil),       // 14: twinstep.ledger.Milestone
+	(*v1.BatchOptions)(nil), // 15: twinstep.v1.BatchOptions
+	(*v1.Program)(nil),      // 16: twinstep.v1.Program
+	(*v1.Odds)(nil),         // 17: twinstep.v1.Odds
+	(*v1.Spec)(nil),         // 18: twinstep.v1.Spec
+	(*v1.Dispute)(nil),      // 19: twinstep.v1.Dispute
+	(*v1.Result)(nil),       // 20: twinstep.v1.Result
+	(v1.Recall)(0),          // 21: twinstep.v1.Recall
+	(*v1.Mount)(nil),        // 22: twinstep.v1.Mount
+	(v1.AttemptState)(0),    // 23: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 24: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 25: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 26: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 27: twinstep.v1.VerdictKind
+	(v1.Hold)(0),            // 28: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 29: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
-	14, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	15, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
-	16, // 2: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
-	17, // 3: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	15, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
+	16, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
+	17, // 2: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
+	18, // 3: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
 	3,  // 4: twinstep.ledger.Job.rules:type_name -> twinstep.ledger.Rules
 	6,  // 5: twinstep.ledger.Job.earlier_attempts:type_name -> twinstep.ledger.Attempt
-	18, // 6: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
+	19, // 6: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
 	6,  // 7: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	18, // 8: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	19, // 8: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
 	5,  // 9: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	19, // 10: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	20, // 11: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
-	21, // 12: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
-	22, // 13: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	23, // 14: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	20, // 10: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	21, // 11: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	22, // 12: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
+	23, // 13: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	24, // 14: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
 	0,  // 15: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	24, // 16: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	23, // 17: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	25, // 18: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	26, // 19: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	10, // 20: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	10, // 21: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	12, // 22: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	27, // 23: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	10, // 24: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	28, // 25: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	10, // 26: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	10, // 27: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	10, // 28: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	12, // 29: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	10, // 30: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	25, // 16: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	24, // 17: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	26, // 18: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	27, // 19: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	11, // 20: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	11, // 21: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	13, // 22: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
+	28, // 23: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	8,  // 24: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
+	11, // 25: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	29, // 26: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	11, // 27: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	11, // 28: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	11, // 29: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	13, // 30: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	11, // 31: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }
@@ -2644,14 +2734,14 @@ func file_twinstep_ledger_state_proto_init() {
 	file_twinstep_ledger_state_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinstep_ledger_state_proto_msgTypes[1].OneofWrappers = []any{}
 	file_twinstep_ledger_state_proto_msgTypes[5].OneofWrappers = []any{}
-	file_twinstep_ledger_state_proto_msgTypes[7].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_state_proto_rawDesc), len(file_twinstep_ledger_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

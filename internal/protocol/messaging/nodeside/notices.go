@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -41,7 +42,7 @@ func whyNoWork(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *pb.Capacity)
 			notice = "this worker has failed the admission test for a program; that is no fault, and it will be tested again"
 		case !w.Admitted(test.Job.GetProgram()):
 			idle = "it is waiting for admission, which takes a short test run of each program"
-		case w.Trusted && !w.SharesDrift && !ledger.TrustedWith(w.Worker, test.Job):
+		case w.Trusted && !trust.HasDrifted(w.Worker) && !ledger.TrustedWith(w.Worker, test.Job):
 			notice = "this trusted worker has failed an admission test of a step function; that is no fault, but it no longer replays that program"
 		case w.Trusted && !ledger.TrustedWith(w.Worker, test.Job):
 			notice = "this trusted worker has been seen to drift; that is no fault, but it now replays only executables"
