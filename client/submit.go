@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -42,6 +43,8 @@ type Job struct {
 	// files overlap, the last counts. Those that jobs share are uploaded once.
 	Args  []string
 	Files []File
+	// Variables, as NAME=VALUE, are for an executable too. They overrule those that its program was added with.
+	Variables []string
 	// BuiltOn are jobs, as BATCH/JOB, whose outputs have gone into this one in some other way, such as with its
 	// program. It inherits their alarms and recalls, but cannot be retried on their new outputs.
 	// BATCH/ stands for all of a batch's jobs, though not for an alarm that one of them has already.
@@ -133,14 +136,14 @@ func (s *submission) add(job Job) error {
 	if index == batchfile.MaxJobs {
 		return fmt.Errorf("a batch holds at most %d jobs: split it into several", batchfile.MaxJobs)
 	}
-	if why := cmp.Or(secret.In("", job.Input), secret.In("", []byte(strings.Join(job.Args, " ")))); why != "" {
+	if why := cmp.Or(secret.In("", job.Input), secret.In("", []byte(strings.Join(slices.Concat(job.Args, job.Variables), " ")))); why != "" {
 		return fmt.Errorf("what the job is given %s, and every worker could read it", why)
 	}
 	input, err := s.input(job)
 	if err != nil {
 		return err
 	}
-	message := &pb.NewJob{Name: job.Name, Program: job.Program, Steps: job.Steps, Args: job.Args, Source: &pb.NewJob_Input{Input: input.Inline}}
+	message := &pb.NewJob{Name: job.Name, Program: job.Program, Steps: job.Steps, Args: job.Args, Variables: job.Variables, Source: &pb.NewJob_Input{Input: input.Inline}}
 	if content.IsBlob(input) {
 		message.Source = &pb.NewJob_InputBlob{InputBlob: input}
 		s.addBlob(input, upload{input, index, job}.send)

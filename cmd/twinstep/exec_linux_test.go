@@ -72,9 +72,9 @@ func TestExecNoticesEveryChangeToWhatItsJobsWereGiven(t *testing.T) {
 		"glob":                  {"", "-- ../model '{1..2}' '*'", "echo new >obs_b", ""},
 		"optional file":         {"", "-- ../model '{1..2}' opt_%s", "echo new >opt_2", ""},
 		"same size and time":    {"echo old >w; touch -d 2020-01-01 w", "-- ../model '{1..2}' w", "echo new >w; touch -d 2020-01-01 w", ""},
-		"= in a name":           {"mkdir n=1 n=2; echo old | tee n=1/w n=2/w", "-- ../model '{1..2}' n=%s/w", "echo new >n=2/w", ""},
+		"= in a name":           {"mkdir n=1 n=2; echo old | tee n=1/w n=2/w", "--include 'n={1..2}/w' -- ../model '{1..2}' n=%s/w", "echo new >n=2/w", ""},
 		"another exec's output": {"", "-- ../model '{1..2}' up%s/job/result.txt", "mkdir -p up2/job; echo {} >up2/.twinstep-exec.json; echo new >up2/job/result.txt", ""},
-		"a file in --out":       {"", "-- ../model '{1..2}' runs/%s/more", "echo new >runs/2/more", ""},
+		"a file in --out":       {"", "--include 'runs/{1..2}/more' -- ../model '{1..2}' runs/%s/more", "echo new >runs/2/more", ""},
 		"forgotten input":       {"echo new >w", "-- ../model '{1..2}' -", "", " <w"},
 	} {
 		in := fmt.Sprintf("mkdir -p %q; cd %[1]q\n", name)
@@ -254,10 +254,12 @@ func TestArgumentsThatCountUpAreNeverTakenForARange(t *testing.T) {
 	d.has("runs/job/result.txt", "seed=1\n")
 }
 
-func TestAGuessedFileNeverOverrulesTheLabs(t *testing.T) {
+func TestAMembersOwnFileNeverOverrulesOneThatTheLabGives(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, "echo calm >wind_1; echo bad >wind_2; echo good >fixed; "+execInto+"runs --file wind_2=fixed -- ./model '{1..2}' wind_%s")
 	d.has("runs/2/result.txt", "seed=2\ngood\n")
+	d.sh(0, execInto+"named --file wind_2=fixed -- ./model 0 'wind_{1..2}'")
+	d.has("named/2/result.txt", "seed=0\ngood\n")
 }
 
 func TestADifferenceFromTheRunOutsideStopsAllUnlessTheLabAllowsIt(t *testing.T) {
@@ -362,11 +364,16 @@ func TestAfterAnySequenceOfEventsExitZeroMeansTheRightOutputs(t *testing.T) {
 func playAtADesk(t *testing.T, random *rand.Rand) {
 	const setUp = `mkdir nml a b; for f in nml/7 nml/8 nml/9 a/wind b/wind shared typed; do echo $f >$f; done; ln -s a latest`
 	const names = " nml wind shared opt_%s - <typed"
-	last := 8
+	last, dir := 8, t.TempDir()
 	command := func() string {
-		return fmt.Sprintf(execInto+"runs"+inDays+"--file 'nml=nml/{7..%d}' --file wind=latest/wind -- ./model '{7..%[1]d}'%s", last, names)
+		named := ""
+		if several, _ := filepath.Glob(filepath.Join(dir, "opt_?")); len(several) > 1 && strings.HasSuffix(several[0], "7") {
+			named = "--include 'opt_{7..9}' " // as the command then asks
+		}
+		return fmt.Sprintf(execInto+"runs"+inDays+named+"--file 'nml=nml/{7..%d}' --file wind=latest/wind -- ./model '{7..%[1]d}'%s", last, names)
 	}
 	d := rigged(t, setUp, command())
+	dir = d.dir
 	wrong, mine := d.lastBatch().Name, []string{}
 	check := func() {
 		if got, want := d.sh(0, "ls runs"), d.sh(0, fmt.Sprint("seq 7 ", last)); got != want {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
 func TestOutputsGoWhereALinkAndDotDotLead(t *testing.T) {
@@ -328,22 +327,21 @@ func TestAChainOfExecsIsNotCutByAnotherToken(t *testing.T) {
 	}
 }
 
-func TestAMemberCanUpdateAGuessedFileBehindALinkThoughTheFirstDoesNot(t *testing.T) {
+func TestAMemberCanUpdateAGivenFileBehindALinkThoughTheFirstDoesNot(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, "echo a | tee wind_1 wind_3; echo b >../archived; ln -s ../archived wind_2")
 	d.sh(0, `printf '#include <stdio.h>\nint main(int n, char **arg) { FILE *f = fopen(arg[1], "r+"); return getc(f) == 98 && (fseek(f, 0, 0) || putc(66, f) < 0); }' | cc -o updates -x c -`)
-	d.sh(0, execInto+"../runs -- ./updates 'wind_{1..3}' && grep -qx B ../runs/*2/wind_2")
+	d.sh(0, execInto+"../runs --file 'wind_{1..3}' -- ./updates 'wind_{1..3}' && grep -qx B ../runs/*2/wind_2")
 }
 
-func TestEveryMemberCanUpdateItsFileThoughAGuessedOneIsBehindALink(t *testing.T) {
+func TestEveryMemberCanUpdateItsFileThoughAGivenOneIsBehindALink(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, "echo a >wind_1; echo d >../small; ln -s ../small wind_2")
 	d.sh(0, `printf '#include <stdio.h>\nint main(int n, char **arg) { FILE *f = fopen(arg[1], "r+"); int c = getc(f); fseek(f, 0, 0); return putc(c - 32, f) < 0; }' | cc -o updates -x c -`)
-	d.sh(0, execInto+"../updated -- ./updates 'wind_{1..2}' && grep -qx D ../updated/*2/wind_2")
+	d.sh(0, execInto+"../updated --file 'wind_{1..2}' -- ./updates 'wind_{1..2}' && grep -qx D ../updated/*2/wind_2")
 }
 
-func TestKnownBugAGuessedLinkOutOfTheFolderIsALinkInTheJob(t *testing.T) {
-	known.Failing(t, "guessed-link")
+func TestANamedLinkOutOfTheFolderIsALinkInTheJob(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, "echo a >wind_1; echo b >../small; echo c >../large; truncate -s 20M ../large; ln -s ../small wind_2; ln -s ../large wind_3")
 	d.sh(0, `printf '#include <stdio.h>\n#include <unistd.h>\nint main(int n, char **arg) { char to[99] = ""; readlink(arg[1], to, 98); return printf("%%c%%s", getc(fopen(arg[1], "r")), to) < 0; }' | cc -o reads -x c -`)
@@ -355,7 +353,7 @@ func TestKnownBugAGuessedLinkOutOfTheFolderIsALinkInTheJob(t *testing.T) {
 	d.sh(0, "echo d >../small; "+execInto+"../runs -- ./reads 'wind_{1..3}'")
 	d.sh(0, "test $(cat ../runs/*2/stdout) = d../small")
 	d.sh(0, `printf '#include <stdio.h>\nint main(int n, char **arg) { FILE *f = fopen(arg[1], "r+"); int c = getc(f); fseek(f, 0, 0); return putc(c - 32, f) < 0; }' | cc -o updates -x c -`)
-	d.sh(0, execInto+"../updated -- ./updates 'wind_{1..2}' && grep -qx D ../updated/*2/wind_2")
+	d.sh(0, execInto+"../updated --file 'wind_{1..2}' -- ./updates 'wind_{1..2}' && grep -qx D ../updated/*2/wind_2")
 }
 
 func TestACureWarnsOfWhatAnyOfItsTrialsLeavesInTmp(t *testing.T) {
@@ -371,7 +369,10 @@ func TestAFileThatEveryMemberReadsIsNotTakenForTheFirstMembersOwn(t *testing.T) 
 	d := newDesk(t).staffed()
 	d.sh(0, "for i in 1 2 3; do echo $i | tee g$i w$i ../g$i; done")
 	d.sh(0, `printf '#include <stdio.h>\nvoid show(char *kind, int n) { char name[9]; sprintf(name, "%%s%%c", kind, n); putchar(getc(fopen(name, "r"))); }\nint main(int n, char **arg) { show("g", 49), show("../g", 49), show("w", *arg[1]); }' | cc -o reads -x c -`)
-	said := d.sh(0, execInto+"../runs --trial-time 10m -- ./reads '{1..3}'")
+	if said := d.sh(2, execInto+"../runs -- ./reads '{1..3}'"); !strings.Contains(said, "--file 'w{1..3}'") || !strings.Contains(said, "--include ../g1 --include g1") {
+		t.Error(said)
+	}
+	said := d.sh(0, execInto+"../runs --include ../g1 --include g1 --file 'w{1..3}' -- ./reads '{1..3}'")
 	if sent := regexp.MustCompile(`[/{,]g[23]\b`).FindString(said); sent != "" || len(d.batches()) != 1 {
 		t.Errorf("it sent %q, and took %d batches: %s", sent, len(d.batches()), said)
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -48,8 +50,9 @@ Each job is named after its values, such as seed=7,wind=100.
 
 An executable gets INPUT on its standard input, unless --as-file or --as-args says
 otherwise. With --after, each job is also given the output of the job of the same
-name in an earlier batch. With --take it gets only the files that you name, and NAME=FILE
-renames one. If there is a token, --after also asks the cluster which of the earlier
+name in an earlier batch, but for the files that --file gives. With --take it gets only the
+files that you name, also in place of those in a directory from --file, and NAME=FILE renames one.
+If there is a token, --after also asks the cluster which of the earlier
 jobs have an output with no alarm, there or in a retry. It leaves out the others that have
 ended or are not in that batch, and names each on standard error.`,
 		Example: `  twinstep sweep ocean 'nx=16 ny=16 seed={1..50} wind={50,100}' --steps 200000 |
@@ -101,7 +104,7 @@ ended or are not in that batch, and names each on standard error.`,
 				continue
 			}
 			if after != "" {
-				job.Files = append(job.Files, inherited(cmp.Or(run.Batch, after)+"/"+name, taken)...)
+				job.Files = withInherited(shared, cmp.Or(run.Batch, after)+"/"+name, taken)
 			}
 			switch {
 			case asFile != "":
@@ -148,16 +151,29 @@ ended or are not in that batch, and names each on standard error.`,
 	return command
 }
 
-// inherited returns the files that a job takes from an earlier job's output.
-func inherited(outputOf string, taken []string) (files []batchfile.File) {
+// withInherited adds to the files that a job is given those that it takes from an earlier job's output. Of two with one name, the later
+// counts. So what --file gives comes last, but for a directory that holds a name which --take has asked for.
+func withInherited(given []batchfile.File, outputOf string, taken []string) []batchfile.File {
+	if len(taken) == 0 {
+		return append([]batchfile.File{{OutputOf: outputOf}}, given...)
+	}
+	var takes, before, after []batchfile.File
 	for _, flag := range taken {
 		f := batchfile.ParseFile(flag)
-		files = append(files, batchfile.File{Name: cmp.Or(f.Name, f.Path), OutputOf: outputOf, From: f.Path})
+		takes = append(takes, batchfile.File{Name: cmp.Or(f.Name, f.Path), OutputOf: outputOf, From: f.Path})
 	}
-	if files == nil {
-		return []batchfile.File{{OutputOf: outputOf}}
+	for _, f := range given {
+		name := cmp.Or(f.Name, ".")
+		if info, err := os.Stat(f.Path); f.Name == "" && (err != nil || !info.IsDir()) {
+			name = filepath.Base(f.Path)
+		}
+		if slices.ContainsFunc(takes, func(take batchfile.File) bool { return take.Name == "." || strings.HasPrefix(name+"/", take.Name+"/") }) {
+			after = append(after, f)
+		} else {
+			before = append(before, f)
+		}
 	}
-	return files
+	return slices.Concat(before, takes, after)
 }
 
 // whyUnusable returns "" for a run that has a sound output, or may yet get one.

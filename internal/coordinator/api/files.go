@@ -79,9 +79,10 @@ type fileChecker struct {
 	repeat bool
 	whole  map[packRoot]bool // the packs that have been read through
 
-	nowNs       int64
-	copies      copies
-	copiedBytes uint64
+	// newestNs is the time of the newest input so far, which may be after nowNs.
+	nowNs, newestNs int64
+	copies          copies
+	copiedBytes     uint64
 }
 
 // A packRoot is all that a caller says of a pack, so that no part of it goes unchecked.
@@ -100,12 +101,14 @@ func (s Lab) newFileChecker(ctx context.Context, batch string) *fileChecker {
 
 // give adds a job's arguments and files to its spec.
 func (c *fileChecker) give(spec *pb.Spec, job *pb.NewJob) error {
-	args := strings.Join(job.Args, " ")
+	args := strings.Join(slices.Concat(job.Args, job.Variables), " ")
 	switch {
-	case len(job.Args)+len(job.Files) > 0 && program.KindOf(spec) == program.StepFunction:
+	case len(job.Args)+len(job.Variables)+len(job.Files) > 0 && program.KindOf(spec) == program.StepFunction:
 		return fmt.Errorf("%s is a step function, which takes an input but no arguments or files", job.Program)
 	case len(args) > maxArgsBytes || strings.ContainsRune(args, 0):
 		return fmt.Errorf("its arguments are over %d bytes, or have a zero byte", maxArgsBytes)
+	case slices.ContainsFunc(job.Variables, func(v string) bool { return strings.Index(v, "=") < 1 }):
+		return errors.New("each of its variables must be NAME=VALUE")
 	case len(job.Files) > folder.MaxMounts:
 		return fmt.Errorf("it lists over %d inputs: list their directory instead", folder.MaxMounts)
 	}
@@ -131,7 +134,7 @@ func (c *fileChecker) give(spec *pb.Spec, job *pb.NewJob) error {
 		return errors.New("it lists too many small inputs: list their directory instead")
 	}
 	c.dateInputs(job.Files)
-	spec.Args, spec.Files = job.Args, job.Files
+	spec.Args, spec.Variables, spec.Files = job.Args, job.Variables, job.Files
 	return nil
 }
 
@@ -172,7 +175,11 @@ func (c *fileChecker) check(m *pb.Mount) (err error) {
 		if err := pack.CheckWhole(disk, m); err != nil {
 			return fmt.Errorf("the pack of %s: %w", m.Name, err)
 		}
-		c.whole[key] = true
+		newestNs, err := pack.Newest(disk, m)
+		if err != nil {
+			return fmt.Errorf("the pack of %s: %w", m.Name, err)
+		}
+		c.whole[key], c.newestNs = true, max(c.newestNs, newestNs)
 	}
 	if m.From == "." {
 		return nil
@@ -237,6 +244,7 @@ func (c *fileChecker) fillFromOutput(r ledger.Reader, m *pb.Mount) error {
 	}
 	m.Pack, m.Root, m.ChangedNs = job.Result.Output, job.Result.Files.Root, timeOfOutput(m, job)
 	c.dateAfter(job)
+	c.newestNs = max(c.newestNs, m.ChangedNs+int64(job.Result.Files.Count)*int64(time.Second))
 	m.Pack.Inline = ledger.ReadOutput(r, job)
 	return nil
 }

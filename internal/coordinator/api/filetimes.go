@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"math"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -37,6 +39,18 @@ func (c *fileChecker) dateAfter(source *ledgerpb.Job) {
 func (c *fileChecker) dateInputs(files []*pb.Mount) {
 	for _, m := range files {
 		m.ChangedNs = cmp.Or(m.ChangedNs, c.nowNs)
+		c.newestNs = max(c.newestNs, m.ChangedNs)
+	}
+}
+
+// setClocks gives all the executables of a batch one second to count from. If each counted from its own newest
+// input, two could begin in the same second, and a model that seeds itself from the clock would give copies.
+func (c *fileChecker) setClocks(jobs []*ledgerpb.StagedJob, after uint32) {
+	second := min(max(c.nowNs, c.newestNs)/int64(time.Second), math.MaxUint32)
+	for _, job := range jobs {
+		if program.KindOf(job.Spec) == program.Executable {
+			job.Spec.Submitted = max(uint32(second), after)
+		}
 	}
 }
 

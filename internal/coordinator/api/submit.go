@@ -53,6 +53,7 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 	if err != nil {
 		return nil, err
 	}
+	files.setClocks(jobs, req.Options.GetClockAfter())
 	// The batch may exist already, and be submitted again only to bring a lost input back.
 	var anyLost bool
 	if s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { anyLost = ledger.ReadLost(r) != nil }); anyLost {
@@ -162,11 +163,6 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 			spec.Seed = labs.Seed(batch, i)
 		}
 		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec, Copied: job.Copied}
-	}
-	for _, job := range staged { // only now, since an output can move that time on
-		if len(job.Spec.Files) > 0 {
-			job.Spec.Submitted = uint32(time.Unix(0, files.nowNs).Unix())
-		}
 	}
 	return staged, nil
 }
@@ -304,6 +300,9 @@ func digestOfJobs(jobs []*ledgerpb.StagedJob, rootOf func(*pb.Mount) []byte) []b
 		line = append(append(line, job.Spec.Program...), job.Spec.Input.Sha256...)
 		for _, arg := range job.Spec.Args {
 			line = fmt.Appendf(line, "%q", arg)
+		}
+		for _, variable := range job.Spec.Variables {
+			line = fmt.Appendf(line, "$%q", variable)
 		}
 		for _, m := range slices.Concat(job.Spec.Files, job.Copied) {
 			line = fmt.Appendf(line, "(%q %x %q %q)", m.Name, rootOf(m), m.From, m.OutputOf)

@@ -52,6 +52,8 @@ type Job struct {
 	// Input is an executable's standard input.
 	Input []byte
 	Args  []string
+	// Variables overrule those of its program.
+	Variables []string
 	// Seed stands for all that is left to chance in an executable's run. It is zero outside a batch.
 	Seed uint64
 	// Submitted is when its batch was, in seconds since 1970, or zero.

@@ -35,7 +35,8 @@ func (s *Statement) EncodeIn(buffer []byte) []byte {
 
 func (l line) spec(s *Spec) line {
 	l = l.open("spec", '{').hex("program", s.Program).content("input", s.Input)
-	l = list(list(l, "args", s.Args, line.item), "files", s.Files, line.mount)
+	l = list(list(l, "args", s.Args, line.item), "variables", s.Variables, line.item)
+	l = list(l, "files", s.Files, line.mount)
 	l = l.number("steps", s.Steps).flag("partial", s.Partial).number("stateBytes", s.StateBytes)
 	if g := s.Layout; g != nil {
 		l = l.open("layout", '{').number("stretchStates", uint64(g.StretchStates)).number("fingerprintBytes", uint64(g.FingerprintBytes)).close("}")

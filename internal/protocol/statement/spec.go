@@ -7,6 +7,7 @@ type Spec struct {
 	Program    Hex      `json:"program"`
 	Input      Content  `json:"input"`
 	Args       []string `json:"args,omitempty"`
+	Variables  []string `json:"variables,omitempty"`
 	Files      []Mount  `json:"files,omitempty"`
 	Steps      uint64   `json:"steps"`
 	Partial    bool     `json:"partial,omitempty"`
@@ -54,7 +55,7 @@ type Bundle struct {
 
 func specOf(p *pb.Spec) *Spec {
 	s := &Spec{
-		Program: p.GetProgram(), Input: contentOf(p.GetInput()), Args: p.GetArgs(),
+		Program: p.GetProgram(), Input: contentOf(p.GetInput()), Args: p.GetArgs(), Variables: p.GetVariables(),
 		Steps: p.GetSteps(), Partial: p.GetPartial(), StateBytes: p.GetStateBytes(), Seed: p.GetSeed(), Submitted: p.GetSubmitted(),
 	}
 	for _, m := range p.GetFiles() {
@@ -72,7 +73,7 @@ func specOf(p *pb.Spec) *Spec {
 func contentOf(c *pb.Content) Content { return Content{c.GetSha256(), c.GetSize()} }
 
 func (s *Spec) proto() *pb.Spec {
-	p := &pb.Spec{Program: s.Program, Input: s.Input.proto(), Args: s.Args, Steps: s.Steps, Partial: s.Partial, StateBytes: s.StateBytes, Seed: s.Seed, Submitted: s.Submitted}
+	p := &pb.Spec{Program: s.Program, Input: s.Input.proto(), Args: s.Args, Variables: s.Variables, Steps: s.Steps, Partial: s.Partial, StateBytes: s.StateBytes, Seed: s.Seed, Submitted: s.Submitted}
 	for _, m := range s.Files {
 		p.Files = append(p.Files, &pb.Mount{Name: m.Name, Pack: m.Pack.proto(), Root: m.Root, From: m.From, OutputOf: m.OutputOf, ChangedNs: m.ChangedNs, Origin: m.Origin})
 	}

@@ -57,6 +57,7 @@ func TestAStatementHasEveryFieldOfASpec(t *testing.T) {
 	spec.Files[0].ChangedNs = 1<<62 + 1
 	spec.Files[0].Origin = 1<<31 + 1
 	spec.Submitted = 1<<31 + 2
+	spec.Variables = []string{"ID=7"}
 	if s, err := Decode(OfResult("mon", "a", spec, &pb.Result{Outcome: pb.Outcome_OUTCOME_BOTH_WRONG}).Encode()); err != nil || s.Predicate.Spec.Submitted != spec.Submitted {
 		t.Errorf("the time of the submission does not come back: %v", err)
 	}

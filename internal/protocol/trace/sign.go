@@ -136,9 +136,12 @@ func (m message) spec(version int, s *pb.Spec) message {
 	m = m.bytes(s.GetProgram()).content(s.GetInput()).numbers(s.GetSteps(), s.GetStateBytes())
 	layout := s.GetLayout()
 	m = m.flag(layout != nil).numbers(uint64(layout.GetStretchStates()), uint64(layout.GetFingerprintBytes()))
-	m = m.flag(s.GetPartial()).numbers(uint64(len(s.GetArgs())), uint64(len(s.GetFiles())))
+	m = m.flag(s.GetPartial()).numbers(uint64(len(s.GetArgs())+len(s.GetVariables())), uint64(len(s.GetFiles())))
 	for _, arg := range s.GetArgs() {
 		m = m.bytes([]byte(arg))
+	}
+	for _, variable := range s.GetVariables() {
+		m = m.bytes([]byte("\x00" + variable)) // no argument has that byte
 	}
 	for _, mount := range s.GetFiles() {
 		m = m.bytes([]byte(mount.Name)).content(mount.Pack).bytes(mount.Root).bytes([]byte(mount.From)).bytes([]byte(mount.OutputOf))

@@ -240,7 +240,7 @@ func TestClocksAreReadWithoutAStop(t *testing.T) {
 			if kernels := image.UsualClock.ReadFor(p, call); after != kernels || after <= before || before > uint64(time.Second) && after-before > 250 {
 				t.Errorf("call %d moved the clock from %d to %d, and the kernel would to %d", number, before, after, kernels)
 			}
-			whole, fraction := image.UsualClock.Answer(p, call, clock, after)
+			whole, fraction := image.UsualClock.Answer(call, clock, after)
 			want, _ := binary.Append(nil, binary.LittleEndian, [32]uint64{whole, fraction})
 			if !strings.HasPrefix(string(memory), "x"+string(want[:call.Bytes])+"x") || p.Regs.Rdx != 7 || p.Regs.Rax != map[bool]uint64{true: whole}[call.Fraction == 0] {
 				t.Errorf("call %d gave %d and %q", number, p.Regs.Rax, memory)

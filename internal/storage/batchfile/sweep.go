@@ -23,16 +23,16 @@ const (
 
 // An axis is one parameter of a sweep.
 type axis struct {
-	pattern string
-	label   string // what the parameter is called there, and "=", or nothing
-	rest    string // of the number that each value begins
-	values  []string
+	label  string // what the parameter is called there, and "=", or nothing
+	rest   string // of the number that each value begins
+	values []string
 }
 
 // A place is where a template takes the value of an axis.
 type place struct {
 	before string // the template's text since the last place
 	axis   int
+	values []string // as they are spelled here
 }
 
 // HasPattern reports whether a template has anything to vary.
@@ -46,27 +46,28 @@ func Sweep(template string) (iter.Seq2[string, string], error) {
 	return SweepInStep(template, len(template))
 }
 
-// SweepInStep is like [Sweep]. But from the byte at offset on, a pattern that is spelled
-// like an earlier one takes the value of that one, and so makes no more jobs.
+// SweepInStep is like [Sweep]. But from the byte at offset on, a pattern that is spelled like an
+// earlier one, apart from leading zeros, takes the value of that one, and so makes no more jobs.
 func SweepInStep(template string, offset int) (iter.Seq2[string, string], error) {
 	var axes []axis
+	var patterns []string
 	var places []place
 	jobs, end := 1, 0
 	for _, at := range regexp.MustCompile(axisPattern).FindAllStringIndex(template, -1) {
 		before, pattern := template[end:at[0]], template[at[0]:at[1]]
 		end = at[1]
-		if i := slices.IndexFunc(axes, func(a axis) bool { return a.pattern == pattern }); i >= 0 && at[0] >= offset {
-			places = append(places, place{before, i})
-			continue
-		}
 		values, err := expand(pattern[1 : len(pattern)-1])
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", pattern, err)
 		}
+		if i := earlier(patterns, pattern); i >= 0 && at[0] >= offset {
+			places = append(places, place{before, i, values})
+			continue
+		}
 		if len(values) > MaxJobs/jobs {
 			return nil, fmt.Errorf("a batch holds at most %d jobs: split the sweep into several", MaxJobs)
 		}
-		a := axis{pattern: pattern, values: values}
+		a := axis{values: values}
 		if label := regexp.MustCompile(labelPattern).FindStringSubmatch(before); label != nil {
 			rest := regexp.MustCompile(restPattern).FindStringSubmatch(template[end:])
 			if rest[2] == "" { // or else the value is not this axis's alone
@@ -76,27 +77,51 @@ func SweepInStep(template string, offset int) (iter.Seq2[string, string], error)
 				a.rest = rest[1]
 			}
 		}
-		places = append(places, place{before, len(axes)})
-		axes, jobs = append(axes, a), jobs*len(values)
+		places = append(places, place{before, len(axes), values})
+		axes, patterns, jobs = append(axes, a), append(patterns, pattern), jobs*len(values)
 	}
 	if len(axes) == 0 {
 		return nil, errors.New("the input has nothing to vary: write a range as {1..100}, or a list as {50,100} with no spaces")
 	}
 	return func(yield func(name, input string) bool) {
-		names, values, parts := make([]string, len(axes)), make([]string, len(axes)), make([]string, len(places))
+		names, chosen, parts := make([]string, len(axes)), make([]int, len(axes)), make([]string, len(places))
 		for job := range jobs {
 			for i, a := range slices.Backward(axes) {
-				value := a.values[job%len(a.values)]
-				names[i], values[i], job = a.label+value+a.rest, value, job/len(a.values)
+				chosen[i], job = job%len(a.values), job/len(a.values)
+				names[i] = a.label + a.values[chosen[i]] + a.rest
 			}
 			for i, p := range places {
-				parts[i] = p.before + values[p.axis]
+				parts[i] = p.before + p.values[chosen[p.axis]]
 			}
 			if !yield(strings.Join(names, ","), strings.Join(parts, "")+template[end:]) {
 				return
 			}
 		}
 	}, nil
+}
+
+// unpadded takes the leading zeros off the whole numbers of a pattern.
+func unpadded(pattern string) string {
+	return regexp.MustCompile(`(\{|,|\.\.)0+(\d)`).ReplaceAllString(pattern, "$1$2")
+}
+
+// Axes returns the patterns of a template that make jobs, in the order of the parts of a job's name.
+func Axes(template string, offset int) (patterns []string) {
+	for _, at := range regexp.MustCompile(axisPattern).FindAllStringIndex(template, -1) {
+		pattern := template[at[0]:at[1]]
+		if at[0] < offset || earlier(patterns, pattern) < 0 {
+			patterns = append(patterns, pattern)
+		}
+	}
+	return patterns
+}
+
+// earlier returns the place of the pattern with which another goes in step, or -1.
+func earlier(patterns []string, pattern string) int {
+	if i := slices.Index(patterns, pattern); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(patterns, func(other string) bool { return unpadded(other) == unpadded(pattern) })
 }
 
 // expand returns the values of "a,b,c", "first..last" or "first..last..step".

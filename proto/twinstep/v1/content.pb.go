@@ -107,9 +107,11 @@ type Spec struct {
 	// An executable's random bytes, its process ID and the start of its clock follow from this. The coordinator sets it.
 	// The upper half comes from the name of the batch, and the lower half counts the batch's jobs from 1. A retry keeps it.
 	Seed uint64 `protobuf:"varint,11,opt,name=seed,proto3" json:"seed,omitempty"`
-	// When the batch was submitted, in seconds since 1970, if the job has files. The coordinator sets it, and a retry keeps it.
-	// If one of those files is newer than the program's trial, the job's clock begins after this, and not after the trial.
-	Submitted     uint32 `protobuf:"varint,12,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	// For an executable: the second since 1970 of the batch's submission, or of its newest input, or its clock_after, whichever
+	// is last. The clock of the batch's n-th job begins n seconds later. The coordinator sets it, and a retry keeps it.
+	Submitted uint32 `protobuf:"varint,12,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	// For an executable: variables of this job alone, as NAME=VALUE. They overrule those of its program.
+	Variables     []string `protobuf:"bytes,240,rep,name=variables,proto3" json:"variables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *Spec) GetSubmitted() uint32 {
 		return x.Submitted
 	}
 	return 0
+}
+
+func (x *Spec) GetVariables() []string {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
 }
 
 // Mount gives a job a file or a directory out of a pack. A pack holds files as
@@ -639,7 +648,7 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\aContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xe7\x02\n" +
+	"\x06inline\x18\x03 \x01(\fR\x06inline\"\x86\x03\n" +
 	"\x04Spec\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12*\n" +
 	"\x05input\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x05input\x12\x14\n" +
@@ -653,7 +662,8 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x06bundle\x18\n" +
 	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\x12\x12\n" +
 	"\x04seed\x18\v \x01(\x04R\x04seed\x12\x1c\n" +
-	"\tsubmitted\x18\f \x01(\rR\tsubmitted\"\xc3\x01\n" +
+	"\tsubmitted\x18\f \x01(\rR\tsubmitted\x12\x1d\n" +
+	"\tvariables\x18\xf0\x01 \x03(\tR\tvariables\"\xc3\x01\n" +
 	"\x05Mount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04pack\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x04pack\x12\x12\n" +

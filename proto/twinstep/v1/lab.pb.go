@@ -101,7 +101,9 @@ type NewJob struct {
 	// output has been dropped. Nobody checks a copy, so this is no part of the job's spec or its receipt.
 	// An item with only output_of is for a copy that is somewhere else, such as in the program.
 	// That may be BATCH/, for a job that inherits every recall and every later alarm of a batch.
-	Copied        []*Mount `protobuf:"bytes,8,rep,name=copied,proto3" json:"copied,omitempty"`
+	Copied []*Mount `protobuf:"bytes,8,rep,name=copied,proto3" json:"copied,omitempty"`
+	// As in a Spec.
+	Variables     []string `protobuf:"bytes,240,rep,name=variables,proto3" json:"variables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *NewJob) GetFiles() []*Mount {
 func (x *NewJob) GetCopied() []*Mount {
 	if x != nil {
 		return x.Copied
+	}
+	return nil
+}
+
+func (x *NewJob) GetVariables() []string {
+	if x != nil {
+		return x.Variables
 	}
 	return nil
 }
@@ -2571,7 +2580,7 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x123\n" +
 	"\aoptions\x18\x02 \x01(\v2\x19.twinstep.v1.BatchOptionsR\aoptions\x12'\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x13.twinstep.v1.NewJobR\x04jobs\"\x8f\x02\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x13.twinstep.v1.NewJobR\x04jobs\"\xae\x02\n" +
 	"\x06NewJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x14\n" +
@@ -2581,7 +2590,8 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"input_blob\x18\x05 \x01(\v2\x14.twinstep.v1.ContentH\x00R\tinputBlob\x12\x12\n" +
 	"\x04args\x18\x06 \x03(\tR\x04args\x12(\n" +
 	"\x05files\x18\a \x03(\v2\x12.twinstep.v1.MountR\x05files\x12*\n" +
-	"\x06copied\x18\b \x03(\v2\x12.twinstep.v1.MountR\x06copiedB\b\n" +
+	"\x06copied\x18\b \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12\x1d\n" +
+	"\tvariables\x18\xf0\x01 \x03(\tR\tvariablesB\b\n" +
 	"\x06source\":\n" +
 	"\n" +
 	"RefusedJob\x12\x14\n" +

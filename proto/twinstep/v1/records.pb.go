@@ -684,7 +684,10 @@ type BatchOptions struct {
 	// the weight. Colluders' chance is at most their own share divided by it. Zero means 0.5.
 	DrawShare float64 `protobuf:"fixed64,100,opt,name=draw_share,json=drawShare,proto3" json:"draw_share,omitempty"`
 	// How long the lab expects one run to take. No run's deadline assumes less.
-	RunMs         int64 `protobuf:"varint,101,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	RunMs int64 `protobuf:"varint,101,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	// The clocks of an executable's jobs begin after this second since 1970, even if the submission is earlier.
+	// It keeps a batch out of the seconds of an earlier one, whose models may seed themselves from the clock.
+	ClockAfter    uint32 `protobuf:"varint,240,opt,name=clock_after,json=clockAfter,proto3" json:"clock_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +760,13 @@ func (x *BatchOptions) GetDrawShare() float64 {
 func (x *BatchOptions) GetRunMs() int64 {
 	if x != nil {
 		return x.RunMs
+	}
+	return 0
+}
+
+func (x *BatchOptions) GetClockAfter() uint32 {
+	if x != nil {
+		return x.ClockAfter
 	}
 	return 0
 }
@@ -2377,7 +2387,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\flost_outputs\x18p \x01(\rR\vlostOutputs\x12\x18\n" +
 	"\arecalls\x18> \x01(\rR\arecalls\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x19\n" +
-	"\bretry_of\x18q \x01(\rR\aretryOfJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18J\x04\b<\x10=R\x05auditR\bleft_outR\fwrong_traces\"\xd3\x01\n" +
+	"\bretry_of\x18q \x01(\rR\aretryOfJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18J\x04\b<\x10=R\x05auditR\bleft_outR\fwrong_traces\"\xf5\x01\n" +
 	"\fBatchOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x05R\bpriority\x12*\n" +
 	"\x11deadline_after_ms\x18\x02 \x01(\x03R\x0fdeadlineAfterMs\x12#\n" +
@@ -2386,7 +2396,9 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"bothAtOnce\x12\x1d\n" +
 	"\n" +
 	"draw_share\x18d \x01(\x01R\tdrawShare\x12\x15\n" +
-	"\x06run_ms\x18e \x01(\x03R\x05runMs\"b\n" +
+	"\x06run_ms\x18e \x01(\x03R\x05runMs\x12 \n" +
+	"\vclock_after\x18\xf0\x01 \x01(\rR\n" +
+	"clockAfter\"b\n" +
 	"\x04Odds\x12\x14\n" +
 	"\x05draws\x18\x01 \x01(\rR\x05draws\x12!\n" +
 	"\fsecond_draws\x18\x02 \x01(\rR\vsecondDraws\x12!\n" +

@@ -193,7 +193,7 @@ func (c *Check) warn(t *whole.Trial) {
 
 func (c *Check) warnOfChance(t *whole.Trial) {
 	if t.ReadClock {
-		c.Say("Warning: it reads a clock, or one of its libraries does. A job's clock begins on the day of this trial, each in another second, so a large batch has other hours too. It does not follow real time, so the times that it writes are not real, and it is slow to reach a limit on time that it sets itself.")
+		c.Say("Warning: it reads a clock, or one of its libraries does. The clock of a batch's n-th job begins n seconds after the submission, so a large batch runs into later hours. It does not follow real time, so the times that it writes are not real, and it is slow to reach a limit on time that it sets itself.")
 	}
 	if t.AskedForRandomness {
 		c.Say("Warning: it asks for random numbers, or one of its libraries does. Each job gets its own, which follow from the name of its batch and its place there, so they are not those of a run outside the jail.")

@@ -158,7 +158,7 @@ func (e *execution) extendBasis() error {
 		}
 	}
 	e.extendTimes()
-	if input, err := e.ReadInput(); err != nil || len(input) == 0 && r.InputWithheld {
+	if input, err := e.ReadInput(); err != nil || len(input) == 0 && r.InputWithheld || e.Given("input") { // which is part of the command
 		return err
 	} else if b.Input = cmp.Or(b.Input, digestOf(string(input))); b.Input != digestOf(string(input)) {
 		return changedMeanwhile("the standard input")

@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
@@ -19,6 +21,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -44,14 +47,13 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 		}
 	}
 	e.memo.Batch, e.announced[name] = name, true
-	tree := e.Limits.Captured.Home
-	tree.Taken = e.memo.Taken
-	e.memo.Taken = tree.TakenAfter(labs.Seed(name, len(members)-1))
 	if err := e.remember(); err != nil {
 		return err
 	}
 	// The program has the batch's name, since one name can have only so many versions.
-	added, err := e.Limits.Add(ctx, c, name, nil)
+	limits, build, tree := e.Limits, *e.Limits.Captured, *e.Limits.Captured.Home
+	limits.Captured, build.Home, tree.Variables = &build, &tree, e.sharedVariables()
+	added, err := limits.Add(ctx, c, name, nil)
 	if err != nil {
 		return err
 	}
@@ -59,13 +61,20 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 	if err != nil {
 		return err
 	}
+	clockAfter := max(e.memo.LastSecond, newestSecond(&tree))
 	send := func(l *linker) (*pb.Batch, error) {
 		var jobs []client.Job
 		for _, m := range members {
 			files, builtOn := l.inputsOf(m, len(members))
-			jobs = append(jobs, client.Job{Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Steps: e.bound, Args: m.Args, Input: input, Files: files, BuiltOn: builtOn})
+			if e.Given("input") {
+				input = []byte(m.Input)
+			}
+			jobs = append(jobs, client.Job{
+				Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Steps: e.bound,
+				Args: m.Args, Variables: m.Variables, Input: input, Files: files, BuiltOn: builtOn,
+			})
 		}
-		return c.Submit(ctx, name, jobs, new(pb.BatchOptions))
+		return c.Submit(ctx, name, jobs, &pb.BatchOptions{ClockAfter: clockAfter})
 	}
 	l := e.newLinker(usable, false)
 	b, err := send(l)
@@ -87,6 +96,17 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 		terminal.Note("To watch one, run `twinstep logs %s %s --follow` in another terminal.", b.Name, show.ShellWord(members[0].Name))
 	}
 	return nil
+}
+
+// newestSecond is that of a program's trial, or of the newest of the lab's files in it. The cluster sees neither, and its clock may be behind.
+func newestSecond(tree *home.Tree) uint32 {
+	newest := tree.Began
+	for path, entry := range tree.Entries {
+		if entry.Sent && home.IsLabsOwn(path) {
+			newest = max(newest, entry.Time)
+		}
+	}
+	return uint32(min(newest/int64(time.Second), math.MaxUint32))
 }
 
 // checkFiles reads some members' files again, and fails unless they are as the basis says.
@@ -185,6 +205,9 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 		}
 	}
 	outputs.SitOutOutages(e.cobra, c)
+	if err := e.noteSeconds(ctx, c, name, b); err != nil {
+		return err
+	}
 	var results []*pb.JobResult
 	var missing *client.IncompleteError
 	for unsettled := true; unsettled; {
@@ -239,6 +262,16 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 			e.dueIfCured[member] = true
 		}
 	}
+	return e.remember()
+}
+
+// noteSeconds keeps a later batch out of the seconds in which the jobs of this one begin.
+func (e *execution) noteSeconds(ctx context.Context, c *client.Client, name string, b *pb.Batch) error {
+	one, err := c.Job(ctx, name, e.memo.membersOf(name)[0])
+	if err != nil {
+		return err
+	}
+	e.memo.LastSecond = max(e.memo.LastSecond, one.GetJob().GetSpec().GetSubmitted()+b.Jobs)
 	return e.remember()
 }
 

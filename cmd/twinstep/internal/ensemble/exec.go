@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
@@ -21,6 +22,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -61,8 +63,10 @@ type execution struct {
 	// mixed says which of those directories hold the outputs of two runs. mixedInput is one whose members are inputs.
 	mixed      map[string]bool
 	mixedInput string
-	// guessed has, by member, the files of the program that it is likely to read.
-	guessed map[string][]string
+	// named has, by member, the files of the program that its own arguments name.
+	named map[string][]string
+	// owners has, for a file that a trial has read because an argument of its own names it, that member.
+	owners map[string]string
 	// spentInputs says that an earlier run has saved outputs over its inputs. overtaken names another change since then.
 	spentInputs bool
 	overtaken   string
@@ -79,7 +83,7 @@ type execution struct {
 func Command(a *cli.App) *cobra.Command {
 	e := &execution{
 		app: a, isMember: map[string]bool{}, read: map[string]digests.Files{}, origins: map[string][]origin{}, memos: map[string]*memo{}, mixed: map[string]bool{},
-		guessed: map[string][]string{}, times: map[string][]byte{}, due: map[string]bool{}, announced: map[string]bool{}, shown: map[string]bool{},
+		named: map[string][]string{}, owners: map[string]string{}, times: map[string][]byte{}, due: map[string]bool{}, announced: map[string]bool{}, shown: map[string]bool{},
 	}
 	e.cobra = &cobra.Command{
 		Use:   "exec --out DIR -- COMMAND [ARG...]",
@@ -88,13 +92,17 @@ func Command(a *cli.App) *cobra.Command {
 and saves each job's outputs in a folder of DIR. It is "program add", "sweep", "submit" and
 "results" in one. If it is interrupted, the same command carries on.
 
-Patterns in the arguments, or in --file, make an ensemble, with a job for each combination:
+Patterns in the arguments, --file, --env or --input make an ensemble, with a job for each combination:
 
   '{1..100}'   '{001..100}'   '{0.5..2..0.25}'   'wind={50,100}'
 
 Put them in quotes. Arguments that count up, as a range does that a shell has written
 out, are refused, unless they are names of files. --literal turns all this off.
-A pattern in --file that is spelled like an earlier one takes the same value, and adds no jobs.
+A pattern in a flag that is spelled like an earlier one, apart from leading zeros, takes the same
+value, and adds no jobs. One in --include sends all its files to every job.
+
+A job is sent only what the trial has read, and what you name: with a flag, or as a member's whole
+argument, which may be a directory. If the trial reads a file that looks like one member's own, it stops, and prints the flag to add.
 
 The trial runs in the jail, and changes none of your files. If it ends within --trial-time, the
 command is also run OUTSIDE the jail, in a temporary folder, and the outputs are compared.
@@ -108,6 +116,7 @@ even by a new name in their folder, the same command runs them all again. It del
 what is in the way, and the members of earlier commands, move into a hidden folder in DIR.`,
 		Example: `  twinstep exec --out runs -- ./model '{1..100}'
   twinstep exec --out runs --env OMP_NUM_THREADS=4 -- python3 heat.py --seed '{1..20}' --alpha '{0.1,0.2}'
+  twinstep exec --out runs --env 'SLURM_ARRAY_TASK_ID={1..100}' -- ./model
   twinstep exec --out runs --file 'data=members/{01..30}.nml' -- ./mitgcmuv
   twinstep exec --out night2 --file 'data=members/{01..30}.nml' --file 'restart=runs/{01..30}/restart' -- ./model`,
 		Args: func(_ *cobra.Command, args []string) error {
@@ -167,9 +176,13 @@ func (e *execution) plan(command []string) (err error) {
 	if err != nil {
 		return err
 	}
-	args := command[1:]
-	if e.command, e.members = command, Only(args, e.Paths); !e.literal {
-		if e.members, err = membersOf(args, e.Paths); err != nil {
+	t := Template{Args: command[1:], Files: e.Paths, Input: e.Input}
+	if e.command, e.members = command, Only(t); !e.literal {
+		t.Variables = slices.DeleteFunc(slices.Clone(e.list("env").GetSlice()), func(v string) bool { return !batchfile.HasPattern(v) })
+		if e.members, err = membersOf(t); err != nil {
+			return err
+		}
+		if err := e.expandIncluded(); err != nil {
 			return err
 		}
 	}
@@ -183,7 +196,31 @@ func (e *execution) plan(command []string) (err error) {
 	return e.recall()
 }
 
-func membersOf(args, files []string) ([]Member, error) {
+func (e *execution) list(flag string) pflag.SliceValue {
+	return e.cobra.Flags().Lookup(flag).Value.(pflag.SliceValue)
+}
+
+// expandIncluded writes out the patterns in --include. They make no jobs, since all members get those files.
+func (e *execution) expandIncluded() error {
+	var paths []string
+	for _, path := range e.list("include").GetSlice() {
+		if _, err := os.Lstat(path); err == nil || !batchfile.HasPattern(path) {
+			paths = append(paths, path)
+			continue
+		}
+		all, err := batchfile.SweepInStep(path, 0)
+		if err != nil {
+			return cli.BadInput(fmt.Errorf("--include: %w", err))
+		}
+		for _, one := range all {
+			paths = append(paths, one)
+		}
+	}
+	return e.list("include").Replace(paths)
+}
+
+func membersOf(t Template) ([]Member, error) {
+	args := t.Args
 	if folded, pattern := Unexpand(args); pattern != "" {
 		// A command may well be given several numbered files at once.
 		if info, err := os.Stat(args[slices.Index(folded, pattern)]); err != nil || info.IsDir() {
@@ -193,7 +230,7 @@ func membersOf(args, files []string) ([]Member, error) {
 		}
 		terminal.Note("The files %s are all given to one job. For a job each, write '%[1]s' in quotes.", pattern)
 	}
-	members, err := Of(args, files)
+	members, err := Of(t)
 	if err != nil {
 		return nil, cli.Exit(err, cli.ExitBadInput, "If those braces are not meant as a pattern, give --literal.")
 	}
@@ -233,7 +270,9 @@ func (e *execution) complete(ctx context.Context, c *client.Client) error {
 		case e.spentInputs:
 			return e.cannotRepeat()
 		case needsCure:
-			if err := e.cure(ctx, e.curable); err != nil {
+			if err := e.cure(ctx, e.curable); errors.Is(err, errLooksOwn) {
+				return err
+			} else if err != nil {
 				terminal.Note("That did not help: %v.", err)
 				return e.shortfall
 			}

@@ -1,45 +1,65 @@
 package ensemble
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 )
 
-// A Member is one job.
+// A Template is all of a command in which patterns may stand.
+type Template struct {
+	// Files are values of --file, and Variables are those of --env that have a pattern.
+	Args, Files, Variables []string
+	// Input is the value of --input.
+	Input string
+}
+
+// A Member is one job: a template, with a value for each pattern.
 type Member struct {
 	Name string
-	// Files are values of --file.
-	Args, Files []string
-	// values are what its patterns stand for.
-	values []string
+	Template
+	// patterns are those of the template that make jobs, and values what they stand for here.
+	patterns, values []string
 }
 
 // Only returns the one member of a command that is taken literally.
-func Only(args, files []string) []Member { return []Member{{Name: "job", Args: args, Files: files}} }
+func Only(t Template) []Member { return []Member{{Name: "job", Template: t}} }
 
-// Of returns a member for each combination of the patterns in some arguments and files, which are as for [batchfile.Sweep].
-// A file's pattern that repeats an earlier one goes in step with it, so that a member gets its own namelist and its own restart file.
-func Of(args, files []string) ([]Member, error) {
+// Of returns a member for each combination of a template's patterns, which are as for [batchfile.Sweep]. Outside the arguments,
+// a pattern that repeats an earlier one goes in step with it, so that a member gets its own namelist and its own restart file.
+func Of(t Template) ([]Member, error) {
 	const separator = " \x00" // no argument holds the second, and no pattern reaches across the first
-	template := strings.Join(slices.Concat(args, files), separator)
-	if !batchfile.HasPattern(template) {
-		return Only(args, files), nil
+	words := slices.Concat(t.Args, t.Files)
+	var names []string
+	for _, variable := range t.Variables { // a member is called 7, and not SLURM_ARRAY_TASK_ID=7
+		name, value, _ := strings.Cut(variable, "=")
+		names, words = append(names, name), append(words, value)
 	}
-	jobs, err := batchfile.SweepInStep(template, len(strings.Join(args, separator)))
+	text, offset := strings.Join(append(words, t.Input), separator), len(strings.Join(t.Args, separator))
+	if !batchfile.HasPattern(text) {
+		return Only(t), nil
+	}
+	jobs, err := batchfile.SweepInStep(text, offset)
 	if err != nil {
 		return nil, err
 	}
 	var members []Member
+	patterns, files, variables := batchfile.Axes(text, offset), len(t.Args), len(t.Args)+len(t.Files)
 	for name, text := range jobs {
 		words := strings.Split(text, separator)
-		m := Member{Name: strings.ReplaceAll(name, "/", "_"), Args: words[:len(args)], Files: words[len(args):]}
+		m := Member{Name: strings.ReplaceAll(name, "/", "_"), patterns: patterns}
+		m.Template = Template{Args: words[:files:files], Files: words[files:variables:variables], Input: words[len(words)-1]}
 		if err := batchfile.CheckJobName(m.Name); err != nil {
 			return nil, err
+		}
+		for i, name := range names {
+			m.Variables = append(m.Variables, name+"="+words[variables+i])
 		}
 		for part := range strings.SplitSeq(name, ",") {
 			m.values = append(m.values, part[strings.Index(part, "=")+1:])
@@ -86,34 +106,53 @@ func Unexpand(args []string) (folded []string, pattern string) {
 
 func padLike(digits string, n int) string { return fmt.Sprintf("%0*d", len(digits), n) }
 
-// Rename guesses what another member calls a file that this one has asked for: "wind_007.nc" for member 12
-// is "wind_012.nc". It returns the name as it is, if that holds none of this member's values.
-func (m Member) Rename(name string, other Member) string {
-	var replacements []string
-	numbers := map[int]int{}
-	for i, value := range m.values {
-		ours, ourErr := strconv.Atoi(value)
-		theirs, theirErr := strconv.Atoi(other.values[i])
-		if _, taken := numbers[ours]; ourErr != nil || theirErr != nil {
-			replacements = append(replacements, value, other.values[i])
-		} else if !taken {
-			numbers[ours] = theirs
-		}
-	}
-	var renamed strings.Builder
+// likeness puts something else in place of each of a member's values in a name. with is told which value it is, and to how many
+// digits the name pads it. It is fit only for advice, and never says what a job is sent.
+func (m Member) likeness(name string, with func(value, width int) string) string {
+	var result strings.Builder
 	for rest := name; rest != ""; {
 		digits := rest[:len(rest)-len(strings.TrimLeft(rest, "0123456789"))]
-		ours, err := strconv.Atoi(digits)
-		switch theirs, ok := numbers[ours]; {
-		case err != nil || !ok:
-			digits = rest[:max(len(digits), 1)]
-			renamed.WriteString(digits)
-		case digits[0] == '0':
-			renamed.WriteString(padLike(digits, theirs))
-		default:
-			renamed.WriteString(strconv.Itoa(theirs))
+		found, text := "", ""
+		for i, value := range m.values {
+			switch isNumber := strings.Trim(value, "0123456789") == ""; {
+			case found != "":
+			case isNumber && digits != "" && strings.TrimLeft(digits, "0") == strings.TrimLeft(value, "0"):
+				if found, text = digits, with(i, 0); digits[0] == '0' {
+					text = with(i, len(digits))
+				}
+			case !isNumber && strings.HasPrefix(rest, value):
+				found, text = value, with(i, -1)
+			}
 		}
-		rest = rest[len(digits):]
+		if found == "" {
+			found = rest[:max(len(digits), 1)]
+			text = found
+		}
+		result.WriteString(text)
+		rest = rest[len(found):]
 	}
-	return strings.NewReplacer(replacements...).Replace(renamed.String())
+	return result.String()
+}
+
+// padded gives each whole number in a text at least this many digits, and no other leading zero. A negative width changes nothing.
+func padded(text string, width int) string {
+	if width < 0 {
+		return text
+	}
+	return wholeNumber().ReplaceAllStringFunc(text, func(digits string) string {
+		digits = cmp.Or(strings.TrimLeft(digits, "0"), "0")
+		return strings.Repeat("0", max(0, width-len(digits))) + digits
+	})
+}
+
+var wholeNumber = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`[0-9]+`) })
+
+// rename returns what another member may call a file that this one has asked for: "wind_007.nc" for member 12 is "wind_012.nc".
+func (m Member) rename(name string, other Member) string {
+	return m.likeness(name, func(value, width int) string { return padded(other.values[value], width) })
+}
+
+// patternFor returns a pattern that goes in step with the members, and gives this one the name: "wind_{001..100}.nc".
+func (m Member) patternFor(name string) string {
+	return m.likeness(name, func(value, width int) string { return padded(m.patterns[value], width) })
 }

@@ -23,7 +23,7 @@ func TestARangeThatAShellHasWrittenOutIsFoundAgain(t *testing.T) {
 }
 
 func TestEachMemberKeepsTheBoundsOfItsArguments(t *testing.T) {
-	members, err := Of([]string{"{a", "b}", "", "two words", "in={x/1,y}", "{1..2}"}, nil)
+	members, err := Of(Template{Args: []string{"{a", "b}", "", "two words", "in={x/1,y}", "{1..2}"}})
 	if err != nil || len(members) != 4 {
 		t.Fatal(members, err)
 	}
@@ -36,10 +36,11 @@ func TestAFileGoesInStepWithAnEarlierPatternOfTheSameSpelling(t *testing.T) {
 	for _, c := range []struct{ args, files, want string }{
 		{"", "in=m/{1..2} restart=r/{1..2}", "1[][in=m/1 restart=r/1] 2[][in=m/2 restart=r/2] "},
 		{"{1..2}", "r/{1..2}", "1[1][r/1] 2[2][r/2] "},
+		{"{9..10}", "r/{009..010}", "9[9][r/009] 10[10][r/010] "},
 		{"{1..2}", "r/{1,2}", "1,1[1][r/1] 1,2[1][r/2] 2,1[2][r/1] 2,2[2][r/2] "},
 		{"{1..2} {1..2}", "", "1,1[1 1][] 1,2[1 2][] 2,1[2 1][] 2,2[2 2][] "},
 	} {
-		members, err := Of(strings.Fields(c.args), strings.Fields(c.files))
+		members, err := Of(Template{Args: strings.Fields(c.args), Files: strings.Fields(c.files)})
 		got := ""
 		for _, m := range members {
 			got += fmt.Sprintf("%s%s%s ", m.Name, m.Args, m.Files)
@@ -50,10 +51,22 @@ func TestAFileGoesInStepWithAnEarlierPatternOfTheSameSpelling(t *testing.T) {
 	}
 }
 
+func TestVariablesAndTheInputHavePatternsToo(t *testing.T) {
+	members, err := Of(Template{Variables: []string{"ID={1..2}", "FILE=in_{1..2}"}, Input: "wind={5,6}"})
+	if err != nil || len(members) != 4 {
+		t.Fatal(members, err)
+	}
+	if got := fmt.Sprint(members[2].Name, members[2].Variables, members[2].Input); got != "2,wind=5[ID=2 FILE=in_2]wind=5" {
+		t.Error(got)
+	}
+}
+
 func TestAFileIsRenamedOnlyWhereItHoldsAMembersValue(t *testing.T) {
-	members, _ := Of([]string{"{7..12}"}, []string{"data={warm,cold}"})
-	for name, want := range map[string]string{"wind_007.nc": "wind_012.nc", "7/warm.nml": "12/cold.nml", "era1977.nc": "era1977.nc"} {
-		if got := members[0].Rename(name, members[len(members)-1]); got != want {
+	members, _ := Of(Template{Args: []string{"{7..12}"}, Files: []string{"data={warm,cold}"}})
+	for name, want := range map[string]string{
+		"wind_007.nc": "wind_012.nc wind_{007..012}.nc", "7/warm.nml": "12/cold.nml {7..12}/{warm,cold}.nml", "era1977.nc": "era1977.nc era1977.nc",
+	} {
+		if got := members[0].rename(name, members[len(members)-1]) + " " + members[0].patternFor(name); got != want {
 			t.Errorf("%s became %s", name, got)
 		}
 	}

@@ -37,8 +37,8 @@ type memo struct {
 	// Batches has, by member, the batch that runs it or has run it. Batch is the last that was submitted.
 	Batches map[string]string `json:"batches"`
 	Batch   string            `json:"batch"`
-	// Taken are the seconds in which their jobs begin, which a later batch must leave alone.
-	Taken []home.Seconds `json:"taken,omitzero"`
+	// LastSecond is the last in which one of their jobs begins. The jobs of a later batch begin after it.
+	LastSecond uint32 `json:"last_second,omitzero"`
 	// Saving is set from the first download until every member is saved.
 	Saving bool `json:"saving,omitzero"`
 	// Folders has the names that exec may have written, also for earlier commands, and what it last saved there.

@@ -244,7 +244,7 @@ func (l *linker) inputsOf(m Member, size int) (files []client.File, builtOn []st
 	l.notePlain(l.inputPath())
 	count := min(len(l.fixed), maxPerJob, max(maxPairs/size, len(l.fixed)/size+1))
 	if count < len(l.fixed) {
-		for _, local := range l.guessed[m.Name] {
+		for _, local := range l.named[m.Name] {
 			l.notePlain(resolved(local))
 		}
 		count = max(min(count, maxPerJob-len(l.builtOn)), 0)
@@ -299,10 +299,8 @@ func (l *linker) notePlain(local string) {
 
 func (l *linker) filesOf(m Member) (files []client.File) {
 	for _, local := range l.inProgram {
-		name := strings.TrimPrefix(local, l.Recorder.Folder+"/")
-		theirs := l.JobFile(filepath.Join(l.Recorder.Folder, l.members[0].Rename(name, m)))
-		if theirs == l.JobFile(local) || !slices.Contains(m.Files, theirs) {
-			files = append(files, l.links(name, local)...)
+		if owner := l.owners[local]; owner == "" || owner == m.Name {
+			files = append(files, l.links(strings.TrimPrefix(local, l.Recorder.Folder+"/"), local)...)
 		} else { // it is likely to read its own instead, but may read both
 			l.notePlain(local)
 		}

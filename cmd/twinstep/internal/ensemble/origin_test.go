@@ -13,10 +13,10 @@ import (
 // aLargeNight returns what each job says that it was built on, if the program holds last night's output of every member.
 func aLargeNight() (builtOn [][]string) {
 	const size = 1000
-	l := &linker{execution: &execution{origins: map[string][]origin{}, guessed: map[string][]string{}}, usable: map[string]bool{}}
+	l := &linker{execution: &execution{origins: map[string][]origin{}, named: map[string][]string{}}, usable: map[string]bool{}}
 	for i := range size {
 		job, local := fmt.Sprint(i), fmt.Sprint("/runs/", i, "/restart")
-		l.origins[local], l.guessed[job], l.usable["mon/"+job] = []origin{{batch: "mon", job: job}}, []string{local}, true
+		l.origins[local], l.named[job], l.usable["mon/"+job] = []origin{{batch: "mon", job: job}}, []string{local}, true
 		l.fixed = append(l.fixed, local)
 	}
 	for i := range size {
@@ -46,7 +46,8 @@ func TestEachMemberOfALargeNightIsBuiltOnEveryOutputThatItMayRead(t *testing.T) 
 func TestAMemberIsBuiltOnTheTriedMembersOutputThoughItHasItsOwn(t *testing.T) {
 	e := &execution{origins: map[string][]origin{"/lab/runs/1/restart": {{batch: "mon", job: "1", name: "."}}}}
 	e.Recorder = &home.Recorder{Tree: &home.Tree{Folder: "/lab"}}
-	e.members, _ = Of([]string{"{1..2}"}, nil)
+	e.members, _ = Of(Template{Args: []string{"runs/{1..2}/restart"}})
+	e.owners = map[string]string{"/lab/runs/1/restart": e.members[0].Name}
 	second := e.members[1]
 	second.Files = []string{e.JobFile("/lab/runs/2/restart")}
 	l := &linker{execution: e, usable: map[string]bool{"mon/1": true}, inProgram: []string{"/lab/runs/1/restart"}}

@@ -1,9 +1,9 @@
 package ensemble
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
@@ -44,48 +43,28 @@ func (e *execution) prepare(ctx context.Context) error {
 
 // captureMember adds to the program what a member's trial needs.
 func (e *execution) captureMember(ctx context.Context, tried Member, patience time.Duration) error {
-	e.Arguments, e.Paths = tried.Args, slices.Clone(tried.Files)
+	e.become(tried)
 	if err := e.Capture(ctx, patience); err != nil {
 		return err
 	}
-	return cmp.Or(e.provideFor(tried, e.Paths[len(tried.Files):], e.sharing(ctx, tried)), ctx.Err())
+	return e.provideFor(tried, e.Paths[len(tried.Files):])
 }
 
-// sharing returns a test of whether a file that one member has read is everybody's. One trial cannot tell grid_1 from wind_1.nc,
-// so the last member gets a trial too, when the test is first used. Nothing of that goes into the program. If the test is wrong,
-// a job fails by name, and is cured.
-func (e *execution) sharing(ctx context.Context, tried Member) func(path string) bool {
-	last := e.members[len(e.members)-1] // before any guess is among its files
-	asked := sync.OnceValue(func() map[string]*home.Entry {
-		c := e.Check
-		c.Arguments, c.FromFile = nil, true // so that it leaves our standard input alone
-		if _, err := c.Begin(e.command); err != nil {
-			return nil
-		}
-		terminal.Note("Trying the job %s too, to see which files are a member's own.", last.Name)
-		c.Arguments, c.Paths = last.Args, last.Files
-		c.Recorder.MaxInputBytes = 0
-		if _, err := c.CaptureOnce(ctx, e.Patience); err != nil {
-			return nil
-		}
-		return c.Recorder.Entries
-	})
-	return func(path string) bool {
-		if tried.Name != e.members[0].Name || tried.Rename(path, last) == path {
-			return false
-		}
-		entries := asked()
-		if entry := entries[path]; entry == nil || !entry.Sent {
-			return false
-		}
-		// Its own may be under any part of the path.
-		for at := range path {
-			if theirs := path[:at] + tried.Rename(path[at:], last); path[at] == '/' && theirs != path && (entries[theirs] != nil || entries[resolved(theirs)] != nil) {
-				return false
-			}
-		}
-		return true
+// become makes a member's job the one that is tried.
+func (e *execution) become(m Member) {
+	e.Arguments, e.Paths = m.Args, slices.Clone(m.Files)
+	e.Recorder.Variables = append(e.sharedVariables(), m.Variables...)
+	if e.Given("input") {
+		e.Input = m.Input
 	}
+}
+
+// sharedVariables returns those of the program that are the same for all members.
+func (e *execution) sharedVariables() []string {
+	return slices.DeleteFunc(slices.Clone(e.Recorder.Variables), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return slices.ContainsFunc(e.members[0].Variables, func(own string) bool { return strings.HasPrefix(own, name+"=") })
+	})
 }
 
 // declare checks and lists what all the members will be sent.
@@ -166,120 +145,6 @@ func (e *execution) noteGiven(name, given string) {
 	}
 }
 
-// provideFor gives each member its own version of the files that one member has asked for: if member 1 reads
-// wind_1.nc, member 2 gets wind_2.nc. large are the files that the trial has left out of the program, as values of
-// --file.
-func (e *execution) provideFor(tried Member, large []string, isShared func(path string) bool) error {
-	r := e.Recorder
-	// Outside the folder only a file's own name is changed, unless the arguments hold a path. /home/u1 says nothing about /home/u2.
-	common, holdsPath := e.commonPaths(tried)
-	for _, path := range slices.Sorted(maps.Keys(r.Entries)) {
-		entry, isLarge, inFolder := r.Entries[path], slices.Contains(large, e.JobFile(path)), home.Within(r.Folder, path)
-		isData := entry.Sent && !entry.Library && path != r.Executable
-		fixed, isAwaited := filepath.Dir(path), entry.Kind == home.Missing && e.isOutput(path)
-		switch {
-		case isAwaited: // no cure could find it later, once outputs have been saved there
-			fixed, inFolder = e.realDir, false
-		case inFolder && (isData || isLarge):
-			fixed = r.Folder
-		case inFolder || home.Package(path) != "" || !isData && entry.Kind != home.Missing:
-			continue
-		case holdsPath: // but the numbers in the way to the command's own folder are no member's
-			for !home.Within(fixed, r.Folder) {
-				fixed = filepath.Dir(fixed)
-			}
-		}
-		for _, named := range common { // nor are those in a path that all members name
-			if !isAwaited && len(named) > len(fixed) && home.Within(named, path) {
-				fixed = named
-			}
-		}
-		name := strings.TrimPrefix(path[len(fixed):], "/")
-		namedBy := sync.OnceValue(func() []string { return e.filesThatName(name) })
-		isEverybodys := sync.OnceValue(func() bool { return isShared(path) })
-		for i, m := range e.members {
-			theirs := fixed + tried.Rename(path[len(fixed):], m)
-			// If a file that both members read spells out this name, and not the other, both probably read this one. If not, a cure finds out.
-			if theirs != path && (isData || isLarge) && slices.ContainsFunc(namedBy(), func(file string) bool {
-				below := strings.TrimPrefix(file, r.Folder)
-				return tried.Rename(below, m) == below && !bytes.Contains(r.Entries[file].Data, []byte(tried.Rename(name, m)))
-			}) {
-				theirs = path
-			}
-			if theirs != path && (isData || isLarge) && !r.Hides(theirs) {
-				if info, err := os.Stat(theirs); err == nil && info.Mode().IsRegular() && isEverybodys() {
-					theirs = path
-				}
-			}
-			if !inFolder {
-				if info, err := os.Stat(theirs); err == nil && info.IsDir() && !isAwaited { // nobody has named it, so only a trial may say what is needed of it
-					continue
-				}
-				if err := r.Include(theirs); err != nil {
-					return capture.Refused(err)
-				}
-				if isData && !slices.Contains(e.guessed[m.Name], theirs) {
-					e.guessed[m.Name] = append(e.guessed[m.Name], theirs)
-				}
-				continue
-			}
-			if theirs != path {
-				if info, err := os.Stat(theirs); err != nil || !info.Mode().IsRegular() || r.Hides(theirs) {
-					theirs = path
-				} else if real := resolved(theirs); real != theirs && home.Within(r.Folder, real) && r.NoteLinks(theirs) == nil {
-					theirs = real // the program has the link, and the job what that leads to
-				}
-			}
-			if (theirs != path || isLarge) && !slices.Contains(m.Files, e.JobFile(theirs)) {
-				// The later of two files counts, and a guess must not overrule the lab's own --file.
-				e.members[i].Files = append([]string{e.JobFile(theirs)}, m.Files...)
-			}
-		}
-	}
-	return nil
-}
-
-// filesThatName returns the lab's own files in the program that hold a name, unless it is one that they could hold by chance.
-func (e *execution) filesThatName(name string) (files []string) {
-	const shortest = 5
-	if len(name) < shortest || strings.Trim(name, "0123456789./") == "" {
-		return nil
-	}
-	for file, entry := range e.Recorder.Entries {
-		if isLabs := file == e.Recorder.Executable || !entry.Library && home.Package(file) == ""; isLabs && bytes.Contains(entry.Data, []byte(name)) {
-			files = append(files, file)
-		}
-	}
-	return files
-}
-
-// commonPaths returns the paths that all members name: each argument that is the same for all, and the directory with which
-// each other one begins. It also reports whether one that varies is a path.
-func (e *execution) commonPaths(tried Member) (paths []string, holdsPath bool) {
-	for i, arg := range tried.Args {
-		common := arg
-		for _, m := range e.members {
-			for !strings.HasPrefix(m.Args[i], common) {
-				common = common[:len(common)-1]
-			}
-		}
-		if slices.ContainsFunc(e.members, func(m Member) bool { return m.Args[i] != arg }) {
-			holdsPath = holdsPath || strings.Contains(arg, "/")
-			common = common[:strings.LastIndex(common, "/")+1] + "."
-		}
-		names := []string{common}
-		if option, value, ok := strings.Cut(common, "="); ok && !strings.Contains(option, "/") {
-			names = append(names, value)
-		}
-		for _, name := range names {
-			if strings.Trim(name, "0123456789") != "" { // --threads=1 does not name the first member's directory
-				paths = append(paths, resolved(name))
-			}
-		}
-	}
-	return paths, holdsPath
-}
-
 // cure finds out which files some jobs lacked, by running them here to their end. It tries at least one, and more
 // while that is quick. It ignores what their workers say was missing. Otherwise two colluding workers could have
 // any of the lab's files sent to them.
@@ -293,6 +158,7 @@ func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 	}
 	began := time.Now()
 	var cured *capture.Check
+	var curedMember Member
 	var hopeless error
 	for i := range slices.Backward(e.members) { // the last is often the largest
 		m := e.members[i]
@@ -305,7 +171,8 @@ func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 			return fmt.Errorf("it looks in %s, which the outputs have changed since: choose another folder with --out", e.dir)
 		} else if hopeless == nil {
 			cured = new(e.Check)
-		} else if ctx.Err() != nil {
+			curedMember = m
+		} else if ctx.Err() != nil || errors.Is(hopeless, errLooksOwn) {
 			return hopeless
 		}
 		if time.Since(began) > e.Patience {
@@ -316,7 +183,8 @@ func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 		return hopeless
 	}
 	// One that fails here too says nothing of the others. The steps are fitted on one that has run.
-	e.Arguments, e.Paths, e.Seen = cured.Arguments, cured.Paths, cured.Seen
+	e.become(curedMember)
+	e.Paths, e.Seen = cured.Paths, cured.Seen
 	if err := e.declare(); err != nil {
 		return err
 	}

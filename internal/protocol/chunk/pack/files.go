@@ -100,6 +100,15 @@ func WithoutTimes(disk Disk, m *pb.Mount) ([]byte, error) {
 // CheckWhole reads all the files of a mount's pack, and returns an error unless it can.
 func CheckWhole(disk Disk, m *pb.Mount) error { return EachFile(disk, m.Pack, m.Root, folder.Read) }
 
+// Newest returns the latest time that the files of an uploaded pack have in it, in nanoseconds since 1970.
+func Newest(disk Disk, m *pb.Mount) (int64, error) {
+	r, err := Open(disk, m.Pack)
+	if err != nil {
+		return 0, err
+	}
+	return folder.New(NewStack(chunk.Map{}, r), []folder.Mount{{Name: ".", From: ".", Root: chunk.Digest(m.Root)}}, 0).NewestInput(0)
+}
+
 // EachFile visits the files that a pack has under a root, in the order of their names.
 func EachFile(disk Disk, c *pb.Content, root []byte, visit folder.Visitor) error {
 	r, err := Open(disk, c)

@@ -30,7 +30,7 @@ func NewRecorder(command string, variables []string, options Options) (*Recorder
 	}
 	r := &Recorder{Options: options, OldOutputs: map[string]bool{}, Dated: map[string]bool{}, opened: map[string]bool{}, links: map[string]string{}}
 	r.Tree = &Tree{Folder: folder, Began: time.Now().UnixNano(), Variables: variables, StackBytes: raisedStackBytes(), Entries: map[string]*Entry{}}
-	r.recorder, r.Zone = r, zoneOf(variables, time.Now())
+	r.recorder = r
 	for _, dir := range []string{folder, scratchDirectory, SharedMemory} { // those that a job can write to
 		if _, err := r.Find(dir); err != nil {
 			return nil, err

@@ -96,13 +96,9 @@ type Tree struct {
 	Variables []string `json:"variables,omitzero"`
 	// Folder is where the command was given. A job has its own files there, on top of the entries.
 	Folder string `json:"folder"`
-	// Began is when the trial did, in nanoseconds since 1970. Every job's clock begins at the next whole
+	// Began is when the trial did, in nanoseconds since 1970. No job's clock begins before the next whole
 	// second, so the lab's files have their true ages, and whatever a job writes is newer than they are.
 	Began int64 `json:"began,omitzero"`
-	// Zone is by how many seconds the time zone that the lab has named was then ahead of UTC.
-	Zone int32 `json:"zone,omitzero"`
-	// Taken are the seconds in which the earlier batches of the same exec have their jobs begin. See calendar.go.
-	Taken []Seconds `json:"taken,omitzero"`
 
 	// Entries are by absolute path, with no link before the last element.
 	Entries map[string]*Entry `json:"entries"`
@@ -151,6 +147,19 @@ type Tree struct {
 	Stamps []uint32 `json:"stamps,omitzero"`
 
 	recorder *Recorder // nil but in a trial
+}
+
+// ForJob returns the tree as one job has it, with its own variables.
+func (t *Tree) ForJob(variables []string) *Tree {
+	if t == nil || len(variables) == 0 {
+		return t
+	}
+	own := *t
+	own.Variables = slices.Concat(t.Variables, variables)
+	own.Withheld = slices.DeleteFunc(slices.Clone(t.Withheld), func(name string) bool {
+		return slices.ContainsFunc(variables, func(v string) bool { return strings.HasPrefix(v, name+"=") })
+	})
+	return &own
 }
 
 // A Source is a kind of standard input. A program that opens a file again reads it from its start, and a pipe from where it is.
@@ -446,8 +455,6 @@ func (t *Tree) Check() error {
 		return fmt.Errorf("its name and variables must be text of at most %d KiB", maxCommandBytes>>10)
 	case len(t.Withheld) > maxWithheld+1 || slices.ContainsFunc(t.Withheld, func(name string) bool { return !isName(name) }):
 		return errors.New("its list of withheld variables makes no sense")
-	case !t.hasSoundTaken():
-		return errors.New("its list of taken seconds makes no sense")
 	case executable == nil || !executable.Sent || !isPath(t.Folder) || t.Folder == "/" || IsMadeUp(t.Folder):
 		return errors.New("it has no executable, or no folder to run in")
 	}

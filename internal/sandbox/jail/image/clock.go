@@ -107,11 +107,8 @@ func addTo(m Memory, addr, n uint64) uint64 {
 // They are added to every clock but those of the processor's time.
 func Shift(m Memory) uint64 { return addTo(m, shiftAddr, 0) }
 
-// SetShift is for a job that is about to begin. Its dates are earlier than that shift makes them, by some seconds.
-func SetShift(m Memory, nanoseconds uint64, earlySeconds uint32) {
-	addTo(m, shiftAddr, nanoseconds-Shift(m))
-	addTo(m, earlyAddr, uint64(earlySeconds)-addTo(m, earlyAddr, 0))
-}
+// SetShift is for a job that is about to begin.
+func SetShift(m Memory, nanoseconds uint64) { addTo(m, shiftAddr, nanoseconds-Shift(m)) }
 
 // Shift returns what a call adds, given its first argument. For the processor's time that is negative.
 // The clocks of other threads' time have negative numbers.
@@ -209,9 +206,9 @@ func (clock Clock) paced(c ClockCall) ClockCall {
 }
 
 // Answer returns a call's first two words, given its first argument and the time in [ClockAddr].
-func (clock Clock) Answer(m Memory, c ClockCall, argument, now uint64) (whole, fraction uint64) {
+func (clock Clock) Answer(c ClockCall, argument, now uint64) (whole, fraction uint64) {
 	c = clock.paced(c)
-	whole = now/uint64(c.Unit) + uint64((clock.epochSeconds-uint32(addTo(m, earlyAddr, 0)))*(c.Dates>>(argument%32)&1))
+	whole = now/uint64(c.Unit) + uint64(clock.epochSeconds*(c.Dates>>(argument%32)&1))
 	if c.Fraction != 0 {
 		fraction = now % uint64(c.Unit) / uint64(c.Fraction)
 	}
@@ -252,10 +249,10 @@ func (a *assembler) readClock(c ClockCall) {
 	a.emit("\xb9").word(c.Unit).emit("\x48\xf7\xf1")  // mov $unit, %ecx; div %rcx
 	a.emit("\xb9").word(c.Dates).emit("\x0f\xa3\xf9") // mov $dates, %ecx; bt %edi, %ecx
 	var date assembler
-	date.emit("\xb9").word(a.clock.epochSeconds).absolute("\x2b", rcx, earlyAddr) // mov $epoch, %ecx; sub early, %ecx
-	date.emit("\x48\x01\xc8")                                                     // add %rcx, %rax
-	a.skip("\x73", date)                                                          // jnc over
-	a.emit("\x49\x89\xc3")                                                        // over: mov %rax, %r11
+	date.emit("\xb9").word(a.clock.epochSeconds) // mov $epoch, %ecx
+	date.emit("\x48\x01\xc8")                    // add %rcx, %rax
+	a.skip("\x73", date)                         // jnc over
+	a.emit("\x49\x89\xc3")                       // over: mov %rax, %r11
 	if c.Fraction != 0 {
 		a.emit("\x89\xd0\x31\xd2\xb9").word(c.Fraction).emit("\xf7\xf1") // mov %edx, %eax; xor %edx, %edx; mov $fraction, %ecx; div %ecx
 	}

@@ -20,8 +20,6 @@ const (
 	stampAddr, visibleTicksAddr = pageAddr + 32, pageAddr + 40
 	// idleAddr holds, in 8 bytes, how much of the clock's time has passed while every thread slept.
 	idleAddr = pageAddr + 48
-	// earlyAddr holds, in 4 bytes, the seconds that are taken off every date.
-	earlyAddr = pageAddr + 56
 
 	// scratchAddr is where a stub keeps values while it runs. It may not use the stack,
 	// because the program may have left something below the stack pointer.

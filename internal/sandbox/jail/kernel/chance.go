@@ -22,26 +22,18 @@ func (j *Job) processID() uint32 {
 	return firstID + uint32((j.Seed>>32+j.Seed)*stride%ids)
 }
 
-// set has the job begin in its own second (see package home), as if its trial had been some seconds later.
-//
-// If that second is before the trial, only the date goes back. The steady clocks are a day ahead of it, since they cannot
-// be negative. What the job writes is still newer than all that it was given.
-func (c *clock) set(later int64) {
-	const second = uint64(time.Second)
-	const fractions = second * 9 / 10 // the first readings of the clock must not reach the next job's second
-	if c.Seed == 0 {
-		image.SetShift(c.mm.memory, uint64(later)*second, 0)
-		return
+// set has the n-th job of a batch begin in the n-th second after its submission, as a queue could have started it. Many a model
+// seeds itself from the clock's whole seconds. No job begins before its trial, or before newestNs, the time of its newest input.
+func (c *clock) set(newestNs int64) {
+	const second = int64(time.Second)
+	const fractions = uint64(second) * 9 / 10 // the first readings of the clock must not reach the next job's second
+	trial := c.mm.image.Clock.Date(0) / second
+	first := max(trial, int64(c.Submitted)+1, newestNs/second+1)
+	shift := uint64((first - trial) * second)
+	if c.Seed != 0 {
+		shift += uint64(uint32(c.Seed)-1)*uint64(second) + xxh3.HashSeed([]byte("clock"), c.Seed)%fractions
 	}
-	now := c.mm.image.Clock.Date(0)/int64(second) + later
-	late := c.Home.FirstSecond(now, c.Seed) - now
-	steady := late
-	if c.FilesEarly = 0; late < 0 {
-		const day = 24 * 60 * 60
-		steady = day + late
-		c.FilesEarly = uint64(steady) * second
-	}
-	image.SetShift(c.mm.memory, uint64(later+steady)*second+xxh3.HashSeed([]byte("clock"), c.Seed)%fractions, uint32(steady-late))
+	image.SetShift(c.mm.memory, shift)
 }
 
 // startUpTime is for a model that seeds itself from the processor's time, which at home varies by far less. More would put that clock too far ahead.

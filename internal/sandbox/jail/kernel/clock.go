@@ -15,16 +15,13 @@ import (
 type clock struct {
 	*Config
 	mm *addressSpace // which has its words
-
-	// FilesEarly is how much of [image.Shift] the times of its files leave out.
-	FilesEarly uint64
 }
 
 func (c *clock) now() uint64 { return image.PassTime(c.mm.memory, 0) }
 
 // dateOfFiles returns the time that a file gets, when the clock shows this.
 func (c *clock) dateOfFiles(now uint64) int64 {
-	return c.mm.image.Clock.Date(now + image.Shift(c.mm.memory) - c.FilesEarly)
+	return c.mm.image.Clock.Date(now + image.Shift(c.mm.memory))
 }
 
 // pass moves the clock on, and returns what it then shows.
@@ -89,8 +86,8 @@ func (tg *threadGroup) readClock(call string, c image.ClockCall, a arguments) (r
 	}
 	words := make([]uint64, max(c.Bytes/8, 2))
 	now := tg.mm.image.Clock.ReadFor(tg.mm.memory, c)
-	if words[0], words[1] = tg.mm.image.Clock.Answer(tg.mm.memory, c, clock, now+c.Shift(tg.mm.memory, clock)-tg.waited(of)); c.ReturnsRealTime() {
-		result, _ = tg.mm.image.Clock.Answer(tg.mm.memory, c, a[0], now+image.Shift(tg.mm.memory))
+	if words[0], words[1] = tg.mm.image.Clock.Answer(c, clock, now+c.Shift(tg.mm.memory, clock)-tg.waited(of)); c.ReturnsRealTime() {
+		result, _ = tg.mm.image.Clock.Answer(c, a[0], now+image.Shift(tg.mm.memory))
 	} else if c.Fraction == 0 {
 		result = words[0]
 	}
@@ -128,7 +125,7 @@ func (c *clock) timeAt(clock, addr uint64) (uint64, error) {
 	const clockGettime = 228
 	end, err := c.nanoseconds(addr, 1)
 	call := image.ClockCalls[clockGettime]
-	if startSeconds, _ := c.mm.image.Clock.Answer(c.mm.memory, call, clock, 0); end != never {
+	if startSeconds, _ := c.mm.image.Clock.Answer(call, clock, 0); end != never {
 		end = uint64(max(int64(end-startSeconds*uint64(time.Second)-call.Shift(c.mm.memory, clock)), 0))
 	}
 	return end, err

@@ -22,17 +22,11 @@ func (fs *fileSystem) timeOfChange() int64 {
 	return fs.clock.dateOfFiles(fs.clock.pass(time.Microsecond))
 }
 
-// beginAfterInputs moves the date on, if the job was given a file that was made after the program's trial. It moves
-// to the submission, which the jobs of a batch share. If each counted from its own newest file, two could begin in the same second.
+// beginAfterInputs moves the date on for a file that is newer than the submission, as it can be for a job outside a batch.
 func (j *Job) beginAfterInputs() error {
 	newest, err := j.Files.NewestInput(j.Home.Epoch())
-	if err != nil {
-		return err
-	}
-	if trial := j.fs.clock.mm.image.Clock.Date(0); newest > trial {
-		j.fs.clock.set((max(newest, int64(j.Submitted)*int64(time.Second))-trial)/int64(time.Second) + 1)
-	}
-	return nil
+	j.fs.clock.set(newest)
+	return err
 }
 
 // touchParent is for a path that has been made or removed. Python lists a directory again only if its time has changed.

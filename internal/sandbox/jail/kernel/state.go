@@ -125,7 +125,6 @@ func codePipe(c *coder, p *pipe) {
 
 func codeLane(c *coder, l *Lane) {
 	numbers(c, &l.CallsLeft, &l.Checks, &l.Digest, &l.Tickets, &l.RandomCalls)
-	number(c, &l.clock.FilesEarly)
 	fixed(c, len(l.processes))
 	for _, p := range l.processes {
 		codeProcess(c, p)

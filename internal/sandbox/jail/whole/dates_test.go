@@ -9,11 +9,10 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
 // startsOf returns when some jobs of a batch begin. Each is restored from its first step, and all its clocks must agree.
-func startsOf(t *testing.T, trial time.Time, places ...uint64) (starts []time.Time) {
+func startsOf(t *testing.T, trial, submitted time.Time, places ...uint64) (starts []time.Time) {
 	jailtest.Require(t, jail.Probe())
 	b := must(Gather(jailtest.Compile(t, "testdata/dates.c"), nil, "advance", 1, memoryBytes))
 	b.EpochSeconds = uint32(trial.Unix())
@@ -22,7 +21,8 @@ func startsOf(t *testing.T, trial time.Time, places ...uint64) (starts []time.Ti
 		store := chunk.Map{}
 		job, again := newJob(store), newJob(store)
 		job.Seed = 3000<<32 + place
-		again.Seed = job.Seed
+		job.Submitted = uint32(submitted.Unix())
+		again.Seed, again.Submitted = job.Seed, job.Submitted
 		first, m := start(t, p, job), start(t, p, again)
 		must(0, first.Step())
 		must(0, m.Restore(bytes.NewReader(save(t, first))))
@@ -30,7 +30,7 @@ func startsOf(t *testing.T, trial time.Time, places ...uint64) (starts []time.Ti
 		var s [7]int64
 		printed := read(t, m, "stdout")
 		must(fmt.Sscan(printed, &s[0], &s[1], &s[2], &s[3], &s[4], &s[5], &s[6]))
-		if [5]int64(s[:]) != [5]int64{s[0], s[0], s[0], s[0], s[0]} || s[5] != max(s[0], trial.Unix()) || s[6] < 0 || s[6] > 24*60*60 {
+		if [5]int64(s[:]) != [5]int64{s[0], s[0], s[0], s[0], s[0]} || s[5] != s[0] || s[6] != s[0]-trial.Unix() {
 			t.Errorf("job %d of a trial at %d printed %s", place, trial.Unix(), printed)
 		}
 		starts = append(starts, time.Unix(s[0], 0).UTC())
@@ -38,29 +38,21 @@ func startsOf(t *testing.T, trial time.Time, places ...uint64) (starts []time.Ti
 	return starts
 }
 
-func TestEveryJobOfANightHasTheDateOfItsTrial(t *testing.T) {
-	for _, minutes := range []int{0, 20 * 60, 23*60 + 30} {
-		trial := time.Date(2027, 1, 6, 0, minutes, 0, 0, time.UTC)
-		for _, began := range startsOf(t, trial, 1, 2, 3600, 20_000, 40_000) {
-			if began.YearDay() != trial.YearDay() {
-				t.Errorf("a job begins at %v, and its trial at %v", began, trial)
+func TestTheJobsOfABatchBeginASecondApartAfterItsSubmission(t *testing.T) {
+	trial, places := time.Date(2027, 1, 6, 20, 0, 0, 0, time.UTC), []uint64{1, 2, 3600, 40_000, 90_000}
+	for _, submitted := range []time.Time{trial, trial.Add(210 * time.Minute), trial.AddDate(0, 1, 0)} {
+		for i, began := range startsOf(t, trial, submitted, places...) {
+			if began.Sub(submitted) != time.Duration(places[i])*time.Second {
+				t.Errorf("job %d of a batch that was submitted at %v begins at %v", places[i], submitted, began)
 			}
 		}
 	}
 }
 
-func TestKnownBugALateJobOfALargeBatchHasAnotherTimeOfDay(t *testing.T) {
-	known.Failing(t, "clients3-22")
+// The lab's clock may be ahead of the cluster's.
+func TestNoJobBeginsBeforeItsTrial(t *testing.T) {
 	trial := time.Date(2027, 1, 6, 20, 0, 0, 0, time.UTC)
-	if began := startsOf(t, trial, 40_000)[0]; began.Sub(trial).Abs() > time.Hour {
-		t.Errorf("it begins at %v, and its trial at %v", began, trial)
-	}
-}
-
-func TestKnownBugABatchWithMoreJobsThanADayHasSecondsReachesTheNext(t *testing.T) {
-	known.Failing(t, "clients3-22")
-	trial := time.Date(2027, 1, 6, 20, 0, 0, 0, time.UTC)
-	if began := startsOf(t, trial, 90_000)[0]; began.YearDay() != trial.YearDay() {
-		t.Errorf("it begins at %v, and its trial at %v", began, trial)
+	if began := startsOf(t, trial, trial.Add(-time.Hour), 1, 2); !began[0].Equal(trial) || began[1].Sub(trial) != time.Second {
+		t.Errorf("they begin at %v, and their trial at %v", began, trial)
 	}
 }

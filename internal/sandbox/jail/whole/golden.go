@@ -28,7 +28,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Jail.
-const goldenDigest = "752148759fee68031c991e6d9667963e"
+const goldenDigest = "5b234ff5b210e998c64167b89dc49d5a"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not. It tries once, and keeps its answer until [ProbeAgain] changes that.
