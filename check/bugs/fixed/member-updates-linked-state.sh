@@ -14,7 +14,7 @@ C
 cc -w -o m m.c || exit 2
 mkdir ../archive; echo 10 >state_1; echo 20 >../archive/s2
 if [ -n "${CONTROL:-}" ]; then cp ../archive/s2 state_2; else ln -s ../archive/s2 state_2; fi
-ts exec --trial-time 300ms --out ../runs -- ./m '{1..2}'; status=$?
+ts exec --trial-time 300ms --out ../runs --file 'state_{1..2}' -- ./m '{1..2}'; status=$?
 grep -q 'trial was stopped' "$scratch/log" || unsure "the trial ran to its end"
 [ $status = 0 ] && [ "$(cat ../runs/2/state_2)" = 21 ] || { cat "$scratch/log"; echo "BUG: exec exited $status, and member 2 has no new state"; exit 1; }
 echo "ok: both members updated their states"

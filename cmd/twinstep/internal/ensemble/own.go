@@ -125,7 +125,7 @@ func (e *execution) checkLikenesses(tried Member, asked map[string]bool) error {
 	for _, path := range slices.Sorted(maps.Keys(asked)) {
 		name, _ := filepath.Rel(r.Folder, path)
 		pattern := tried.patternFor(name)
-		if pattern == name || asked[path] && e.isNamed(tried, path) {
+		if pattern == name || e.isOfSoftware(path) || asked[path] && e.isNamed(tried, path) {
 			continue
 		}
 		var others []string
@@ -179,6 +179,20 @@ func (e *execution) flagFor(pattern, name string, tried Member) string {
 func (e *execution) isNamed(tried Member, path string) bool {
 	return e.owners[path] != "" || slices.ContainsFunc(e.list("include").GetSlice(), func(named string) bool { return home.Within(resolved(named), path) }) ||
 		slices.ContainsFunc(tried.paths(), func(word string) bool { return word != "" && resolved(word) == path })
+}
+
+// isOfSoftware reports whether a path outside the folder lies beside installed software, as ../env1/pyvenv.cfg does.
+func (e *execution) isOfSoftware(path string) bool {
+	dir := filepath.Dir(path)
+	if home.Within(dir, e.Recorder.Folder) || home.Within(e.Recorder.Folder, dir) {
+		return false
+	}
+	for other := range e.Recorder.Entries {
+		if home.Within(dir, other) && home.Package(other) != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // isSent reports whether a member has a file, or another under its name.
