@@ -79,6 +79,9 @@ func (p *Process) mayUse(addr, size uint64, write bool) error {
 	if isVariable, err := p.ReadsVariable(addr); isVariable {
 		return err
 	}
+	if overlaps(p.mm.Unknown, image.Span{Addr: addr, Size: size}) {
+		return failure(usedUnknownPage)
+	}
 	// Linux would refuse, or stop at the first bad page.
 	return failure("it gave a system call a buffer that it may not use itself: look for a stray pointer, or a size that is too large")
 }

@@ -23,6 +23,8 @@ type addressSpace struct {
 	Shared []mapping    // in order of address
 	// WereWritable are the parts of its private mappings that it may have written to, in order of address.
 	WereWritable []image.Span
+	// Unknown are the pages among those that it may no longer touch. See mappings.go.
+	Unknown []image.Span
 	// FromFiles are the parts of the heap that mmap has filled from any file.
 	FromFiles []image.Span
 	// Loaded are the addresses of the libraries that the dynamic linker has mapped, and not yet unmapped.
@@ -42,8 +44,8 @@ const maxMapped = 1 << 16
 func (mm *addressSpace) isSound() bool {
 	img, heap := mm.image, mm.image.Heap
 	if !heap.Holds(mm.Break, 0) || !mm.soundMappings() || len(mm.Shared) > 0 && mm.fs.Files == nil ||
-		!soundPages(mm.Closed, img) || !soundPages(mm.ReadOnly, img) || !soundPages(mm.Kept, img) || !soundPages(mm.WereWritable, img) ||
-		slices.ContainsFunc(mm.Closed, func(s image.Span) bool { return mayHoldCode(img, s) }) {
+		!soundPages(mm.Closed, img) || !soundPages(mm.ReadOnly, img) || !soundPages(mm.Kept, img) || !soundPages(mm.WereWritable, img) || !soundPages(mm.Unknown, img) ||
+		slices.ContainsFunc(slices.Concat(mm.Closed, mm.Unknown), func(s image.Span) bool { return mayHoldCode(img, s) }) {
 		return false
 	}
 	free := image.RoundUp(mm.Break)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
@@ -15,6 +16,9 @@ import (
 // copy. The copy is also stored when it is unmapped, and at the exit.
 //
 // A private mapping is never stored. In Linux each of its pages follows the file until the program writes to that page.
+// The jail cannot see such a write, if it has left the page as it was. So when a file changes beneath a page that was
+// ever writable, and is still as the file had it, the jail does not know what the page should hold. It closes the page,
+// and the job fails by name only if it touches that again. See journal/private-mappings.md.
 
 // A mapping is a part of a file that is mapped.
 type mapping struct {
@@ -75,7 +79,7 @@ func (mm *addressSpace) store(mappings ...mapping) error {
 				break
 			}
 			if err == nil && !bytes.Equal(page[:n], old[:n]) {
-				err = cmp.Or(mm.fs.showInPrivate(string(m.Name), page[:n], m.Offset, true), mm.fs.Files.WriteAt(string(m.Name), page[:n], m.Offset))
+				err = cmp.Or(mm.fs.showInPrivate(string(m.Name), page[:n], m.Offset), mm.fs.Files.WriteAt(string(m.Name), page[:n], m.Offset))
 			}
 			if m.Offset += image.PageBytes; err != nil {
 				return err
@@ -85,28 +89,49 @@ func (mm *addressSpace) store(mappings ...mapping) error {
 	return nil
 }
 
-// showInPrivate takes a page for one that the program has not written to if it is still as the file has it.
-// That can be wrong of a page that could ever be written, so a store leaves those alone, as POSIX allows.
-func (mm *addressSpace) showInPrivate(name string, data []byte, offset uint64, isStore bool) error {
+// showInPrivate leaves alone the pages that differ from the file, since the program has written to those.
+func (mm *addressSpace) showInPrivate(name string, data []byte, offset uint64) error {
 	first := offset &^ (image.PageBytes - 1)
 	for _, m := range mm.mappingsOf(name, first, image.RoundUp(offset+uint64(len(data)))-first) {
-		if !m.Private || isStore && overlaps(mm.WereWritable, m.Span) {
-			continue
-		}
-		view, _ := mm.memory.Memory(m.Addr, m.Size)
-		for page := range slices.Chunk(view, image.PageBytes) {
-			old := make([]byte, len(page))
-			if _, err := mm.fs.Files.ReadAt(name, old, m.Offset); err != nil {
+		for addr := m.Addr; m.Private && addr < m.End(); addr += image.PageBytes {
+			page, old := m.part(addr, addr+image.PageBytes), make([]byte, image.PageBytes)
+			view, _ := mm.memory.Memory(page.Addr, page.Size)
+			if _, err := mm.fs.Files.ReadAt(name, old, page.Offset); err != nil {
 				return err
 			}
-			if from := max(offset, m.Offset); bytes.Equal(page, old) && from-offset < uint64(len(data)) && from-m.Offset < uint64(len(page)) {
-				copy(page[from-m.Offset:], data[from-offset:])
+			from := max(offset, page.Offset)
+			if !bytes.Equal(view, old) || from-offset >= uint64(len(data)) || from-page.Offset >= page.Size {
+				continue
 			}
-			m.Offset += image.PageBytes
+			copy(old[from-page.Offset:], data[from-offset:])
+			if !overlaps(mm.WereWritable, page.Span) {
+				copy(view, old)
+			} else if !bytes.Equal(view, old) && !mm.markUnknown(page.Span) {
+				return failure(usedUnknownPage)
+			}
 		}
 	}
 	return nil
 }
+
+// markUnknown reports whether it had room for a page.
+func (mm *addressSpace) markUnknown(page image.Span) bool {
+	i := sort.Search(len(mm.Unknown), func(i int) bool { return mm.Unknown[i].End() >= page.Addr })
+	switch {
+	case overlaps(mm.Unknown[i:min(i+2, len(mm.Unknown))], page):
+	case i < len(mm.Unknown) && mm.Unknown[i].End() == page.Addr:
+		mm.Unknown[i].Size += page.Size
+	case len(mm.Unknown) == maxForbidden:
+		return false
+	default:
+		mm.Unknown = slices.Insert(mm.Unknown, i, page)
+	}
+	mm.forbidden = nil
+	return true
+}
+
+const usedUnknownPage = "it used a writable private mapping after it had changed the file, and the jail cannot tell whether that should show the change: " +
+	"map the file read-only or shared, or read it (for NumPy's memmap, use the mode r or r+ in place of c)"
 
 // load shows in their mappings that these bytes of a file have changed. If they have been cut off, private pages go too.
 func (mm *addressSpace) load(name string, offset, size uint64, cut bool) error {
@@ -150,7 +175,7 @@ func (mm *addressSpace) share(m mapping) error {
 // unshare ends the mappings in some memory.
 func (mm *addressSpace) unshare(s image.Span) error {
 	var left []mapping
-	mm.WereWritable = marked(mm.WereWritable, s, false)
+	mm.WereWritable, mm.Unknown = marked(mm.WereWritable, s, false), marked(mm.Unknown, s, false)
 	for _, m := range mm.Shared {
 		if err := mm.store(m.part(s.Addr, s.End())); err != nil {
 			return err
@@ -181,8 +206,8 @@ func (fs *fileSystem) storeMapped(name string, offset, size uint64) error {
 }
 
 // showInPrivate comes before a write to a file.
-func (fs *fileSystem) showInPrivate(name string, data []byte, offset uint64, isStore bool) error {
-	return fs.eachSpace(func(mm *addressSpace) error { return mm.showInPrivate(name, data, offset, isStore) })
+func (fs *fileSystem) showInPrivate(name string, data []byte, offset uint64) error {
+	return fs.eachSpace(func(mm *addressSpace) error { return mm.showInPrivate(name, data, offset) })
 }
 
 // loadMapped follows a change to these bytes of a file.

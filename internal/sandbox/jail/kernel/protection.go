@@ -86,7 +86,7 @@ func (mm *addressSpace) forbiddenPages() []image.Span {
 	if mm.forbidden != nil {
 		return mm.forbidden
 	}
-	spans, free := slices.Clone(mm.Closed), image.RoundUp(mm.Break)
+	spans, free := slices.Concat(mm.Closed, mm.Unknown), image.RoundUp(mm.Break)
 	for _, s := range slices.Concat(mm.Mapped, []image.Span{{Addr: mm.image.Heap.End()}}) {
 		if end := s.Addr &^ (image.PageBytes - 1); free < end {
 			spans = append(spans, image.Span{Addr: free, Size: end - free})
@@ -110,11 +110,14 @@ func (mm *addressSpace) forbiddenPages() []image.Span {
 	return mm.forbidden
 }
 
-// ExplainCrash returns a better reason for a segmentation fault with this stack pointer, or nil.
-func (p *Process) ExplainCrash(stackPointer uint64) error {
+// ExplainCrash gives the best reason for a segmentation fault with this stack pointer. It does
+// not look at the address that was touched, since processors differ in which one they report.
+func (p *Process) ExplainCrash(crash *jail.Failure, stackPointer uint64) error {
 	const redZone = 128
-	if p.group.findRunning() == nil && p.group.running.Guard != 0 && stackPointer-redZone < p.group.running.Guard+image.PageBytes {
+	if tg := p.group; tg.findRunning() == nil && tg.running.Guard != 0 && stackPointer-redZone < tg.running.Guard+image.PageBytes {
 		return threadOverflow()
+	} else if len(p.mm.Unknown) > 0 {
+		return failure("%v, most likely because %s", crash, usedUnknownPage)
 	}
-	return nil
+	return crash
 }

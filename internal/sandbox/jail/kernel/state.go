@@ -170,7 +170,7 @@ func codeAddressSpace(c *coder, mm *addressSpace) {
 	number(c, &mm.Break)
 	list(c, &mm.Mapped, maxMapped, codeSpan)
 	list(c, &mm.FromFiles, maxDescriptors, codeSpan)
-	for _, pages := range []*[]image.Span{&mm.Closed, &mm.ReadOnly, &mm.Kept, &mm.WereWritable} {
+	for _, pages := range []*[]image.Span{&mm.Closed, &mm.ReadOnly, &mm.Kept, &mm.WereWritable, &mm.Unknown} {
 		list(c, pages, maxForbidden, codeSpan)
 	}
 	list(c, &mm.Loaded, len(mm.image.Libraries), number)

@@ -71,7 +71,7 @@ func (p *process) runToStop() (jail.Stop, error) {
 			if failure.MayBeTheCopys {
 				return stop, err
 			}
-			return stop, cmp.Or(refusal, p.kernel.ExplainCrash(p.Regs.Rsp), err)
+			return stop, cmp.Or(refusal, p.kernel.ExplainCrash(failure, p.Regs.Rsp))
 		}
 	}
 }

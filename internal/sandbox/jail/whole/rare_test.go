@@ -9,9 +9,10 @@ import (
 	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
-const crash = "segmentation fault"
+// These stand for a failure with such a reason.
+const crash, refusal = "segmentation fault", "writable private mapping"
 
-// wantRare holds each deed of rare.c to what it prints in Linux, in one run and in one that is restored.
+// wantRare holds each deed of rare.c to what it prints in Linux, or to a failure, in one run and in one that is restored.
 func wantRare(t *testing.T, deeds map[string]string, flags ...string) {
 	p := compileThreaded(t, "testdata/rare.c", flags...)
 	for deed, want := range deeds {
@@ -19,12 +20,13 @@ func wantRare(t *testing.T, deeds map[string]string, flags ...string) {
 		m, restored := start(t, p, newJob(store, deed)), start(t, p, newJob(store, deed))
 		must(0, m.Step())
 		must(0, restored.Restore(bytes.NewReader(save(t, m))))
+		fails := want == crash || want == refusal
 		for _, err := range []error{finish(m), finish(restored)} {
-			if (err != nil) != (want == crash) || err != nil && !strings.Contains(err.Error(), crash) {
+			if (err != nil) != fails || err != nil && (!strings.Contains(err.Error(), want) || want == crash && strings.Contains(err.Error(), refusal)) {
 				t.Fatalf("%q: %v", deed, err)
 			}
 		}
-		if want != crash && read(t, m, "stdout") != want {
+		if !fails && read(t, m, "stdout") != want {
 			t.Errorf("%q: it printed %q, want %q", deed, read(t, m, "stdout"), want)
 		}
 	}
@@ -56,30 +58,19 @@ func TestAProgramHasOnlyTheClocksOfLinux(t *testing.T) {
 }
 
 func TestAReadOnlyPrivateMappingShowsWhatASharedOneHasStored(t *testing.T) {
-	wantRare(t, map[string]string{"never writable": "7 0"})
+	wantRare(t, map[string]string{"never writable": "7 1"})
 }
 
-func TestKnownBugAPrivatePageThatWasOnceWritableMissesWhatASharedOneHasStored(t *testing.T) {
-	known.Failing(t, "break-jail2-5")
-	wantRare(t, map[string]string{"synced, read-only": "7 1"})
+// In Linux the first two see the change, and the others, which have written the file's own bytes to the page, do not. The jail sees no difference.
+func TestAPrivatePageThatMayOrMayNotFollowItsFileFailsTheJobByName(t *testing.T) {
+	wantRare(t, map[string]string{
+		"synced": refusal, "synced, read-only": refusal,
+		"cleared, stored": refusal, "cleared, written": refusal, "cleared, protected": refusal, "changed, printed": refusal,
+	})
 }
 
-func TestAPrivatePageKeepsWhatWasWrittenToItWhenASharedOneIsStored(t *testing.T) {
-	wantRare(t, map[string]string{"cleared, stored": "0"})
-}
-
-func TestKnownBugAPrivatePageThatIsStillAsItsFileFollowsAWrite(t *testing.T) {
-	known.Failing(t, "break-jail6-1")
-	wantRare(t, map[string]string{"cleared, written": "0"})
-}
-
-func TestAPrivatePageKeepsWhatWasWrittenToItOnceItIsReadOnly(t *testing.T) {
-	wantRare(t, map[string]string{"cleared, protected": "0"})
-}
-
-func TestKnownBugAWritablePrivateMappingMissesWhatASharedOneHasStored(t *testing.T) {
-	known.Failing(t, "break-jail2-5")
-	wantRare(t, map[string]string{"synced": "7 1"})
+func TestAFileCanChangeBeneathPrivatePagesThatAreNotInDoubt(t *testing.T) {
+	wantRare(t, map[string]string{"changed": "1 0 0 7"})
 }
 
 func TestKnownBugAPrivateMappingMissesAWriteThatIsNotYetStored(t *testing.T) {

@@ -77,9 +77,23 @@ static void map_to_read(void) {
 	if (ftruncate(file, 2 * PAGE)) return;
 	volatile char *shared = mmap(0, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0), *own = mmap(0, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
 	munmap((void *)own, 2 * PAGE), own = mmap(0, 2 * PAGE, PROT_READ, MAP_PRIVATE, file, 0);
-	mprotect((void *)own + PAGE, PAGE, PROT_READ | PROT_WRITE), own[PAGE] = 0, mprotect((void *)own + PAGE, PAGE, PROT_READ);
+	mprotect((void *)own + PAGE, PAGE, PROT_READ | PROT_WRITE), own[PAGE] = 1, mprotect((void *)own + PAGE, PAGE, PROT_READ);
 	shared[0] = shared[PAGE] = 7, msync((void *)shared, 2 * PAGE, MS_SYNC);
 	printf("%d %d", own[0], own[PAGE]);
+}
+
+/* Of its three private pages, it has written to the first, the file changes beneath the second, and the third gets the bytes that it had. */
+static void change_beneath(int print) {
+	static char data[3 * PAGE] = {[0] = 7, [PAGE] = 7};
+	int file = open("field", O_RDWR | O_CREAT, 0644);
+	if (ftruncate(file, 3 * PAGE)) return;
+	volatile char *own = mmap(0, 3 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
+	own[0] = 1;
+	if (write(file, data, sizeof data) != sizeof data || (print && write(1, (char *)own + PAGE, 1) != 1)) return;
+	printf("%d %d ", own[0], own[2 * PAGE]);
+	printf("%d ", *(char *)mmap((char *)own + PAGE, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+	munmap((void *)own, 3 * PAGE), own = mmap(0, 3 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
+	printf("%d", own[PAGE]);
 }
 
 static void write_to_own_stack(void) {
@@ -108,6 +122,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(deed, "synced") || !strcmp(deed, "unsynced") || !strcmp(deed, "synced, read-only")) map_twice(*deed == 's', strchr(deed, ',') != 0);
 	if (!strcmp(deed, "cleared, stored") || !strcmp(deed, "cleared, written")) clear_own_page(strchr(deed, 's') != 0, 0);
 	if (!strcmp(deed, "cleared, protected")) clear_own_page(1, 1);
+	if (!strncmp(deed, "changed", 7)) change_beneath(strchr(deed, ',') != 0);
 	if (!strcmp(deed, "never writable")) map_to_read();
 	if (!strcmp(deed, "stack")) write_to_own_stack();
 	if (!strcmp(deed, "code on the stack")) run_own_stack(PROT_READ | PROT_EXEC);
