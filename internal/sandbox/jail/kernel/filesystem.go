@@ -112,7 +112,7 @@ func (fs *fileSystem) find(abs string) (*openFile, error) {
 	case "/dev/tty":
 		return nil, noSuchDevice
 	case "/dev/random", "/dev/urandom":
-		return &openFile{Kind: randomDevice}, nil
+		return &openFile{Kind: randomDevice, Name: []byte(abs)}, nil
 	}
 	if len(systemDirectory(abs)) > 0 {
 		return &openFile{Kind: directory, Name: []byte(abs)}, nil
@@ -263,6 +263,11 @@ func (fs *fileSystem) renameFile(abs, newAbs string) (err error) {
 }
 
 func (fs *fileSystem) unlink(name string) error {
+	for _, f := range fs.opened.Files {
+		if f.is(name) {
+			f.RemovedName = f.Name
+		}
+	}
 	fs.Unlinked++
 	return fs.move(name, unlinkedPrefix+strconv.FormatUint(fs.Unlinked, 10))
 }

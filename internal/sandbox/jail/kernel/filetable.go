@@ -51,10 +51,12 @@ const (
 
 // An openFile is what open returns a descriptor for.
 type openFile struct {
-	Kind   kind
-	Name   []byte
-	Flags  uint64
-	Offset uint64
+	Kind kind
+	Name []byte
+	// RemovedName is the name that a file had, if it has been removed.
+	RemovedName []byte
+	Flags       uint64
+	Offset      uint64
 	// HomeSize is that of the lab's file, while the job's copy has only what it has written over the start of it. See [fileSystem.mayWrite].
 	HomeSize uint64
 	// IsHome says that it is the job's folder, and was reached by way of HOME.

@@ -3,7 +3,6 @@ package kernel
 import (
 	"cmp"
 	"path"
-	"strconv"
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
@@ -62,7 +61,7 @@ func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 		}
 		name = fc.throughProc(fc.fs.Home.InFolder(name))
 	case uint32(from) == workingDirectory:
-		name = "/" + string(fc.Directory) + "/" + name
+		name = fc.throughProc(fc.bySelf("/" + string(fc.Directory) + "/" + name))
 	default:
 		f, err := fc.process.fds.file(from)
 		if err != nil {
@@ -71,7 +70,7 @@ func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 		if f.Kind != directory {
 			return "", notDirectory
 		}
-		name = "/" + string(f.Name) + "/" + name
+		name = fc.throughProc(fc.bySelf("/" + string(f.Name) + "/" + name))
 	}
 	if name, err = fc.fs.follow(name, follow); name == ownExecutable && follow {
 		name = fc.fs.Home.Executable
@@ -89,8 +88,6 @@ func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 	return name, err
 }
 
-const ownProcess, ownExecutable, ownDirectory, ownRoot = "/proc/self", "/proc/self/exe", "/proc/self/cwd", "/proc/self/root"
-
 // changeable resolves a path at which the program wants to change something.
 func (fc *fsContext) changeable(from, addr uint64, follow bool) (abs, name string, err error) {
 	if abs, err = fc.resolve(from, addr, follow); err != nil {
@@ -102,6 +99,9 @@ func (fc *fsContext) changeable(from, addr uint64, follow bool) (abs, name strin
 
 // find is [fileSystem.find], with the files of /proc and /sys, some of which describe the process that looks.
 func (fc *fsContext) find(abs string) (*openFile, error) {
+	if name, ok := fc.procDirectory(abs); ok {
+		return &openFile{Kind: directory, Name: []byte(name)}, nil
+	}
 	f, err := fc.fs.find(abs)
 	if err == noSuchFile {
 		if _, ok := fc.process.systemFile(abs); ok {
@@ -118,8 +118,6 @@ func (fc *fsContext) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 	}
 	if n, ok := descriptorAt(abs); ok {
 		return fc.fileAt(abs, n)
-	} else if fc.isOwnProcess(abs) || !follow && fc.leadsToOwnLinks(abs) {
-		return &openFile{Kind: directory, Name: []byte(abs)}, nil
 	}
 	f, err := fc.find(abs)
 	if spelled, _ := fc.spelled(from, addr); fc.fs.isElsewhere(f, spelled) {
@@ -239,13 +237,10 @@ func (fc *fsContext) readlink(from, addr, to, size uint64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	target := fc.fs.Home.Executable
-	if linked, ok := fc.procLink(abs); ok {
-		target = linked
-		fc.fs.showInFolder(linked)
-	} else if abs == ownProcess {
-		target = strconv.Itoa(int(fc.process.group.id))
-	} else if abs != ownExecutable {
+	target, inProc := fc.procLink(abs)
+	if inProc = inProc && !fc.goesThroughLast(addr); inProc && target == "" {
+		return 0, unanswered("readlink of %.100q, a standard stream whose place another file has taken", abs)
+	} else if !inProc {
 		f, err := fc.lookUp(from, addr, keepLink)
 		if err != nil {
 			return 0, err
@@ -263,7 +258,7 @@ func (fc *fsContext) stat(from, addr, to uint64, follow bool) error {
 	f, err := fc.lookUp(from, addr, follow)
 	if !follow && (err == nil || err == noSuchFile) {
 		abs, _ := fc.resolve(from, addr, keepLink)
-		if _, isLink := fc.procLink(abs); isLink || abs == ownExecutable || abs == ownProcess {
+		if _, isLink := fc.procLink(abs); isLink && !fc.goesThroughLast(addr) {
 			return fc.process.mm.put(to, stat{Inode: inodeAt(abs), Links: 1, Mode: linkMode | 0o777, User: user, Group: user, BlockSize: 1 << 10})
 		}
 	}
@@ -384,6 +379,12 @@ func (fc *fsContext) mayTakeAway(from, addr uint64, abs string) error {
 		return denied
 	}
 	return nil
+}
+
+// goesThroughLast reports whether a path ends in a slash or a dot. Every call then follows a link at its last name.
+func (fc *fsContext) goesThroughLast(addr uint64) bool {
+	name, _ := fc.process.text(addr)
+	return strings.HasSuffix(name, "/") || fc.dotsAtEnd(addr) != ""
 }
 
 // dotsAtEnd returns the last element of a path if that is . or .., which cannot be removed or renamed.

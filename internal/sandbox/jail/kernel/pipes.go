@@ -35,6 +35,14 @@ func (f *openFile) isPipe() bool {
 	return f != nil && (f.Kind == pipeEnd || f.Kind == socketEnd || f.Kind == eventCounter)
 }
 
+// pipeInode is the same for both ends of a pipe, but not of a pair of sockets.
+func (f *openFile) pipeInode() uint64 {
+	if f.Kind == socketEnd {
+		return 2*uint64(f.Pipe) + f.Serial
+	}
+	return 1 + uint64(f.Pipe)
+}
+
 func (ft *fileTable) soundPipes() bool {
 	return !slices.ContainsFunc(ft.Pipes, func(fifo *pipe) bool { return fifo != nil && fifo.Count > maxCount }) &&
 		!slices.ContainsFunc(ft.Files, func(f *openFile) bool { return f.isPipe() && (int(f.Pipe) >= len(ft.Pipes) || ft.Pipes[f.Pipe] == nil) })

@@ -2,13 +2,9 @@ package kernel
 
 import (
 	"path"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 
-	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
@@ -30,81 +26,16 @@ func onlyTidies(call string, command uint32) bool {
 		call == "ioctl" && (command == keepAtExec || command == closeAtExec)
 }
 
+var standardStreams = []string{"/dev/stdin", "/dev/stdout", "/dev/stderr"}
+
 // descriptorAt recognises the paths that stand for a descriptor.
 func descriptorAt(abs string) (uint64, bool) {
-	if n := slices.Index([]string{"/dev/stdin", "/dev/stdout", "/dev/stderr"}, abs); n >= 0 {
+	if n := slices.Index(standardStreams, abs); n >= 0 {
 		return uint64(n), true
 	}
 	dir, name := path.Split(abs)
-	n, err := strconv.ParseUint(name, 10, 32)
-	return n, err == nil && (dir == "/dev/fd/" || dir == "/proc/self/fd/")
-}
-
-// ownLink matches the ways to a link in a process's or a thread's directory.
-var ownLink = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^/+proc/+(self|thread-self|\d+)(?:/+task/+(\d+))?/+((?:exe|cwd|fd|root)(?:/|$))`)
-})
-
-// bySelf spells a path through one of the program's own links as the rest of the kernel knows it.
-func (fc *fsContext) bySelf(name string) string {
-	isOwn := func(id string) bool {
-		n, err := strconv.ParseUint(id, 10, 32)
-		return id == "" || strings.HasSuffix(id, "self") ||
-			err == nil && (uint32(n) == fc.process.group.id || slices.ContainsFunc(fc.process.group.Threads, func(t *thread) bool { return t.ID == uint32(n) }))
-	}
-	if !strings.Contains(name, "/proc/") {
-		return name
-	}
-	switch found := ownLink().FindStringSubmatch(name); {
-	case found == nil || !isOwn(found[1]) || !isOwn(found[2]):
-		return name
-	case found[3] == "root/":
-		return fc.bySelf("/" + name[len(found[0]):])
-	default:
-		return "/proc/self/" + found[3] + name[len(found[0]):]
-	}
-}
-
-// leadsToOwnLinks is true of the directories that realpath asks about on its way to those links.
-func (fc *fsContext) leadsToOwnLinks(abs string) bool {
-	return abs == "/proc" || abs == "/proc/self/fd" || fc.isOwnProcess(abs)
-}
-
-// isOwnProcess is true of each name of the program's own directory in /proc. Of those above, stat finds only this one:
-// a program that finds /proc or /proc/self/fd goes on to list it, which would fail its job.
-func (fc *fsContext) isOwnProcess(abs string) bool {
-	return strings.HasPrefix(abs, "/proc/") && fc.bySelf(abs+"/exe") == ownExecutable
-}
-
-// procLink returns where a link in /proc leads, if it stands for the working directory, or for an open file that has a name.
-func (fc *fsContext) procLink(abs string) (target string, ok bool) {
-	if abs == ownDirectory {
-		return string(fc.Directory), true
-	} else if abs == ownRoot {
-		return "/", true
-	}
-	n, ok := descriptorAt(abs)
-	f, err := fc.process.fds.file(n)
-	if !ok || err != nil || path.Dir(abs) == "/dev" {
-		return "", false
-	}
-	name := string(f.Name)
-	hasName := f.Kind == directory || f.Kind == library || f.Kind == regular && !fc.fs.isStream(name) && !isUnlinked(name)
-	return fc.fs.pathOf(strings.TrimPrefix(name, folder.AsGiven)), hasName
-}
-
-// throughProc replaces such a link where a path goes on beyond it.
-func (fc *fsContext) throughProc(name string) string {
-	const longest = len("/proc/self/fd/4294967295")
-	for i := range min(len(name), longest+1) {
-		if name[i] != '/' || !home.IsMadeUp(name[:i]) {
-			continue
-		}
-		if target, ok := fc.procLink(name[:i]); ok {
-			return target + name[i:]
-		}
-	}
-	return name
+	n, ok := numberIn(name)
+	return uint64(n), ok && (dir == "/dev/fd/" || dir == ownDescriptors+"/")
 }
 
 // fileAt is for such a path. One that a shell makes was meant to be there, even if the trial had no such descriptor.
@@ -136,7 +67,7 @@ func (fc *fsContext) reopen(abs string, descriptor, flags uint64) (uint64, error
 	case f.Kind == standardInput && fc.fs.Home.Input == home.FromFile, f.Kind == directory, f.Kind == system:
 		return fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name}, 0)
 	case f.Kind == library, f.Kind == regular && !fc.fs.isStream(string(f.Name)):
-		n, err := fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name, Flags: flags & (accessModes | appendOnly)}, 0)
+		n, err := fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name, RemovedName: f.RemovedName, Flags: flags & (accessModes | appendOnly)}, 0)
 		if err == nil && changing && flags&truncate != 0 {
 			_, err = fc.process.onDescriptor("ftruncate", arguments{n, 0})
 		}

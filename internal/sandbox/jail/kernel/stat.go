@@ -51,6 +51,10 @@ func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 	case directory:
 		if s.Mode = directoryMode | fs.permissionsOf(f); fs.isScratchTop(string(f.Name)) {
 			s.Mode = directoryMode | 0o1777
+		} else if string(f.Name) == ownDescriptors {
+			s.Mode = directoryMode | 0o500
+		} else if home.Within("/proc", string(f.Name)) {
+			s.Mode = directoryMode | readOnlyDirectoryMode
 		}
 	case null, zeroDevice, randomDevice:
 		s.Mode = characterMode | 0o666
@@ -61,9 +65,9 @@ func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 			s.Mode = characterMode | 0o666
 		}
 	case pipeEnd:
-		s.Mode, s.Inode, s.BlockSize = pipeMode|0o600, 1+uint64(f.Pipe), wholeWriteBytes
+		s.Mode, s.Inode, s.BlockSize = pipeMode|0o600, f.pipeInode(), wholeWriteBytes
 	case socketEnd:
-		s.Mode, s.Inode = socketMode|0o777, 2*uint64(f.Pipe)+f.Serial
+		s.Mode, s.Inode = socketMode|0o777, f.pipeInode()
 	case library:
 		e := fs.Home.Entries[string(f.Name)]
 		s.Links = max(e.Links, 1)
@@ -111,7 +115,7 @@ func (p *Process) list(f *openFile, addr, size uint64) (uint64, error) {
 	if err != nil || f.AtEnd {
 		return 0, err
 	}
-	names, kinds, err := p.fs.contentsOf(string(f.Name))
+	names, kinds, err := p.paths.contentsOf(string(f.Name))
 	if err != nil {
 		return 0, err
 	}

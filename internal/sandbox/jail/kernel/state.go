@@ -105,6 +105,7 @@ func codeFileSystem(c *coder, fs *fileSystem) {
 func codeOpenFile(c *coder, f *openFile) {
 	number(c, &f.Kind)
 	c.bytes(&f.Name, maxPathBytes)
+	c.bytes(&f.RemovedName, maxPathBytes)
 	c.bytes(&f.Listed, maxPathBytes)
 	numbers(c, &f.Flags, &f.Offset, &f.HomeSize, &f.Serial)
 	c.flags(&f.AtEnd)
