@@ -324,6 +324,11 @@ func (f *Folder) ReadAt(name string, p []byte, offset uint64) (int, error) {
 // the end of its only file. To look a file up, to move it or to write over it does not count.
 func (f *Folder) MountsRead() uint64 { return f.read }
 
+// HasMountAt reports whether the job was given an input under this very name.
+func (f *Folder) HasMountAt(name string) bool {
+	return slices.ContainsFunc(f.mounts, func(m mounted) bool { return m.Name == name })
+}
+
 // UsedBytes is the size of the files that the job has written.
 func (f *Folder) UsedBytes() uint64 { return f.usedBytes }
 

@@ -130,6 +130,9 @@ func (fs *fileSystem) entry(abs string) (*home.Entry, error) {
 	if theirs := fs.behindLink(abs); theirs != abs {
 		return &home.Entry{Kind: home.Link, Target: theirs}, nil
 	}
+	if ours := fs.ownFileFor(abs); ours != abs {
+		return &home.Entry{Kind: home.Link, Target: ours}, nil
+	}
 	e, err := fs.captured(abs)
 	if err != nil {
 		return e, err
@@ -421,6 +424,7 @@ func (fs *fileSystem) contentsOf(abs string) (names []string, kinds map[string]h
 	if kinds = systemDirectory(abs); len(kinds) > 0 {
 		return slices.Sorted(maps.Keys(kinds)), kinds, nil
 	}
+	abs = cmp.Or(fs.outerTwin(abs), abs)
 	own, err := fs.own(abs)
 	if err != nil {
 		return nil, nil, err

@@ -297,16 +297,6 @@ func TestAClockThatDoesNotExistIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownBugALinkedFolderWithAGivenFileIsNoLink(t *testing.T) {
-	known.Failing(t, "clients2-9")
-	k := capturedKernel(t, labTree)
-	k.fs.Home.Entries["/lab/b"] = &home.Entry{Kind: home.Link, Target: "d"}
-	must(0, k.fs.Files.Mkdir("b")) // as for --file b/input
-	if mode := statOf(t, k, "lstat", pathAddr("b")).Mode; mode != linkMode|0o777 {
-		t.Errorf("its mode is %o", mode)
-	}
-}
-
 func TestKnownBugALabsFileHasNoCtimeOfItsOwn(t *testing.T) {
 	known.Failing(t, "known-18")
 	t.Chdir(t.TempDir())

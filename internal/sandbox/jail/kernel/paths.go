@@ -79,7 +79,7 @@ func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 	} else if name == ownRoot && follow {
 		name = "/"
 	} else if err == nil && !follow {
-		name = fc.fs.behindLink(name)
+		name = fc.fs.ownFileFor(fc.fs.behindLink(name))
 		err = fc.fs.checkLastTwins(name)
 	}
 	if len(name) > maxPathBytes {
@@ -93,7 +93,9 @@ func (fc *fsContext) changeable(from, addr uint64, follow bool) (abs, name strin
 	if abs, err = fc.resolve(from, addr, follow); err != nil {
 		return "", "", err
 	}
-	name, _ = fc.fs.folderName(abs)
+	if name, _ = fc.fs.folderName(abs); !follow && fc.fs.isLinkAtHome(abs) {
+		return "", "", failure("it removed or renamed the lab's link %.100q, and was given files beneath that: give it a whole directory under the link's name", name)
+	}
 	return abs, name, fc.fs.mayChange(abs)
 }
 
@@ -118,6 +120,8 @@ func (fc *fsContext) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 	}
 	if n, ok := descriptorAt(abs); ok {
 		return fc.fileAt(abs, n)
+	} else if !follow && fc.fs.isLinkAtHome(abs) && !fc.goesThroughLast(addr) {
+		return &openFile{Kind: library, Name: []byte(abs)}, nil
 	}
 	f, err := fc.find(abs)
 	if spelled, _ := fc.spelled(from, addr); fc.fs.isElsewhere(f, spelled) {
@@ -132,7 +136,7 @@ func (fc *fsContext) endsInLink(from, addr uint64) bool {
 		return false
 	}
 	e, err := fc.fs.entry(abs)
-	return err == nil && e.Kind == home.Link
+	return err == nil && e.Kind == home.Link || fc.fs.isLinkAtHome(abs) && !fc.goesThroughLast(addr)
 }
 
 func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {

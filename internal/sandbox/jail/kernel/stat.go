@@ -138,6 +138,10 @@ func (p *Process) list(f *openFile, addr, size uint64) (uint64, error) {
 		switch entry[18] = isDirectory; kinds[name] {
 		case home.Link:
 			entry[18] = isLink
+		case home.Directory:
+			if p.fs.isLinkAtHome(inside) {
+				entry[18] = isLink
+			}
 		case home.File:
 			entry[18] = isRegular
 			if e := p.fs.Home.Entries[inside]; e != nil && e.IsPipe {

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"path"
+	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
@@ -9,6 +10,48 @@ import (
 
 // If the lab has the link case -> pacific, then case/nml and pacific/nml are one file at home. A job that is given case/nml has a directory
 // in the place of the link, and what it has in there is not in pacific. So it fails if it looks for such a file by way of pacific.
+// The lab can give the file under that name instead, unless the link leads out of the folder. There the jail takes the job to its own file.
+//
+// To a call that does not follow links, the directory is still the lab's link. So realpath leads where it does at home.
+
+// isLinkAtHome reports whether the job has a directory at a path only because it was given files beneath the lab's link.
+// If it was given that very name, the lab has replaced its link.
+func (fs *fileSystem) isLinkAtHome(abs string) bool {
+	name, _ := fs.folderName(abs)
+	if own, _ := fs.own(abs); own == nil || own.Kind != home.Directory || !fs.wasGiven(abs) || fs.Files.HasMountAt(name) {
+		return false
+	}
+	if labs, err := fs.captured(abs); err != nil || labs.Kind != home.Link || fs.labsDirectory(abs) == abs {
+		return false
+	}
+	if !slices.ContainsFunc(fs.links, func(l home.LinkedDirectory) bool { return l.Name == abs }) {
+		fs.links = nil // a trial has only now learned of it
+	}
+	return true
+}
+
+// outerTwin returns the job's own name for a path outside its folder. It returns "" if that name would only lead back there.
+func (fs *fileSystem) outerTwin(abs string) string {
+	if twins := fs.twinsOf(abs); len(twins) == 1 && !home.Within(fs.Home.Folder, abs) {
+		if parent, _ := fs.own(path.Dir(twins[0])); parent != nil && fs.behindLink(twins[0]) == twins[0] {
+			return twins[0]
+		}
+	}
+	return ""
+}
+
+// ownFileFor returns that name if there is one, and it is not that of a directory which the lab has too. Otherwise it returns the path.
+func (fs *fileSystem) ownFileFor(abs string) string {
+	twin := fs.outerTwin(abs)
+	if twin == "" {
+		return abs
+	}
+	own, _ := fs.own(twin)
+	if labs, err := fs.captured(abs); own != nil && own.Kind == home.Directory && (err != nil || labs.Kind != home.Missing) {
+		return abs
+	}
+	return twin
+}
 
 // twinsOf returns the paths in the job's own directories that are, at home, other names for this one.
 func (fs *fileSystem) twinsOf(abs string) (twins []string) {
