@@ -104,7 +104,7 @@ func (mm *addressSpace) showInPrivate(name string, data []byte, offset uint64) e
 				continue
 			}
 			copy(old[from-page.Offset:], data[from-offset:])
-			if !overlaps(mm.WereWritable, page.Span) {
+			if page.Offset >= m.FileBytes || !overlaps(mm.WereWritable, page.Span) { // it cannot write beyond the file's end
 				copy(view, old)
 			} else if !bytes.Equal(view, old) && !mm.markUnknown(page.Span) {
 				return failure(usedUnknownPage)
