@@ -147,7 +147,7 @@ def fast_clock(w, how):
     w.kill(*w.cluster.workers), as_a_stranger(w), node.wipe()
     node.command[3] = str(node.home / "conf" / "node-1.conf")
     if how == "token":
-        w.insist("restore", backup, "--data", node.data, offline=True, patience=0), w.record.add("restored")
+        w.insist("restore", backup, "--replace", "--data", node.data, offline=True, patience=0), w.record.add("restored")
         w.start(node), w.cluster.leader()
         w.expect("D55", "revoked tokens that work after a restore", [name for name in tokens if not is_refused(w, tokens[name][0])], [])
     else:
@@ -201,7 +201,7 @@ def older_list(w):
     w.kill(node), notes.rename(away), w.start(node), w.cluster.leader(), w.insist("token", "revoke", second)
     w.kill(node), away.rename(notes), w.start(node), w.cluster.leader(), w.submit("tue", [ocean(0, 10)]), time.sleep(2)
     w.wipe(node), shutil.rmtree(node.home / ".local"), as_a_stranger(w)
-    w.insist("restore", backup, "--data", node.data, offline=True, patience=0), w.record.add("restored")
+    w.insist("restore", backup, "--replace", "--data", node.data, offline=True, patience=0), w.record.add("restored")
     w.start(node), w.cluster.leader()
     w.expect("D55", "a revoked token works, after a restore", not is_refused(w, token), False)
     w.record.add("finished")
@@ -211,7 +211,8 @@ def older_list(w):
 def all_machines_lost(w, in_bucket=False, listed=False):
     """Under load, a token is revoked after a backup. Every machine is lost, with the operator's own, and the backup is restored (known-11).
 
-    The bucket may be left, or the list that `token revoke` keeps. The workers stay on. The control makes the backup after the revocation.
+    The bucket may be left, or the list that `token revoke` keeps. Without the bucket every token ends, and the new operator readmits the owners.
+    The workers stay on. The control makes the backup after the revocation.
     """
     store, backup, saved = in_bucket and bucket.Bucket(), w.folder / "backup.tar", w.folder / "saved.revoked"
     token, number = new_token(w, "stolen", "--role", "operator")
@@ -224,12 +225,20 @@ def all_machines_lost(w, in_bucket=False, listed=False):
         if not w.control:
             w.insist("token", "revoke", number)
         time.sleep(10)
-    shutil.copy(next((w.folder / "state").rglob("*.revoked")), saved)
+    own_list = next((w.folder / "state").rglob("*.revoked"))
+    shutil.copy(own_list, saved)
     w.kill(*w.nodes, kind="lose-machine"), as_a_stranger(w)
     for node in w.nodes:
         lose_machine(node)
-    w.insist("restore", backup, "--data", w.nodes[0].data, *["--revoked", saved] * listed, offline=True, patience=0)
+    if listed:
+        own_list.parent.mkdir(parents=True, exist_ok=True), shutil.copy(saved, own_list)
+    w.insist("restore", backup, "--replace", "--data", w.nodes[0].data, offline=True, patience=0)
+    if not store:
+        old_admin, w.client.token = w.client.token, (w.nodes[0].data / "operator.token").read_text().strip()
     w.record.add("restored"), w.start(*w.nodes), w.cluster.leader()
+    if not store:
+        w.expect("D55", "the first operator's token works, though nothing says that it was not revoked", not is_refused(w, old_admin), False)
+        w.insist("owner", "readmit", "--all")
     w.expect("D55", "a revoked token works, after a restore", not is_refused(w, token), False)
     w.expect("D43", "the results from before the backup", listing(w, "monday"), before)
     w.expect("D43", "batches from before the backup that are gone",
@@ -266,7 +275,7 @@ def forgotten(w, how):
             w.insist(*command, *[job] * (name == "logs"), env={"XDG_STATE_HOME": str(w.folder / f"user-of-{name}")})
     if w.control:
         w.insist("backup", backup)
-    w.wipe(*w.nodes), w.insist("restore", backup, "--data", w.nodes[0].data, offline=True, patience=0)
+    w.wipe(*w.nodes), w.insist("restore", backup, "--replace", "--data", w.nodes[0].data, offline=True, patience=0)
     w.record.add("restored"), w.start(*w.nodes), w.cluster.leader()
     commands = [["wait", "mon"], ["report", "mon", "--json"], ["results", "mon"], ["results", "mon", "--out", out], ["job", "mon", job, "--out", out],
                 ["receipt", "mon"], ["receipt", "mon", job], ["alarms"], ["checkpoint"], ["submit", lab / "mon.jsonl", "--batch", "mon", "--wait"],

@@ -145,7 +145,7 @@ def damaged_alone(w, parts):
     for batch in w.batches:
         w.results(batch)
     if not w.read("status"):
-        w.wipe(node), w.insist("restore", w.folder / "backup.tar", "--data", node.data, offline=True, patience=0)
+        w.wipe(node), w.insist("restore", w.folder / "backup.tar", "--replace", "--data", node.data, offline=True, patience=0)
         w.must_stay(node), w.start(node), w.cluster.leader()
     w.start(*workers)
     w.finish()
@@ -232,7 +232,7 @@ def empty_disk_and_bucket(w):
         if restored:
             store.objects.update(copies)
             shutil.rmtree(notes), (node.home / "own-notes").rename(notes)
-            w.insist("restore", backup, "--data", node.data, offline=True, patience=0)
+            w.insist("restore", backup, "--replace", "--data", node.data, offline=True, patience=0)
         w.start(node), until("the node serves", lambda: ready(w, node)), time.sleep(20), w.kill(node), node.wipe()
     (node.home / "own").rename(node.data), shutil.rmtree(node.data / "blobs")
     w.start(node), w.cluster.leader()
@@ -354,7 +354,7 @@ def revoked_and_restored(w, elsewhere=False):
     if elsewhere:
         as_a_stranger(w)
     w.wipe(*w.nodes)
-    w.insist("restore", backup, "--data", w.nodes[0].data, offline=True, patience=0)
+    w.insist("restore", backup, "--replace", "--data", w.nodes[0].data, offline=True, patience=0)
     w.start(*w.nodes)
     w.expect("D55", "a revoked token works, after a restore", not (w.cluster.leader() and is_refused(w, token)), False)
     w.record.add("finished")

@@ -69,7 +69,7 @@ def forgotten_alarm(w):
     w.insist("backup", backup)
     w.call("audit", "mon", limit=200, batch="forgotten")
     staged("the audit brought an alarm", w.call("alarms", "--json")["lines"])
-    w.wipe(*w.nodes), w.insist("restore", backup, "--data", w.nodes[0].data, offline=True, patience=0)
+    w.wipe(*w.nodes), w.insist("restore", backup, "--replace", "--data", w.nodes[0].data, offline=True, patience=0)
     w.record.add("restored"), w.start(*w.nodes)
     for frozen in [None, *w.nodes]:
         w.cluster.leader()

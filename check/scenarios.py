@@ -110,7 +110,7 @@ def restore(cluster, seed):
     with Faults(cluster, rng).down("lose-every-disk", cluster.nodes):
         for node in cluster.nodes:
             node.wipe()
-        client.insist("restore", backup, "--data", rng.choice(cluster.nodes).data, offline=True, patience=0)
+        client.insist("restore", backup, "--replace", "--data", rng.choice(cluster.nodes).data, offline=True, patience=0)
         cluster.record.add("restored", backup_began=backups[-1]["began"])
     cluster.leader()
     client.insist("checkpoint", "--accept")

@@ -113,7 +113,7 @@ def drop_in_backup(w):
     finally:
         backup.kill()
     w.wipe(*w.nodes)
-    w.insist("restore", max(folder.iterdir()), "--data", w.nodes[0].data, offline=True, patience=0)
+    w.insist("restore", max(folder.iterdir()), "--replace", "--data", w.nodes[0].data, offline=True, patience=0)
     w.start(*w.nodes), w.cluster.leader()
     out = w.folder / "lab" / "restored"
     w.call("results", "night", "--json", "--out", out, batch="night")

@@ -16,7 +16,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +47,9 @@ type Client struct {
 	// couple of seconds.
 	Delayed func(why error)
 
+	// Warned, if set, is told when a call has succeeded but needs attention, such as a revocation that the bucket has not taken.
+	Warned func(warning string)
+
 	// BeforeSaving, if set, is called between each answer that names outputs and the saving of those. Its error ends the download.
 	BeforeSaving func(context.Context) error
 
@@ -61,7 +63,6 @@ type Client struct {
 	mu         sync.Mutex
 	commitment string
 	addresses  []string
-	believed   []string // see [identity.Follow]
 	mark       string
 }
 
@@ -71,7 +72,7 @@ func New(token string) (*Client, error) {
 	if err != nil {
 		return nil, &failure{ErrInvalid, err.Error()}
 	}
-	c := &Client{Timeout: DefaultTimeout, token: t, addresses: t.Nodes, believed: t.Nodes}
+	c := &Client{Timeout: DefaultTimeout, token: t, addresses: t.Nodes}
 	c.transport = &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
@@ -154,14 +155,6 @@ func (c *Client) learn(from *node) {
 	if len(told) >= len(c.addresses) {
 		c.addresses = told
 	}
-	c.believed = identity.Follow(c.believed, from.address, told)
-}
-
-// hasLeft reports whether the cluster is known to have left a node's address.
-func (c *Client) hasLeft(n *node) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !slices.Contains(c.believed, n.address)
 }
 
 // A node is one coordinator.
@@ -203,9 +196,6 @@ func (b *bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	r.Header.Set("Authorization", b.authorization)
 	if mark := b.client.Mark(); mark != "" {
 		r.Header.Set(identity.MarkHeader, mark)
-	}
-	if r.URL.Path != readyPath { // which is how a token gets the node's own list
-		r.Header.Set(identity.BelievedNodesHeader, identity.FormatNodes(b.client.Addresses()))
 	}
 	response, err := b.client.transport.RoundTrip(r)
 	if err == nil {

@@ -33,7 +33,6 @@ var betweenPasses = retry.Backoff{First: 15 * time.Millisecond, Max: 375 * time.
 
 var (
 	errNoAnswer  = errors.New("no answer")
-	errLeft      = errors.New("the cluster has left this address")
 	errOvertaken = errors.New("another node was ready sooner")
 )
 
@@ -146,10 +145,7 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 				running.Go(func() {
 					ctx, cancel := s.watch(ctx, t, &taker, id, c.Addresses())
 					defer cancel()
-					value, err := none, errLeft
-					if !c.hasLeft(c.nodes[i]) {
-						value, err = do(ctx, c.nodes[i])
-					}
+					value, err := do(ctx, c.nodes[i])
 					taker.CompareAndSwap(t, nil)
 					answers <- answer{i, value, err}
 				})

@@ -45,7 +45,6 @@ type fake struct {
 	batch    *pb.Batch
 	pageSize int
 	blobs    http.Handler
-	lists    []string // the cluster's addresses
 }
 
 func newCA(t testing.TB) *identity.CA {
@@ -107,7 +106,6 @@ func newFake(t testing.TB, ca *identity.CA) *fake {
 	}
 	f.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		f.admit(r.Context())
-		w.Header().Set(identity.NodesHeader, identity.FormatNodes(f.lists))
 		mux.ServeHTTP(w, r)
 	}))
 	f.server.Listener = pausableListener{f.server.Listener, f}

@@ -26,9 +26,16 @@ type Node struct {
 }
 
 // Nodes asks every coordinator at once, once, and waits only a moment. If the cluster
-// has grown since the token was made, it then asks the new ones too.
+// has grown since the token was made, or a silent node has moved, it then asks at the new addresses too.
 func (c *Client) Nodes(ctx context.Context) []Node {
 	nodes, listed := askNodes(ctx, c.nodes, 1)
+	for i, address := range listed[:min(len(nodes), len(listed))] {
+		if nodes[i].Err != nil && nodes[i].Address != address {
+			if moved, _ := askNodes(ctx, []*node{c.nodeAt(address)}, i+1); moved[0].Err == nil {
+				nodes[i] = moved[0]
+			}
+		}
+	}
 	var added []*node
 	for _, address := range listed[min(len(nodes), len(listed)):] {
 		added = append(added, c.nodeAt(address))

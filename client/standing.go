@@ -72,19 +72,36 @@ func (c *Client) Tokens(ctx context.Context) iter.Seq2[*pb.Token, error] {
 // RevokeToken revokes the token with that id, for good. Workers that enrolled
 // with it are barred until they enrol with another.
 func (c *Client) RevokeToken(ctx context.Context, id string) error {
-	_, err := write(ctx, c, (*node).RevokeTokens, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Id{Id: id}})
-	return err
+	return c.revoke(ctx, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Id{Id: id}})
 }
 
 // CloseInvitation has the invitation with that id expire now. Unlike [Client.RevokeToken],
 // it leaves the volunteers that have joined at work.
 func (c *Client) CloseInvitation(ctx context.Context, id string) error {
-	_, err := write(ctx, c, (*node).RevokeTokens, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Id{Id: id}, KeepVolunteers: true})
-	return err
+	return c.revoke(ctx, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Id{Id: id}, KeepVolunteers: true})
 }
 
 // RevokeOwnerTokens revokes every join token that an owner has now.
 func (c *Client) RevokeOwnerTokens(ctx context.Context, owner string) error {
-	_, err := write(ctx, c, (*node).RevokeTokens, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Owner{Owner: owner}})
+	return c.revoke(ctx, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Owner{Owner: owner}})
+}
+
+func (c *Client) revoke(ctx context.Context, request *pb.RevokeTokensRequest) error {
+	response, err := write(ctx, c, (*node).RevokeTokens, request)
+	if warning := response.GetWarning(); warning != "" && c.Warned != nil {
+		c.Warned(warning)
+	}
+	return err
+}
+
+// Readmit makes the tokens of some owners or parties work again, after a restore has let them lapse.
+func (c *Client) Readmit(ctx context.Context, names ...string) error {
+	_, err := write(ctx, c, (*node).Readmit, &pb.ReadmitRequest{Names: names})
+	return err
+}
+
+// ReadmitAll is [Client.Readmit] for every owner and invitation.
+func (c *Client) ReadmitAll(ctx context.Context) error {
+	_, err := write(ctx, c, (*node).Readmit, &pb.ReadmitRequest{All: true})
 	return err
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/coordinator/mark"
+	"github.com/twinstep/twinstep/internal/coordinator/rollback"
 	"github.com/twinstep/twinstep/internal/machine"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
@@ -141,10 +141,10 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 				return cli.BadInput(err)
 			case errors.Is(err, replica.ErrUnseated):
 				return cli.Exit(err, cli.ExitBadInput, "Leave this one off. If it is the right one, stop the other first, and then start this one.")
-			case errors.Is(err, replica.ErrRival):
+			case errors.Is(err, rollback.ErrRival):
 				return cli.Exit(err, cli.ExitBadInput, "Leave this one off. If it has the right ledger, switch that node off first, and then start this one.")
-			case errors.Is(err, mark.ErrBehind):
-				return cli.Exit(err, cli.ExitBadInput, "Start on the right disks, or restore a backup. To give up what is missing, "+
+			case errors.Is(err, rollback.ErrBehind):
+				return cli.Exit(err, cli.ExitBadInput, "Start on the right disks, or restore a backup. To keep this ledger and give up what it lacks, switch off any other, and "+
 					"start every node once with --lost "+"1,2,3,4,5"[:2*len(cfg.Nodes)-1]+".")
 			case ctx.Err() == nil || !errors.Is(err, context.Canceled):
 				return err

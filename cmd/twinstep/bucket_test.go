@@ -35,6 +35,7 @@ type agedBucket struct {
 	url         string
 	backend     *s3mem.Backend
 	refusesPuts atomic.Bool
+	keepsOld    atomic.Bool // it refuses to replace or delete an object, as under a retention lock
 	young       atomic.Bool // see [site.runAndAge]
 	down        atomic.Bool
 	sweeps      atomic.Int64 // those that have begun
@@ -87,7 +88,9 @@ func (s *site) newBucket() *agedBucket {
 		if strings.HasSuffix(r.URL.Query().Get("prefix"), "/") {
 			b.sweeps.Add(1)
 		}
-		if r.Method == http.MethodPut && b.refusesPuts.Load() {
+		_, absent := b.backend.HeadObject("lab", strings.TrimPrefix(r.URL.Path, "/lab/"))
+		changes := r.Method == http.MethodPut || r.Method == http.MethodDelete
+		if r.Method == http.MethodPut && b.refusesPuts.Load() || changes && absent == nil && b.keepsOld.Load() {
 			w.WriteHeader(http.StatusForbidden)
 		} else {
 			fake.ServeHTTP(w, r)
@@ -120,7 +123,7 @@ func (s *site) runAndDrop(b *agedBucket, name string) {
 	s.must(s.Until(s.t.Context(), "a drop", func() (bool, error) { _, err := s.try("drop", name); return err == nil, nil }))
 }
 
-func TestARehearsedRestoreDeletesNothingFromTheRealClustersBucket(t *testing.T) {
+func TestARestoredLedgerDeletesNoObjectOfTheLedgerBeforeIt(t *testing.T) {
 	long.Test(t)
 	s := newSite(t, 1)
 	node, bucket := s.Coordinators[0], s.giveBucket()
@@ -133,15 +136,15 @@ func TestARehearsedRestoreDeletesNothingFromTheRealClustersBucket(t *testing.T) 
 	real := bucket.keys()
 
 	s.must(node.Wipe())
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 	s.must(node.Start())
 	s.healthy()
 	s.must(node.Restart()) // a process takes nothing that it has just stored for old, whatever the bucket's dates say
 	s.twinstep("drop", "before")
 	// A node makes one sweep at a time, so the first has ended once the second begins.
 	s.must(s.Until(t.Context(), "a sweep", func() (bool, error) { return bucket.sweeps.Load() > 0, nil }))
-	s.runAndDrop(bucket, "rehearsal")
-	s.must(s.Until(t.Context(), "the rehearsal's own objects to go", func() (bool, error) {
+	s.runAndDrop(bucket, "restored")
+	s.must(s.Until(t.Context(), "the restored ledger's own objects to go", func() (bool, error) {
 		return bucket.sweeps.Load() > 1 && len(bucket.keys()) <= len(real), nil
 	}))
 	blobs := map[string]bool{} // two judgements at once may each store a copy
@@ -172,7 +175,7 @@ func TestARestoredNodeIsRecoveringUntilTheBucketHasItsBlobs(t *testing.T) {
 	node, bucket := s.Coordinators[0], s.giveBucket()
 	bucket.refusesPuts.Store(true)
 	s.must(node.Wipe())
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 	s.must(node.Start())
 	s.twinstep("status") // which it answers all the same
 	if status := s.Client.Nodes(t.Context())[0].Status; status.GetState() != pb.NodeState_NODE_STATE_RECOVERING {
@@ -205,7 +208,7 @@ func TestARestoreIntoABucketLeavesNoBlobOnTheDisk(t *testing.T) {
 	s.run("large", blobSide)
 	s.twinstep("backup", "backup.tar")
 	node, bucket := s.Coordinators[0], s.giveBucket()
-	restore := []string{"restore", "backup.tar", "--data", node.Disk(), "--config", filepath.Join("config", "node-1.conf")}
+	restore := []string{"restore", "backup.tar", "--replace", "--data", node.Disk(), "--config", filepath.Join("config", "node-1.conf")}
 	bucket.refusesPuts.Store(true)
 	s.must(node.Wipe())
 	if output, err := s.try(restore...); err == nil {

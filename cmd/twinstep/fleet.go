@@ -36,7 +36,7 @@ To suspend an owner, or to lift that, give --owner to "workers quarantine" or "w
 			return show.Parties.Print(a.Out, c.Parties(ctx))
 		}
 		return show.Owners.Print(a.Out, c.Owners(ctx))
-	}), ownerAddCommand(a), ownerInviteCommand(a))
+	}), ownerAddCommand(a), ownerInviteCommand(a), ownerReadmitCommand(a))
 }
 
 // byFlag adds --by to a listing of owners, and returns whether it names the other thing to list by.

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
@@ -65,7 +64,7 @@ func TestANoteFromBeforeARestoreDoesNotStopTheRestoredDiskWhenItsFolderReturns(t
 	s.twinstep("backup", "backup.tar")
 	node.Kill()
 	s.must(node.CopyDisk(), node.Wipe())
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 	s.must(node.Start(), s.write(s.stranger()), mount())
 	s.stampAhead(node.Disk() + "-notes/*/*.note")
 	s.must(node.Start(), s.write(s.stranger()), node.RollBack(), node.Start())
@@ -95,45 +94,12 @@ func TestTheListsOfRevokedTokensInAllFoldersAreJoinedAndCopiedToEach(t *testing.
 			case "configuration":
 				s.must(unmount())
 			}
-			s.twinstep("restore", "backup.tar", "--data", node.Disk())
+			s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 			s.must(node.Start())
 			s.expectRevoked(east, true)
 			s.expectRevoked(west, true)
 		})
 	}
-}
-
-func TestARehearsalThatWritesInTheNodesStateFolderChangesNothingForTheNode(t *testing.T) {
-	s := newSite(t, 1)
-	home, trial := filepath.Join(s.dir, "home"), filepath.Join(s.dir, "trial")
-	node, east := s.withStateHome(home), s.joinToken("east")
-	s.twinstep("backup", "backup.tar")
-	node.Kill()
-
-	// Its configuration is in its data directory, so its notes go to the state folder.
-	rehearsal := local.Command("env", trial, "", "XDG_STATE_HOME="+home, "twinstep", "coordinator", "--config", filepath.Join(trial, "data", "node-1.conf"))
-	t.Cleanup(rehearsal.Kill)
-	s.twinstep("restore", "backup.tar", "--data", rehearsal.Disk())
-	for _, name := range []string{"node-1.conf", "admin.token"} {
-		text, err := os.ReadFile(filepath.Join(s.dir, "config", name))
-		s.must(err, os.WriteFile(filepath.Join(rehearsal.Disk(), name), text, 0o600))
-	}
-	addresses, err := local.FreeAddresses(1)
-	s.must(err)
-	s.twinstep("cluster", "nodes", rehearsal.Disk(), addresses[0])
-	c, err := client.New(at(s, s.Token, addresses[0]))
-	s.must(err)
-	defer c.Close()
-	s.must(rehearsal.Start(), c.RevokeOwnerTokens(t.Context(), "east"))
-	rehearsal.Kill()
-	if lists, _ := filepath.Glob(filepath.Join(home, "twinstep", "node-1.*.revoked")); lists == nil {
-		t.Fatal("the rehearsal wrote elsewhere")
-	}
-
-	s.must(node.Start(), s.write(s.Client), node.Wipe())
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
-	s.must(node.Start())
-	s.expectRevoked(east, false)
 }
 
 // awaitBucketNote waits until the bucket's note covers all that the leader has applied.
@@ -193,23 +159,6 @@ func TestTheBucketShowsThatWholeMachinesAreOldImagesOrNew(t *testing.T) {
 	}
 }
 
-func TestKnownBugARehearsalAtARetiredAddressConfirmsAWriteOfACallerWhoNeverHeardOfTheMove(t *testing.T) {
-	known.Failing(t, "operator3-1")
-	s := newSite(t, 1)
-	s.twinstep("backup", "backup.tar")
-	addresses, err := local.FreeAddresses(1)
-	node, retired := s.Coordinators[0], filepath.Join(t.TempDir(), "node-1.conf")
-	text, readErr := os.ReadFile(filepath.Join(s.dir, "config", "node-1.conf"))
-	s.must(err, readErr, os.WriteFile(retired, text, 0o600))
-	s.twinstep("cluster", "nodes", "config", addresses[0])
-	rehearsal := local.Command("twinstep", filepath.Join(s.dir, "rehearsal"), "", "coordinator", "--config", retired)
-	t.Cleanup(rehearsal.Kill)
-	s.twinstep("restore", "backup.tar", "--data", rehearsal.Disk())
-	if s.must(node.Restart(), rehearsal.Start()); s.write(s.stranger()) == nil {
-		t.Error("the rehearsal confirmed a write that the cluster will never have")
-	}
-}
-
 func TestALoneNodeThatIsRestoredAtANewAddressKeepsTheListInItsStateFolder(t *testing.T) {
 	s := newSite(t, 1)
 	home, east := filepath.Join(s.dir, "home"), s.joinToken("east")
@@ -219,7 +168,7 @@ func TestALoneNodeThatIsRestoredAtANewAddressKeepsTheListInItsStateFolder(t *tes
 	addresses, err := local.FreeAddresses(1)
 	s.must(err)
 	s.twinstep("cluster", "nodes", "config", addresses[0])
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 	s.must(node.Start())
 	s.expectRevoked(at(s, east, addresses[0]), true)
 }
@@ -243,7 +192,7 @@ func restoredBeside(t *testing.T, inReach bool) *site {
 	for _, name := range []string{"node-3", "node-1", "node-2"} {
 		node := local.Command("twinstep", filepath.Join(s.dir, "new", name), "", "coordinator", "--config", filepath.Join(s.dir, "new", name+".conf"))
 		if t.Cleanup(node.Kill); name == "node-3" {
-			s.twinstep("restore", "backup.tar", "--data", node.Disk())
+			s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 		}
 		s.must(node.Start())
 	}
@@ -262,7 +211,7 @@ func TestKnownBugAMajorityThatReachesNoRestoredNodeConfirmsAWrite(t *testing.T) 
 func TestAMajorityThatMissedARestoreStopsWhenItReachesTheRestoredNode(t *testing.T) {
 	s := restoredBeside(t, true)
 	err := s.Until(t.Context(), "an old node to stop", func() (bool, error) { return false, nil })
-	if !strings.Contains(err.Error(), "has been restored from a backup") {
+	if !strings.Contains(err.Error(), "another ledger") {
 		t.Fatal(err)
 	}
 	s.twinstep("status", "--token-file", filepath.Join("new", "admin.token"))
@@ -290,7 +239,7 @@ func TestALimitOfNoWorkersIsRefused(t *testing.T) {
 // restoreAside moves every disk to a folder, and starts the nodes on a backup. It returns what takes that back.
 func (s *site) restoreAside(backup string) (takeBack func()) {
 	s.onEveryNode(func(node *local.Process) error { node.Kill(); return os.Rename(node.Disk(), node.Disk()+".aside") })
-	s.twinstep("restore", backup, "--data", s.Coordinators[0].Disk())
+	s.twinstep("restore", backup, "--replace", "--data", s.Coordinators[0].Disk())
 	s.startEveryNode()
 	s.healthy()
 	return func() {
@@ -313,6 +262,18 @@ func (s *site) awaitBucketNotes(b *agedBucket, count int, text string) {
 			}
 		}
 		return found >= count, nil
+	}))
+}
+
+// awaitBucketMilestone waits until the bucket has the cluster's latest.
+func (s *site) awaitBucketMilestone(b *agedBucket) {
+	s.must(s.Until(s.t.Context(), "the bucket to have the milestone", func() (bool, error) {
+		c := s.stranger()
+		defer c.Close()
+		for _, err := range c.Tokens(s.t.Context()) {
+			s.must(err)
+		}
+		return strings.Contains(b.note(), c.Mark()[:strings.LastIndex(c.Mark(), ".")+1]), nil
 	}))
 }
 
@@ -347,18 +308,18 @@ func TestTheBucketShowsThatMachinesAreImagesFromBeforeARestore(t *testing.T) {
 			s, bucket := idleSiteWithBackup(t, len(lost)/2+1)
 			takeBack := s.restoreAside("backup.tar")
 			s.must(s.write(s.stranger()))
-			s.awaitBucketNotes(bucket, 1, "Replaces")
+			s.awaitBucketMilestone(bucket)
 			s.startEveryNode() // the restored disks are not refused
 			s.healthy()
 			takeBack()
 			s.must(s.loseNotes())
 			s.startEveryNode()
-			s.awaitRefusal("the disks are old")
+			s.awaitStop(s.stranger(), "from before a restore")
 
 			s.startEveryNode("--lost", lost)
 			s.healthy()
 			s.must(s.write(s.stranger()))
-			s.awaitBucketNotes(bucket, 2, "Replaces")
+			s.awaitBucketMilestone(bucket)
 			s.onEveryNode(func(node *local.Process) error { node.Kill(); return nil })
 			s.must(s.loseNotes())
 			s.startEveryNode()
@@ -422,45 +383,6 @@ func showAnImageTheMarkOfARestore(t *testing.T, restart bool) {
 	}
 }
 
-func TestTheMarkOfARehearsalAtTheRealAddressStopsNoNodeIfItHadNoNotes(t *testing.T) {
-	s := newSite(t, 1)
-	s.north.Kill()
-	s.south.Kill()
-	s.must(s.write(s.Client))
-	s.twinstep("backup", "backup.tar")
-	s.Coordinators[0].Kill()
-	s.must(s.loseNotes())
-	takeBack, c := s.restoreAside("backup.tar"), s.stranger()
-	s.must(s.write(c))
-	takeBack()
-	s.must(s.loseNotes())
-	s.startEveryNode()
-	s.must(s.write(c))
-}
-
-func TestTheMarkOfARehearsalStopsNoNodeEvenOneThatMovesToItsAddress(t *testing.T) {
-	s := newSite(t, 1)
-	s.must(s.write(s.Client))
-	s.twinstep("backup", "backup.tar")
-	addresses, err := local.FreeAddresses(1)
-	s.must(err, os.CopyFS(filepath.Join(s.dir, "trial"), os.DirFS(filepath.Join(s.dir, "config"))))
-	s.twinstep("cluster", "nodes", "trial", addresses[0])
-	rehearsal := local.Command("twinstep", filepath.Join(s.dir, "trial", "node"), "", "coordinator", "--config", filepath.Join(s.dir, "trial", "node-1.conf"))
-	t.Cleanup(rehearsal.Kill)
-	s.twinstep("restore", "backup.tar", "--data", rehearsal.Disk())
-	c, err := client.New(at(s, s.Token, addresses[0]))
-	s.must(err, rehearsal.Start())
-	defer c.Close()
-	s.must(s.write(c))
-	rehearsal.Kill()
-
-	holder := s.stranger()
-	holder.KeepMark(c.Mark())
-	s.must(s.write(holder))
-	s.twinstep("cluster", "nodes", "config", addresses[0])
-	s.must(s.Coordinators[0].Restart(), s.write(c))
-}
-
 func TestKnownBugAnImageFromBeforeARestoreServesANewCallerIfThereIsNoBucket(t *testing.T) {
 	known.Failing(t, "operator3-19")
 	s := newSite(t, 1)
@@ -488,7 +410,7 @@ func TestAMajorityThatReachesNoRestoredNodeLearnsOfTheRestoreFromTheBucket(t *te
 	for _, name := range []string{"node-1", "node-2"} {
 		node := local.Command("twinstep", filepath.Join(s.dir, "new", name), "", "coordinator", "--config", filepath.Join(s.dir, "new", name+".conf"))
 		if t.Cleanup(node.Kill); name == "node-1" {
-			s.twinstep("restore", "backup.tar", "--data", node.Disk())
+			s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 		}
 		s.must(node.Start("--lost", "3"))
 	}

@@ -90,7 +90,7 @@ func TestAWorkerStopsALoneNodeOnAnEmptyDiskAndGoesOnWithTheRightOne(t *testing.T
 	s.must(node.CopyDisk(), node.Wipe())
 	s.north.Kill()
 	s.must(s.south.Restart(), s.loseNotes(), node.Start()) // so the worker reads its mark from its disk
-	s.awaitBehind("it was empty")
+	s.awaitBehind("began on empty disks")
 	s.must(node.RollBack(), s.loseNotes(), node.Start(), s.north.Start())
 	s.run("tuesday", smallSide)
 	s.checkPromises()
@@ -102,14 +102,13 @@ func TestOnlyTrueProofOfALossStopsALoneNode(t *testing.T) {
 	s.north.Kill()
 	s.south.Kill()
 	node, own := s.Coordinators[0], s.Client.Mark()
-	node.Kill()
-	s.must(node.CopyDisk(), node.Wipe(), s.loseNotes(), node.Start())
-	wrongDisk := s.stranger()
-	s.must(s.write(wrongDisk), node.RollBack(), s.loseNotes(), node.Start())
+	s.must(node.Restart())
+	otherCluster := startSite(t, 1)
+	s.must(otherCluster.write(otherCluster.Client))
 
 	series, rest, _ := strings.Cut(own, ".")
 	_, signed, _ := strings.Cut(rest, ".")
-	marks := []string{own, wrongDisk.Mark(), series + ".999999." + signed, "a.1.b"}
+	marks := []string{own, otherCluster.Client.Mark(), series + ".999999." + signed, "a.1.b"}
 	for i := range len(signed) {
 		marks = append(marks, series+".1."+signed[:i]+"A"+signed[i+1:])
 	}
@@ -161,34 +160,6 @@ func TestThreeNodesThatAllHaveOldOrEmptyDisksConfirmNothingUntilTheOperatorDecid
 	}
 }
 
-func TestNoMarkStopsARestoredCluster(t *testing.T) {
-	s := newSite(t, 3)
-	s.north.Kill()
-	s.south.Kill()
-	startAfresh := func() {
-		for _, node := range s.Coordinators {
-			s.must(node.Wipe())
-		}
-		s.must(s.loseNotes())
-	}
-	start := func() {
-		for _, node := range s.Coordinators {
-			s.must(node.Start())
-		}
-	}
-	s.must(s.write(s.Client))
-	startAfresh()
-	start()
-	_, err := s.stranger().Backup(t.Context(), filepath.Join(s.dir, "backup.tar")) // of a ledger with no first record
-	s.must(err)
-	startAfresh()
-	s.twinstep("restore", "backup.tar", "--data", s.Coordinators[0].Disk())
-	start()
-	holder := s.stranger()
-	holder.KeepMark(s.Client.Mark())
-	s.must(s.write(holder), s.Check())
-}
-
 func TestKnownBugAnOldImageOfTheWholeMachineConfirmsAWriteOfANewCaller(t *testing.T) {
 	known.Failing(t, "known-44")
 	s := rolledBack(t)
@@ -214,41 +185,6 @@ func TestKnownBugAnOldImageOfTheWholeMachineBringsARevokedTokenBack(t *testing.T
 	}
 }
 
-func TestARestoreKeepsWhatTheOperatorHasRevokedSince(t *testing.T) {
-	s := newSite(t, 3)
-	east, west, node := s.joinToken("east"), s.joinToken("west"), s.Coordinators[1]
-	s.twinstep("backup", "backup.tar")
-	s.twinstep("token", "revoke", "--owner", "east")
-	successor := strings.TrimSpace(s.twinstep("token", "create", "--role", "operator", "--name", "next"))
-	for token, err := range s.Client.Tokens(t.Context()) {
-		if s.must(err); token.Holder == "admin" {
-			s.twinstep("token", "revoke", token.Id) // with that very token
-		}
-	}
-	for _, elsewhere := range []bool{false, true} {
-		for _, node := range s.Coordinators {
-			s.must(node.Wipe())
-		}
-		s.must(s.loseNotes())
-		args := []string{"restore", "backup.tar", "--data", node.Disk()}
-		if elsewhere {
-			s.must(os.Rename(filepath.Join(s.dir, "twinstep", s.Client.Pin().String()+revokedSuffix), filepath.Join(s.dir, "copied")))
-			args = append(args, "--revoked", "copied")
-		}
-		s.twinstep(args...)
-		for _, node := range s.Coordinators {
-			s.must(node.Start())
-		}
-		s.twinstep("token", "--token", successor)
-		s.twinstep("verdicts", "--token", west)
-		for name, token := range map[string]string{"an owner's": east, "the first operator's": s.Token} {
-			if output, _ := s.try("verdicts", "--token", token); !strings.Contains(output, "has been revoked") {
-				t.Errorf("%s token is not revoked: %s", name, output)
-			}
-		}
-	}
-}
-
 func TestNoOutputIsSavedAfterARestoreEvenIfTheNodeIsSlow(t *testing.T) {
 	s := newSite(t, 1)
 	node := s.Coordinators[0]
@@ -258,7 +194,7 @@ func TestNoOutputIsSavedAfterARestoreEvenIfTheNodeIsSlow(t *testing.T) {
 	s.twinstep("submit", "jobs", "--batch", "tue", "--wait")
 	s.twinstep("checkpoint")
 	s.must(node.Wipe())
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 	s.must(node.Start())
 	for _, args := range [][]string{{"results", "mon"}, {"job", "mon", "a"}} {
 		s.twinstep("token")
@@ -289,7 +225,7 @@ func TestNoOutputIsSavedAfterARestoreWhileTheFolderWasAwaited(t *testing.T) {
 	for lines.Scan() && !strings.Contains(lines.Text(), "Waiting for") {
 	}
 	s.must(node.Wipe())
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 	s.must(node.Start())
 	s.twinstep("token")
 	unlock()
@@ -297,52 +233,6 @@ func TestNoOutputIsSavedAfterARestoreWhileTheFolderWasAwaited(t *testing.T) {
 	err = results.Wait()
 	if _, absent := os.Stat(filepath.Join(s.dir, "out", "a")); absent == nil || err == nil || !strings.Contains(string(output), "rewritten") {
 		t.Errorf("it has saved an output, or not said why not (%v): %s", err, output)
-	}
-}
-
-func TestARestoreHeedsEveryListOfItsOwnClusterAndNoOther(t *testing.T) {
-	s := newSite(t, 1)
-	node, own := s.Coordinators[0], filepath.Join(s.dir, "twinstep", s.Client.Pin().String()+revokedSuffix)
-	tokens := map[string]string{"east": s.joinToken("east"), "west": s.joinToken("west"), "far": s.joinToken("far")}
-	s.twinstep("backup", "backup.tar")
-	for _, owner := range []string{"east", "west"} {
-		s.twinstep("token", "revoke", "--owner", owner)
-		s.must(os.Rename(own, filepath.Join(s.dir, owner+revokedSuffix)))
-		s.must(node.Wipe(), s.loseNotes()) // so that no list repeats another
-		s.twinstep("restore", "backup.tar", "--data", node.Disk())
-		s.must(node.Start())
-	}
-	s.twinstep("token", "revoke", "--owner", "far")
-	s.must(node.Wipe(), s.loseNotes())
-
-	list, err := os.ReadFile(own)
-	foreign := filepath.Join(s.dir, "foreign")
-	s.must(err, os.WriteFile(foreign, []byte(strings.Replace(string(list), s.Client.Pin().String(), strings.Repeat("0", 64), 1)), 0o600))
-	if output, _ := s.try("restore", "backup.tar", "--data", node.Disk(), "--revoked", foreign); !strings.Contains(output, "of another cluster") {
-		t.Errorf("another cluster's list was not refused: %s", output)
-		s.must(node.Wipe())
-	}
-
-	s.twinstep("restore", "backup.tar", "--data", node.Disk(), "--revoked", "east"+revokedSuffix, "--revoked", "west"+revokedSuffix)
-	s.must(node.Start())
-	for owner, token := range tokens {
-		if output, _ := s.try("verdicts", "--token", token); !strings.Contains(output, "has been revoked") {
-			t.Errorf("the token of %s is not revoked: %s", owner, output)
-		}
-	}
-}
-
-// The token is revoked through the API, so the user who restores has no note of it either.
-func TestKnownBugARestoreOnNewMachinesBringsARevokedTokenBack(t *testing.T) {
-	known.Failing(t, "known-11")
-	s := newSite(t, 1)
-	token, node := s.joinToken("east"), s.Coordinators[0]
-	s.twinstep("backup", "backup.tar")
-	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"), node.Wipe(), s.loseNotes())
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
-	s.must(node.Start())
-	if _, err := s.try("verdicts", "--token", token); err == nil {
-		t.Error("the revoked token works")
 	}
 }
 

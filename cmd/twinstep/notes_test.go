@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/testbed/local"
@@ -155,7 +154,7 @@ func TestTheDisksFromBeforeARestoreServeOnlyUntilTheRestoredClusterHasChanged(t 
 				s.onEveryNode(func(node *local.Process) error { node.Kill(); return nil })
 				s.onEveryNode((*local.Process).CopyDisk)
 				s.onEveryNode((*local.Process).Wipe)
-				s.twinstep("restore", "backup.tar", "--data", s.Coordinators[0].Disk())
+				s.twinstep("restore", "backup.tar", "--replace", "--data", s.Coordinators[0].Disk())
 				for range 2 {
 					s.startEveryNode()
 					s.healthy()
@@ -197,7 +196,7 @@ func TestATokenStaysRevokedThroughARestoreIfAnyMachineOrTheBucketIsLeft(t *testi
 			if s.onEveryNode((*local.Process).Wipe); left == "bucket" {
 				s.must(s.loseNotes())
 			}
-			s.twinstep("restore", "backup.tar", "--data", restored.Disk())
+			s.twinstep("restore", "backup.tar", "--replace", "--data", restored.Disk())
 			for range 2 {
 				s.startEveryNode()
 				if output, _ := s.try("verdicts", "--token", east); !strings.Contains(output, "has been revoked") {
@@ -257,29 +256,6 @@ func TestAMarkFromBeforeTheGrowthStopsAClusterThatGrewFromTheWrongDisk(t *testin
 	}
 }
 
-func TestTheAddressesOfARehearsalDoNotReplaceThoseOfTheRealToken(t *testing.T) {
-	s := newSite(t, 1)
-	addresses, err := local.FreeAddresses(3)
-	s.must(err, os.CopyFS(filepath.Join(s.dir, "rehearsal"), os.DirFS(filepath.Join(s.dir, "config"))))
-	s.twinstep("backup", "backup.tar")
-	s.twinstep("cluster", "nodes", "rehearsal", addresses[0])
-	s.twinstep("cluster", "nodes", "rehearsal", strings.Join(addresses, ","))
-	for i := range addresses {
-		name := "node-" + strconv.Itoa(i+1)
-		node := local.Command("twinstep", filepath.Join(s.dir, "rehearsal", name), "", "coordinator", "--config", filepath.Join(s.dir, "rehearsal", name+".conf"))
-		if t.Cleanup(node.Kill); i == 0 {
-			s.twinstep("restore", "backup.tar", "--data", node.Disk())
-		}
-		s.must(node.Start())
-	}
-	s.twinstep("status", "--token-file", filepath.Join("rehearsal", "admin.token"))
-
-	s.twinstep("owner", "add", "east")
-	if err := s.Client.RevokeOwnerTokens(t.Context(), "east"); err != nil {
-		t.Errorf("the real cluster lacks the real token's write: %v", err)
-	}
-}
-
 func TestARestoreDoesNotRevokeAVolunteerWhoHasANewInvitation(t *testing.T) {
 	s := newSite(t, 1)
 	node, home := s.Coordinators[0], filepath.Join(s.dir, "attic")
@@ -302,50 +278,9 @@ func TestARestoreDoesNotRevokeAVolunteerWhoHasANewInvitation(t *testing.T) {
 	}
 	s.twinstep("backup", "backup.tar")
 	s.must(node.Wipe())
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 	s.must(node.Start())
 	s.twinstep("verdicts", "--token-file", own)
-}
-
-func TestARestoreTakesFromTheBucketTheRealClustersRevocationsAndNoneOfARehearsal(t *testing.T) {
-	s := newSite(t, 1)
-	node, bucket, file := s.Coordinators[0], s.giveBucket(), filepath.Join(s.dir, "config", "node-1.conf")
-	s.must(node.Start())
-	tokens := map[string]string{"east": s.joinToken("east"), "west": s.joinToken("west"), "far": s.joinToken("far")}
-	s.twinstep("backup", "first.tar")
-	addresses, err := local.FreeAddresses(2)
-	s.must(err)
-	// restore starts a new machine at an address, and returns the token that leads there.
-	restore := func(backup, address string) (admin string) {
-		s.must(node.Wipe(), s.loseNotes(), s.Reconfigure(node, func(c *config.Config) { c.Nodes[0] = address }))
-		s.twinstep("restore", backup, "--data", node.Disk())
-		s.must(node.Start())
-		return at(s, s.Token, address)
-	}
-	revoke := func(admin, owner string) { // through the API, which keeps no list
-		c, err := client.New(admin)
-		s.must(err)
-		defer c.Close()
-		before := len(bucket.keys())
-		s.must(c.RevokeOwnerTokens(t.Context(), owner))
-		s.must(s.Until(t.Context(), "the bucket to have the list", func() (bool, error) { return len(bucket.keys()) > before, nil }))
-	}
-	cfg, err := config.Load(file)
-	s.must(err)
-	real := restore("first.tar", cfg.Nodes[0])
-	s.twinstep("backup", "second.tar")
-	revoke(real, "east")
-	revoke(restore("first.tar", addresses[0]), "west") // the rehearsal
-
-	// The first knows the real cluster by the history of its backup, and the second by its address.
-	for _, c := range [][2]string{{"second.tar", addresses[1]}, {"first.tar", cfg.Nodes[0]}} {
-		restore(c[0], c[1])
-		for owner, token := range tokens {
-			if output, _ := s.try("verdicts", "--token", at(s, token, c[1])); strings.Contains(output, "has been revoked") != (owner == "east") {
-				t.Errorf("after a restore of %s, the token of %s gets: %s", c[0], owner, output)
-			}
-		}
-	}
 }
 
 // at returns a token with another address.

@@ -1,11 +1,8 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,11 +10,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/coordinator"
-	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/protocol/format"
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/storage/blob"
 )
 
 func backupCommand(a *cli.App) *cobra.Command {
@@ -49,71 +42,6 @@ FILE must be a regular file, or a link to one.`,
 		}
 		return err
 	})
-}
-
-func restoreCommand(a *cli.App) *cobra.Command {
-	var dataDir, configFile string
-	var revokedFiles []string
-	command := &cobra.Command{
-		Use:   "restore FILE --data DIR",
-		Short: "Turn a backup into one node's disk",
-		Long: `Checks a backup, and unpacks it as the disk of one node, any one. It needs no cluster
-and no token. Stop every node first. Then start that node on DIR, and the others on
-empty directories. Whatever happened after the backup is forgotten.
-
-If the cluster has a bucket, give --config. The blobs then go straight to the bucket,
-and need not fit in DIR.
-
-Tokens that were revoked since the backup stay revoked, if this user revoked them, or if
-any node's machine or the bucket is still the same. Otherwise copy
-~/.local/state/twinstep/PIN.revoked from the user who did, and give --revoked.`,
-		Example: `  twinstep restore twinstep-2027-01-04.tar --data /var/lib/twinstep`,
-		Args:    cli.Arguments("FILE"),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			cfg := new(config.Config)
-			if cmd.Flags().Changed("config") {
-				if cfg, err = config.Load(configFile); err != nil {
-					return cli.BadInput(err)
-				}
-			}
-			file, err := os.Open(args[0])
-			if err != nil {
-				return cli.BadInput(err)
-			}
-			defer file.Close()
-			for _, path := range revokedFiles { // a mistake here must not wait for a long restore
-				if _, _, err := readTokens(path); err != nil {
-					return cli.BadInput(err)
-				}
-			}
-			var revoked string
-			manifest, err := coordinator.RestoreWith(cmd.Context(), cfg, dataDir, bufio.NewReader(file), func(m client.Manifest, w ledger.Writer) (err error) {
-				revoked, err = revokeAgain(w, m.CA, m.History, revokedFiles)
-				return err
-			})
-			if errors.Is(err, config.ErrBad) {
-				return cli.BadInput(err)
-			} else if errors.Is(err, blob.ErrDisk) && cfg.Bucket == nil {
-				return cli.Exit(fmt.Errorf("cannot restore %s: %w", args[0], err), cli.ExitFailed, "If the cluster has a bucket, --config puts the blobs there.")
-			} else if err != nil {
-				return fmt.Errorf("cannot restore %s: %w", args[0], err)
-			}
-			describeBackup(a, "Restored", manifest)
-			if manifest.LostBlobs > 0 {
-				terminal.Note("Warning: it lacks %s that no node had. The log of the node that made it names them.", terminal.Count(manifest.LostBlobs, "blob"))
-			}
-			a.Out.Line("%s", revoked)
-			a.Out.Line("Start one node on %s, and every other on an empty directory.", dataDir)
-			return nil
-		},
-	}
-	command.Flags().StringVar(&dataDir, "data", "", "unpack into `DIR`, which is new or empty (required)")
-	// Gains a restore onto a disk that is smaller than the backup. It is off because most clusters have no bucket. Turn it on for one
-	// that has. The gain was not measured. See journal/bugs/operator-6-backup-larger-than-a-disk.md.
-	command.Flags().StringVar(&configFile, "config", "", "put the blobs in the bucket that a node's `FILE` names")
-	command.Flags().StringArrayVar(&revokedFiles, "revoked", nil, "also end the tokens that another operator's `FILE` lists as revoked (repeatable)")
-	command.MarkFlagRequired("data")
-	return command
 }
 
 func describeBackup(a *cli.App, done string, m client.Manifest) {

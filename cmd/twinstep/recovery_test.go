@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -33,12 +34,18 @@ const smallSide, blobSide = 4, 64
 
 func newSite(t *testing.T, nodes int) *site {
 	t.Parallel()
+	s := startSite(t, nodes)
+	s.north, s.south = s.hire("north", ""), s.hire("south", "")
+	return s
+}
+
+// startSite has no workers.
+func startSite(t *testing.T, nodes int) *site {
 	s := &site{t: t, dir: t.TempDir()}
 	var err error
-	s.Cluster, err = local.Start(t.Context(), "twinstep", s.dir, nodes)
+	s.Cluster, err = local.Start(t.Context(), "twinstep", s.dir, nodes, func(c *config.Config) { c.StartWaitMs = 1 }) // most tests restart without their workers
 	s.must(err)
 	t.Cleanup(s.Stop)
-	s.north, s.south = s.hire("north", ""), s.hire("south", "")
 	return s
 }
 
@@ -176,7 +183,7 @@ func TestARestoreBringsBackEveryResultBlobAndPieceOfEvidence(t *testing.T) {
 	for _, node := range s.Coordinators {
 		s.must(node.Wipe())
 	}
-	s.twinstep("restore", "backup.tar", "--data", s.Coordinators[1].Disk())
+	s.twinstep("restore", "backup.tar", "--replace", "--data", s.Coordinators[1].Disk())
 	for _, node := range s.Coordinators {
 		s.must(node.Start())
 	}
@@ -192,7 +199,7 @@ func TestARestoredClusterFreesWhatIsDropped(t *testing.T) {
 	s.twinstep("backup", "backup.tar") // which has its own pin on the blobs in it
 	node := s.Coordinators[0]
 	s.must(node.Wipe())
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 	digest := s.witness.Record().Batches[0].Last().Results[0].SHA256
 	path := filepath.Join(node.Disk(), "blobs", digest[:2], digest)
 	s.must(os.Chtimes(path, time.Time{}, time.Now().Add(-24*time.Hour)), node.Start())
@@ -225,7 +232,7 @@ func TestAttemptsThatARestoreNumbersAgainBlameNobody(t *testing.T) {
 			for _, node := range s.Coordinators {
 				s.must(node.Wipe())
 			}
-			s.twinstep("restore", "backup.tar", "--data", s.Coordinators[0].Disk())
+			s.twinstep("restore", "backup.tar", "--replace", "--data", s.Coordinators[0].Disk())
 			for _, node := range s.Coordinators {
 				s.must(node.Start())
 			}
@@ -331,14 +338,14 @@ func TestABackupThatLacksABlobFailsAndSavesTheRestBesideTheEarlierOne(t *testing
 		t.Error(output, err)
 	}
 
-	if output := s.twinstep("restore", "backup.tar", "--data", "earlier"); !strings.Contains(output, "and 4 blobs") {
+	if output := s.twinstep("restore", "backup.tar", "--replace", "--data", "earlier"); !strings.Contains(output, "and 4 blobs") {
 		t.Error(output)
 	}
 	rest, _ := filepath.Glob(filepath.Join(s.dir, "backup.tar.incomplete-*"))
 	if len(rest) != 1 {
 		t.Fatalf("the rest was saved as %v", rest)
 	}
-	if output := s.twinstep("restore", rest[0], "--data", "rest"); !strings.Contains(output, "lacks 1 blob") || !strings.Contains(output, "and 3 blobs") {
+	if output := s.twinstep("restore", rest[0], "--replace", "--data", "rest"); !strings.Contains(output, "lacks 1 blob") || !strings.Contains(output, "and 3 blobs") {
 		t.Error(output)
 	}
 }
@@ -373,22 +380,6 @@ func TestANodeWithTheOldFilesTeachesNobodyARetiredAddress(t *testing.T) {
 	}
 }
 
-func TestANewTokenKeepsItsAddressesBeforeTheMovedNodeStarts(t *testing.T) {
-	s := newSite(t, 3)
-	s.healthy()
-	addresses, err := local.FreeAddresses(1)
-	s.must(err, s.Coordinators[2].Wipe())
-	nodes := append(s.configuredNodes()[:2], addresses[0])
-	s.twinstep("cluster", "nodes", "config", strings.Join(nodes, ","))
-	token, err := os.ReadFile(filepath.Join(s.dir, "config", "admin.token"))
-	s.must(err)
-	s.Token = string(token)
-	c := s.stranger()
-	if s.must(s.write(c)); !slices.Equal(c.Addresses(), nodes) {
-		t.Errorf("a new token has learnt %v, and the nodes are %v", c.Addresses(), nodes)
-	}
-}
-
 func TestABackupAfterARestoreReplacesOnlyTheFilesThatTheLedgerHasBeenThrough(t *testing.T) {
 	s := newSite(t, 1)
 	s.north.Kill()
@@ -396,7 +387,7 @@ func TestABackupAfterARestoreReplacesOnlyTheFilesThatTheLedgerHasBeenThrough(t *
 	node := s.Coordinators[0]
 	restore := func(file string) {
 		s.must(node.Wipe())
-		s.twinstep("restore", file, "--data", node.Disk())
+		s.twinstep("restore", file, "--replace", "--data", node.Disk())
 		s.must(node.Start())
 	}
 	backUp := func(files ...string) {

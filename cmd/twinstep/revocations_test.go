@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -79,41 +78,11 @@ func TestARestoreKeepsOutTheRevokedSecretOfAVolunteerWhoJoinedAfterTheBackup(t *
 		}
 	}
 	s.must(node.Wipe())
-	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 	s.must(node.Start(), volunteer.Start(), s.Until(t.Context(), "the volunteer to join or give up", joined))
 	leaked, err := os.ReadFile(filepath.Join(home, "data", "owner.token"))
 	s.must(err)
 	s.expectRevoked(strings.TrimSpace(string(leaked)), true)
 	s.twinstep("workers")
 	s.twinstep("token")
-}
-
-func TestARestoreAsksWhetherTheUsersListFromAnEarlierRestoreWasARehearsals(t *testing.T) {
-	s := newSite(t, 1)
-	node, east := s.Coordinators[0], s.joinToken("east")
-	restore := func(backup string, flags ...string) error {
-		s.must(node.Wipe(), s.loseNotes())
-		if output, err := s.try(append([]string{"restore", backup, "--data", node.Disk()}, flags...)...); err != nil {
-			return errors.New(output)
-		}
-		return node.Start()
-	}
-	s.twinstep("backup", "first.tar")
-	s.must(restore("first.tar"))
-	s.twinstep("backup", "second.tar")
-	s.twinstep("token", "revoke", "--owner", "east")
-	s.must(restore("second.tar")) // which is of that very ledger
-	s.expectRevoked(east, true)
-	s.twinstep("backup", "third.tar")
-	s.must(restore("third.tar")) // which has nothing to learn from the list
-
-	err := restore("first.tar")
-	lists, _ := filepath.Glob(filepath.Join(s.dir, "twinstep", "*.*.revoked"))
-	if err == nil || len(lists) != 1 || !strings.Contains(err.Error(), lists[0]) {
-		t.Fatalf("with the lists %v, the restore ended with %v", lists, err)
-	}
-	s.must(restore("first.tar", "--revoked", lists[0]))
-	s.expectRevoked(east, true)
-	s.must(os.Remove(lists[0]), restore("first.tar"))
-	s.expectRevoked(east, false)
 }

@@ -62,7 +62,7 @@ func TestAClusterOfAnotherVersionCanBeBackedUpBeforeItsUpgrade(t *testing.T) {
 		}
 	}
 	saved := must(os.ReadFile(path))
-	if _, err := coordinator.Restore(filepath.Join(r.dir, "restored"), bytes.NewReader(saved)); !errors.Is(err, format.ErrOtherVersion) {
+	if _, err := coordinator.Restore(r.ctx, filepath.Join(r.dir, "restored"), bytes.NewReader(saved), coordinator.RestoreOptions{}); !errors.Is(err, format.ErrOtherVersion) {
 		t.Errorf("a restore by this version gives %v", err)
 	}
 	if _, err := r.Backup(r.ctx, path); err == nil || !bytes.Equal(saved, must(os.ReadFile(path))) {

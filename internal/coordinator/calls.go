@@ -69,7 +69,7 @@ func mustFinish(procedure string, err error) bool {
 	case api.LabServiceCancelProcedure, api.LabServiceCancelJobProcedure, api.LabServicePauseProcedure, api.LabServiceRetryProcedure,
 		api.LabServiceAuditProcedure, api.OperatorServiceDropOutputsProcedure, api.OperatorServiceCreateTokenProcedure,
 		api.OperatorServiceRevokeTokensProcedure, api.OperatorServiceTakeActionProcedure, api.OperatorServiceRemoveWorkersProcedure,
-		api.OperatorServiceSetOwnerProcedure:
+		api.OperatorServiceSetOwnerProcedure, api.OperatorServiceReadmitProcedure:
 		return err == nil || refused || connect.CodeOf(err) == connect.CodeFailedPrecondition
 	}
 	return false

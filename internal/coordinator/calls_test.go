@@ -35,7 +35,7 @@ func TestACallIsNotRefusedIfAnotherTryTookEffectJustAfterTheRefusal(t *testing.T
 	check(err)
 	token, err := os.ReadFile(filepath.Join(dir, "admin.token"))
 	check(err)
-	n, err := assemble(cfg, filepath.Join(dir, "data"), nil, nil, slog.New(slog.DiscardHandler))
+	n, err := assemble(t.Context(), cfg, filepath.Join(dir, "data"), nil, nil, slog.New(slog.DiscardHandler))
 	check(err)
 	n.record.replica, err = replica.Open(replica.Config{
 		Node: 1, Peers: []string{"127.0.0.1:0"}, Dir: filepath.Join(dir, "data", ledgerDir), StateVersion: ledger.StateVersion,
@@ -44,6 +44,7 @@ func TestACallIsNotRefusedIfAnotherTryTookEffectJustAfterTheRefusal(t *testing.T
 	defer n.record.replica.Close()
 	check(n.record.replica.Sync(t.Context()))
 	n.record.ready.Store(true)
+	n.record.open.Store(true)
 
 	// This try finds no batch. Then the batch comes, and a try that was held up cancels it.
 	handler := connect.NewUnaryHandlerSimple(api.LabServiceCancelProcedure, func(ctx context.Context, _ *pb.CancelRequest) (*pb.CancelResponse, error) {
@@ -71,7 +72,7 @@ func TestAWriteIsVoidIfItsTokenIsRevokedWhileItIsHandled(t *testing.T) {
 	check(config.Init(dir, []string{"localhost:7400"}))
 	cfg, err := config.Load(filepath.Join(dir, "node-1.conf"))
 	check(err)
-	n, err := assemble(cfg, filepath.Join(dir, "data"), nil, nil, slog.New(slog.DiscardHandler))
+	n, err := assemble(t.Context(), cfg, filepath.Join(dir, "data"), nil, nil, slog.New(slog.DiscardHandler))
 	check(err)
 	n.record.replica, err = replica.Open(replica.Config{
 		Node: 1, Peers: []string{"127.0.0.1:0"}, Dir: filepath.Join(dir, "data", ledgerDir), StateVersion: ledger.StateVersion,
@@ -80,6 +81,7 @@ func TestAWriteIsVoidIfItsTokenIsRevokedWhileItIsHandled(t *testing.T) {
 	defer n.record.replica.Close()
 	check(n.record.replica.Sync(t.Context()))
 	n.record.ready.Store(true)
+	n.record.open.Store(true)
 
 	add := func(secret identity.Secret) *ledgerpb.Command {
 		digest := secret.Digest()

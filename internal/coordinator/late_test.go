@@ -10,7 +10,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/blobsync"
-	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/backup"
@@ -91,9 +90,9 @@ func TestARefusedRestoreLeavesNoNoteOfABucket(t *testing.T) {
 	must(r.Backup(r.ctx, path))
 	file := must(os.Open(path))
 	defer file.Close()
-	_, err := coordinator.RestoreWith(r.ctx, new(config.Config), dir, file, func(backup.Manifest, ledger.Writer) error {
+	_, err := coordinator.Restore(r.ctx, dir, file, coordinator.RestoreOptions{Amend: func(backup.Manifest, ledger.Writer) error {
 		return errors.Join(blobsync.NoteBucket(filepath.Join(dir, "blobs")), errors.New("refused")) // as a restore into a bucket has done by now
-	})
+	}})
 	if left := must(os.ReadDir(dir)); err == nil || len(left) > 0 {
 		t.Errorf("after %v, the next restore would find %v", err, left)
 	}

@@ -11,9 +11,7 @@
 //	blobsync  the blobs that the ledger names
 //	leader    the scheduler, which runs only on the leader
 //	outage    what this node cannot do just now, through no fault of a worker
-//	mark      how nodes learn that all of their disks are old or empty
-//	revoked   how a revocation outlives a restore
-//	shelf     the bucket's copies of the notes, and of the lists of revoked tokens
+//	rollback  how nodes learn that all of their disks are old, and how a revocation outlives a restore
 //	monitor   metrics, health checks and the event log
 //
 // Requests reach them through serve.go. They propose commands, and statemachine.go tells
@@ -40,10 +38,9 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/fleet"
 	"github.com/twinstep/twinstep/internal/coordinator/leader"
-	"github.com/twinstep/twinstep/internal/coordinator/mark"
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
-	"github.com/twinstep/twinstep/internal/coordinator/revoked"
+	"github.com/twinstep/twinstep/internal/coordinator/rollback"
 	"github.com/twinstep/twinstep/internal/coordinator/verifier"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/notify"
@@ -63,8 +60,6 @@ const (
 	replaysDir = "replays"
 	// While this file is there, the rest must not pass for a node's disk.
 	restoringFile = "restoring"
-	// A restored disk has the history of its backup in this file.
-	restoredFromFile = "restored-from"
 )
 
 type node struct {
@@ -76,9 +71,9 @@ type node struct {
 	readyAt ledger.Progress // set before the record is ready
 
 	guard    *auth.Guard
-	marks    *mark.Keeper
-	notes    notebook
-	revoked  *revoked.Keeper
+	judge    *rollback.Judge
+	notes    *rollback.Notebook
+	revoked  *rollback.Revocations
 	issuer   *receipt.Issuer
 	fleet    *fleet.Fleet
 	verifier *verifier.Verifier
@@ -88,28 +83,27 @@ type node struct {
 }
 
 // assemble leaves the record without its replica, which calls on the other parts as it opens.
-func assemble(cfg *config.Config, dataDir string, programs *sandbox.Sandbox, peers *http.Client, log *slog.Logger) (_ *node, err error) {
+func assemble(ctx context.Context, cfg *config.Config, dataDir string, programs *sandbox.Sandbox, peers *http.Client, log *slog.Logger) (_ *node, err error) {
 	n := &node{cfg: cfg, log: log, record: &record{node: cfg.Node, logWrites: monitor.NewLogWrites()}}
 	if n.blobSync, err = blobsync.Open(filepath.Join(dataDir, blobsDir), cfg, n.record, peers, &n.outages, log); err != nil {
 		return nil, err
 	}
-	_, noLedger := os.Stat(filepath.Join(dataDir, ledgerDir))
-	if n.marks, err = mark.Open(cfg, dataDir, noLedger != nil, n.record); err != nil {
+	if n.judge, err = rollback.NewJudge(cfg, dataDir, n.record, log); err != nil {
 		return nil, err
 	}
-	if n.notes, err = openNotebook(cfg, dataDir, log); err != nil {
+	if n.notes, err = rollback.OpenNotebook(ctx, cfg, dataDir, log); err != nil {
 		return nil, err
 	}
-	if n.revoked, err = revoked.Open(cfg, n.notes.Notes, n.record, log); err != nil {
+	if n.revoked, err = rollback.OpenRevocations(cfg, dataDir, n.notes, n.record, log); err != nil {
 		return nil, err
 	}
 	if n.issuer, err = receipt.NewIssuer(cfg.CA); err != nil {
 		return nil, err
 	}
-	n.guard = auth.NewGuard(n.record, cfg.AdminDigest)
+	n.guard = auth.NewGuard(openRecord{n.record}, cfg.AdminDigest)
 	n.verifier = verifier.New(programs, n.blobSync, n.record, &n.outages, log)
 	n.fleet = fleet.New(cfg, n.record, n.verifier, &n.outages, log)
-	n.fleet.Mark = n.marks.Latest
+	n.fleet.Milestone = n.judge.Milestone
 	n.guard.IsLoose = n.blobSync.IsLoose
 	n.blobSync.ChargeUploads(func(uploader string) blob.Origin { return cmp.Or(auth.OriginOf(uploader), n.fleet.OriginOf(uploader)) })
 	n.leader = leader.New(cfg, n.record, n.fleet, peers, log)
@@ -142,17 +136,17 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	defer programs.Close()
 	peerClient := newPeerClient(peerClientTLS)
 	defer peerClient.CloseIdleConnections()
-	n, err := assemble(cfg, dataDir, programs, peerClient, log)
+	n, err := assemble(ctx, cfg, dataDir, programs, peerClient, log)
 	if err != nil {
 		return err
 	}
-	n.notes.readBucket(ctx, log)
+	_, noLedger := os.Stat(filepath.Join(dataDir, ledgerDir))
 	n.monitor.CertificateEnds = time.Now().Add(identity.NodeLifetime)
 	n.record.replica, err = replica.Open(replica.Config{
 		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Moves: cfg.Moves, Dir: filepath.Join(dataDir, ledgerDir),
 		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, NoMachine: cfg.NoMachine, StateVersion: ledger.StateVersion,
-		SeenOverrides: n.marks.SeenOverrides(), OnDamage: cfg.OnDamage, Notebook: n.notes, Founded: time.Now().After(cfg.FoundBy),
-		HasBucket: cfg.Bucket != nil, Kept: n.revoked.Text(), AmendRestored: n.revokeAgain(dataDir), Convert: convertLedger,
+		SeenOverrides: n.judge.SeenOverrides(), OnDamage: cfg.OnDamage, Notebook: n.notes, Founded: time.Now().After(cfg.FoundBy),
+		HasBucket: cfg.Bucket != nil, Kept: n.revoked.Text(), AmendRestored: n.revoked.Amend, Watch: peerWatch{n.judge, n.record}, Convert: convertLedger,
 	}, (*stateMachine)(n))
 	if err != nil {
 		return err
@@ -167,6 +161,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	for _, loop := range []func(context.Context){
 		n.fleet.DrainOutbox, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.TendPins, n.blobSync.ProbeBucket,
 		n.leader.PruneDropped, n.blobSync.ReportLosses, n.blobSync.Settle, n.monitor.LogEvents, n.monitor.TellReadiness,
+		func(ctx context.Context) { n.openToUsers(ctx, noLedger != nil) },
 		func(ctx context.Context) { n.outages.Run(ctx, log) },
 		n.leader.RelayHeartbeats, n.keepNotes, n.keepShelved, n.keepBucketNote, n.watchBucket,
 		func(ctx context.Context) { n.leader.TimeBatches(ctx, n.verifier.Time) },
@@ -198,7 +193,7 @@ func (n *node) watch(ctx context.Context) error {
 	const outOfTouchTimeout = 2 * time.Second
 	missing, fetchedAt, touchedAt := 0, time.Now(), time.Now()
 	for notify.Sleep(ctx, notify.UntilBeat(100*time.Millisecond)) {
-		if err := cmp.Or(n.record.replica.Err(), n.marks.Err()); err != nil {
+		if err := cmp.Or(n.record.replica.Err(), n.judge.Err()); err != nil {
 			return err
 		}
 		status := n.record.Status()
@@ -211,28 +206,35 @@ func (n *node) watch(ctx context.Context) error {
 		if n.record.Ready() {
 			continue
 		}
-		if status.State != replica.Recovering {
-			if err := n.marks.CheckDoubt(); err != nil {
-				return err
-			}
-		}
 		if now := n.blobSync.Missing(); now != missing || status.State == replica.Recovering {
 			missing, fetchedAt = now, time.Now()
 		}
 		if status.State != replica.Recovering && (!n.blobSync.Fetching() || time.Since(fetchedAt) > blobTimeout) {
-			if len(n.cfg.Lost) > 0 && (n.revoked.RevokeAgain(ctx) != nil || n.marks.NoteGivenUp(ctx) != nil) {
-				continue
+			if n.begin(ctx) == nil { // otherwise the node stops, or tries again
+				n.log.Info("ready to serve", "applied", status.Applied, "missing_blobs", missing)
+				n.record.ready.Store(true)
 			}
-			n.log.Info("ready to serve", "applied", status.Applied, "missing_blobs", missing)
-			_ = n.record.replica.Note(false) // if it fails, so does each answer
-			sources, err := n.record.replica.Sources()
-			if err != nil {
-				return err
-			}
-			n.readyAt = n.progress()
-			n.marks.Begin(sources, n.record.replica.HasRun)
-			n.record.ready.Store(true)
 		}
 	}
+	return nil
+}
+
+// begin is the last step of a start, once the node has caught up.
+func (n *node) begin(ctx context.Context) error {
+	if len(n.cfg.Lost) > 0 {
+		if err := n.revoked.RevokeAgain(ctx); err != nil {
+			return err
+		}
+	}
+	givenUp := ""
+	if n.cfg.LostMajority() {
+		givenUp = n.record.History()
+	}
+	if err := n.judge.Begin(ctx, n.notes.Shelved(givenUp)...); err != nil {
+		return err
+	}
+	n.revoked.DropUnusedOperator()
+	_ = n.record.replica.Note(false) // if it fails, so does each answer
+	n.readyAt = n.progress()
 	return nil
 }

@@ -31,14 +31,19 @@ type record struct {
 	logWrites prometheus.Histogram
 
 	ready  atomic.Bool // it has caught up since it started, blobs included
+	open   atomic.Bool // it also serves users
 	adrift atomic.Bool // it has been out of touch with the log for longer than an election
 }
 
 func (r *record) Ready() bool                    { return r.ready.Load() }
+func (r *record) Open() bool                     { return r.open.Load() }
+func (r *record) Sources() ([][]byte, error)     { return r.replica.Sources() }
 func (r *record) Status() replica.Status         { return r.replica.Status() }
 func (r *record) History() string                { return r.replica.History() }
 func (r *record) CommitGap() time.Duration       { return r.replica.CommitGap() }
 func (r *record) SetCommitGap(gap time.Duration) { r.replica.SetCommitGap(gap) }
+
+func (r *record) HasReplaced(history string) (bool, error) { return r.replica.HasReplaced(history) }
 
 func (r *record) WhileLeads(ctx context.Context, node int) (context.Context, context.CancelFunc) {
 	return r.replica.WhileLeads(ctx, node)
@@ -82,17 +87,14 @@ func (r *record) Sync(ctx context.Context) error {
 	return nil
 }
 
-// Replayed returns once this node has applied all that its own log had when it started.
-func (r *record) Replayed(ctx context.Context) error {
-	if r.Status().State != replica.Recovering {
-		return nil
+// An openRecord is the record as the guard has it: no token is served until the node is open. See [node.openToUsers].
+type openRecord struct{ *record }
+
+func (r openRecord) CatchUp(ctx context.Context) error {
+	if r.Ready() && !r.Open() {
+		return apierror.Unavailable("node %d has just started, and waits a few seconds for the workers to show that its disk is not old", r.node)
 	}
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-	defer cancel()
-	if r.replica.Sync(ctx) != nil {
-		return apierror.Unavailable("node %d is still catching up", r.node)
-	}
-	return nil
+	return r.record.CatchUp(ctx)
 }
 
 // Propose returns nil once the commands are committed and applied here.

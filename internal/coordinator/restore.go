@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/blobsync"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/coordinator/rollback"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/backup"
@@ -23,17 +24,19 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
-// Restore turns a backup into the directory of one node, any one, of a cluster
-// whose other nodes start empty. If it fails, it leaves the directory empty.
-func Restore(dataDir string, from io.Reader) (backup.Manifest, error) {
-	return RestoreWith(context.Background(), new(config.Config), dataDir, from, nil)
+// RestoreOptions may be zero.
+type RestoreOptions struct {
+	// Config is that of a node that will run on the ledger. If it has a bucket, the blobs go there, and need not fit on the disk.
+	Config *config.Config
+	// Rehearsal says that Config has a CA of its own. No node of another CA will start on the directory.
+	Rehearsal bool
+	// Amend may change the ledger once the backup has been checked, and before any node can start on it.
+	Amend func(backup.Manifest, ledger.Writer) error
 }
 
-// RestoreWith is [Restore], but puts the blobs in the configuration's bucket, if it has one. They need not fit on the disk.
-// If amend is not nil, it may change the ledger once the backup has been checked, and before any node can start on it.
-func RestoreWith(
-	ctx context.Context, cfg *config.Config, dataDir string, from io.Reader, amend func(backup.Manifest, ledger.Writer) error,
-) (backup.Manifest, error) {
+// Restore turns a backup into the directory of one node, any one, of a cluster
+// whose other nodes start empty. If it fails, it leaves the directory empty.
+func Restore(ctx context.Context, dataDir string, from io.Reader, o RestoreOptions) (backup.Manifest, error) {
 	if entries, err := os.ReadDir(dataDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return backup.Manifest{}, err
 	} else if len(entries) > 0 {
@@ -47,28 +50,43 @@ func RestoreWith(
 	if err := errors.Join(durable.Create(marker, nil, 0o600), durable.SyncDir(dataDir)); err != nil {
 		return backup.Manifest{}, err
 	}
-	manifest, err := unpack(ctx, cfg, dataDir, from)
+	manifest, err := unpack(ctx, cmp.Or(o.Config, new(config.Config)), dataDir, from)
 	if err == nil {
-		err = replica.Convert(filepath.Join(dataDir, ledgerDir), manifest.Format, convertLedger)
-	}
-	if err == nil && amend != nil {
-		var amended error
-		err = replica.Amend(filepath.Join(dataDir, ledgerDir), func(w replica.Writer) { amended = amend(manifest, w) })
-		err = cmp.Or(amended, err)
-	}
-	if err == nil {
-		err = replica.SetSource(filepath.Join(dataDir, ledgerDir), manifest.Point().Text())
-	}
-	origin := filepath.Join(dataDir, restoredFromFile)
-	if err == nil {
-		err = durable.Create(origin, []byte(manifest.History), 0o600)
+		err = finishRestore(dataDir, manifest, o)
 	}
 	if err != nil {
-		if left := errors.Join(os.RemoveAll(origin), os.RemoveAll(filepath.Join(dataDir, ledgerDir)), blobsync.RemoveAll(filepath.Join(dataDir, blobsDir))); left != nil {
+		left := errors.Join(os.RemoveAll(filepath.Join(dataDir, rollback.OriginFile)), os.RemoveAll(filepath.Join(dataDir, ledgerDir)), blobsync.RemoveAll(filepath.Join(dataDir, blobsDir)))
+		if left != nil {
 			return manifest, errors.Join(err, left)
 		}
 	}
 	return manifest, errors.Join(err, os.Remove(marker), durable.SyncDir(dataDir))
+}
+
+func finishRestore(dataDir string, m backup.Manifest, o RestoreOptions) error {
+	dir := filepath.Join(dataDir, ledgerDir)
+	if err := replica.Convert(dir, m.Format, convertLedger); err != nil {
+		return err
+	}
+	if o.Rehearsal {
+		if err := replica.Reserve(dir, o.Config.CA.Pin().String()); err != nil {
+			return err
+		}
+	} else if o.Config != nil && m.CA != o.Config.CA.Pin().String() {
+		return fmt.Errorf("%w: the backup is of another cluster than the configuration", config.ErrBad)
+	}
+	if o.Amend != nil {
+		var amended error
+		if err := replica.Amend(dir, func(w replica.Writer) { amended = o.Amend(m, w) }); err != nil || amended != nil {
+			return cmp.Or(amended, err)
+		}
+	}
+	source := m.Point()
+	source.Epoch = rollback.NextEpoch(m.Epoch)
+	if err := replica.SetSource(dir, source.Text()); err != nil {
+		return err
+	}
+	return durable.Create(filepath.Join(dataDir, rollback.OriginFile), rollback.Origin(m), 0o600)
 }
 
 func unpack(ctx context.Context, cfg *config.Config, dataDir string, from io.Reader) (backup.Manifest, error) {
@@ -116,10 +134,7 @@ func unpack(ctx context.Context, cfg *config.Config, dataDir string, from io.Rea
 		handing.Go(func() error { return cluster.HandOver(ctx, d) })
 		return nil
 	})
-	if err = cmp.Or(handing.Wait(), err); err == nil && manifest.CA != cfg.CA.Pin().String() {
-		err = fmt.Errorf("%w: the backup is of another cluster than the configuration", config.ErrBad)
-	}
-	if err == nil {
+	if err = cmp.Or(handing.Wait(), err); err == nil {
 		err = blobsync.NoteBucket(filepath.Join(dataDir, blobsDir))
 	}
 	return manifest, err

@@ -61,12 +61,11 @@ func (n *node) routes() http.Handler {
 	n.monitor.HandleHealth(mux)
 	n.handleGRPCTools(mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !n.record.replica.Outdated() { // a caller cannot tell an old list from a new one, and would go back to a retired address
-			believed := identity.ParseNodes(cmp.Or(r.Header.Get(identity.BelievedNodesHeader), r.Header.Get(identity.KnownNodesHeader)))
-			w.Header().Set(identity.NodesHeader, identity.FormatNodes(n.cfg.NodesFor(believed)))
+		if !n.record.replica.Outdated() { // a caller cannot tell an old list from a new one
+			w.Header().Set(identity.NodesHeader, identity.FormatNodes(n.cfg.Nodes))
 		}
 		w.Header().Set(identity.CommitmentHeader, format.Rules.Version)
-		if err := cmp.Or(n.checkMark(r), n.checkClusterSize(r)); err != nil {
+		if err := cmp.Or(n.checkMilestone(r), n.checkClusterSize(r)); err != nil {
 			connect.NewErrorWriter().Write(w, r, err)
 			return
 		}
@@ -105,11 +104,11 @@ func (n *node) handleGRPCTools(mux *http.ServeMux) {
 func (n *node) procedures() http.Handler {
 	lab := api.Lab{Config: n.cfg, Ledger: callersRecord{n.record}, Leader: n.leader, Issuer: n.issuer, Blobs: n.blobSync, Referee: n.verifier, Guard: n.guard}
 	lab.Memory = &limit.Large{MaxBytes: config.CallerMemoryBytes()}
-	operator := api.Operator{Config: n.cfg, Log: n.log, Ledger: callersRecord{n.record}, Blobs: n.blobSync, Leader: n.leader, Node: n.monitor, History: n.record.History, Sources: n.record.replica.Sources}
+	operator := api.Operator{Config: n.cfg, Log: n.log, Ledger: callersRecord{n.record}, Blobs: n.blobSync, Leader: n.leader, Node: n.monitor, Lineage: n.judge.Describe}
 	overview := api.Overview{Ledger: n.record, Leader: n.leader}
 
 	mux := http.NewServeMux()
-	small := connect.WithHandlerOptions(limit.Messages(maxRequestBytes, maxRequestNested), n.noteAnswers(), n.giveMarks(), n.finishCalls())
+	small := connect.WithHandlerOptions(limit.Messages(maxRequestBytes, maxRequestNested), n.noteAnswers(), n.giveMilestones(), n.finishCalls())
 	handle := func(path string, h http.Handler) { mux.Handle(path, slowest.Requests(h)) }
 	labPath, labHandler := twinstepv1connect.NewLabServiceHandler(lab, small)
 	handle(labPath, labHandler)
@@ -118,7 +117,7 @@ func (n *node) procedures() http.Handler {
 	handle(twinstepv1connect.NewFleetServiceHandler(n.fleet, small))
 
 	// These hold a whole batch or program in memory.
-	options := connect.WithHandlerOptions(n.noteAnswers(), n.giveMarks(), n.finishCalls())
+	options := connect.WithHandlerOptions(n.noteAnswers(), n.giveMilestones(), n.finishCalls())
 	submit := lab.Memory.Messages(maxSubmitBytes, maxSubmitNested, func(bounds connect.HandlerOption) http.Handler {
 		_, handler := twinstepv1connect.NewLabServiceHandler(lab, bounds, options)
 		return handler

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/coordinator/revoked"
+	"github.com/twinstep/twinstep/internal/coordinator/rollback"
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
@@ -52,10 +52,13 @@ func (m *stateMachine) Apply(w replica.Writer, e replica.Entry) []byte {
 			m.blobSync.Forget(c.Content)
 		}
 	}
-	if slices.ContainsFunc(proposal.Commands, revoked.Concerns) {
+	if slices.ContainsFunc(proposal.Commands, rollback.ChangesTokens) {
 		m.revoked.Changed()
 	}
 	m.fleet.Wake(changes.Workers)
+	if slices.ContainsFunc(proposal.Commands, func(c *ledgerpb.Command) bool { return c.Asked != nil }) {
+		m.fleet.CallWitnesses()
+	}
 	m.leader.Notice(changes)
 	if len(proposal.Commands) > 0 && proposal.Commands[0].GetStage() != nil {
 		m.verifier.Restock()

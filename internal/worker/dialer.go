@@ -105,7 +105,6 @@ func (d *dialer) dial(ctx context.Context, node string) (Link, error) {
 	call.RequestHeader().Set(identity.VersionHeader, identity.Version())
 	call.RequestHeader().Set(identity.CommitmentHeader, format.Rules.Version)
 	call.RequestHeader().Set(identity.KnownNodesHeader, d.told)
-	call.RequestHeader().Set(identity.BelievedNodesHeader, identity.FormatNodes(d.believed))
 	call.RequestHeader().Set(identity.MarkHeader, d.mark.latest)
 	stream, err := fleetAt(node, wholeMessages{conn}).Attend(ctx)
 	if err != nil {
@@ -238,7 +237,7 @@ func (l *nodeLink) Send(r *pb.Report) error { return l.stream.Send(r) }
 func (l *nodeLink) Receive() (*pb.Orders, error) {
 	orders, err := l.stream.Receive()
 	if err == nil {
-		l.dialer.learn(l.node, l.stream.ResponseHeader().Get(identity.NodesHeader))
+		l.dialer.learn(l.stream.ResponseHeader().Get(identity.NodesHeader))
 		l.dialer.mark.learn(orders.Mark)
 		return orders, nil
 	}

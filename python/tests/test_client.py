@@ -462,11 +462,11 @@ class LostHistory(Case):
             process.kill()
             process.wait()
         shutil.rmtree(self.rig.dir / "node-1")
-        for note in self.rig.dir.glob("keys/*.note"):  # so that only the client knows what is lost
-            note.unlink()
 
     def test_a_lone_node_on_an_empty_disk_confirms_nothing(self):
         self.stop()
+        for note in self.rig.dir.glob("keys/*.note"):  # so that only the client knows what is lost
+            note.unlink()
         self.rig.start_node(1)
         with self.assertRaises(twinstep.Error):
             self.connect(self.rig.token).submit("tue", ocean(1))
@@ -477,7 +477,7 @@ class LostHistory(Case):
         for size in range(1, 6):  # each checkpoint must prove to extend the last
             self.run_batch(self.connect(self.rig.token), f"tue{size}", ocean(size))
         self.stop()
-        self.rig.run("restore", "backup.tar", "--data", "node-1")
+        self.rig.run("restore", "backup.tar", "--replace", "--data", "node-1")
         self.rig.start_node(1)
         client = self.connect(self.rig.token)
         for call in (client.outputs, client.results, client.receipt, client.wait, lambda batch: client.download(batch, self.rig.dir / "out")):

@@ -70,7 +70,7 @@ def _later(held, come):
 
 
 class Nodes:
-    """The cluster's addresses. After a move, the one in an old token may be a rehearsal's, so it is no longer dialled."""
+    """The cluster's addresses. After a move, the old one in a token is no longer dialled."""
 
     def __init__(self, token):
         digest = hashlib.sha256(",".join(token.nodes).encode()).hexdigest()
@@ -80,10 +80,8 @@ class Nodes:
         self.latest = remembered if moved or len(remembered) > len(token.nodes) else token.nodes
 
     def learn(self, text):
-        """If most of the addresses are new, a rehearsal may have answered, which must not draw later calls."""
         told = _addresses(text or "")
-        same = sum(new == old for new, old in zip(told, self.latest))
-        if told != self.latest and len(told) == len(self.latest) and same > len(told) // 2:
+        if told != self.latest and len(told) == len(self.latest):
             self.latest = told
             self._note.write(text)
 

@@ -15,6 +15,6 @@ stop 1; mv n1-notes away
 boot; revoke thief; works && unsure "not revoked"; stop 1; mv away n1-notes
 boot; batch tue 10; sleep 2; stop 1; grep -H written keys/*.revoked n1-notes/*/*.{revoked,note} | tr -s ' '
 export XDG_STATE_HOME=$scratch/another-user
-rm -r n1 keys; mv image keys; ts restore night.tar --data n1 >/dev/null || unsure "cannot restore"
+rm -r n1 keys; mv image keys; ts restore night.tar --replace --data n1 >/dev/null || unsure "cannot restore"
 boot; works && bug "the revoked token works again, though the node has run and written its note on that volume since"
 fine "the token stays revoked"

@@ -17,7 +17,7 @@ leads() { lost=$(there twinstep cluster status 2>/dev/null | awk '$3 == "leader"
 moved=$((3 - lost)); mv keys old-keys; mkdir keys; cp old-keys/{*.conf,*.token,*.pem,node-3.*.note} keys
 at=(1 2 3); at[moved - 1]=4; ts cluster nodes keys "$(addresses "${at[@]}")" >/dev/null || unsure "no move"
 [ -z "${CONTROL:-}" ] || { at[lost - 1]=5; ts cluster nodes keys "$(addresses "${at[@]}")" >/dev/null; }
-export TWINSTEP_TOKEN=$(cat keys/admin.token); ts restore night.tar --data r3 >/dev/null || unsure "no restore"
+export TWINSTEP_TOKEN=$(cat keys/admin.token); ts restore night.tar --replace --data r3 >/dev/null || unsure "no restore"
 for n in $moved 3; do twinstep coordinator --config keys/node-$n.conf --data r$n --lost $lost >r$n.log 2>&1 & done
 within 90 serving $moved 3 || unsure "no restored cluster"
 anna write second || unsure "the lab cannot use the restored cluster"

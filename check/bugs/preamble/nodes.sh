@@ -50,7 +50,7 @@ restore() {
 	local n
 	stop $(seq "$nodes")
 	for n in $(seq "$nodes"); do rm -rf "$scratch/n$n"; done
-	ts restore "$1" --data "$scratch/n1" >/dev/null || unsure "no restore"
+	ts restore "$1" --replace --data "$scratch/n1" >/dev/null || unsure "no restore"
 	start_all
 }
 

@@ -27,7 +27,7 @@ func (s Operator) Backup(ctx context.Context, req *pb.BackupRequest, stream *con
 }
 
 func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*pb.BackupResponse) error) error {
-	manifest := backup.Manifest{CA: s.Config.CA.Pin().String(), Taken: time.Now().UTC().Truncate(time.Second)}
+	manifest := backup.Manifest{CA: s.Config.CA.Pin().String(), Nodes: s.Config.Nodes, Taken: time.Now().UTC().Truncate(time.Second)}
 	unpin, err := s.Blobs.Pin(ctx, req.Id)
 	if err != nil {
 		return err
@@ -41,12 +41,8 @@ func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*
 		return err
 	}
 	err = s.Ledger.Backup(ctx, file, func(r ledger.Reader) error {
-		if s.History != nil {
-			sources, err := s.Sources()
-			if err != nil {
-				return err
-			}
-			manifest.History, manifest.Nodes, manifest.RestoredFrom = s.History(), s.Config.Nodes, backup.ParsePoints(sources)
+		if s.Lineage != nil {
+			s.Lineage(&manifest)
 		}
 		manifest.Statements, _ = ledger.ReadLog(r)
 		manifest.Commands = ledger.ReadProgress(r).Asked

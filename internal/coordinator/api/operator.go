@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
+	"github.com/twinstep/twinstep/internal/storage/backup"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -33,9 +34,8 @@ type Operator struct {
 	Leader Leader
 	Node   interface{ Describe() *pb.GetNodeResponse }
 
-	// These two alone may be nil. They name the ledger in a backup, and the backups that it was restored from.
-	History func() string
-	Sources func() ([][]byte, error)
+	// Lineage alone may be nil. It names the ledger in a backup, and says where that comes from.
+	Lineage func(*backup.Manifest)
 }
 
 func (s Operator) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,13 +73,12 @@ func checkHolder(kind, name string) error {
 // recordAdmin puts the first token, which only the configuration knows, in the
 // ledger. From then on the ledger's word on it is what counts.
 func (s Operator) recordAdmin(ctx context.Context) error {
-	digest, err := hex.DecodeString(s.Config.AdminDigest)
-	recorded := err != nil || len(digest) != sha256.Size
-	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { recorded = recorded || l.Token(digest) != nil })
+	admin := s.Config.Admin()
+	recorded := len(admin.SecretDigest) != sha256.Size
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { recorded = recorded || l.Token(admin.SecretDigest) != nil })
 	if recorded {
 		return nil
 	}
-	admin := &pb.Token{SecretDigest: digest, Role: pb.Role_ROLE_OPERATOR, Holder: "admin"}
 	return s.Ledger.ProposeNow(auth.Unfinished(ctx), &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: admin}})
 }
 
@@ -132,4 +131,23 @@ func (s Operator) RevokeTokens(ctx context.Context, req *pb.RevokeTokensRequest)
 		}
 	})
 	return &pb.RevokeTokensResponse{}, err
+}
+
+func (s Operator) Readmit(ctx context.Context, req *pb.ReadmitRequest) (*pb.ReadmitResponse, error) {
+	if req.All == (len(req.Names) > 0) {
+		return nil, apierror.Invalid("name the owners or parties to readmit, or else say all")
+	}
+	unknown := slices.Clone(req.Names)
+	s.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
+		for _, token := range ledger.ReadTokens(r, nil) {
+			unknown = slices.DeleteFunc(unknown, func(name string) bool { return l.IsTokenOf(token, name) })
+		}
+	})
+	if len(unknown) > 0 {
+		return nil, apierror.NotFound("there is no owner or party %q", unknown[0])
+	}
+	return &pb.ReadmitResponse{}, s.Ledger.ProposeNow(ctx, &ledgerpb.Command{
+		Asked: asked(ctx, "readmit", cmp.Or(strings.Join(req.Names, " "), "all")),
+		Kind:  &ledgerpb.Command_Readmit{Readmit: &ledgerpb.Readmit{Names: req.Names}},
+	})
 }

@@ -27,6 +27,9 @@ import (
 // ErrRevoked is why a call is refused, also one that had begun before.
 var ErrRevoked = errors.New("the token has been revoked")
 
+// ErrLapsed is why a call is refused until the operator decides. See [pb.Token].
+var ErrLapsed = errors.New("a restore could not tell whether the token has been revoked; the operator can run `twinstep owner readmit`")
+
 // A Ledger is where a guard looks tokens up.
 type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
@@ -186,6 +189,10 @@ func (g *Guard) admit(r *http.Request, rule Rule) (Caller, error) {
 		err = errors.New("this cluster does not know the token")
 	case token.Revoked:
 		err = ErrRevoked
+	case token.Lapsed && rule.enrols: // so that the worker keeps trying
+		return Caller{}, apierror.Unavailable("%w", ErrLapsed)
+	case token.Lapsed:
+		err = ErrLapsed
 	case roster.Expired(token, time.Now().UnixMilli()):
 		err = errors.New("the token has expired")
 	case !slices.Contains(rule.roles, token.Role):

@@ -18,6 +18,7 @@ import (
 type Rule struct {
 	roles        []pb.Role
 	worker, node bool
+	enrols       bool
 	// local calls are answered without a leader, from whatever this node knows.
 	local bool
 	// everyLab calls are closed to a token that is confined to one lab.
@@ -72,6 +73,7 @@ var rules = map[string]Rule{
 	twinstepv1connect.OperatorServiceCreateTokenProcedure:   MayOperate,
 	twinstepv1connect.OperatorServiceListTokensProcedure:    MayOperate,
 	twinstepv1connect.OperatorServiceRevokeTokensProcedure:  MayOperate,
+	twinstepv1connect.OperatorServiceReadmitProcedure:       MayOperate,
 	twinstepv1connect.OperatorServiceTakeActionProcedure:    MayOperate,
 	twinstepv1connect.OperatorServiceRemoveWorkersProcedure: MayOperate,
 	twinstepv1connect.OperatorServiceListOwnersProcedure:    mayReadOrOwn,
@@ -84,7 +86,7 @@ var rules = map[string]Rule{
 	twinstepv1connect.OverviewServiceFindJobsProcedure:     mayRead,
 	twinstepv1connect.OverviewServiceFindVerdictsProcedure: mayRead,
 
-	twinstepv1connect.FleetServiceEnrolProcedure:  {roles: []pb.Role{pb.Role_ROLE_JOIN, pb.Role_ROLE_INVITATION}},
+	twinstepv1connect.FleetServiceEnrolProcedure:  {roles: []pb.Role{pb.Role_ROLE_JOIN, pb.Role_ROLE_INVITATION}, enrols: true},
 	twinstepv1connect.FleetServiceAttendProcedure: {worker: true},
 
 	ledgerpbconnect.PeerServiceRelayProcedure:       {node: true},

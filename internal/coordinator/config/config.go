@@ -3,7 +3,6 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/hex"
 	"encoding/json"
@@ -22,6 +21,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
 	"github.com/twinstep/twinstep/internal/storage/durable"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // ErrBad marks a mistake in what the operator asked for.
@@ -41,7 +41,7 @@ type Config struct {
 	// Moves has a number for each node that has changed its address. Each change raises it,
 	// and the other nodes then ignore a machine that has a lower one.
 	Moves [5]int64 `json:"moves,omitzero"`
-	// Retired has the addresses that nodes have moved from. Any other that a caller knows may be from a later move.
+	// Retired is ignored. Earlier releases wrote it, and their files must load.
 	Retired []string `json:"retired,omitempty"`
 
 	// AdminDigest is the SHA-256 of the first operator token's secret, in hex.
@@ -63,6 +63,9 @@ type Config struct {
 	// A worker that has been offline for this long is removed until it returns. Unset, it is an hour.
 	WorkerExpiryMs int64 `json:"worker_expiry_ms,omitempty"`
 
+	// After a start of all nodes, users wait at most this long for the workers to show their milestones. Unset, it is 5 s.
+	StartWaitMs int64 `json:"start_wait_ms,omitempty"`
+
 	// Bucket, if set, keeps the blobs, in place of a majority of the nodes' disks.
 	Bucket *s3.Config `json:"bucket,omitempty"`
 
@@ -76,7 +79,7 @@ type Config struct {
 
 	// NoteFolders are where the node may keep what must outlive its disk, the best first.
 	NoteFolders []string `json:"-"`
-	// StateFolder is the user's, which comes after those. A rehearsal may share it.
+	// StateFolder is the user's, which comes after those.
 	StateFolder string `json:"-"`
 
 	// OnDamage, if set, is called when the node has found its ledger damaged. The next
@@ -135,6 +138,14 @@ func Init(dir string, nodes []string, edits ...func(*Config)) error {
 	return durable.SyncDir(dir)
 }
 
+// TakeSettings copies what an operator can set, and nothing that names a cluster or its nodes.
+func (c *Config) TakeSettings(from *Config) {
+	settings := *from
+	settings.Node, settings.Nodes, settings.Moves, settings.Retired = c.Node, c.Nodes, c.Moves, c.Retired
+	settings.CA, settings.AdminDigest, settings.FoundBy = c.CA, c.AdminDigest, c.FoundBy
+	*c = settings
+}
+
 // Load reads a file that Init wrote.
 func Load(path string) (*Config, error) {
 	text, err := os.ReadFile(path)
@@ -142,9 +153,7 @@ func Load(path string) (*Config, error) {
 		return nil, fmt.Errorf("%w: %w", ErrBad, err)
 	}
 	var cfg Config
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&cfg); err != nil {
+	if err := cmp.Or(decodeStrictly(text, &cfg), cfg.checkNumbers()); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrBad, path, err)
 	}
 	if cfg.CA == nil || cfg.Node < 1 || cfg.Node > len(cfg.Nodes) {
@@ -241,6 +250,22 @@ func (c *Config) WorkerExpiry() time.Duration {
 		return time.Duration(c.WorkerExpiryMs) * time.Millisecond
 	}
 	return time.Hour
+}
+
+// StartWait is StartWaitMs, or its default, which outlasts a worker's longest pause between two dials.
+func (c *Config) StartWait() time.Duration {
+	return cmp.Or(time.Duration(c.StartWaitMs)*time.Millisecond, 5*time.Second)
+}
+
+// LostMajority reports whether the operator has chosen this ledger, whatever it lacks.
+func (c *Config) LostMajority() bool {
+	return len(slices.Compact(slices.Sorted(slices.Values(c.Lost)))) > len(c.Nodes)/2
+}
+
+// Admin returns a record for the first operator token.
+func (c *Config) Admin() *pb.Token {
+	digest, _ := hex.DecodeString(c.AdminDigest) // a bad one matches no secret
+	return &pb.Token{SecretDigest: digest, Role: pb.Role_ROLE_OPERATOR, Holder: "admin"}
 }
 
 // PoolName is that of a node's worker for trusted replays.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -48,38 +47,6 @@ func afterMoves(moves [5]int64, before, after []string) [5]int64 {
 	return moves
 }
 
-// lacksRetired reports whether an earlier version has moved a node, and not noted its address.
-func (c *Config) lacksRetired() bool { return c.Retired == nil && c.Moves != [5]int64{} }
-
-// afterRetiring adds the address that a node leaves, and takes out one that it returns to.
-func (c *Config) afterRetiring(before, after []string) []string {
-	if len(before) == 1 || c.lacksRetired() { // callers do not follow a lone node
-		return nil
-	}
-	retired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Retired, before))))
-	return slices.DeleteFunc(retired, func(address string) bool { return slices.Contains(after, address) })
-}
-
-// NodesFor returns the addresses to tell a caller who believes some. A token may be newer than this configuration. So where most
-// addresses agree, the caller keeps one that is not known to be retired, and does not go back to one that its node has left.
-func (c *Config) NodesFor(believed []string) []string {
-	if len(believed) != len(c.Nodes) || c.lacksRetired() {
-		return c.Nodes
-	}
-	nodes, same := slices.Clone(c.Nodes), 0
-	for i, address := range believed {
-		if address == c.Nodes[i] {
-			same++
-		} else if !slices.Contains(c.Retired, address) && !slices.Contains(nodes, address) && !slices.Contains(believed, c.Nodes[i]) {
-			nodes[i] = address
-		}
-	}
-	if same <= len(nodes)/2 {
-		return c.Nodes
-	}
-	return nodes
-}
-
 func readAdminToken(dir string) (identity.Token, error) {
 	path := filepath.Join(dir, "admin.token")
 	text, err := os.ReadFile(path)
@@ -102,7 +69,6 @@ func rewrite(dir string, token identity.Token, before []string) error {
 	path := func(node int) string { return filepath.Join(dir, fmt.Sprintf("node-%d.conf", node)) }
 	files := map[string][]byte{}
 	var moves [5]int64
-	var retired []string
 	for node := 1; node <= len(token.Nodes); node++ {
 		model := node
 		if node > len(before) {
@@ -113,9 +79,9 @@ func rewrite(dir string, token identity.Token, before []string) error {
 			return err
 		}
 		if node == 1 {
-			moves, retired = afterMoves(cfg.Moves, before, token.Nodes), cfg.afterRetiring(before, token.Nodes)
+			moves = afterMoves(cfg.Moves, before, token.Nodes)
 		}
-		cfg.Node, cfg.Nodes, cfg.Moves, cfg.Retired = node, token.Nodes, moves, retired
+		cfg.Node, cfg.Nodes, cfg.Moves, cfg.Retired = node, token.Nodes, moves, nil
 		if files[path(node)], err = json.MarshalIndent(cfg, "", "  "); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -32,6 +33,7 @@ const quietFor = 30 * time.Second
 var (
 	errEnrolAgain = connect.NewError(connect.CodeUnauthenticated, errors.New("this key is not enrolled; enrol again"))
 	errReplaced   = connect.NewError(connect.CodeAlreadyExists, errors.New("another key has enrolled under this name"))
+	errLapsed     = apierror.Unavailable("%w", auth.ErrLapsed)
 	errTwin       = errors.New("another connection has this worker's key; does a copy of its directory run elsewhere?")
 )
 
@@ -61,8 +63,9 @@ type attendee struct {
 	end      context.CancelCauseFunc
 
 	conversation *nodeside.Conversation // belongs to the attending goroutine
-	mark         string                 // the latest that it was sent; likewise
-	markedAt     time.Time
+	milestone    string                 // the latest that it was sent; likewise
+	toldAt       time.Time
+	witness      atomic.Bool // it is to have the next milestone at once
 	dropped      chan nodeside.Answer
 	heartbeat    atomic.Pointer[ledgerpb.Heartbeat] // the latest
 	probe        atomic.Pointer[pb.Probe]           // the test that it is sitting, if any
@@ -72,15 +75,17 @@ type attendee struct {
 	peeks        *peeks
 }
 
-// newMark returns the node's mark, unless the worker has been sent it already, or another within a second.
-func (a *attendee) newMark() string {
-	if a.fleet.Mark != nil && time.Since(a.markedAt) > time.Second {
-		if latest := a.fleet.Mark(); latest != a.mark {
-			a.mark, a.markedAt = latest, time.Now()
-			return latest
-		}
+// withMilestone adds the node's milestone to orders, which may be nil, unless the worker has it already.
+// It waits for orders and for a second to pass, except for a witness.
+func (a *attendee) withMilestone(orders *pb.Orders) *pb.Orders {
+	if a.fleet.Milestone == nil || !a.witness.Swap(false) && (orders == nil || time.Since(a.toldAt) < time.Second) {
+		return orders
 	}
-	return ""
+	if latest := a.fleet.Milestone(); latest != a.milestone {
+		orders = cmp.Or(orders, new(pb.Orders))
+		orders.Mark, a.milestone, a.toldAt = latest, latest, time.Now()
+	}
+	return orders
 }
 
 // attend carries one worker's stream until either side ends it.
@@ -151,8 +156,7 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 			return apierror.Unavailable("node %d has ended the stream", f.cfg.Node)
 		}
 		orders, next, err := a.orders()
-		if err == nil && orders != nil {
-			orders.Mark = a.newMark()
+		if orders = a.withMilestone(orders); err == nil && orders != nil {
 			err = stream.Send(orders)
 		}
 		if err != nil {
@@ -180,20 +184,23 @@ func (f *Fleet) catchUp(ctx context.Context, done chan<- struct{}) {
 // that its key is still the one enrolled.
 func (f *Fleet) recognise(ctx context.Context, peer identity.Peer) (id uint32, party string, err error) {
 	lookUp := func(l *ledger.Ledger, _ ledger.Reader) {
-		if w := l.WorkerNamed(peer.Owner, peer.Name); enrolled(l, w, peer.Key) {
-			id, party = w.Id, w.Party()
+		switch w := l.WorkerNamed(peer.Owner, peer.Name); {
+		case !enrolled(l, w, peer.Key):
+			err = errEnrolAgain
+		case w.Lapsed():
+			err = errLapsed
+		default:
+			id, party, err = w.Id, w.Party(), nil
 		}
 	}
-	if f.ledger.View(lookUp); id != 0 {
+	if f.ledger.View(lookUp); err == nil {
 		return id, party, nil
 	}
 	if err := f.ledger.CatchUp(ctx); err != nil { // it may have enrolled elsewhere a moment ago
 		return 0, "", err
 	}
-	if f.ledger.View(lookUp); id == 0 {
-		return 0, "", errEnrolAgain
-	}
-	return id, party, nil
+	f.ledger.View(lookUp)
+	return id, party, err
 }
 
 // enrolled reports whether key speaks for w.

@@ -71,3 +71,18 @@ func (r *attendance) each(f func(*attendee)) {
 		f(a)
 	}
 }
+
+// some is each for at most so many, and leaves out the node's own pool.
+func (r *attendance) some(count int, f func(*attendee)) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for id, a := range r.byID {
+		if count == 0 {
+			return
+		}
+		if id != r.pool {
+			f(a)
+			count--
+		}
+	}
+}

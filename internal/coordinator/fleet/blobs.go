@@ -28,7 +28,7 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 	var isInput bool
 	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		w := l.WorkerNamed(peer.Owner, peer.Name)
-		if !enrolled(l, w, peer.Key) {
+		if !enrolled(l, w, peer.Key) || w.Lapsed() {
 			return
 		}
 		worker, party = w.Id, w.Party()

@@ -43,8 +43,8 @@ type Referee interface {
 
 // A Fleet is the workers as one node serves them.
 type Fleet struct {
-	// Mark, if set, returns the node's latest mark, for workers to keep.
-	Mark func() string
+	// Milestone, if set, returns the node's latest, for workers to keep.
+	Milestone func() string
 
 	cfg     *config.Config
 	ledger  Ledger
@@ -75,6 +75,17 @@ func (f *Fleet) Wake(workers []uint32) { f.attendees.wake(workers) }
 
 // WakeAll has every worker's orders read again.
 func (f *Fleet) WakeAll() { f.attendees.each((*attendee).wake) }
+
+// witnesses is enough that some outlast the nodes, and few enough that a user's command costs a large fleet nothing.
+const witnesses = 16
+
+// CallWitnesses has a few workers, drawn at random, sent the latest milestone at once. The others get it with their next orders.
+func (f *Fleet) CallWitnesses() {
+	f.attendees.some(witnesses, func(a *attendee) {
+		a.witness.Store(true)
+		a.wake()
+	})
+}
 
 // DismissAll ends every stream. The workers carry on working, and dial again.
 func (f *Fleet) DismissAll() { f.attendees.each(func(a *attendee) { a.dismiss() }) }

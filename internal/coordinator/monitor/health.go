@@ -27,6 +27,8 @@ func (m *Monitor) HandleHealth(mux *http.ServeMux) {
 	mux.HandleFunc("GET /ca.pem", func(w http.ResponseWriter, _ *http.Request) { w.Write(m.Config.CA.CertificatePEM()) })
 }
 
+const awaitingWorkers = "waiting a few seconds for the workers, which may know that every disk is old"
+
 // unready says why this node cannot serve or cannot be counted on, or nothing if it can.
 func (m *Monitor) unready(status replica.Status) string {
 	switch {
@@ -34,6 +36,8 @@ func (m *Monitor) unready(status replica.Status) string {
 		return fmt.Sprint("waiting to hear from nodes ", status.WaitingFor)
 	case !m.Ledger.Ready():
 		return "catching up"
+	case !m.Ledger.Open():
+		return awaitingWorkers
 	case status.SlowDisk:
 		return "its disk is much slower than the others'"
 	case m.Outages.Any(outage.Noting):
@@ -47,7 +51,7 @@ func (m *Monitor) unready(status replica.Status) string {
 // TellReadiness looks seldom enough that an ordinary election mostly passes unseen.
 func (m *Monitor) TellReadiness(ctx context.Context) {
 	for was := ""; notify.Sleep(ctx, 5*time.Second); {
-		if !m.Ledger.Ready() {
+		if !m.Ledger.Open() {
 			continue // the replica says what it waits for
 		}
 		switch why := m.unready(m.Ledger.Status()); why {

@@ -24,6 +24,8 @@ type Ledger interface {
 	Browse(func(ledger.Reader) error) error
 	Status() replica.Status
 	Ready() bool
+	// Open reports whether the node also serves users.
+	Open() bool
 }
 
 // A Monitor reports on one node. Every field must be set.
@@ -64,6 +66,8 @@ func (m *Monitor) Describe() *pb.GetNodeResponse {
 	}
 	switch unsettled := m.Blobs.Unsettled(); {
 	case !m.Ledger.Ready():
+	case !m.Ledger.Open():
+		resp.WaitingBecause = awaitingWorkers
 	case unsettled != "":
 		resp.WaitingBecause = unsettled
 	case status.State == replica.Leader:

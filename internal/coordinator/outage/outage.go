@@ -47,6 +47,9 @@ var Storing = Task{verb: "store large outputs"}
 // Noting is writing the notes that a node keeps off its disk. Without that it answers no call.
 var Noting = Task{verb: "write its notes"}
 
+// Shelving is copying the notes and the revoked tokens to the bucket. No job waits for that.
+var Shelving = Task{verb: "copy its notes and revocations to the bucket"}
+
 // Fetching is getting a copy of a blob that the ledger names.
 func Fetching(digest []byte) Task { return Task{"fetch blob", string(digest)} }
 
@@ -117,16 +120,19 @@ func (t *Tracker) Any(tasks ...Task) bool {
 	return slices.ContainsFunc(tasks, func(task Task) bool { return t.outages[task].lasts() })
 }
 
-// Summary describes the oldest outage, or is empty if there is none.
+// Summary describes the oldest outage, or is empty if there is none. Those that hold jobs up come first.
 func (t *Tracker) Summary() string {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	var oldest *outage
 	var summary string
 	for task, o := range t.outages {
-		if o.lasts() && (oldest == nil || o.began.Before(oldest.began)) {
+		if task != Shelving && o.lasts() && (oldest == nil || o.began.Before(oldest.began)) {
 			oldest, summary = o, fmt.Sprintf("cannot %v: %s", task, oneLine(o.err))
 		}
+	}
+	if o := t.outages[Shelving]; oldest == nil && o.lasts() {
+		return fmt.Sprintf("cannot %v: %s", Shelving, oneLine(o.err))
 	}
 	return summary
 }
@@ -154,7 +160,7 @@ func (t *Tracker) Run(ctx context.Context, log *slog.Logger) {
 			began, toldAt = time.Time{}, time.Time{}
 		case summary != "" && time.Since(toldAt) > remindEvery:
 			began, toldAt = cmp.Or(began, time.Now()), time.Now()
-			log.Error("an outage is holding up jobs; no worker is timed out for it", "reason", summary, "since", began)
+			log.Error("an outage may be holding up jobs; no worker is timed out for it", "reason", summary, "since", began)
 		}
 	}
 }

@@ -234,6 +234,10 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.setLost(c.SetLost.Digest, c.SetLost.Lost)
 	case *ledgerpb.Command_AddToken:
 		t.edit.AddToken(c.AddToken)
+	case *ledgerpb.Command_EndTokens:
+		t.edit.EndTokens(c.EndTokens)
+	case *ledgerpb.Command_Readmit:
+		t.edit.Readmit(c.Readmit)
 	case *ledgerpb.Command_RevokeTokens:
 		t.edit.RevokeTokens(c.RevokeTokens)
 	case *ledgerpb.Command_TakeAction:

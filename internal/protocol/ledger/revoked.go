@@ -8,23 +8,15 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// RevokeAgain gives a restored ledger the revocations that came after its backup, and returns the ids of the tokens
-// that it has ended. It learns them from later records of the tokens, which were kept outside the ledger.
-func RevokeAgain(w Writer, later []*pb.Token, nowMs int64, seed [32]byte) (ids []string) {
-	l := Load(w)
-	commands := l.ToRevokeAgain(later)
+// Amend applies commands to a restored ledger that no node runs on yet.
+func Amend(w Writer, commands []*ledgerpb.Command, nowMs int64, seed [32]byte) {
 	if commands != nil {
-		l.Apply(w, Entry{NowMs: nowMs, Seed: seed, Proposal: &ledgerpb.Proposal{Commands: commands}})
+		Load(w).Apply(w, Entry{NowMs: nowMs, Seed: seed, Proposal: &ledgerpb.Proposal{Commands: commands}})
 	}
-	for _, c := range commands {
-		if t := l.TokenByID(c.GetRevokeTokens().GetId()); t != nil && (t.Revoked || roster.Expired(t, nowMs)) {
-			ids = append(ids, t.Id)
-		}
-	}
-	return ids
 }
 
-// ToRevokeAgain returns the commands of [RevokeAgain].
+// ToRevokeAgain returns the commands that give a ledger the revocations that it has lost. It learns
+// them from later records of the tokens, which were kept outside the ledger.
 func (l *Ledger) ToRevokeAgain(later []*pb.Token) (commands []*ledgerpb.Command) {
 	add := func(t *pb.Token) {
 		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: t}})
@@ -33,7 +25,7 @@ func (l *Ledger) ToRevokeAgain(later []*pb.Token) (commands []*ledgerpb.Command)
 		entry := &pb.HistoryEntry{Holder: "restore", Action: action, Subject: c.Id}
 		commands = append(commands, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: c}})
 	}
-	// Only a token's own mark counts, since another invitation lifts that of its invitation.
+	// Only a token's own revocation counts, since another invitation lifts that of its invitation.
 	// The first operator token is valid without a record, so it is ended even if the ledger lacks it.
 	revived := func(t *pb.Token) bool {
 		own := l.TokenByID(t.Id)

@@ -93,7 +93,7 @@ func (r *Roster) MayEnrol(c *ledgerpb.Enrol, nowMs int64) error {
 		return nil
 	}
 	// So a stolen token reaches only the workers that enrolled with it.
-	if first := r.tokens[m.Token]; first != nil && !r.TokenRevoked(first) && !Expired(first, nowMs) {
+	if first := r.tokens[m.Token]; first != nil && !r.TokenRevoked(first) && !first.Lapsed && !Expired(first, nowMs) {
 		return ErrNameTaken
 	}
 	return nil

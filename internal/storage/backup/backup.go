@@ -42,6 +42,8 @@ type Manifest struct {
 	CA string `json:"ca"`
 	// History names the ledger, which a restore gives a new name. Earlier versions left it out.
 	History string `json:"history,omitempty"`
+	// Epoch rises whenever the operator restores the ledger, or chooses it over others. Earlier versions left it out.
+	Epoch int64 `json:"epoch,omitempty"`
 	// Nodes has the cluster's addresses. Earlier versions left it out.
 	Nodes []string `json:"nodes,omitempty"`
 	// RestoredFrom has the backups that this ledger has been restored from. Earlier versions left it out.

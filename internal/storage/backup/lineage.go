@@ -2,9 +2,7 @@ package backup
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/json"
-	"fmt"
 	"slices"
 )
 
@@ -16,22 +14,13 @@ type Point struct {
 	History    string `json:"history"`
 	Statements int64  `json:"statements"`
 	Commands   uint64 `json:"commands"`
-	// Seats has a [Seat] for each of its nodes.
-	Seats []string `json:"seats,omitempty"`
-}
-
-// Seat is a short name for a history at an address.
-func Seat(history, address string) string {
-	return fmt.Sprintf("%.6x", sha256.Sum256([]byte(history+" "+address)))
+	// Epoch is that of the ledger that was restored from this point. Earlier versions left it out.
+	Epoch int64 `json:"epoch,omitempty"`
 }
 
 // Point returns that of the backup.
 func (m Manifest) Point() Point {
-	p := Point{History: m.History, Statements: m.Statements, Commands: m.Commands}
-	for _, address := range m.Nodes {
-		p.Seats = append(p.Seats, Seat(m.History, address))
-	}
-	return p
+	return Point{History: m.History, Statements: m.Statements, Commands: m.Commands}
 }
 
 // Text returns what [ParsePoints] reads.

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -128,6 +129,9 @@ func (w *draft) commit(d Digest, size int64) error {
 	}
 	s.names[d[0]].Lock()
 	isNew := !s.Has(d) // or else a node may already count on it
+	if info, err := os.Lstat(s.path(d)); err == nil && info.IsDir() {
+		_ = os.Rename(s.path(d), s.path(d)+".in-the-way-"+rand.Text()) // or else the next line fails
+	}
 	err := os.Rename(name, s.path(d))
 	if err == nil && isNew {
 		s.room.complete(w.stake, d)

@@ -145,6 +145,12 @@ func (s *Store) Has(d Digest) bool {
 	return err == nil
 }
 
+// isNoFile reports whether something else has a blob's name, such as a directory.
+func (s *Store) isNoFile(d Digest) bool {
+	info, err := os.Stat(s.path(d))
+	return err == nil && !info.Mode().IsRegular()
+}
+
 // Open returns the blob d, after reading it once to check its digest: a referee
 // that replayed a rotten input would blame an honest worker. A corrupt copy is
 // set aside and reported as [transfer.ErrMissing].
@@ -171,6 +177,9 @@ func (s *Store) Open(d Digest) (*os.File, error) {
 
 // OpenUnchecked is [Store.Open] for a caller who checks the parts that it reads.
 func (s *Store) OpenUnchecked(d Digest) (*os.File, error) {
+	if s.isNoFile(d) {
+		return nil, fmt.Errorf("%w: %s is not a regular file", ErrUnreadable, s.path(d))
+	}
 	f, err := os.Open(s.path(d))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%x: %w", d, transfer.ErrMissing)

@@ -206,3 +206,21 @@ func TestAbandonedUploadsAreBoundedAndSwept(t *testing.T) {
 		}
 	})
 }
+
+func TestADirectoryUnderTheNameOfABlobIsNoCopyOfIt(t *testing.T) {
+	s, err := Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	data := []byte("an output")
+	d := Digest(sha256.Sum256(data))
+	if err := os.MkdirAll(filepath.Join(s.path(d), "inside"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.Open(d); s.HasReadable(d) || !NeedsCopy(err) {
+		t.Errorf("it counts as a copy, and opening it gives %v", err)
+	}
+	if err := s.Put(d, int64(len(data)), bytes.NewReader(data)); err != nil || !s.HasReadable(d) {
+		t.Errorf("the blob cannot be stored again: %v", err)
+	}
+}

@@ -33,10 +33,9 @@ type Node struct {
 	Name    string
 	DataDir string
 	Folders []string // its own, the best first
-	// Shared comes after those, unless it is "". A rehearsal may use it under the same name, so there the files also name the address.
+	// Shared comes after those, unless it is "". Earlier releases put a digest of the node's Address in the names there.
 	Shared  string
 	Address string
-	Moved   bool // it may have had another address
 }
 
 // Notes are one node's files. They are written in one folder, and looked for
@@ -45,7 +44,7 @@ type Notes struct {
 	// All paths lack their suffix.
 	paths  []string // where it may write
 	former []string // its own too, but only read
-	others []string // of another address
+	others []string // that an earlier release wrote at another address
 	// One of paths that is in memory, or "". It gets copies, since it may outlive a container whose own folders do not.
 	spare string
 
@@ -64,7 +63,7 @@ func Find(node Node) *Notes {
 		paths = append(paths, filepath.Join(folder, node.Name))
 	}
 	if node.Shared != "" {
-		paths = append(paths, filepath.Join(node.Shared, fmt.Sprintf("%s.%.8x", node.Name, sha256.Sum256([]byte(node.Address)))))
+		paths = append(paths, filepath.Join(node.Shared, node.Name))
 	}
 	for _, path := range paths {
 		switch folder := filepath.Dir(path); {
@@ -75,7 +74,7 @@ func Find(node Node) *Notes {
 			lasting = append(lasting, path)
 		}
 	}
-	n.paths = slices.Concat(lasting, fleeting)
+	n.paths = slices.Compact(slices.Concat(lasting, fleeting))
 	if node.Shared != "" && !inside(node.Shared, node.DataDir) {
 		n.findShared(node)
 	}
@@ -89,21 +88,16 @@ func Find(node Node) *Notes {
 	return n
 }
 
-// findShared sorts the other files in the shared folder. Earlier builds named no address there.
+// findShared looks for the files of earlier releases. There, those of another address may be from a trial of a restore.
 func (n *Notes) findShared(node Node) {
-	if plain := filepath.Join(node.Shared, node.Name); !slices.Contains(n.paths, plain) {
-		n.former = []string{plain}
-	}
+	own := filepath.Join(node.Shared, fmt.Sprintf("%s.%.8x", node.Name, sha256.Sum256([]byte(node.Address))))
+	n.former = []string{own}
 	entries, _ := os.ReadDir(node.Shared)
 	for _, entry := range entries {
 		name, isNote := strings.CutSuffix(entry.Name(), noteSuffix)
-		if path := filepath.Join(node.Shared, name); isNote && strings.HasPrefix(name, node.Name+".") && !slices.Contains(n.paths, path) {
+		if path := filepath.Join(node.Shared, name); isNote && strings.HasPrefix(name, node.Name+".") && path != own {
 			n.others = append(n.others, path)
 		}
-	}
-	// A node that has moved, and finds no other note, left these itself.
-	if node.Moved && len(readAll(slices.Concat(n.paths, n.former), noteSuffix)) == 0 {
-		n.former, n.others = append(n.former, n.others...), nil
 	}
 }
 
@@ -168,7 +162,7 @@ func (n *Notes) Path() string {
 	return n.own + noteSuffix
 }
 
-// Read returns this node's notes from every folder, and those of another address, which may be a rehearsal's.
+// Read returns this node's notes from every folder, and those that may be another's.
 func (n *Notes) Read() (own, others [][]byte, err error) {
 	own, err = n.ReadFiles(noteSuffix)
 	return own, readAll(n.others, noteSuffix), err

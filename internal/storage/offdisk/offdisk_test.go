@@ -2,7 +2,9 @@ package offdisk
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,27 +86,25 @@ func TestANoteMayGrowAndShrinkPastASector(t *testing.T) {
 	}
 }
 
-func TestOnlyANodeThatHasMovedAndHasNoNoteTakesTheFilesOfAnotherAddress(t *testing.T) {
+func TestANodeThatMovesKeepsItsFilesAndReadsThoseOfEarlierReleases(t *testing.T) {
 	data, shared := t.TempDir(), t.TempDir()
-	at := func(address string, moved bool) *Notes {
-		return Find(Node{Name: "n", DataDir: data, Shared: shared, Address: address, Moved: moved})
+	at := func(address string) *Notes {
+		return Find(Node{Name: "n", DataDir: data, Shared: shared, Address: address})
 	}
-	if err := errors.Join(at("a", false).Write([]byte("a")), at("a", false).WriteFile(".list", []byte("a"))); err != nil {
-		t.Fatal(err)
-	}
-	if mine, others, _ := at("b", false).Read(); mine != nil || len(others) != 1 || own(t, at("b", false), ".list") != "" {
-		t.Errorf("another node has %q, and sees %q", mine, others)
-	}
-	moved := at("b", true)
-	if own(t, moved, noteSuffix) != "a" || own(t, moved, ".list") != "a" {
-		t.Error("a node that has moved lacks its files")
-	}
-	if err := errors.Join(moved.Write([]byte("b")), moved.WriteFile(".list", []byte("b"))); err != nil {
-		t.Fatal(err)
-	}
-	for _, address := range []string{"a", "b"} {
-		if n := at(address, true); own(t, n, noteSuffix) != address || own(t, n, ".list") != address {
-			t.Errorf("%s reads the files of the other", address)
+	for _, address := range []string{"a", "x"} {
+		for _, suffix := range []string{noteSuffix, ".list"} {
+			if err := os.WriteFile(filepath.Join(shared, fmt.Sprintf("n.%.8x%s", sha256.Sum256([]byte(address)), suffix)), []byte(address), 0o600); err != nil {
+				t.Fatal(err)
+			}
 		}
+	}
+	if _, others, _ := at("a").Read(); len(others) != 1 || own(t, at("a"), noteSuffix) != "a" || own(t, at("a"), ".list") != "a" {
+		t.Errorf("it lacks its files, or takes those of another address for its own; the others are %q", others)
+	}
+	if err := errors.Join(at("a").Write([]byte("new")), at("a").WriteFile(".list", []byte("new"))); err != nil {
+		t.Fatal(err)
+	}
+	if own(t, at("b"), noteSuffix) != "new" || own(t, at("b"), ".list") != "new" {
+		t.Error("a node that has moved lacks its files")
 	}
 }

@@ -78,23 +78,68 @@ func amend(dir string, change func(w *store.Writer, history string)) error {
 	}), disk.Close())
 }
 
+// Reserve keeps such a directory for the nodes of one cluster. See [Config].
+func Reserve(dir, cluster string) error {
+	disk, err := store.Open(vfs.Default, dir, slog.New(slog.DiscardHandler), nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(disk.Guard(func() error {
+		id := disk.Log.Identity()
+		id.Cluster = cluster
+		disk.Log.SetIdentity(id)
+		return nil
+	}), disk.Close())
+}
+
+// HasReplaced reports whether an [Amendment] of this ledger, or of one that it was restored from, has named a history.
+func (r *Replica) HasReplaced(history string) (found bool, _ error) {
+	image, err := r.image()
+	if err != nil {
+		return false, err
+	}
+	defer image.Close()
+	err = store.Catch(func() error { found = image.HasRestore(history); return nil })
+	return found, err
+}
+
+// A Memory is what one machine has kept off its disk.
+type Memory struct {
+	Reached map[string]uint64 // the last index that its notes have of each history
+	Kept    []byte            // see [Config]
+}
+
+// An Amendment is what a restored ledger learns at its first start.
+type Amendment struct {
+	Change   func(Writer)
+	Replaces []string // histories
+}
+
 // amendRestored runs at the gate. Only this node can be the first leader, so all others get the state as it leaves it.
 // After a crash it runs again, until the log has been used.
 func (r *Replica) amendRestored(reports map[int]report) error {
 	if !reports[r.cfg.Node].Restored || r.cfg.AmendRestored == nil {
 		return nil
 	}
-	var kept [][]byte
+	var memories []Memory
 	for _, report := range reports {
-		kept = append(kept, report.Kept)
+		memories = append(memories, report.Memory)
 	}
-	change, err := r.cfg.AmendRestored(r.ctx, kept)
+	amendment, err := r.cfg.AmendRestored(r.ctx, r.disk.Log.Identity().Origin, memories)
 	if err != nil {
 		return err
 	}
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	if r.unreadable = r.disk.State.Update(r.disk.State.Applied(), func(w *store.Writer) { change(w) }); r.unreadable != nil {
+	r.unreadable = r.disk.State.Update(r.disk.State.Applied(), func(w *store.Writer) {
+		amendment.Change(w)
+		for _, history := range amendment.Replaces {
+			if !w.HasRestore(history) {
+				w.AddRestore(history, nil)
+			}
+		}
+	})
+	if r.unreadable != nil {
 		return r.unreadable
 	}
 	return cmp.Or(r.disk.State.Flush(), r.load())

@@ -23,7 +23,7 @@ type note struct {
 	Committed store.Position
 	Nodes     int
 	// Chosen is another history that the operator has put on the disk since, and in which nothing has been
-	// changed yet. Until then either may run, so a restore can be rehearsed and taken back.
+	// changed yet. Until then either may run, so a restore can be taken back.
 	Chosen string `json:",omitempty"`
 }
 
@@ -90,6 +90,23 @@ func (b book) of(history string) note {
 		return b.notes[i]
 	}
 	return note{}
+}
+
+// reached returns the last index that the book's machine has confirmed in each history that it has run.
+func (b book) reached() map[string]uint64 {
+	all := map[string]uint64{}
+	for _, n := range b.notes {
+		all[n.History] = n.Committed.Index
+		if _, noted := all[n.Chosen]; n.Chosen != "" && !noted {
+			all[n.Chosen] = 0
+		}
+	}
+	for _, w := range b.waivers {
+		if w.History != "" {
+			all[w.History] = max(all[w.History], w.UpTo.Index)
+		}
+	}
+	return all
 }
 
 // waivedTerm returns the latest term that was given up in a history. A lone node leaves out those of a cluster, as [judge] says.

@@ -161,32 +161,3 @@ func TestANoteOfAnEarlierBuildIsRead(t *testing.T) {
 		t.Errorf("got %+v", b)
 	}
 }
-
-func TestTheBucketsNoteOfAnotherHistoryCountsOnlyIfThatTookThisOnesPlace(t *testing.T) {
-	at := func(history string, index uint64) note {
-		return note{History: history, Committed: store.Position{Term: 1, Index: index}}
-	}
-	here, there := []string{"a:1"}, []string{"b:1"}
-	for name, c := range map[string]struct {
-		other  sharedNote
-		counts bool
-	}{
-		"a restore":                       {sharedNote{at("r", 9), here, []note{at("h", 5)}}, true},
-		"a restore with no write":         {sharedNote{at("r", 9), here, nil}, false},
-		"a rehearsal at other addresses":  {sharedNote{at("r", 9), there, []note{at("h", 5)}}, false},
-		"one that this history outlasted": {sharedNote{at("r", 9), here, []note{at("h", 4)}}, false},
-	} {
-		texts := [][]byte{c.other.text(), sharedNote{at("h", 5), here, nil}.text()}
-		if got := successors(parseShared(texts), "h", "a:1"); (got != nil) != c.counts {
-			t.Errorf("%s: %s", name, got)
-		}
-	}
-}
-
-func TestARehearsalAtAnAddressThatANodeGetsLaterDoesNotCount(t *testing.T) {
-	own := sharedNote{note: note{History: "h"}, Peers: []string{"a:1"}}
-	rehearsal := sharedNote{note{History: "r"}, []string{"b:1"}, []note{own.note}}
-	if got := successors([]sharedNote{own, rehearsal}, "h", "b:1"); got != nil {
-		t.Errorf("%s", got)
-	}
-}

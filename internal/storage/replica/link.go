@@ -32,7 +32,8 @@ type request struct {
 	// When the caller made this request, and the latest such time that it has had from
 	// the other node. Each is compared only with the clock that it came from.
 	Sent, Heard time.Duration
-	Urgent      bool // a proposal that does not wait for the commit gap
+	Milestone   string // only for a node of another history
+	Urgent      bool   // a proposal that does not wait for the commit gap
 
 	Report    bool
 	WriteTime bool
@@ -49,9 +50,9 @@ type reply struct {
 	Refused string      // why nothing was done
 	Failed  string      // why the outcome is unknown
 	Seats   store.Seats // zero from a node of another history or size
-	// Superseded tells the caller to stop. See [Replica.supersedes].
-	Superseded bool
-	By         successor
+	// Rival is set by a node of another history, which sends its milestone.
+	Rival     bool
+	Milestone string
 
 	Report    report
 	WriteTime time.Duration
@@ -88,13 +89,14 @@ type report struct {
 	WaivedTerm uint64 // the log goes on above it, so that no waiver names what comes later
 	Founded    bool   // see [Config]
 	HasBucket  bool   // likewise
-	Kept       []byte // likewise; only until its log is used
+	Memory     Memory // only until its log is used
 
 	Voting     bool // it is past the gate, and Raft is running
 	Leading    bool
 	Standing   bool // for election
 	Leaderless bool
 	SlowDisk   bool
+	Serving    bool // see [Watch]
 }
 
 func (r *Replica) report() report {
@@ -112,11 +114,12 @@ func (r *Replica) report() report {
 		own.WaivedTerm = max(own.WaivedTerm, r.cfg.SeenOverrides*overrideTerms)
 	}
 	own.Founded, own.HasBucket = r.cfg.Founded, r.cfg.HasBucket
+	own.Serving = r.cfg.Watch != nil && r.cfg.Watch.Serving()
 	own.WrittenBy = writtenBy(id, own.Last)
 	own.Used = own.Last.Index > id.Origin
 	own.Restored = id.Origin > 0 && !own.Used
 	if !own.Used {
-		own.Kept = r.cfg.Kept
+		own.Memory = Memory{Reached: r.noting.reached, Kept: r.cfg.Kept}
 	}
 	if e != nil {
 		state := e.State()
@@ -135,6 +138,7 @@ type link struct {
 	report, writeTime shared[*reply]
 
 	heard atomic.Int64 // by the other node's clock
+	rival atomic.Bool  // its last answer was of another history
 
 	mu       sync.Mutex
 	follower followerProgress
@@ -175,8 +179,15 @@ func (l *link) call(ctx context.Context, q *request, body func(io.Writer) error)
 		q.History = l.replica.disk.Log.Identity().History
 	}
 	q.Seats, q.Sent, q.Heard = l.replica.seats(), l.replica.now(), time.Duration(l.heard.Load())
+	watch := l.replica.cfg.Watch
+	if watch != nil && l.rival.Load() {
+		q.Milestone = watch.MilestoneForRivals()
+	}
 	answer, err := l.client.Call(ctx, q, body)
 	if err == nil {
+		if l.rival.Store(answer.Rival); watch != nil && answer.Rival {
+			watch.Meet(answer.Milestone)
+		}
 		l.replica.learnSeats(answer.Seats)
 	}
 	switch {
@@ -184,8 +195,6 @@ func (l *link) call(ctx context.Context, q *request, body func(io.Writer) error)
 		return nil, fmt.Errorf("node %d: %w: %w", l.node, errRefused, err)
 	case err != nil:
 		return nil, fmt.Errorf("node %d: %w", l.node, err)
-	case answer.Superseded:
-		return nil, l.replica.yield(l.node, answer.By)
 	case answer.Refused != "":
 		return nil, fmt.Errorf("node %d: %w: %s", l.node, errRefused, answer.Refused)
 	case answer.Failed != "":

@@ -16,7 +16,7 @@ import (
 
 // A Notebook keeps a short text, somewhere else than on the node's disk.
 type Notebook interface {
-	// Read returns, in any order, the texts of this node that are left, and those that may be a rehearsal's.
+	// Read returns, in any order, the texts of this node that are left, and those that other nodes may have written.
 	Read() (own, others [][]byte, _ error)
 	Write([]byte) error
 }
@@ -26,7 +26,8 @@ type noting struct {
 	mu      sync.Mutex // a report must not wait for an fsync
 	book    book       // its slices are never changed
 
-	own, others [][]byte // what the notebook had at the start
+	own, others [][]byte          // what the notebook had at the start
+	reached     map[string]uint64 // by its own texts
 }
 
 func (r *Replica) noted() book {
@@ -40,7 +41,8 @@ func (r *Replica) loadNote() error {
 		return nil
 	}
 	own, others, err := r.cfg.Notebook.Read()
-	own = append(own, successors(parseShared(others), r.History(), r.cfg.Peers[r.cfg.Node-1])...)
+	ran, _ := readBooks(own, nil, "")
+	r.noting.reached = ran.reached()
 	r.noting.own, r.noting.others = own, others
 	var damaged bool
 	if r.noting.book, damaged = readBooks(own, others, r.History()); damaged {
@@ -49,8 +51,8 @@ func (r *Replica) loadNote() error {
 	return err
 }
 
-// readBooks joins the texts for a disk of some history. A rehearsal has another history, so what the
-// others say of this one is true, whoever wrote it. If the disk is empty, they show that the cluster has run.
+// readBooks joins the texts for a disk of some history. What the others say of this
+// one is true, whoever wrote it. If the disk is empty, they show that the cluster has run.
 func readBooks(own, others [][]byte, history string) (_ book, damaged bool) {
 	var books []book
 	for i, text := range slices.Concat(own, others) {
@@ -104,11 +106,8 @@ func (r *Replica) Note(changed bool) error {
 	})
 }
 
-// HasRun reports whether this node's notes show that it has ever run a history.
-func (r *Replica) HasRun(history string) bool {
-	b := r.noted()
-	return history != "" && (b.of(history).History != "" || slices.ContainsFunc(b.waivers, func(w waiver) bool { return w.History == history }))
-}
+// NoteText returns a note of all that this node has applied, as a [Notebook] may return among the others.
+func (r *Replica) NoteText() []byte { return book{notes: []note{r.applied()}}.text() }
 
 func (r *Replica) applied() note {
 	return note{History: r.History(), Committed: r.disk.State.Applied(), Nodes: len(r.cfg.Peers)}

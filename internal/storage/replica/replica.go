@@ -17,7 +17,7 @@
 //   - snapshot.go treats the state itself as the snapshot, and bounds the log.
 //   - version.go keeps nodes with different rules apart, and upgrades a disk.
 //   - grow.go takes a cluster from 1 node to 3 or 5, or from 3 to 5.
-//   - seat.go keeps a machine out once its node has moved to another, and rival.go stops a majority that has missed a restore.
+//   - seat.go keeps a machine out once its node has moved to another, and rival.go lets nodes of different histories see each other.
 //   - damage.go looks for damage to the disk, and rebuilds a damaged one from the others.
 package replica
 
@@ -71,10 +71,13 @@ type Config struct {
 	// HasBucket says that what the state names may be only in a bucket. An empty disk without that joins no node that has it.
 	HasBucket bool
 
-	// Kept is what this machine has to tell a restored ledger. A node that starts on a restored disk calls AmendRestored,
-	// if that is set, with the Kept of every node that is not lost. It makes the change before anything can read the state.
+	// Kept is what this machine has to tell a restored ledger. A node that starts on a restored disk calls AmendRestored, if
+	// that is set, with the memory of every node that is not lost. It makes the change before anything can read the state.
 	Kept          []byte
-	AmendRestored func(ctx context.Context, kept [][]byte) (change func(Writer), _ error)
+	AmendRestored func(ctx context.Context, backupIndex uint64, memories []Memory) (Amendment, error)
+
+	// Watch may be nil.
+	Watch Watch
 
 	// OnDamage, if set, is called once when the node finds its disk damaged, before
 	// anything else fails of it. The process should then end, or start again: the next
@@ -91,17 +94,12 @@ type tuning struct {
 	silence time.Duration
 	// An append is repeated if it has no answer after this long, and more if it is large.
 	appendTimeout time.Duration
-	// A node looks for this long for a sign that a caller of another history has replaced its own.
-	rivalPatience time.Duration
-	// linger returns when a node that has stopped need no longer answer. See [Replica.serveNodes].
-	linger func()
 	// The log is cut back each time this much has been applied.
 	windowBytes, windowEntries int
 }
 
 var standard = tuning{
 	fs: vfs.Default, listen: peer.Listen, silence: time.Second, appendTimeout: callTimeout,
-	rivalPatience: 5 * time.Second, linger: func() { time.Sleep(10 * time.Second) },
 	windowBytes: 64 << 20, windowEntries: 32 << 10,
 }
 
@@ -135,7 +133,6 @@ type Replica struct {
 	installing sync.Mutex // held while a snapshot comes in, or Raft starts or stops
 
 	seat       seat
-	rivals     rivals
 	noting     noting
 	floor      atomic.Pointer[floor]  // nil until the gate has learnt it
 	ruling     atomic.Pointer[ruling] // the gate's latest
@@ -191,7 +188,8 @@ func open(cfg Config, m StateMachine, tuning tuning) (*Replica, error) {
 	r.readIndex.run = r.fetchReadIndex
 	r.beginLeadership(0, 0)
 	r.connect()
-	r.background.Go(func() { r.serveNodes(listener) })
+	server := peer.Server[request, reply]{TLS: cfg.ServerTLS, Handle: r.handle, HungUp: r.hungUp}
+	r.background.Go(func() { server.Serve(r.ctx, listener) })
 	r.background.Go(r.stopIfDiskFails)
 	r.background.Go(r.join)
 	return r, nil
@@ -221,6 +219,8 @@ func (r *Replica) claimDisk() error {
 		return err
 	}
 	switch {
+	case id.Node == 0 && id.Cluster != "" && id.Cluster != cfg.Cluster:
+		return fmt.Errorf("%s is a rehearsal's, and opens only with the configuration that was made with it", cfg.Dir)
 	case id.Node == 0:
 	case id.Cluster != cfg.Cluster:
 		return fmt.Errorf("%s belongs to another cluster: give this node its own directory, or an empty one", cfg.Dir)

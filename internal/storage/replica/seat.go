@@ -132,10 +132,7 @@ func (r *Replica) replaced(node int, told store.Seats) bool {
 func (r *Replica) answerUnlessReplaced(q *request, answer func() (reply, error)) (reply, error) {
 	own := r.disk.Log.Identity().History
 	if q.To != r.cfg.Node || q.From < 1 || q.From > len(r.cfg.Peers) || q.Nodes != len(r.cfg.Peers) || own != "" && q.History != "" && q.History != own {
-		if r.isRival(q) && r.supersedes(q) {
-			return reply{Superseded: true, By: successor{own, r.descendsFrom(q.History)}}, nil
-		}
-		return answer() // it is of another cluster, such as the rehearsal of a restore, and unseats nobody
+		return answer() // it is of another history or size, and unseats nobody
 	}
 	r.heedMoves(q)
 	r.learnSeats(q.Seats)

@@ -34,15 +34,13 @@ func (r *Replica) noteClock(q *request) {
 
 // handle answers another node.
 func (r *Replica) handle(q *request, body io.ReadCloser) *reply {
-	if rival := r.rivals.unordered.Load(); rival != nil {
-		return r.answerStopped(q, *rival)
-	}
 	answer, err := r.answerUnlessReplaced(q, func() (reply, error) { return r.answer(q, body) })
 	if errors.Is(err, errRefused) {
-		return &reply{Refused: err.Error(), Seats: answer.Seats}
+		answer = reply{Refused: err.Error(), Seats: answer.Seats}
 	} else if err != nil {
-		return &reply{Failed: err.Error(), Seats: answer.Seats}
+		answer = reply{Failed: err.Error(), Seats: answer.Seats}
 	}
+	answer.Milestone, answer.Rival = r.meetCaller(q)
 	return &answer
 }
 

@@ -189,7 +189,7 @@ func (s *season) restore(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.command(ctx, s.Binary, "restore", s.backupPath(), "--data", nodes[rand.N(len(nodes))].Disk()); err != nil {
+	if err := s.command(ctx, s.Binary, "restore", s.backupPath(), "--replace", "--data", nodes[rand.N(len(nodes))].Disk()); err != nil {
 		return err
 	}
 	if err := startAll(nodes...); err != nil {

@@ -181,6 +181,8 @@ type Command struct {
 	//	*Command_CloseAccounts
 	//	*Command_AddToken
 	//	*Command_RevokeTokens
+	//	*Command_EndTokens
+	//	*Command_Readmit
 	//	*Command_TakeAction
 	//	*Command_SetOwner
 	//	*Command_SetInvited
@@ -319,6 +321,24 @@ func (x *Command) GetRevokeTokens() *RevokeTokens {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_RevokeTokens); ok {
 			return x.RevokeTokens
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEndTokens() *EndTokens {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EndTokens); ok {
+			return x.EndTokens
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReadmit() *Readmit {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Readmit); ok {
+			return x.Readmit
 		}
 	}
 	return nil
@@ -636,6 +656,14 @@ type Command_RevokeTokens struct {
 	RevokeTokens *RevokeTokens `protobuf:"bytes,4,opt,name=revoke_tokens,json=revokeTokens,proto3,oneof"`
 }
 
+type Command_EndTokens struct {
+	EndTokens *EndTokens `protobuf:"bytes,460,opt,name=end_tokens,json=endTokens,proto3,oneof"`
+}
+
+type Command_Readmit struct {
+	Readmit *Readmit `protobuf:"bytes,461,opt,name=readmit,proto3,oneof"`
+}
+
 type Command_TakeAction struct {
 	TakeAction *TakeAction `protobuf:"bytes,5,opt,name=take_action,json=takeAction,proto3,oneof"`
 }
@@ -777,6 +805,10 @@ func (*Command_CloseAccounts) isCommand_Kind() {}
 func (*Command_AddToken) isCommand_Kind() {}
 
 func (*Command_RevokeTokens) isCommand_Kind() {}
+
+func (*Command_EndTokens) isCommand_Kind() {}
+
+func (*Command_Readmit) isCommand_Kind() {}
 
 func (*Command_TakeAction) isCommand_Kind() {}
 
@@ -1641,6 +1673,97 @@ func (x *RevokeTokens) GetKeepVolunteers() bool {
 	return false
 }
 
+// EndTokens is from a restore that cannot tell which tokens have been revoked. Join tokens
+// and invitations lapse, and all others but one are revoked.
+type EndTokens struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeptDigest    []byte                 `protobuf:"bytes,1,opt,name=kept_digest,json=keptDigest,proto3" json:"kept_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndTokens) Reset() {
+	*x = EndTokens{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndTokens) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndTokens) ProtoMessage() {}
+
+func (x *EndTokens) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndTokens.ProtoReflect.Descriptor instead.
+func (*EndTokens) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *EndTokens) GetKeptDigest() []byte {
+	if x != nil {
+		return x.KeptDigest
+	}
+	return nil
+}
+
+// Readmit ends the lapse of the tokens of some owners or parties, or of all if it names none.
+type Readmit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Readmit) Reset() {
+	*x = Readmit{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Readmit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Readmit) ProtoMessage() {}
+
+func (x *Readmit) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Readmit.ProtoReflect.Descriptor instead.
+func (*Readmit) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Readmit) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type TakeAction struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -1655,7 +1778,7 @@ type TakeAction struct {
 
 func (x *TakeAction) Reset() {
 	*x = TakeAction{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1790,7 @@ func (x *TakeAction) String() string {
 func (*TakeAction) ProtoMessage() {}
 
 func (x *TakeAction) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1803,7 @@ func (x *TakeAction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeAction.ProtoReflect.Descriptor instead.
 func (*TakeAction) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TakeAction) GetWorker() uint32 {
@@ -1727,7 +1850,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1862,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1875,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetOwner) GetName() string {
@@ -1801,7 +1924,7 @@ type SetInvited struct {
 
 func (x *SetInvited) Reset() {
 	*x = SetInvited{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1936,7 @@ func (x *SetInvited) String() string {
 func (*SetInvited) ProtoMessage() {}
 
 func (x *SetInvited) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1949,7 @@ func (x *SetInvited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInvited.ProtoReflect.Descriptor instead.
 func (*SetInvited) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetInvited) GetParty() string {
@@ -1857,7 +1980,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1992,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2005,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Enrol) GetOwner() string {
@@ -1933,7 +2056,7 @@ type Volunteer struct {
 
 func (x *Volunteer) Reset() {
 	*x = Volunteer{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2068,7 @@ func (x *Volunteer) String() string {
 func (*Volunteer) ProtoMessage() {}
 
 func (x *Volunteer) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2081,7 @@ func (x *Volunteer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volunteer.ProtoReflect.Descriptor instead.
 func (*Volunteer) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Volunteer) GetInvitation() string {
@@ -1986,7 +2109,7 @@ type Arrive struct {
 
 func (x *Arrive) Reset() {
 	*x = Arrive{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2121,7 @@ func (x *Arrive) String() string {
 func (*Arrive) ProtoMessage() {}
 
 func (x *Arrive) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2134,7 @@ func (x *Arrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrive.ProtoReflect.Descriptor instead.
 func (*Arrive) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Arrive) GetWorker() uint32 {
@@ -2038,7 +2161,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2173,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2186,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Remove) GetWorkers() []uint32 {
@@ -2089,7 +2212,7 @@ type Tested struct {
 
 func (x *Tested) Reset() {
 	*x = Tested{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2224,7 @@ func (x *Tested) String() string {
 func (*Tested) ProtoMessage() {}
 
 func (x *Tested) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2237,7 @@ func (x *Tested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tested.ProtoReflect.Descriptor instead.
 func (*Tested) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tested) GetWorker() uint32 {
@@ -2169,7 +2292,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2304,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2317,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Commit) GetAttempt() uint64 {
@@ -2257,7 +2380,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2392,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2405,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Fail) GetAttempt() uint64 {
@@ -2317,7 +2440,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2452,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2465,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Answered) GetAttempt() uint64 {
@@ -2385,7 +2508,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2520,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2533,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -2472,7 +2595,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2607,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2620,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Tick) GetClockMs() int64 {
@@ -2522,7 +2645,7 @@ type HoldDraws struct {
 
 func (x *HoldDraws) Reset() {
 	*x = HoldDraws{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2657,7 @@ func (x *HoldDraws) String() string {
 func (*HoldDraws) ProtoMessage() {}
 
 func (x *HoldDraws) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2670,7 @@ func (x *HoldDraws) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldDraws.ProtoReflect.Descriptor instead.
 func (*HoldDraws) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HoldDraws) GetRanking() []string {
@@ -2586,7 +2709,7 @@ type DrawFor struct {
 
 func (x *DrawFor) Reset() {
 	*x = DrawFor{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2721,7 @@ func (x *DrawFor) String() string {
 func (*DrawFor) ProtoMessage() {}
 
 func (x *DrawFor) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2734,7 @@ func (x *DrawFor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawFor.ProtoReflect.Descriptor instead.
 func (*DrawFor) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrawFor) GetBatch() uint32 {
@@ -2659,7 +2782,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2794,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2807,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Miss) GetAttempt() uint64 {
@@ -2704,7 +2827,7 @@ type Hasten struct {
 
 func (x *Hasten) Reset() {
 	*x = Hasten{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2839,7 @@ func (x *Hasten) String() string {
 func (*Hasten) ProtoMessage() {}
 
 func (x *Hasten) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2852,7 @@ func (x *Hasten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hasten.ProtoReflect.Descriptor instead.
 func (*Hasten) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Hasten) GetAttempt() uint64 {
@@ -2749,7 +2872,7 @@ type FreeTrace struct {
 
 func (x *FreeTrace) Reset() {
 	*x = FreeTrace{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2884,7 @@ func (x *FreeTrace) String() string {
 func (*FreeTrace) ProtoMessage() {}
 
 func (x *FreeTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2897,7 @@ func (x *FreeTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeTrace.ProtoReflect.Descriptor instead.
 func (*FreeTrace) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FreeTrace) GetAttempt() uint64 {
@@ -2797,7 +2920,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2932,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2945,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Lapse) GetBatch() uint32 {
@@ -2856,7 +2979,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2991,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +3004,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Revoke) GetAttempt() uint64 {
@@ -2904,7 +3027,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3039,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3052,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -2962,7 +3085,7 @@ type RecallMore struct {
 
 func (x *RecallMore) Reset() {
 	*x = RecallMore{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3097,7 @@ func (x *RecallMore) String() string {
 func (*RecallMore) ProtoMessage() {}
 
 func (x *RecallMore) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3110,7 @@ func (x *RecallMore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMore.ProtoReflect.Descriptor instead.
 func (*RecallMore) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
 }
 
 // Fade lowers all suspicion, because time has passed.
@@ -3001,7 +3124,7 @@ type Fade struct {
 
 func (x *Fade) Reset() {
 	*x = Fade{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3136,7 @@ func (x *Fade) String() string {
 func (*Fade) ProtoMessage() {}
 
 func (x *Fade) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3149,7 @@ func (x *Fade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fade.ProtoReflect.Descriptor instead.
 func (*Fade) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Fade) GetAfter() uint64 {
@@ -3047,7 +3170,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3182,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3195,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -3115,7 +3238,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3250,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3263,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -3233,7 +3356,7 @@ type Statements struct {
 
 func (x *Statements) Reset() {
 	*x = Statements{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3368,7 @@ func (x *Statements) String() string {
 func (*Statements) ProtoMessage() {}
 
 func (x *Statements) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3381,7 @@ func (x *Statements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statements.ProtoReflect.Descriptor instead.
 func (*Statements) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Statements) GetBefore() int64 {
@@ -3288,7 +3411,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3423,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3436,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -3347,7 +3470,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3482,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3495,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -3396,7 +3519,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\fR\x03try\x12\x1a\n" +
-	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xaa\x10\n" +
+	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\x9f\x11\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
@@ -3406,7 +3529,10 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05pause\x18\x8c\x01 \x01(\v2\x16.twinstep.ledger.PauseH\x00R\x05pause\x12H\n" +
 	"\x0eclose_accounts\x18\x84\x02 \x01(\v2\x1e.twinstep.ledger.CloseAccountsH\x00R\rcloseAccounts\x121\n" +
 	"\tadd_token\x18\x03 \x01(\v2\x12.twinstep.v1.TokenH\x00R\baddToken\x12D\n" +
-	"\rrevoke_tokens\x18\x04 \x01(\v2\x1d.twinstep.ledger.RevokeTokensH\x00R\frevokeTokens\x12>\n" +
+	"\rrevoke_tokens\x18\x04 \x01(\v2\x1d.twinstep.ledger.RevokeTokensH\x00R\frevokeTokens\x12<\n" +
+	"\n" +
+	"end_tokens\x18\xcc\x03 \x01(\v2\x1a.twinstep.ledger.EndTokensH\x00R\tendTokens\x125\n" +
+	"\areadmit\x18\xcd\x03 \x01(\v2\x18.twinstep.ledger.ReadmitH\x00R\areadmit\x12>\n" +
 	"\vtake_action\x18\x05 \x01(\v2\x1b.twinstep.ledger.TakeActionH\x00R\n" +
 	"takeAction\x128\n" +
 	"\tset_owner\x18\x06 \x01(\v2\x19.twinstep.ledger.SetOwnerH\x00R\bsetOwner\x12?\n" +
@@ -3494,7 +3620,12 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\fRevokeTokens\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12(\n" +
-	"\x0fkeep_volunteers\x18\x82\x01 \x01(\bR\x0ekeepVolunteers\"{\n" +
+	"\x0fkeep_volunteers\x18\x82\x01 \x01(\bR\x0ekeepVolunteers\",\n" +
+	"\tEndTokens\x12\x1f\n" +
+	"\vkept_digest\x18\x01 \x01(\fR\n" +
+	"keptDigest\"\x1f\n" +
+	"\aReadmit\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"{\n" +
 	"\n" +
 	"TakeAction\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12+\n" +
@@ -3643,7 +3774,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),        // 0: twinstep.ledger.Proposal
 	(*Call)(nil),            // 1: twinstep.ledger.Call
@@ -3662,101 +3793,105 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Age)(nil),             // 14: twinstep.ledger.Age
 	(*Discard)(nil),         // 15: twinstep.ledger.Discard
 	(*RevokeTokens)(nil),    // 16: twinstep.ledger.RevokeTokens
-	(*TakeAction)(nil),      // 17: twinstep.ledger.TakeAction
-	(*SetOwner)(nil),        // 18: twinstep.ledger.SetOwner
-	(*SetInvited)(nil),      // 19: twinstep.ledger.SetInvited
-	(*Enrol)(nil),           // 20: twinstep.ledger.Enrol
-	(*Volunteer)(nil),       // 21: twinstep.ledger.Volunteer
-	(*Arrive)(nil),          // 22: twinstep.ledger.Arrive
-	(*Remove)(nil),          // 23: twinstep.ledger.Remove
-	(*Tested)(nil),          // 24: twinstep.ledger.Tested
-	(*Commit)(nil),          // 25: twinstep.ledger.Commit
-	(*Fail)(nil),            // 26: twinstep.ledger.Fail
-	(*Answered)(nil),        // 27: twinstep.ledger.Answered
-	(*Grant)(nil),           // 28: twinstep.ledger.Grant
-	(*Tick)(nil),            // 29: twinstep.ledger.Tick
-	(*HoldDraws)(nil),       // 30: twinstep.ledger.HoldDraws
-	(*DrawFor)(nil),         // 31: twinstep.ledger.DrawFor
-	(*Miss)(nil),            // 32: twinstep.ledger.Miss
-	(*Hasten)(nil),          // 33: twinstep.ledger.Hasten
-	(*FreeTrace)(nil),       // 34: twinstep.ledger.FreeTrace
-	(*Lapse)(nil),           // 35: twinstep.ledger.Lapse
-	(*Revoke)(nil),          // 36: twinstep.ledger.Revoke
-	(*Silence)(nil),         // 37: twinstep.ledger.Silence
-	(*RecallMore)(nil),      // 38: twinstep.ledger.RecallMore
-	(*Fade)(nil),            // 39: twinstep.ledger.Fade
-	(*Bypass)(nil),          // 40: twinstep.ledger.Bypass
-	(*Counters)(nil),        // 41: twinstep.ledger.Counters
-	(*Statements)(nil),      // 42: twinstep.ledger.Statements
-	(*BlobUse)(nil),         // 43: twinstep.ledger.BlobUse
-	(*Versions)(nil),        // 44: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 45: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 46: twinstep.v1.Token
-	(*v1.Program)(nil),      // 47: twinstep.v1.Program
-	(*Batch)(nil),           // 48: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 49: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 50: twinstep.v1.Mount
-	(v1.Action)(0),          // 51: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 52: twinstep.v1.Finding
-	(*Backlog)(nil),         // 53: twinstep.ledger.Backlog
+	(*EndTokens)(nil),       // 17: twinstep.ledger.EndTokens
+	(*Readmit)(nil),         // 18: twinstep.ledger.Readmit
+	(*TakeAction)(nil),      // 19: twinstep.ledger.TakeAction
+	(*SetOwner)(nil),        // 20: twinstep.ledger.SetOwner
+	(*SetInvited)(nil),      // 21: twinstep.ledger.SetInvited
+	(*Enrol)(nil),           // 22: twinstep.ledger.Enrol
+	(*Volunteer)(nil),       // 23: twinstep.ledger.Volunteer
+	(*Arrive)(nil),          // 24: twinstep.ledger.Arrive
+	(*Remove)(nil),          // 25: twinstep.ledger.Remove
+	(*Tested)(nil),          // 26: twinstep.ledger.Tested
+	(*Commit)(nil),          // 27: twinstep.ledger.Commit
+	(*Fail)(nil),            // 28: twinstep.ledger.Fail
+	(*Answered)(nil),        // 29: twinstep.ledger.Answered
+	(*Grant)(nil),           // 30: twinstep.ledger.Grant
+	(*Tick)(nil),            // 31: twinstep.ledger.Tick
+	(*HoldDraws)(nil),       // 32: twinstep.ledger.HoldDraws
+	(*DrawFor)(nil),         // 33: twinstep.ledger.DrawFor
+	(*Miss)(nil),            // 34: twinstep.ledger.Miss
+	(*Hasten)(nil),          // 35: twinstep.ledger.Hasten
+	(*FreeTrace)(nil),       // 36: twinstep.ledger.FreeTrace
+	(*Lapse)(nil),           // 37: twinstep.ledger.Lapse
+	(*Revoke)(nil),          // 38: twinstep.ledger.Revoke
+	(*Silence)(nil),         // 39: twinstep.ledger.Silence
+	(*RecallMore)(nil),      // 40: twinstep.ledger.RecallMore
+	(*Fade)(nil),            // 41: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 42: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 43: twinstep.ledger.Counters
+	(*Statements)(nil),      // 44: twinstep.ledger.Statements
+	(*BlobUse)(nil),         // 45: twinstep.ledger.BlobUse
+	(*Versions)(nil),        // 46: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 47: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 48: twinstep.v1.Token
+	(*v1.Program)(nil),      // 49: twinstep.v1.Program
+	(*Batch)(nil),           // 50: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 51: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 52: twinstep.v1.Mount
+	(v1.Action)(0),          // 53: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 54: twinstep.v1.Finding
+	(*Backlog)(nil),         // 55: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	2,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	1,  // 1: twinstep.ledger.Proposal.call:type_name -> twinstep.ledger.Call
-	45, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	47, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	3,  // 3: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	5,  // 4: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	6,  // 5: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
 	9,  // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
 	7,  // 7: twinstep.ledger.Command.close_accounts:type_name -> twinstep.ledger.CloseAccounts
-	46, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	48, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	16, // 9: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
-	17, // 10: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
-	18, // 11: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
-	19, // 12: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
-	10, // 13: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
-	11, // 14: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
-	12, // 15: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	47, // 16: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
-	23, // 17: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
-	20, // 18: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	21, // 19: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
-	22, // 20: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
-	24, // 21: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	25, // 22: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	26, // 23: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
-	27, // 24: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	13, // 25: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
-	28, // 26: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	36, // 27: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
-	37, // 28: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	15, // 29: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	14, // 30: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	40, // 31: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	39, // 32: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	38, // 33: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
-	29, // 34: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
-	30, // 35: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
-	32, // 36: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
-	35, // 37: twinstep.ledger.Command.lapse:type_name -> twinstep.ledger.Lapse
-	33, // 38: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
-	8,  // 39: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
-	34, // 40: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
-	48, // 41: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	4,  // 42: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	49, // 43: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	50, // 44: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	51, // 45: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	52, // 46: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	31, // 47: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	53, // 48: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	42, // 49: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
-	47, // 50: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	17, // 10: twinstep.ledger.Command.end_tokens:type_name -> twinstep.ledger.EndTokens
+	18, // 11: twinstep.ledger.Command.readmit:type_name -> twinstep.ledger.Readmit
+	19, // 12: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
+	20, // 13: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
+	21, // 14: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
+	10, // 15: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
+	11, // 16: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
+	12, // 17: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
+	49, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	25, // 19: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
+	22, // 20: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	23, // 21: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
+	24, // 22: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
+	26, // 23: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	27, // 24: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	28, // 25: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
+	29, // 26: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	13, // 27: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
+	30, // 28: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	38, // 29: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
+	39, // 30: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	15, // 31: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	14, // 32: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
+	42, // 33: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	41, // 34: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	40, // 35: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
+	31, // 36: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
+	32, // 37: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
+	34, // 38: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
+	37, // 39: twinstep.ledger.Command.lapse:type_name -> twinstep.ledger.Lapse
+	35, // 40: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
+	8,  // 41: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
+	36, // 42: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
+	50, // 43: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	4,  // 44: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	51, // 45: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	52, // 46: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	53, // 47: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	54, // 48: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	33, // 49: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	55, // 50: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	44, // 51: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
+	49, // 52: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -3773,6 +3908,8 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_CloseAccounts)(nil),
 		(*Command_AddToken)(nil),
 		(*Command_RevokeTokens)(nil),
+		(*Command_EndTokens)(nil),
+		(*Command_Readmit)(nil),
 		(*Command_TakeAction)(nil),
 		(*Command_SetOwner)(nil),
 		(*Command_SetInvited)(nil),
@@ -3806,14 +3943,14 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_FreeTrace)(nil),
 	}
 	file_twinstep_ledger_commands_proto_msgTypes[9].OneofWrappers = []any{}
-	file_twinstep_ledger_commands_proto_msgTypes[18].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -647,7 +647,8 @@ type Orders struct {
 	Idle string `protobuf:"bytes,220,opt,name=idle,proto3" json:"idle,omitempty"`
 	// It has nothing to run, but its party may yet be drawn for a job that it could run. That time is not idle time.
 	Needed bool `protobuf:"varint,221,opt,name=needed,proto3" json:"needed,omitempty"`
-	// Set when it has changed. The worker sends the latest back in Twinstep-Mark when it next connects.
+	// The cluster's milestone, when it has changed. It may come alone, without a seq. The worker
+	// sends the latest back in Twinstep-Mark when it next connects.
 	Mark string `protobuf:"bytes,320,opt,name=mark,proto3" json:"mark,omitempty"`
 	// A person wants to see what this attempt has printed. Such orders have nothing
 	// else, not even a seq. Nothing follows if the worker does not reply.

@@ -1039,7 +1039,9 @@ func (*RevokeTokensRequest_Id) isRevokeTokensRequest_Which() {}
 func (*RevokeTokensRequest_Owner) isRevokeTokensRequest_Which() {}
 
 type RevokeTokensResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the revocation holds, but a restore could undo it, since the bucket has not taken it yet.
+	Warning       string `protobuf:"bytes,1,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,6 +1076,103 @@ func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
+func (x *RevokeTokensResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
+}
+
+// ReadmitRequest has either names or all.
+type ReadmitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Owners, or parties. A party stands for its owners, its volunteers and its invitations.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	All           bool     `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadmitRequest) Reset() {
+	*x = ReadmitRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadmitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadmitRequest) ProtoMessage() {}
+
+func (x *ReadmitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadmitRequest.ProtoReflect.Descriptor instead.
+func (*ReadmitRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReadmitRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ReadmitRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+type ReadmitResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadmitResponse) Reset() {
+	*x = ReadmitResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadmitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadmitResponse) ProtoMessage() {}
+
+func (x *ReadmitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadmitResponse.ProtoReflect.Descriptor instead.
+func (*ReadmitResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{18}
+}
+
 type TakeActionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As owner/name, or a name that only one owner has.
@@ -1085,7 +1184,7 @@ type TakeActionRequest struct {
 
 func (x *TakeActionRequest) Reset() {
 	*x = TakeActionRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1196,7 @@ func (x *TakeActionRequest) String() string {
 func (*TakeActionRequest) ProtoMessage() {}
 
 func (x *TakeActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1209,7 @@ func (x *TakeActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeActionRequest.ProtoReflect.Descriptor instead.
 func (*TakeActionRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TakeActionRequest) GetWorker() string {
@@ -1136,7 +1235,7 @@ type TakeActionResponse struct {
 
 func (x *TakeActionResponse) Reset() {
 	*x = TakeActionResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1247,7 @@ func (x *TakeActionResponse) String() string {
 func (*TakeActionResponse) ProtoMessage() {}
 
 func (x *TakeActionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1260,7 @@ func (x *TakeActionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeActionResponse.ProtoReflect.Descriptor instead.
 func (*TakeActionResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TakeActionResponse) GetWorker() *Worker {
@@ -1184,7 +1283,7 @@ type RemoveWorkersRequest struct {
 
 func (x *RemoveWorkersRequest) Reset() {
 	*x = RemoveWorkersRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1295,7 @@ func (x *RemoveWorkersRequest) String() string {
 func (*RemoveWorkersRequest) ProtoMessage() {}
 
 func (x *RemoveWorkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1308,7 @@ func (x *RemoveWorkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWorkersRequest.ProtoReflect.Descriptor instead.
 func (*RemoveWorkersRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveWorkersRequest) GetWhich() isRemoveWorkersRequest_Which {
@@ -1265,7 +1364,7 @@ type RemoveWorkersResponse struct {
 
 func (x *RemoveWorkersResponse) Reset() {
 	*x = RemoveWorkersResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[20]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1376,7 @@ func (x *RemoveWorkersResponse) String() string {
 func (*RemoveWorkersResponse) ProtoMessage() {}
 
 func (x *RemoveWorkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[20]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1389,7 @@ func (x *RemoveWorkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWorkersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveWorkersResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveWorkersResponse) GetRemoved() uint32 {
@@ -1309,7 +1408,7 @@ type ListOwnersRequest struct {
 
 func (x *ListOwnersRequest) Reset() {
 	*x = ListOwnersRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[21]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1420,7 @@ func (x *ListOwnersRequest) String() string {
 func (*ListOwnersRequest) ProtoMessage() {}
 
 func (x *ListOwnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[21]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1433,7 @@ func (x *ListOwnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwnersRequest.ProtoReflect.Descriptor instead.
 func (*ListOwnersRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListOwnersRequest) GetPage() []byte {
@@ -1354,7 +1453,7 @@ type ListOwnersResponse struct {
 
 func (x *ListOwnersResponse) Reset() {
 	*x = ListOwnersResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[22]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1465,7 @@ func (x *ListOwnersResponse) String() string {
 func (*ListOwnersResponse) ProtoMessage() {}
 
 func (x *ListOwnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[22]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1478,7 @@ func (x *ListOwnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwnersResponse.ProtoReflect.Descriptor instead.
 func (*ListOwnersResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListOwnersResponse) GetOwners() []*OwnerStatus {
@@ -1416,7 +1515,7 @@ type OwnerStatus struct {
 
 func (x *OwnerStatus) Reset() {
 	*x = OwnerStatus{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[23]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1527,7 @@ func (x *OwnerStatus) String() string {
 func (*OwnerStatus) ProtoMessage() {}
 
 func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[23]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1540,7 @@ func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerStatus.ProtoReflect.Descriptor instead.
 func (*OwnerStatus) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OwnerStatus) GetOwner() *Owner {
@@ -1510,7 +1609,7 @@ type ListPartiesRequest struct {
 
 func (x *ListPartiesRequest) Reset() {
 	*x = ListPartiesRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[24]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1621,7 @@ func (x *ListPartiesRequest) String() string {
 func (*ListPartiesRequest) ProtoMessage() {}
 
 func (x *ListPartiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[24]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1634,7 @@ func (x *ListPartiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartiesRequest.ProtoReflect.Descriptor instead.
 func (*ListPartiesRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPartiesRequest) GetPage() []byte {
@@ -1555,7 +1654,7 @@ type ListPartiesResponse struct {
 
 func (x *ListPartiesResponse) Reset() {
 	*x = ListPartiesResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[25]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1666,7 @@ func (x *ListPartiesResponse) String() string {
 func (*ListPartiesResponse) ProtoMessage() {}
 
 func (x *ListPartiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[25]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1679,7 @@ func (x *ListPartiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartiesResponse.ProtoReflect.Descriptor instead.
 func (*ListPartiesResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListPartiesResponse) GetParties() []*Party {
@@ -1618,7 +1717,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[26]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1729,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[26]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1742,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Party) GetName() string {
@@ -1710,7 +1809,7 @@ type SetOwnerRequest struct {
 
 func (x *SetOwnerRequest) Reset() {
 	*x = SetOwnerRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[27]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1821,7 @@ func (x *SetOwnerRequest) String() string {
 func (*SetOwnerRequest) ProtoMessage() {}
 
 func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[27]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1834,7 @@ func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetOwnerRequest) GetName() string {
@@ -1774,7 +1873,7 @@ type SetOwnerResponse struct {
 
 func (x *SetOwnerResponse) Reset() {
 	*x = SetOwnerResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[28]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1885,7 @@ func (x *SetOwnerResponse) String() string {
 func (*SetOwnerResponse) ProtoMessage() {}
 
 func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[28]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1898,7 @@ func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerResponse.ProtoReflect.Descriptor instead.
 func (*SetOwnerResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
@@ -1868,8 +1967,13 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x16\n" +
 	"\x05owner\x18\x02 \x01(\tH\x00R\x05owner\x12(\n" +
 	"\x0fkeep_volunteers\x18\x82\x01 \x01(\bR\x0ekeepVolunteersB\a\n" +
-	"\x05which\"\x16\n" +
-	"\x14RevokeTokensResponse\"X\n" +
+	"\x05which\"0\n" +
+	"\x14RevokeTokensResponse\x12\x18\n" +
+	"\awarning\x18\x01 \x01(\tR\awarning\"8\n" +
+	"\x0eReadmitRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x10\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"\x11\n" +
+	"\x0fReadmitResponse\"X\n" +
 	"\x11TakeActionRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12+\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x13.twinstep.v1.ActionR\x06action\"A\n" +
@@ -1923,7 +2027,7 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_FOLLOWER\x10\x02\x12\x15\n" +
-	"\x11NODE_STATE_LEADER\x10\x032\x93\b\n" +
+	"\x11NODE_STATE_LEADER\x10\x032\xd9\b\n" +
 	"\x0fOperatorService\x12D\n" +
 	"\aGetNode\x12\x1b.twinstep.v1.GetNodeRequest\x1a\x1c.twinstep.v1.GetNodeResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.twinstep.v1.CreateTokenRequest\x1a .twinstep.v1.CreateTokenResponse\x12C\n" +
@@ -1933,7 +2037,8 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\vListWorkers\x12\x1f.twinstep.v1.ListWorkersRequest\x1a .twinstep.v1.ListWorkersResponse\x12M\n" +
 	"\n" +
 	"ListTokens\x12\x1e.twinstep.v1.ListTokensRequest\x1a\x1f.twinstep.v1.ListTokensResponse\x12S\n" +
-	"\fRevokeTokens\x12 .twinstep.v1.RevokeTokensRequest\x1a!.twinstep.v1.RevokeTokensResponse\x12M\n" +
+	"\fRevokeTokens\x12 .twinstep.v1.RevokeTokensRequest\x1a!.twinstep.v1.RevokeTokensResponse\x12D\n" +
+	"\aReadmit\x12\x1b.twinstep.v1.ReadmitRequest\x1a\x1c.twinstep.v1.ReadmitResponse\x12M\n" +
 	"\n" +
 	"TakeAction\x12\x1e.twinstep.v1.TakeActionRequest\x1a\x1f.twinstep.v1.TakeActionResponse\x12V\n" +
 	"\rRemoveWorkers\x12!.twinstep.v1.RemoveWorkersRequest\x1a\".twinstep.v1.RemoveWorkersResponse\x12M\n" +
@@ -1955,7 +2060,7 @@ func file_twinstep_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_twinstep_v1_operator_proto_goTypes = []any{
 	(NodeState)(0),                // 0: twinstep.v1.NodeState
 	(*GetNodeRequest)(nil),        // 1: twinstep.v1.GetNodeRequest
@@ -1975,38 +2080,40 @@ var file_twinstep_v1_operator_proto_goTypes = []any{
 	(*ListTokensResponse)(nil),    // 15: twinstep.v1.ListTokensResponse
 	(*RevokeTokensRequest)(nil),   // 16: twinstep.v1.RevokeTokensRequest
 	(*RevokeTokensResponse)(nil),  // 17: twinstep.v1.RevokeTokensResponse
-	(*TakeActionRequest)(nil),     // 18: twinstep.v1.TakeActionRequest
-	(*TakeActionResponse)(nil),    // 19: twinstep.v1.TakeActionResponse
-	(*RemoveWorkersRequest)(nil),  // 20: twinstep.v1.RemoveWorkersRequest
-	(*RemoveWorkersResponse)(nil), // 21: twinstep.v1.RemoveWorkersResponse
-	(*ListOwnersRequest)(nil),     // 22: twinstep.v1.ListOwnersRequest
-	(*ListOwnersResponse)(nil),    // 23: twinstep.v1.ListOwnersResponse
-	(*OwnerStatus)(nil),           // 24: twinstep.v1.OwnerStatus
-	(*ListPartiesRequest)(nil),    // 25: twinstep.v1.ListPartiesRequest
-	(*ListPartiesResponse)(nil),   // 26: twinstep.v1.ListPartiesResponse
-	(*Party)(nil),                 // 27: twinstep.v1.Party
-	(*SetOwnerRequest)(nil),       // 28: twinstep.v1.SetOwnerRequest
-	(*SetOwnerResponse)(nil),      // 29: twinstep.v1.SetOwnerResponse
-	(Role)(0),                     // 30: twinstep.v1.Role
-	(*Token)(nil),                 // 31: twinstep.v1.Token
-	(*Batch)(nil),                 // 32: twinstep.v1.Batch
-	(*Worker)(nil),                // 33: twinstep.v1.Worker
-	(Action)(0),                   // 34: twinstep.v1.Action
-	(*Owner)(nil),                 // 35: twinstep.v1.Owner
+	(*ReadmitRequest)(nil),        // 18: twinstep.v1.ReadmitRequest
+	(*ReadmitResponse)(nil),       // 19: twinstep.v1.ReadmitResponse
+	(*TakeActionRequest)(nil),     // 20: twinstep.v1.TakeActionRequest
+	(*TakeActionResponse)(nil),    // 21: twinstep.v1.TakeActionResponse
+	(*RemoveWorkersRequest)(nil),  // 22: twinstep.v1.RemoveWorkersRequest
+	(*RemoveWorkersResponse)(nil), // 23: twinstep.v1.RemoveWorkersResponse
+	(*ListOwnersRequest)(nil),     // 24: twinstep.v1.ListOwnersRequest
+	(*ListOwnersResponse)(nil),    // 25: twinstep.v1.ListOwnersResponse
+	(*OwnerStatus)(nil),           // 26: twinstep.v1.OwnerStatus
+	(*ListPartiesRequest)(nil),    // 27: twinstep.v1.ListPartiesRequest
+	(*ListPartiesResponse)(nil),   // 28: twinstep.v1.ListPartiesResponse
+	(*Party)(nil),                 // 29: twinstep.v1.Party
+	(*SetOwnerRequest)(nil),       // 30: twinstep.v1.SetOwnerRequest
+	(*SetOwnerResponse)(nil),      // 31: twinstep.v1.SetOwnerResponse
+	(Role)(0),                     // 32: twinstep.v1.Role
+	(*Token)(nil),                 // 33: twinstep.v1.Token
+	(*Batch)(nil),                 // 34: twinstep.v1.Batch
+	(*Worker)(nil),                // 35: twinstep.v1.Worker
+	(Action)(0),                   // 36: twinstep.v1.Action
+	(*Owner)(nil),                 // 37: twinstep.v1.Owner
 }
 var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.GetNodeResponse.state:type_name -> twinstep.v1.NodeState
-	30, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
-	31, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
-	32, // 3: twinstep.v1.DropOutputsResponse.batch:type_name -> twinstep.v1.Batch
+	32, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
+	33, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
+	34, // 3: twinstep.v1.DropOutputsResponse.batch:type_name -> twinstep.v1.Batch
 	13, // 4: twinstep.v1.ListWorkersResponse.workers:type_name -> twinstep.v1.WorkerStatus
-	33, // 5: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
-	31, // 6: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
-	34, // 7: twinstep.v1.TakeActionRequest.action:type_name -> twinstep.v1.Action
-	33, // 8: twinstep.v1.TakeActionResponse.worker:type_name -> twinstep.v1.Worker
-	24, // 9: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
-	35, // 10: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
-	27, // 11: twinstep.v1.ListPartiesResponse.parties:type_name -> twinstep.v1.Party
+	35, // 5: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
+	33, // 6: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
+	36, // 7: twinstep.v1.TakeActionRequest.action:type_name -> twinstep.v1.Action
+	35, // 8: twinstep.v1.TakeActionResponse.worker:type_name -> twinstep.v1.Worker
+	26, // 9: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
+	37, // 10: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
+	29, // 11: twinstep.v1.ListPartiesResponse.parties:type_name -> twinstep.v1.Party
 	1,  // 12: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
 	7,  // 13: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
 	3,  // 14: twinstep.v1.OperatorService.Backup:input_type -> twinstep.v1.BackupRequest
@@ -2015,26 +2122,28 @@ var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	11, // 17: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
 	14, // 18: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
 	16, // 19: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
-	18, // 20: twinstep.v1.OperatorService.TakeAction:input_type -> twinstep.v1.TakeActionRequest
-	20, // 21: twinstep.v1.OperatorService.RemoveWorkers:input_type -> twinstep.v1.RemoveWorkersRequest
-	22, // 22: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
-	25, // 23: twinstep.v1.OperatorService.ListParties:input_type -> twinstep.v1.ListPartiesRequest
-	28, // 24: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
-	2,  // 25: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
-	8,  // 26: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
-	6,  // 27: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
-	5,  // 28: twinstep.v1.OperatorService.EndBackup:output_type -> twinstep.v1.EndBackupResponse
-	10, // 29: twinstep.v1.OperatorService.DropOutputs:output_type -> twinstep.v1.DropOutputsResponse
-	12, // 30: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
-	15, // 31: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
-	17, // 32: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
-	19, // 33: twinstep.v1.OperatorService.TakeAction:output_type -> twinstep.v1.TakeActionResponse
-	21, // 34: twinstep.v1.OperatorService.RemoveWorkers:output_type -> twinstep.v1.RemoveWorkersResponse
-	23, // 35: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
-	26, // 36: twinstep.v1.OperatorService.ListParties:output_type -> twinstep.v1.ListPartiesResponse
-	29, // 37: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
-	25, // [25:38] is the sub-list for method output_type
-	12, // [12:25] is the sub-list for method input_type
+	18, // 20: twinstep.v1.OperatorService.Readmit:input_type -> twinstep.v1.ReadmitRequest
+	20, // 21: twinstep.v1.OperatorService.TakeAction:input_type -> twinstep.v1.TakeActionRequest
+	22, // 22: twinstep.v1.OperatorService.RemoveWorkers:input_type -> twinstep.v1.RemoveWorkersRequest
+	24, // 23: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
+	27, // 24: twinstep.v1.OperatorService.ListParties:input_type -> twinstep.v1.ListPartiesRequest
+	30, // 25: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
+	2,  // 26: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
+	8,  // 27: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
+	6,  // 28: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
+	5,  // 29: twinstep.v1.OperatorService.EndBackup:output_type -> twinstep.v1.EndBackupResponse
+	10, // 30: twinstep.v1.OperatorService.DropOutputs:output_type -> twinstep.v1.DropOutputsResponse
+	12, // 31: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
+	15, // 32: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
+	17, // 33: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
+	19, // 34: twinstep.v1.OperatorService.Readmit:output_type -> twinstep.v1.ReadmitResponse
+	21, // 35: twinstep.v1.OperatorService.TakeAction:output_type -> twinstep.v1.TakeActionResponse
+	23, // 36: twinstep.v1.OperatorService.RemoveWorkers:output_type -> twinstep.v1.RemoveWorkersResponse
+	25, // 37: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
+	28, // 38: twinstep.v1.OperatorService.ListParties:output_type -> twinstep.v1.ListPartiesResponse
+	31, // 39: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
+	26, // [26:40] is the sub-list for method output_type
+	12, // [12:26] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -2051,18 +2160,18 @@ func file_twinstep_v1_operator_proto_init() {
 		(*RevokeTokensRequest_Id)(nil),
 		(*RevokeTokensRequest_Owner)(nil),
 	}
-	file_twinstep_v1_operator_proto_msgTypes[19].OneofWrappers = []any{
+	file_twinstep_v1_operator_proto_msgTypes[21].OneofWrappers = []any{
 		(*RemoveWorkersRequest_Worker)(nil),
 		(*RemoveWorkersRequest_Owner)(nil),
 	}
-	file_twinstep_v1_operator_proto_msgTypes[27].OneofWrappers = []any{}
+	file_twinstep_v1_operator_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_operator_proto_rawDesc), len(file_twinstep_v1_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

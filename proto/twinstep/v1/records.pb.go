@@ -2074,7 +2074,10 @@ type Token struct {
 	Uses    uint32 `protobuf:"varint,130,opt,name=uses,proto3" json:"uses,omitempty"`
 	MaxUses uint32 `protobuf:"varint,131,opt,name=max_uses,json=maxUses,proto3" json:"max_uses,omitempty"`
 	// For a volunteer's join token: the id of the invitation that admitted it.
-	Invitation    string `protobuf:"bytes,132,opt,name=invitation,proto3" json:"invitation,omitempty"`
+	Invitation string `protobuf:"bytes,132,opt,name=invitation,proto3" json:"invitation,omitempty"`
+	// For a join token or an invitation: a restore could not tell whether it had been revoked.
+	// It opens nothing, and its workers wait, until the operator readmits its holder.
+	Lapsed        bool `protobuf:"varint,460,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2184,6 +2187,13 @@ func (x *Token) GetInvitation() string {
 		return x.Invitation
 	}
 	return ""
+}
+
+func (x *Token) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
 }
 
 // HistoryEntry records a change that somebody made with a token.
@@ -2524,7 +2534,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"recallsDue\x12\x15\n" +
 	"\x05party\x18\x82\x01 \x01(\tR\x05party\x12\x1d\n" +
 	"\twithdrawn\x18\x83\x01 \x01(\bR\twithdrawn\x12\x14\n" +
-	"\x05slots\x18( \x01(\rR\x05slots\"\xb7\x02\n" +
+	"\x05slots\x18( \x01(\rR\x05slots\"\xd0\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rsecret_digest\x18\x02 \x01(\fR\fsecretDigest\x12%\n" +
@@ -2540,7 +2550,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\bmax_uses\x18\x83\x01 \x01(\rR\amaxUses\x12\x1f\n" +
 	"\n" +
 	"invitation\x18\x84\x01 \x01(\tR\n" +
-	"invitation\"\x9e\x01\n" +
+	"invitation\x12\x17\n" +
+	"\x06lapsed\x18\xcc\x03 \x01(\bR\x06lapsed\"\x9e\x01\n" +
 	"\fHistoryEntry\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x16\n" +

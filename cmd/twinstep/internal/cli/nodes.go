@@ -14,9 +14,7 @@ import (
 
 // Each user remembers the addresses of each cluster in a file. So a token from before
 // the cluster grew reaches the new nodes too, and never writes to an old copy of the first.
-// After a move it no longer dials the old address, which may now be a rehearsal's.
-//
-// A restored copy of the cluster has the same pin, so there is a file for each list of addresses that a token came with.
+// A token may also lead through a tunnel, so there is a file for each list of addresses that a token came with.
 
 func nodesFile(token identity.Token) string {
 	return StateFile(token.Pin, fmt.Sprintf(".%.8x.nodes", sha256.Sum256([]byte(identity.FormatNodes(token.Nodes)))))
@@ -61,24 +59,7 @@ func rememberNodes(c *client.Client, text string) {
 	if path == "" || len(nodes) < max(2, len(before)) || slices.Equal(nodes, before) {
 		return
 	}
-	if before == nil {
-		before = token.Nodes
-	}
-	if len(nodes) == len(before) && !mostlySame(nodes, before) {
-		return
-	}
 	if os.MkdirAll(filepath.Dir(path), 0o700) == nil {
 		_ = durable.Replace(path, []byte(identity.FormatNodes(nodes)), 0o666)
 	}
-}
-
-// mostlySame reports whether a majority of the nodes have kept their addresses. If not, a rehearsal may have answered, which must not draw later calls.
-func mostlySame(nodes, before []string) bool {
-	same := 0
-	for i := range nodes {
-		if nodes[i] == before[i] {
-			same++
-		}
-	}
-	return same > len(nodes)/2
 }

@@ -27,8 +27,8 @@ func dialledAfter(t *testing.T, own string, told ...string) string {
 }
 
 func TestAnAddressThatTheClusterHasLeftIsNoLongerDialled(t *testing.T) {
-	const own, moved, again, rehearsal = "a:1,b:1,c:1", "d:1,b:1,c:1", "d:1,e:1,c:1", "a:1,x:1,y:1"
-	for want, told := range map[string][]string{moved: {moved, rehearsal}, again: {moved, again}, own: {rehearsal}} {
+	const own, moved, again = "a:1,b:1,c:1", "d:1,b:1,c:1", "d:1,e:1,c:1"
+	for want, told := range map[string][]string{moved: {moved}, again: {moved, again}, own: {moved, own}} {
 		if got := dialledAfter(t, own, told...); got != want {
 			t.Errorf("after %v it dials %s", told, got)
 		}

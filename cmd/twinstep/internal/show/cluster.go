@@ -73,6 +73,8 @@ func tokenState(t *pb.Token) string {
 	switch {
 	case t.Revoked:
 		return "revoked"
+	case t.Lapsed:
+		return "lapsed"
 	case t.ExpiresMs != 0 && time.Now().UnixMilli() >= t.ExpiresMs:
 		return "expired"
 	case t.MaxUses != 0 && t.Uses >= t.MaxUses:

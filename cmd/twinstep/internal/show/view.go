@@ -58,7 +58,7 @@ func coloured(word string) terminal.Cell {
 	switch word {
 	case "accepted", "active", "done", "follower", "leader":
 		cell.Colour = terminal.Green
-	case "blocked", "drift", "incomplete", "limited", "lost", "paused", "recalled", "rechecking", "recovering", "stopped", "timed-out", "unresolved":
+	case "blocked", "drift", "incomplete", "lapsed", "limited", "lost", "paused", "recalled", "rechecking", "recovering", "stopped", "timed-out", "unresolved":
 		cell.Colour = terminal.Yellow
 	case "alarm", "bad-proof", "barred", "both-wrong", "failed", "revoked", "unreachable", "wrong-step":
 		cell.Colour = terminal.Red

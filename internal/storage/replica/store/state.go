@@ -196,7 +196,7 @@ type Writer struct {
 // Set gives key a value.
 func (w *Writer) Set(key, value []byte) { w.check(w.batch.Set(machineKey(key), value, nil)) }
 
-// AddRestore records the history that a restore begins, and what is known of its backup. Snapshots and backups hand that on.
+// AddRestore records the history that a restore begins, and what is known of its backup, or one that it replaces. Snapshots and backups hand that on.
 func (w *Writer) AddRestore(history string, source []byte) {
 	w.check(w.batch.Set([]byte(restorePrefix+history), source, nil))
 }

@@ -55,6 +55,8 @@ const (
 	// OperatorServiceRevokeTokensProcedure is the fully-qualified name of the OperatorService's
 	// RevokeTokens RPC.
 	OperatorServiceRevokeTokensProcedure = "/twinstep.v1.OperatorService/RevokeTokens"
+	// OperatorServiceReadmitProcedure is the fully-qualified name of the OperatorService's Readmit RPC.
+	OperatorServiceReadmitProcedure = "/twinstep.v1.OperatorService/Readmit"
 	// OperatorServiceTakeActionProcedure is the fully-qualified name of the OperatorService's
 	// TakeAction RPC.
 	OperatorServiceTakeActionProcedure = "/twinstep.v1.OperatorService/TakeAction"
@@ -94,6 +96,8 @@ type OperatorServiceClient interface {
 	// barred until they enrol with another. It is a "failed_precondition" to
 	// revoke the last operator token that never expires.
 	RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error)
+	// Readmit makes lapsed tokens work again. Those that are revoked stay so.
+	Readmit(context.Context, *v1.ReadmitRequest) (*v1.ReadmitResponse, error)
 	TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error)
 	// RemoveWorkers takes workers that are offline off the list, and frees their places
 	// under their owner's limit. Each keeps its record, and has it again if it returns.
@@ -163,6 +167,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("RevokeTokens")),
 			connect.WithClientOptions(opts...),
 		),
+		readmit: connect.NewClient[v1.ReadmitRequest, v1.ReadmitResponse](
+			httpClient,
+			baseURL+OperatorServiceReadmitProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("Readmit")),
+			connect.WithClientOptions(opts...),
+		),
 		takeAction: connect.NewClient[v1.TakeActionRequest, v1.TakeActionResponse](
 			httpClient,
 			baseURL+OperatorServiceTakeActionProcedure,
@@ -206,6 +216,7 @@ type operatorServiceClient struct {
 	listWorkers   *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
 	listTokens    *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
 	revokeTokens  *connect.Client[v1.RevokeTokensRequest, v1.RevokeTokensResponse]
+	readmit       *connect.Client[v1.ReadmitRequest, v1.ReadmitResponse]
 	takeAction    *connect.Client[v1.TakeActionRequest, v1.TakeActionResponse]
 	removeWorkers *connect.Client[v1.RemoveWorkersRequest, v1.RemoveWorkersResponse]
 	listOwners    *connect.Client[v1.ListOwnersRequest, v1.ListOwnersResponse]
@@ -281,6 +292,15 @@ func (c *operatorServiceClient) RevokeTokens(ctx context.Context, req *v1.Revoke
 	return nil, err
 }
 
+// Readmit calls twinstep.v1.OperatorService.Readmit.
+func (c *operatorServiceClient) Readmit(ctx context.Context, req *v1.ReadmitRequest) (*v1.ReadmitResponse, error) {
+	response, err := c.readmit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // TakeAction calls twinstep.v1.OperatorService.TakeAction.
 func (c *operatorServiceClient) TakeAction(ctx context.Context, req *v1.TakeActionRequest) (*v1.TakeActionResponse, error) {
 	response, err := c.takeAction.CallUnary(ctx, connect.NewRequest(req))
@@ -348,6 +368,8 @@ type OperatorServiceHandler interface {
 	// barred until they enrol with another. It is a "failed_precondition" to
 	// revoke the last operator token that never expires.
 	RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error)
+	// Readmit makes lapsed tokens work again. Those that are revoked stay so.
+	Readmit(context.Context, *v1.ReadmitRequest) (*v1.ReadmitResponse, error)
 	TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error)
 	// RemoveWorkers takes workers that are offline off the list, and frees their places
 	// under their owner's limit. Each keeps its record, and has it again if it returns.
@@ -413,6 +435,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("RevokeTokens")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceReadmitHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceReadmitProcedure,
+		svc.Readmit,
+		connect.WithSchema(operatorServiceMethods.ByName("Readmit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceTakeActionHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceTakeActionProcedure,
 		svc.TakeAction,
@@ -461,6 +489,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceListTokensHandler.ServeHTTP(w, r)
 		case OperatorServiceRevokeTokensProcedure:
 			operatorServiceRevokeTokensHandler.ServeHTTP(w, r)
+		case OperatorServiceReadmitProcedure:
+			operatorServiceReadmitHandler.ServeHTTP(w, r)
 		case OperatorServiceTakeActionProcedure:
 			operatorServiceTakeActionHandler.ServeHTTP(w, r)
 		case OperatorServiceRemoveWorkersProcedure:
@@ -510,6 +540,10 @@ func (UnimplementedOperatorServiceHandler) ListTokens(context.Context, *v1.ListT
 
 func (UnimplementedOperatorServiceHandler) RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.RevokeTokens is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) Readmit(context.Context, *v1.ReadmitRequest) (*v1.ReadmitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.Readmit is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error) {

@@ -1,13 +1,7 @@
-// Package revoked lets a revocation outlive the ledger that it was made in.
-//
-// A backup lacks the revocations that came after it. So the records of ended tokens, which hold no secret, are
-// also kept in lists: by each node off its disk, in the bucket, and by whoever runs `token revoke`. A restored
-// ledger ends every token that any list shows as ended.
-package revoked
+package rollback
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,13 +12,15 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Suffix ends the name of a list's file.
-const Suffix = ".revoked"
+// ListSuffix ends the name of a list's file.
+const ListSuffix = ".revoked"
 
-// A List has, by id, the record of each token that gives it the earliest end.
+// A List lets a revocation outlive the ledger that it was made in. It has, by id, the record of each token that gives it the earliest end.
+// Records hold no secret. Each node keeps a list off its disk and in the bucket, and so does whoever runs `token revoke`.
 type List map[string]*pb.Token
 
 // Add keeps of two records the one that ends sooner.
@@ -48,8 +44,8 @@ func (l List) Format(cluster identity.Pin) ([]byte, error) {
 	return fmt.Appendf(nil, "%s\n%s\n", cluster, text), err
 }
 
-// Parse undoes [List.Format].
-func Parse(text []byte) (pin string, _ []*pb.Token, _ error) {
+// ParseList undoes [List.Format].
+func ParseList(text []byte) (pin string, _ []*pb.Token, _ error) {
 	var kept pb.ListTokensResponse
 	pin, records, _ := strings.Cut(string(text), "\n")
 	err := protojson.Unmarshal([]byte(records), &kept)
@@ -58,7 +54,13 @@ func Parse(text []byte) (pin string, _ []*pb.Token, _ error) {
 
 // Amend ends the listed tokens in a restored ledger that is not running yet, and returns the ids of those that were valid.
 func (l List) Amend(w ledger.Writer) (ids []string) {
-	var seed [32]byte
-	rand.Read(seed[:])
-	return ledger.RevokeAgain(w, l.Sorted(), time.Now().UnixMilli(), seed)
+	commands := ledger.Load(w).ToRevokeAgain(l.Sorted())
+	apply(w, commands...)
+	after := ledger.Load(w)
+	for _, c := range commands {
+		if t := after.TokenByID(c.GetRevokeTokens().GetId()); t != nil && (t.Revoked || roster.Expired(t, time.Now().UnixMilli())) {
+			ids = append(ids, t.Id)
+		}
+	}
+	return ids
 }

@@ -1,0 +1,176 @@
+package rollback
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"maps"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	retryGap = time.Second
+	// A start with --lost goes on without a bucket that takes longer.
+	bucketPatience = 20 * time.Second
+)
+
+// Revocations keeps one node's [List]. It is safe for concurrent use.
+type Revocations struct {
+	cfg    *config.Config
+	dir    string
+	ledger Ledger
+	notes  *Notebook
+	shelf  *shelf // nil without a bucket
+	log    *slog.Logger
+
+	changes atomic.Uint64 // counts what may have changed the ledger's tokens
+
+	mu    sync.Mutex
+	list  List
+	text  []byte // the list as it is on the disk
+	saved uint64 // the changes that it covers
+}
+
+// OpenRevocations joins the node's lists from all its folders. A damaged one is begun again from the ledger.
+func OpenRevocations(cfg *config.Config, dataDir string, notes *Notebook, l Ledger, log *slog.Logger) (k *Revocations, err error) {
+	k = &Revocations{cfg: cfg, dir: dataDir, ledger: l, notes: notes, log: log, list: List{}}
+	texts, err := notes.ReadFiles(ListSuffix)
+	if err != nil {
+		return nil, err
+	}
+	for _, text := range texts {
+		if !k.addText(k.list, text) {
+			k.text = text // so that a restore does not take this machine for one that saw no revocation
+		}
+	}
+	if len(k.list) > 0 {
+		if k.text, err = k.list.Format(cfg.CA.Pin()); err != nil {
+			return nil, err
+		}
+		// A folder may lack some of it, and the list may not change for months.
+		if err := notes.WriteFile(ListSuffix, k.text); err != nil {
+			log.Error("cannot note the revoked tokens", "error", err)
+		}
+	}
+	k.shelf, err = openShelf(cfg, "revoked.")
+	return k, err
+}
+
+func (k *Revocations) addText(to List, text []byte) (sound bool) {
+	pin, tokens, err := ParseList(text)
+	if sound = len(text) == 0 || err == nil && pin == k.cfg.CA.Pin().String(); sound {
+		to.Add(tokens...)
+	} else {
+		k.log.Error("a list of revoked tokens is damaged, and is left out", "error", err)
+	}
+	return sound
+}
+
+// Text returns the node's list, for another node's [Revocations.Amend].
+func (k *Revocations) Text() []byte {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.text
+}
+
+// Changed says that the ledger has been loaded, or that its tokens may have changed.
+func (k *Revocations) Changed() { k.changes.Add(1) }
+
+// ChangesTokens reports whether a command may change what a list holds.
+func ChangesTokens(c *ledgerpb.Command) bool {
+	return c.GetRevokeTokens() != nil || isListed(c.GetAddToken())
+}
+
+// isListed takes in invitations, which can be closed, and operators, who may have to replace a revoked one.
+func isListed(t *pb.Token) bool {
+	return t.GetRevoked() || t.GetRole() == pb.Role_ROLE_OPERATOR || t.GetRole() == pb.Role_ROLE_INVITATION
+}
+
+// Save returns once the node's list covers its ledger, which must have caught up.
+func (k *Revocations) Save() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	changes := k.changes.Load()
+	if changes == k.saved {
+		return nil
+	}
+	// What has ended stays listed. An operator who is valid only in another ledger does not.
+	list := maps.Clone(k.list)
+	maps.DeleteFunc(list, func(_ string, t *pb.Token) bool { return t.Role == pb.Role_ROLE_OPERATOR && !t.Revoked })
+	k.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+		for _, t := range ledger.ReadTokens(r, nil) {
+			if isListed(t) {
+				list.Add(t)
+			}
+		}
+	})
+	if list.endsAny() {
+		text, err := list.Format(k.cfg.CA.Pin())
+		if err == nil && !bytes.Equal(bytes.TrimSpace(text), bytes.TrimSpace(k.text)) {
+			err = k.notes.WriteFile(ListSuffix, text)
+		}
+		if err != nil {
+			return fmt.Errorf("cannot note the revoked tokens: %w", err)
+		}
+		k.text = text
+	}
+	k.list, k.saved = list, changes
+	return nil
+}
+
+func (l List) endsAny() bool {
+	for _, t := range l {
+		if t.Revoked || t.Role == pb.Role_ROLE_INVITATION && t.ExpiresMs != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Shelve copies the saved list to the bucket, if there is one, and it lacks that. Each version has
+// a key of its own, since a bucket may refuse to replace an object.
+func (k *Revocations) Shelve(ctx context.Context) error {
+	if k.shelf == nil {
+		return nil
+	}
+	return k.shelf.put(ctx, func() (string, []byte) {
+		text := k.Text()
+		return fmt.Sprintf("%s.%d.%s", k.ledger.History(), k.cfg.Node, rand.Text()), text
+	})
+}
+
+// RevokeAgain ends, through the log, the tokens that this node's list, or one of this history in the bucket, shows as ended.
+// It is for a ledger that has given up writes.
+func (k *Revocations) RevokeAgain(ctx context.Context) error {
+	k.mu.Lock()
+	list := maps.Clone(k.list)
+	k.mu.Unlock()
+	if k.shelf != nil {
+		reading, cancel := context.WithTimeout(ctx, bucketPatience)
+		defer cancel()
+		texts, err := k.shelf.all(reading, func(name string) bool { return strings.HasPrefix(name, k.ledger.History()+".") })
+		if err != nil {
+			k.log.Warn("cannot read the bucket's lists of revoked tokens; revoke again those that only the lost nodes knew of", "error", err)
+		}
+		for _, text := range texts {
+			k.addText(list, text)
+		}
+	}
+	tokens := list.Sorted()
+	var commands []*ledgerpb.Command
+	k.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { commands = l.ToRevokeAgain(tokens) })
+	if commands == nil {
+		return nil
+	}
+	return k.ledger.ProposeNow(ctx, commands...)
+}
