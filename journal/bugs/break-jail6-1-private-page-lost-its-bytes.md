@@ -1,7 +1,7 @@
 # A private page lost what the program had written to it
 
 Ids: break-jail6-1
-State: fixed in part
+State: fixed: such a job now fails by name
 Found by: an independent tester of the second fixes of break-jail2-5, on 6586a969
 
 ## How it showed
@@ -19,7 +19,9 @@ That fix is undone for private pages that may be written. It was worse than its 
 
 **The second fix** undoes it for a page that was ever writable too, for the same reason. The first had left a page that was written to and then made read-only, which is how a program takes a snapshot.
 
-## What is left
+## What was left
+
+This was closed later, by [one rule for all private pages](../private-mappings.md), which also replaced the tests below.
 
 The same guess is still made when `write` changes the file, as it was at 00d50ebd ([clients-9](clients-9-more-silent-differences.md)). A write of the same bytes leaves no trace in memory, so only a fault can show it.
 

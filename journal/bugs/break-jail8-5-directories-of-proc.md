@@ -1,7 +1,7 @@
 # `/proc/self` and `/proc/PID` seemed to be missing
 
 Ids: break-jail8-5
-State: fixed, but for `/proc` itself and `/proc/self/fd`, which `check/bugs/proc-fd-directory-is-missing.sh` shows
+State: fixed
 Found by: an independent tester of the jail's last fixes
 
 ## How it showed
@@ -17,6 +17,9 @@ The jail makes up only some files and links in `/proc` ([clients4-6](clients4-6-
 `stat` and `access` find the program's own directory by each of its names, and `/proc/self` is a link to the process's ID. To open that directory still fails the job by name.
 
 `/proc` itself and `/proc/self/fd` are left as where `/proc` is not mounted ([clients4-6](clients4-6-proc-by-own-pid.md)), since a library that finds those goes on to list them. `/proc/thread-self` is a directory, and no link.
+
+**A later fix** (522df4ae) lets a job find `/proc`, `/proc/self/fd` and `/proc/self/task`, and list the last two. `/proc/thread-self` is a link. To list `/proc` or `/proc/self` fails by name, since the jail lacks most of their entries.
+`check/bugs/fixed/proc-fd-directory-is-missing.sh` now passes.
 
 ## Test
 

@@ -1,7 +1,7 @@
 # `sendfile`, `copy_file_range` and `dlmopen` silently gave other results
 
 Ids: clients2-9
-State: fixed, but for one rare case
+State: fixed
 Found by: an independent tester of the clients
 
 ## How it showed
@@ -15,7 +15,7 @@ And each library has one place in the image, which it was given twice.
 
 ## Fix
 
-All four calls are answered (`kernel/newer.go`). To exchange two names, or to `sendfile` to a pipe, fails the job by name. So does loading a library that is loaded already.
+All four calls are answered (`kernel/fileio.go`, `stat.go` and `paths.go`). To exchange two names, or to `sendfile` to a pipe, fails the job by name. So does loading a library that is loaded already.
 
 The tester also saw these once, with no script. Each was reproduced, and now gets the real answer:
 
@@ -37,6 +37,11 @@ A clock that does not exist gave a time, because clocks are read by code inside 
   A second attempt also sent each path below the link's target back to the job's directory. `islink` was then right, and so were reading, writing and removing by way of `realpath`.
   But a member that copies the folder if it is no link, and otherwise makes a new link, is right today, and failed: the jail does not answer `symlink`.
   `scandir` still said "directory", and `unlink` of the link failed with `EISDIR`. It was undone. So `os.walk` still goes into such a folder, which it does not at home.
+
+  **The third attempt was kept** (1204e797). `lstat`, `readlink` and listings show the lab's link, unless the job was given a directory under the link's own name. To remove or rename it fails by name.
+  If the link leads out of the folder, the job finds, writes and lists its own files by way of the target too, so `realpath` works as at home.
+  If it leads elsewhere in the folder, a model that opens `realpath("case/nml")` now fails by name, and the reason says to give the file under the target's name. To redirect that too would let one name in a receipt stand for another file.
+  To refuse every `--file` beneath a link was not built: a lab whose inputs lie on another disk would have had no name to give them under. The script `still_a_link` compares with a native run, and replaces the test below.
 
 Two differences in MPI's files were each seen once. [clients4-8](clients4-8-mpi-extents-and-positions.md) fixes one, and shows that the other is in bytes that are undefined.
 
