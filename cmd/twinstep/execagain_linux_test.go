@@ -34,7 +34,7 @@ func TestNoCommandGoesOnFromHalfOfAnInterruptedRun(t *testing.T) {
 		run.exits(0)
 		want := d.read("runs/2/result.txt")
 		d.sh(0, halve)
-		if said := d.sh(3, execInto+"runs --trial-time 1m "+rest); !strings.Contains(said, "only some") {
+		if said := d.sh(3, execInto+"runs --memory-mib 128 "+rest); !strings.Contains(said, "only some") {
 			t.Errorf("case %d printed %s", i, said)
 		}
 		for _, other := range []string{execInto + "../next " + rest, execInto + "../next -- ./model day 'runs/{1..2}/result.txt'"} {
@@ -84,8 +84,8 @@ func TestARepeatedExecNoticesASettingThatHasBeenExported(t *testing.T) {
 	d.sh(0, "echo PACIFIC_DRAG >nml; echo ARCTIC_ALBEDO >given")
 	const command = execInto + "runs --file in=given -- ./model '{1..2}' nml"
 	d.sh(0, command)
-	d.sh(0, "export NEVER_MENTIONED=1; "+command)
-	for _, name := range []string{"DAYS", "PACIFIC_DRAG", "ARCTIC_ALBEDO"} {
+	d.sh(0, "export NEVER_MENTIONED=1; "+strings.Replace(command, "--file", "--clean-env --file", 1))
+	for _, name := range []string{"NEVER_MENTIONED", "DAYS", "PACIFIC_DRAG", "ARCTIC_ALBEDO"} {
 		if said := d.sh(2, "export "+name+"=2; "+command); !strings.Contains(said, "--env "+name) {
 			t.Errorf("it printed %s", said)
 		}
@@ -356,12 +356,13 @@ func TestANamedLinkOutOfTheFolderIsALinkInTheJob(t *testing.T) {
 	d.sh(0, execInto+"../updated --file 'wind_{1..2}' -- ./updates 'wind_{1..2}' && grep -qx D ../updated/*2/wind_2")
 }
 
-func TestACureWarnsOfWhatAnyOfItsTrialsLeavesInTmp(t *testing.T) {
+func TestACureIsRefusedForWhatAnyOfItsTrialsLeavesInTmp(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, `echo x >volcano; printf '#include <stdio.h>\nint main(int n, char **arg) { if (*arg[1] == 50) getc(fopen("volcano", "r")); if (*arg[1] == 51) fputs("x", fopen("/tmp/twinstep-lost-result", "w")); }' | cc -o leaves -x c -`)
-	if said := d.sh(0, execInto+"../runs -- ./leaves '{1..3}'"); !strings.Contains(said, "are lost when the job ends: twinstep-lost-result") {
+	if said := d.sh(2, execInto+"../runs -- ./leaves '{1..3}'"); !strings.Contains(said, "would be lost: /tmp/twinstep-lost-result") {
 		t.Error(said)
 	}
+	d.sh(0, execInto+"../runs --may-lose /tmp -- ./leaves '{1..3}'")
 }
 
 // The model puts both names together as it runs.

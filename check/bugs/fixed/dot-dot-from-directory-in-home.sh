@@ -19,7 +19,7 @@ int main(int argc, char **argv) {
 	creat("../beside", 0644), printf("%d\n", access(beside, F_OK));
 }
 END
-ts exec --out "$scratch/runs" -- ./model '{1..2}' || unsure "exec failed"
+ts exec --env HOME="$PWD" --out "$scratch/runs" -- ./model '{1..2}' || unsure "exec failed"
 got=$(cat "$scratch/runs/2/stdout") want=$(./model 2)
 [ "$got" = "$want" ] || { echo "BUG: exec exited 0 with '$got', and at home it gives '$want'"; exit 1; }
 echo "ok: as at home"

@@ -28,7 +28,7 @@ int main(int argc, char **argv) {
 	printf("day %d\n", day);
 }
 END
-ts program add m -- ./model 1 || unsure "program add failed"
+ts program add m -- ./model 1 || { grep -q -e "--env HOME=" "$scratch/log" && ts program add m --env HOME="$PWD" -- ./model 1; } || unsure "program add failed"
 twinstep sweep m '{1..2}' --as-args >"$scratch/mon.jobs" && ts submit "$scratch/mon.jobs" --batch mon --out "$scratch/mon" || unsure "mon failed"
 twinstep sweep m '{1..2}' --as-args --after mon --take state >"$scratch/tue.jobs" || exit 2
 ts submit "$scratch/tue.jobs" --batch tue --out "$scratch/tue" || { cat "$scratch/log"; echo "BUG: the second night is turned away"; exit 1; }

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -44,8 +43,10 @@ const (
 
 // A capturing is what a trial of a command finds out: the files that it needs, and its limits.
 type capturing struct {
-	variables, included, hidden []string
-	listAll                     bool
+	variables, included, hidden, losable []string
+	listAll                              bool
+	// CleanEnv says that no variable matters but those that travel. See variables.go.
+	CleanEnv bool
 	// MaxInputBytes, if set, is the size above which a file of the folder goes with the job and not with the program.
 	MaxInputBytes uint64
 
@@ -55,10 +56,8 @@ type capturing struct {
 	// With mayFail, a program is made even of a trial that fails. That failure is kept.
 	FromFile, MayFail bool
 	failure           error
-	// withheld are the variables that it may miss, and withheldSettings those of them that it is likely to.
-	withheld, WithheldSettings []string
-	// localeWithheld are the parts of the locale that it may not ask for.
-	localeWithheld []string
+	// triedArguments are those of all the trials.
+	triedArguments []string
 	// leftInScratch is what any of the trials has left in /tmp. Once one has, no job fails for that.
 	leftInScratch []string
 	// TookInput says that our own standard input has been read.
@@ -69,6 +68,10 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&c.variables, "env", nil, "give the command this variable, as `NAME[=VALUE]` (repeatable)")
 	command.Flags().StringArrayVar(&c.included, "include", nil, "also send the file or directory at `PATH`, though the trial does not read it (repeatable)")
 	command.Flags().StringArrayVar(&c.hidden, "hide", nil, "never send `PATH`: the command finds nothing there (repeatable)")
+	// Lets a model run that copies its environment, as those in Go and Perl do. It is off because a variable that the lab forgets is then
+	// missing with no error. Turn it on once --env names all that the model needs. See journal/the-labs-session.md.
+	command.Flags().BoolVar(&c.CleanEnv, "clean-env", false, "state that the command needs no variables but those of --env, and your user, home, locale, time zone and numbers of threads")
+	command.Flags().StringArrayVar(&c.losable, "may-lose", nil, "go on though what the command writes at or below `PATH`, outside its folder, is lost (repeatable)")
 	// Shows every file that owners can read. It is off because installed software makes the list long. Turn it on to check what leaves the
 	// lab. The gain was not measured. See journal/capture.md.
 	command.Flags().BoolVar(&c.listAll, "all", false, "name each file that is sent, also those of installed software")
@@ -83,8 +86,8 @@ func (c *Check) CommandIn(cmd *cobra.Command, args []string, names int) (before,
 		return nil, nil, cli.BadInput(fmt.Errorf("the usage is: %s", cmd.UseLine()))
 	case c.Limits.Function != "":
 		return args[:names], c.CommandOf(args[names]), nil
-	case slices.ContainsFunc([]string{"env", "include", "hide", "all"}, cmd.Flags().Changed):
-		return nil, nil, cli.BadInput(errors.New("--env, --include, --hide and --all go with a command, after --"))
+	case slices.ContainsFunc([]string{"env", "clean-env", "include", "hide", "may-lose", "all"}, cmd.Flags().Changed):
+		return nil, nil, cli.BadInput(errors.New("--env, --clean-env, --include, --hide, --may-lose and --all go with a command, after --"))
 	}
 	return args, nil, nil
 }
@@ -119,18 +122,15 @@ func (c *Check) Begin(command []string) ([]string, error) {
 	if len(command) < words {
 		variables = append(variables, onerank.LauncherVariable)
 	}
-	options := home.Options{MaxBytes: maxCapturedBytes, MaxInputBytes: c.MaxInputBytes}
+	options := home.Options{MaxBytes: maxCapturedBytes, MaxInputBytes: c.MaxInputBytes, Hidden: c.networkSettings()}
 	for _, path := range c.hidden {
 		options.Hidden = append(options.Hidden, hiddenBy(path)...)
 	}
-	if c.Recorder, err = home.NewRecorder(command[0], variables, options); err != nil {
+	if c.Recorder, err = home.NewRecorder(command[0], labsSession(), variables, options); err != nil {
 		return nil, Refused(cli.BadInput(err))
 	}
 	c.Recorder.Inherited, c.Recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
-	c.Recorder.UTF8, c.localeWithheld = locale(c.Recorder.Variables)
-	// An empty part of the locale stands for LANG, which is not empty.
-	isEmpty := func(name string) bool { return IsEmptyVariable(name) && !slices.Contains(localeParts, name) }
-	if err := c.Recorder.Withhold(c.Unreadable(), isEmpty); err != nil {
+	if err := c.Recorder.Withhold(c.Unreadable(), IsEmptyVariable); err != nil {
 		return nil, cli.BadInput(err)
 	}
 	if info, err := os.Stdin.Stat(); err == nil && c.WithholdsInput() {
@@ -138,7 +138,6 @@ func (c *Check) Begin(command []string) ([]string, error) {
 	} else if err == nil {
 		c.Recorder.Waiting.IsDevice = info.Mode()&os.ModeCharDevice != 0
 	}
-	c.Recorder.WatchHome()
 	if c.Input+c.InputFile != "" {
 		c.Recorder.Input = home.FromFile // as in the run outside the jail
 	}
@@ -195,13 +194,14 @@ func (c *Check) NoteTheRest() error {
 		return nil
 	})
 	c.Recorder.NoteUnsent(c.Seen.Written)
-	c.watchPersonal()
 	return err
 }
 
 // TryCommand makes a program of a command, and checks it.
 func (c *Check) TryCommand(ctx context.Context, command []string) error {
 	if err := c.CaptureCommand(ctx, command); err != nil {
+		return err
+	} else if err := c.Refuse(); err != nil {
 		return err
 	}
 	return c.checkCommand(ctx)
@@ -221,7 +221,11 @@ func (c *Check) checkCommand(ctx context.Context) error {
 		c.Say("Warning: the trial was stopped after %v. A job will fail if it later asks for a file outside its folder, or for memory or disk, that the trial had not yet needed. "+
 			"It is safer to try a short job that runs to its end. Otherwise, see --include and --trial-time.", rounded(c.Seen.Took))
 	}
-	return c.Examine(ctx)
+	if err := c.Examine(ctx); err != nil || !c.NeedsComparison() {
+		return err
+	}
+	terminal.Note("To compare its files, it now runs to its end, in the jail and outside. If that takes too long, press Ctrl-C and try a shorter job, or give --jail-only.")
+	return c.Comparison(c.Say).Run(ctx)
 }
 
 // RealPath makes a path absolute, and follows the links in all but its last element.
@@ -237,30 +241,6 @@ func RealPath(path string) string {
 func hiddenBy(path string) []string {
 	folder := hostpath.Names(".")
 	return append(slices.DeleteFunc(hostpath.Names(path), func(name string) bool { return home.Within(name, folder[len(folder)-1]) }), RealPath(path))
-}
-
-func (c *capturing) namedVariables() (variables []string, err error) {
-	// Like PATH, this one only says where the program is. The paths in it travel in any case.
-	if value := os.Getenv("LD_LIBRARY_PATH"); value != "" {
-		variables = append(variables, "LD_LIBRARY_PATH="+value)
-	}
-	for _, v := range c.variables {
-		if value, set := os.LookupEnv(v); set {
-			v += "=" + value
-		}
-		name, _, hasValue := strings.Cut(v, "=")
-		if !hasValue || name == "" {
-			return nil, fmt.Errorf("--env: %q is not set: export it, or write NAME=VALUE", name)
-		}
-		if !utf8.ValidString(v) {
-			return nil, fmt.Errorf("--env: %q is not UTF-8, and would reach the jobs changed", name)
-		}
-		if why := secret.Variable(v); why != "" {
-			return nil, fmt.Errorf("--env: %s %s, and every worker could read it", name, why)
-		}
-		variables = append(variables, v)
-	}
-	return variables, nil
 }
 
 // Refused adds the cure to an error about a file that cannot be sent.
@@ -291,6 +271,14 @@ func (c *Check) Capture(ctx context.Context, patience time.Duration) (err error)
 	// Our own standard input is taken only if the command wants one, since it may be that of a script around us.
 	if c.Seen != nil && c.Seen.ReadInput && c.TakeInput() {
 		return c.Capture(ctx, patience)
+	}
+	c.triedArguments = append(c.triedArguments, c.Arguments...)
+	// The model may have given up for want of a variable, or of a place to write.
+	if _, gaveUp := errors.AsType[*kernel.Exit](err); gaveUp && !c.MayFail {
+		if refusal := c.Refuse(); refusal != nil {
+			terminal.Note("Warning: %v.", err)
+			return refusal
+		}
 	}
 	if c.MayFail && c.Seen != nil && hasStarted(err) {
 		c.failure = err
@@ -385,7 +373,7 @@ func (c *Check) CaptureOnce(ctx context.Context, patience time.Duration) (*whole
 	seen, err := whole.Capture(ctx, c.Recorder, newJob, roomy.MemoryBytes, patience, tick)
 	if _, isRefusal := errors.AsType[*home.Refusal](err); err != nil && !isRefusal && ctx.Err() == nil {
 		err = cli.Exit(fmt.Errorf("in its trial in the jail, %w", err), cli.ExitFailed,
-			"If it needs a variable of your environment, such as HOME, name that with --env. docs/port-your-model.md has the other reasons, and what to do.")
+			"docs/port-your-model.md has the usual reasons, and what to do.")
 	}
 	return seen, err
 }
@@ -522,24 +510,13 @@ func (c *Check) Announce() {
 	if len(old) > 0 {
 		c.Say("These stay here, and workers learn only their names, sizes and times: %.500s.", strings.Join(old, ", "))
 	}
-	c.Say("A job gets only the variables that --env names. Its HOME is its folder and its time zone is UTC. It sees one core, and lists directories in order of name.")
-	c.withheld, c.WithheldSettings = c.WithheldVariables()
-	c.WarnOfVariables()
+	session := tree.JobsSession()
+	c.Say("A job gets your user's name, your %s and this session: %s.", terminal.Count(session.UsableCores, "core"), strings.Join(session.Variables, " "))
+	if c.Seen.Threads > 1 {
+		c.Say("It starts %d threads, which take turns on one core of a worker. Each has its own stack. For OpenMP, `--env OMP_NUM_THREADS=1` saves that memory.", c.Seen.Threads)
+	}
 	c.Say("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.Limits.memoryMiB, c.Limits.diskMiB)
 	if c.Seen.Doubt != nil {
 		c.Say("Warning: %s.", tree.Explain(c.Seen.Doubt, "so a job runs twice, with either as the newer, and fails if its outputs differ"))
-	}
-	if len(c.leftInScratch) > 0 {
-		c.Say("Warning: it leaves files in /tmp, which are not outputs and are lost when the job ends: %.500s.", strings.Join(c.leftInScratch, ", "))
-	}
-	if refused := slices.DeleteFunc(slices.Clone(tree.Refused), tree.IsInPythonsFirstPackage); len(refused) > 0 {
-		c.Say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(refused, ", "))
-	}
-}
-
-func (c *Check) WarnOfVariables() {
-	if len(c.withheld) > 0 {
-		c.Say("Warning: its files or arguments mention these variables, which are set here and do not travel: %s. A job that reads one gets another value than here, or none. Pass those that matter with --env.",
-			strings.Join(c.withheld, ", "))
 	}
 }

@@ -2,7 +2,9 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/cpu"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
@@ -26,18 +29,73 @@ import (
 
 const confinedHint = "The run outside may not write in your own folder or in /tmp, so a model that names either by a whole path can be compared only with --unconfined."
 
-// compare runs the whole job in the jail and then outside, and says how their times and files differ.
-func (c *Check) compare(ctx context.Context, runner sandbox.Runner, job trace.Job, t *whole.Trial) error {
-	dir, err := os.MkdirTemp("", "twinstep-check-")
+// A Comparison runs one job on this machine, in the jail and outside, and fails if their files differ for no harmless cause.
+// It uses nothing that a worker has made, so it says nothing about any worker.
+type Comparison struct {
+	trial     Trial
+	tried     *whole.Trial
+	native    outside.Job
+	mayDiffer []string
+	// hasThreads says that the number or the order of threads may be a cause.
+	hasThreads bool
+	say        func(format string, args ...any)
+	// dir holds the folder of each run.
+	dir string
+}
+
+// A difference is the error of a comparison whose runs have all ended.
+type difference struct{ error }
+
+// A JailFailure is the error of a comparison whose job does not reach its end in the jail.
+type JailFailure struct{ error }
+
+func (f JailFailure) Unwrap() error { return f.error }
+
+// NeedsComparison reports whether no comparison has passed, and the lab has not waived it.
+func (c *Check) NeedsComparison() bool { return !c.compared && !c.jailOnly }
+
+// Compared reports whether [Check.Examine] has made the comparison.
+func (c *Check) Compared() bool { return c.compared }
+
+// Comparison returns that of the job which was tried last. It may run while the check submits jobs, but not during another trial.
+func (c *Check) Comparison(say func(format string, args ...any)) *Comparison {
+	q, build := &Comparison{trial: c.Trial, tried: c.tried, mayDiffer: c.mayDiffer, say: say}, *c.Limits.Captured
+	build.Home = c.Recorder.AsSent()
+	q.trial.Limits.Captured = &build
+	q.hasThreads = c.Seen.Threads > 1 || slices.ContainsFunc(build.Home.Sent(), threadedLibrary.MatchString)
+	// The lab's own environment and cores show whatever depends on those. Threads that spin could take minutes on a busy machine.
+	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, cli.TokenVariable+"=") })
+	q.native = outside.Job{Home: build.Home, Args: c.Arguments, Unconfined: c.unconfined}
+	q.native.Env = slices.Concat([]string{"OMP_WAIT_POLICY=passive"}, env, []string{"PYTHONDONTWRITEBYTECODE=1"}, build.Home.Variables)
+	return q
+}
+
+var (
+	numericalLibrary = regexp.MustCompile(`/lib[^/]*(blas|blis|mkl|fftw)[^/]*$`)
+	threadedLibrary  = regexp.MustCompile(`/lib[^/]*(blas|blis|mkl|omp)[^/]*$`)
+)
+
+// CanCompare returns an error if a comparison is needed, and this machine cannot make it safely.
+func (c *Check) CanCompare() error {
+	if err := outside.CannotConfine(); err != nil && c.NeedsComparison() && !c.unconfined {
+		return cli.Exit(fmt.Errorf("its files must be compared with a run outside the jail, but nothing could keep that run from changing your own files, because %w", err),
+			cli.ExitBadInput, "Give --unconfined to run it with your own rights, or --jail-only to do without the comparison.")
+	}
+	return nil
+}
+
+// compare is for a short job. It also rehearses what a worker and the referee will do, and says what that costs.
+func (c *Check) compare(ctx context.Context, runner sandbox.Runner, job trace.Job) error {
+	q := c.Comparison(c.Say)
+	release, err := q.prepare()
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
-	jailed, bare := filepath.Join(dir, "jail"), filepath.Join(dir, "outside")
+	defer release()
 	if job, err = sandbox.NewJob(ctx, runner, job, job.Task.Spec.Steps); err != nil {
 		return err
 	}
-	inJail, err := rehearseJob(ctx, runner, job, jailed)
+	inJail, err := rehearseJob(ctx, runner, job, q.folder(jailed))
 	if err != nil {
 		return err
 	}
@@ -45,70 +103,150 @@ func (c *Check) compare(ctx context.Context, runner sandbox.Runner, job trace.Jo
 	if c.jailOnly {
 		return nil
 	}
-
-	if err := outside.CannotConfine(); err != nil && !c.unconfined {
-		c.Say("Warning: its files were not compared with a run outside the jail, because %v, so nothing could keep that run from changing your own files. With --unconfined it runs all the same.", err)
-		return nil
-	}
-	// It may hang outside, but must have time for a cold start on a busy machine.
-	const slower, startTime = 10, 30 * time.Second
-	native := c.outsideJob(job, startTime+slower*inJail)
-	limit := "It can write only in a temporary folder"
-	if c.unconfined {
-		limit = "It is unconfined, and has your rights"
-	}
-	terminal.Note("Next, %s will run on this machine outside the jail, on copies of its files. %s. --jail-only leaves that out.", native.Home.Args[0], limit)
-	took, err := native.Run(ctx, bare)
-	if err != nil && c.Lenient && ctx.Err() == nil {
-		c.Say("Warning: its files were not compared, because outside the jail it failed: %v. %s", err, confinedHint)
-		return nil
-	} else if err != nil {
-		return cli.Exit(fmt.Errorf("it ran to its end in the jail, but outside it failed: %w", err), cli.ExitFailed, confinedHint)
+	q.announce()
+	q.native.Timeout = nativeTimeout(inJail)
+	took, err := q.native.Run(ctx, q.folder(bare))
+	if err != nil {
+		return q.failedOutside(err)
 	}
 	c.Say("Outside it takes %v. So a worker's run, with the jail, commitment and checkpoints, takes %.2f times as long.", rounded(took), inJail.Seconds()/took.Seconds())
 	if took < time.Second {
 		c.Say("For a job this short, much of that is the cost of starting.")
 	}
-	if cpu.X86.HasAVX512F && slices.ContainsFunc(native.Home.Sent(), regexp.MustCompile(`/lib[^/]*(blas|blis|mkl|fftw)[^/]*$`).MatchString) {
-		c.Say("Warning: the last digits of its results may differ from those at home, even if this job's do not. Its numerical library may use AVX-512 here, and never does in the jail.")
+	err = q.judge(ctx)
+	c.compared = err == nil
+	return err
+}
+
+// Run is for a job that has outlasted its trial. The two runs go side by side, and have no limit on their time until the jail's has ended.
+func (q *Comparison) Run(ctx context.Context) error {
+	release, err := q.prepare()
+	if err != nil {
+		return err
 	}
-	files, differences, err := outside.Compare([2]string{jailed, bare})
+	defer release()
+	q.announce()
+	if err := q.runBoth(ctx); err != nil {
+		return err
+	}
+	return q.judge(ctx)
+}
+
+// The first two runs have these folders.
+const jailed, bare = "jail", "outside"
+
+func (q *Comparison) folder(run string) string { return filepath.Join(q.dir, run) }
+
+// prepare makes the folder for the runs, and gives the run outside the job's input and files.
+func (q *Comparison) prepare() (release func(), err error) {
+	job, disk, err := q.trial.job()
+	if err != nil {
+		return nil, err
+	}
+	defer disk.Close()
+	q.native.Stdin = job.Input
+	for i, flag := range q.trial.Paths {
+		q.native.Inputs = append(q.native.Inputs, outside.Input{Name: job.Task.Spec.Files[i].Name, Path: batchfile.ParseFile(flag).Path})
+	}
+	dir, err := os.MkdirTemp("", "twinstep-check-")
+	q.dir = dir
+	return func() { os.RemoveAll(dir) }, err
+}
+
+// announce says what is about to run with no jail.
+func (q *Comparison) announce() {
+	limit := "It can write only in a temporary folder"
+	if q.native.Unconfined {
+		limit = "It is unconfined, and has your rights"
+	}
+	terminal.Note("Next, %s will run on this machine outside the jail, on copies of its files. %s. --jail-only leaves that out.", q.native.Home.Args[0], limit)
+}
+
+// nativeTimeout ends a run that hangs outside, but leaves time for a cold start on a busy machine.
+func nativeTimeout(inJail time.Duration) time.Duration {
+	const slower, startTime = 10, 30 * time.Second
+	return startTime + slower*inJail
+}
+
+func (q *Comparison) runBoth(ctx context.Context) error {
+	runs, ctx := errgroup.WithContext(ctx)
+	nativeCtx, stopNative := context.WithCancel(ctx)
+	defer stopNative()
+	native, began := q.native, time.Now()
+	runs.Go(func() error {
+		_, err := native.Run(nativeCtx, q.folder(bare))
+		return q.failedOutside(err)
+	})
+	var timeout *time.Timer
+	runs.Go(func() error {
+		if err := q.trial.runPlainly(ctx, 1, trace.DefaultBound, q.folder(jailed)); err != nil {
+			return JailFailure{failedInJail(err)}
+		}
+		q.native.Timeout = nativeTimeout(time.Since(began))
+		timeout = time.AfterFunc(q.native.Timeout, stopNative)
+		return nil
+	})
+	err := runs.Wait()
+	if timeout != nil {
+		timeout.Stop()
+	}
+	return err
+}
+
+func (q *Comparison) failedOutside(err error) error {
+	if err == nil {
+		return nil
+	}
+	hint := confinedHint + " "
+	if errors.Is(err, fs.ErrPermission) && outside.ForbidsPrograms(q.dir) {
+		hint = fmt.Sprintf("%s is mounted noexec. Set TMPDIR to a folder in which programs may run. ", os.TempDir())
+	} else if q.native.Unconfined {
+		hint = ""
+	}
+	return cli.Exit(fmt.Errorf("its files could not be compared, because outside the jail it failed: %w", err), cli.ExitFailed, hint+"--jail-only does without the comparison.")
+}
+
+// judge follows the first two runs.
+func (q *Comparison) judge(ctx context.Context) error {
+	if cpu.X86.HasAVX512F && !q.native.OneCore && slices.ContainsFunc(q.native.Home.Sent(), numericalLibrary.MatchString) {
+		q.say("Warning: the last digits of its results may differ from those at home, even if this job's do not. Its numerical library may use AVX-512 here, and never does in the jail.")
+	}
+	files, differences, err := outside.Compare([2]string{q.folder(jailed), q.folder(bare)})
 	if err != nil {
 		return err
 	}
 	if len(differences) == 0 {
-		c.Say("Its %s are the same in the jail and outside, byte for byte.", terminal.Count(files, "file"))
-		if t.Replaced != nil {
-			c.Say("Warning: the last digits of other jobs may differ. %s", aboutReplaced(t.Replaced))
+		q.say("Its %s are the same in the jail and outside, byte for byte.", terminal.Count(files, "file"))
+		if q.tried.Replaced != nil {
+			q.say("Warning: the last digits of other jobs may differ. %s", aboutReplaced(q.tried.Replaced))
 		}
 		return nil
 	}
-	c.Say("Warning: the runs in the jail and outside differ in %d of their %s.", len(differences), terminal.Count(files, "file"))
-	c.show(differences)
-	if differences = slices.DeleteFunc(differences, c.isAllowed); len(differences) == 0 {
-		c.Say("--may-differ allows that.")
+	q.say("Warning: the runs in the jail and outside differ in %d of their %s.", len(differences), terminal.Count(files, "file"))
+	q.show(differences)
+	if differences = slices.DeleteFunc(differences, q.isAllowed); len(differences) == 0 {
+		q.say("--may-differ allows that.")
 		return nil
 	}
-	i := inquiry{Check: c, tried: t, native: native, dir: dir, jailed: jailed, bare: bare}
-	return i.explain(ctx, differences)
+	return q.explain(ctx, differences)
 }
 
-func (c *Check) isAllowed(d outside.Difference) bool {
-	return slices.ContainsFunc(c.mayDiffer, func(pattern string) bool {
+func (q *Comparison) isAllowed(d outside.Difference) bool {
+	return slices.ContainsFunc(q.mayDiffer, func(pattern string) bool {
 		matches, _ := filepath.Match(filepath.Clean(pattern), d.Name)
 		return matches || pattern == d.Name
 	})
 }
 
-func (c *Check) show(differences []outside.Difference) {
+func (q *Comparison) show(differences []outside.Difference) {
 	const mostShown = 20
 	for _, d := range differences[:min(len(differences), mostShown)] {
 		for _, line := range d.Describe([2]string{"in the jail", "outside"}) {
-			c.Say("  %s", line)
+			q.say("  %s", line)
 		}
 	}
 	if len(differences) > mostShown {
-		c.Say("  Those are the first %d.", mostShown)
+		q.say("  Those are the first %d.", mostShown)
 	}
 }
 
@@ -154,20 +292,4 @@ func rehearseJob(ctx context.Context, runner sandbox.Runner, job trace.Job, dir 
 		return 0, fmt.Errorf("the referee could not repeat a worker's run of it: %v", f)
 	}
 	return took, SaveEnding(sandbox.Ending{Output: f.Output, Files: f.Files}, job.Disk, dir)
-}
-
-// outsideJob gives the executable the lab's own environment, so that the comparison shows
-// whatever depends on that. But it gets no token, and no number of threads that the jail does not get.
-func (c *Check) outsideJob(job trace.Job, timeout time.Duration) outside.Job {
-	env := slices.DeleteFunc(os.Environ(), func(v string) bool {
-		name, _, _ := strings.Cut(v, "=")
-		return name == cli.TokenVariable || strings.HasSuffix(name, "_NUM_THREADS")
-	})
-	tree := c.Recorder.AsSent()
-	j := outside.Job{Home: tree, Args: c.Arguments, Stdin: job.Input, Timeout: timeout, Unconfined: c.unconfined}
-	j.Env = slices.Concat(env, []string{"PYTHONDONTWRITEBYTECODE=1"}, tree.Variables)
-	for i, flag := range c.Paths {
-		j.Inputs = append(j.Inputs, outside.Input{Name: job.Task.Spec.Files[i].Name, Path: batchfile.ParseFile(flag).Path})
-	}
-	return j
 }

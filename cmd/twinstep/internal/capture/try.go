@@ -1,8 +1,8 @@
 package capture
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,7 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 )
 
-// An Check is what `program check` and `program add` do with an unmodified executable.
+// A Check is what `program check` and `program add` do with an unmodified executable.
 // Such a program can hide no state. The questions are whether it runs in the jail, at what
 // cost, and whether it gives the same files there as outside (compare.go).
 type Check struct {
@@ -31,9 +31,11 @@ type Check struct {
 	TakesAdvice bool
 	// mayDiffer are the patterns of outputs that the lab knows to differ outside the jail.
 	mayDiffer []string
-	// Lenient makes only a warning of a run outside the jail that fails. differs says that one gave other files, for no harmless cause.
-	Lenient, differs bool
-	Say              func(format string, args ...any)
+	// compared says that a run outside the jail has given the same files, or others for harmless causes.
+	compared bool
+	// tried is what the last fitting has measured.
+	tried *whole.Trial
+	Say   func(format string, args ...any)
 }
 
 const UsualPatience = 30 * time.Second
@@ -42,11 +44,11 @@ func (c *Check) AddFlags(command *cobra.Command) {
 	c.Trial.AddFlags(command)
 	c.capturing.addFlags(command)
 	c.Given = command.Flags().Changed
-	command.Flags().DurationVar(&c.Patience, "trial-time", UsualPatience, "stop the trial after this time; only one that has ended is compared with a run outside the jail")
+	command.Flags().DurationVar(&c.Patience, "trial-time", UsualPatience, "stop the trial after this time; files that it has not read by then are not sent")
 	// Saves the run outside the jail, with its time and its side effects. It is off because only that run can show that the jail changes the
 	// answer, which no dispute can. Turn it on for a program that must not run unjailed here. The gain was not measured. See
 	// journal/comparing-outside.md.
-	command.Flags().BoolVar(&c.jailOnly, "jail-only", false, "do not run the executable outside the jail")
+	command.Flags().BoolVar(&c.jailOnly, "jail-only", false, "do not compare the outputs with those of a run outside the jail")
 	// Lets a model through whose log or timings differ outside the jail. It is off because a difference may be a wrong answer. Turn it on for
 	// a file whose difference you understand. The gain was not measured. See journal/bugs/jail-3-went-on-after-a-difference.md.
 	command.Flags().StringArrayVar(&c.mayDiffer, "may-differ", nil, "go on though the output `FILE`, which may have a *, differs outside the jail (repeatable)")
@@ -59,14 +61,16 @@ func (c *Check) AddFlags(command *cobra.Command) {
 // BeforeAdding is tryCommand for `program add`. A FILE may come with no job to try, and most programs cannot run
 // without arguments or files. A failed trial then does not stop the program from being added, if it could be built.
 func (c *Check) BeforeAdding(ctx context.Context, command []string) error {
-	c.TakesAdvice, c.Lenient = !c.FromFile, !c.FromFile
+	c.TakesAdvice = !c.FromFile
 	c.MayFail = c.FromFile && len(command) == 1 && len(c.Paths) == 0 && c.Input+c.InputFile == ""
 	if err := c.CaptureCommand(ctx, command); err != nil {
 		return err
+	} else if err := c.Refuse(); err != nil {
+		return err
 	}
 	err := c.checkCommand(ctx)
-	if refusal := c.RefuseWithheldSettings(); err == nil || refusal != nil || !c.MayFail || c.differs || ctx.Err() != nil {
-		return cmp.Or(err, refusal)
+	if _, differs := errors.AsType[difference](err); err == nil || !c.MayFail || differs || ctx.Err() != nil {
+		return err
 	}
 	c.Say("Warning: it is added, but with no arguments, files or input its check failed: %v. A job will fail if it asks for a file of this machine that the trial did not. Use --arg, --file and --input to try a short job.", err)
 	return nil
@@ -78,6 +82,7 @@ func (c *Check) Fit(ctx context.Context) (*whole.Trial, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.tried = t
 	defer c.warnOfChance(t)
 	if c.Limits.Function == "" {
 		c.Limits.Captured.Pace, c.Limits.expectedSteps = t.Pace, c.runs()*t.StepsTaken
@@ -103,9 +108,12 @@ func (c *Check) runs() uint64 {
 	return 1
 }
 
-// Examine fits the program, and checks it.
+// Examine fits the program, and checks it. If a whole run takes too long for that, [Check.NeedsComparison] says so afterwards.
 func (c *Check) Examine(ctx context.Context) error {
 	t, err := c.Fit(ctx)
+	if err == nil {
+		err = c.CanCompare()
+	}
 	if err != nil {
 		return err
 	}
@@ -121,7 +129,7 @@ func (c *Check) Examine(ctx context.Context) error {
 	}
 	if isShort {
 		job.Task.Spec.Steps = steps // all of its run, whatever --steps says
-		return c.compare(ctx, builds[bundle.Native], job, t)
+		return c.compare(ctx, builds[bundle.Native], job)
 	}
 	const checkedSteps = 3
 	job.Task.Spec.Partial, steps = true, min(checkedSteps, steps-1) // these runs stop short of its exit
@@ -129,22 +137,10 @@ func (c *Check) Examine(ctx context.Context) error {
 		return err
 	}
 	c.Say("Every state was the same, over %s: run twice, and restored.", terminal.Count(steps, "step"))
-	c.Say("Warning: its files were not compared with a run outside the jail, because a whole run takes over %v. Give it a shorter job, or raise --trial-time.", c.Patience)
 	return nil
 }
 
 func (c *Check) measure(ctx context.Context) (*whole.Trial, error) {
-	roomy := c.Trial
-	if c.Limits.Function == "" {
-		// The fitting of steps lays the program out a second time, which counts against its memory.
-		const codeCopies = 3
-		roomy.Limits.memoryMiB += codeCopies * bundle.MaxBytes >> 20
-	}
-	job, builds, release, err := roomy.Load(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
 	patience := c.Patience
 	if !c.Seen.Exited {
 		patience = c.Seen.Took / 2 // so that it stays within what has been captured
@@ -153,11 +149,25 @@ func (c *Check) measure(ctx context.Context) (*whole.Trial, error) {
 		const enoughForMeters = 10 * time.Second
 		patience = min(patience, enoughForMeters)
 	}
-	t, err := sandbox.Try(ctx, builds[bundle.Native], job, patience)
+	return c.measureFor(ctx, patience)
+}
+
+func (t Trial) measureFor(ctx context.Context, patience time.Duration) (*whole.Trial, error) {
+	if t.Limits.Function == "" {
+		// The fitting of steps lays the program out a second time, which counts against its memory.
+		const codeCopies = 3
+		t.Limits.memoryMiB += codeCopies * bundle.MaxBytes >> 20
+	}
+	job, builds, release, err := t.Load(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	tried, err := sandbox.Try(ctx, builds[bundle.Native], job, patience)
 	if err != nil {
 		return nil, failedInJail(err)
 	}
-	return t, nil
+	return tried, nil
 }
 
 func failedInJail(err error) error {

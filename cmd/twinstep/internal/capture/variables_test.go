@@ -1,25 +1,31 @@
 package capture
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
-func TestTheVersionsOfTheCLibraryMentionNoVariable(t *testing.T) {
-	if mentions([]byte("\x00GLIBC_PRIVATE\x00"), "PRIVATE", false) || !mentions([]byte("\x00GLIBC_PRIVATE\x00PRIVATEDRAG"), "PRIVATE", false) {
-		t.Error("every static executable would be refused while PRIVATE is set, or none")
-	}
-}
-
-func TestASettingIsNotPassedOverForItsSpelling(t *testing.T) {
-	if IsHarmless("SST_PROXY") || !IsHarmless("https_proxy") || !IsHarmless("NO_PROXY") {
-		t.Error("only the proxy of a network is harmless")
-	}
-	for name, want := range map[string]bool{"model.co2": true, "wind-speed": true, "2XCO2": true, "_": false, "BASH_FUNC_module%%": false} {
-		t.Setenv(name, "560")
-		if _, stays := stayingHere(new(home.Tree))[name]; stays != want {
-			t.Errorf("%s is withheld: %v", name, stays)
-		}
+func TestAVariableTravelsOrIsWithheldUnlessItDescribesTheMachine(t *testing.T) {
+	const travels, withheld, absent = "travels", "withheld", "absent"
+	for _, c := range []struct{ name, value, want string }{
+		{"USER", "ada", travels}, {"TZ", "Europe/Oslo", travels}, {"LC_COLLATE", "de_DE.UTF-8", travels}, {"OMP_NUM_THREADS", "4,2", travels}, {"OMP_SCHEDULE", "static,4", travels},
+		{"LC_TOKEN", "560", withheld}, {"MY_NUM_THREADS", "a secret", withheld}, {"LD_PRELOAD", "/lib/libm.so.6", withheld}, {"NPY_PROMOTION_STATE", "weak", withheld},
+		{"SST_PROXY", "560", withheld}, {"model.co2", "560", withheld}, {"wind-speed", "560", withheld}, {"2XCO2", "560", withheld}, {"TEMP", "288", withheld},
+		{"https_proxy", "560", absent}, {"NO_PROXY", "560", absent}, {"TEMP", "/", absent}, {"_", "560", absent}, {"BASH_FUNC_module%%", "560", absent},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Setenv(c.name, c.value)
+			check, got := capturing{Recorder: &home.Recorder{Tree: &home.Tree{Session: labsSession()}}}, absent
+			if slices.Contains(check.Recorder.Session.Variables, c.name+"="+c.value) {
+				got = travels
+			} else if slices.Contains(check.Unreadable(), c.name) {
+				got = withheld
+			}
+			if got != c.want {
+				t.Errorf("%s=%s: got %s, want %s", c.name, c.value, got, c.want)
+			}
+		})
 	}
 }

@@ -32,6 +32,9 @@ func Exit(err error, status int, hint string) error { return exit{err, status, h
 // BadInput marks err as the user's mistake.
 func BadInput(err error) error { return exit{error: err, status: ExitBadInput} }
 
+// IsBadInput reports whether err is one that the user must mend.
+func IsBadInput(err error) bool { return err != nil && explain(err).status == ExitBadInput }
+
 // WithHint adds the next thing to try to err, if it is of that kind.
 func WithHint(err, kind error, format string, args ...any) error {
 	if !errors.Is(err, kind) {

@@ -328,6 +328,7 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 		if err := wait(ctx); err != nil {
 			return err
 		}
+		e.awaitComparison()
 		if err := cli.BeforeSaving(ctx, c); err != nil {
 			return err
 		}

@@ -52,6 +52,9 @@ type execution struct {
 	local        bool
 	memo         *memo
 	unlock       func()
+	// comparison is nil unless one has been started beside the batch. abort ends the command early.
+	comparison *comparison
+	abort      context.CancelCauseFunc
 
 	// read, times and origins are by the path of an input, and memos by the directories above those.
 	read    map[string]digests.Files
@@ -104,9 +107,10 @@ value, and adds no jobs. One in --include sends all its files to every job.
 A job is sent only what the trial has read, and what you name: with a flag, or as a member's whole
 argument, which may be a directory. If the trial reads a file that looks like one member's own, it stops, and prints the flag to add.
 
-The trial runs in the jail, and changes none of your files. If it ends within --trial-time, the
-command is also run OUTSIDE the jail, in a temporary folder, and the outputs are compared.
-A difference that does not come from the clock, the processor or chance stops it, unless --may-differ names the file.
+The trial runs in the jail, and changes none of your files. The first member is also run OUTSIDE the
+jail, in a temporary folder, and the outputs are compared. If it outlasts --trial-time, that happens
+while the batch runs. A difference that does not come from the clock, the processor, the order of
+threads or chance stops the command, unless --may-differ names the file.
 If jobs fail for want of a file, memory or disk that the trial did not need, some of them are
 tried here to their end, and all are submitted again with what those needed.
 
@@ -126,7 +130,7 @@ what is in the way, and the members of earlier commands, move into a hidden fold
 			return nil
 		},
 	}
-	e.Say, e.TakesAdvice, e.Lenient, e.MaxInputBytes = terminal.Note, true, true, maxFolderInputBytes
+	e.Say, e.TakesAdvice, e.MaxInputBytes = terminal.Note, true, maxFolderInputBytes
 	e.Limits.Temporary = true
 	e.AddFlags(e.cobra)
 	flags := e.cobra.Flags()
@@ -151,6 +155,7 @@ what is in the way, and the members of earlier commands, move into a hidden fold
 		}
 		ctx, stop := cli.Interruptible(cmd.Context())
 		defer stop()
+		ctx, e.abort = context.WithCancelCause(ctx)
 		cmd.SetContext(ctx)
 		var err error
 		if a.HasToken() {
@@ -158,7 +163,9 @@ what is in the way, and the members of earlier commands, move into a hidden fold
 		} else {
 			err = e.runLocally(ctx)
 		}
-		if err != nil && ctx.Err() != nil {
+		if failed := e.endComparison(ctx); failed != nil {
+			return failed
+		} else if err != nil && ctx.Err() != nil {
 			return cli.Exit(errors.New("interrupted"), cli.ExitFailed, "The same command carries on.")
 		}
 		return err
@@ -240,13 +247,13 @@ func membersOf(t Template) ([]Member, error) {
 func (e *execution) run(ctx context.Context, c *client.Client) error {
 	err := e.complete(ctx, c)
 	if err == nil {
+		err = e.requireComparison(ctx)
+	}
+	if err == nil {
 		_, err = e.checkOrigins(ctx, c, true)
 	}
 	if err == nil {
 		err = e.finish()
-	}
-	if ctx.Err() == nil {
-		e.WarnOfVariables()
 	}
 	return err
 }
@@ -257,6 +264,9 @@ func (e *execution) complete(ctx context.Context, c *client.Client) error {
 		e.due[m.Name] = true
 	}
 	for cures := 0; ; {
+		if err := e.compareBeside(ctx); err != nil {
+			return err
+		}
 		e.curable, e.dueIfCured = map[string]bool{}, map[string]bool{}
 		if err := e.settle(ctx, c); err != nil {
 			return err
@@ -270,7 +280,10 @@ func (e *execution) complete(ctx context.Context, c *client.Client) error {
 		case e.spentInputs:
 			return e.cannotRepeat()
 		case needsCure:
-			if err := e.cure(ctx, e.curable); errors.Is(err, errLooksOwn) {
+			if e.awaitComparison(); e.memo.Uncompared && ctx.Err() == nil {
+				e.comparison = nil // the cured program needs another
+			}
+			if err := e.cure(ctx, e.curable); cli.IsBadInput(err) {
 				return err
 			} else if err != nil {
 				terminal.Note("That did not help: %v.", err)

@@ -20,6 +20,9 @@ func (e *execution) runLocally(ctx context.Context) error {
 	e.local, e.memo.Batch = true, ""
 	maps.DeleteFunc(e.memo.Batches, func(name, batch string) bool { return e.memo.Folders[name].Batch != batch || !e.isIntact(name) })
 	if len(e.unassigned()) == 0 {
+		if err := e.requireComparison(ctx); err != nil {
+			return err
+		}
 		return e.finish()
 	} else if e.spentInputs {
 		return e.cannotRepeat()

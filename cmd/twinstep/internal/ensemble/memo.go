@@ -39,6 +39,8 @@ type memo struct {
 	Batch   string            `json:"batch"`
 	// LastSecond is the last in which one of their jobs begins. The jobs of a later batch begin after it.
 	LastSecond uint32 `json:"last_second,omitzero"`
+	// Uncompared is set until a member has given the same files in the jail and outside. See compared.go.
+	Uncompared bool `json:"uncompared,omitzero"`
 	// Saving is set from the first download until every member is saved.
 	Saving bool `json:"saving,omitzero"`
 	// Folders has the names that exec may have written, also for earlier commands, and what it last saved there.
@@ -69,7 +71,7 @@ func readMemo(dir string) *memo {
 
 // recall takes up the memo of an earlier run. It keeps the batches only if nothing has changed that their jobs were given.
 func (e *execution) recall() error {
-	e.memo = &memo{Command: e.digest(), Basis: newBasis(), Batches: map[string]string{}, Folders: map[string]savedOutput{}}
+	e.memo = &memo{Command: e.digest(), Uncompared: true, Basis: newBasis(), Batches: map[string]string{}, Folders: map[string]savedOutput{}}
 	if _, err := os.Stat(e.dir); err != nil {
 		e.isNew, e.Without = true, e.realDir // a later batch must be given what the first was
 		return nil                           // the trial is not to find a folder that a run at home would not
@@ -224,12 +226,12 @@ func (e *execution) remember() error {
 }
 
 func (e *execution) digest() string {
-	parts := []any{e.command, e.Recorder.Folder, e.Recorder.Executable, e.Recorder.Variables, fmt.Sprint(e.Recorder.StackBytes, e.Recorder.UTF8), e.cluster()}
+	parts := []any{e.command, e.Recorder.Folder, e.Recorder.Executable, e.Recorder.Variables, fmt.Sprint(e.Recorder.StackBytes, *e.Recorder.Session), e.cluster()}
 	if !slices.Equal(e.Recorder.Args, e.command[:1]) { // PATH has led to a script or its interpreter, and may lead to others next time
 		parts = append(parts, e.Recorder.Args)
 	}
 	e.cobra.Flags().Visit(func(f *pflag.Flag) {
-		if !slices.Contains([]string{"out", "json", "all", "timeout", "token", "token-file"}, f.Name) {
+		if !slices.Contains([]string{"out", "json", "all", "timeout", "token", "token-file", "clean-env", "jail-only", "unconfined", "may-differ", "may-lose", "trial-time"}, f.Name) {
 			parts = append(parts, f.Name, f.Value.String())
 		}
 	})

@@ -31,14 +31,15 @@ func (e *execution) prepare(ctx context.Context) error {
 	if err := e.captureMember(ctx, first, e.Patience); err != nil {
 		return err
 	}
-	e.Recorder.DoubtsUser = e.Seen.Exited && e.Recorder.Entries[home.UsersFile] == nil
 	if err := e.declare(); err != nil {
 		return err
 	}
 	if !e.Seen.Exited {
 		terminal.Note("The trial was stopped before its end. If jobs later need a file that it did not, they will be run again with that. To send one now, give --include.")
 	}
-	return e.Examine(ctx)
+	err := e.Examine(ctx)
+	e.memo.Uncompared = e.memo.Uncompared && !e.Compared()
+	return err
 }
 
 // captureMember adds to the program what a member's trial needs.
@@ -84,7 +85,7 @@ func (e *execution) declare() error {
 			return capture.Refused(err)
 		}
 	}
-	if err := cmp.Or(e.CheckJob(), e.NoteTheRest()); err != nil {
+	if err := cmp.Or(e.CheckJob(), e.Refuse(), e.NoteTheRest()); err != nil {
 		return err
 	}
 	for _, flag := range e.Paths {
@@ -101,10 +102,7 @@ func (e *execution) declare() error {
 	if err := e.extendBasis(); err != nil {
 		return err
 	}
-	if err := e.refuseHalfSaved(); err != nil {
-		return err
-	}
-	return e.RefuseWithheldSettings()
+	return e.refuseHalfSaved()
 }
 
 // noteOutputs makes a job fail by name if it is the first to look where the outputs will be. If it

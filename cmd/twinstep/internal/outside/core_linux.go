@@ -1,22 +1,25 @@
 package outside
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
 	"strconv"
+	"strings"
+	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// runOnOneCore shows the program one core, as the jail does. Its libraries then choose the same number
-// of threads as they do there, and its time can be compared. But threads that spin can be 25 times
-// slower on one core than in the jail. So after a while, they get all the cores that we have.
-// It can write only below the writable paths, unless there are none.
-func runOnOneCore(cmd *exec.Cmd, writable []string, patience time.Duration) error {
+// runConfined runs a command that can write only below the writable paths, unless there are none.
+//
+// Threads that spin can be 25 times slower on one core than in the jail. So a job with [Job.OneCore] gets all our cores
+// after a while, when its libraries have chosen their numbers of threads.
+func (j Job) runConfined(cmd *exec.Cmd, writable []string) error {
 	var all unix.CPUSet
 	unix.SchedGetaffinity(0, &all)
 	started, ended := make(chan error), make(chan struct{})
@@ -24,7 +27,10 @@ func runOnOneCore(cmd *exec.Cmd, writable []string, patience time.Duration) erro
 	go func() {
 		// A process inherits its cores and its confinement from the thread that starts it. That thread stays locked, and so ends with this goroutine.
 		runtime.LockOSThread()
-		keepToThisCore()
+		if j.OneCore {
+			keepToThisCore()
+		}
+		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL} // or a run of hours would go on after we are killed
 		err := confine(writable)
 		if err == nil && len(writable) > 0 {
 			err = startGuard(writable, ended)
@@ -33,18 +39,25 @@ func runOnOneCore(cmd *exec.Cmd, writable []string, patience time.Duration) erro
 			err = cmd.Start()
 		}
 		started <- err
+		<-ended // that signal is sent when this thread ends
 	}()
 	if err := <-started; err != nil {
 		return err
 	}
-	defer time.AfterFunc(patience, func() {
+	const shareOnOneCore = 8
+	patience := cmp.Or(j.Timeout/shareOnOneCore, time.Minute)
+	widen := time.AfterFunc(patience, func() {
 		if threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", cmd.Process.Pid)); len(threads) > 1 {
 			for _, thread := range threads {
 				id, _ := strconv.Atoi(thread.Name())
 				unix.SchedSetaffinity(id, &all)
 			}
 		}
-	}).Stop()
+	})
+	defer widen.Stop()
+	if !j.OneCore {
+		widen.Stop()
+	}
 	return cmd.Wait()
 }
 
@@ -54,4 +67,16 @@ func keepToThisCore() {
 	unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0)
 	one.Set(int(current))
 	unix.SchedSetaffinity(0, &one)
+}
+
+// OnlineCores returns how many cores this machine has, also those that we may not use.
+func OnlineCores() int {
+	text, _ := os.ReadFile("/proc/stat")
+	return strings.Count(string(text), "\ncpu")
+}
+
+// ForbidsPrograms reports whether a directory is on a file system that is mounted noexec.
+func ForbidsPrograms(dir string) bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(dir, &fs) == nil && fs.Flags&unix.ST_NOEXEC != 0
 }

@@ -1,18 +1,20 @@
 package outside
 
 import (
+	"fmt"
 	"os/exec"
-	"regexp"
+	"runtime"
 	"strings"
 	"testing"
-	"time"
 )
 
-func TestAProgramSeesOneCoreAsInTheJail(t *testing.T) {
-	var status strings.Builder
-	cmd := exec.Command("cat", "/proc/self/status")
-	cmd.Stdout = &status
-	if err := runOnOneCore(cmd, nil, time.Hour); err != nil || !regexp.MustCompile(`Cpus_allowed_list:\s+\d+\n`).MatchString(status.String()) {
-		t.Error(status.String(), err)
+func TestAProgramSeesAllOurCoresOrOne(t *testing.T) {
+	for oneCore, want := range map[bool]int{false: runtime.NumCPU(), true: 1} {
+		var status strings.Builder
+		cmd := exec.Command("nproc")
+		cmd.Stdout, cmd.Env = &status, []string{}
+		if err := (Job{OneCore: oneCore}).runConfined(cmd, nil); err != nil || status.String() != fmt.Sprintln(want) {
+			t.Errorf("it sees %q cores, want %d (%v)", status.String(), want, err)
+		}
 	}
 }

@@ -5,11 +5,16 @@ package outside
 import (
 	"errors"
 	"os/exec"
-	"time"
 )
 
-// runOnOneCore is never reached here, since there is no jail to compare with.
-func runOnOneCore(cmd *exec.Cmd, _ []string, _ time.Duration) error { return cmd.Run() }
+// runConfined is never reached here, since there is no jail to compare with.
+func (Job) runConfined(cmd *exec.Cmd, _ []string) error { return cmd.Run() }
+
+// OnlineCores returns zero, for a number that is not known.
+func OnlineCores() int { return 0 }
+
+// ForbidsPrograms reports whether a directory is on a file system that is mounted noexec.
+func ForbidsPrograms(string) bool { return false }
 
 // CannotConfine says why a job cannot be kept from the lab's files here.
 func CannotConfine() error { return errors.ErrUnsupported }

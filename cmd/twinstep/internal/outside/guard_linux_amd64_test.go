@@ -37,7 +37,7 @@ func TestTheRunOutsideChangesOnlyItsOwnFiles(t *testing.T) {
 		touch -h link; echo printed >/dev/null; rm -f "$0.x"`
 	cmd := exec.Command("sh", "-c", script)
 	cmd.Args, cmd.Dir, cmd.Stderr = append(append(cmd.Args, shared), kept...), own, os.Stderr
-	if err := runOnOneCore(cmd, []string{own, sharedMemory}, time.Hour); err != nil {
+	if err := (Job{}).runConfined(cmd, []string{own, sharedMemory}); err != nil {
 		t.Errorf("it could not change its own files: %v", err)
 	}
 	for _, path := range kept {

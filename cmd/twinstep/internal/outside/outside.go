@@ -30,7 +30,10 @@ type Job struct {
 	Args, Env []string
 	Stdin     []byte
 	Inputs    []Input
-	Timeout   time.Duration
+	// Timeout is zero for a job that may take any time.
+	Timeout time.Duration
+	// OneCore shows the job one core, in place of all that we have.
+	OneCore bool
 	// Unconfined lets the job write wherever the lab may.
 	Unconfined bool
 }
@@ -44,7 +47,7 @@ const sharedMemory = "/dev/shm"
 // untouched is the modification time that an input's copy is given after the run, to tell it from the outputs.
 var untouched = time.Unix(1e9, 0)
 
-// Run runs the job in dir, which it creates with some files beside it, and returns how long that took. The job gets
+// Run runs the job in dir, which it creates with some files beside it, and returns how long that would take on one core. The job gets
 // copies of its inputs, so it cannot change them. As in the jail, what it prints becomes
 // the files "stdout" and "stderr".
 func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
@@ -170,8 +173,11 @@ func (j Job) runIn(ctx context.Context, dir, prefix string, writable []string) (
 		return 0, err
 	}
 	defer stdin.Close()
-	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
-	defer cancel()
+	if j.Timeout > 0 {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, j.Timeout)
+		defer cancel()
+	}
 	cmd := exec.CommandContext(ctx, j.Home.Args[0], slices.Concat(j.Home.Args[1:], j.Args)...)
 	cmd.Env, cmd.Dir = j.Env, dir
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
@@ -181,14 +187,13 @@ func (j Job) runIn(ctx context.Context, dir, prefix string, writable []string) (
 		cmd.Stdin = nil // which is /dev/null
 	}
 	began := time.Now()
-	const shareOnOneCore = 8
 	if j.Unconfined {
 		writable = nil
 	}
-	if err := runOnOneCore(cmd, writable, j.Timeout/shareOnOneCore); err != nil {
+	if err := j.runConfined(cmd, writable); err != nil {
 		return 0, fmt.Errorf("%w%s", err, lastWords(stderr))
 	}
-	return time.Since(began), nil
+	return max(time.Since(began), cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()), nil
 }
 
 func lastWords(stderr *os.File) string {

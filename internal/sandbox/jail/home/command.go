@@ -16,8 +16,8 @@ import (
 )
 
 // NewRecorder finds a command's executable as a shell and Linux would, through PATH and #! lines.
-// The command runs in the current directory, with these variables as NAME=VALUE.
-func NewRecorder(command string, variables []string, options Options) (*Recorder, error) {
+// The command runs in the current directory, with these variables as NAME=VALUE on top of its session's.
+func NewRecorder(command string, session *Session, variables []string, options Options) (*Recorder, error) {
 	folder, err := os.Getwd()
 	if err == nil {
 		folder, err = filepath.EvalSymlinks(folder)
@@ -29,7 +29,7 @@ func NewRecorder(command string, variables []string, options Options) (*Recorder
 		return nil, fmt.Errorf("a job cannot run in %s: go to another directory", folder)
 	}
 	r := &Recorder{Options: options, OldOutputs: map[string]bool{}, Dated: map[string]bool{}, opened: map[string]bool{}, links: map[string]string{}}
-	r.Tree = &Tree{Folder: folder, Began: time.Now().UnixNano(), Variables: variables, StackBytes: raisedStackBytes(), Entries: map[string]*Entry{}}
+	r.Tree = &Tree{Folder: folder, Began: time.Now().UnixNano(), Session: session, Variables: variables, StackBytes: raisedStackBytes(), Entries: map[string]*Entry{}}
 	r.recorder = r
 	for _, dir := range []string{folder, scratchDirectory, SharedMemory} { // those that a job can write to
 		if _, err := r.Find(dir); err != nil {

@@ -45,7 +45,7 @@ func (r *Recorder) Holds(name string, f Fact) bool {
 }
 
 func (r *Recorder) holds(name string, f Fact, embedsPython bool) bool {
-	now := &Recorder{Options: r.Options, Tree: &Tree{Folder: r.Folder, Executable: r.Executable, Variables: r.Variables, Away: r.Away, Entries: map[string]*Entry{}}, links: map[string]string{}}
+	now := &Recorder{Options: r.Options, Tree: &Tree{Folder: r.Folder, Executable: r.Executable, Entries: map[string]*Entry{}}, links: map[string]string{}}
 	now.recorder, now.embedsPython = now, embedsPython
 	e, err := now.Find(name)
 	if err == nil && f.SHA256 != "" {

@@ -108,9 +108,6 @@ type Tree struct {
 	Unsent []uint32 `json:"unsent,omitzero"`
 	// Below continues Unsent into those directories. It is nil if each directory that a job is given has an entry. See below.go.
 	Below []uint32 `json:"below,omitzero"`
-	// AtHome has, in order, the checksums of the names in the lab's home directory that the program may look for. A job's home is its
-	// folder, where it must not be told that such a name is missing. This is empty if the job has the lab's own HOME.
-	AtHome []uint32 `json:"at_home,omitzero"`
 	// Given has, in order, the checksums of the paths that only the trial had, as its job's files. A job must bring its own.
 	Given []uint32 `json:"given,omitzero"`
 	// Script is an argument of the trial that names a file which it read, or the first that it gave to installed software. A job with no arguments would not read that.
@@ -135,12 +132,10 @@ type Tree struct {
 	Python bool `json:"python,omitzero"`
 	// PythonReadsAll says that its trial has gone through all of them.
 	PythonReadsAll bool `json:"python_reads_all,omitzero"`
-	// DoubtsUser says that no run which asks for its user's name has been compared with one at home. See [OtherUser].
-	DoubtsUser bool `json:"doubts_user,omitzero"`
-	// UTF8 says that this is the encoding of the lab's locale.
-	UTF8 bool `json:"utf8,omitzero"`
-	// Away is nil unless the lab's home directory is another than a job's. See away.go.
-	Away *Away `json:"away,omitzero"`
+	// Session is nil in the programs of earlier releases, and only those have the two fields after it. See [Tree.JobsSession].
+	Session *Session `json:"session,omitzero"`
+	UTF8    bool     `json:"utf8,omitzero"`
+	Away    *Away    `json:"away,omitzero"`
 	// LeavesScratch says that the trial has ended with data in /tmp or /dev/shm.
 	LeavesScratch bool `json:"leaves_scratch,omitzero"`
 	// Stamps has, in order, a checksum of the path, size and time of each file in the folder that has no entry. One in a linked folder has a [linkStamp] too.
@@ -200,13 +195,6 @@ func (u Unasked) Error() string {
 		string(u), UnaskedWords)
 }
 
-// A LeftAtHome is a name in the lab's home directory that a job has looked for in its own.
-type LeftAtHome string
-
-func (name LeftAtHome) Error() string {
-	return fmt.Sprintf("it asked for %.200q, which is in the lab's home directory, but a job's home is its own folder: give --env HOME, or else --hide that path", "~/"+string(name))
-}
-
 // A job may write in these two besides its folder. The OpenMP libraries of LLVM and Intel make a file in the second when they start.
 const scratchDirectory, SharedMemory = "/tmp", "/dev/shm"
 
@@ -249,17 +237,14 @@ func (t *Tree) Find(name string) (*Entry, error) {
 	if _, found := slices.BinarySearch(t.Given, checksum(name)); found && t.recorder == nil {
 		return nil, Unasked(name)
 	}
-	if e := t.Entries[name]; e != nil && (e.Kind != Missing || t.recorder != nil || !t.isAtHome(name)) {
+	if e := t.Entries[name]; e != nil {
 		return e, nil
 	}
 	if t.recorder != nil {
 		return t.recorder.find(name)
 	}
-	if name == "/" {
+	if name == "/" || name == madeUpHome && t.Away != nil {
 		return top, nil
-	}
-	if t.isAtHome(name) {
-		return nil, LeftAtHome(path.Base(name))
 	}
 	switch parent := t.Entries[path.Dir(name)]; {
 	case parent == nil && t.mayBeBelow(name, "", "/"):
@@ -271,11 +256,6 @@ func (t *Tree) Find(name string) (*Entry, error) {
 		return missing, nil
 	}
 	return nil, Unasked(name)
-}
-
-func (t *Tree) isAtHome(name string) bool {
-	_, found := slices.BinarySearch(t.AtHome, checksum(path.Base(name)))
-	return found && path.Dir(name) == t.Folder && !t.IsUnsent(name)
 }
 
 // OtherName returns another path at which the tree has the file at this one, or "".
@@ -330,6 +310,8 @@ func (t *Tree) Read(name string) ([]byte, error) {
 // List returns what a directory holds.
 func (t *Tree) List(name string) (map[string]Kind, error) {
 	switch e := t.Entries[name]; {
+	case name == madeUpHome && t.Away != nil:
+		return nil, Unasked("~/")
 	case e == nil || e.Kind != Directory:
 		return nil, nil
 	case e.Names != nil:
@@ -447,7 +429,7 @@ func (t *Tree) Check() error {
 		const maxNameBytes = 255
 		return name != "" && name != "." && name != ".." && len(name) <= maxNameBytes && !strings.ContainsAny(name, "/\x00")
 	}
-	command := strings.Join(slices.Concat(t.Args, t.Variables, t.Withheld), " ")
+	command := strings.Join(slices.Concat(t.Args, t.Variables, t.JobsSession().Variables, t.Withheld), " ")
 	switch executable := t.Entries[t.Executable]; {
 	case len(t.Entries) > maxEntries:
 		return fmt.Errorf("it asks about more than %d paths: give it its data with --file", maxEntries)
@@ -455,6 +437,8 @@ func (t *Tree) Check() error {
 		return fmt.Errorf("its name and variables must be text of at most %d KiB", maxCommandBytes>>10)
 	case len(t.Withheld) > maxWithheld+1 || slices.ContainsFunc(t.Withheld, func(name string) bool { return !isName(name) }):
 		return errors.New("its list of withheld variables makes no sense")
+	case t.Session != nil && !t.Session.isSound():
+		return errors.New("its session makes no sense")
 	case executable == nil || !executable.Sent || !isPath(t.Folder) || t.Folder == "/" || IsMadeUp(t.Folder):
 		return errors.New("it has no executable, or no folder to run in")
 	}

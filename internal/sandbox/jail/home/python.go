@@ -98,11 +98,6 @@ func (t *Tree) runsPython() bool {
 	return name == "python" || strings.HasPrefix(name, "python2") || strings.HasPrefix(name, "python3")
 }
 
-// IsWatchedPython is true of the interpreter and its library, wherever they are installed, if the trial has run those lines.
-func (t *Tree) IsWatchedPython(name string) bool {
-	return t.Python && (name == t.Executable && t.runsPython() || strings.HasPrefix(path.Base(name), "libpython"))
-}
-
 // IsInPythonsFirstPackage is true of that module, and of its compiled form, which Python then takes to be stale.
 func (t *Tree) IsInPythonsFirstPackage(name string) bool {
 	library, _, found := strings.Cut(name, pythonsFirstPackage)

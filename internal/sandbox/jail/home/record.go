@@ -40,13 +40,14 @@ type Recorder struct {
 
 	// ReadVariables are those that the trial has asked for by name, and that a job does not get.
 	ReadVariables []string
+	// copied are those that it has gone through, all at once.
+	copied []string
 
 	touched         []string // the withheld variables that this pass has read
 	pythonHasCopied bool
 	isEmpty         func(variable string) bool
 	// embedsPython says that a program with another name has loaded Python, and triedEmbedded that a pass has known so.
 	embedsPython, triedEmbedded bool
-	askedAtHome                 map[string]bool
 	opened                      map[string]bool
 	sentBytes                   uint64
 	// links says where each link that the trial has met leads in the end.
@@ -88,12 +89,6 @@ type Refusal struct {
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("it reads %s, which %s", r.Path, r.Why) }
-
-// The jail has one user, so the names of the lab's own need not travel.
-var standIns = map[string]string{
-	"/etc/passwd": "twinstep:x:1000:1000::HOME:/bin/sh\n",
-	"/etc/group":  "twinstep:x:1000:\n",
-}
 
 func (r *Recorder) find(name string) (*Entry, error) {
 	if name != "/" {
@@ -140,10 +135,7 @@ func (r *Recorder) find(name string) (*Entry, error) {
 		}
 	}
 	r.Entries[name] = e
-	if text, ok := standIns[name]; ok && e.Kind == File {
-		if text = strings.Replace(text, "HOME", r.usersHome(), 1); name == UsersFile {
-			text = strings.Replace(text, MadeUpUser, r.usersName(), 1)
-		}
+	if text, ok := standIn(name); ok && e.Kind == File {
 		*e = Entry{Kind: File, Size: uint64(len(text)), Sent: true, Data: []byte(text)}
 	}
 	r.addPythonLines(name, e)
@@ -282,7 +274,12 @@ func (r *Recorder) include(name string, seen map[string]bool) error {
 // Anticipate is for a trial that was cut short. It records what programs commonly need only at
 // their end: the files that are open but not yet read, the time zone, and the library with which glibc ends a thread.
 func (r *Recorder) Anticipate() error {
-	late := append(slices.Sorted(maps.Keys(r.opened)), "/usr/share/zoneinfo/UTC0")
+	late := slices.Sorted(maps.Keys(r.opened))
+	for _, name := range r.zoneFiles() {
+		if _, e, err := r.locate(name); err == nil && e.Kind == File {
+			late = append(late, name)
+		}
+	}
 	for name, e := range r.Entries {
 		if e.Library && path.Base(name) == "libc.so.6" {
 			late = append(late, path.Join(path.Dir(name), "libgcc_s.so.1"))
@@ -333,7 +330,6 @@ func (r *Recorder) NoteUnsent(written []string) {
 		}
 	}
 	slices.Sort(r.Unsent)
-	r.noteHome(func(name string) bool { return outputs[digits.ReplaceAllString(name, "0")] })
 }
 
 // hidesNames reports whether a directory that gave this error when it was listed may hold other names.
@@ -351,49 +347,9 @@ func (r *Recorder) NoteAwaited(dirs []string) {
 	slices.Sort(r.Unsent)
 }
 
-// noteHome is told whether the trial has written something like a path. A job's home is its folder, so the jail cannot always tell
-// ~/data from ./data (see [Away]). A name with no leading dot therefore counts only if the lab's own files speak of a home directory.
-// One that the trial has looked for counts only if they also name it, because installed software looks for many, as Python does for ~/.local.
-func (r *Recorder) noteHome(isOutput func(name string) bool) {
-	r.AtHome = nil
-	dir := r.otherHome()
-	if dir == "" {
-		return
-	}
-	r.noteAway(dir, isOutput)
-	var own [][]byte
-	for _, name := range r.Sent() {
-		if IsLabsOwn(name) {
-			own = append(own, r.Entries[name].Data)
-		}
-	}
-	usesHome := slices.ContainsFunc(own, speaksOfHome)
-	inside, _ := os.ReadDir(dir)
-	for _, entry := range inside {
-		name := entry.Name()
-		inFolder := path.Join(r.Folder, name)
-		counts := usesHome || strings.HasPrefix(name, ".")
-		if e := r.Entries[inFolder]; e != nil {
-			counts = usesHome && e.Kind == Missing && slices.ContainsFunc(own, func(text []byte) bool { return bytes.Contains(text, []byte(name)) })
-			// A Python outside /usr counts as the lab's own, and names ~/.local.
-			counts = counts && !(name == ".local" && r.runsPython() && r.soughtInVain(dir, name))
-		}
-		if counts && !isOutput(inFolder) && !r.Hides(path.Join(dir, name)) {
-			r.AtHome = append(r.AtHome, checksum(name))
-		}
-	}
-	slices.Sort(r.AtHome)
-}
-
 // IsLabsOwn reports whether a file is no part of any installed software.
 func IsLabsOwn(name string) bool {
 	return Package(name) == "" && !Within("/usr", name) && !Within("/etc", name)
-}
-
-// speaksOfHome takes a tilde only in a text, since a binary file has one by chance.
-func speaksOfHome(file []byte) bool {
-	holds := func(words string) bool { return bytes.Contains(file, []byte(words)) }
-	return holds("HOME") || !holds("\x00") && slices.ContainsFunc([]string{"~/", `"~"`, "'~'", "home()"}, holds)
 }
 
 // NoteTrialsOwn is for a program whose jobs bring their own arguments and files. Those of the trial are these, with the files by path.

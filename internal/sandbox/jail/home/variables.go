@@ -4,14 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 )
 
-// No variable's value travels unless the lab has named it, and a program reads one with no system call. So a job gets the
+// No variable's value travels unless the lab has named it or it is part of the [Session], and a program reads one with no system call. So a job gets the
 // names of the lab's other variables, and in place of each value a page that it may not touch. To read one fails the job.
 //
 // The trial may read them, and finds them empty. Those that it reads are then taken out, and it runs again. Some programs
-// copy all of their environment when they start. Nothing can be seen of what they do with the copy, except in Python (python.go).
+// copy all of their environment when they start. Nothing can be seen of what they do with the copy, except in Python (python.go),
+// so the lab must say which variables they need. See [Recorder.CopiedVariables].
 
 const (
 	maxWithheld = 1024
@@ -24,7 +24,7 @@ const (
 func (r *Recorder) Withhold(names []string, isEmpty func(name string) bool) error {
 	r.isEmpty = isEmpty
 	if len(names) > maxWithheld {
-		return fmt.Errorf("%d variables are set here, and a job can be kept from missing only %d: unset some, or put `env -i` and those that are needed before twinstep", len(names), maxWithheld)
+		return fmt.Errorf("%d variables are set here, and a job can be kept from missing only %d: name those that the model needs with --env, and add --clean-env", len(names), maxWithheld)
 	}
 	if r.Withheld = nil; len(names) > 0 {
 		r.Withheld = slices.Concat([]string{decoy}, names)
@@ -40,9 +40,7 @@ func (t *Tree) ReadWithheld(name string) error {
 		t.recorder.touched, t.recorder.Changed = append(t.recorder.touched, name), true
 		return nil
 	case name == decoy:
-		return errors.New("it read all of its variables, and its trial did not: put `env -u NAME` before twinstep for each that does not travel, or give --env NAME")
-	case strings.HasPrefix(name, "LC_"):
-		return fmt.Errorf("it asked for the locale's %s, and the lab's locale does not travel: give --env LANG, and --env with each LC_ variable that is set", name)
+		return errors.New("it read all of its variables, and its trial did not: name those that it needs with --env, and add --clean-env")
 	}
 	return fmt.Errorf("it read the variable %s, which is set on the lab's machine and does not travel: give --env %[1]s, or put `env -u %[1]s` before twinstep", name)
 }
@@ -64,9 +62,17 @@ func (r *Recorder) EndPass() {
 		}
 		return travels
 	})
+	if readsAll || r.PythonReadsAll {
+		r.copied = append(r.copied, r.Withheld...)
+	}
 	if readsAll {
 		r.Withheld, r.touched = nil, nil
 	}
 	r.Withheld = slices.DeleteFunc(r.Withheld, func(name string) bool { return slices.Contains(r.touched, name) })
 	r.ReadVariables, r.touched = append(r.ReadVariables, r.touched...), nil
+}
+
+// CopiedVariables returns, in order, the withheld variables that the trial has gone through all at once. A job may miss any of them unseen.
+func (r *Recorder) CopiedVariables() []string {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(r.copied))), func(name string) bool { return name == decoy })
 }

@@ -13,7 +13,7 @@ import (
 // The first is the process's name. Both are the command and folder of a program that has had no trial.
 const programName, usualFolder = "model", "/job"
 
-// Environment is that of every program, except for the variables that the lab has named.
+// Environment is that of every program, except for the variables of its session and those that the lab has named.
 var Environment = []string{
 	// A missing symbol then fails the job at once. Binding a function at its first call would
 	// also write over the stack, where old Fortran keeps variables.
@@ -22,17 +22,13 @@ var Environment = []string{
 	"GFORTRAN_ERROR_BACKTRACE=0", // it would push the error itself out of the last words
 	"GODEBUG=asyncpreemptoff=1",  // or Go would interrupt its own threads with signals
 	"PYTHONDONTWRITEBYTECODE=1",  // Python's compiled modules would count as outputs
-	"TZ=UTC0",
 }
 
 // Variables returns the environment of a program with this tree.
 func Variables(tree *home.Tree) []string {
-	all := append(slices.Clone(Environment), "HOME="+tree.Home())
+	all := slices.Concat(Environment, tree.JobsSession().Variables)
 	if tree.Began != 0 {
 		all = append(all, "PWD="+tree.Folder)
-	}
-	if tree.UTF8 {
-		all = append(all, "LC_CTYPE=C.UTF-8")
 	}
 	all = append(all, tree.Variables...)
 	values := map[string]string{}
@@ -76,12 +72,13 @@ func (p *Process) Boot(r *jail.Registers) error {
 		atUID, atEUID, atGID, atEGID                        = 11, 12, 13, 14
 		atClktck, atSecure, atRandom                        = 17, 23, 25
 	)
+	user, group := uint64(p.fs.user()), uint64(p.fs.group())
 	exe := p.mm.image.Executable
 	if p.mm.image.Linker != nil {
 		words = append(words, atBase, p.mm.image.Linker.Base)
 	}
 	words = append(words, atPhdr, exe.Headers, atPhent, 56, atPhnum, exe.HeaderCount, atPagesz, image.PageBytes, atEntry, exe.Entry,
-		atUID, user, atEUID, user, atGID, user, atEGID, user, atClktck, 100, atSecure, 0, atRandom, textAddr, 0, 0)
+		atUID, user, atEUID, user, atGID, group, atEGID, group, atClktck, 100, atSecure, 0, atRandom, textAddr, 0, 0)
 	r.Rsp = (textAddr - uint64(8*len(words))) &^ 15
 	if p.mm.put(textAddr, []byte(text)) != nil || p.mm.put(r.Rsp, words) != nil {
 		return &jail.Failure{Reason: "its arguments do not fit on its stack"}

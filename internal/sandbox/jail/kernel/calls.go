@@ -179,17 +179,9 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		spelled, _ := p.paths.spelled(workingDirectory, a[0])
-		if _, fromHome := p.fs.Home.FirstAtHome(spelled); fromHome {
-			p.fs.HomeIsFolder, p.fs.OnlyAtHome = true, nil
-		}
-		f.IsHome = p.fs.Home.IsHome(spelled)
 		return 0, p.paths.chdir(f)
 	case "getcwd":
 		dir := string(p.paths.Directory)
-		if p.paths.InHome {
-			dir = p.fs.Home.Home()
-		}
 		if uint64(len(dir)) >= a[1] {
 			return 0, outOfRange
 		}
@@ -239,16 +231,17 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return uint64(p.group.id), nil
 	case "getppid":
 		return 1, nil
-	case "getuid", "getgid", "geteuid", "getegid":
-		return user, nil
+	case "getuid", "geteuid", "getgid", "getegid":
+		return uint64(p.fs.idFor(call)), nil
 	case "getresuid", "getresgid":
-		return 0, cmp.Or(p.mm.put(a[0], uint32(user)), p.mm.put(a[1], uint32(user)), p.mm.put(a[2], uint32(user)))
+		id := p.fs.idFor(call)
+		return 0, cmp.Or(p.mm.put(a[0], id), p.mm.put(a[1], id), p.mm.put(a[2], id))
 	case "setuid", "setgid":
-		return 0, keepUser(a[:1])
+		return 0, keepID(p.fs.idFor(call), a[:1])
 	case "setreuid", "setregid":
-		return 0, keepUser(a[:2])
+		return 0, keepID(p.fs.idFor(call), a[:2])
 	case "setresuid", "setresgid":
-		return 0, keepUser(a[:3])
+		return 0, keepID(p.fs.idFor(call), a[:3])
 	case "sched_getparam":
 		return 0, p.mm.put(a[1], uint32(0))
 	case "getgroups", "sched_getscheduler", "sched_get_priority_min", "sched_get_priority_max":
@@ -323,7 +316,7 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "sysinfo":
 		return 0, p.mm.put(a[0], p.sysinfo())
 	case "sched_getaffinity":
-		return 8, p.mm.put(a[2], uint64(1))
+		return p.affinity(a[1], a[2])
 	case "getcpu":
 		return 0, cmp.Or(p.mm.putIfAsked(a[0], uint32(0)), p.mm.putIfAsked(a[1], uint32(0)))
 	case "getrandom":

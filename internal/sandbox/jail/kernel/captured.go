@@ -377,11 +377,13 @@ func wroteOutside(abs string) error {
 	return failure("it wrote to %.100q, which is outside its folder and would be lost: have it write its outputs in its own folder", abs)
 }
 
-// LeftInScratch returns the names that the job has at the top of /tmp and /dev/shm.
+// LeftInScratch returns the paths that the job has at the top of /tmp and /dev/shm.
 func (j *Job) LeftInScratch() (names []string) {
 	for _, dir := range []string{scratchDirectory, home.SharedMemory} {
 		inside, _ := j.Files.List(dir)
-		names = append(names, inside...)
+		for _, name := range inside {
+			names = append(names, path.Join(dir, name))
+		}
 	}
 	return names
 }
@@ -408,11 +410,6 @@ func (p *Process) readCaptured(name string, to []byte, offset uint64) (uint64, e
 	if name == home.UsersFile && err == nil && offset >= uint64(len(data)) { // a search for the jail's one user ends before this
 		return 0, failure("it looked up a user of the lab's machine, as for ~NAME, and the jail has none of those: write the path out, or else --hide /etc/passwd")
 	}
-	if rest, isMadeUp := bytes.CutPrefix(data, []byte(home.MadeUpUser+":")); name == home.UsersFile && isMadeUp && p.fs.Home.DoubtsUser {
-		if p.job.ReadUser = true; p.job.Again != nil && p.job.Again.OtherUser {
-			data = append([]byte(home.OtherUser+":"), rest...)
-		}
-	}
 	return uint64(copy(to, data[min(offset, uint64(len(data))):])), err
 }
 
@@ -421,7 +418,7 @@ func (fs *fileSystem) contentsOf(abs string) (names []string, kinds map[string]h
 	if err := fs.checkOldName(); err != nil {
 		return nil, nil, err
 	}
-	if kinds = systemDirectory(abs); len(kinds) > 0 {
+	if kinds = fs.systemDirectory(abs); len(kinds) > 0 {
 		return slices.Sorted(maps.Keys(kinds)), kinds, nil
 	}
 	abs = cmp.Or(fs.outerTwin(abs), abs)
@@ -473,7 +470,7 @@ func (fs *fileSystem) contentsOf(abs string) (names []string, kinds map[string]h
 	for _, name := range names {
 		if e, err := fs.own(path.Join(abs, name)); err != nil {
 			return nil, nil, err
-		} else if e != nil && !(abs == fs.Home.Folder && slices.Contains(fs.OnlyAtHome, name)) {
+		} else if e != nil {
 			kinds[name] = e.Kind
 		}
 	}
@@ -483,7 +480,7 @@ func (fs *fileSystem) contentsOf(abs string) (names []string, kinds map[string]h
 // answerForHome turns what the tree has said into an answer for the program, or its failure.
 func answerForHome(err error) error {
 	switch err := err.(type) {
-	case home.Unasked, home.LeftAtHome:
+	case home.Unasked:
 		return failure("%v", err)
 	case home.Obstacle:
 		return map[home.Kind]errno{home.Missing: noSuchFile, home.Forbidden: denied, home.File: notDirectory, home.Link: tooManyLinks}[home.Kind(err)]

@@ -32,8 +32,9 @@ type fileSystem struct {
 	processes  iter.Seq[*Process] // which may have mapped a file, or be in a directory
 	clock      *clock             // which dates a change
 	experiment image.Experiment
-	// links follow from the program alone.
-	links []home.LinkedDirectory
+	// links and coreFiles follow from the program alone.
+	links     []home.LinkedDirectory
+	coreFiles map[string]string
 
 	HasOutputs bool // whether "stdout" and "stderr" have been created
 	// Displaced says, for each of those, that the program has taken the name for a file of its own.
@@ -46,10 +47,8 @@ type fileSystem struct {
 	// Modes are those that it has given to files which it has not changed, by their inodes. ModeTimes says when it did.
 	Modes     map[uint64]uint32
 	ModeTimes map[uint64]int64
-	// MadeAtHome has the first names of the paths that it has made by way of HOME. HomeIsFolder is set once the jail can no longer tell those.
-	// OnlyAtHome are those of them that the folder lacks.
-	MadeAtHome, OnlyAtHome []string
-	HomeIsFolder           bool
+	// NamesAtHome are those that a program of an earlier release has used in its home. See oldhome.go.
+	NamesAtHome []string
 }
 
 func (fs *fileSystem) isSound() bool {
@@ -114,7 +113,7 @@ func (fs *fileSystem) find(abs string) (*openFile, error) {
 	case "/dev/random", "/dev/urandom":
 		return &openFile{Kind: randomDevice, Name: []byte(abs)}, nil
 	}
-	if len(systemDirectory(abs)) > 0 {
+	if len(fs.systemDirectory(abs)) > 0 {
 		return &openFile{Kind: directory, Name: []byte(abs)}, nil
 	}
 	return nil, noSuchFile

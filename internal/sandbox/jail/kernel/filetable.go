@@ -59,8 +59,6 @@ type openFile struct {
 	Offset      uint64
 	// HomeSize is that of the lab's file, while the job's copy has only what it has written over the start of it. See [fileSystem.mayWrite].
 	HomeSize uint64
-	// IsHome says that it is the job's folder, and was reached by way of HOME.
-	IsHome bool
 	// Listed is the last name that a directory has given. Counting entries would skip some, if others were removed meanwhile.
 	Listed []byte
 	// AtEnd says that it has given all its names. As in ext4, it then gives none that are made later.

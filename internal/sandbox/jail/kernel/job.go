@@ -26,7 +26,11 @@ type Job struct {
 }
 
 // Observed is what a program has done since it started on this machine. That is no part of a state.
-type Observed struct{ AskedForRandomness, ReadInput bool }
+type Observed struct {
+	AskedForRandomness, ReadInput bool
+	// Threads is the most that a process has had at once, or zero if none has started any.
+	Threads int
+}
 
 // Observed is for a trial's report.
 func (j *Job) Observed() Observed { return j.observed }

@@ -1,5 +1,5 @@
 // Package kernel answers a jailed program's system calls, as a small Linux would
-// that has one process, one core, a clock of its own and no network.
+// that has one process, whose threads take turns, a clock of its own and no network.
 //
 // It makes no system call of its own. Every answer follows from the program's
 // memory, its job's files and the few tables that [Job.Save] returns, so the

@@ -27,9 +27,6 @@ func (fc *fsContext) link(from, addr, toFrom, toAddr uint64) error {
 	} else if err != noSuchFile {
 		return err
 	}
-	if err := fc.mayMoveTo(toFrom, toAddr, "", newAbs); err != nil {
-		return err
-	}
 	if err = fc.fs.renameFile(abs, newAbs); err == nil {
 		fc.fs.OldName = []byte(abs)
 	}

@@ -302,7 +302,7 @@ func TestKnownBugALabsFileHasNoCtimeOfItsOwn(t *testing.T) {
 	t.Chdir(t.TempDir())
 	must(0, errors.Join(os.WriteFile("a", nil, 0o644), os.Chtimes("a", time.Time{}, time.Unix(1e9, 0))))
 	k := newKernel(t)
-	k.fs.Home = must(home.NewRecorder("/bin/sh", nil, home.Options{MaxBytes: 1 << 30})).Tree
+	k.fs.Home = must(home.NewRecorder("/bin/sh", nil, nil, home.Options{MaxBytes: 1 << 30})).Tree
 	k.paths.Directory = []byte(k.fs.Home.Folder)
 	if s := statOf(t, k, "stat", pathAddr("a")); s.Changed == s.Modified {
 		t.Error("it is the time of its contents")

@@ -5,11 +5,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// This file describes the machine that every program sees: one core, and plenty of memory.
+// This file describes the machine that every program sees: the lab's number of cores (cores.go), and plenty of memory.
 
 const release = "6.1.0"
 
@@ -59,11 +58,9 @@ func (p *Process) systemFile(path string) (text string, ok bool) {
 	used := p.mm.usedBytes()
 	switch strings.Replace(path, fmt.Sprintf("/proc/%d/", p.group.id), "/proc/self/", 1) {
 	case "/proc/cpuinfo":
-		return "processor\t: 0\nvendor_id\t: GenuineIntel\ncpu family\t: 6\nmodel\t\t: 60\nmodel name\t: x86-64-v3\ncpu MHz\t\t: 1000.000\n" +
-			"physical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\ncpu cores\t: 1\n" +
-			"flags\t\t: fpu cx8 cmov mmx fxsr sse sse2 pni ssse3 fma cx16 sse4_1 sse4_2 movbe popcnt xsave avx f16c lm abm bmi1 avx2 bmi2\n\n", true
+		return p.fs.cpuinfo(), true
 	case "/proc/stat":
-		return "cpu  0 0 0 0 0 0 0 0 0 0\ncpu0 0 0 0 0 0 0 0 0 0 0\n", true
+		return "cpu  0 0 0 0 0 0 0 0 0 0\n" + p.fs.forEachCore("cpu%d 0 0 0 0 0 0 0 0 0 0\n"), true
 	case "/proc/loadavg":
 		return fmt.Sprintf("0.00 0.00 0.00 1/1 %d\n", p.group.id), true
 	case "/proc/meminfo":
@@ -79,7 +76,7 @@ func (p *Process) systemFile(path string) (text string, ok bool) {
 	case "/proc/self/mountinfo":
 		return "1 1 0:1 / / rw - tmpfs tmpfs rw\n", true
 	case "/proc/self/loginuid":
-		return fmt.Sprint(user), true
+		return fmt.Sprint(p.fs.user()), true
 	case "/proc/self/cgroup":
 		return "0::/\n", true
 	case "/proc/self/cmdline":
@@ -91,36 +88,13 @@ func (p *Process) systemFile(path string) (text string, ok bool) {
 		return fmt.Sprintf("%d %[1]d 0 0 0 %[1]d 0\n", used/image.PageBytes), true
 	case "/proc/self/status":
 		return fmt.Sprintf("Name:\t%s\nPid:\t%d\nTracerPid:\t0\nVmPeak:\t%d kB\nVmSize:\t%[3]d kB\nVmHWM:\t%[3]d kB\nVmRSS:\t%[3]d kB\n"+
-			"Threads:\t1\nCpus_allowed:\t1\nMems_allowed:\t1\n", programName, p.group.id, used>>10), true
+			"Threads:\t1\nCpus_allowed:\t%s\nMems_allowed:\t1\n", programName, p.group.id, used>>10, coreMask(0, p.fs.Home.JobsSession().UsableCores)), true
 	case "/proc/self/maps": // in which glibc looks for the stack
 		heap, stack := p.mm.image.Heap, p.mm.image.Stack
 		return fmt.Sprintf("%x-%x rw-p 00000000 00:00 0 [heap]\n%x-%x rw-p 00000000 00:00 0 [stack]\n", heap.Addr, heap.End(), stack.Addr, stack.End()), true
 	}
-	text, ok = topology[path]
+	text, ok = p.fs.topology(path)[path]
 	return text, ok
-}
-
-const processors = "/sys/devices/system/cpu/"
-
-// topology is as much of /sys as glibc and hwloc need in order to find the one core.
-var topology = map[string]string{
-	processors + "online": "0\n", processors + "possible": "0\n", processors + "present": "0\n",
-	processors + "cpu0/topology/core_id": "0\n", processors + "cpu0/topology/physical_package_id": "0\n",
-	processors + "cpu0/topology/core_cpus": "1\n", processors + "cpu0/topology/package_cpus": "1\n",
-}
-
-// systemDirectory returns what is in a directory of /sys, or nothing if there is no such directory.
-func systemDirectory(abs string) map[string]home.Kind {
-	inside := map[string]home.Kind{}
-	for name := range topology {
-		if below, ok := strings.CutPrefix(name, abs+"/"); ok {
-			first, _, isDeeper := strings.Cut(below, "/")
-			if inside[first] = home.File; isDeeper {
-				inside[first] = home.Directory
-			}
-		}
-	}
-	return inside
 }
 
 // isOptional reports whether a file of the system is one that a real Linux may lack too: a setting

@@ -15,40 +15,19 @@ type fsContext struct {
 	fs      *fileSystem
 
 	Directory []byte // the working directory
-	InHome    bool   // whether it has gone there by way of HOME
 	Umask     uint64
 }
 
 // Whether a link at the end of a path is followed.
 const followLink, keepLink = true, false
 
-// spelled reads a path from the program's memory. If that starts from a directory which was reached by way of HOME, it puts HOME in front.
-func (fc *fsContext) spelled(from, addr uint64) (string, error) {
-	name, err := fc.process.text(addr)
-	name = fc.bySelf(name)
-	isHome := fc.InHome
-	if uint32(from) != workingDirectory {
-		f, _ := fc.process.fds.file(from)
-		isHome = f != nil && f.IsHome
-	} else if strings.HasPrefix(name, "../") { // as relpath spells a path from HOME
-		toRoot := strings.Repeat("../", strings.Count(string(fc.Directory), "/"))
-		if rest, ok := strings.CutPrefix(name, toRoot); ok && fc.fs.Home.InFolder("/"+rest) != "/"+rest {
-			name = "/" + rest
-		}
-	}
-	if isHome && name != "" && !path.IsAbs(name) {
-		name = fc.fs.Home.Home() + "/" + name
-	}
-	return name, err
-}
-
 // resolve reads a path from the program's memory, and makes it absolute and clean.
 func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 	if err := fc.fs.checkOldName(); err != nil {
 		return "", err
 	}
-	name, err := fc.spelled(from, addr)
-	switch {
+	name, err := fc.process.text(addr)
+	switch name = fc.bySelf(name); {
 	case err != nil:
 		return "", err
 	case name == "":
@@ -56,10 +35,7 @@ func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 	case fc.fs.Home.IsPythonsNewCache(name):
 		return "", denied
 	case path.IsAbs(name):
-		if err := fc.fs.Home.UsePath(name, false); err != nil {
-			return "", err
-		}
-		name = fc.throughProc(fc.fs.Home.InFolder(name))
+		name = fc.throughProc(name)
 	case uint32(from) == workingDirectory:
 		name = fc.throughProc(fc.bySelf("/" + string(fc.Directory) + "/" + name))
 	default:
@@ -71,6 +47,9 @@ func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 			return "", notDirectory
 		}
 		name = fc.throughProc(fc.bySelf("/" + string(f.Name) + "/" + name))
+	}
+	if name, err = fc.fs.fromOldHome(name); err != nil {
+		return "", err
 	}
 	if name, err = fc.fs.follow(name, follow); name == ownExecutable && follow {
 		name = fc.fs.Home.Executable
@@ -124,9 +103,6 @@ func (fc *fsContext) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 		return &openFile{Kind: library, Name: []byte(abs)}, nil
 	}
 	f, err := fc.find(abs)
-	if spelled, _ := fc.spelled(from, addr); fc.fs.isElsewhere(f, spelled) {
-		return nil, fc.fs.notAtHome(f)
-	}
 	return f, fc.fs.orFree(abs, err)
 }
 
@@ -148,12 +124,7 @@ func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	spelled, _ := fc.spelled(from, addr)
-	if abs == fc.fs.Home.Folder && flags&(unnamed|onlyPath) == 0 {
-		if err := fc.fs.Home.UsePath(spelled, true); err != nil {
-			return 0, err
-		}
-	}
+	spelled, _ := fc.process.text(addr)
 	if n, ok := descriptorAt(abs); ok {
 		return fc.reopen(abs, n, flags)
 	}
@@ -161,11 +132,6 @@ func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {
 		return 0, tooManyLinks
 	}
 	f, err := fc.find(abs)
-	if fc.fs.isElsewhere(f, spelled) && flags&create == 0 {
-		return 0, fc.fs.notAtHome(f)
-	} else if err := fc.fs.mayReplace(f, spelled, flags&truncate != 0); err != nil {
-		return 0, err
-	}
 	_, inFolder := fc.fs.folderName(abs)
 	// Fortran opens its inputs with O_CREAT too. Only if the file is emptied does it not matter whether the lab has one.
 	if _, unasked := err.(home.Unasked); unasked && inFolder && flags&(create|truncate|exclusive) == create|truncate && fc.fs.Home.IsReplaceable(abs) {
@@ -211,10 +177,7 @@ func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {
 	if f.Kind == library {
 		fc.fs.Home.Open(abs)
 	}
-	if _, fromHome := fc.fs.Home.FirstAtHome(spelled); fromHome && f.Kind == directory { // paths can now start there
-		fc.fs.HomeIsFolder, fc.fs.OnlyAtHome = true, nil
-	}
-	f.Flags, f.IsHome = flags&(accessModes|appendOnly), fc.fs.Home.IsHome(spelled)
+	f.Flags = flags & (accessModes | appendOnly)
 	return fc.process.fds.addDescriptor(f, 0)
 }
 
@@ -227,7 +190,6 @@ func (fc *fsContext) create(from, addr uint64) (*openFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	fc.noteMade(from, addr, abs)
 	fc.process.fs.opened.dropTail(name)
 	_, missing := fc.fs.Files.Stat(name)
 	if err = fc.fs.Files.Create(name); err == nil && missing != nil {
@@ -263,7 +225,7 @@ func (fc *fsContext) stat(from, addr, to uint64, follow bool) error {
 	if !follow && (err == nil || err == noSuchFile) {
 		abs, _ := fc.resolve(from, addr, keepLink)
 		if _, isLink := fc.procLink(abs); isLink && !fc.goesThroughLast(addr) {
-			return fc.process.mm.put(to, stat{Inode: inodeAt(abs), Links: 1, Mode: linkMode | 0o777, User: user, Group: user, BlockSize: 1 << 10})
+			return fc.process.mm.put(to, stat{Inode: inodeAt(abs), Links: 1, Mode: linkMode | 0o777, User: fc.fs.user(), Group: fc.fs.group(), BlockSize: 1 << 10})
 		}
 	}
 	byName := true
@@ -306,7 +268,7 @@ func (fc *fsContext) chdir(f *openFile) error {
 	if f.Kind != directory {
 		return notDirectory
 	}
-	fc.Directory, fc.InHome = f.Name, f.IsHome
+	fc.Directory = f.Name
 	return nil
 }
 
@@ -315,18 +277,11 @@ func (fc *fsContext) mkdir(from, addr, mode uint64) error {
 	if err != nil {
 		return err
 	}
-	spelled, _ := fc.spelled(from, addr)
-	real, _ := fc.resolve(from, addr, followLink)
-	if f, _ := fc.find(cmp.Or(real, abs)); f != nil && f.Kind == directory && fc.fs.isElsewhere(f, spelled) { // the two are one from now on
-		fc.noteMade(from, addr, abs)
-		return nil
-	}
-	if f, err := fc.find(abs); fc.fs.orFree(abs, err) != noSuchFile {
-		return cmp.Or[error](err, fc.fs.mayReplace(f, spelled, false), exists)
+	if _, err := fc.find(abs); fc.fs.orFree(abs, err) != noSuchFile {
+		return cmp.Or[error](err, exists)
 	} else if fc.fs.isReadOnly(path.Dir(abs)) {
 		return denied
 	}
-	fc.noteMade(from, addr, abs)
 	_, name, err := fc.changeable(from, addr, keepLink)
 	if err == nil {
 		err = cmp.Or(fc.fs.displaceStream(name), fc.fs.makeParents(abs))
@@ -367,19 +322,15 @@ func (fc *fsContext) remove(from, addr uint64, dir bool) error {
 	if last := fc.dotsAtEnd(addr); dir && last != "" {
 		return map[string]errno{".": invalid, "..": notEmpty}[last]
 	}
-	if err := fc.mayTakeAway(from, addr, abs); err != nil {
+	if err := fc.mayTakeAway(abs); err != nil {
 		return err
 	}
 	return fc.fs.removePath(abs, dir)
 }
 
 // mayTakeAway is for a name that is about to be removed or renamed.
-func (fc *fsContext) mayTakeAway(from, addr uint64, abs string) error {
-	spelled, _ := fc.spelled(from, addr)
-	switch f, err := fc.find(abs); {
-	case fc.fs.isElsewhere(f, spelled):
-		return fc.fs.notAtHome(f)
-	case err == nil && fc.fs.isReadOnly(path.Dir(abs)):
+func (fc *fsContext) mayTakeAway(abs string) error {
+	if _, err := fc.find(abs); err == nil && fc.fs.isReadOnly(path.Dir(abs)) {
 		return denied
 	}
 	return nil
@@ -408,13 +359,8 @@ func (fc *fsContext) rename(from, addr, toFrom, toAddr uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := fc.mayTakeAway(from, addr, abs); err != nil {
+	if err := fc.mayTakeAway(abs); err != nil {
 		return err
-	}
-	if _, missing := fc.find(abs); missing == nil {
-		if err := fc.mayMoveTo(toFrom, toAddr, abs, newAbs); err != nil {
-			return err
-		}
 	}
 	newName, _ := fc.process.text(toAddr)
 	switch f, err := fc.find(abs); {

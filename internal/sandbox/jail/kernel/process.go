@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
@@ -75,12 +76,21 @@ func (p *Process) exitProgram(status uint8) error {
 	return cmp.Or[error](p.group.checkStacks(p.group.Threads...), p.fs.checkOldName(), p.fs.needTails(), p.mm.store(p.mm.Shared...), p.fs.checkScratch(status), &Exit{status})
 }
 
-const user = 1000
+func (fs *fileSystem) user() uint32  { return fs.Home.JobsSession().UserID }
+func (fs *fileSystem) group() uint32 { return fs.Home.JobsSession().GroupID }
 
-// keepUser answers a call that sets IDs. Only root could set another than its own.
-func keepUser(ids []uint64) error {
+// idFor returns the one of those that a call is about.
+func (fs *fileSystem) idFor(call string) uint32 {
+	if strings.HasSuffix(call, "gid") {
+		return fs.group()
+	}
+	return fs.user()
+}
+
+// keepID answers a call that sets IDs. A job has one user and one group, as if it were not root.
+func keepID(own uint32, ids []uint64) error {
 	const unchanged = 1<<32 - 1
-	if slices.ContainsFunc(ids, func(id uint64) bool { return uint32(id) != user && uint32(id) != unchanged }) {
+	if slices.ContainsFunc(ids, func(id uint64) bool { return uint32(id) != own && uint32(id) != unchanged }) {
 		return notPermitted
 	}
 	return nil

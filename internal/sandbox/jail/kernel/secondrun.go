@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
@@ -10,8 +9,6 @@ import (
 // doubts decide whether a job runs twice.
 type doubts struct {
 	Looks home.Looks
-	// ReadUser makes it run twice too. See [home.OtherUser].
-	ReadUser bool
 	// Again is set in the second run.
 	Again *SecondRun
 }
@@ -23,14 +20,12 @@ type SecondRun struct {
 	Outputs, Order []byte
 	// Steps is how many it took.
 	Steps uint64
-	// OtherUser says that the first has read its user's name.
-	OtherUser bool
 }
 
 // Conclude follows an exit with status 0. It returns nil and no error if the job's files are its result.
 func (j *Job) Conclude() (*SecondRun, error) {
 	doubt := j.Looks.Doubt(j.Home.Epoch())
-	if doubt == nil && j.Again == nil && !j.ReadUser || j.fs.experiment != "" { // an experiment is only compared with a job that has ended well
+	if doubt == nil && j.Again == nil || j.fs.experiment != "" { // an experiment is only compared with a job that has ended well
 		return nil, nil
 	}
 	outputs, order, err := j.Files.DescribeOutputs()
@@ -38,7 +33,7 @@ func (j *Job) Conclude() (*SecondRun, error) {
 	case err != nil:
 		return nil, err
 	case j.Again == nil:
-		return &SecondRun{Doubt: *cmp.Or(doubt, new(home.Doubt)), Outputs: outputs, Order: order, OtherUser: j.ReadUser}, nil
+		return &SecondRun{Doubt: *doubt, Outputs: outputs, Order: order}, nil
 	case doubt != nil || !bytes.Equal(outputs, j.Again.Outputs): // it can be in a new doubt only if it has taken another way
 		return nil, j.HeedsTimes()
 	}
@@ -47,13 +42,5 @@ func (j *Job) Conclude() (*SecondRun, error) {
 
 // HeedsTimes is the failure of a job whose second run has not ended as the first did.
 func (j *Job) HeedsTimes() error {
-	const user = "the name of its user, which does not travel: give --env USER"
-	times := j.Home.Explain(&j.Again.Doubt, "and its result depends on that")
-	switch {
-	case !j.Again.OtherUser:
-		return failure("%s", times)
-	case j.Again.Later == 0:
-		return failure("its result depends on %s", user)
-	}
-	return failure("%s; or else it depends on %s", times, user)
+	return failure("%s", j.Home.Explain(&j.Again.Doubt, "and its result depends on that"))
 }

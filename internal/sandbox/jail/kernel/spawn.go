@@ -3,6 +3,7 @@ package kernel
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"path"
 	"slices"
 	"strings"
@@ -100,9 +101,15 @@ func (p *Process) words(list uint64, most int) (words []string) {
 	return words
 }
 
-// exec fails a program that ends by becoming another, as a wrapper script does. The reason has the command to give in its place.
+// exec fails a program that ends by becoming another, as a wrapper script does. If the wrapper
+// has only set variables, the reason has the command to give in its place.
 func (p *Process) exec(fileAddr, arguments, environment uint64) error {
 	const mostWords = 256
+	file, _ := p.text(fileAddr)
+	if p.hasPrepared() {
+		return failure("it ends by running %.200q with exec, which a job may not. That program alone would not do the same, because the wrapper has first changed files, streams or limits. "+
+			"Make each member's files beforehand, give them with --file or --input-file, and give the program as the command", file)
+	}
 	var command []string
 	ours := Variables(p.fs.Home)
 	for _, v := range slices.Sorted(slices.Values(p.words(environment, mostWords))) {
@@ -111,7 +118,6 @@ func (p *Process) exec(fileAddr, arguments, environment uint64) error {
 			command = append(command, "--env", v)
 		}
 	}
-	file, _ := p.text(fileAddr)
 	words := p.words(arguments, mostWords)
 	command = append(append(command, "--", file), words[min(1, len(words)):]...)
 	for i, word := range command {
@@ -123,7 +129,23 @@ func (p *Process) exec(fileAddr, arguments, environment uint64) error {
 	if string(p.paths.Directory) != p.fs.Home.Folder {
 		where = fmt.Sprintf(", from the directory %.200q", p.paths.Directory)
 	}
-	return failure("it ends by running another program with exec, which a job may not. Without your variables, it comes to this. Give that in its place%s: %.1000s", where, strings.Join(command, " "))
+	return failure("it ends by running another program with exec, which a job may not. For these arguments, and without your variables, it comes to this. Give that in its place%s: %.1000s", where, strings.Join(command, " "))
+}
+
+// hasPrepared reports whether the process has changed a file, a descriptor or a limit, which a program that it becomes would find.
+func (p *Process) hasPrepared() bool {
+	if p.fs.Files == nil {
+		return false
+	}
+	changed := p.fs.Made > 0 || len(p.fs.Modes) > 0 || len(p.limits.Set) > 0
+	p.fs.Files.EachOutput(func(name string, _ uint64, _ io.Reader) error {
+		changed = changed || name != stdoutName && name != stderrName
+		return nil
+	})
+	for descriptor := range min(3, len(p.fds.Descriptors)) {
+		changed = changed || p.fds.Descriptors[descriptor] != descriptor
+	}
+	return changed || p.fs.FolderTime != 0
 }
 
 func (p *Process) waitForChild(statusTo uint64) (uint64, error) {

@@ -35,7 +35,7 @@ func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 	changed := fs.timeOf(f, byName)
 	s := stat{
 		Accessed: changed, Modified: changed, Changed: fs.timeOfStatus(f, changed),
-		Device: uint64(f.Kind) + 1, Inode: 1, Links: 1, Mode: regularMode | 0o644, User: user, Group: user,
+		Device: uint64(f.Kind) + 1, Inode: 1, Links: 1, Mode: regularMode | 0o644, User: fs.user(), Group: fs.group(),
 		Size: size, BlockSize: blockBytes, Blocks: (size + sectorBytes - 1) / sectorBytes,
 	}
 	if f.Kind == directory || f.Kind == library || f.Kind == regular && !fs.isStream(string(f.Name)) {

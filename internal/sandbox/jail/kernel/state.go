@@ -70,14 +70,12 @@ func codeDoubts(c *coder, d *doubts) {
 		number(c, &l.Role)
 		number(c, &l.Mount)
 	})
-	c.flags(&d.ReadUser)
 	optional(c, &d.Again, func(c *coder, again *SecondRun) {
 		for _, text := range []*[]byte{&again.Given, &again.Labs, &again.Outputs, &again.Order} {
 			c.bytes(text, anyBytes)
 		}
 		number(c, &again.Later)
 		numbers(c, &again.Mount, &again.Steps)
-		c.flags(&again.OtherUser)
 	})
 }
 
@@ -88,14 +86,11 @@ func codeFileSystem(c *coder, fs *fileSystem) {
 	c.bytes(&fs.OldName, maxPathBytes)
 	table(c, &fs.Modes, maxModes, number)
 	table(c, &fs.ModeTimes, maxModes, number)
-	for _, names := range []*[]string{&fs.MadeAtHome, &fs.OnlyAtHome} {
-		list(c, names, maxMadeAtHome, func(c *coder, name *string) {
-			text := []byte(*name)
-			c.bytes(&text, anyBytes)
-			*name = string(text)
-		})
-	}
-	c.flags(&fs.HomeIsFolder)
+	list(c, &fs.NamesAtHome, maxNamesAtHome, func(c *coder, name *string) {
+		text := []byte(*name)
+		c.bytes(&text, maxPathBytes)
+		*name = string(text)
+	})
 
 	places(c, &fs.opened.Files, maxOpenFiles, codeOpenFile)
 	places(c, &fs.opened.Pipes, maxPipes, codePipe)
@@ -109,7 +104,6 @@ func codeOpenFile(c *coder, f *openFile) {
 	c.bytes(&f.Listed, maxPathBytes)
 	numbers(c, &f.Flags, &f.Offset, &f.HomeSize, &f.Serial)
 	c.flags(&f.AtEnd)
-	c.flags(&f.IsHome)
 	number(c, &f.Pipe)
 	numbers(c, &f.Lock, &f.RangeLock)
 	optional(c, &f.Interest, func(c *coder, i *interest) {
@@ -143,7 +137,6 @@ func codeProcess(c *coder, p *Process) {
 	codeAddressSpace(c, p.mm)
 	list(c, &p.fds.Descriptors, maxDescriptors, number)
 	c.bytes(&p.paths.Directory, maxPathBytes)
-	c.flags(&p.paths.InHome)
 	number(c, &p.paths.Umask)
 	table(c, &p.limits.Set, limitKinds, func(c *coder, l *limit) { numbers(c, &l.Soft, &l.Hard) })
 }

@@ -113,6 +113,7 @@ func (tg *threadGroup) start(r *jail.Registers, c cloneArguments) (uint64, error
 		return 0, err
 	}
 	tg.Threads, tg.lane.job.LastThread = append(tg.Threads, t), t.ID
+	tg.lane.job.observed.Threads = max(tg.lane.job.observed.Threads, len(tg.Threads))
 	tg.WaitsNoted = image.ProcessorTime(tg.mm.memory)
 	context := image.Context{
 		ThreadPointer: r.Fs_base, Rsp: cmp.Or(c.Stack+c.StackBytes, r.Rsp), Rip: r.Rip,

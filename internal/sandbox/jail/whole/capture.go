@@ -24,6 +24,8 @@ type Captured struct {
 	Written, Scratch []string
 	// ReadInput says that it has read its standard input.
 	ReadInput bool
+	// Threads is the most that it has had at once, or zero if it has started none.
+	Threads int
 	// Doubt is set if a job that does the same will run twice.
 	Doubt *home.Doubt
 }
@@ -77,7 +79,7 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 	for known, learned := 0, time.Duration(0); !c.Exited; {
 		m.lane.running.Allow(slice)
 		err := m.answerCalls(c)
-		c.ReadInput = m.kernel.Observed().ReadInput
+		c.ReadInput, c.Threads = m.kernel.Observed().ReadInput, m.kernel.Observed().Threads
 		if exit, ok := errors.AsType[*kernel.Exit](err); ok && exit.Status == 0 {
 			c.Exited = true
 		} else if failure, ok := errors.AsType[*jail.Failure](err); !ok || !failure.OutOfTime {

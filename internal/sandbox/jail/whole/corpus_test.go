@@ -286,7 +286,7 @@ func metersEverywhere(img *image.Image, windows []window) (meters []image.Meter)
 func runOutside(t *testing.T, executable string) map[string]string {
 	var stdout, stderr strings.Builder
 	run := exec.Command(executable)
-	run.Dir, run.Env, run.Stdin, run.Stdout, run.Stderr = t.TempDir(), kernel.Environment, strings.NewReader(corpusInput), &stdout, &stderr
+	run.Dir, run.Env, run.Stdin, run.Stdout, run.Stderr = t.TempDir(), append(kernel.Environment, "TZ=UTC0"), strings.NewReader(corpusInput), &stdout, &stderr
 	err := run.Run()
 	outputs, dir := map[string]string{"stdout": stdout.String(), "stderr": stderr.String()}, os.DirFS(run.Dir)
 	if err = errors.Join(err, fs.WalkDir(dir, ".", func(name string, entry fs.DirEntry, err error) error {

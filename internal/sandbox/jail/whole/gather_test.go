@@ -21,7 +21,7 @@ func Gather(executable string, plugins []string, function string, every, memoryB
 
 // gatherFor leaves out of the build where and when it was made, so that the same compiler and libraries give the same one.
 func gatherFor(patience time.Duration, executable string, plugins []string, function string, every, memoryBytes uint64) (*Build, error) {
-	r, err := home.NewRecorder(executable, nil, home.Options{MaxBytes: 1 << 30, Hidden: []string{"/etc"}})
+	r, err := home.NewRecorder(executable, nil, nil, home.Options{MaxBytes: 1 << 30, Hidden: []string{"/etc"}})
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,107 @@
+package ensemble
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+)
+
+// A member that outlasts its trial is compared with a run outside the jail while the batch runs. Until that has passed,
+// [memo.Uncompared] is set and no run of the command exits 0. Nothing is saved while it runs, since outputs may replace its inputs.
+
+// A comparison is one that runs beside the batch. Its other fields may be read once ended is closed.
+type comparison struct {
+	stop  func()
+	ended chan struct{}
+	said  []string
+	err   error
+}
+
+// compareBeside starts the comparison if one is owed, and none has been started. One that finds a difference ends the command.
+func (e *execution) compareBeside(ctx context.Context) error {
+	if !e.memo.Uncompared || !e.NeedsComparison() || e.comparison != nil {
+		return nil
+	} else if e.spentInputs {
+		return cli.Exit(fmt.Errorf("its files were never compared with a run outside the jail, and outputs in %s have taken the place of the inputs", e.dir),
+			cli.ExitNotAccepted, "With --jail-only the same command carries on without that.")
+	}
+	if err := e.prepare(ctx); err != nil || !e.NeedsComparison() {
+		return err
+	}
+	terminal.Note("To compare its files, one member runs to its end here too, in the jail and outside, while the workers run the batch.")
+	ctx, stop := context.WithCancel(ctx)
+	c := &comparison{stop: stop, ended: make(chan struct{})}
+	e.comparison = c
+	q := e.Comparison(func(format string, args ...any) { c.said = append(c.said, fmt.Sprintf(format, args...)) })
+	go func() {
+		defer close(c.ended)
+		if c.err = q.Run(ctx); c.err != nil && ctx.Err() == nil && !c.failedInJail() {
+			e.abort(errCompared)
+		}
+	}()
+	return nil
+}
+
+var errCompared = errors.New("the comparison has failed")
+
+// failedInJail is no reason to stop the batch. The member will fail there too, and a cure may help.
+func (c *comparison) failedInJail() bool {
+	_, failed := errors.AsType[capture.JailFailure](c.err)
+	return failed
+}
+
+// awaitComparison returns once none is running, and notes if it has passed.
+func (e *execution) awaitComparison() {
+	c := e.comparison
+	if c == nil {
+		return
+	}
+	select {
+	case <-c.ended:
+	default:
+		terminal.Note("Waiting for the comparison with a run outside the jail.")
+		<-c.ended
+	}
+	for _, line := range c.said {
+		terminal.Note("%s", line)
+	}
+	c.said, e.memo.Uncompared = nil, c.err != nil
+}
+
+// requireComparison comes before exit 0.
+func (e *execution) requireComparison(ctx context.Context) error {
+	if err := e.compareBeside(ctx); err != nil {
+		return err
+	}
+	switch e.awaitComparison(); {
+	case !e.memo.Uncompared:
+	case !e.NeedsComparison():
+		terminal.Note("Because of --jail-only, no output was compared with a run outside the jail.")
+	case e.comparison.failedInJail():
+		return cli.Exit(fmt.Errorf("its files could not be compared with a run outside the jail, because on this machine, %w", e.comparison.err),
+			cli.ExitFailed, "With --jail-only the same command carries on without that.")
+	default:
+		return e.comparison.err
+	}
+	return nil
+}
+
+// endComparison leaves no run behind. If the comparison is what has ended the command, it returns why.
+func (e *execution) endComparison(ctx context.Context) error {
+	c := e.comparison
+	if c == nil {
+		return nil
+	}
+	c.stop()
+	if <-c.ended; context.Cause(ctx) != errCompared {
+		return nil
+	}
+	if e.awaitComparison(); e.app.HasToken() && e.memo.Batch != "" {
+		terminal.Note("Do not use the outputs of %s until you know why its comparison has failed. Its workers are not at fault. If it is still running, `twinstep cancel %[1]s` ends it.", e.memo.Batch)
+	}
+	return c.err
+}

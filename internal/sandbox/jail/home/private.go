@@ -1,0 +1,94 @@
+package home
+
+import (
+	"maps"
+	"os"
+	"os/user"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/storage/hostpath"
+)
+
+// To a job, the lab's home is a directory like any other outside its folder: each answer is a fact that the trial recorded, or fails the job.
+// But libraries read files there that the lab has never thought of, and every worker would get those. So they travel only if they are named.
+
+// Homes returns the real paths of the lab's home directory. HOME and the list of users may give two.
+func Homes() (dirs []string) {
+	given := []string{os.Getenv("HOME")}
+	if u, err := user.Current(); err == nil {
+		given = append(given, u.HomeDir)
+	}
+	for _, dir := range given {
+		if real, err := filepath.EvalSymlinks(dir); err == nil && path.IsAbs(real) && real != "/" && !slices.Contains(dirs, real) {
+			dirs = append(dirs, real)
+		}
+	}
+	return dirs
+}
+
+// UnnamedAtHome returns the files in the lab's home that the trial has read, and the directories that it has listed, unless they are named.
+// A job has these arguments, and the lab has included these paths.
+//
+// Many labs keep all their work in their home. So a name at the top of it counts as named, with all that is below, if the command
+// has anything there: its folder, its code, an argument, the value of a named variable, or the target of a link from one of those.
+func (r *Recorder) UnnamedAtHome(args, included []string) (unnamed []string) {
+	homes, open := Homes(), []string{r.Folder}
+	for _, name := range included {
+		open = append(open, hostpath.Names(name)...)
+	}
+	for _, v := range r.Variables {
+		if dir, ok := strings.CutPrefix(v, "HOME="); ok {
+			open = append(open, hostpath.Names(dir)...)
+		}
+	}
+	isGuarded := func(name string) bool {
+		isIn := func(dir string) bool { return Within(dir, name) }
+		return slices.ContainsFunc(homes, isIn) && !slices.ContainsFunc(open, isIn) && Package(name+"/") == ""
+	}
+	openAround := func(name string) {
+		for _, dir := range homes {
+			if below, ok := strings.CutPrefix(name, dir+"/"); ok {
+				if project := path.Join(dir, projectOf(below)); !slices.Contains(open, project) {
+					open = append(open, project)
+				}
+			}
+		}
+	}
+	openAround(r.Folder)
+	for _, word := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Args, args, r.Variables)))) {
+		for _, part := range append(strings.FieldsFunc(word, func(c rune) bool { return c == '=' || c == ':' }), word) {
+			for _, name := range hostpath.Names(part) {
+				openAround(name)
+			}
+		}
+	}
+	for name, e := range r.Entries {
+		if e.Library || name == r.Executable {
+			openAround(name)
+		}
+	}
+	for known := 0; known < len(open); {
+		known = len(open)
+		for link, end := range r.links {
+			if !isGuarded(link) {
+				openAround(end)
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Entries)) {
+		if e := r.Entries[name]; (e.Sent || e.Names != nil) && isGuarded(name) {
+			unnamed = append(unnamed, name)
+		}
+	}
+	return unnamed
+}
+
+// projectOf returns the first name of a path in the home. In the directories that all software shares, it goes on to the name of one program's.
+func projectOf(below string) string {
+	names := strings.Split(below, "/")
+	depth := 1 + map[string]int{".cache": 1, ".config": 1, ".local": 2}[names[0]]
+	return path.Join(names[:min(depth, len(names))]...)
+}

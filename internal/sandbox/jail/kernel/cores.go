@@ -1,0 +1,87 @@
+package kernel
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+)
+
+// A program is told of as many cores as the lab has, so that it starts as many threads as it does there. Those still take turns on one.
+// The cores that it may use are the first ones, and all are in one package.
+
+func (p *Process) affinity(size, to uint64) (uint64, error) {
+	s := p.fs.Home.JobsSession()
+	mask := make([]uint64, (s.Cores+63)/64)
+	if uint32(size) < uint32(8*len(mask)) {
+		return 0, invalid
+	}
+	for core := range s.UsableCores {
+		mask[core/64] |= 1 << (core % 64)
+	}
+	return uint64(8 * len(mask)), p.mm.put(to, mask)
+}
+
+// coreMask spells a set of cores as /proc and /sys do, in words of 32 bits with the highest first.
+func coreMask(from, count int) string {
+	var words []string
+	for low := (from + count - 1) / 32 * 32; low >= 0; low -= 32 {
+		var word uint32
+		for core := max(low, from); core < min(low+32, from+count); core++ {
+			word |= 1 << (core - low)
+		}
+		words = append(words, fmt.Sprintf("%08x", word))
+	}
+	return strings.TrimLeft(strings.Join(words, ","), "0")
+}
+
+// forEachCore repeats a text, in which each verb stands for the core's number.
+func (fs *fileSystem) forEachCore(format string) string {
+	var text strings.Builder
+	for core := range fs.Home.JobsSession().Cores {
+		fmt.Fprintf(&text, format, core)
+	}
+	return text.String()
+}
+
+func (fs *fileSystem) cpuinfo() string {
+	cores := fs.Home.JobsSession().Cores
+	return fs.forEachCore("processor\t: %d\nvendor_id\t: GenuineIntel\ncpu family\t: 6\nmodel\t\t: 60\nmodel name\t: x86-64-v3\ncpu MHz\t\t: 1000.000\n" +
+		fmt.Sprintf("physical id\t: 0\nsiblings\t: %d\ncore id\t\t: %%[1]d\ncpu cores\t: %[1]d\n", cores) +
+		"flags\t\t: fpu cx8 cmov mmx fxsr sse sse2 pni ssse3 fma cx16 sse4_1 sse4_2 movbe popcnt xsave avx f16c lm abm bmi1 avx2 bmi2\n\n")
+}
+
+// topology returns as much of /sys as glibc and hwloc need in order to find the cores. It returns nothing unless a path is in /sys.
+func (fs *fileSystem) topology(abs string) map[string]string {
+	const processors = "/sys/devices/system/cpu/"
+	if !home.Within("/sys", abs) {
+		return nil
+	} else if fs.coreFiles != nil {
+		return fs.coreFiles
+	}
+	cores, all := fs.Home.JobsSession().Cores, "0\n"
+	if cores > 1 {
+		all = fmt.Sprintf("0-%d\n", cores-1)
+	}
+	fs.coreFiles = map[string]string{processors + "online": all, processors + "possible": all, processors + "present": all}
+	for core := range cores {
+		dir := fmt.Sprintf("%scpu%d/topology/", processors, core)
+		fs.coreFiles[dir+"core_id"], fs.coreFiles[dir+"physical_package_id"] = fmt.Sprintln(core), "0\n"
+		fs.coreFiles[dir+"core_cpus"], fs.coreFiles[dir+"package_cpus"] = coreMask(core, 1)+"\n", coreMask(0, cores)+"\n"
+	}
+	return fs.coreFiles
+}
+
+// systemDirectory returns what is in a directory of /sys, or nothing if there is no such directory.
+func (fs *fileSystem) systemDirectory(abs string) map[string]home.Kind {
+	inside := map[string]home.Kind{}
+	for name := range fs.topology(abs) {
+		if below, ok := strings.CutPrefix(name, abs+"/"); ok {
+			first, _, isDeeper := strings.Cut(below, "/")
+			if inside[first] = home.File; isDeeper {
+				inside[first] = home.Directory
+			}
+		}
+	}
+	return inside
+}
