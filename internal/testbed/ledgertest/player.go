@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,10 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
@@ -128,8 +132,19 @@ func (e extra) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile 
 	return answer, states, err
 }
 
-// JobOf returns a task of the toy program with its input.
+var ballastRoot = content.Of([]byte("ballast")).Sha256
+
+// Ballast returns a job's files that only stand for their size. Workers fetch them, and the toy never reads them.
+func Ballast(name string, size uint64) []*pb.Mount {
+	return []*pb.Mount{{Root: ballastRoot, Pack: &pb.Content{Sha256: content.Of([]byte(name)).Sha256, Size: size}}}
+}
+
+// JobOf returns a task of the toy program with its input. It leaves out any [Ballast].
 func JobOf(task *pb.Task) trace.Job {
+	if len(task.Spec.Files) > 0 && bytes.Equal(task.Spec.Files[0].Root, ballastRoot) {
+		task = proto.CloneOf(task)
+		task.Spec.Files = nil
+	}
 	job := trace.Job{Task: task, Input: task.Spec.Input.Inline}
 	if program.KindOf(task.Spec) == program.Executable {
 		job.Disk = pack.MemoryDisk{} // its packs are small enough to travel inline

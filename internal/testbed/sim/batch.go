@@ -25,13 +25,32 @@ type Batch struct {
 	// Crashes, if set, says in which jobs the program fails, once their time is up.
 	Crashes func(index int) bool
 	// Steps is 1,023 unless set. Progress is reported in whole steps.
-	Steps   uint64
+	Steps uint64
+	// StepsOf, if set, says that for each job instead. The leader takes a job's length from its steps.
+	StepsOf func(index int) uint64
 	Options *pb.BatchOptions
-	// Executable charges its answers as those about a model with 100 MB of memory.
+	// Jail is the share by which a run takes longer than a bare one, and StartUp is added to that, at speed 1.
+	// The ideal has neither.
+	Jail    float64
+	StartUp time.Duration
+	// SharedBytes is an input of all jobs, which each worker fetches once it has been given one.
+	SharedBytes int64
+	// SizesOf, if set, gives the bytes of each job's state and output.
+	SizesOf func(index int) (state, output int64)
+	// Executable charges its answers as those about an executable, by default with 100 MB of memory and 10 MB of output.
 	Executable bool
 	// Trial, if set, makes its jobs run to their exit, with the default bound. The program's trial
 	// took so long at speed 1, and each job has a step for each StepTime of its run.
 	Trial, StepTime time.Duration
+}
+
+func (b Batch) sizes(index int) (s sizes) {
+	if b.SizesOf != nil {
+		s.stateBytes, s.outputBytes = b.SizesOf(index)
+	} else if b.Executable {
+		s = labSizes
+	}
+	return s
 }
 
 // submitted is a batch, and how it has fared.
@@ -40,6 +59,7 @@ type submitted struct {
 	id        uint32
 	work      time.Duration // of one run of each job, at speed 1
 	at, whole time.Duration
+	downloads int // under way
 }
 
 // Submit logs a batch at once, and returns its id.
@@ -56,15 +76,23 @@ func (n *Night) Submit(b Batch) uint32 {
 		if b.RunOf != nil {
 			run = b.RunOf(i)
 		}
-		spec := ledgertest.Spec(nature, uint16(serial), cmp.Or(b.Steps, defaultSteps))
+		steps := cmp.Or(b.Steps, defaultSteps)
+		if b.StepsOf != nil {
+			steps = b.StepsOf(i)
+		}
+		spec := ledgertest.Spec(nature, uint16(serial), steps)
 		spec.Layout = &pb.Layout{StretchStates: stretchStates, FingerprintBytes: 4}
 		if b.Trial > 0 {
 			spec = ledgertest.Spec(nature, uint16(serial), uint64(max(run/b.StepTime, 1)))
 			ledgertest.AsExecutable(spec, trace.DefaultBound, uint64(max(b.Trial/b.StepTime, 1)))
 		}
 		spec.Input = content.Of(append(spec.Input.Inline, byte(serial>>16)))
-		specs[i], n.runTimes[string(spec.Input.Sha256)] = spec, run
+		specs[i], n.runTimes[string(spec.Input.Sha256)] = spec, run+time.Duration(b.Jail*float64(run))+b.StartUp
 		n.executables[string(spec.Input.Sha256)] = b.Executable
+		if b.SharedBytes > 0 {
+			spec.Files = ledgertest.Ballast(b.Name, uint64(b.SharedBytes))
+		}
+		n.sizesOf[string(spec.Input.Sha256)] = b.sizes(i)
 		s.work += run
 	}
 	n.setTest(specs[0])
@@ -102,10 +130,10 @@ func (n *Night) Took(name string) time.Duration {
 	return Forever
 }
 
-// noteEnds notes which batches have just become whole: every job has ended, and every recall.
+// noteEnds notes which batches have just become whole: every job has ended, and every recall and download.
 func (n *Night) noteEnds() {
 	for _, b := range n.batches {
-		if live := n.Ledger().Batch(b.id); b.whole == Forever && (live == nil || !ledger.Working(live.Batch)) {
+		if live := n.Ledger().Batch(b.id); b.whole == Forever && b.downloads == 0 && (live == nil || !ledger.Working(live.Batch)) {
 			b.whole = n.now
 			n.meter.openBatches--
 		}

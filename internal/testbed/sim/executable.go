@@ -15,14 +15,15 @@ import (
 
 var labExecutable = &pb.Spec{Steps: 1000, StateBytes: 40, Bundle: &pb.Bundle{MemoryBytes: 128 << 20, DiskBytes: 16 << 20, StepMs: 10_000}}
 
-const (
-	stateBytes, outputBytes = 100_000_000, 10_000_000
-	// All the slots of a machine share one uplink of 20 Mbit/s.
-	uplinkBytesPerSecond = 20_000_000 / 8
+// sizes are those of one job.
+type sizes struct{ stateBytes, outputBytes int64 }
 
-	// The processor time, at speed 1, to pack an output, and for all nodes to receive, check and copy a byte.
-	packingWork = time.Duration(meanSpeed * float64(400*time.Millisecond))
-	workPerByte = time.Duration(meanSpeed * float64(20*time.Nanosecond))
+var labSizes = sizes{stateBytes: 100_000_000, outputBytes: 10_000_000}
+
+const (
+	// The processor time, at speed 1, to pack a byte of output, and for all nodes to receive, check and copy one.
+	packingPerByte = time.Duration(meanSpeed * float64(40*time.Nanosecond))
+	workPerByte    = time.Duration(meanSpeed * float64(20*time.Nanosecond))
 	// The referee may take a disputed step twice, and hashes the state each time.
 	stepsPerRuling = 4
 )
@@ -34,7 +35,8 @@ type bill struct {
 }
 
 // executableBill returns the cost of an answer about a run that takes this long at speed 1, on a worker of this speed.
-func executableBill(ask *pb.Ask, run time.Duration, speed float64) (b bill) {
+func executableBill(ask *pb.Ask, run time.Duration, speed float64, of sizes) (b bill) {
+	stateBytes, outputBytes, packingWork := of.stateBytes, of.outputBytes, time.Duration(of.outputBytes)*packingPerByte
 	layout, _ := trace.LayoutOf(labExecutable)
 	middle := layout.Stretch(labExecutable.Steps / 2)
 	step := run / time.Duration(labExecutable.Steps)
@@ -58,14 +60,4 @@ func executableBill(ask *pb.Ask, run time.Duration, speed float64) (b bill) {
 	}
 	b.referee += time.Duration(b.uploadedBytes) * workPerByte
 	return b
-}
-
-// upload puts some bytes on the worker's uplink, behind any that are there, and calls done when they have gone.
-func (w *Worker) upload(bytes int64, done func()) {
-	if bytes == 0 || w.home != nil {
-		done()
-		return
-	}
-	w.uplinkFreeAt = max(w.uplinkFreeAt, w.now) + time.Duration(bytes)*time.Second/uplinkBytesPerSecond
-	w.ending(w.uplinkFreeAt-w.now, done)
 }

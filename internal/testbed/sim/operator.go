@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -81,7 +80,5 @@ func (n *Night) hasCheat(owner string) bool {
 
 // hasLiar is hasCheat without the machines that only drift, which the brief calls honest.
 func (n *Night) hasLiar(owner string) bool {
-	return slices.ContainsFunc(n.Fleet, func(w *Worker) bool {
-		return w.Owner == owner && w.Hostile() && (w.Behaviour != nil || w.Player.Kind != ledgertest.Drift)
-	})
+	return slices.ContainsFunc(n.Fleet, func(w *Worker) bool { return w.Owner == owner && w.cheats() })
 }

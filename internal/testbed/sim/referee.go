@@ -26,8 +26,9 @@ func (n *Night) examine(task *pb.Task, ask *pb.Ask, answer *pb.Answer, speed flo
 	finding, _, err := referee.Examine(context.Background(), builtin.Counted(ledgertest.Toy{}, &steps), referee.Case{
 		Job: ledgertest.JobOf(task), Ask: ask, Answer: answer,
 	})
+	size := n.sizesOf[string(task.Spec.Input.Sha256)]
 	if n.executables[string(task.Spec.Input.Sha256)] && !answer.Unavailable {
-		return finding, executableBill(ask, n.RunTime(task.Spec), speed), err
+		return finding, executableBill(ask, n.RunTime(task.Spec), speed, size), err
 	}
 	parts := time.Duration(labStretches)
 	if ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_SECTION {
@@ -35,7 +36,7 @@ func (n *Night) examine(task *pb.Task, ask *pb.Ask, answer *pb.Answer, speed flo
 	}
 	// The worker rebuilds as many stretches as the referee then re-runs.
 	work := n.RunTime(task.Spec) / parts * time.Duration(steps.Load()) / stretchStates
-	return finding, bill{worker: work, referee: work}, err
+	return finding, bill{work, work, size.stateBytes * int64(len(answer.States))}, err
 }
 
 // cores returns what the node has for the referee's work.

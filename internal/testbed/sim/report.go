@@ -18,7 +18,8 @@ import (
 // A Report says how a night has gone so far, over all of its batches.
 type Report struct {
 	Jobs int
-	// Took is from the first submission until the last batch was whole. Ideal is
+	// Took is from the first submission until the last batch was whole, and downloaded if there is a [Network].
+	// Ideal is
 	// how long the honest workers that were online needed for two runs of each job.
 	Took, Ideal time.Duration
 	// Wrong outputs that were accepted: those with no alarm, and those with one. A false failure is one too.
@@ -123,7 +124,7 @@ type capacity struct {
 }
 
 func (m *meter) changeCapacity(w *Worker, sign int) {
-	if w.home != nil || w.Hostile() {
+	if w.home != nil || w.trusted || w.cheats() {
 		return
 	}
 	next := capacity{w.now, float64(sign*w.Slots) * w.Speed}
@@ -135,11 +136,11 @@ func (m *meter) changeCapacity(w *Worker, sign int) {
 
 func (m *meter) spend(w *Worker, attempt uint64, d time.Duration) {
 	switch work := time.Duration(float64(d) * w.Speed); {
-	case w.home != nil:
+	case w.home != nil || w.trusted:
 		if m.replayed += work; w.log.owedReplays[attempt] {
 			m.owed += work
 		}
-	case !w.Hostile():
+	case !w.cheats():
 		m.worked += work
 	}
 }
@@ -188,7 +189,7 @@ func (n *Night) Report() Report {
 		r.ExtraRuns = int(n.Ledger().Horizon()) - 1 - 2*r.Jobs
 	}
 	for _, w := range n.Fleet {
-		if !w.Hostile() && w.life == 0 && w.Record().SuspicionMilli > 0 {
+		if !w.cheats() && w.life == 0 && w.Record().SuspicionMilli > 0 {
 			r.Suspected++
 		}
 	}
@@ -215,7 +216,7 @@ func (n *Night) hostileShare() float64 {
 	var hostile, all float64
 	for _, p := range n.Ledger().Parties() {
 		all += float64(p.Weight())
-		if slices.ContainsFunc(n.Fleet, func(w *Worker) bool { return w.Hostile() && n.Ledger().PartyOf(w.Owner) == p }) {
+		if slices.ContainsFunc(n.Fleet, func(w *Worker) bool { return w.cheats() && n.Ledger().PartyOf(w.Owner) == p }) {
 			hostile += float64(p.Weight())
 		}
 	}

@@ -68,6 +68,8 @@ type Night struct {
 	tests       []nodeside.Test
 	runTimes    map[string]time.Duration // at speed 1, by the digest of a job's input
 	executables map[string]bool          // by the same
+	sizesOf     map[string]sizes         // by the same
+	network     network
 	batches     []*submitted
 	unattended  bool // there is no operator
 
@@ -81,7 +83,7 @@ type Night struct {
 func newNight(seed uint64, story io.Writer) *Night {
 	n := &Night{
 		Rand: rand.New(rand.NewPCG(seed, 1)), rand: rand.New(rand.NewPCG(seed, 0)), Store: ledgertest.Store{},
-		named: map[string]*Worker{}, runTimes: map[string]time.Duration{}, executables: map[string]bool{},
+		named: map[string]*Worker{}, runTimes: map[string]time.Duration{}, executables: map[string]bool{}, sizesOf: map[string]sizes{},
 		auditor: ledgertest.NewAuditor(), story: story, tally: Tally{},
 	}
 	n.log = newLog(n)

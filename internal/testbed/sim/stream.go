@@ -82,7 +82,7 @@ func (s *stream) hear(r *pb.Report) {
 	s.heardAt, s.conversation.CommitGap = n.now, n.log.commitGap()
 	commands, answers := s.conversation.Check(s.conversation.Hear(n.ledger, r, n.clock()))
 	n.post(commands...)
-	s.heartbeat = s.conversation.Heartbeat(n.now < s.worker.uplinkFreeAt)
+	s.heartbeat = s.conversation.Heartbeat(s.worker.uploading())
 	n.addHeartbeat(s.heartbeat)
 	for _, a := range answers {
 		n.later(n.upTo(n.weather.logLatency), func() { s.examine(a) })

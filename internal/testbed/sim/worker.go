@@ -26,18 +26,23 @@ type Machine = gang.Machine
 type Worker struct {
 	process
 	Machine
+	Link
 	// Finished counts the runs that it has committed.
 	Finished int
 
 	limits Limits
 
-	home *node // if it is a node's pool for trusted replays
+	home    *node // if it is a node's pool for trusted replays
+	trusted bool  // by the operator's word
 
 	disk, backup workerDisk
 	cutUntil     time.Duration // from every node
 	fullUntil    time.Duration // its disk
 	uplinkFreeAt time.Duration
-	upFrom       uint64 // the first attempt that was granted since it last started
+	uploads      int // that wait for the nodes' links
+	downlink     pipe
+	inputs       map[string][]func() // who waits for each, or nil once it is here
+	upFrom       uint64              // the first attempt that was granted since it last started
 
 	planner *workerside.Planner
 	host    *gang.Host
@@ -70,7 +75,7 @@ func (n *Night) AddLimited(m Machine, limits Limits) *Worker {
 		n.Do(&ledgerpb.SetOwner{Name: m.Owner, Party: &m.Invited})
 	}
 	m.Owner, m.Slots, m.Speed = cmp.Or(m.Owner, fmt.Sprint("owner", id)), cmp.Or(m.Slots, 1), cmp.Or(m.Speed, 1)
-	w := &Worker{process: n.newProcess(fmt.Sprint(m.Owner, "-", id)), Machine: m, limits: limits}
+	w := &Worker{process: n.newProcess(fmt.Sprint(m.Owner, "-", id)), Machine: m, limits: limits, inputs: map[string][]func(){}}
 	n.named[w.name] = w
 	n.tell("%s has %d slots of speed %.2f, and is %+v", w.name, m.Slots, m.Speed, m.Player)
 	if m.Owner == ledger.Referee {
@@ -98,6 +103,18 @@ func (n *Night) AddMany(count int, m Machine) (workers []*Worker) {
 // AddTrusted adds the coordinator's own cores, for replays and for checks.
 func (n *Night) AddTrusted(cores int) *Worker {
 	return n.Add(Machine{Owner: ledger.Referee, Slots: cores})
+}
+
+// Trust is `workers trust`.
+func (w *Worker) Trust() {
+	w.meter.changeCapacity(w, -1)
+	w.trusted = true
+	w.Do(&ledgerpb.TakeAction{Worker: w.Record().Id, Action: pb.Action_ACTION_TRUST, Key: w.Record().Key})
+}
+
+// cheats is Hostile without the machines that only drift, which are honest.
+func (w *Worker) cheats() bool {
+	return w.Hostile() && (w.Behaviour != nil || w.Player.Kind != ledgertest.Drift)
 }
 
 // Record returns what the ledger says of the worker.
@@ -215,6 +232,8 @@ func (w *Worker) act() {
 	actions, wake := w.planner.Next(w.clock())
 	for _, action := range actions {
 		switch a := action.(type) {
+		case workerside.Fetch:
+			w.fetch(a)
 		case workerside.Run:
 			w.run(a)
 		case workerside.Probe:
