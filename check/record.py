@@ -7,25 +7,28 @@ import os
 import subprocess
 import time
 from pathlib import Path
+from typing import Any
+
+Event = dict[str, Any]
 
 
 class Record:
     """Appends events to FOLDER/record.jsonl. Any thread may call it."""
 
-    def __init__(self, folder):
+    def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self.file = os.open(folder / "record.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
 
-    def add(self, event, **fields):
+    def add(self, event: str, **fields: object) -> Event:
         entry = {"event": event, "time": time.time(), **fields}
         os.write(self.file, (json.dumps(entry) + "\n").encode())
         return entry
 
 
-def load(folder):
+def load(folder: Path | str) -> list[Event]:
     """Returns the events of every record under folder, in order of time, and then the cheats' confessions."""
     events = [json.loads(line) for path in Path(folder).rglob("record.jsonl") for line in path.open()]
-    events.sort(key=lambda event: event["time"])
+    events.sort(key=lambda event: float(event["time"]))
     for path in Path(folder).rglob("*.confessions"):
         events += [{"event": "confession", "worker": path.stem, **json.loads(line)} for line in path.open()]
     return events
@@ -34,19 +37,21 @@ def load(folder):
 class Client:
     """Runs twinstep's commands, and records each with its reply."""
 
-    def __init__(self, binary, keys, folder, record):
+    def __init__(self, binary: Path, keys: Path, folder: Path, record: Record) -> None:
         self.binary, self.record = binary, record
         self.env = {"PATH": os.environ["PATH"], "XDG_STATE_HOME": str(folder / "state"), "TMPDIR": str(folder)}
         self.token = (keys / "admin.token").read_text().strip()
 
-    def call(self, *args, limit=90, offline=False, save=None, env=None, cwd=None, **notes):
+    def call(self, *command: object, limit: float | None = 90, offline: bool = False, save: Path | None = None,
+             env: dict[str, str] | None = None, cwd: Path | None = None, **notes: object) -> Event:
         """Runs one command, and kills it after `limit` seconds, in which case its status is None.
 
         Standard output goes to the file `save` if that is given. `env` adds variables, or overrides the token.
         `notes` tell the checker what the call was about.
         """
-        args, began = [str(arg) for arg in args], time.time()
+        args, began = [str(arg) for arg in command], time.time()
         env = {**self.env, **({} if offline else {"TWINSTEP_TOKEN": self.token}), **(env or {})}
+        status: int | None
         try:
             done = subprocess.run([self.binary, *args], env=env, cwd=cwd, capture_output=True, timeout=limit)
             status, out, err = done.returncode, done.stdout, done.stderr
@@ -60,7 +65,7 @@ class Client:
         return self.record.add("call", began=began, args=args, status=status, lines=lines,
                                stderr=err.decode(errors="replace")[-2000:], **notes)
 
-    def insist(self, *args, patience=240, **options):
+    def insist(self, *args: object, patience: float = 240, **options: Any) -> Event:
         """Repeats a command until it succeeds, as a user would through an outage."""
         deadline = time.time() + patience
         while (reply := self.call(*args, **options))["status"] != 0:

@@ -1,58 +1,60 @@
 """The standard workloads: batches, a fleet, message loss, faults, and upper limits on the figures."""
-import os
+from collections.abc import Callable
+from random import Random
 
-CORES = len(os.sched_getaffinity(0))
+from fleet import CORES, Row
+from miniatures import MINIATURES
 
 
-def batch(rng, count, steps, at_s=0, grid=16, wind=(50, 150)):
+def batch(rng: Random, count: int, steps: Callable[[], int], at_s: float = 0, grid: int = 16, wind: tuple[int, int] = (50, 150)) -> Row:
     return {"at_s": at_s, "jobs": [
         {"name": f"m{i:05}", "program": "ocean", "steps": steps(),
          "input": f"nx={grid} ny={grid} seed={rng.getrandbits(32)} wind={rng.randint(*wind)}"} for i in range(count)]}
 
 
-def worker(rng, owner, spec=""):
+def worker(rng: Random, owner: str, spec: str = "") -> Row:
     return {"owner": owner, "misbehave": spec and f"{spec}{',' if ':' in spec else ':'}seed={rng.getrandbits(31)}"}
 
 
-def honest(rng, count, spec=""):
+def honest(rng: Random, count: int, spec: str = "") -> list[Row]:
     """A few owners hold most of the machines."""
     return [worker(rng, "abacbadbace"[i % 11] + "-cloud", spec) for i in range(count)]
 
 
-def rogues(rng, *specs):
+def rogues(rng: Random, *specs: str) -> list[Row]:
     return [worker(rng, f"rogue-{i}", spec) for i, spec in enumerate(specs)]
 
 
-def fault(at_done, do, target, for_s, share=None):
+def fault(at_done: float, do: str, target: str, for_s: float, share: float | None = None) -> Row:
     return {"at_done": at_done, "do": do, "target": target, "for_s": for_s, "share": share}
 
 
-def smoke(rng):
+def smoke(rng: Random) -> Row:
     """Every kind of cheat is caught, on even and odd step counts."""
-    def steps():
+    def steps() -> int:
         return rng.choice([1, 2, 3, 1023, 1024, 1025, 20_000, 200_000])
     return {"batches": [batch(rng, 400, steps)], "loss": 0, "faults": [],
             "workers": honest(rng, 6) + rogues(rng, "lie", "lie:step=1", "flip", "lazy", "badproof", "badoutput", "mute",
                                                "stall", "slow:factor=5")}
 
 
-def calm(rng):
+def calm(rng: Random) -> Row:
     """The night with nothing going wrong: what verification itself costs."""
     return {"batches": [batch(rng, 40_000, lambda: 200_000)], "workers": honest(rng, CORES), "loss": 0, "faults": [],
-            "limits": {"ratio": 1.10, "coordinator_cpu": 0.015, "faults": 0, "drifts": 0, "worker_mb": 100}}
+            "limits": {"ratio": 1.05, "coordinator_cpu": 0.015, "faults": 0, "drifts": 0, "worker_mb": 100}}
 
 
-def night(rng):
+def night(rng: Random) -> Row:
     """The main job: 0.5% of honest pairs disagree, 5% of messages are lost, some cheat, and the leader dies."""
     return {"batches": [batch(rng, 40_000, lambda: 200_000)], "loss": 0.05,
             "workers": honest(rng, CORES, "reorder:rate=0.0025") + rogues(
                 rng, "lie:rate=0.1", "flip:rate=0.1", "mute:rate=0.1", "stall:rate=0.1", "slow:factor=20"),
             "faults": [fault(0.5, "kill", "leader", 10)],
-            "limits": {"ratio": 1.13, "gap_s": 3, "tail99_s": 12, "rounds": 6, "replayed": 0.001, "idle_faults": 0},
+            "limits": {"ratio": 1.08, "coordinator_cpu": 0.02, "gap_s": 3, "tail99_s": 12, "rounds": 6, "replayed": 0.001, "idle_faults": 0},
             "floors": {"drifts": 1}}
 
 
-def real_size(rng):
+def real_size(rng: Random) -> Row:
     """The night on an ordinary executable with 100 MB of memory: 27 runs a core, as in the lab's, but each far shorter."""
     jobs = [{"name": f"m{i:05}", "program": "basin", "steps": (steps := rng.randint(900, 1100)),
              "args": [str(rng.getrandbits(31)), str(steps)]} for i in range(27 * CORES // 2)]
@@ -63,9 +65,9 @@ def real_size(rng):
             "floors": {"stored_mb": 8}}  # or the disk's writes are not being counted
 
 
-def crashes(rng):
+def crashes(rng: Random) -> Row:
     """Many disputes, uneven runs, and every kind of crash."""
-    def steps():
+    def steps() -> int:
         return min(400_000, int(5_000 * rng.paretovariate(1.3)))
     return {"batches": [batch(rng, 2_500 * CORES, steps), batch(rng, 50, steps, at_s=5)], "loss": 0.05,
             "workers": honest(rng, 24) + rogues(rng, *["lie:rate=0.004", "flip:rate=0.002", "badproof:rate=0.001"] * 20),
@@ -76,7 +78,7 @@ def crashes(rng):
                        fault(0.8, "wipe", "workers", 1, 0.3), fault(0.9, "wipe", "leader", 1)]}
 
 
-def drift(rng):
+def drift(rng: Random) -> Row:
     """Honest owners sum in the same wrong order, so they often agree with each other, beside real faults."""
     return {"batches": [batch(rng, 4_000, lambda: 20_000), batch(rng, 400, lambda: 50_000, grid=32, wind=(0, 0))],
             "loss": 0, "faults": [],
@@ -84,14 +86,14 @@ def drift(rng):
             + rogues(rng, "flip:rate=0.2", "lie:rate=0.2")}
 
 
-def silent(rng):
+def silent(rng: Random) -> Row:
     """A fifth of the machines lie and then say nothing. That must not move their jobs onto the trusted side."""
     return {"batches": [batch(rng, 200 * CORES, lambda: 200_000)], "loss": 0, "faults": [],
             "workers": honest(rng, CORES) + rogues(rng, *["mute:rate=0.05", "mute"] * max(1, CORES // 8)),
             "limits": {"replayed": 0.001, "coordinator_cpu": 0.02}}
 
 
-def one_party(rng):
+def one_party(rng: Random) -> Row:
     """Twelve volunteers tell the same lies. They are one party, so none may ever be accepted."""
     plot = f"lie:rate=0.5,seed={rng.getrandbits(31)}"
     return {"batches": [batch(rng, 2_000, lambda: 20_000)], "loss": 0.05, "faults": [],
@@ -99,9 +101,9 @@ def one_party(rng):
             "limits": {"unnamed": 1}}
 
 
-def small_batches(rng):
+def small_batches(rng: Random) -> Row:
     """Some batch is always at its end, on a busy fleet whose machines stall, go silent and die."""
-    def size():
+    def size() -> int:
         return min(150, int(6 * rng.paretovariate(0.9)))
     return {"batches": [batch(rng, size(), lambda: 200_000, at_s=i * 14 / CORES) for i in range(120)], "loss": 0.05,
             "workers": honest(rng, CORES) + rogues(rng, *["stall:rate=0.2", "mute:rate=0.2"] * 3),
@@ -109,7 +111,7 @@ def small_batches(rng):
             "limits": {"replayed": 0.001, "coordinator_cpu": 0.03}}
 
 
-def volunteers(rng):
+def volunteers(rng: Random) -> Row:
     """The real night's shape: about 27 runs a core, machines of unlike speed, and some that leave. For 20 cores or more."""
     speeds = honest(rng, 12) + honest(rng, 8, "slow:factor=2") + honest(rng, 8, "slow:factor=4")
     return {"batches": [batch(rng, 250, lambda: 4_000_000)], "loss": 0.05,
@@ -118,28 +120,28 @@ def volunteers(rng):
             "limits": {"ratio": 1.25, "replayed": 0}}
 
 
-def boinc_short(rng):
+def boinc_short(rng: Random) -> Row:
     """The load of 0.25 s runs that we also gave BOINC. The three BOINC loads are for 12 cores: use taskset."""
     return twelve_hosts(batch(rng, 300, lambda: 200_000))
 
 
-def boinc_long(rng):
+def boinc_long(rng: Random) -> Row:
     """BOINC's load of 21 s runs."""
     return twelve_hosts(batch(rng, 36, lambda: 16_000_000))
 
 
-def boinc_shared_fault(rng):
+def boinc_shared_fault(rng: Random) -> Row:
     """Four owners share one fault. A pair of them is beyond the promises, so `wrong` is reported and not judged."""
     return {**twelve_hosts(batch(rng, 30, lambda: 200_000), *["lie:step=123456,seed=1"] * 4),
             "collusion": True, "limits": {"unnamed": 1}}
 
 
-def twelve_hosts(jobs, *specs):
+def twelve_hosts(jobs: Row, *specs: str) -> Row:
     specs += ("",) * (12 - len(specs))
     return {"batches": [jobs], "loss": 0, "faults": [],
             "workers": [{"owner": f"host-{i}", "misbehave": spec} for i, spec in enumerate(specs)]}
 
 
-WORKLOADS = {make.__name__: make for make in (
+WORKLOADS: dict[str, Callable[[Random], Row]] = {make.__name__: make for make in (
     smoke, calm, night, real_size, crashes, drift, silent, one_party, small_batches, volunteers,
-    boinc_short, boinc_long, boinc_shared_fault)}
+    boinc_short, boinc_long, boinc_shared_fault)} | MINIATURES
