@@ -123,7 +123,7 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 			}
 		}
 	}
-	h.Released = true
+	game.Release(h.Attempt)
 	t.release(h)
 	job.Doubted, job.Audited, job.AuditUnasked = false, false, false
 	t.confirm(job, []*ledgerpb.Attempt{h.Attempt})

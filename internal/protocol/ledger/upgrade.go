@@ -106,7 +106,7 @@ func (t *tx) stopOlder(job *ledgerpb.Job) {
 			t.withdraw(a)
 			t.release(h)
 		}
-		a.Released = true
+		game.Release(a)
 	}
 	for _, d := range job.Draws {
 		d.Lapsed = d.Lapsed || game.Owed(d)
