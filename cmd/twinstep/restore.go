@@ -160,6 +160,7 @@ func (r restoration) rehearse(ctx context.Context, nodes []string) error {
 		if own = c; r.cfg != nil {
 			c.TakeSettings(r.cfg)
 		}
+		c.StartWaitMs = 1 // no worker has anything to show it
 	})
 	if errors.Is(err, config.ErrBad) {
 		err = cli.BadInput(err)

@@ -306,6 +306,9 @@ func TestOldImagesBesideOneIdleWorkerConfirmNothing(t *testing.T) {
 	for _, nodes := range []int{1, 3} {
 		for _, image := range []string{"with the worker", "before the worker", "before a restore"} {
 			t.Run(fmt.Sprint(nodes, " ", image), func(t *testing.T) {
+				if image != "before a restore" { // there the worker saves its milestone at once
+					long.Test(t)
+				}
 				s := newIdleSite(t, nodes)
 				s.onEveryNode(func(node *local.Process) error {
 					return s.Reconfigure(node, func(c *config.Config) { c.StartWaitMs = time.Minute.Milliseconds() }) // longer than a busy machine can delay the worker

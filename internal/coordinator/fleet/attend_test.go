@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -35,5 +36,25 @@ func TestTheLeaderHearsOfAnAnswerThatTheRefereeWasUnfitToJudge(t *testing.T) {
 		if beat := a.conversation.Heartbeat(false); len(beat.Unjudged) != want {
 			t.Errorf("after %q the heartbeat is {%v}", err, beat)
 		}
+	}
+}
+
+func TestAFewIdleWorkersGetANewMilestoneAtOnceAndTheOthersWithTheirNextOrders(t *testing.T) {
+	f := &Fleet{Milestone: func() string { return "new" }}
+	for id := range uint32(3 * witnesses) {
+		f.attendees.join(&attendee{fleet: f, worker: id + 1, notifier: notify.New(), milestone: "old"})
+	}
+	f.CallWitnesses()
+	atOnce, withOrders := 0, 0
+	f.attendees.each(func(a *attendee) {
+		if a.withMilestone(nil).GetMark() == "new" {
+			atOnce++
+		}
+		if a.withMilestone(new(pb.Orders)).Mark == "new" {
+			withOrders++
+		}
+	})
+	if atOnce != witnesses || withOrders != 2*witnesses {
+		t.Errorf("%d get it at once, and %d later", atOnce, withOrders)
 	}
 }

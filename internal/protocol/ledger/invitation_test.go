@@ -224,3 +224,19 @@ func TestARestoreRevokesAVolunteerAgainThoughItsInvitationIsRevokedToo(t *testin
 		t.Error("a new invitation has brought the revoked token back")
 	}
 }
+
+func TestAPartyIsReadmittedWithItsVolunteersButForThoseThatAreRevoked(t *testing.T) {
+	y := newYard(t)
+	home, away := y.invite("home", "home", 0, 0), y.invite("away", "away", 0, 0)
+	ada, _ := y.exchange(home, "ada")
+	eve, _ := y.exchange(home, "eve")
+	bob, _ := y.exchange(away, "bob")
+	y.do(&ledgerpb.EndTokens{})
+	y.do(&ledgerpb.RevokeTokens{Id: eve.Id})
+	y.do(&ledgerpb.Readmit{Names: []string{"home"}})
+	for id, want := range map[string]bool{home: true, ada.Id: true, eve.Id: false, away: false, bob.Id: false} {
+		if token := y.TokenByID(id); (token.Lapsed || token.Revoked) == want {
+			t.Errorf("the token is {%v}", token)
+		}
+	}
+}
