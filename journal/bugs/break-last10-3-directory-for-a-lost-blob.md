@@ -1,7 +1,7 @@
 # A directory under the name of a lost blob keeps its node `recovering`
 
 Ids: break-last10-3, a twin of break-storage8-3
-State: open
+State: fixed: only a regular file counts as a copy. What follows describes f12b5150.
 Found by: an independent tester of the last fixes, on 7528288e
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A node that was left from an earlier restore stopped a later cluster
 
 Ids: break-storage6-4
-State: fixed, unless the node that is left cannot reach the later cluster
+State: fixed, since [a restore says what it is](../restore-says-what-it-is.md); two restores that know nothing of each other both stop, by design. What follows describes f12b5150.
 Found by: an independent tester of the fixes to restores, on 54ee2856
 
 ## How it showed

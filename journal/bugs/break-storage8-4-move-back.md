@@ -1,7 +1,7 @@
 # After a move back, a node with the old files taught callers the address that was just left
 
 Ids: break-storage8-4
-State: open
+State: harmless, since [a restore says what it is](../restore-says-what-it-is.md). What follows describes f12b5150.
 Found by: an independent tester of the fixes to restores and blobs
 
 ## How it showed

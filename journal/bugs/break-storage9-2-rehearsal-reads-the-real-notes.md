@@ -1,7 +1,7 @@
 # A rehearsal that shares the real node's state folder stops the real cluster
 
 Ids: break-storage9-2, a twin of break-storage8-1
-State: open
+State: fixed, since [a restore says what it is](../restore-says-what-it-is.md). What follows describes f12b5150.
 Found by: an independent tester of the fixes to restores and notes
 
 ## How it showed

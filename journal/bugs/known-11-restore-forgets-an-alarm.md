@@ -1,7 +1,7 @@
 # After a restore, an output that had an alarm was handed over with exit 0
 
 Ids: known-11, checker-3
-State: fixed for alarms, and for revocations of which any list is left; open if every machine is lost, and there is no bucket
+State: fixed, since [a restore says what it is](../restore-says-what-it-is.md) and ends every token if no list is left. What follows describes f12b5150.
 Found by: the review of 7d183a9, in its reading of the known limits
 
 ## How it showed

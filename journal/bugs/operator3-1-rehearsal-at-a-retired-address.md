@@ -1,7 +1,7 @@
 # A rehearsal on a retired node's machine confirmed the lab's submissions
 
 Ids: operator3-1
-State: fixed for the command line, Python, the Go client and workers, once they have heard of the move; open for other callers
+State: fixed, since [a restore says what it is](../restore-says-what-it-is.md). What follows describes f12b5150.
 Found by: an independent tester of the operator's procedures, on 00d50ebd
 
 ## How it showed

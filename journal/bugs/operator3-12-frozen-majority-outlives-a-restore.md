@@ -1,7 +1,7 @@
 # Two nodes that thawed after a restore went on as a second cluster
 
 Ids: operator3-12
-State: fixed if the old nodes can reach a restored one; or, if the restore kept one of their machines, the bucket or a caller who has seen it
+State: a limit, if the old nodes reach no restored node, no bucket and no caller who has seen one; see [a restore says what it is](../restore-says-what-it-is.md). What follows describes f12b5150.
 Found by: an independent tester of the operator's procedures, on 00d50ebd
 
 ## How it showed

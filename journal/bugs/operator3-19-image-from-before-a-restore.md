@@ -1,7 +1,7 @@
 # An image from before a restore served, though the bucket had a later note
 
 Ids: operator3-19
-State: fixed if the cluster has a bucket, or from the first call of somebody who has seen the restored cluster
+State: a limit, without a bucket, a worker or a caller who has seen the restored cluster; see [a restore says what it is](../restore-says-what-it-is.md). What follows describes f12b5150.
 Found by: an independent tester of the operator's procedures, on 560e7826
 
 ## How it showed
