@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
 )
 
@@ -102,18 +104,24 @@ func unverified(name string, err error) error {
 // claims are the files that a reviewer holds against a receipt.
 type claims struct {
 	programs, inputs, outputs []string
+	// folder, if set, stands for the one in which the jobs ran.
+	folder string
 	// allowed are the names of the files and variables that the reviewer takes on trust.
 	allowed []string
 }
 
-func (c claims) empty() bool { return len(c.programs)+len(c.inputs)+len(c.outputs) == 0 }
+func (c claims) empty() bool { return len(c.programs)+len(c.inputs)+len(c.outputs)+len(c.folder) == 0 }
 
 func (c claims) check(r *receipt.Receipt) ([]receipt.Match, error) {
 	matches, err := r.CheckPrograms(c.programs)
 	if err != nil {
 		return nil, cli.Exit(err, cli.ExitFailed, "--program is for the executable itself, such as python3. Give a script as --file.")
 	}
-	inputs, err := r.CheckInputs(c.inputs, r.Folders(matches)...)
+	paths, err := batchfile.ExpandPaths(c.inputs)
+	if err != nil {
+		return nil, cli.BadInput(fmt.Errorf("--file: %w", err))
+	}
+	inputs, err := r.CheckInputs(paths)
 	if err != nil {
 		return nil, err
 	}
@@ -162,17 +170,59 @@ func verifyReceipt(a *cli.App, file io.Reader, name string, held claims, checkCA
 	if err != nil {
 		return err
 	}
-	if err := show.Receipt(a.Out, r, matches, pinned); err != nil {
+	gaps, err := held.compare(r, matches)
+	if err != nil {
+		return err
+	}
+	if held.folder != "" && objection == nil && held.leftInFolder(gaps) == nil {
+		matches = append(matches, receipt.Match{Path: held.folder, Is: "the folder in which the jobs ran, apart from what --file and --allow name"})
+	}
+	if err := show.Receipt(a.Out, r, matches, gaps, pinned); err != nil {
 		return err
 	}
 	if objection != nil {
 		return cli.Exit(objection, cli.ExitNotAccepted, "So the batch is not whole. The receipt vouches only for the outputs of its other jobs.")
 	}
-	return held.doubt(r, matches)
+	return held.doubt(r, matches, gaps)
+}
+
+// compare finds what the jobs had and the reviewer lacks, and the reverse. It fails if the reviewer's folder has another file under some name.
+func (c claims) compare(r *receipt.Receipt, matches []receipt.Match) (gaps receipt.Gaps, err error) {
+	var folder *receipt.Folder
+	if c.folder != "" {
+		if folder, err = r.CheckFolder(c.folder); errors.Is(err, receipt.ErrNoManifest) {
+			return gaps, cli.Exit(err, cli.ExitBadInput, "Check its files with --file, or ask the lab for a new receipt.")
+		} else if err != nil {
+			return gaps, cli.BadInput(fmt.Errorf("--inputs: %w", err))
+		}
+	}
+	if gaps = r.Gaps(matches, folder); len(c.notAllowed(gaps.Differing)) > 0 {
+		name := c.notAllowed(gaps.Differing)[0]
+		return gaps, cli.Exit(fmt.Errorf("a job had other contents or another mode for %s than %s has", name, c.folder), cli.ExitFailed,
+			fmt.Sprintf("If each member had its own, name those, as in --file %s.", show.ShellWord(name+"=members/{1..100}")))
+	}
+	if c.programs == nil && folder == nil { // the reviewer asks only whether some job had each file
+		gaps.Missed = nil
+	}
+	return gaps, nil
+}
+
+func (c claims) notAllowed(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return slices.ContainsFunc(c.allowed, func(allowed string) bool {
+			return allowed != "" && strings.HasPrefix(name+"/", strings.TrimSuffix(allowed, "/")+"/")
+		})
+	})
+}
+
+// leftInFolder returns the names in the jobs' folder for which the reviewer has yet to account.
+func (c claims) leftInFolder(gaps receipt.Gaps) []string {
+	left := c.notAllowed(slices.Concat(slices.DeleteFunc(slices.Clone(gaps.Unchecked), path.IsAbs), gaps.Missed))
+	return slices.Sorted(slices.Values(left))
 }
 
 // doubt says why files that all match a receipt still do not show what the reviewer has asked.
-func (c claims) doubt(r *receipt.Receipt, matches []receipt.Match) error {
+func (c claims) doubt(r *receipt.Receipt, matches []receipt.Match, gaps receipt.Gaps) error {
 	// A job 2026 can write a forged folder for each of 0001 to 0030. Only the reviewer knows whose output a path was meant to be.
 	poser := slices.IndexFunc(matches, func(m receipt.Match) bool { return m.Resembles != "" && !slices.Contains(c.allowed, m.Jobs[0]) })
 	switch {
@@ -180,21 +230,20 @@ func (c claims) doubt(r *receipt.Receipt, matches []receipt.Match) error {
 		return cli.Exit(fmt.Errorf("the output of %s was being checked again when the receipt was issued, and may have proved wrong", r.Recalled[0]),
 			cli.ExitNotAccepted, "Ask the lab for a new receipt.")
 	case c.empty():
-		return cli.Exit(errors.New("no file was checked against the receipt"), cli.ExitBadInput, "Name yours with --output, --program or --file.")
+		return cli.Exit(errors.New("no file was checked against the receipt"), cli.ExitBadInput, "Name yours with --output, --program, --inputs or --file.")
 	case poser >= 0:
 		m := matches[poser]
 		return cli.Exit(fmt.Errorf("%s was written by the job %s, but could be taken for an output of the job %s", m.Path, m.Jobs[0], m.Resembles), cli.ExitBadInput,
 			fmt.Sprintf("If you mean to check the job %s alone, say so with --allow %s. Otherwise ask the lab for the folder of all outputs.", m.Jobs[0], show.ShellWord(m.Jobs[0])))
-	case c.programs == nil:
+	case c.programs == nil && c.folder == "":
 		return nil
 	}
-	// One library or one variable can make any executable write any output.
-	rest := slices.DeleteFunc(r.Unchecked(matches), func(name string) bool {
-		return slices.ContainsFunc(c.allowed, func(allowed string) bool {
-			return allowed != "" && strings.HasPrefix(name+"/", strings.TrimSuffix(allowed, "/")+"/")
-		})
-	})
-	rest = append(rest, slices.DeleteFunc(r.Variables(), func(name string) bool { return slices.Contains(c.allowed, name) })...)
+	rest := c.leftInFolder(gaps)
+	if c.programs != nil { // one library or one variable can make any executable write any output
+		rest = slices.Sorted(slices.Values(c.notAllowed(slices.Concat(gaps.Unchecked, gaps.Missed))))
+		rest = append(rest, slices.DeleteFunc(r.Variables(), func(name string) bool { return slices.Contains(c.allowed, name) })...)
+	}
+	rest = slices.Compact(rest)
 	if len(rest) == 0 {
 		return nil
 	}
@@ -202,6 +251,10 @@ func (c claims) doubt(r *receipt.Receipt, matches []receipt.Match) error {
 	if regexp.MustCompile(`[^\w,./+-]`).MatchString(flag) { // the lab chose these names, and the reviewer may paste them into a shell
 		flag = "'" + strings.ReplaceAll(flag, "'", `'\''`) + "'"
 	}
-	return cli.Exit(errors.New("the executable is right, but the jobs had other files or variables too, and any of those could have made the outputs"), cli.ExitBadInput,
-		fmt.Sprintf("Check each file with --file, as NAME=PATH if the jobs had it under another name. Name what you take on trust, or its directory, with --allow. What is left is: --allow %.8000s", flag))
+	problem := "the jobs had other files or variables too, and any of those could have made the outputs"
+	if missed := c.notAllowed(gaps.Missed); len(missed) > 0 {
+		problem = fmt.Sprintf("a job did not have your %s, and may have looked for it", missed[0])
+	}
+	return cli.Exit(errors.New("what you have named is right, but "+problem), cli.ExitBadInput,
+		fmt.Sprintf("Check the jobs' folder with --inputs, and any other file with --file, as NAME=PATH if the jobs had it under another name. Name what you take on trust, or its directory, with --allow. What is left is: --allow %.8000s", flag))
 }

@@ -16,10 +16,10 @@ import (
 
 func TestVerifyDoesNotPassAnOutputThatIsBeingCheckedAgain(t *testing.T) {
 	held, r := claims{outputs: []string{"outputs"}}, new(receipt.Receipt)
-	if err := held.doubt(r, nil); err != nil {
+	if err := held.doubt(r, nil, receipt.Gaps{}); err != nil {
 		t.Fatal(err)
 	}
-	if r.Recalled = []string{"a"}; held.doubt(r, nil) == nil {
+	if r.Recalled = []string{"a"}; held.doubt(r, nil, receipt.Gaps{}) == nil {
 		t.Error("it passed")
 	}
 }
@@ -47,7 +47,7 @@ func checkJobThatForges(t *testing.T, name string) {
 			held := claims{outputs: []string{path}, allowed: []string{allowed}}
 			matches, err := held.check(r)
 			if err == nil {
-				err = held.doubt(r, matches)
+				err = held.doubt(r, matches, receipt.Gaps{})
 			}
 			if (err == nil) != passes {
 				t.Errorf("%s with --allow %q got %v", path, allowed, err)

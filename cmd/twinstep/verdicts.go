@@ -97,9 +97,13 @@ func verifyCommand(a *cli.App) *cobra.Command {
 
 For a receipt, it exits 0 only if every job in it was accepted, and every file that you name is
 the one in the receipt, by its SHA-256. It exits 3 if a job has an alarm, was not accepted,
-or was being checked again. With --program, it exits 2 unless every other file that the jobs had
-is checked with --file or named with --allow, and every variable is named with --allow.
-A file that the jobs had under another name than yours counts only as --file NAME=PATH.
+or was being checked again.
+
+--inputs compares your folder with each job's, by name, contents and executable bit. It exits 2 if a
+job had a file there that you lack, or may have looked for one of yours that it lacked. With --program,
+the same goes for the files outside that folder, and for variables. --allow takes any of those on trust.
+--file accounts for a file under the name that you write, so give NAME=PATH if the jobs had another.
+
 For evidence, it re-runs the step, and exits 0 only if that proves the fault.
 
 Anyone can make a CA and certify any name with it. So ask the lab for its cluster's pin, and
@@ -107,7 +111,7 @@ pass it as --ca. Without that, nothing checks who signed, and it exits 2 at best
 
 Evidence carries its program. WebAssembly is run in its sandbox, and native code in
 the jail, where it can make no system call. --wasm-only refuses native code.`,
-		Example: `  twinstep verify mon.receipt --ca "$PIN" --program ./model --file .=input --allow /usr/lib --output outputs
+		Example: `  twinstep verify mon.receipt --ca "$PIN" --program input/model --inputs input --allow /usr/lib --output outputs
   twinstep verify mon.receipt --ca "$PIN" --output outputs/m00417/sst.nc
   twinstep evidence 17 | twinstep verify - --ca "$PIN"`,
 		Args: cli.Arguments("FILE"),
@@ -115,11 +119,12 @@ the jail, where it can make no system call. --wasm-only refuses native code.`,
 	command.Flags().StringVar(&ca, "ca", "", "require the CA with this `PIN` to vouch for the names")
 	command.Flags().StringArrayVar(&held.outputs, "output", nil, "check this `PATH`: the folder of all outputs, one job's output, or one file of it (repeatable)")
 	command.Flags().StringArrayVar(&held.programs, "program", nil, "check that the jobs ran the executable in this `FILE` (repeatable)")
-	command.Flags().StringArrayVar(&held.inputs, "file", nil, "check that jobs were given the file, or all the files in the folder, at `[NAME=]PATH` (repeatable)")
+	command.Flags().StringArrayVar(&held.inputs, "file", nil, "check that jobs were given the file, or all the files in the folder, at `[NAME=]PATH`, which may have patterns (repeatable)")
+	command.Flags().StringVar(&held.folder, "inputs", "", "compare the folder `DIR` with the one in which each job ran, in both directions")
 	// Lets a receipt pass with a file or variable that the reviewer cannot check. It is off because either can forge an output, as LD_PRELOAD
 	// did. Turn it on for one that you know to be harmless. The gain was not measured. See
 	// journal/bugs/security-4-verify-passed-forgeries.md.
-	command.Flags().StringSliceVar(&held.allowed, "allow", nil, "with --program, take the jobs' variable, file or directory of this `NAME` on trust; or check the job NAME alone, though it holds the name of another (repeatable)")
+	command.Flags().StringSliceVar(&held.allowed, "allow", nil, "with --program or --inputs, take the jobs' variable, file or directory of this `NAME` on trust; or check the job NAME alone, though it holds the name of another (repeatable)")
 	// Gains output that a program can parse. It is off because people read the default; turn it on in scripts. The gain was not measured. No
 	// journal entry is about it.
 	command.Flags().BoolVar(&a.Out.JSON, "json", false, "print one JSON object")
@@ -145,7 +150,7 @@ the jail, where it can make no system call. --wasm-only refuses native code.`,
 			}
 			return pinned, nil
 		}
-		if slices.Contains(slices.Concat(held.programs, held.inputs, held.outputs), "") {
+		if slices.Contains(slices.Concat(held.programs, held.inputs, held.outputs), "") || cmd.Flags().Changed("inputs") && held.folder == "" {
 			return cli.BadInput(errors.New("a path is empty"))
 		}
 		in := bufio.NewReader(file)

@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
+	"github.com/twinstep/twinstep/internal/storage/receipt"
 )
 
 // A File is one of those that a program was made from.
@@ -22,6 +23,8 @@ type File struct {
 	SHA256 [sha256.Size]byte
 	// Executable is true for the file that the program starts from.
 	Executable bool
+	// Runnable says that its mode lets it be run.
+	Runnable bool `json:",omitempty"`
 	// Command is that file's variables, and then the arguments that come before a job's own.
 	Command []string `json:",omitempty"`
 	// Other says what it is, if it is no file whose contents travel. It then has no digest.
@@ -63,7 +66,7 @@ func (s *server) list(code []byte) ([][]byte, error) {
 	var files []File
 	if home := build.Home; home != nil {
 		for _, path := range home.Sent() {
-			f := File{Name: nameIn(home, path), SHA256: sha256.Sum256(home.Entries[path].Data)}
+			f := File{Name: home.NameOf(path), Runnable: home.Entries[path].Executable, SHA256: sha256.Sum256(home.Entries[path].Data)}
 			if path == home.Executable {
 				f.Executable, f.Command = true, slices.Concat(home.Variables, home.Args)
 			}
@@ -77,8 +80,6 @@ func (s *server) list(code []byte) ([][]byte, error) {
 	return [][]byte{encoded}, err
 }
 
-func nameIn(t *home.Tree, name string) string { return strings.TrimPrefix(name, t.Folder+"/") }
-
 // others returns all else that a job can find on the lab's machine. A link or a flag decides a result as surely as a file that is read.
 func others(t *home.Tree) (files []File) {
 	// A directory goes without saying if something in it is named, or if every job has it.
@@ -89,12 +90,12 @@ func others(t *home.Tree) (files []File) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.Entries)) {
-		f := File{Name: strings.ReplaceAll(nameIn(t, name), "*", `\*`)} // a bare star is a listing
+		f := File{Name: strings.ReplaceAll(t.NameOf(name), "*", `\*`)} // a bare star is a listing
 		switch e := t.Entries[name]; {
 		case e.Kind == home.File && !e.Sent:
-			f.Other = fmt.Sprintf("a file of %d bytes that was not read", e.Size)
+			f.Other = fmt.Sprintf(receipt.AnUnreadFile, e.Size)
 		case e.Kind == home.Link && !isUsualLink(t, name):
-			f.Other = "a link to " + e.Target
+			f.Other = receipt.ALinkTo + e.Target
 		case e.Kind == home.Forbidden:
 			f.Other = "a path that may not be looked at"
 		case e.Kind == home.Directory && e.Listing() != nil:
@@ -104,7 +105,7 @@ func others(t *home.Tree) (files []File) {
 				f.Name = "./*"
 			}
 		case e.Kind == home.Directory && !implied[name] && !home.IsScratchTop(name):
-			f.Other = "a directory"
+			f.Other = receipt.ADirectory
 		default:
 			continue
 		}

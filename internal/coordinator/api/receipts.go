@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/statement"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
@@ -77,6 +78,9 @@ func (d *draft) add(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job, recal
 	if recalled {
 		d.cover.Recalled = append(d.cover.Recalled, job.Name)
 	}
+	if report := job.Result.GetFiles().GetAsked(); len(report) > 0 {
+		d.cover.Asked[job.Name] = report
+	}
 	d.files += uint64(job.Result.GetFiles().GetCount())
 	for _, s := range sourcesOf(r, job) {
 		kept := len(s.blob.Inline) > 0 || content.IsBlob(s.blob) && ledger.ReadBlob(r, s.blob.Sha256) != nil
@@ -127,7 +131,7 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 		d.cover = receipt.Cover{
 			Batch: b.Name, Jobs: b.Jobs, Digest: b.Digest, OneJob: req.Job != "", Issued: time.Now().UTC().Format(time.RFC3339),
 			Files: map[string]receipt.Listing{}, Executables: map[string]receipt.Listing{}, Commands: map[string][]string{},
-			Others: map[string]map[string]string{},
+			Others: map[string]map[string]string{}, Runnable: map[string][]string{}, Asked: map[string]statement.Hex{},
 		}
 		if req.Job == "" {
 			resp.NextPage, err = d.addPage(r, b, req.Page)
@@ -175,6 +179,9 @@ func (d *draft) list(key string, files []sandbox.File) {
 			}
 			d.cover.Others[key][f.Name] = f.Other
 			continue
+		}
+		if f.Runnable {
+			d.cover.Runnable[key] = append(d.cover.Runnable[key], f.Name)
 		}
 		onto := d.cover.Files
 		if f.Executable {

@@ -96,12 +96,16 @@ func (b *Verifier) listProgram(ctx context.Context, c *pb.Content) ([]sandbox.Fi
 func (b *Verifier) listPack(ctx context.Context, c *pb.Content, root []byte) (files []sandbox.File, err error) {
 	disk := b.blobs.Spool(ctx)
 	defer disk.Close()
+	runnable, err := pack.Executables(disk, c, root)
+	if err != nil {
+		return nil, err
+	}
 	err = pack.EachFile(disk, c, root, func(name string, _ uint64, contents io.Reader) error {
 		hash := sha256.New()
 		if _, err := io.Copy(hash, contents); err != nil {
 			return err
 		}
-		files = append(files, sandbox.File{Name: name, SHA256: [sha256.Size]byte(hash.Sum(nil))})
+		files = append(files, sandbox.File{Name: name, Runnable: runnable[name], SHA256: [sha256.Size]byte(hash.Sum(nil))})
 		return ctx.Err()
 	})
 	return files, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/program"
@@ -94,10 +95,11 @@ func (h *hearing) deliverFiles() (*pb.Finding, error) {
 		return nil, fmt.Errorf("%w: the answer's output: %w", program.ErrUnfit, err)
 	}
 	files, order, err := pack.CheckOutput(output, data)
-	if err != nil || trace.Hash(files.Sha256) != end.Listing || order != end.Order || files.Size > spec.Bundle.DiskBytes {
+	if err != nil || trace.Hash(files.Sha256) != end.Listing || trace.WithReport(order, h.Answer.Asked) != end.Order || len(h.Answer.Asked) > folder.MaxReportBytes ||
+		files.Size > spec.Bundle.DiskBytes {
 		return &pb.Finding{Unavailable: true}, nil
 	}
-	files.MountsRead = end.MountsRead()
+	files.MountsRead, files.Asked = end.MountsRead(), h.Answer.Asked
 	f := &pb.Finding{Output: output, Files: files, LastState: last, OutputPath: h.disclosed.PathToEnd()}
 	if end.Failed {
 		f.FailedStep = &end.Step

@@ -83,7 +83,7 @@ func (h honest) addPacks(ctx context.Context, job Job, q *pb.Question, sh *shape
 		last = q.Reruns[0].LastState
 	}
 	if q.Kind == pb.QuestionKind_QUESTION_KIND_DELIVERY {
-		if answer.Output, err = sh.packOutput(job, states[len(states)-1]); err != nil {
+		if answer.Output, answer.Asked, err = sh.packOutput(job, states[len(states)-1]); err != nil {
 			return err
 		}
 		states = states[:len(states)-1]
@@ -94,18 +94,20 @@ func (h honest) addPacks(ctx context.Context, job Job, q *pb.Question, sh *shape
 	return err
 }
 
-// packOutput returns the pack of the files in a run's last state.
-func (g Layout) packOutput(job Job, state []byte) (*pb.Content, error) {
+// packOutput returns the pack of the files in a run's last state, and the job's report.
+func (g Layout) packOutput(job Job, state []byte) (output *pb.Content, report []byte, err error) {
 	end, ok := g.ParseEnd(state)
 	if !ok {
-		return nil, errors.New("the run has not come to its end")
+		return nil, nil, errors.New("the run has not come to its end")
 	}
 	files := job.ForProgram().Files
 	if err := files.Restore(end.files); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	output, _, err := pack.Output(job.Disk, files)
-	return output, err
+	if output, _, err = pack.Output(job.Disk, files); err == nil {
+		report, err = files.Report()
+	}
+	return output, report, err
 }
 
 // gather returns a pack of the chunks that the referee will need to take some steps from

@@ -26,7 +26,7 @@ type End struct {
 	Failed bool
 	// Listing is the [pack.Listing] of the output, if the job has files.
 	Listing Hash
-	// Order is its [pack.Order].
+	// Order is its [pack.Order], with the job's report: see [WithReport].
 	Order Hash
 	// files is the state of the job's folder, if it has one.
 	files []byte
@@ -84,6 +84,14 @@ func (g Layout) ParseEnd(state []byte) (e End, ok bool) {
 	}
 	possible := (failed || g.chunked) && e.Step <= g.bound
 	return e, possible && g.chunked == (e.files != nil) && bytes.Equal(state, g.encodeEnd(e))
+}
+
+// WithReport returns the Order of an end, for a job that has left this report of what it asked for.
+func WithReport(order Hash, report []byte) Hash {
+	if len(report) == 0 {
+		return order
+	}
+	return sha256.Sum256(slices.Concat([]byte("\x00"), order[:], report)) // the text of an order has no such byte
 }
 
 // MountsRead is that of the job's [folder.Folder].

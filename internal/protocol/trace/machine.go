@@ -110,7 +110,11 @@ func (m *Machine) endAs(e End) (err error) {
 		if err != nil {
 			return err
 		}
-		e.Order = pack.Order(ranks)
+		report, err := m.files.Report()
+		if err != nil {
+			return err
+		}
+		e.Order = WithReport(pack.Order(ranks), report)
 	}
 	m.end, m.endState = &e, m.layout.encodeEnd(e)
 	return nil

@@ -64,7 +64,10 @@ func answerMessage(version int, task *pb.Task, ask *pb.Ask, a *pb.Answer) messag
 		m = m.content(state)
 	}
 	m = m.flag(a.GetChunks() != nil).content(a.GetChunks())
-	return m.flag(a.GetOutput() != nil).content(a.GetOutput())
+	if m = m.flag(a.GetOutput() != nil).content(a.GetOutput()); len(a.GetAsked()) > 0 { // no earlier version has that
+		m = m.bytes(a.GetAsked())
+	}
+	return m
 }
 
 // A message is what gets signed. It is spelled out here because protobuf

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math/big"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -98,6 +99,24 @@ func SweepInStep(template string, offset int) (iter.Seq2[string, string], error)
 			}
 		}
 	}, nil
+}
+
+// ExpandPaths writes out the patterns in some paths, but for those of files that have such a name.
+func ExpandPaths(patterns []string) (paths []string, err error) {
+	for _, path := range patterns {
+		if _, err := os.Lstat(path); err == nil || !HasPattern(path) {
+			paths = append(paths, path)
+			continue
+		}
+		all, err := SweepInStep(path, 0)
+		if err != nil {
+			return nil, err
+		}
+		for _, one := range all {
+			paths = append(paths, one)
+		}
+	}
+	return paths, nil
 }
 
 // unpadded takes the leading zeros off the whole numbers of a pattern.

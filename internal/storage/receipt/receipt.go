@@ -66,6 +66,10 @@ type Cover struct {
 	Commands map[string][]string `json:"commands,omitempty"`
 	// Others says, for each program and by name, what else its jobs can find: links, listings, and files that are there but are not read.
 	Others map[string]map[string]string `json:"others,omitempty"`
+	// Runnable has the names of those of the Files whose mode lets them be run. It is nil in a receipt from before version 3.
+	Runnable map[string][]string `json:"runnable,omitzero"`
+	// Asked has, by job, its report of the names that it found missing: see package asked.
+	Asked map[string]statement.Hex `json:"asked,omitempty"`
 }
 
 // A Receipt is some statements that have been found to be in a cluster's log: that of one job, or those of every job of a batch.
@@ -106,6 +110,8 @@ func (r *Receipt) join(next *Receipt) error {
 	switch {
 	case r.OneJob || next.OneJob || next.Checkpoint.CA != r.Checkpoint.CA || next.Batch != r.Batch || !bytes.Equal(next.Digest, r.Digest):
 		return errors.New("it is put together from several receipts")
+	case (next.Runnable == nil) != (r.Runnable == nil):
+		return errors.New("it is put together from receipts of several versions")
 	case next.First != r.Next:
 		return fmt.Errorf("it is not whole: job %d follows job %d", next.First+1, r.Next)
 	}
@@ -118,6 +124,8 @@ func (r *Receipt) join(next *Receipt) error {
 	maps.Copy(r.Executables, next.Executables)
 	maps.Copy(r.Commands, next.Commands)
 	maps.Copy(r.Others, next.Others)
+	maps.Copy(r.Runnable, next.Runnable)
+	maps.Copy(r.Asked, next.Asked)
 	return nil
 }
 

@@ -346,7 +346,10 @@ type Files struct {
 	Size   uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	// Bit i is set if the job read any file of the i-th mount of its spec, or added to its only
 	// file. Like the files, this is taken from the last state, which is under the root.
-	MountsRead    uint64 `protobuf:"varint,140,opt,name=mounts_read,json=mountsRead,proto3" json:"mounts_read,omitempty"`
+	MountsRead uint64 `protobuf:"varint,140,opt,name=mounts_read,json=mountsRead,proto3" json:"mounts_read,omitempty"`
+	// Checksums of the names that the job found missing, and the like: see internal/protocol/asked. It is
+	// under the root too. If it is empty, the job may have asked anything.
+	Asked         []byte `protobuf:"bytes,240,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +417,13 @@ func (x *Files) GetMountsRead() uint64 {
 		return x.MountsRead
 	}
 	return 0
+}
+
+func (x *Files) GetAsked() []byte {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
 }
 
 // Layout is how finely a job's traces are committed. It trades cost against how
@@ -672,14 +682,15 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\toutput_of\x18\x05 \x01(\tR\boutputOf\x12\x1e\n" +
 	"\n" +
 	"changed_ns\x18\xe6\x01 \x01(\x03R\tchangedNs\x12\x17\n" +
-	"\x06origin\x18\xe7\x01 \x01(\aR\x06origin\"\x7f\n" +
+	"\x06origin\x18\xe7\x01 \x01(\aR\x06origin\"\x96\x01\n" +
 	"\x05Files\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12 \n" +
 	"\vmounts_read\x18\x8c\x01 \x01(\x04R\n" +
-	"mountsRead\"\\\n" +
+	"mountsRead\x12\x15\n" +
+	"\x05asked\x18\xf0\x01 \x01(\fR\x05asked\"\\\n" +
 	"\x06Layout\x12%\n" +
 	"\x0estretch_states\x18\x01 \x01(\rR\rstretchStates\x12+\n" +
 	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"w\n" +

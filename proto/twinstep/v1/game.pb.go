@@ -461,6 +461,8 @@ type Answer struct {
 	Chunks *Content `protobuf:"bytes,7,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	// In the delivery of an executable: its output, which is a pack of files, uploaded like them.
 	Output *Content `protobuf:"bytes,180,opt,name=output,proto3" json:"output,omitempty"`
+	// With that: its report of what it asked for. Like the output, it is checked against the last state.
+	Asked []byte `protobuf:"bytes,240,opt,name=asked,proto3" json:"asked,omitempty"`
 	// With unavailable: the program failed while the worker was making the answer, and this
 	// is why. It is not signed, and is only the worker's word.
 	Excuse        string `protobuf:"bytes,170,opt,name=excuse,proto3" json:"excuse,omitempty"`
@@ -550,6 +552,13 @@ func (x *Answer) GetChunks() *Content {
 func (x *Answer) GetOutput() *Content {
 	if x != nil {
 		return x.Output
+	}
+	return nil
+}
+
+func (x *Answer) GetAsked() []byte {
+	if x != nil {
+		return x.Asked
 	}
 	return nil
 }
@@ -1119,7 +1128,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x121\n" +
-	"\bquestion\x18\x04 \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\"\xbc\x02\n" +
+	"\bquestion\x18\x04 \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\"\xd3\x02\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12 \n" +
@@ -1128,7 +1137,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12,\n" +
 	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\x12,\n" +
 	"\x06chunks\x18\a \x01(\v2\x14.twinstep.v1.ContentR\x06chunks\x12-\n" +
-	"\x06output\x18\xb4\x01 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12\x17\n" +
+	"\x06output\x18\xb4\x01 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12\x15\n" +
+	"\x05asked\x18\xf0\x01 \x01(\fR\x05asked\x12\x17\n" +
 	"\x06excuse\x18\xaa\x01 \x01(\tR\x06excuse\"~\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12)\n" +

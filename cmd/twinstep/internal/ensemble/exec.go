@@ -209,19 +209,9 @@ func (e *execution) list(flag string) pflag.SliceValue {
 
 // expandIncluded writes out the patterns in --include. They make no jobs, since all members get those files.
 func (e *execution) expandIncluded() error {
-	var paths []string
-	for _, path := range e.list("include").GetSlice() {
-		if _, err := os.Lstat(path); err == nil || !batchfile.HasPattern(path) {
-			paths = append(paths, path)
-			continue
-		}
-		all, err := batchfile.SweepInStep(path, 0)
-		if err != nil {
-			return cli.BadInput(fmt.Errorf("--include: %w", err))
-		}
-		for _, one := range all {
-			paths = append(paths, one)
-		}
+	paths, err := batchfile.ExpandPaths(e.list("include").GetSlice())
+	if err != nil {
+		return cli.BadInput(fmt.Errorf("--include: %w", err))
 	}
 	return e.list("include").Replace(paths)
 }

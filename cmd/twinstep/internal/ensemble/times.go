@@ -26,7 +26,7 @@ func (e *execution) extendTimes() {
 		}
 	}
 	for path, entry := range r.Entries {
-		if (entry.Kind == home.Directory || entry.Kind == home.Link) && (home.Within(r.Folder, path) || r.Dated[path] && home.IsLabsOwn(path+"/")) {
+		if home.HasOwnTime(path, entry) {
 			note(path, entry.Time)
 		}
 	}

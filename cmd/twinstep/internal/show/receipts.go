@@ -12,12 +12,12 @@ import (
 )
 
 // Receipt shows what a receipt has proved about the reader's files. pinned says that its CA is the one that the reader named.
-func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, pinned bool) error {
+func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, gaps receipt.Gaps, pinned bool) error {
 	var only receipt.Entry
 	if r.OneJob {
 		only = r.Entries[0]
 	}
-	unchecked := r.Unchecked(matches)
+	unchecked := slices.Clone(gaps.Unchecked)
 	if out.JSON {
 		return terminal.WriteJSON(out, struct {
 			Statement *statement.Statement `json:"statement,omitempty"`
@@ -30,10 +30,11 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 			Matches   []receipt.Match      `json:"matches"`
 			Commands  map[string][]string  `json:"commands,omitempty"`
 			Unchecked []string             `json:"unchecked,omitempty"`
+			Missed    []string             `json:"missed,omitempty"`
 			Variables []string             `json:"variables,omitempty"`
 			CAChecked bool                 `json:"ca_checked"`
 			checkpoint
-		}{only.Statement, only.Index, r.Batch, r.Jobs, len(acceptedIn(r)), r.Recalled, r.Issued, matches, r.Commands, unchecked, r.Variables(), pinned, checkpointOf(r.Checkpoint)})
+		}{only.Statement, only.Index, r.Batch, r.Jobs, len(acceptedIn(r)), r.Recalled, r.Issued, matches, r.Commands, unchecked, gaps.Missed, r.Variables(), pinned, checkpointOf(r.Checkpoint)})
 	}
 	for _, m := range matches {
 		out.Line("Verified: %s is %s.", m.Path, m.Is)
@@ -45,6 +46,9 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 		out.Line("The receipt is for the whole batch %s: %d of its %d jobs were accepted.", r.Batch, len(acceptedIn(r)), r.Jobs)
 		if first := r.Entries[0]; first.Spec != nil && first.Spec.Args != nil {
 			out.Line("  arguments  %q for the job %s; the receipt has those of each", first.Spec.Args, first.Job)
+		}
+		if first := r.Entries[0]; first.Spec != nil && first.Spec.Variables != nil {
+			out.Line("  variables  %q for the job %s; the receipt has those of each", first.Spec.Variables, first.Job)
 		}
 		owners := map[string]bool{}
 		for _, e := range acceptedIn(r) {
@@ -65,8 +69,11 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 	out.Line("  CA         %s%s", r.Checkpoint.CA, map[bool]string{false: " (NOT checked)"}[pinned])
 	if unchecked != nil {
 		slices.Reverse(unchecked) // the lab's own files then come before the system's
-		out.Line("Jobs were also given %s, which you have NOT checked with --file and which could change any output: %.200s",
+		out.Line("Jobs were also given %s, which you have NOT checked and which could change any output: %.200s",
 			terminal.Count(len(unchecked), "file"), strings.Join(unchecked, ", "))
+	}
+	if gaps.Missed != nil {
+		out.Line("Some job did NOT have these of yours, and may have looked for them: %.200s", strings.Join(gaps.Missed, ", "))
 	}
 	if r.Recalled != nil {
 		out.Line("When it was issued, the output of %.200s was being checked again.", strings.Join(r.Recalled, ", "))
@@ -84,6 +91,9 @@ func jobOfReceipt(out *terminal.Output, e receipt.Entry) {
 	out.Line("  input      %x", e.Spec.Input.SHA256)
 	if len(e.Spec.Args) > 0 {
 		out.Line("  arguments  %q", e.Spec.Args)
+	}
+	if len(e.Spec.Variables) > 0 {
+		out.Line("  variables  %q", e.Spec.Variables)
 	}
 	for _, m := range e.Spec.Files {
 		out.Line("  files      %s", strings.TrimSpace(m.Name+" from the pack "+shortHex(m.Pack.SHA256)+" "+m.OutputOf))

@@ -49,6 +49,9 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 	} else if input.GetSize() > 0 {
 		out.Line("Input    %s", strings.TrimSpace(string(input.GetInline())))
 	}
+	if len(spec.GetVariables()) > 0 {
+		out.Line("Env      %s", strings.Join(spec.Variables, " "))
+	}
 	if len(spec.GetArgs()) > 0 {
 		out.Line("Args     %s", strings.Join(spec.Args, " "))
 	}

@@ -56,15 +56,29 @@ func BuildWithTimes(store chunk.Store, files map[string]chunk.Ref, dirs []string
 	return x.root.digest, err
 }
 
-// WithoutTimes returns a digest of the names and contents that [BuildWithTimes] has stored.
+// WithoutTimes returns a digest of the names, contents and modes that [BuildWithTimes] has stored.
 func WithoutTimes(store chunk.Store, root chunk.Digest) ([]byte, error) {
 	entries, err := openIndex(store, root).all()
 	hash := sha256.New()
 	for _, e := range entries {
 		ref, _ := e.contents.Save(false) // an input has no changes, so this cannot fail
-		hash.Write(ref.Append(fmt.Appendf(nil, "%q %d ", e.name, e.kind)))
+		if hash.Write(ref.Append(fmt.Appendf(nil, "%q %d ", e.name, e.kind))); e.status.Mode == Executable {
+			hash.Write([]byte("executable"))
+		}
 	}
 	return hash.Sum(nil), err
+}
+
+// Executables returns the names of the files that [BuildWithTimes] has stored as executable.
+func Executables(store chunk.Store, root chunk.Digest) (names map[string]bool, err error) {
+	entries, err := openIndex(store, root).all()
+	names = map[string]bool{}
+	for _, e := range entries {
+		if e.kind == file && e.statusIn(1).Mode == Executable {
+			names[e.name] = true
+		}
+	}
+	return names, err
 }
 
 // A Visitor is shown one file.

@@ -97,6 +97,15 @@ func WithoutTimes(disk Disk, m *pb.Mount) ([]byte, error) {
 	return folder.WithoutTimes(NewStack(chunk.Map{}, r), chunk.Digest(m.Root))
 }
 
+// Executables is [folder.Executables] for a pack.
+func Executables(disk Disk, c *pb.Content, root []byte) (map[string]bool, error) {
+	r, err := Open(disk, c)
+	if err != nil {
+		return nil, err
+	}
+	return folder.Executables(NewStack(chunk.Map{}, r), chunk.Digest(root))
+}
+
 // CheckWhole reads all the files of a mount's pack, and returns an error unless it can.
 func CheckWhole(disk Disk, m *pb.Mount) error { return EachFile(disk, m.Pack, m.Root, folder.Read) }
 

@@ -144,6 +144,14 @@ type Tree struct {
 	recorder *Recorder // nil but in a trial
 }
 
+// NameOf returns what a job's report and a receipt call a path: its way from the folder, or all of it if it is outside that.
+func (t *Tree) NameOf(name string) string {
+	if name == t.Folder {
+		return "."
+	}
+	return strings.TrimPrefix(name, t.Folder+"/")
+}
+
 // ForJob returns the tree as one job has it, with its own variables.
 func (t *Tree) ForJob(variables []string) *Tree {
 	if t == nil || len(variables) == 0 {

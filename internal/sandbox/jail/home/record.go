@@ -33,8 +33,6 @@ type Recorder struct {
 	Changed bool
 	// OldOutputs are the files that the trial has replaced, and their likes. Their entries travel, and their contents only if they are read.
 	OldOutputs map[string]bool
-	// Dated are the paths whose times the trial has asked for.
-	Dated map[string]bool
 	// ReplacedMPI says that our MPI of one rank travels in place of the lab's.
 	ReplacedMPI bool
 

@@ -19,11 +19,9 @@ func (t *Tree) Epoch() int64 {
 	return int64((time.Duration(t.Began) + time.Second - 1).Truncate(time.Second))
 }
 
-// AskTime is told that the program learns the time of what is at a path.
-func (t *Tree) AskTime(name string) {
-	if t.recorder != nil {
-		t.recorder.Dated[name] = true
-	}
+// HasOwnTime reports whether an entry is of a directory or a link of the lab's own, whose time changes though no file does.
+func HasOwnTime(name string, e *Entry) bool {
+	return (e.Kind == Directory || e.Kind == Link) && IsLabsOwn(name+"/")
 }
 
 // TimeOf returns the time of a file or directory that a job is given at a path, and what a file is to the lab.

@@ -54,6 +54,9 @@ func (fs *fileSystem) captured(abs string) (*home.Entry, error) {
 	if unasked && fs.experiment == image.HostProcessor {
 		return &home.Entry{Kind: home.Missing}, nil // the dynamic linker looks for libraries that are made for that processor
 	}
+	if name := fs.Home.NameOf(abs); err == nil && e.Kind == home.Missing && !path.IsAbs(name) || unasked && fs.isScratchTop(path.Dir(abs)) {
+		fs.Asked.AddMissing(name) // elsewhere, only an entry of the tree says that a name is missing
+	}
 	if _, changeable := fs.folderName(abs); !changeable || !unasked && (err != nil || e.Kind == home.Missing) {
 		return e, err
 	}
@@ -436,6 +439,9 @@ func (fs *fileSystem) contentsOf(abs string) (names []string, kinds map[string]h
 	captured, err := fs.Home.List(dir)
 	if err != nil {
 		return nil, nil, err
+	}
+	if home.Within(fs.Home.Folder, abs) {
+		fs.Asked.AddListed(fs.Home.NameOf(abs))
 	}
 	maps.Copy(kinds, captured)
 	if own != nil { // or else it has hidden nothing here

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/asked"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -44,6 +45,8 @@ type fileSystem struct {
 	// FolderTime is when it last changed a name at the top of its folder.
 	FolderTime int64
 	OldName    []byte // of a file that link has moved
+	// Asked is the report that it leaves when it exits.
+	Asked asked.Report
 	// Modes are those that it has given to files which it has not changed, by their inodes. ModeTimes says when it did.
 	Modes     map[uint64]uint32
 	ModeTimes map[uint64]int64
@@ -56,7 +59,7 @@ func (fs *fileSystem) isSound() bool {
 		return f != nil && (f.Kind >= kinds || max(f.Offset, f.HomeSize) > maxOffset ||
 			f.Kind == library && fs.Home.Entries[string(f.Name)] == nil || f.Kind == regular && fs.Files == nil)
 	}
-	return !slices.ContainsFunc(fs.opened.Files, isUnsound) && fs.opened.soundPipes()
+	return !slices.ContainsFunc(fs.opened.Files, isUnsound) && fs.opened.soundPipes() && slices.IsSorted(fs.Asked)
 }
 
 // folderName returns what the job's folder calls a path, if it can hold it.

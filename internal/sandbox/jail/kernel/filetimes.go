@@ -49,7 +49,9 @@ func (fs *fileSystem) timeOf(f *openFile, byName bool) timespec {
 	changed, isLabs := fs.Home.Began, f.Kind == library || f.Kind == directory
 	if e := fs.Home.Entries[string(f.Name)]; e != nil {
 		changed = e.Time
-		fs.Home.AskTime(string(f.Name))
+		if home.HasOwnTime(string(f.Name), e) {
+			fs.Asked.AddTime(fs.Home.NameOf(string(f.Name)))
+		}
 	}
 	if name == "." && fs.FolderTime != 0 {
 		changed = fs.FolderTime

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/asked"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -49,7 +50,7 @@ func New(img *image.Image, memory Memory, cfg Config) *Job {
 func newJob(img *image.Image, memory Memory, cfg Config) *Job {
 	j := &Job{Config: cfg}
 	j.LastThread = j.processID()
-	j.fs = &fileSystem{Config: &j.Config, doubts: &j.doubts, experiment: img.Experiment, processes: j.processes, opened: newFileTable(cfg.Files != nil, j.processes)}
+	j.fs = &fileSystem{Config: &j.Config, doubts: &j.doubts, experiment: img.Experiment, processes: j.processes, Asked: asked.Nothing(), opened: newFileTable(cfg.Files != nil, j.processes)}
 	j.lanes = []*Lane{newLane(j, &addressSpace{image: img, memory: memory, fs: j.fs, Break: img.Heap.Addr})}
 	j.fs.clock = j.lanes[0].clock
 	return j

@@ -26,7 +26,7 @@ type SecondRun struct {
 func (j *Job) Conclude() (*SecondRun, error) {
 	doubt := j.Looks.Doubt(j.Home.Epoch())
 	if doubt == nil && j.Again == nil || j.fs.experiment != "" { // an experiment is only compared with a job that has ended well
-		return nil, nil
+		return nil, j.leaveReport()
 	}
 	outputs, order, err := j.Files.DescribeOutputs()
 	switch {
@@ -38,6 +38,14 @@ func (j *Job) Conclude() (*SecondRun, error) {
 		return nil, j.HeedsTimes()
 	}
 	return nil, j.Files.Reorder(j.Again.Order)
+}
+
+// leaveReport is left out after a second run, which does not know what the first has asked for.
+func (j *Job) leaveReport() error {
+	if j.Files == nil {
+		return nil
+	}
+	return j.Files.LeaveReport(j.fs.Asked)
 }
 
 // HeedsTimes is the failure of a job whose second run has not ended as the first did.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/twinstep/twinstep/internal/protocol/asked"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -83,6 +84,7 @@ func codeFileSystem(c *coder, fs *fileSystem) {
 	c.flags(&fs.HasOutputs, &fs.Displaced[0], &fs.Displaced[1])
 	numbers(c, &fs.Made, &fs.Unlinked)
 	number(c, &fs.FolderTime)
+	list(c, (*[]uint32)(&fs.Asked), asked.MaxLength, number)
 	c.bytes(&fs.OldName, maxPathBytes)
 	table(c, &fs.Modes, maxModes, number)
 	table(c, &fs.ModeTimes, maxModes, number)

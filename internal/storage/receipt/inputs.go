@@ -1,0 +1,309 @@
+package receipt
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/protocol/asked"
+	"github.com/twinstep/twinstep/internal/protocol/statement"
+	"github.com/twinstep/twinstep/internal/storage/hostpath"
+)
+
+// The reader says what a job is meant to call each of their files. Nothing here works that out from where a file lies.
+
+// CheckInputs returns an error unless each file, and each file in a folder, was given to some job.
+//
+// A path may be NAME=PATH, and must then have been given under that name. Any other is meant to be called as it is written.
+func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
+	isNamed := map[int]bool{}
+	for _, local := range paths {
+		name, rest, named := strings.Cut(local, "=")
+		if _, err := os.Stat(local); err == nil || !named {
+			name, rest, named = filepath.ToSlash(local), local, false
+		} else if name == "/dev/stdin" {
+			name = standardInput
+		}
+		if err := walk(rest, name, nil, func(local, name string, info fs.FileInfo) error {
+			if info.IsDir() {
+				return nil
+			}
+			m, err := matchOf(local, name, info)
+			isNamed[len(matches)], matches = named, append(matches, m)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if matches == nil {
+		return nil, nil
+	}
+	doubt, wanted, jobs := "", digestsOf(matches), map[string]map[string][]string{} // by digest and name
+	for e, files := range r.manifests(func(_, digest string) bool { return wanted[digest] }) {
+		if files == nil {
+			doubt = ", which lacks the inputs that had been dropped when it was issued, or had too many names"
+		}
+		for name, f := range files {
+			if jobs[f.digest] == nil {
+				jobs[f.digest] = map[string][]string{}
+			}
+			jobs[f.digest][name] = append(jobs[f.digest][name], e.Job)
+		}
+	}
+	for i, m := range matches {
+		var uses []string
+		names := slices.Sorted(maps.Keys(jobs[m.SHA256]))
+		for _, name := range names {
+			if !isNamed[i] || name == m.name {
+				uses = append(uses, fmt.Sprintf("%s, as %s", r.name(jobs[m.SHA256][name]), name))
+				matches[i].Jobs = append(matches[i].Jobs, jobs[m.SHA256][name]...)
+			}
+		}
+		if uses == nil && names != nil {
+			return nil, fmt.Errorf("no job had %s as %s, but one had it as %s", m.Path, m.name, names[0])
+		} else if uses == nil {
+			return nil, fmt.Errorf("%s, whose SHA-256 is %s, is not an input of any job in the receipt%s", m.Path, m.SHA256, doubt)
+		}
+		matches[i].Is = "an input of " + strings.Join(uses, ", and of ")
+	}
+	return matches, nil
+}
+
+func matchOf(local, name string, info fs.FileInfo) (Match, error) {
+	target, _ := filepath.EvalSymlinks(local)
+	f, err := readFile(target, local)
+	return Match{Path: local, SHA256: hex.EncodeToString(f.digest), name: name, runnable: info.Mode()&0o111 != 0}, err
+}
+
+// walk visits a path and all that is below it. It follows links, as a submission does, but not back into the directories above.
+// A link that leads nowhere is shown as itself.
+func walk(local, name string, above []fs.FileInfo, visit func(local, name string, info fs.FileInfo) error) error {
+	info, err := os.Stat(local)
+	if err != nil && above != nil {
+		info, err = os.Lstat(local)
+	}
+	if err != nil {
+		return err
+	}
+	if err := visit(local, path.Clean(name), info); err != nil || !info.IsDir() || slices.ContainsFunc(above, func(dir fs.FileInfo) bool { return os.SameFile(dir, info) }) {
+		return err
+	}
+	inside, err := os.ReadDir(local)
+	for i := 0; i < len(inside) && err == nil; i++ {
+		err = walk(hostpath.Join(local, inside[i].Name()), path.Join(name, inside[i].Name()), append(above, info), visit)
+	}
+	return err
+}
+
+// A Folder is the reader's copy of the one in which the jobs ran.
+type Folder struct {
+	// matches are those of its files and links that some job had, just as they are.
+	matches []Match
+	// names are all that it has. They are true if some job had something else there.
+	names map[string]bool
+}
+
+// CheckFolder reads a folder, for [Receipt.Gaps].
+func (r *Receipt) CheckFolder(dir string) (*Folder, error) {
+	if r.Runnable == nil {
+		return nil, fmt.Errorf("%w, and has neither the modes of the jobs' files nor what the jobs found missing", ErrNoManifest)
+	} else if _, err := os.ReadDir(dir); err != nil {
+		return nil, err
+	}
+	theirs := map[string]map[file]bool{}
+	note := func(name string, f file) {
+		if theirs[name] == nil {
+			theirs[name] = map[file]bool{}
+		}
+		theirs[name][r.useOf(name, f).file] = true
+	}
+	for _, files := range r.manifests(func(name, _ string) bool { return !path.IsAbs(name) && name != standardInput }) {
+		for name, f := range files {
+			note(name, f)
+		}
+	}
+	for key, listing := range r.Executables {
+		for name, digest := range listing.files() {
+			if r.Commands[key] != nil {
+				note(name, file{digest, true})
+			}
+		}
+	}
+	others := map[use]bool{}
+	for _, byName := range r.Others {
+		for name, what := range byName {
+			others[use{file{digest: what}, name}] = true
+		}
+	}
+	f := &Folder{names: map[string]bool{}}
+	err := walk(dir, ".", nil, func(local, name string, info fs.FileInfo) error {
+		f.names[name] = false
+		if what := describe(local, info); others[use{file{digest: what}, escaped(name)}] {
+			f.matches = append(f.matches, Match{Path: local, SHA256: what, name: escaped(name)})
+		}
+		if theirs[name] == nil {
+			return nil
+		} else if !info.Mode().IsRegular() {
+			f.names[name] = true
+			return nil
+		}
+		m, err := matchOf(local, name, info)
+		ours := file{m.SHA256, m.runnable || r.isExecutable(func(_, digest string) bool { return digest == m.SHA256 })} // an archive may well have lost the executable's mode
+		if ours = r.useOf(name, ours).file; theirs[name][ours] {
+			f.matches = append(f.matches, m)
+		}
+		if !theirs[name][ours] || len(theirs[name]) > 1 {
+			f.names[name] = true
+		}
+		return err
+	})
+	return f, err
+}
+
+// ErrNoManifest is for a receipt that says too little for [Receipt.CheckFolder].
+var ErrNoManifest = errors.New("the receipt is of an earlier release")
+
+func (r *Receipt) isExecutable(is func(name, digest string) bool) bool {
+	for _, listing := range r.Executables {
+		for name, digest := range listing.files() {
+			if is(name, digest) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// describe words a path as [Cover.Others] does.
+func describe(local string, info fs.FileInfo) string {
+	if target, err := os.Readlink(local); err == nil {
+		return ALinkTo + target
+	} else if info.IsDir() {
+		return ADirectory
+	}
+	return fmt.Sprintf(AnUnreadFile, info.Size())
+}
+
+// These are what [Cover.Others] says of a path.
+const (
+	ALinkTo      = "a link to "
+	ADirectory   = "a directory"
+	AnUnreadFile = "a file of %d bytes that was not read"
+)
+
+// Gaps are the names at which the reader's files and the jobs' do not agree.
+type Gaps struct {
+	// Unchecked are those that the jobs had and the reader has not. Differing are those of them at which the reader's folder has something else.
+	Unchecked, Differing []string
+	// Missed are the reader's that a job did not have, and may have looked for.
+	Missed []string
+}
+
+// Gaps compares the reader's files with each job's, in both directions. The folder may be nil.
+func (r *Receipt) Gaps(matches []Match, f *Folder) Gaps {
+	f = cmp.Or(f, new(Folder))
+	g := Gaps{Unchecked: r.Unchecked(slices.Concat(matches, f.matches)), Missed: r.missed(matches, f)}
+	for name, differs := range f.names {
+		if !differs {
+			continue
+		}
+		// --file may account for every version of it. An executable is never among the unchecked.
+		if listed := r.distinct([]string{escaped(name)})[0]; slices.Contains(g.Unchecked, listed) || r.isExecutable(func(known, _ string) bool { return known == name }) {
+			g.Differing = append(g.Differing, listed)
+		}
+	}
+	slices.Sort(g.Differing)
+	return g
+}
+
+// missed returns the names of those of the reader's files that an accepted job did not have, and may have looked for.
+// A directory that it listed without some of them is called DIR/*.
+//
+// A file that the reader names singly is meant for some job, so it counts too if none had it under that name.
+func (r *Receipt) missed(matches []Match, f *Folder) []string {
+	ours, unused := map[string]bool{}, map[string]bool{}
+	for name := range f.names {
+		ours[name] = true
+	}
+	for _, m := range matches {
+		if m.name != "" && m.name != standardInput && m.Jobs != nil {
+			ours[m.name], unused[m.name] = true, true
+		}
+	}
+	// A job has few questions, and a folder may have very many names. So each question is looked up among those.
+	inside, bySum := map[string][]string{}, map[uint32][]string{}
+	for name := range ours {
+		for _, name := range withParents(name) {
+			if sum := asked.Sum(name); !path.IsAbs(name) && !slices.Contains(bySum[sum], name) {
+				bySum[sum], inside[path.Dir(name)] = append(bySum[sum], name), append(inside[path.Dir(name)], name)
+			}
+		}
+	}
+	for dir := range inside {
+		bySum[asked.Sum(dir+"/")] = append(bySum[asked.Sum(dir+"/")], dir+"/")
+	}
+	found := map[string]bool{}
+	for e, files := range r.manifests(func(name, _ string) bool { return !path.IsAbs(name) || ours[name] }) {
+		program := hex.EncodeToString(e.Spec.Program)
+		if r.Commands[program] == nil && len(e.Spec.Files) == 0 { // a step function has no folder, and its input no name
+			clear(unused)
+			continue
+		}
+		has := r.namesOf(e, files)
+		maps.DeleteFunc(unused, func(name string, _ bool) bool { _, had := files[name]; return had })
+		var miss func(name string)
+		miss = func(name string) {
+			if !has[name] && name != "." {
+				found[escaped(name)] = true
+				return
+			}
+			for _, below := range inside[name] { // the job was given that directory, and the lab had none
+				miss(below)
+			}
+		}
+		report := asked.Parse(r.Asked[e.Job])
+		if e.Kind != statement.Accepted || r.Runnable == nil { // an older receipt says only what a job had
+			continue
+		} else if !report.IsWhole() {
+			miss(".")
+		}
+		for _, sum := range report {
+			for _, name := range bySum[sum] {
+				if dir, listed := strings.CutSuffix(name, "/"); !listed {
+					miss(name)
+				} else if slices.ContainsFunc(inside[dir], func(name string) bool { return !has[name] }) {
+					found[escaped(dir)+"/*"] = true
+				}
+			}
+		}
+	}
+	for name := range unused {
+		found[escaped(name)] = true
+	}
+	return r.distinct(slices.Collect(maps.Keys(found)))
+}
+
+// namesOf returns all that a job had in its folder: its files, its executable, what else its program knew of, and the directories above those.
+func (r *Receipt) namesOf(e Entry, files manifest) map[string]bool {
+	program, has := hex.EncodeToString(e.Spec.Program), map[string]bool{}
+	names := slices.AppendSeq(slices.Collect(maps.Keys(files)), maps.Keys(r.Others[program]))
+	for name := range r.Executables[program].files() {
+		names = append(names, name)
+	}
+	for _, name := range names {
+		if !path.IsAbs(name) {
+			for _, above := range withParents(name) {
+				has[above] = true
+			}
+		}
+	}
+	return has
+}
