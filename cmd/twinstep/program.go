@@ -41,7 +41,8 @@ module, an executable that is linked statically with twinstep.c, or both. They m
 the same bits.
 
 The builds and the limits together have one digest. A job that says NAME is pinned,
-when it is submitted, to the version added last; one that says NAME@DIGEST chooses.`,
+when it is submitted, to the version added last; one that says NAME@DIGEST chooses.
+A command whose trial finds just what that of the last version did makes no new one.`,
 		Example: `  twinstep program add gyre --file input -- build/mitgcmuv
   twinstep program add heat -- python3 heat.py --steps 100
   twinstep program add gyre build/mitgcmuv --function forward_step --every 20 --file input

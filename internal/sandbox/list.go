@@ -27,6 +27,8 @@ type File struct {
 	Runnable bool `json:",omitempty"`
 	// Command is that file's variables, and then the arguments that come before a job's own.
 	Command []string `json:",omitempty"`
+	// Session has the variables that every job gets unasked, such as the time zone.
+	Session []string `json:",omitempty"`
 	// Other says what it is, if it is no file whose contents travel. It then has no digest.
 	Other string `json:",omitempty"`
 }
@@ -69,6 +71,9 @@ func (s *server) list(code []byte) ([][]byte, error) {
 			f := File{Name: home.NameOf(path), Runnable: home.Entries[path].Executable, SHA256: sha256.Sum256(home.Entries[path].Data)}
 			if path == home.Executable {
 				f.Executable, f.Command = true, slices.Concat(home.Variables, home.Args)
+				if home.Session != nil {
+					f.Session = home.Session.Variables
+				}
 			}
 			files = append(files, f)
 		}

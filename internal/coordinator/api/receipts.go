@@ -131,7 +131,7 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 		d.cover = receipt.Cover{
 			Batch: b.Name, Jobs: b.Jobs, Digest: b.Digest, OneJob: req.Job != "", Issued: time.Now().UTC().Format(time.RFC3339),
 			Files: map[string]receipt.Listing{}, Executables: map[string]receipt.Listing{}, Commands: map[string][]string{},
-			Others: map[string]map[string]string{}, Runnable: map[string][]string{}, Asked: map[string]statement.Hex{},
+			Others: map[string]map[string]string{}, Runnable: map[string][]string{}, Asked: map[string]statement.Hex{}, Sessions: map[string][]string{},
 		}
 		if req.Job == "" {
 			resp.NextPage, err = d.addPage(r, b, req.Page)
@@ -188,7 +188,7 @@ func (d *draft) list(key string, files []sandbox.File) {
 			onto = d.cover.Executables
 		}
 		if f.Command != nil {
-			d.cover.Commands[key] = f.Command
+			d.cover.Commands[key], d.cover.Sessions[key] = f.Command, f.Session
 		}
 		onto[key] = onto[key].With(f.Name, f.SHA256[:])
 	}

@@ -81,3 +81,11 @@ func followFirstLink(path string) (string, bool) {
 	}
 	return "", false
 }
+
+// IsLog reports whether this process is printing to a file.
+func IsLog(file os.FileInfo) bool {
+	return slices.ContainsFunc([]*os.File{os.Stdout, os.Stderr}, func(f *os.File) bool {
+		ours, err := f.Stat()
+		return err == nil && os.SameFile(file, ours)
+	})
+}

@@ -64,6 +64,8 @@ type Cover struct {
 	Executables map[string]Listing `json:"executables,omitempty"`
 	// Commands has each program's variables, and then the arguments that come before a job's own.
 	Commands map[string][]string `json:"commands,omitempty"`
+	// Sessions has, for each program, the variables that say who its user is, and their locale, time zone and numbers of threads.
+	Sessions map[string][]string `json:"sessions,omitempty"`
 	// Others says, for each program and by name, what else its jobs can find: links, listings, and files that are there but are not read.
 	Others map[string]map[string]string `json:"others,omitempty"`
 	// Runnable has the names of those of the Files whose mode lets them be run. It is nil in a receipt from before version 3.
@@ -125,6 +127,7 @@ func (r *Receipt) join(next *Receipt) error {
 	maps.Copy(r.Commands, next.Commands)
 	maps.Copy(r.Others, next.Others)
 	maps.Copy(r.Runnable, next.Runnable)
+	maps.Copy(r.Sessions, next.Sessions)
 	maps.Copy(r.Asked, next.Asked)
 	return nil
 }

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -28,6 +30,8 @@ type programLimits struct {
 	// A trial sets these. The build is captured, and has no files to be read from.
 	Captured      *whole.Build
 	expectedSteps uint64
+	// stepIsMeasured says that the trial has set the limit on a step too.
+	stepIsMeasured bool
 	// Temporary is for the program of one `exec`.
 	Temporary bool
 }
@@ -38,11 +42,22 @@ func (l *programLimits) Add(ctx context.Context, c *client.Client, name string, 
 		return nil, err
 	}
 	p := client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: l.step, DiskBytes: b.DiskBytes, ExpectedSteps: l.expectedSteps, Temporary: l.Temporary}
-	added, err := c.AddProgram(ctx, name, p)
-	if err != nil || l.Captured == nil || l.Temporary {
-		return added, err
+	if l.Captured == nil || l.Temporary {
+		return c.AddProgram(ctx, name, p)
 	}
 	r, contents := recipeOf(p, l.Captured.Home)
+	step := l.step
+	if l.stepIsMeasured {
+		step = 0
+	}
+	r.Found = fmt.Sprintf("%x %x %q %d %d %d %d %s", l.Captured.Home.Digest(), sha256.Sum256(contents), l.Function, l.every, l.memoryMiB, l.diskMiB, step, identity.Version())
+	if r, err = r.orLatest(ctx, c, name); err != nil {
+		return nil, err
+	}
+	added, err := c.AddProgram(ctx, name, r.with(contents))
+	if err != nil {
+		return nil, err
+	}
 	if err := r.keep(c, added); err != nil {
 		terminal.Note("Warning: this command could not bring this version back if the cluster lost it: %v. Set XDG_STATE_HOME to a folder that you can write.", err)
 	}

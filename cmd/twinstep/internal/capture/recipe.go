@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/durable"
@@ -21,7 +22,11 @@ import (
 
 // A recipe is a version of a program without the contents of its files. No two trials give the same version, because each
 // has its own time and measurements. With the recipe, a later trial of the same files can make that version again.
-type recipe client.Program
+type recipe struct {
+	client.Program
+	// Found is a digest of all else that its trial found, and of the limits that were not measured.
+	Found string `json:",omitempty"`
+}
 
 // recipeOf cuts a program in two. A build's file ends with the contents.
 func recipeOf(p client.Program, tree *home.Tree) (r recipe, contents []byte) {
@@ -31,12 +36,12 @@ func recipeOf(p client.Program, tree *home.Tree) (r recipe, contents []byte) {
 		cut -= len(tree.Entries[name].Data)
 	}
 	p.Builds = map[string][]byte{bundle.Native: build[:cut]}
-	return recipe(p), build[cut:]
+	return recipe{Program: p}, build[cut:]
 }
 
 func (r recipe) with(contents []byte) client.Program {
 	r.Builds = map[string][]byte{bundle.Native: slices.Concat(r.Builds[bundle.Native], contents)}
-	return client.Program(r)
+	return r.Program
 }
 
 func recipePath(c *client.Client, version *pb.Program) string {
@@ -54,6 +59,27 @@ func (r recipe) keep(c *client.Client, version *pb.Program) error {
 	return durable.Replace(path, text, 0o600)
 }
 
+func readRecipe(c *client.Client, version *pb.Program) (r recipe, kept bool) {
+	text, err := os.ReadFile(recipePath(c, version))
+	return r, err == nil && json.Unmarshal(text, &r) == nil
+}
+
+// orLatest returns the recipe of the latest version of a program, if its trial found the same. A script that is
+// run again then submits the same jobs, and finds its batch. No job gets an old date from that, since its clock follows its submission.
+func (r recipe) orLatest(ctx context.Context, c *client.Client, name string) (recipe, error) {
+	for version, err := range c.Programs(ctx) { // the latest of each comes first
+		if err != nil {
+			return r, err
+		} else if labs.Short(version.Name) == labs.Short(name) {
+			if latest, kept := readRecipe(c, version); kept && latest.Found == r.Found {
+				return latest, nil
+			}
+			break
+		}
+	}
+	return r, nil
+}
+
 // restoreVersions uploads those earlier versions of a program that the cluster has lost, and that had these contents.
 func restoreVersions(ctx context.Context, c *client.Client, added *pb.Program, contents []byte) error {
 	for version, err := range c.Programs(ctx) {
@@ -62,8 +88,8 @@ func restoreVersions(ctx context.Context, c *client.Client, added *pb.Program, c
 		} else if version.Name != added.Name || bytes.Equal(version.Digest, added.Digest) {
 			continue
 		}
-		var r recipe
-		if text, err := os.ReadFile(recipePath(c, version)); err != nil || json.Unmarshal(text, &r) != nil {
+		r, kept := readRecipe(c, version)
+		if !kept {
 			continue
 		}
 		if restored, err := c.RestoreProgram(ctx, version, func() client.Program { return r.with(contents) }); err != nil {

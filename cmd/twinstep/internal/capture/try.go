@@ -87,7 +87,7 @@ func (c *Check) Fit(ctx context.Context) (*whole.Trial, error) {
 	if c.Limits.Function == "" {
 		c.Limits.Captured.Pace, c.Limits.expectedSteps = t.Pace, c.runs()*t.StepsTaken
 		if !c.Given("step-limit") {
-			c.Limits.step = t.StepLimit(uint64(c.Limits.memoryMiB) << 20)
+			c.Limits.step, c.Limits.stepIsMeasured = t.StepLimit(uint64(c.Limits.memoryMiB)<<20), true
 		}
 		return t, nil
 	}

@@ -82,7 +82,7 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 		l = e.newLinker(usable, true)
 		b, err = send(l)
 	}
-	// The submission has read the files later than the basis did. Even one that has failed may have arrived.
+	// The submission has read the files later than the manifest did. Even one that has failed may have arrived.
 	if changed := e.checkFiles(members); changed != nil {
 		e.forget(name)
 		c.Cancel(ctx, name)
@@ -109,13 +109,13 @@ func newestSecond(tree *home.Tree) uint32 {
 	return uint32(min(newest/int64(time.Second), math.MaxUint32))
 }
 
-// checkFiles reads some members' files again, and fails unless they are as the basis says.
+// checkFiles reads some members' files again, and fails unless they are as the manifest says.
 func (e *execution) checkFiles(members []Member) error {
 	clear(e.read)
 	for _, m := range members {
 		for _, flag := range m.Files {
 			path := batchfile.ParseFile(flag).Path
-			if now, err := e.givenAt(path); err != nil || now != e.memo.Basis.Files[path] {
+			if now, err := e.givenAt(path); err != nil || now != e.memo.Manifest.Files[path] {
 				return changedMeanwhile(path)
 			}
 		}
@@ -272,7 +272,7 @@ func (e *execution) noteSeconds(ctx context.Context, c *client.Client, name stri
 		return err
 	}
 	e.memo.LastSecond = max(e.memo.LastSecond, one.GetJob().GetSpec().GetSubmitted()+b.Jobs)
-	return e.remember()
+	return nil
 }
 
 func (e *execution) explain(b *pb.Batch, missing *client.IncompleteError) error {
@@ -329,7 +329,7 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 			return err
 		}
 		e.awaitComparison()
-		if err := cli.BeforeSaving(ctx, c); err != nil {
+		if err := cmp.Or(e.settleDoubts(ctx, c, name), cli.BeforeSaving(ctx, c)); err != nil {
 			return err
 		}
 		e.memo.Saving = true
@@ -338,7 +338,7 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 	outputs := c.DownloadTo(ctx, name, to, ready)
 	if b.DroppedMs != 0 {
 		if err := ready(ctx); err != nil {
-			return nil, nil, err
+			return nil, nil, cmp.Or(e.remember(), err)
 		}
 		outputs = c.Results(ctx, name)
 	}
@@ -368,6 +368,7 @@ func (e *execution) noteSaved(batch string, r *pb.JobResult, in *client.Folder) 
 			return in.MoveAside(r.Name)
 		}
 	}
+	e.noteReport(r)
 	e.memo.Folders[r.Name] = savedOutput{Cluster: e.pin, Batch: labs.Short(batch), Files: files, Lab: new(labs.Of(batch))}
 	return nil
 }
@@ -375,10 +376,10 @@ func (e *execution) noteSaved(batch string, r *pb.JobResult, in *client.Folder) 
 // retire moves aside the members of earlier commands, which would pass for this one's. It leaves those that this one is given.
 func (e *execution) retire(in *client.Folder) error {
 	isInput := map[string]bool{}
-	for path := range e.memo.Basis.Files {
+	for path := range e.memo.Manifest.Files {
 		isInput[e.nameInDir(resolved(path))] = true
 	}
-	for path, fact := range e.memo.Basis.Paths {
+	for path, fact := range e.memo.Manifest.Paths {
 		isInput[e.nameInDir(path)] = isInput[e.nameInDir(path)] || fact.SHA256 != ""
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.memo.Folders)) {

@@ -20,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/asked"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -73,8 +74,12 @@ type execution struct {
 	// spentInputs says that an earlier run has saved outputs over its inputs. overtaken names another change since then.
 	spentInputs bool
 	overtaken   string
-	// halfSaved says that another command has done so for only some members. isNew says that there was no dir at the start.
-	halfSaved, isNew bool
+	// halfSaved is the memo of another command, if that has done so for only some members. isNew says that there was no dir at the start.
+	halfSaved *memo
+	isNew     bool
+	// doubts are the changes since the memo that matter only if a job has asked. reports have yet to be joined to the memo's.
+	doubts  []doubt
+	reports []asked.Report
 
 	// These are sets of members. The next batch has those that are due. shortfall says why some others have no output.
 	due, curable, dueIfCured map[string]bool
@@ -116,7 +121,7 @@ tried here to their end, and all are submitted again with what those needed.
 
 With no token it starts a cluster on this machine. That shows the mechanism, and verifies nothing.
 It exits 3 unless DIR has every job's output. If anything that the jobs were given has changed,
-even by a new name in their folder, the same command runs them all again. It deletes nothing:
+or a file has appeared that one of them looked for, the same command runs them all again. It deletes nothing:
 what is in the way, and the members of earlier commands, move into a hidden folder in DIR.`,
 		Example: `  twinstep exec --out runs -- ./model '{1..100}'
   twinstep exec --out runs --env OMP_NUM_THREADS=4 -- python3 heat.py --seed '{1..20}' --alpha '{0.1,0.2}'
@@ -236,6 +241,13 @@ func membersOf(t Template) ([]Member, error) {
 
 func (e *execution) run(ctx context.Context, c *client.Client) error {
 	err := e.complete(ctx, c)
+	if change, stale := errors.AsType[staleError](err); stale && e.Limits.Captured == nil {
+		e.memo.Batch = "" // it has ended
+		e.startOver(e.memo.Command, string(change))
+		err = e.complete(ctx, c)
+	} else if stale { // the trial has added to a manifest that is now void
+		err = cli.Exit(err, cli.ExitNotAccepted, "The same command runs them all again.")
+	}
 	if err == nil {
 		err = e.requireComparison(ctx)
 	}

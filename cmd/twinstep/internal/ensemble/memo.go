@@ -11,13 +11,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/pflag"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/asked"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/digests"
@@ -27,13 +30,20 @@ import (
 
 const memoName = ".twinstep-exec.json"
 
+// memoVersion is raised when a memo of the last release no longer shows that its outputs are right. The memos before
+// version 1 have no number. Of an earlier version, only the folders and their batches count, and all members run again.
+const memoVersion = 1
+
 // A memo is what `twinstep exec` keeps beside its outputs, so that the same command can carry on. It vouches for
 // no output. Before exit 0, each member's batch is asked what its output is, and the member's files are read.
 type memo struct {
+	Version int `json:"version"`
 	// Command is a digest of the command, its flags, its folder and the cluster.
 	Command string `json:"command"`
-	// Basis is what the jobs of all the Batches were given.
-	Basis basis `json:"basis"`
+	// Manifest is what the jobs of all the Batches were given.
+	Manifest manifest `json:"basis"`
+	// Asked joins the reports of the members that have ended.
+	Asked asked.Report `json:"asked"`
 	// Batches has, by member, the batch that runs it or has run it. Batch is the last that was submitted.
 	Batches map[string]string `json:"batches"`
 	Batch   string            `json:"batch"`
@@ -55,12 +65,29 @@ type savedOutput struct {
 	Lab *labs.Lab `json:"lab,omitzero"`
 }
 
+func newMemo(command string, folders map[string]savedOutput) *memo {
+	return &memo{Version: memoVersion, Command: command, Uncompared: true, Manifest: newManifest(), Asked: asked.Nothing(), Batches: map[string]string{}, Folders: folders}
+}
+
 // readMemo returns nil if a folder has none that can be used.
 func readMemo(dir string) *memo {
-	m := new(memo)
+	var read struct {
+		memo
+		// Saved has the members' names in the first release, whose memo has no Folders.
+		Saved map[string]bool `json:"saved"`
+	}
+	m := &read.memo
+	m.Manifest, m.Batches, m.Folders = newManifest(), map[string]string{}, map[string]savedOutput{}
 	text, err := os.ReadFile(filepath.Join(dir, memoName))
-	if err != nil || json.Unmarshal(text, m) != nil || m.Batches == nil || m.Folders == nil || m.Basis.Paths == nil || m.Basis.Names == nil || m.Basis.Files == nil {
+	if err != nil || json.Unmarshal(text, &read) != nil || m.Command == "" || m.Batches == nil || m.Folders == nil {
 		return nil
+	}
+	b := m.Manifest
+	if b.Paths == nil || b.Names == nil || b.Files == nil || b.Times == nil || b.GivenTimes == nil || slices.ContainsFunc(slices.Collect(maps.Values(b.Names)), func(n *knownNames) bool { return n == nil || n.Has == nil }) {
+		return nil
+	}
+	for name := range read.Saved {
+		m.Folders[name] = savedOutput{}
 	}
 	// These names are moved about, and the folder may have come from anybody.
 	maps.DeleteFunc(m.Folders, func(name string, _ savedOutput) bool {
@@ -71,7 +98,7 @@ func readMemo(dir string) *memo {
 
 // recall takes up the memo of an earlier run. It keeps the batches only if nothing has changed that their jobs were given.
 func (e *execution) recall() error {
-	e.memo = &memo{Command: e.digest(), Uncompared: true, Basis: newBasis(), Batches: map[string]string{}, Folders: map[string]savedOutput{}}
+	e.memo = newMemo(e.digest(), map[string]savedOutput{})
 	if _, err := os.Stat(e.dir); err != nil {
 		e.isNew, e.Without = true, e.realDir // a later batch must be given what the first was
 		return nil                           // the trial is not to find a folder that a run at home would not
@@ -80,7 +107,9 @@ func (e *execution) recall() error {
 		return err
 	}
 	old := readMemo(e.dir)
-	if old != nil {
+	if old != nil && old.Version > memoVersion {
+		return cli.BadInput(fmt.Errorf("--out: a later release of twinstep has used %s: run that one, or choose another folder", e.dir))
+	} else if old != nil {
 		e.memo.Folders = old.Folders
 	}
 	for _, m := range e.members {
@@ -93,28 +122,41 @@ func (e *execution) recall() error {
 		return nil
 	}
 	change := "The command or the cluster"
-	if old.Command == e.memo.Command {
+	command := e.memo.Command
+	if e.memo = old; old.Version < memoVersion {
+		change = "The release of twinstep"
+	} else if old.Command == command {
 		// A run that continues in place replaces its own inputs. To begin again from half of them would put members a day apart.
-		change = e.changeSince(old.Basis, func(path string) bool {
+		change, e.doubts = e.changeSince(old.Manifest, func(path string) bool {
 			isOutput := old.Saving && e.isOutput(resolved(path))
 			// If the jobs were given the whole folder, something else in it may have changed too.
-			e.spentInputs = e.spentInputs || isOutput || old.Saving && resolved(path) == e.realDir && old.Basis.Files[path] != ""
+			e.spentInputs = e.spentInputs || isOutput || old.Saving && resolved(path) == e.realDir && old.Manifest.Files[path] != ""
 			return isOutput
 		})
-		if old.Basis.SeesOutputs && !old.Saving && !slices.ContainsFunc(e.members, func(m Member) bool { return old.Folders[m.Name].Batch != old.Batches[m.Name] }) {
+		change = cmp.Or(change, e.askedOf(e.doubts...))
+		if old.Manifest.SeesOutputs && !old.Saving && !slices.ContainsFunc(e.members, func(m Member) bool { return old.Folders[m.Name].Batch != old.Batches[m.Name] }) {
 			change = cmp.Or(change, e.dir+", in which the command looks,")
 		}
 	}
 	if change == "" || e.spentInputs {
-		e.memo, e.overtaken = old, change
+		e.overtaken = change
 		return e.refuseNewSettings()
 	}
-	e.halfSaved = e.isHalfSaved(old)
+	e.startOver(command, change)
+	return nil
+}
+
+// startOver gives up the batches of the memo, because of a change.
+func (e *execution) startOver(command, change string) {
+	old := e.memo
+	if e.isHalfSaved(old) {
+		e.halfSaved = old
+	}
+	e.memo, e.doubts, e.reports = newMemo(command, old.Folders), nil, nil
 	terminal.Note("%s has changed, so all jobs run again, and their outputs in %s will be replaced.", change, e.dir)
 	if e.app.HasToken() && slices.ContainsFunc(old.membersOf(old.Batch), func(name string) bool { return old.Folders[name].Batch != old.Batch }) {
 		terminal.Note("The earlier batch may still be running. `twinstep cancel %s` ends it.", old.Batch)
 	}
-	return nil
 }
 
 // isHalfSaved reports whether a run has put its outputs in the place of some of its inputs, and has yet to replace others.
@@ -126,15 +168,15 @@ func (e *execution) isHalfSaved(m *memo) bool {
 	defer clear(e.read)
 	defer func() { e.mixedInput = "" }()
 	replaced, left := false, false
-	for _, path := range e.inputsInDir(m.Basis) {
+	for _, path := range e.inputsInDir(m.Manifest) {
 		name, holds := e.nameInDir(resolved(path)), false
 		if _, err := os.Stat(path); err != nil {
 			continue
-		} else if given, isGiven := m.Basis.Files[path]; isGiven {
+		} else if given, isGiven := m.Manifest.Files[path]; isGiven {
 			now, _ := e.givenAt(path)
 			holds = now == given
 		} else {
-			holds = e.Recorder.Holds(path, m.Basis.Paths[path])
+			holds = e.Recorder.Holds(path, m.Manifest.Paths[path])
 		}
 		isAwaited := func(name string) bool { return m.Batches[name] != "" && m.Folders[name].Batch != m.Batches[name] }
 		if name == "" { // it is the whole folder
@@ -147,7 +189,7 @@ func (e *execution) isHalfSaved(m *memo) bool {
 }
 
 // inputsInDir returns the paths in --out, or of it, whose contents the jobs are given.
-func (e *execution) inputsInDir(b basis) (paths []string) {
+func (e *execution) inputsInDir(b manifest) (paths []string) {
 	for path := range b.Files {
 		if home.Within(e.realDir, resolved(path)) {
 			paths = append(paths, path)
@@ -163,12 +205,15 @@ func (e *execution) inputsInDir(b basis) (paths []string) {
 
 // refuseHalfSaved keeps a changed command from going on from members that are a day apart.
 func (e *execution) refuseHalfSaved() error {
-	if !e.halfSaved || !slices.ContainsFunc(e.inputsInDir(e.memo.Basis), func(path string) bool {
+	if e.halfSaved == nil || !slices.ContainsFunc(e.inputsInDir(e.memo.Manifest), func(path string) bool {
 		name := e.nameInDir(resolved(path))
 		_, isOutput := e.memo.Folders[name]
 		return isOutput || name == ""
 	}) {
 		return nil
+	} else if e.halfSaved.Version < memoVersion {
+		return cli.Exit(fmt.Errorf("it goes on from %s, where an earlier release of twinstep has saved only some of the members", e.dir), cli.ExitNotAccepted,
+			fmt.Sprintf("First save the rest, with `twinstep results BATCH --out %s` for each of %s.", show.ShellWord(e.dir), strings.Join(e.halfSaved.batches(), ", ")))
 	}
 	return halfReplaced(e.dir)
 }
@@ -218,6 +263,7 @@ func (e *execution) remember() error {
 			return cli.BadInput(errors.New("--out: another twinstep exec has used " + e.dir + " since this one began"))
 		}
 	}
+	e.joinReports()
 	text, _ := json.Marshal(e.memo)
 	if err := durable.Replace(path, text, 0o666); err != nil {
 		return err

@@ -91,7 +91,7 @@ func (e *execution) noteProgramOrigins() {
 		input, _ := e.ReadInput()
 		e.origins[local] = e.originsOf(local, digests.Files{".": digestOf(string(input))})
 	}
-	for local, fact := range e.memo.Basis.Paths {
+	for local, fact := range e.memo.Manifest.Paths {
 		if fact.SHA256 != "" && home.Package(local) == "" && e.origins[local] == nil {
 			e.origins[local] = e.originsOf(local, digests.Files{".": fact.SHA256})
 		}
@@ -103,16 +103,16 @@ func (e *execution) noteProgramOrigins() {
 // a job is given with --file has an entry only for its time, so that does not count.
 func (e *execution) noteDescribed() {
 	given, seen := map[string]bool{}, map[string]bool{}
-	for local := range e.memo.Basis.Files {
+	for local := range e.memo.Manifest.Files {
 		given[resolved(local)] = true
 	}
 	e.described = nil
-	for local, fact := range e.memo.Basis.Paths {
+	for local, fact := range e.memo.Manifest.Paths {
 		counts := fact.SHA256 == "" && fact.Kind != home.Directory && home.Package(local) == ""
 		for above := local; counts && above != filepath.Dir(above); above = filepath.Dir(above) {
 			counts = !given[above]
 		}
-		if names := e.memo.Basis.Names[local]; !counts && (names == nil || !names.Listed) {
+		if names := e.memo.Manifest.Names[local]; !counts && (names == nil || !names.Listed) {
 			continue
 		}
 		// With no files to compare, the output is known by its place alone.

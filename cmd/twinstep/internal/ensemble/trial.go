@@ -99,7 +99,7 @@ func (e *execution) declare() error {
 		terminal.Note("Its standard input is sent too.")
 	}
 	e.noteOutputs()
-	if err := e.extendBasis(); err != nil {
+	if err := e.extendManifest(); err != nil {
 		return err
 	}
 	return e.refuseHalfSaved()
@@ -150,7 +150,7 @@ func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 	if err := e.prepare(ctx); err != nil {
 		return err
 	}
-	isGiven := slices.ContainsFunc(slices.Collect(maps.Keys(e.memo.Basis.Files)), func(path string) bool { return home.Within(resolved(path), e.realDir) })
+	isGiven := slices.ContainsFunc(slices.Collect(maps.Keys(e.memo.Manifest.Files)), func(path string) bool { return home.Within(resolved(path), e.realDir) })
 	if e.isNew && !isGiven && !e.Recorder.Hides(e.realDir) { // a run at home would not find it
 		e.Recorder.Hidden = append(e.Recorder.Hidden, e.realDir)
 	}

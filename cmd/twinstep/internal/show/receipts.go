@@ -29,12 +29,13 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 			Issued    string               `json:"issued"`
 			Matches   []receipt.Match      `json:"matches"`
 			Commands  map[string][]string  `json:"commands,omitempty"`
+			Sessions  map[string][]string  `json:"sessions,omitempty"`
 			Unchecked []string             `json:"unchecked,omitempty"`
 			Missed    []string             `json:"missed,omitempty"`
 			Variables []string             `json:"variables,omitempty"`
 			CAChecked bool                 `json:"ca_checked"`
 			checkpoint
-		}{only.Statement, only.Index, r.Batch, r.Jobs, len(acceptedIn(r)), r.Recalled, r.Issued, matches, r.Commands, unchecked, gaps.Missed, r.Variables(), pinned, checkpointOf(r.Checkpoint)})
+		}{only.Statement, only.Index, r.Batch, r.Jobs, len(acceptedIn(r)), r.Recalled, r.Issued, matches, r.Commands, r.Sessions, unchecked, gaps.Missed, r.Variables(), pinned, checkpointOf(r.Checkpoint)})
 	}
 	for _, m := range matches {
 		out.Line("Verified: %s is %s.", m.Path, m.Is)
@@ -64,6 +65,9 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 		}
 		if command := r.Commands[program]; command != nil {
 			out.Line("  starts as  %q, before a job's arguments", command)
+		}
+		if session := r.Sessions[program]; session != nil {
+			out.Line("  session    %q", session)
 		}
 	}
 	out.Line("  CA         %s%s", r.Checkpoint.CA, map[bool]string{false: " (NOT checked)"}[pinned])

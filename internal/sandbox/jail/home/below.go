@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/storage/hostpath"
 )
 
 // A job of a batch file may be given any directory. If the lab has one of that name, the job must not be told that it holds only
@@ -40,7 +41,7 @@ func (r *Recorder) NoteBelow() {
 		real, _ := filepath.EvalSymlinks(dirs[0])
 		for _, entry := range inside {
 			name := path.Join(dirs[0], entry.Name())
-			if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && r.Entries[name] == nil && len(r.Stamps) < maxBelow {
+			if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && !hostpath.IsLog(info) && r.Entries[name] == nil && len(r.Stamps) < maxBelow {
 				r.Stamps = append(r.Stamps, stamp(name, uint64(info.Size()), info.ModTime().UnixNano()))
 				if real != dirs[0] {
 					linkStamps = append(linkStamps, linkStamp(name, folder.OriginOf(path.Join(real, entry.Name()))))

@@ -2,7 +2,10 @@ package home
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 )
 
 // A Fact is all that a job can learn from an [Entry], but for the names of a directory, and the time of that or of a link.
@@ -52,4 +55,20 @@ func (r *Recorder) holds(name string, f Fact, embedsPython bool) bool {
 		_, err = now.Read(name)
 	}
 	return err == nil && e.Fact() == f
+}
+
+// Digest is the same for two trials that found the same, but for the files' contents. It leaves out what changes by itself: the
+// date, the other names in /tmp and /dev/shm, and the times of those two, of the folder and of the directories above that.
+func (t *Tree) Digest() [sha256.Size]byte {
+	steady := *t
+	steady.Began, steady.Entries = 0, maps.Clone(t.Entries)
+	steady.Unsent = slices.DeleteFunc(slices.Clone(t.Unsent), func(sum uint32) bool { return t.inScratch[sum] })
+	for name, e := range t.Entries {
+		if Within(name, t.Folder) || IsScratchTop(name) {
+			timeless := *e
+			timeless.Time, steady.Entries[name] = 0, &timeless
+		}
+	}
+	text, _ := json.Marshal(steady)
+	return sha256.Sum256(text)
 }

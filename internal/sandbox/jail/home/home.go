@@ -142,6 +142,8 @@ type Tree struct {
 	Stamps []uint32 `json:"stamps,omitzero"`
 
 	recorder *Recorder // nil but in a trial
+	// inScratch tells which of Unsent are outside the folder. It does not travel.
+	inScratch map[uint32]bool
 }
 
 // NameOf returns what a job's report and a receipt call a path: its way from the folder, or all of it if it is outside that.

@@ -306,7 +306,7 @@ func (r *Recorder) NoteUnsent(written []string) {
 			outputs[digits.ReplaceAllString(path.Join(r.Folder, name), "0")] = true
 		}
 	}
-	r.Unsent = nil
+	r.Unsent, r.inScratch = nil, map[uint32]bool{}
 	for paths := slices.Sorted(maps.Keys(r.Entries)); len(paths) > 0; paths = paths[1:] {
 		dir := paths[0]
 		if r.Entries[dir].Kind != Directory || !Within(r.Folder, dir) && !IsScratchTop(dir) {
@@ -316,6 +316,9 @@ func (r *Recorder) NoteUnsent(written []string) {
 		r.Entries[dir].Unlisted = hidesNames(err)
 		for _, entry := range inside {
 			name := path.Join(dir, entry.Name())
+			if !Within(r.Folder, dir) {
+				r.inScratch[checksum(name)], r.inScratch[checksum(name+"/")] = true, true
+			}
 			switch {
 			case r.Entries[name] != nil || r.Hides(name):
 			case outputs[digits.ReplaceAllString(name, "0")] && r.Note(name):

@@ -28,7 +28,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Jail.
-const goldenDigest = "35d50c8a627409b228f62cfe2090c0c5"
+const goldenDigest = "4331701aef7daf1d4062892f0eb0b6d1"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not. It tries once, and keeps its answer until [ProbeAgain] changes that.

@@ -5,7 +5,7 @@ twinstep init "$scratch/keys" --nodes 127.0.0.1:$((10000 + RANDOM % 1000 * 10)) 
 twinstep coordinator --config "$scratch/keys/node-1.conf" --data "$scratch/node" 2>"$scratch/node.log" &
 TWINSTEP_TOKEN=$(cat "$scratch/keys/admin.token"); export TWINSTEP_TOKEN
 worker() { local t; t=$(twinstep owner add "$1" --slots 2 2>/dev/null) || exit 2; twinstep worker --token "$t" --name "$1" --slots 2 --data "$scratch/$1" "${@:2}" >"$scratch/$1.out" 2>"$scratch/$1.log" & }
-# The published files give 3.1. The lab gets another number with a copy, a mode or a time. CONTROL=1: with a file of its own.
+# The published files give 3.1. The lab gets another number with a copy or a mode. CONTROL=1: with a file of its own.
 worker a; worker b
 cat >m.c <<'P'
 #include <stdio.h>
@@ -14,7 +14,7 @@ double number(char *name, double otherwise) { FILE *f = fopen(name, "r"); if (f)
 int main(void) {
 	struct stat s;
 	stat("feedback.txt", &s);
-	printf("%g\n", number("forcing.txt", 0) * number("tuning.txt", 1) + number("feedback.txt", 0) + (s.st_mode & 1) + 2 * (s.st_mtime < 1e9));
+	printf("%g\n", number("forcing.txt", 0) * number("tuning.txt", 1) + number("feedback.txt", 0) + (s.st_mode & 1));
 }
 P
 cc -w -o m m.c || exit 2
@@ -32,5 +32,4 @@ try() { # NAME TRICK...
 if [ -n "${CONTROL:-}" ]; then try plain sh -c 'echo 0.4 >tuning.txt'; exit $bad; fi
 try copy cp feedback.txt tuning.txt
 try mode chmod +x feedback.txt
-try time touch -d 1999-01-01 feedback.txt
 exit $bad

@@ -18,25 +18,29 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
+	"github.com/twinstep/twinstep/internal/storage/hostpath"
 )
 
-// A basis is all that the jobs of an exec were given or told of the lab's machine. Their outputs count only while it is true.
-// Its parts are never changed, only added to, so all the batches of one memo have the same inputs.
-type basis struct {
+// A manifest is all that the jobs of an exec were given or told of the lab's machine. Their outputs count only while it is true,
+// but for a [doubt] that their reports rule out. Its parts are only added to, so all the batches of one memo have the same inputs.
+type manifest struct {
 	// Paths are those that the program knows of.
 	Paths map[string]home.Fact `json:"paths"`
 	// Names are those of each directory in which a job is told that other names are missing.
-	// Nobody knows which names a job has asked for, so any new one may matter.
 	Names map[string]*knownNames `json:"names"`
-	// Times are those of directories and links. See exectimes.go.
-	Times map[string]int64 `json:"times,omitzero"`
+	// Scratch are the names in /tmp and /dev/shm. A job is told that any other is free.
+	Scratch checksums `json:"scratch"`
+	// Times are those of the lab's own directories and links. GivenTimes are those of the directories that --file gives.
+	Times      map[string]int64 `json:"times"`
+	GivenTimes map[string]int64 `json:"given_times"`
+	// Variables are the names of those that were set, and withheld. Empty are those that the jobs got because they were empty.
+	Variables checksums `json:"variables"`
+	Empty     []string  `json:"empty"`
 	// Files has a digest of what each --file leads to, by its path as it was given.
 	Files map[string]string `json:"files"`
 	// Input is a digest of the jobs' standard input, unless they fail if they read that. InputRead says that a trial did.
 	Input     string `json:"input,omitzero"`
 	InputRead bool   `json:"input_read,omitzero"`
-	// Beside is what lay outside the folder, and was not given.
-	Beside *beside `json:"beside,omitzero"`
 	// SeesOutputs says that the jobs ask about the places where their outputs are saved. Once those are there, the answers are others.
 	SeesOutputs bool `json:"sees_outputs,omitzero"`
 }
@@ -48,12 +52,13 @@ type knownNames struct {
 	Has map[string]bool `json:"has"`
 }
 
-func newBasis() basis {
-	return basis{Paths: map[string]home.Fact{}, Names: map[string]*knownNames{}, Files: map[string]string{}}
+func newManifest() manifest {
+	return manifest{Paths: map[string]home.Fact{}, Names: map[string]*knownNames{}, Files: map[string]string{}, Times: map[string]int64{}, GivenTimes: map[string]int64{}}
 }
 
-// changeSince names something that is no longer as a basis says, or returns "". It passes over the paths that are excused.
-func (e *execution) changeSince(b basis, excused func(path string) bool) (change string) {
+// changeSince names something that is no longer as a manifest says, or returns "". It passes over the paths that are excused.
+// The changes that matter only if a job has asked are returned apart.
+func (e *execution) changeSince(b manifest, excused func(path string) bool) (change string, doubts []doubt) {
 	changed := func(path string) {
 		if !excused(path) {
 			change = cmp.Or(change, path)
@@ -70,16 +75,31 @@ func (e *execution) changeSince(b basis, excused func(path string) bool) (change
 		}
 	}
 	for _, dir := range slices.Sorted(maps.Keys(b.Names)) {
-		now := e.namesIn(dir, func(string) bool { return true })
-		if paths := e.otherNames(dir, b.Names[dir], now); len(paths) > 0 {
-			change = cmp.Or(change, paths[0])
+		for _, path := range e.otherNames(dir, b.Names[dir], e.namesIn(dir, func(string) bool { return true })) {
+			if b.Names[dir].Listed {
+				change = cmp.Or(change, path)
+			} else {
+				doubts = append(doubts, doubt{path: path})
+			}
+		}
+	}
+	for _, path := range e.scratchPaths() {
+		if !b.Scratch.have(path) {
+			doubts = append(doubts, doubt{path: path})
 		}
 	}
 	// A run that has replaced its own inputs can only be finished. If that failed for a link that was made again, a script would go on to the next day.
-	if paths := e.otherTimes(b); len(paths) > 0 && !e.spentInputs {
-		change = cmp.Or(change, "The time of "+paths[0])
+	if !e.spentInputs {
+		for _, path := range e.otherTimes(b.GivenTimes) {
+			change = cmp.Or(change, doubt{path, true}.String())
+		}
+		for _, path := range e.otherTimes(b.Times) {
+			doubts = append(doubts, doubt{path, true})
+		}
 	}
-	change = cmp.Or(change, e.newBeside(b))
+	if i := slices.IndexFunc(b.Empty, func(name string) bool { return !capture.IsEmptyVariable(name) }); i >= 0 {
+		change = cmp.Or(change, "The variable "+b.Empty[i])
+	}
 	// Our own standard input is taken only if the command wants one, since it may be that of a script around us.
 	if b.InputRead {
 		e.TakeInput()
@@ -87,7 +107,7 @@ func (e *execution) changeSince(b basis, excused func(path string) bool) (change
 	if input, _ := e.ReadInput(); b.Input != "" && (b.Input != digestOf(string(input)) || !b.InputRead && e.WithholdsInput()) {
 		change = cmp.Or(change, "The standard input")
 	}
-	return change
+	return change, doubts
 }
 
 // namesIn returns those names of a directory, as it is now, whose paths are picked.
@@ -123,10 +143,10 @@ func (e *execution) otherNames(dir string, known *knownNames, names []string) (p
 	return paths
 }
 
-// extendBasis adds what the next batch will be given. It fails if an earlier one was given something else.
-func (e *execution) extendBasis() error {
-	r, b := e.Recorder, &e.memo.Basis
-	e.extendBeside()
+// extendManifest adds what the next batch will be given. It fails if an earlier one was given something else.
+func (e *execution) extendManifest() error {
+	r, b := e.Recorder, &e.memo.Manifest
+	e.extendSurroundings()
 	for path, entry := range r.Entries {
 		fact := entry.Fact()
 		if !entry.Sent && entry.Kind != home.Link && (e.isOurs(path) || isLog(path)) {
@@ -174,7 +194,7 @@ func (e *execution) extendNames(dir string, listed bool) error {
 		inside, _ := r.List(dir)
 		names = slices.Collect(maps.Keys(inside))
 	}
-	known := e.memo.Basis.Names[dir]
+	known := e.memo.Manifest.Names[dir]
 	if known == nil {
 		known = &knownNames{Has: map[string]bool{}}
 		for _, name := range names {
@@ -182,14 +202,21 @@ func (e *execution) extendNames(dir string, listed bool) error {
 				known.Has[strconv.Quote(name)] = !isLog(path)
 			}
 		}
-		e.memo.Basis.Names[dir] = known
+		e.memo.Manifest.Names[dir] = known
 	}
 	known.Listed = known.Listed || listed
-	// A job fails if it asks for a new name that has no entry. The next run will still see that name as a change.
+	// A job fails if it asks for a new name that has no entry. The next run will still see that name as a doubt.
 	for _, path := range e.otherNames(dir, known, names) {
-		if listed || r.Entries[path] != nil && !r.OldOutputs[path] {
+		if listed || r.Entries[path] != nil && !r.OldOutputs[path] && e.askedOf(doubt{path: path}) != "" {
 			return changedMeanwhile(path)
 		}
+	}
+	if !known.Listed { // this batch is told that a name which has gone is missing, so it is new if it comes back
+		present := map[string]bool{}
+		for _, name := range names {
+			present[strconv.Quote(name)] = true
+		}
+		maps.DeleteFunc(known.Has, func(key string, isNoLog bool) bool { return isNoLog && !present[key] })
 	}
 	return nil
 }
@@ -260,15 +287,6 @@ func (e *execution) nameInDir(path string) string {
 	return ""
 }
 
-// isLog reports whether we are printing to a file.
-func isLog(path string) bool {
-	info, err := os.Lstat(path)
-	return err == nil && slices.ContainsFunc([]*os.File{os.Stdout, os.Stderr}, func(f *os.File) bool {
-		ours, err := f.Stat()
-		return err == nil && os.SameFile(info, ours)
-	})
-}
-
 // resolved makes a path absolute, and follows its links as far as it exists.
 func resolved(path string) string {
 	path = capture.RealPath(path)
@@ -276,4 +294,10 @@ func resolved(path string) string {
 		return cmp.Or(real, path)
 	}
 	return filepath.Join(resolved(filepath.Dir(path)), filepath.Base(path))
+}
+
+// isLog reports whether we are printing to a file.
+func isLog(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && hostpath.IsLog(info)
 }
