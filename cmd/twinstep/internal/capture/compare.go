@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/cpu"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
@@ -32,6 +31,9 @@ const confinedHint = "The run outside may not write in your own folder or in /tm
 // A Comparison runs one job on this machine, in the jail and outside, and fails if their files differ for no harmless cause.
 // It uses nothing that a worker has made, so it says nothing about any worker.
 type Comparison struct {
+	// MaxSteps ends a run in the jail, as it ends a job.
+	MaxSteps uint64
+
 	trial     Trial
 	tried     *whole.Trial
 	native    outside.Job
@@ -59,7 +61,7 @@ func (c *Check) Compared() bool { return c.compared }
 
 // Comparison returns that of the job which was tried last. It may run while the check submits jobs, but not during another trial.
 func (c *Check) Comparison(say func(format string, args ...any)) *Comparison {
-	q, build := &Comparison{trial: c.Trial, tried: c.tried, mayDiffer: c.mayDiffer, say: say}, *c.Limits.Captured
+	q, build := &Comparison{MaxSteps: trace.DefaultBound, trial: c.Trial, tried: c.tried, mayDiffer: c.mayDiffer, say: say}, *c.Limits.Captured
 	build.Home = c.Recorder.AsSent()
 	q.trial.Limits.Captured = &build
 	q.hasThreads = c.Seen.Threads > 1 || slices.ContainsFunc(build.Home.Sent(), threadedLibrary.MatchString)
@@ -168,29 +170,23 @@ func nativeTimeout(inJail time.Duration) time.Duration {
 	return startTime + slower*inJail
 }
 
+// runBoth lets the jail's failure come first. It says more, and the run outside lacks the same files of the folder.
 func (q *Comparison) runBoth(ctx context.Context) error {
-	runs, ctx := errgroup.WithContext(ctx)
 	nativeCtx, stopNative := context.WithCancel(ctx)
 	defer stopNative()
-	native, began := q.native, time.Now()
-	runs.Go(func() error {
+	native, began, ended := q.native, time.Now(), make(chan error)
+	go func() {
 		_, err := native.Run(nativeCtx, q.folder(bare))
-		return q.failedOutside(err)
-	})
-	var timeout *time.Timer
-	runs.Go(func() error {
-		if err := q.trial.runPlainly(ctx, 1, trace.DefaultBound, q.folder(jailed)); err != nil {
-			return JailFailure{failedInJail(err)}
-		}
-		q.native.Timeout = nativeTimeout(time.Since(began))
-		timeout = time.AfterFunc(q.native.Timeout, stopNative)
-		return nil
-	})
-	err := runs.Wait()
-	if timeout != nil {
-		timeout.Stop()
+		ended <- err
+	}()
+	if err := q.trial.runPlainly(ctx, 1, q.MaxSteps, q.folder(jailed)); err != nil {
+		stopNative()
+		<-ended
+		return JailFailure{failedInJail(err)}
 	}
-	return err
+	q.native.Timeout = nativeTimeout(time.Since(began))
+	defer time.AfterFunc(q.native.Timeout, stopNative).Stop()
+	return q.failedOutside(<-ended)
 }
 
 func (q *Comparison) failedOutside(err error) error {

@@ -37,6 +37,7 @@ func (e *execution) compareBeside(ctx context.Context) error {
 	c := &comparison{stop: stop, ended: make(chan struct{})}
 	e.comparison = c
 	q := e.Comparison(func(format string, args ...any) { c.said = append(c.said, fmt.Sprintf(format, args...)) })
+	q.MaxSteps = e.bound
 	go func() {
 		defer close(c.ended)
 		if c.err = q.Run(ctx); c.err != nil && ctx.Err() == nil && !c.failedInJail() {
@@ -72,6 +73,16 @@ func (e *execution) awaitComparison() {
 	c.said, e.memo.Uncompared = nil, c.err != nil
 }
 
+// dropComparison ends one that has not passed, so that [execution.compareBeside] can start another.
+func (e *execution) dropComparison(ctx context.Context) {
+	if c := e.comparison; c != nil {
+		c.stop()
+		if <-c.ended; c.err != nil && ctx.Err() == nil {
+			e.comparison = nil
+		}
+	}
+}
+
 // requireComparison comes before exit 0.
 func (e *execution) requireComparison(ctx context.Context) error {
 	if err := e.compareBeside(ctx); err != nil {
@@ -98,6 +109,9 @@ func (e *execution) endComparison(ctx context.Context) error {
 	}
 	c.stop()
 	if <-c.ended; context.Cause(ctx) != errCompared {
+		if c.err != nil && ctx.Err() == nil {
+			terminal.Note("Warning: no output in %s has been compared with a run outside the jail, because the member that was tried here has failed.", e.dir)
+		}
 		return nil
 	}
 	if e.awaitComparison(); e.app.HasToken() && e.memo.Batch != "" {

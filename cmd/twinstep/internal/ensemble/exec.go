@@ -282,9 +282,7 @@ func (e *execution) complete(ctx context.Context, c *client.Client) error {
 		case e.spentInputs:
 			return e.cannotRepeat()
 		case needsCure:
-			if e.awaitComparison(); e.memo.Uncompared && ctx.Err() == nil {
-				e.comparison = nil // the cured program needs another
-			}
+			e.dropComparison(ctx) // the cured program needs another
 			if err := e.cure(ctx, e.curable); cli.IsBadInput(err) {
 				return err
 			} else if err != nil {

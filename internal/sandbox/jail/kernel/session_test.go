@@ -1,0 +1,74 @@
+package kernel
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+)
+
+// withFields returns labTree with some more.
+func withFields(fields string) string { return strings.Replace(labTree, "{", "{"+fields+",", 1) }
+
+func TestAJobIsToldOfTheLabsCores(t *testing.T) {
+	k := capturedKernel(t, withFields(`"session": {"cores": 96, "usable_cores": 66}`))
+	if result, _ := call(k, "sched_getaffinity", 0, 8, scratchBuffer); errno(-result) != invalid {
+		t.Errorf("a set for 64 cores gave %d", int64(result))
+	}
+	var mask [2]uint64
+	if size, _ := call(k, "sched_getaffinity", 0, 128, scratchBuffer); size != 16 || k.mm.get(scratchBuffer, &mask) != nil || mask != [2]uint64{1<<64 - 1, 3} {
+		t.Errorf("got %d bytes, %x", size, mask)
+	}
+	for name, want := range map[string]string{
+		"/sys/devices/system/cpu/online": "0-95\n", "/sys/devices/system/cpu/cpu33/topology/core_cpus": "2,00000000\n",
+		"/proc/self/status": "Cpus_allowed:\t3,ffffffff,ffffffff\n", "/proc/cpuinfo": "siblings\t: 96\ncore id\t\t: 95\ncpu cores\t: 96\n", "/proc/stat": "\ncpu95 ",
+	} {
+		if text, _ := k.systemFile(name); !strings.Contains(text, want) {
+			t.Errorf("%s lacks %q", name, want)
+		}
+	}
+}
+
+func TestASessionCanHideNoOtherVariable(t *testing.T) {
+	for session, isTaken := range map[string]bool{
+		`"variables": ["TZ=UTC", "OMP_NUM_THREADS=4"], "cores": 1, "usable_cores": 1`: true,
+		`"variables": ["LD_PRELOAD=/lab/a"], "cores": 1, "usable_cores": 1`:           false,
+		`"variables": ["TZ=\u0000LD_PRELOAD=/lab/a"], "cores": 1, "usable_cores": 1`:  false,
+		`"cores": 1, "usable_cores": 65`:                                              false,
+		`"cores": 100000, "usable_cores": 1`:                                          false,
+		`"cores": -1, "usable_cores": -1`:                                             false,
+	} {
+		if k := capturedKernel(t, withFields(`"session": {`+session+`}`)); (k != nil) != isTaken {
+			t.Errorf("%s is taken: %v", session, k != nil)
+		}
+	}
+}
+
+func TestAProgramOfAnEarlierReleaseKeepsItsMadeUpHome(t *testing.T) {
+	k := capturedKernel(t, withFields(fmt.Sprintf(`"utf8": true, "away": {"names": [%d]}`, uint32(xxh3.HashString("wind")))))
+	for _, want := range []string{"HOME=/twinstep-home", "TZ=UTC0", "LC_CTYPE=C.UTF-8"} {
+		if !slices.Contains(Variables(k.fs.Home), want) {
+			t.Errorf("it lacks %s", want)
+		}
+	}
+	atHome := func(name, below string) (errno, error) {
+		k.mm.put(scratchBuffer, []byte("/twinstep-home/"+below+"\x00"))
+		result, err := call(k, name, scratchBuffer, 0)
+		return errno(max(0, -int64(result))), err
+	}
+	if number, err := atHome("creat", "result"); number != 0 || err != nil {
+		t.Errorf("it cannot write there: %d, %v", number, err)
+	} else if _, err := k.fs.Files.Stat("result"); err != nil {
+		t.Errorf("what it writes there is no output: %v", err)
+	} else if number, err := atHome("access", "result"); number != 0 || err != nil {
+		t.Errorf("it does not find that again: %d, %v", number, err)
+	}
+	if number, err := atHome("access", "a"); number != noSuchFile || err != nil {
+		t.Errorf("it finds a file of its folder there: %d, %v", number, err)
+	}
+	if _, err := atHome("access", "wind/today"); err == nil || !strings.Contains(err.Error(), "~/wind/today") {
+		t.Errorf("it is told about a file that the lab had: %v", err)
+	}
+}
