@@ -121,7 +121,10 @@ def unlike_hosts(w):
 
 @trial(nodes=1, on_request=True, older={"upgrade": True}, newer={"upgrade": False})
 def other_version(w, upgrade):
-    """One version meets the disk, the backup and the workers of another. OTHER names a binary with an older format."""
+    """One version meets the disk, the backup and the workers of another. OTHER names a binary with an older format.
+
+    What a release stored is converted, so the variant `older` needs a build that was never released.
+    """
     if not os.environ.get("OTHER"):
         raise NotStaged("OTHER names no binary")
     node, backup = w.nodes[0], w.folder / "backup.tar"

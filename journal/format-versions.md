@@ -1,5 +1,7 @@
 # Format versions
 
+[Stored data](stored-data.md) later replaced "refuse every other version" with conversion, and gave the jail a number of its own.
+
 ## The problem
 
 An independent check followed the runbook's upgrade from 3160071 to 1fffd0c. Between them, the tree over a run's states had changed.

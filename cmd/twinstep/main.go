@@ -76,7 +76,7 @@ worker at fault, with evidence that anyone can check.`,
 	heading("To lend a machine:", workerCommand(a), accountsCommand(a))
 	heading("To run a cluster:",
 		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), workersCommand(a),
-		historyCommand(a), dropCommand(a), backupCommand(a), restoreCommand(a))
+		historyCommand(a), dropCommand(a), backupCommand(a), restoreCommand(a), salvageCommand(a))
 	root.AddCommand(drills.Drill(a), childCommand()) // both are hidden
 	return root
 }

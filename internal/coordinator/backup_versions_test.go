@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"archive/tar"
 	"bytes"
 	"errors"
 	"io"
@@ -75,5 +76,26 @@ func TestABackupOfAnUnknownLayoutHoldsUpNoDrop(t *testing.T) {
 	c, ended := r.ofFormat(strings.Repeat("9", len(format.Data.Version)))
 	if _, err := c.Backup(r.ctx, filepath.Join(r.dir, "nightly.tar")); !errors.Is(err, format.ErrOtherVersion) || ended.Load() == 0 {
 		t.Errorf("it ended with %v, and ended %d pins", err, ended.Load())
+	}
+}
+
+func TestANightlyBackupReplacesThatOfAnEarlierRelease(t *testing.T) {
+	r := newRig(t, 1)
+	path := filepath.Join(r.dir, "nightly.tar")
+	must(r.Backup(r.ctx, path))
+	var earlier bytes.Buffer
+	in, out := tar.NewReader(bytes.NewReader(must(os.ReadFile(path)))), tar.NewWriter(&earlier)
+	for header, err := in.Next(); err == nil; header, err = in.Next() {
+		data := must(io.ReadAll(in))
+		if header.Name == "format" {
+			data = []byte(format.Data.In(format.Releases[0]))
+		}
+		header.Size = int64(len(data))
+		must(0, out.WriteHeader(header))
+		must(out.Write(data))
+	}
+	must(0, errors.Join(out.Close(), os.WriteFile(path, earlier.Bytes(), 0o600)))
+	if _, err := r.Backup(r.ctx, path); err != nil {
+		t.Error(err)
 	}
 }

@@ -97,16 +97,16 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 	// A call that is repeated must choose the same jobs, whatever they and later retries have made good since.
 	earlier := maps.Clone(retries)
 	earlier[b.Id] = slices.DeleteFunc(slices.Clone(retries[b.Id]), func(other *ledgerpb.Batch) bool { return made != nil && other.Id >= made.Id })
-	heirs, walk := map[uint32]bool{}, ledger.Walk{}
+	heirs, walk, lacking := map[uint32]bool{}, ledger.Walk{}, readUnrepeated(r)
 	for _, job := range ledger.ReadJobs(r, b, nil) {
-		if sound(job) {
+		if lacking.sound(job) {
 			continue
 		}
 		id := ledger.IDOf(job)
 		for _, user := range walk.Users(r, id) {
 			heirs[user.Batch] = true
 		}
-		if _, again := replacement(r, earlier, b, job); sound(again) && (made == nil || ledger.ReadJobNamed(r, made, job.Name) == nil) {
+		if _, again := lacking.replacement(r, earlier, b, job); lacking.sound(again) && (made == nil || ledger.ReadJobNamed(r, made, job.Name) == nil) {
 			continue
 		}
 		if !ledger.InputsKept(b, job) {
@@ -115,7 +115,7 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 		// A copy of a wrong output gives way to that output, and so to its retry.
 		var copied []*pb.Mount
 		for _, c := range job.Copied {
-			if batch, source := ledger.ReadSource(r, c); !source.GetAlarm() && !(job.Alarm && ledger.IsWholeBatch(c) && alarmedSince(r, batch, b.SubmittedMs)) {
+			if batch, source := ledger.ReadSource(r, c); !lacking.spoilt(source) && !(job.Alarm && ledger.IsWholeBatch(c) && alarmedSince(r, batch, b.SubmittedMs)) {
 				copied = append(copied, c)
 			} else if i := indexOfCopy(job.Spec.Files, c); i >= 0 {
 				job.Spec.Files[i] = c
@@ -125,12 +125,12 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 		}
 		for i, m := range job.Spec.Files {
 			batch, source := ledger.ReadSource(r, m)
-			if !source.GetAlarm() {
+			if !lacking.spoilt(source) {
 				copies.leaveOut(m, func(r ledger.Reader) []byte { return ledger.ReadJob(r, id).Spec.Files[i].Pack.Inline })
 				continue
 			}
 			m.ChangedNs = timeOfOutput(m, source) // the replacement must be no newer, beside the job's other inputs
-			if batch, source = replacement(r, retries, batch, source); !sound(source) {
+			if batch, source = lacking.replacement(r, retries, batch, source); !lacking.sound(source) {
 				return retryPlan{needs: batch.Name}, nil
 			}
 			m.OutputOf, m.Pack = batch.Name+"/"+source.Name, nil
@@ -149,8 +149,8 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 
 // replacement follows a job through the retries of its batch, and through theirs. It returns
 // the first run of it that is sound or, if there is none, the last that there is.
-func replacement(r ledger.Reader, retries map[uint32][]*ledgerpb.Batch, b *ledgerpb.Batch, job *ledgerpb.Job) (*ledgerpb.Batch, *ledgerpb.Job) {
-	for queue := slices.Clone(retries[b.Id]); len(queue) > 0 && !sound(job); queue = queue[1:] {
+func (u unrepeated) replacement(r ledger.Reader, retries map[uint32][]*ledgerpb.Batch, b *ledgerpb.Batch, job *ledgerpb.Job) (*ledgerpb.Batch, *ledgerpb.Job) {
+	for queue := slices.Clone(retries[b.Id]); len(queue) > 0 && !u.sound(job); queue = queue[1:] {
 		if again := ledger.ReadJobNamed(r, queue[0], job.Name); again != nil {
 			b, job = queue[0], again
 			queue = append(queue, retries[b.Id]...)
@@ -159,8 +159,32 @@ func replacement(r ledger.Reader, retries map[uint32][]*ledgerpb.Batch, b *ledge
 	return b, job
 }
 
-func sound(job *ledgerpb.Job) bool {
-	return job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !job.Alarm && !job.Unrepeated
+// unrepeated has the jobs whose outputs no run since an upgrade has given again, and those that were built on a doubted one.
+// Nothing can clear them, so a retry takes them for jobs with an alarm.
+type unrepeated map[ledger.JobID]bool
+
+func readUnrepeated(r ledger.Reader) unrepeated {
+	jobs, walk := unrepeated{}, ledger.Walk{}
+	var queue []ledger.JobID
+	for id, recall := range ledger.ReadPendingRecalls(r, 0) {
+		if jobs[id] = recall.Unrepeated; recall.Unrepeated && recall.Checking {
+			queue = append(queue, walk.Users(r, id)...)
+		}
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
+		if id := queue[0]; !jobs[id] {
+			jobs[id], queue = true, append(queue, walk.Users(r, id)...)
+		}
+	}
+	return jobs
+}
+
+func (u unrepeated) spoilt(job *ledgerpb.Job) bool {
+	return job != nil && (job.Alarm || u[ledger.IDOf(job)])
+}
+
+func (u unrepeated) sound(job *ledgerpb.Job) bool {
+	return job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !u.spoilt(job)
 }
 
 func alarmedSince(r ledger.Reader, b *ledgerpb.Batch, ms int64) bool {

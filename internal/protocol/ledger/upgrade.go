@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
@@ -76,8 +77,9 @@ func (t *tx) followUpUndecided(job *ledgerpb.Job) {
 		case !a.Released && !game.Trusted(a) && game.Stands(job, a) && game.Opposed(job, a) && wasChecked(h): // it may have lost a gamble
 			w := t.Worker(a.Worker)
 			t.recallFrom(w.Latest, recalledOfWorker, fromADayBefore(a), (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
-			if p := t.PartyOf(w.Owner); p != nil && !p.Invited {
-				t.doubt(p, after(a))
+			// It may as well be honest, so it is not put in doubt for its results to come.
+			if p := t.PartyOf(w.Owner); p != nil {
+				t.recallFrom(p.Latest, math.MaxInt, after(a), (*ledgerpb.Attempt).GetEarlierOfParty, wasChecked)
 			}
 		}
 	}

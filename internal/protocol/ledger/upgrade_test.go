@@ -171,8 +171,9 @@ func TestAnUpgradeIsNoAmnestyForAGambleThatIsInDispute(t *testing.T) {
 	if job := y.commit(y.Job(tuesday)); len(job.Disputes) != 1 || ledger.Recalled(y.job(1)) {
 		t.Fatal(Describe(job))
 	}
+	y.play(Lasting, y.join("bonnie", "another", colluder), clyde)
 	y.upgrade()
-	if !ledger.Recalled(y.job(1)) || !y.Party("bonnie").InDoubt() || y.Party("north").InDoubt() || y.Batch(2).OpenDisputes != 0 {
+	if !ledger.Recalled(y.job(1)) || !ledger.Recalled(y.job(3)) || y.Party("bonnie").InDoubt() || y.Batch(2).OpenDisputes != 0 {
 		t.Error(Describe(y.job(1)), Describe(y.job(2)))
 	}
 	y.wantNoBlame()

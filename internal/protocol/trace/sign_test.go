@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -144,5 +145,23 @@ func TestACopiedCommitmentIsNotTheCopiersOwn(t *testing.T) {
 	short := &pb.Commitment{Root: r.root[1:]}
 	if SignCommitment(key, r.job.Task, short); CommitmentSigned(public, r.job.Task, short) {
 		t.Error("a short root passed")
+	}
+}
+
+// Anybody could add to an old receipt or piece of evidence a field that its release did not sign.
+func TestAnEarlierSignatureCoversEveryFieldThatItIsCheckedWith(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	for _, release := range format.Releases {
+		task := &pb.Task{Attempt: 1, Spec: &pb.Spec{Input: &pb.Content{}, Files: []*pb.Mount{{Pack: &pb.Content{}}}, Bundle: &pb.Bundle{}}}
+		c := &pb.Commitment{Attempt: 1, Root: make([]byte, 32)}
+		c.Signature = ed25519.Sign(key, commitmentMessage(release.Commitment, task, c))
+		if !CommitmentSignedUnder(release, public, task, c) || release.Commitment != format.Current.Commitment && CommitmentSigned(public, task, c) {
+			t.Errorf("a signature of %s is not for its version alone", release.Release)
+		}
+		alterEachField(task.ProtoReflect(), func(field protoreflect.Name) {
+			if field != "inline" && CommitmentSignedUnder(release, public, task, c) {
+				t.Errorf("a signature of %s still holds after a change to %s", release.Release, field)
+			}
+		})
 	}
 }

@@ -40,6 +40,18 @@ func Read(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Si
 	return f.read(ledger, blob)
 }
 
+// ReadEarly is [Read] for the backup of a build from before the first release, which begins with the ledger.
+func ReadEarly(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Size]byte, size int64, data io.Reader) error) error {
+	f := &files{archive: tar.NewReader(r)}
+	if f.next(); f.under(formatName) {
+		return errors.New("it is not from before the first release: restore it")
+	} else if !f.under(ledgerPrefix) {
+		return f.explain(ErrDamaged)
+	}
+	_, err := f.read(ledger, blob)
+	return err
+}
+
 func (f *files) read(ledger func(io.Reader) error, blob func([sha256.Size]byte, int64, io.Reader) error) (Manifest, error) {
 	var found Contents
 	sum, size, err := f.pass(parts{f}, ledger)
@@ -94,7 +106,9 @@ func Describe(r io.ReadSeeker) (Manifest, error) {
 // open checks a backup's layout, and moves on to the file after that.
 func open(r io.Reader) (*files, error) {
 	f := &files{archive: tar.NewReader(r)}
-	if f.next(); !f.under(formatName) && !f.under(ledgerPrefix) { // early builds began with the ledger
+	if f.next(); f.under(ledgerPrefix) {
+		return nil, fmt.Errorf("%w; `twinstep salvage` saves its results and outputs", format.Data.Check("this backup", ""))
+	} else if !f.under(formatName) {
 		return nil, f.explain(ErrDamaged)
 	}
 	if f.format = string(f.small(formatName)); f.err != nil || !hasKnownLayout(f.format) {

@@ -34,7 +34,9 @@ func checkFormat(dir string, id store.Identity) error {
 	if id == (store.Identity{}) {
 		return nil // the disk is empty
 	}
-	if _, err := format.Data.Read(dir, id.Format); err != nil {
+	if _, err := format.Data.Read(dir, id.Format); id.Format == "" {
+		return fmt.Errorf("%w; its data has been left as it is, and `twinstep salvage` saves its results and outputs", err)
+	} else if err != nil {
 		return fmt.Errorf("%w; its data has been left as it is: run the version that wrote it, or start a new cluster in another directory", err)
 	}
 	return nil
@@ -65,7 +67,7 @@ func (r *Replica) upgrade() error {
 		return fmt.Errorf("another version of twinstep has begun to upgrade %s: start that once more, and then this one", r.cfg.Dir)
 	}
 	if id.StateVersion != r.cfg.StateVersion || id.Format != format.Data.Version {
-		if err := r.checkAllApplied(); err != nil {
+		if err := checkAllApplied(r.disk, r.cfg.Dir); err != nil {
 			return err
 		}
 		if applied > 0 { // the state has just been opened, so all of it is flushed
@@ -90,16 +92,16 @@ func (r *Replica) upgrade() error {
 }
 
 // checkAllApplied refuses a log with entries that the state lacks. They may have been confirmed, and only their own rules can apply them.
-func (r *Replica) checkAllApplied() error {
-	log := r.disk.Log
-	for index := r.disk.State.Applied().Index + 1; index <= log.Last().Index; index++ {
+func checkAllApplied(disk *store.Disk, dir string) error {
+	log := disk.Log
+	for index := disk.State.Applied().Index + 1; index <= log.Last().Index; index++ {
 		var entry raft.Log
 		if err := log.GetLog(index, &entry); err != nil {
 			return err
 		}
 		if len(entry.Extensions) > 0 { // it is no mere barrier
-			return fmt.Errorf("%s has entries to apply that only the version before can: run that on every node until `twinstep cluster status` shows them level, "+
-				"and stop them cleanly; or, if the other nodes are upgraded and running, empty the directory", r.cfg.Dir)
+			return fmt.Errorf("%s has entries to apply that only the version before can: run that on every node, pause the batches until `twinstep cluster status` shows the nodes level, "+
+				"and stop them cleanly; or, if the other nodes are upgraded and running, empty the directory", dir)
 		}
 	}
 	return nil
@@ -129,4 +131,22 @@ func convert(disk *store.Disk, version string, conversion Conversion) error {
 		return err
 	}
 	return disk.State.Flush()
+}
+
+// ReadEarly reads the state in a copy of the directory of a build from before the first release. If it was not a
+// node's, [Restore] has made it from that build's backup.
+func ReadEarly(dir string, wasNodes bool, read func(Reader) error) error {
+	disk, err := store.Open(standard.fs, dir, slog.New(slog.DiscardHandler), nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(disk.Guard(func() error {
+		if wasNodes && disk.Log.Identity().Format != "" {
+			return errors.New("it is not from before the first release: start a node on it")
+		}
+		if err := checkAllApplied(disk, "it"); err != nil { // one may be an alarm
+			return err
+		}
+		return store.Catch(func() error { return read(disk.State.Reader()) })
+	}), disk.Close())
 }

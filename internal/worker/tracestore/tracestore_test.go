@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -217,5 +218,20 @@ func TestAResumedRunsCutAndNoteAreOnTheDiskBeforeItGoesOn(t *testing.T) {
 	left := make([]byte, third.Size())
 	if must(third.ReadAt(left, 0)); string(left) != "notedpoint" {
 		t.Errorf("the disk has %q", left)
+	}
+}
+
+func TestOnlyTheTracesOfAnotherJailAreLostWithIt(t *testing.T) {
+	for jail, want := range map[int]int{0: 2, format.Current.Jail: 2, format.Current.Jail - 1: 0} {
+		dir, task := t.TempDir(), &pb.Task{Attempt: 1, Jail: uint32(jail)}
+		s, _ := tracestore.Open(dir)
+		sealed, unfinished := must(s.Blank()), must(s.Blank())
+		must(sealed.Seal(task, &pb.Commitment{}))
+		must(unfinished.Write(noise(10)))
+		must(0, unfinished.Save(task, &pb.Progress{}))
+		unfinished.Close()
+		if _, found := tracestore.Open(dir); len(found) != want {
+			t.Errorf("%d traces of jail %d were found", len(found), jail)
+		}
 	}
 }

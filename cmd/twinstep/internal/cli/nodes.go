@@ -21,20 +21,10 @@ func nodesFile(token identity.Token) string {
 }
 
 func rememberedNodes(token identity.Token) []string {
-	text, err := os.ReadFile(nodesFile(token))
-	overlaps := func(nodes []string) bool {
-		return slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(token.Nodes, node) })
-	}
-	if err == nil {
-		// A token that shares no address with a cluster of its size goes through a tunnel.
-		if nodes := identity.ParseNodes(string(text)); len(nodes) > len(token.Nodes) || overlaps(nodes) {
-			return nodes
-		}
-		return nil
-	}
-	// Earlier versions kept one file for all. It is this cluster's if it has one of the token's addresses.
-	text, _ = os.ReadFile(StateFile(token.Pin, ".nodes"))
-	if nodes := identity.ParseNodes(string(text)); len(nodes) > len(token.Nodes) && overlaps(nodes) {
+	text, _ := os.ReadFile(nodesFile(token))
+	// A token that shares no address with a cluster of its size goes through a tunnel.
+	nodes := identity.ParseNodes(string(text))
+	if len(nodes) > len(token.Nodes) || slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(token.Nodes, node) }) {
 		return nodes
 	}
 	return nil
