@@ -69,7 +69,9 @@ func TestARehearsalAtTheRealAddressAffectsNoCallerWorkerNodeOrObject(t *testing.
 	node, bucket := s.Coordinators[0], s.giveBucket()
 	s.must(node.Start())
 	s.run("monday", blobSide)
-	east := s.joinToken("east")
+	east, west := s.joinToken("east"), s.joinToken("west")
+	reader, err := s.Client.CreateToken(t.Context(), pb.Role_ROLE_READER, "anna", 0)
+	s.must(err)
 	s.twinstep("backup", "backup.tar")
 	s.awaitBucketNotes(bucket, 1, "History")
 	node.Kill()
@@ -99,11 +101,11 @@ func TestARehearsalAtTheRealAddressAffectsNoCallerWorkerNodeOrObject(t *testing.
 		t.Error("the rehearsal confirmed the write of a real caller")
 	}
 	rehearser := s.clientOf(string(admin))
-	for _, text := range []string{s.Token, east} { // not even if its holder trusts the rehearsal's CA
+	for _, text := range []string{s.Token, west, reader} { // not even if its holder trusts the rehearsal's CA
 		token, err := identity.ParseToken(text)
 		s.must(err)
 		token.Pin = rehearser.Pin()
-		s.expectRefused(token.String(), "token")
+		s.expectRefused(token.String(), "refused the token")
 	}
 	s.must(s.write(rehearser))
 	rehearsal.Kill()

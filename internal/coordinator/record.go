@@ -67,7 +67,7 @@ func (r *record) Backup(ctx context.Context, w io.Writer, also func(ledger.Reade
 // CatchUp returns once this node has applied all that was committed before.
 func (r *record) CatchUp(ctx context.Context) error {
 	if !r.Ready() {
-		return apierror.Unavailable("node %d is still catching up", r.node)
+		return r.errCatchingUp()
 	}
 	if status := r.Status(); status.SlowDisk {
 		return apierror.Unavailable("node %d stands aside while its disk is much slower than the others'", r.node)
@@ -75,6 +75,10 @@ func (r *record) CatchUp(ctx context.Context) error {
 		return apierror.Unavailable("node %d cannot reach a leader", r.node)
 	}
 	return r.Sync(ctx)
+}
+
+func (r *record) errCatchingUp() error {
+	return apierror.Unavailable("node %d is still catching up", r.node)
 }
 
 // Sync is CatchUp for a node that may not be ready to serve.
@@ -91,10 +95,13 @@ func (r *record) Sync(ctx context.Context) error {
 type openRecord struct{ *record }
 
 func (r openRecord) CatchUp(ctx context.Context) error {
-	if r.Ready() && !r.Open() {
+	switch {
+	case r.Open():
+		return r.record.CatchUp(ctx)
+	case r.Ready():
 		return apierror.Unavailable("node %d has just started, and waits a few seconds for the workers to show that its disk is not old", r.node)
 	}
-	return r.record.CatchUp(ctx)
+	return r.errCatchingUp()
 }
 
 // Propose returns nil once the commands are committed and applied here.
