@@ -19,5 +19,4 @@ TWINSTEP_TOKEN=$ice twinstep alarms a && { echo "the audit raised no alarm"; exi
 night $ocean b 6
 wrong=$(TWINSTEP_TOKEN=$ocean twinstep results b --json | grep '"accepted"' | grep bonnie | grep -c clyde)
 [ $wrong = 0 ] || { echo "BUG: two exposed colluders had $wrong more wrong outputs accepted, in another lab"; exit 1; }
-twinstep workers --json | grep -q lab-fault && { echo "they worked for the other lab, but were caught in time"; exit 2; }
-echo "ok: they are suspended in every lab"
+echo "ok: the other lab accepted nothing on their word"

@@ -6,6 +6,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -76,6 +77,6 @@ func publicOwner(o *ledgerpb.Owner, party *ledgerpb.Party) *pb.Owner {
 	return &pb.Owner{
 		Name: o.Name, Suspended: o.Suspended, Workers: o.Workers, MaxWorkers: o.MaxWorkers, Slots: o.Slots,
 		WrongResults: o.WrongResults, SharedWrongRoots: o.SharedWrongRoots, RecallsDue: party.Doubt,
-		Party: o.Party, Withdrawn: o.Withdrawn,
+		Party: o.Party, Withdrawn: o.Withdrawn, Doubted: roster.Accused(o) && !o.Suspended,
 	}
 }

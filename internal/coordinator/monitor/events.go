@@ -135,7 +135,7 @@ type ownerNews struct {
 }
 
 func newsOf(owner *ledgerpb.Owner) ownerNews {
-	return ownerNews{owner.WrongResults, owner.SharedWrongRoots, owner.Suspended || len(owner.SuspendedIn) > 0}
+	return ownerNews{owner.WrongResults, owner.SharedWrongRoots, owner.Suspended}
 }
 
 func (c *eventLog) tellOwners(r ledger.Reader) {

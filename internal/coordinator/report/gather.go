@@ -180,7 +180,7 @@ func (g gatherer) worker(id uint32) *pb.WorkerReport {
 			w.Standing = "convicted"
 		case record.Hold == pb.Hold_HOLD_QUARANTINED:
 			w.Standing = "quarantined"
-		case owner.GetSuspended(), len(owner.GetSuspendedIn()) > 0: // in any lab, since its word counts in none
+		case owner.GetSuspended():
 			w.Standing = "suspended"
 		case owner.GetSparedAt() > 0: // no recall has reached the older results of its other machines
 			w.Standing, g.sparedAt[id] = "doubted", owner.SparedAt

@@ -41,9 +41,9 @@ func (t *tx) believedAgreement(job *ledgerpb.Job) []*ledgerpb.Attempt {
 }
 
 // mayErrAlike reports whether all of some attempts are by one machine, or ran a build that does not decide, or are by
-// owners that have lately held a wrong result, or whether one is by an owner that another lab has suspended as a colluder.
+// owners that have held a wrong result, or whether one is by a machine that has had a fault and has a doubted owner.
 func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bool {
-	exposed := func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).BarredSomewhere() }
+	exposed := func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).Doubted() && l.Worker(a.Worker).Faults > 0 }
 	return slices.ContainsFunc(attempts, exposed) && !slices.ContainsFunc(attempts, game.Trusted) ||
 		len(attempts) > 1 && allUntrusted(attempts, func(a *ledgerpb.Attempt) bool { return oneMachine(a, attempts[0]) }) ||
 		allUntrusted(attempts, func(a *ledgerpb.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
@@ -99,11 +99,11 @@ func (t *tx) noteRefutedDrift(h Held) {
 	}
 }
 
-// markDrifter records that an attempt has drifted. Its worker's latest results are replayed if they rest on marked workers alone.
-func (t *tx) markDrifter(h Held, hidden bool) {
+// mark records that an attempt has drifted, and reports whether that adds to its worker's mark.
+func (t *tx) mark(h Held, hidden bool) bool {
 	w := t.Worker(h.Worker)
 	if w.SharesDrift {
-		return
+		return false
 	}
 	first := !trust.HasDrifted(w.Worker)
 	if w.SharesDrift = hidden; !hidden {
@@ -116,7 +116,15 @@ func (t *tx) markDrifter(h Held, hidden bool) {
 	if first && w.Replayed {
 		t.recallReplays(w)
 	}
-	newer := 0
+	return true
+}
+
+// markDrifter also has the worker's latest results replayed, if they rest on marked workers alone.
+func (t *tx) markDrifter(h Held, hidden bool) {
+	if !t.mark(h, hidden) {
+		return
+	}
+	w, newer := t.Worker(h.Worker), 0
 	t.recallFrom(w.Latest, min(trust.LookBack(w.Worker), recalledOfParty), fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, func(earlier Held) bool {
 		job := earlier.Job
 		reached := trust.MarkedAfter(w.Worker, job.Spec, newer)

@@ -38,7 +38,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 		t.reconsider(t.jobs[id])
 	}
 	job, w := t.jobs[id], t.Worker(c.Worker)
-	if job == nil || len(job.Attempts) != int(c.After) || len(game.RecentAttempts(job)) >= game.MaxAttempts || w == nil || !t.MayWork(w) || t.ShutOut(job, w) {
+	if job == nil || len(job.Attempts) != int(c.After) || len(game.RecentAttempts(job)) >= game.MaxAttempts || w == nil || !t.MayWork(w) {
 		return
 	}
 	if job.Cancelled && job.Result == nil {

@@ -119,7 +119,7 @@ func (l *Ledger) dueBacklog(r Reader) *ledgerpb.Backlog {
 		due := l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !slices.ContainsFunc(l.Batches(), hasWork)
 		// Recalls whose inputs are gone never end by themselves. So they hold up only the backlogs that could add very many more.
 		w := l.Worker(b.Worker)
-		mayAdd := l.Owner(w.Owner).GetSuspended() || w.BarredSomewhere() || l.Invited(w.Party())
+		mayAdd := l.Owner(w.Owner).GetSuspended() || w.Doubted() || l.Invited(w.Party())
 		if due && (!full() || !mayAdd && !fullOfRuns()) {
 			return b
 		}

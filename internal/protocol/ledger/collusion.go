@@ -6,8 +6,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
-	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -15,8 +15,8 @@ import (
 // This file has what follows when two owners are found to hold the same wrong root.
 
 // suspendVoucher suspends the owner of an attempt whose root was accepted and is wrong, until the operator decides.
-// Stopping only the worker would let the owner go on with its other workers. If the root may be a drift that two
-// honest machines share, the owner is not suspended. The results are recalled all the same, and no more are accepted on
+// Stopping only the worker would let the owner go on with its other workers. In a step function the root may be a drift that two
+// honest machines share, so without a verdict on that very attempt the owner is only doubted. The results are recalled all the same, and no more are accepted on
 // the word of such workers or owners alone (alike.go).
 func (t *tx) suspendVoucher(h Held) {
 	owner := t.Owner(t.Worker(h.Worker).Owner)
@@ -28,22 +28,25 @@ func (t *tx) suspendVoucher(h Held) {
 	}
 	t.dirtyOwners.add(owner)
 	t.recallsStale = true // those that rest on such owners may now have a trusted replay
-	switch {
-	case unsure(h.Job):
-		owner.SparedAt = t.counters.Statements
-	case searchedFor(owner, h.Attempt): // its party has been searched, but perhaps not this machine
-		if w := t.Worker(h.Worker); !proto.Equal(w.Searched, w.Latest) {
-			t.recallOfColluder(w)
+	searched := searchedFor(owner, h)
+	if !unsure(h.Job) && (program.KindOf(h.Job.Spec) == program.Executable || hasWrongStep(h.Attempt)) {
+		t.suspend(owner)
+	} else {
+		if !searched {
+			owner.SparedAt = t.counters.Statements
 		}
-		return
-	case t.mayBeSharedDrift(h):
-		owner.SparedAt = t.counters.Statements
-		t.markDrifter(h, true)
-	default:
-		t.suspend(owner, h.Job)
+		if !unsure(h.Job) {
+			t.edit.Distrust(owner)
+			t.mark(h, true)
+		}
 	}
-	t.recallOfColluder(t.Worker(h.Worker))
-	if owner.Suspended && !searchedFor(owner, h.Attempt) {
+	if w := t.Worker(h.Worker); !searched || !proto.Equal(w.Searched, w.Latest) {
+		t.recallOfColluder(w)
+	}
+	if searched {
+		return
+	}
+	if !unsure(h.Job) {
 		owner.SearchedForMs = new(h.CommittedAt.GetClockMs())
 	}
 	// Every accepted result has at least one voucher from a party that is not invited. Searching the lists of those
@@ -57,11 +60,24 @@ func (t *tx) suspendVoucher(h Held) {
 	}
 }
 
-// searchedFor reports whether a search of an owner's party for one more wrong root would find little that is new. The owner has
-// been suspended since the last one, and that went back about as far. Without this, each of its many wrong results would begin another.
-func searchedFor(owner *ledgerpb.Owner, a *ledgerpb.Attempt) bool {
+// searchedFor reports whether a search of an owner's party for one more wrong root would find little that is new. The last one
+// came after that root was accepted, and went back about as far. Without this, each of its many wrong results would begin another.
+func searchedFor(owner *ledgerpb.Owner, h Held) bool {
 	const aboutMs = recallWithinMs / 24
-	return owner.SearchedForMs != nil && a.CommittedAt.GetClockMs() > *owner.SearchedForMs-aboutMs
+	return (owner.Suspended || h.Job.GetOutcomeStatement() < owner.SparedAt) && owner.SearchedForMs != nil && h.CommittedAt.GetClockMs() > *owner.SearchedForMs-aboutMs
+}
+
+func (t *tx) suspend(owner *ledgerpb.Owner) {
+	if !owner.Suspended {
+		t.setOwner(&ledgerpb.SetOwner{Name: owner.Name, Suspended: new(true)})
+	}
+}
+
+func (t *tx) convict(w *Worker) {
+	first := w.Hold != pb.Hold_HOLD_CONVICTED
+	if t.edit.Convict(w.Member); first {
+		t.excuse(w)
+	}
 }
 
 // recallOfColluder notes the search, since each of a machine's many wrong results would otherwise begin it again.
@@ -76,19 +92,6 @@ func (t *tx) recallOfColluder(w *Worker) {
 // results are recalled, and they are doubted. Otherwise colluders could gamble for nothing on such a program.
 func unsure(job *ledgerpb.Job) bool { return job.Unsure != "" }
 
-// mayBeSharedDrift reports whether an attempt's wrong root, which was accepted, must be taken for an honest drift. The
-// traces are usually gone by now, so the step cannot be judged. In a step function it then must, unless that very worker has
-// been found at fault, and none of the root's holders has been ruled to drift or is about to be judged. A fault that
-// looks like a flipped bit does not count, since two machines do not share one. A liar can feign that, but it gains
-// only what silence would have given it.
-func (l *Ledger) mayBeSharedDrift(h Held) bool {
-	drifts := func(id uint32) bool {
-		return l.Worker(id).Drifts > 0 || slices.ContainsFunc(l.Worker(id).Held, mayYetBeJudged)
-	}
-	w := l.Worker(h.Worker)
-	return program.KindOf(h.Job.Spec) == program.StepFunction && !hasWrongStep(h.Attempt) && (w.Faults == w.Accidents || slices.ContainsFunc(Vouchers(h.Job), drifts))
-}
-
 // hasWrongStep reports whether a verdict has found a step of this very attempt that no drift explains. One on another
 // holder of its root would not do: a cheat can lose on purpose, with a root that a hostile program gives to everybody.
 func hasWrongStep(a *ledgerpb.Attempt) bool {
@@ -100,18 +103,18 @@ func hasWrongStep(a *ledgerpb.Attempt) bool {
 func (t *tx) suspendSpared(h Held) {
 	owner := t.Owner(t.Worker(h.Worker).Owner)
 	if hasWrongStep(h.Attempt) && game.HoldsAccepted(h.Job, h.Attempt) && h.Refuted != nil && !unsure(h.Job) && owner.SparedAt > 0 && !owner.Suspended {
-		t.suspend(owner, h.Job)
+		t.suspend(owner)
 	}
 }
 
-// mayYetBeJudged reports whether an attempt is refuted, and its worker is still there to be judged at the step.
-func mayYetBeJudged(h Held) bool {
-	return h.Refuted != nil && h.Verdict == 0 && !h.Silent && !game.HoldsAccepted(h.Job, h.Attempt)
+// heldWrongResult reports whether an owner has vouched for a wrong result, and is still suspended or doubted.
+func (l *Ledger) heldWrongResult(owner *ledgerpb.Owner) bool {
+	return roster.Accused(owner) || (owner.GetWrongResults() > 0 || owner.GetSparedAt() > 0) && l.inDoubt(owner)
 }
 
-// heldWrongResult reports whether an owner has vouched for a wrong result, and is still suspended or in doubt.
-func (l *Ledger) heldWrongResult(owner *ledgerpb.Owner) bool {
-	return (owner.GetWrongResults() > 0 || owner.GetSparedAt() > 0) && (owner.Suspended || len(owner.SuspendedIn) > 0 || l.Party(owner.Party) != nil && l.Party(owner.Party).InDoubt())
+func (l *Ledger) inDoubt(owner *ledgerpb.Owner) bool {
+	p := l.Party(owner.Party)
+	return p != nil && p.InDoubt()
 }
 
 // restsOnColluders reports whether every owner that vouched for a job has held a
@@ -120,18 +123,13 @@ func (l *Ledger) restsOnColluders(job *ledgerpb.Job) bool {
 	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool { return !l.mayHaveColluded(l.Owner(name)) })
 }
 
-// restsOnSuspended is the narrower case in which each of those owners is suspended for it, in all labs or in the job's own,
+// restsOnSuspended is the narrower case in which each of those owners is suspended or doubted for it,
 // or is a volunteer. The operator can end that at any time.
 func (l *Ledger) restsOnSuspended(job *ledgerpb.Job) bool {
 	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool {
 		owner := l.Owner(name)
-		return !l.suspendedAsColluder(owner, job) && !l.Invited(owner.GetParty())
+		return !roster.Accused(owner) && !l.Invited(owner.GetParty())
 	})
-}
-
-func (l *Ledger) suspendedAsColluder(owner *ledgerpb.Owner, job *ledgerpb.Job) bool {
-	suspended := owner.GetSuspended() || len(owner.GetSuspendedIn()) > 0 && slices.Contains(owner.SuspendedIn, string(labs.Of(l.batchOf(job).GetName())))
-	return suspended && owner.WrongResults > 0
 }
 
 // restsOnNobody adds the case in which every machine that vouched is convicted or has such a suspended owner.
@@ -139,7 +137,7 @@ func (l *Ledger) suspendedAsColluder(owner *ledgerpb.Owner, job *ledgerpb.Job) b
 func (l *Ledger) restsOnNobody(job *ledgerpb.Job) bool {
 	believed := func(id uint32) bool {
 		w := l.Worker(id)
-		return !w.ConvictedUnderAnyName() && !l.suspendedAsColluder(l.Owner(w.Owner), job)
+		return !w.ConvictedUnderAnyName() && !roster.Accused(l.Owner(w.Owner))
 	}
 	return l.restsOnSuspended(job) || !slices.ContainsFunc(Vouchers(job), believed)
 }

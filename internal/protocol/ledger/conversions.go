@@ -21,6 +21,7 @@ var conversions = []struct {
 	{func(from format.Numbers) bool { return from.Commitment < format.OwnJailSince }, recordRules},
 	{func(from format.Numbers) bool { return format.Evidence.In(from) != format.Evidence.Version }, recordEvidenceFormat},
 	{func(from format.Numbers) bool { return from.Data < 3 }, gradeDriftMarks},
+	{func(from format.Numbers) bool { return from.Data < 3 }, doubtOwnersThatALabHadSuspended},
 }
 
 // fillInWhatTheFirstReleaseLacked takes for each new field the value with which recalls reach furthest.
@@ -102,6 +103,15 @@ func gradeDriftMarks(u *upgrade) {
 			for range (a.DriftMilli + milliPerDrift*3/4) / milliPerDrift {
 				trust.Watch(w, &pb.Spec{Program: a.Program})
 			}
+		}
+	})
+}
+
+// doubtOwnersThatALabHadSuspended is for releases that suspended an owner in one lab, with no verdict.
+func doubtOwnersThatALabHadSuspended(u *upgrade) {
+	convertEach(u, owners, func(_ Writer, _ key, owner *ledgerpb.Owner) {
+		if len(owner.SuspendedIn) > 0 {
+			owner.SuspendedIn, owner.SparedAt, owner.SearchedForMs = nil, u.counters.Statements, nil
 		}
 	})
 }

@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -84,29 +83,57 @@ func (y *yard) exposeInIce() (a, b, pool *ledger.Worker) {
 	return a, b, pool
 }
 
-func TestAWrongResultOfALabsNativeStepFunctionSuspendsItsOwnersThereOnly(t *testing.T) {
+func TestAWrongResultOfAStepFunctionHasItsOwnersDoubtedAndBarsThemNowhere(t *testing.T) {
 	y := newYard(t)
 	y.exposeInIce()
 	other := y.join("north", "other", truthful)
-	y.want(other, "lab-fault")
-	if len(y.startIn("ice:", Platform, other).Attempts) != 0 || len(y.startIn("ocean:", Platform, other).Attempts) != 1 {
-		t.Error("its owner is not suspended in that lab alone")
-	}
-	y.join("east", "e", truthful)
-	north := slices.IndexFunc(y.Parties(), func(p *ledger.Party) bool { return p.Name == "north" })
-	if here, there := y.Weights(y.startIn("ice:", Platform), nil)[north], y.Weights(y.startIn("ocean:", Platform), nil)[north]; here != 0 || there == 0 {
-		t.Errorf("its party has the weight %d in that lab's draws, and %d in the other's", here, there)
+	y.want(other, "doubted")
+	if len(y.startIn("ice:", Platform, other).Attempts) != 1 || len(y.startIn("ocean:", Platform, other).Attempts) != 1 {
+		t.Error("its owner is barred with no verdict")
 	}
 	y.do(&ledgerpb.SetOwner{Name: "north", Suspended: new(false)})
 	y.want(other, "")
 }
 
-func TestAReportStillDoubtsWhatAnOwnerDidBeforeItsSuspensionInOneLabWasLifted(t *testing.T) {
+func TestWhatADoubtedOwnerChecksIsRecalled(t *testing.T) {
+	y := newYard(t)
+	y.exposeInIce()
+	if job := y.finish(y.longJobIn("ocean:"), y.join("east", "e", unseen), y.join("north", "other", unseen)); !ledger.Recalled(job) {
+		t.Error(Describe(job))
+	}
+}
+
+func TestDoubtedOwnersCannotWorkThatOff(t *testing.T) {
+	y := newYard(t)
+	y.exposeInIce()
+	amend(y.Store, 'g', func(p *ledgerpb.Party) { p.Doubt = 0 })
+	if y.Ledger = ledger.Load(y.Store); y.PartyOf("north").InDoubt() {
+		t.Fatal("the party is still in doubt")
+	}
+	if job := y.finish(y.longJobIn("ocean:"), y.join("north", "fresh", unseen), y.join("south", "fresh", unseen)); job.Result != nil || !y.Needs(job).Replay {
+		t.Error(Describe(job))
+	}
+}
+
+func TestAnUpgradeHasAnOwnerDoubtedThatOneLabHadSuspended(t *testing.T) {
+	y := newYard(t)
+	a, _, _ := y.exposeInIce()
+	amend(y.Store, 'p', func(o *ledgerpb.Owner) {
+		if o.Name == a.Owner {
+			o.SuspendedIn, o.SparedAt = []string{"ice"}, 0
+		}
+	})
+	y.upgradeFromData2()
+	y.want(y.Worker(a.Id), "doubted")
+}
+
+func TestAReportStillDoubtsWhatAnOwnerDidBeforeItsSuspensionWasLifted(t *testing.T) {
 	m := newMill(t, 1)
 	m.finish(m.begin(m.join("north", "old", colluder)), m.join("east", "e", colluder))
 	m.jobs = 1
 	m.pass(25 * time.Hour)
 	m.exposeInIce()
+	m.do(&ledgerpb.SetOwner{Name: "north", Suspended: new(true)})
 	m.do(&ledgerpb.SetOwner{Name: "north", Suspended: new(false)})
 	if r := report.Gather(m.Store, ledger.ReadBatchByID(m.Store, 1)); r.Doubtful != 1 {
 		t.Error("nothing is said of", Describe(m.job(1)))
@@ -136,7 +163,7 @@ func TestAnOwnerThatOneLabHasFramedStillGetsResultsAcceptedInAnother(t *testing.
 }
 
 // The ledger keeps only running batches in memory.
-func TestASuspensionInOneLabRecallsResultsOfBatchesThatHaveEnded(t *testing.T) {
+func TestAWrongResultInOneLabRecallsResultsOfBatchesThatHaveEnded(t *testing.T) {
 	y := newYard(t)
 	north, south := y.join("north", "n", truthful), y.join("south", "s", truthful)
 	y.finish(y.startIn("ice:", Platform, north, south))
@@ -160,17 +187,17 @@ func TestAColluderThatOneLabHasExposedClearsNoRecallInAnother(t *testing.T) {
 	}
 }
 
-func TestEveryLabsReportShowsOwnersThatOneLabHasExposedAsSuspended(t *testing.T) {
+func TestEveryLabsReportShowsOwnersThatOneLabHasExposedAsDoubted(t *testing.T) {
 	y := newYard(t)
 	id := ledger.IDOf(y.finish(y.longJobIn("ocean:"), y.join("north", "n", unseen), y.join("south", "s", unseen)))
 	y.exposeInIce()
 	r := report.Gather(y.Store, ledger.ReadBatchByID(y.Store, id.Batch))
-	if len(r.Workers) != 2 || r.Workers[0].Standing != "suspended" || r.Workers[1].Standing != "suspended" {
+	if len(r.Workers) != 2 || r.Workers[0].Standing != "doubted" || r.Workers[1].Standing != "doubted" {
 		t.Errorf("the other lab's report is %v", r)
 	}
 }
 
-func TestAnOwnerThatOneLabHasSuspendedIsTrustedInNone(t *testing.T) {
+func TestAnOwnerThatOneLabHasExposedIsTrustedInNone(t *testing.T) {
 	y := newYard(t)
 	w := y.join("north", "trusted", truthful)
 	y.measure(w, pb.Action_ACTION_TRUST)

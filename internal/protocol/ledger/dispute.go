@@ -204,9 +204,6 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 		for _, state := range evidenceContent(ruling) {
 			t.useBlob(state, t.batches[h.Job.Batch].Name)
 		}
-		if unrepeated(ruling) {
-			w.Accidents++
-		}
 		t.convict(w)
 	} else {
 		t.edit.Drifted(w.Member, h.Job.Spec.Program)
@@ -242,11 +239,6 @@ func (t *tx) countDisputes(job *ledgerpb.Job, change int) {
 }
 
 func isFault(r *pb.Ruling) bool { return r != nil && r.Kind != pb.VerdictKind_VERDICT_KIND_DRIFT }
-
-// unrepeated reports whether a worker could not make its own wrong state again, so that it gave only a fingerprint of it.
-func unrepeated(r *pb.Ruling) bool {
-	return r.Kind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP && len(r.Claimed) < len(r.Correct)
-}
 
 // evidenceContent returns what a ruling's evidence needs, besides the job's input and program.
 func evidenceContent(r *pb.Ruling) []*pb.Content {

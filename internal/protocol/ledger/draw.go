@@ -56,9 +56,6 @@ func (l *Ledger) Ranks(names []string) (ranking []int) {
 func (l *Ledger) Weights(job *ledgerpb.Job, checked *ledgerpb.Attempt) []uint64 {
 	weights := make([]uint64, len(l.Parties()))
 	for i, p := range l.Parties() {
-		if l.partyShutOut(job, p) {
-			continue
-		}
 		if checked != nil && l.Independent(checked.Party, p.Name) || checked == nil && !l.Barred(job, p.Name) {
 			weights[i] = uint64(p.Weight())
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -162,21 +161,19 @@ func TestADrifterThatFlipsABitFirstIsNotSuspended(t *testing.T) {
 }
 
 // The digest of a stretch's last state is under the root, so the worker need not make that state again.
-func TestKnownBugADrifterThatFlipsABitInTheLastStateOfAStretchIsSuspended(t *testing.T) {
-	known.Failing(t, "known-20")
+func TestADrifterThatFlipsABitInTheLastStateOfAStretchIsNotSuspended(t *testing.T) {
 	wantDrifterSpared(t, 205)
 }
 
 // To the ledger, a step function that gives every worker other states than the referee looks like a shared lie.
-func TestKnownBugAHostileStepFunctionHasTheOwnerOfAMachineWithAnEarlierFaultSuspended(t *testing.T) {
-	known.Failing(t, "break-labs-2")
+func TestAHostileStepFunctionSuspendsNoOwnerOfAMachineWithAnEarlierFault(t *testing.T) {
 	y := newYard(t)
 	framed := Player{Kind: Lie, Step: 200, Seed: 7}
 	ada, bob, pool := y.join("ada", "a", framed), y.join("bob", "b", framed), y.join(ledger.Referee, "pool", truthful)
 	y.convictAndReinstate(ada)
 	job := y.play(Lasting, bob, ada)
 	if y.audit(job.Batch); !y.again(job.Batch, pool).Alarm || y.Owner("bob").Suspended {
-		t.Skip("the case was not reached:", Describe(y.job(job.Batch)))
+		t.Fatal("the case was not reached:", Describe(y.job(job.Batch)))
 	}
 	if y.Owner("ada").Suspended {
 		t.Error("an honest owner is suspended:", Describe(y.job(job.Batch)))
@@ -225,7 +222,7 @@ func TestALaterVerdictDoesNotSuspendAnOwnerThatTheOperatorHasResumed(t *testing.
 	for m.commit(job); m.Owner("mal").SparedAt == 0; {
 		m.Do(m.Answer(ledger.Held{Attempt: job.Attempts[slices.IndexFunc(job.Attempts, game.Awaited)], Job: job}))
 	}
-	m.want(m.WorkerNamed("mal", "m"), "")
+	m.want(m.WorkerNamed("mal", "m"), "doubted")
 	m.do(&ledgerpb.SetOwner{Name: "mal", Suspended: new(false)})
 	if m.finish(job); m.Owner("mal").Suspended || !m.Owner("eve").Suspended {
 		t.Error(Describe(job))

@@ -180,8 +180,8 @@ func TestWhatWasBuiltOnADroppedResultOfSuspendedOwnersIsHeldUntilOneIsReinstated
 	}
 }
 
-func TestADroppedResultIsHeldIfItsOwnersAreSuspendedInItsOwnLab(t *testing.T) {
-	for lab, want := range map[string]uint32{"ice:": 1, "sea:": 0} {
+func TestADroppedResultIsHeldIfItsOwnersAreDoubted(t *testing.T) {
+	for lab, want := range map[string]uint32{"ice:": 1, "sea:": 1} {
 		m := newMill(t, 1)
 		m.finish(m.begin(m.join("east", "e", truthful)), m.join("west", "w", truthful))
 		mon := Stage(lab+"mon", nil, Spec(Lasting, 9, 400))

@@ -151,7 +151,7 @@ func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 	for _, a := range vouchers {
 		// A result is also recalled if its attempt was granted while the party was in doubt. Otherwise the party
 		// could delay the acceptance until its doubt had ended.
-		if p := t.Party(a.Party); p != nil && (p.InDoubt() || a.Id < p.DoubtHorizon) && wasChecked(Held{a, job}) {
+		if p := t.Party(a.Party); p != nil && (p.InDoubt() || a.Id < p.DoubtHorizon) && (wasChecked(Held{a, job}) || t.Worker(a.Worker).Doubted()) {
 			t.recall(job)
 		}
 		if t.Worker(a.Worker).awaitsVerdict() { // its exposure reached only the results that it had by then

@@ -49,7 +49,7 @@ func TestColludersFalseFailureIsRecalledAndGetsAnAlarm(t *testing.T) {
 	if y.play(Lasting, bonnie, north); bonnie.Faults != 1 || !ledger.Recalled(y.job(1)) {
 		t.Fatal(Describe(y.job(1)))
 	}
-	if job := y.again(1, north); !job.Alarm || !y.Owner("bonnie").Suspended || y.Owner("clyde").WrongResults != 1 {
+	if job := y.again(1, north); !job.Alarm || !bonnie.Doubted() || y.Owner("clyde").WrongResults != 1 {
 		t.Error(Describe(job))
 	}
 }

@@ -82,13 +82,12 @@ func (t *tx) review(id uint32) {
 			t.raise(w, &w.ReplaysFrom, t.Horizon())
 		}
 	}
-	suspended := t.Owner(w.Owner).GetSuspended() || len(t.Owner(w.Owner).GetSuspendedIn()) > 0
-	if w.Hold == pb.Hold_HOLD_CONVICTED || w.Hold == pb.Hold_HOLD_QUARANTINED || suspended {
+	if w.Hold == pb.Hold_HOLD_CONVICTED || w.Hold == pb.Hold_HOLD_QUARANTINED || t.Owner(w.Owner).GetSuspended() {
 		t.raise(w, &w.BelievedFrom, t.Horizon())
 	}
 	for _, h := range slices.Clone(w.Held) {
 		untrusted := game.Trusted(h.Attempt) && !StillTrusted(w.Worker, h.Job, h.Attempt) && Undecided(h.Job)
-		if game.Granted(h.Attempt) && (untrusted || w.Barred() || t.ShutOut(h.Job, w)) {
+		if game.Granted(h.Attempt) && (untrusted || w.Barred()) {
 			t.takeBack(h, cancelled)
 		} else if untrusted {
 			w.demote(h.Attempt)

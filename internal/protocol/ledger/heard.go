@@ -35,7 +35,7 @@ func (t *tx) excuse(w *Worker) {
 			}
 		}
 		for _, d := range job.Draws {
-			if p != nil && d.Party == p.Name && d.Attempt == 0 && (alone || t.partyShutOut(job, p)) {
+			if alone && d.Party == p.Name && d.Attempt == 0 {
 				d.Excused, owed = true, true
 			}
 		}

@@ -159,7 +159,7 @@ func TestOneBadVolunteerLeavesTheOthersResultsAlone(t *testing.T) {
 	// Even a wrong result that was accepted brings back only its registered party's.
 	wrong := m.finish(m.begin(m.join("cloud", "c", colluder)), m.volunteer(invitation, "accomplice", "accomplice", colluder))
 	m.work(m.WorkerNamed("cloud", "c"), 1)
-	if m.finish(m.Job(ledger.IDOf(wrong)), m.south); !m.Owner("cloud").Suspended {
+	if m.finish(m.Job(ledger.IDOf(wrong)), m.south); !m.WorkerNamed("cloud", "c").Doubted() {
 		t.Fatal(Describe(wrong))
 	}
 	m.wantRecalls(1, "after a volunteer has helped a liar")

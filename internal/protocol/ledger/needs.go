@@ -103,7 +103,7 @@ func muchTried(job *ledgerpb.Job) bool {
 }
 
 func (l *Ledger) anyTrusted(job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(l.Workers(), func(w *Worker) bool { return TrustedWith(w.Worker, job.Spec) && l.MayWork(w) && !l.ShutOut(job, w) })
+	return slices.ContainsFunc(l.Workers(), func(w *Worker) bool { return TrustedWith(w.Worker, job.Spec) && l.MayWork(w) })
 }
 
 // Barred reports whether a run by a party would add nothing to a job, because it, or a
@@ -119,7 +119,7 @@ func (l *Ledger) MayYetNeed(w *Worker, canRun func(program []byte) bool) bool {
 	const mostToSearch = 256 // among more open jobs, some are nearly sure to
 	var jobs int
 	for _, b := range l.batches {
-		if (Working(b.Batch) || b.Unresolved > 0) && slices.ContainsFunc(b.Programs, canRun) && !w.BarredFrom(b.Name) {
+		if (Working(b.Batch) || b.Unresolved > 0) && slices.ContainsFunc(b.Programs, canRun) {
 			if jobs += int(b.openJobs); Starting(b.Batch) && b.Started < b.Jobs || len(l.jobs) > mostToSearch {
 				return true
 			}
@@ -130,7 +130,7 @@ func (l *Ledger) MayYetNeed(w *Worker, canRun func(program []byte) bool) bool {
 	}
 	for _, job := range l.jobs {
 		wanted := Undecided(job) && !l.Barred(job, w.Party()) || len(game.OwedBy(job, w.Party())) > 0 || l.MayRerun(job, w)
-		if wanted && !l.ShutOut(job, w) && !l.Parked(job.Spec) && !l.heldBack(job) && !game.AwaitsReplay(job) && canRun(job.Spec.Program) {
+		if wanted && !l.Parked(job.Spec) && !l.heldBack(job) && !game.AwaitsReplay(job) && canRun(job.Spec.Program) {
 			return true
 		}
 	}

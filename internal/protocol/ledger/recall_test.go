@@ -232,14 +232,14 @@ func TestWithNoOtherOwnerATrustedReplayChecksProvenColludersResults(t *testing.T
 	}
 }
 
-func TestAnOwnerThatWasResumedIsSuspendedAgainByItsNextWrongResult(t *testing.T) {
+func TestAnOwnerThatWasResumedIsDoubtedAgainByItsNextWrongResult(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.convictAndReinstate(p.clyde)
-	if p.again(p.audit(1), p.pool); !p.Owner("clyde").Suspended {
+	if p.again(p.audit(1), p.pool); !p.clyde.Doubted() {
 		t.Fatalf("it is %v", p.Owner("clyde"))
 	}
 	p.do(&ledgerpb.SetOwner{Name: "clyde", Suspended: new(false)})
-	if p.again(2, p.pool); !p.Owner("clyde").Suspended {
+	if p.again(2, p.pool); !p.clyde.Doubted() {
 		t.Errorf("it is %v", p.Owner("clyde"))
 	}
 }

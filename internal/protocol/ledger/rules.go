@@ -23,7 +23,7 @@ func (l *Ledger) gameOf(job *ledgerpb.Job) game.Game { return game.Game{Job: job
 
 func (l host) MayVouch(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	w := l.Worker(a.Worker)
-	return !w.Barred() && !l.ShutOut(job, w) && !disowned(w.Worker, a)
+	return !w.Barred() && !disowned(w.Worker, a)
 }
 
 func (l host) BothAtOnce(job *ledgerpb.Job) bool { return l.options(job).GetBothAtOnce() }

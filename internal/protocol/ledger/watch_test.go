@@ -147,6 +147,19 @@ func TestATrustedWorkersMarkNeverEnds(t *testing.T) {
 	}
 }
 
+// upgradeFromData2 converts the ledger twice, as after a crash.
+func (y *yard) upgradeFromData2() {
+	from := format.Current
+	from.Data = 2
+	for range 2 {
+		amend(y.Store, '#', func(c *ledgerpb.Counters) { c.UpgradedTo = "" })
+		if err := ledger.Upgrade(from, func(change func(ledger.Writer)) error { change(y.Store); return nil }); err != nil {
+			y.t.Fatal(err)
+		}
+	}
+	y.Ledger = ledger.Load(y.Store)
+}
+
 func TestAnUpgradeKeepsForGoodOnlyTheMarksOfHiddenDrifts(t *testing.T) {
 	for _, c := range []struct{ step, resultsSince, want int }{{1, 0, 16}, {1, 20, 0}, {200, 20, 30}} {
 		w := newWatch(t)
@@ -155,15 +168,7 @@ func TestAnUpgradeKeepsForGoodOnlyTheMarksOfHiddenDrifts(t *testing.T) {
 		amend(w.Store, 'w', func(old *ledgerpb.Worker) {
 			old.SharesDrift, old.ShowedDrift, old.Watches = old.Drifts > 0, false, nil
 		})
-		from := format.Current
-		from.Data = 2
-		for range 2 { // as after a crash
-			amend(w.Store, '#', func(c *ledgerpb.Counters) { c.UpgradedTo = "" })
-			if err := ledger.Upgrade(from, func(change func(ledger.Writer)) error { change(w.Store); return nil }); err != nil {
-				t.Fatal(err)
-			}
-		}
-		w.Ledger = ledger.Load(w.Store)
+		w.upgradeFromData2()
 		w.ada, w.bob = w.Worker(w.ada.Id), w.Worker(w.bob.Id)
 		if got := w.replays(30, w.runsOf(shortRun)); got != c.want || !trust.HasDrifted(w.ada.Worker) {
 			t.Errorf("%+v: %d of 30 jobs were replayed", c, got)

@@ -106,7 +106,7 @@ func (e Editor) SetOwner(c *ledgerpb.SetOwner) {
 		}
 		if c.Suspended != nil {
 			if owner.Suspended = *c.Suspended; !owner.Suspended {
-				owner.SuspendedIn, owner.SparedAt, owner.SearchedForMs = nil, 0, nil
+				owner.SparedAt, owner.SearchedForMs = 0, nil
 			}
 		}
 	})

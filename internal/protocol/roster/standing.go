@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -37,8 +36,8 @@ func (m *Member) Standing() Standing {
 		return Standing{Limited, "removed"}
 	case m.Hold == pb.Hold_HOLD_DRAINED:
 		return Standing{Limited, "drained"}
-	case m.BarredSomewhere():
-		return Standing{Limited, "lab-fault"}
+	case m.Doubted():
+		return Standing{Limited, "doubted"}
 	case !m.Trusted && m.roster.Party(m.Party()).Weight() == 0:
 		return Standing{Limited, "no-weight"}
 	case m.Drifting():
@@ -66,12 +65,12 @@ func (m *Member) whyBarred() string {
 // Barred reports whether that is the worker's state.
 func (m *Member) Barred() bool { return m.whyBarred() != "" }
 
-// BarredSomewhere reports whether a worker's owner is suspended for the jobs of any one lab.
-func (m *Member) BarredSomewhere() bool { return len(m.owner.SuspendedIn) > 0 }
+// Doubted reports whether a worker's owner has vouched for a wrong result that a drift may explain. It still works.
+func (m *Member) Doubted() bool { return Accused(m.owner) && !m.owner.Suspended }
 
-// BarredFrom reports whether that is so for the lab of the batch with this full name.
-func (m *Member) BarredFrom(batch string) bool {
-	return slices.Contains(m.owner.SuspendedIn, string(labs.Of(batch)))
+// Accused reports whether an owner is suspended or doubted, and has vouched for a wrong result. Only the operator ends that.
+func Accused(owner *ledgerpb.Owner) bool {
+	return owner.GetWrongResults() > 0 && (owner.Suspended || owner.SparedAt > 0)
 }
 
 // Revoked reports whether the token that a worker enrolled with is revoked.
@@ -110,7 +109,7 @@ func (e Editor) TakeAction(c *ledgerpb.TakeAction) {
 			e.pardon(m)
 		}
 	case pb.Action_ACTION_TRUST:
-		m.Trusted = m.Trusted || bytes.Equal(m.Key, c.Key) && !m.Barred() && !m.BarredSomewhere()
+		m.Trusted = m.Trusted || bytes.Equal(m.Key, c.Key) && !m.Barred() && !m.Doubted()
 	case pb.Action_ACTION_UNTRUST:
 		m.Trusted = m.Owner == Referee // the coordinators' own pool has no other owner
 	}
@@ -127,16 +126,13 @@ func (e Editor) Convict(m *Member) {
 	}
 }
 
-// SuspendIn suspends an owner for one lab's jobs, until the operator resumes it. Its workers are no longer
-// trusted in any, because it may really have colluded, and a trusted worker overrules others.
-func (e Editor) SuspendIn(owner *ledgerpb.Owner, lab labs.Lab) {
-	if !slices.Contains(owner.SuspendedIn, string(lab)) {
-		owner.SuspendedIn = append(owner.SuspendedIn, string(lab))
-		e.Changed(owner)
-		for _, m := range e.byOwner[owner.Name] {
+// Distrust takes the operator's trust from the workers of a doubted owner. It may really have colluded, and a trusted worker overrules others.
+func (e Editor) Distrust(owner *ledgerpb.Owner) {
+	for _, m := range e.byOwner[owner.Name] {
+		if m.Trusted {
 			m.Trusted = false
+			e.review(m)
 		}
-		e.review(e.byOwner[owner.Name]...)
 	}
 }
 

@@ -52,7 +52,7 @@ func (s *Scheduler) Activities() map[uint32]*throughput.Activity {
 			idle--
 		}
 		for id, activity := range all {
-			if s.working(w) && !w.Trusted && !w.BarredFrom(activity.Batch.Name) && slices.ContainsFunc(activity.Batch.Programs, w.Admitted) {
+			if s.working(w) && !w.Trusted && slices.ContainsFunc(activity.Batch.Programs, w.Admitted) {
 				activity.AddSlots(w.Party(), busy[id]+idle)
 			}
 		}

@@ -109,7 +109,7 @@ func (s *Scheduler) holdsBackLower(q *queue, w *worker) bool {
 		return true
 	}
 	moving := q.grantedAt > 0 && s.now-q.grantedAt <= q.run+s.timeouts.delay()
-	return moving && len(q.timings) > 0 && s.unwanted(q, w) && s.canStart(w, q.timings[0].job) && !w.BarredFrom(q.batch.Name)
+	return moving && len(q.timings) > 0 && s.unwanted(q, w) && s.canStart(w, q.timings[0].job)
 }
 
 // peers are the workers of one party that have had work of late, or those that have not. Anyone
@@ -180,7 +180,7 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 		return false
 	}
 	// With both runs at once, the second is among the untried, and it is what confirms the first.
-	if !slices.ContainsFunc(q.batch.Programs, w.Admitted) || w.BarredFrom(q.batch.Name) || w.awaitsChecks(q) && !q.batch.Options.GetBothAtOnce() {
+	if !slices.ContainsFunc(q.batch.Programs, w.Admitted) || w.awaitsChecks(q) && !q.batch.Options.GetBothAtOnce() {
 		return false
 	}
 	if s.keepsPlace(q, w) {

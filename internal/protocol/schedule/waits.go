@@ -202,7 +202,7 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 		if !w.present || w.Trusted {
 			continue
 		}
-		if online[w.Party()] = true; !s.working(w) || s.ledger.ShutOut(job, w.Worker) {
+		if online[w.Party()] = true; !s.working(w) {
 			continue
 		}
 		if working = true; !platform.Runs(w.capacity.GetPlatforms(), job.Spec) {

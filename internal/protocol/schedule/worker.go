@@ -302,7 +302,7 @@ func (w *worker) risk() float64 {
 
 // canRun reports whether a worker could run a job once it had nothing else.
 func (s *Scheduler) canRun(w *worker, job *ledgerpb.Job) bool {
-	return w.suits(job) && !s.ledger.ShutOut(job, w.Worker) && s.hasTimeFor(w, job)
+	return w.suits(job) && s.hasTimeFor(w, job)
 }
 
 // canStart is canRun for a job's first attempt, which needs more disk.

@@ -1495,7 +1495,7 @@ type Worker struct {
 	// Accepted jobs that it vouched for.
 	Vouched uint64 `protobuf:"varint,9,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	Faults  uint32 `protobuf:"varint,10,opt,name=faults,proto3" json:"faults,omitempty"`
-	// Those of its faults that look like accidents: it could not make the wrong state again.
+	// Only in records of earlier releases.
 	Accidents uint32 `protobuf:"varint,152,opt,name=accidents,proto3" json:"accidents,omitempty"`
 	Drifts    uint32 `protobuf:"varint,11,opt,name=drifts,proto3" json:"drifts,omitempty"`
 	// In thousandths of a timeout. It fades with good work, and is never blame.
@@ -1835,12 +1835,12 @@ type Owner struct {
 	Withdrawn bool `protobuf:"varint,131,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The parties that it has left, whose lists hold its earlier results.
 	FormerParties []string `protobuf:"bytes,150,rep,name=former_parties,json=formerParties,proto3" json:"former_parties,omitempty"`
-	// The labs in whose native step functions it has vouched for a wrong result. It is suspended for their jobs only.
+	// Only in records of earlier releases, which suspended an owner for one lab. An upgrade makes it doubted.
 	SuspendedIn []string `protobuf:"bytes,170,rep,name=suspended_in,json=suspendedIn,proto3" json:"suspended_in,omitempty"`
 	// It has vouched for a wrong result that may be a drift, and was not suspended. No report believes its word
 	// on the outcomes before this statement, until the operator resumes it.
 	SparedAt int64 `protobuf:"varint,171,opt,name=spared_at,json=sparedAt,proto3" json:"spared_at,omitempty"`
-	// Its party has been searched since it was suspended, for a wrong root that was committed at this time on the cluster's clock.
+	// Its party has been searched since it was suspended or spared, for a wrong root that was committed at this time on the cluster's clock.
 	SearchedForMs *int64 `protobuf:"varint,260,opt,name=searched_for_ms,json=searchedForMs,proto3,oneof" json:"searched_for_ms,omitempty"`
 	// Its workers, and the most it may have (zero for the default).
 	Workers    uint32 `protobuf:"varint,3,opt,name=workers,proto3" json:"workers,omitempty"`

@@ -776,7 +776,7 @@ type WorkerStatus struct {
 	// One word: active, limited or barred. An active worker that is not connected is offline.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// Why it is barred (convicted, quarantined, suspended, revoked) or limited (removed,
-	// drained, lab-fault, no-weight, drift, timeouts).
+	// drained, doubted, no-weight, drift, timeouts).
 	Reason string `protobuf:"bytes,130,opt,name=reason,proto3" json:"reason,omitempty"`
 	Slots  uint32 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	// Attempts that it has not committed yet.

@@ -1941,12 +1941,14 @@ type Owner struct {
 	Workers    uint32 `protobuf:"varint,3,opt,name=workers,proto3" json:"workers,omitempty"`
 	MaxWorkers uint32 `protobuf:"varint,4,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`
 	// Wrong roots that it committed together with another owner: those that were
-	// accepted, each of which suspends it, and those that were refuted in time.
+	// accepted, each of which has it suspended or doubted, and those that were refuted in time.
 	WrongResults     uint32 `protobuf:"varint,60,opt,name=wrong_results,json=wrongResults,proto3" json:"wrong_results,omitempty"`
 	SharedWrongRoots uint32 `protobuf:"varint,61,opt,name=shared_wrong_roots,json=sharedWrongRoots,proto3" json:"shared_wrong_roots,omitempty"`
 	// Its party is in doubt for this many more results.
 	RecallsDue uint32 `protobuf:"varint,62,opt,name=recalls_due,json=recallsDue,proto3" json:"recalls_due,omitempty"`
-	Party      string `protobuf:"bytes,130,opt,name=party,proto3" json:"party,omitempty"`
+	// It has vouched for a wrong result that a drift may explain, and the operator has yet to decide.
+	Doubted bool   `protobuf:"varint,410,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Party   string `protobuf:"bytes,130,opt,name=party,proto3" json:"party,omitempty"`
 	// It adds nothing to its party's weight until the operator brings it back.
 	Withdrawn bool `protobuf:"varint,131,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The size that the operator declared, or zero.
@@ -2032,6 +2034,13 @@ func (x *Owner) GetRecallsDue() uint32 {
 		return x.RecallsDue
 	}
 	return 0
+}
+
+func (x *Owner) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
 }
 
 func (x *Owner) GetParty() string {
@@ -2521,7 +2530,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\vdrift_milli\x18\x05 \x01(\rR\n" +
 	"driftMilli\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x06 \x01(\bR\thasFailed\"\xb4\x02\n" +
+	"has_failed\x18\x06 \x01(\bR\thasFailed\"\xcf\x02\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
@@ -2531,7 +2540,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
 	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\x12\x1f\n" +
 	"\vrecalls_due\x18> \x01(\rR\n" +
-	"recallsDue\x12\x15\n" +
+	"recallsDue\x12\x19\n" +
+	"\adoubted\x18\x9a\x03 \x01(\bR\adoubted\x12\x15\n" +
 	"\x05party\x18\x82\x01 \x01(\tR\x05party\x12\x1d\n" +
 	"\twithdrawn\x18\x83\x01 \x01(\bR\twithdrawn\x12\x14\n" +
 	"\x05slots\x18( \x01(\rR\x05slots\"\xd0\x02\n" +

@@ -73,6 +73,8 @@ func ownerStanding(o *pb.Owner) (state, reason string) {
 	switch {
 	case o.GetSuspended():
 		return "barred", "suspended"
+	case o.GetDoubted():
+		return "limited", "doubted"
 	case o.GetWithdrawn():
 		return "limited", "no-weight"
 	case o.GetRecallsDue() > 0:

@@ -11,7 +11,7 @@ const meanings = {
   convicted: "It is proved to have given a wrong answer, and gets no more work. Pull it, and send its owner the evidence.",
   timeouts: "It often times out or gives work back, so it gets less. That is no blame, and fades with good work.",
   drift: "It sums in another order, or failed an admission test. It gets no runs of that program until it passes again.",
-  "lab-fault": "Its owner vouched for a wrong result in one lab's native step function. It works only for the other labs, where its results get a trusted replay.",
+  doubted: "Its owner vouched for a wrong result that a drift may explain. It still works, and its results get more checks until the operator reinstates the owner.",
   "no-weight": "Its party has no weight, so it gets no work until the operator declares its slots.",
   drained: "The operator has it finish what it holds.",
   quarantined: "The operator has taken its work away, and its word no longer counts.",
