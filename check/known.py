@@ -451,9 +451,10 @@ def lone_drifter(w):
 
 @trial()
 def undeclared_sizes(w):
-    """Six colluders have one slot each, and three slower honest owners 18 each. No size is declared (known-23). The control declares them."""
-    honest = [w.worker(f"honest-{n}", "slow:factor=30", declared=18 * w.control, slots=18) for n in range(3)]
-    small = [w.worker(f"small-{n}", declared=1 * w.control) for n in range(6)]
+    """Six colluders have one slot each, and three slower honest owners 18 each. No owner can be added without its size."""
+    w.expect("D3", "the exit status of `owner add` with no size", w.call("owner", "add", "unsized")["status"], 2)
+    honest = [w.worker(f"honest-{n}", "slow:factor=30", declared=18, slots=18) for n in range(3)]
+    small = [w.worker(f"small-{n}") for n in range(6)]
     names = {worker.name for worker in small}
     w.online()
     for n in range(250):
@@ -461,7 +462,7 @@ def undeclared_sizes(w):
     stories = [w.insist("job", batch, job["name"], "--json")["lines"][0]["attempts"] for batch, jobs in w.batches.items() for job in jobs]
     draws = [runs[1]["owner"] in names for runs in stories if len(runs) > 1 and runs[0]["owner"] in names]
     staged("the small owners started 400 jobs", len(draws) >= 400)
-    share = 6 / 60 if w.control else 6 / 9
+    share = 6 / 60
     w.expect("D3", f"they won {sum(draws)} of {len(draws)} draws, which is within the bound for their weight", sum(draws) <= 2 * share * len(draws), True)
     for worker in small:
         turn(w, worker, "lie:rate=1,seed=1,step=5000")

@@ -262,7 +262,7 @@ def trusted(w):
 def bad_replay(w, how):
     """The only trusted worker is often wrong, and is then lost. Its word must not outweigh that of honest workers."""
     w.worker("ada"), w.worker("bob"), w.worker("cy")
-    replayer = w.worker("replayer", "" if w.control else f"{how}:rate=0.5,seed={w.seed},step=25000", declared=0)
+    replayer = w.worker("replayer", "" if w.control else f"{how}:rate=0.5,seed={w.seed},step=25000")
     w.online(), w.insist("workers", "trust", "replayer")
     w.submit("night", [ocean(n, 50_000) for n in range(30)], "--trusted-share", 1)
     time.sleep(8)
@@ -360,12 +360,12 @@ def loss(w, packets):
 
 # Jobs that must end.
 
-@trial(undeclared={"sized": False}, declared={"sized": True})
+@trial(equal={"sized": False}, declared={"sized": True})
 def leavers(w, sized):
-    """Two large honest owners stay. Three small ones (undeclared), or one larger one (declared), leave for good."""
+    """Two large honest owners stay. Three that weigh as much (equal), or one larger one (declared), leave for good."""
     for name in ("north", "south"):
-        w.worker(name, declared=4 * sized, slots=4)
-    leaving = [w.worker("cloud", declared=10)] if sized else [w.worker(f"laptop-{n}", declared=0) for n in range(3)]
+        w.worker(name, declared=4, slots=4)
+    leaving = [w.worker("cloud", declared=10)] if sized else [w.worker(f"laptop-{n}", declared=4) for n in range(3)]
     w.online()
     w.submit("evening", [ocean(n, 20_000) for n in range(20)])
     w.wait("evening", 60)

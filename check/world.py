@@ -67,11 +67,11 @@ class World:
     def owner(self, name, declared=1):
         token = self.folder / f"{name}.token"
         if not token.exists():
-            self.insist("owner", "add", name, *(["--slots", declared] if declared else []), save=token)
+            self.insist("owner", "add", name, "--slots", declared, save=token)
         return token
 
     def worker(self, name, misbehave="", declared=1, slots=1, drop=0, flags=(), prefix=()):
-        """Starts a worker, which is its own owner and party. With declared=0 its size is not declared."""
+        """Starts a worker, which is its own owner and party."""
         self.record.add("worker", name=name, party=name, misbehave=misbehave, drop=drop)
         command = [*prefix, self.client.binary, "worker", "--name", name, "--token-file", self.owner(name, declared), "--slots", slots,
                    "--nice", 0, "--drop", drop, *flags, *(["--misbehave", misbehave] if misbehave else [])]

@@ -98,8 +98,7 @@ func (c *Client) RefreshToken(ctx context.Context) (string, error) {
 }
 
 // CreateToken returns a new token for this cluster, which never expires if
-// lifetime is zero. The holder of a join token is the owner that it enrols
-// workers for, and is registered if new.
+// lifetime is zero. For a join token, see [Client.AddOwner].
 //
 // The secret is drawn here. The cluster learns only its digest.
 func (c *Client) CreateToken(ctx context.Context, role pb.Role, holder string, lifetime time.Duration) (string, error) {
@@ -112,10 +111,24 @@ func (c *Client) CreateLabToken(ctx context.Context, lab string, role pb.Role, h
 	return c.createToken(ctx, &pb.CreateTokenRequest{Role: role, Holder: holder, Lab: lab}, lifetime)
 }
 
-// AddOwner is [Client.CreateToken] for a join token, and puts the owner in a party. If that
-// is "", a new owner is a party by itself, and a known one stays where it is.
-func (c *Client) AddOwner(ctx context.Context, owner, party string, lifetime time.Duration) (string, error) {
-	return c.createToken(ctx, &pb.CreateTokenRequest{Role: pb.Role_ROLE_JOIN, Holder: owner, Party: party}, lifetime)
+// An Owner is one who has machines.
+type Owner struct {
+	Name string
+	// Party is the one to put it in. If that is "", a new owner is a party by itself, and a known one stays where it is.
+	Party string
+	// Slots is how many jobs its machines run at once, and so its weight. It may be zero if the owner is known.
+	Slots uint32
+	// Lifetime is how long its workers may enrol with this token. Zero is for ever.
+	Lifetime time.Duration
+}
+
+// AddOwner registers an owner if it is new, and returns a join token for its workers.
+func (c *Client) AddOwner(ctx context.Context, o Owner) (string, error) {
+	request := &pb.CreateTokenRequest{Role: pb.Role_ROLE_JOIN, Holder: o.Name, Party: o.Party}
+	if o.Slots > 0 {
+		request.Slots = &o.Slots
+	}
+	return c.createToken(ctx, request, o.Lifetime)
 }
 
 // An Invitation lets volunteers join a party.

@@ -53,7 +53,7 @@ func byFlag(command *cobra.Command, other string) (chosen *bool) {
 
 func ownerAddCommand(a *cli.App) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "add NAME",
+		Use:   "add NAME --slots N",
 		Short: "Register an owner, and print a join token for its workers",
 		Long: `Registers an owner of workers, if it is new, and prints a new join token that is
 bound to it. One token serves any number of workers, and opens nothing else.
@@ -61,15 +61,16 @@ bound to it. One token serves any number of workers, and opens nothing else.
 A result needs the word of two parties. An owner is a party by itself unless --party
 puts it in one with others. Do that for owners that one person or firm may control.
 
---slots is the owner's weight when a party is drawn to check a job. Without it the
-owner counts as one slot, and 0 takes it out. Run the command again to change any
-of these. The tokens that it printed before stay valid.`,
+--slots is how many jobs the owner's machines run at once. It is the owner's weight
+when a party is drawn to check a job, so a new owner needs it. Later, 0 takes the
+owner out. Run the command again to change any of these. The tokens that it printed
+before stay valid.`,
 		Example: `  twinstep owner add north-cloud --slots 600 > north-cloud.token
   twinstep owner add physics --slots 40 --party university > physics.token`,
 		Args: cli.Arguments("NAME"),
 	}
 	lifetime := expiresFlag(command, "enrol no more workers after this long")
-	slots := command.Flags().Uint32("slots", 0, "declare that the owner has this `NUMBER` of slots in all")
+	slots := command.Flags().Uint32("slots", 0, "declare that the owner has this `NUMBER` of slots in all (required for a new owner)")
 	party := command.Flags().String("party", "", "put the owner in this `PARTY`, whose owners never check each other")
 	workers := command.Flags().Uint32("workers", 0, "let it enrol at most this `NUMBER` of workers, not counting removed ones (default 50,000)")
 	return a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
@@ -86,8 +87,8 @@ of these. The tokens that it printed before stay valid.`,
 		if err := identity.CheckName("party", *party); err != nil && command.Flags().Changed("party") {
 			return cli.BadInput(err) // an unset variable must not make the owner independent
 		}
-		token, err := c.AddOwner(ctx, args[0], *party, expires)
-		if err == nil && command.Flags().Changed("slots") {
+		token, err := c.AddOwner(ctx, client.Owner{Name: args[0], Party: *party, Slots: *slots, Lifetime: expires})
+		if err == nil && *slots == 0 && command.Flags().Changed("slots") {
 			err = c.DeclareOwner(ctx, args[0], *slots)
 		}
 		if err == nil && command.Flags().Changed("workers") {

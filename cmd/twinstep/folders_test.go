@@ -202,7 +202,7 @@ func restoredBeside(t *testing.T, inReach bool) *site {
 func TestKnownBugAMajorityThatReachesNoRestoredNodeConfirmsAWrite(t *testing.T) {
 	known.Failing(t, "operator3-12")
 	s := restoredBeside(t, false)
-	s.twinstep("owner", "add", "east", "--token-file", filepath.Join("new", "admin.token"))
+	s.twinstep("owner", "add", "east", "--slots", "1", "--token-file", filepath.Join("new", "admin.token"))
 	if s.write(s.stranger()) == nil {
 		t.Error("it confirmed a write that the restored cluster will never have")
 	}
@@ -231,7 +231,7 @@ func TestATokenThatIsMadeAfterAGrowthListsEveryNode(t *testing.T) {
 }
 
 func TestALimitOfNoWorkersIsRefused(t *testing.T) {
-	if output, err := newSite(t, 1).try("owner", "add", "east", "--workers", "0"); err == nil || !strings.Contains(output, "at least 1") {
+	if output, err := newSite(t, 1).try("owner", "add", "east", "--slots", "1", "--workers", "0"); err == nil || !strings.Contains(output, "at least 1") {
 		t.Errorf("it says %s", output)
 	}
 }
@@ -414,11 +414,11 @@ func TestAMajorityThatReachesNoRestoredNodeLearnsOfTheRestoreFromTheBucket(t *te
 		}
 		s.must(node.Start("--lost", "3"))
 	}
-	s.twinstep("owner", "add", "east", "--token-file", filepath.Join("new", "admin.token"))
+	s.twinstep("owner", "add", "east", "--slots", "1", "--token-file", filepath.Join("new", "admin.token"))
 	if err := s.Until(t.Context(), "an old node to stop", func() (bool, error) { return false, nil }); !strings.Contains(err.Error(), "from before a restore") {
 		t.Fatal(err)
 	}
-	s.twinstep("owner", "add", "west", "--token-file", filepath.Join("new", "admin.token"))
+	s.twinstep("owner", "add", "west", "--slots", "1", "--token-file", filepath.Join("new", "admin.token"))
 }
 
 func TestABucketThatWasDownAtTheStartShowsLaterThatTheMachinesAreOldImages(t *testing.T) {

@@ -90,7 +90,7 @@ func TestACopyOfTheLoneNodeConfirmsNothingToThoseWhoKnowThatTheClusterHasGrown(t
 	if err := s.write(refreshed); err == nil || !strings.Contains(err.Error(), refusal) {
 		t.Errorf("with a refreshed token: %v", err)
 	}
-	if output, err := s.try("owner", "add", "east", "--timeout", "1s"); err == nil || !strings.Contains(output, refusal) {
+	if output, err := s.try("owner", "add", "east", "--slots", "1", "--timeout", "1s"); err == nil || !strings.Contains(output, refusal) {
 		t.Errorf("with the first token, on the command line: %s", output)
 	}
 

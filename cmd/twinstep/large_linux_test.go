@@ -131,7 +131,7 @@ func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testin
 	}))
 	for _, name := range []string{"north", "south"} {
 		hire(local.Worker{Name: name})
-		must(c.DeclareOwner(ctx, name, 4)) // only they have room for the large jobs, so they must hold the weight for a draw
+		must(c.DeclareOwner(ctx, name, 128)) // only they have room for the large jobs, so they must hold the weight for a draw
 	}
 	for _, name := range []string{"east", "west"} {
 		hire(local.Worker{Name: name, MemoryBytes: 101e6})

@@ -30,7 +30,7 @@ func (s *site) write(c *client.Client) error {
 }
 
 func (s *site) joinToken(owner string) string {
-	token, err := s.Client.CreateToken(s.t.Context(), pb.Role_ROLE_JOIN, owner, 0)
+	token, err := s.Client.AddOwner(s.t.Context(), client.Owner{Name: owner, Slots: 32})
 	s.must(err)
 	return token
 }
@@ -74,13 +74,13 @@ func TestALoneNodeOnAnOldDiskStopsWhenAClientShowsItThat(t *testing.T) {
 	for c, i := s.stranger(), 0; i < 3; i++ {
 		s.must(s.write(c))
 	}
-	if output, err := s.try("owner", "add", "east"); err == nil {
+	if output, err := s.try("owner", "add", "east", "--slots", "1"); err == nil {
 		t.Fatal(output)
 	}
 	s.awaitBehind("it is an old copy")
 
 	s.must(node.Start("--lost", "1"), s.write(s.Client), node.Restart())
-	s.twinstep("owner", "add", "east")
+	s.twinstep("owner", "add", "east", "--slots", "1")
 }
 
 func TestAWorkerStopsALoneNodeOnAnEmptyDiskAndGoesOnWithTheRightOne(t *testing.T) {

@@ -62,7 +62,7 @@ class Cluster:
             self.job = {"args": words}
         self.workers = []
         for owner in OWNERS:
-            (folder / f"{owner}.token").write_text(self.ask("owner", "add", owner))
+            (folder / f"{owner}.token").write_text(self.ask("owner", "add", owner, "--slots", "32"))
             self.workers.append(self.start(owner, cores, "worker", "--token-file", folder / f"{owner}.token", "--slots", "1", "--nice", "0"))
 
     def ask(self, *words):

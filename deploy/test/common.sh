@@ -57,7 +57,7 @@ start_cluster() {
 # start_workers runs one for each of two owners.
 start_workers() {
 	for owner in north south; do
-		twinstep owner add $owner >$owner.token
+		twinstep owner add $owner --slots 32 >$owner.token
 		twinstep worker --token-file $owner.token --data $owner --slots 2 --nice 0 2>$owner.log &
 	done
 }

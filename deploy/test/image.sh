@@ -37,7 +37,7 @@ TWINSTEP_TOKEN=$(cat keys/admin.token)
 export TWINSTEP_TOKEN
 pod coordinator coordinators.yaml keys/node-1.conf
 for owner in north south; do
-	twinstep owner add $owner >join.token
+	twinstep owner add $owner --slots 32 >join.token
 	pod $owner workers.yaml join.token
 done
 

@@ -38,7 +38,7 @@ nodes_are_idle() { [ "$(sinfo --noheader --states idle --format %D)" = 4 ]; }
 eventually nodes_are_idle
 
 start_cluster
-for owner in north south; do twinstep owner add $owner >$owner.token; done
+for owner in north south; do twinstep owner add $owner --slots 32 >$owner.token; done
 allocate() { sbatch --parsable --output "job-%j.log" --time 10 "$1" "$repository/deploy/slurm/workers.sbatch" "${@:2}"; }
 north=$(allocate --nodelist=n1,n2 north.token --idle-exit 10s)
 south=$(allocate --nodelist=n3 south.token --idle-exit 10s)

@@ -144,7 +144,7 @@ func TestABatchThatFitsNoWorkerWaitsWithoutHoldingUpOthers(t *testing.T) {
 	r.hire("east", "")
 	r.hire("west", "")
 	for _, owner := range []string{"east", "west"} { // so that they hold enough of the weight for a draw
-		must(0, r.DeclareOwner(r.ctx, owner, 3))
+		must(0, r.DeclareOwner(r.ctx, owner, 96))
 	}
 	must(r.Wait(r.ctx, "large"))
 	for _, result := range collect(r.Results(r.ctx, "large")) {

@@ -9,7 +9,7 @@ cluster() {
 	for n in $(seq "$1"); do node $n; done
 	export TWINSTEP_TOKEN=$(cat keys/admin.token)
 }
-owner() { twinstep owner add "$@" >"$1.token" 2>/dev/null || unsure "owner add failed"; }
+owner() { twinstep owner add --slots 32 "$@" >"$1.token" 2>/dev/null || unsure "owner add failed"; }
 worker() { twinstep worker --token-file "$1.token" --name "$2" --data "$2" --nice 0 "${@:3}" >>"$2.out" 2>>"$2.log" & }
 eventually() { local end=$((SECONDS + $1)); until "${@:2}"; do ((SECONDS < end)) || return 1; sleep 0.3; done; }
 ocean() { twinstep sweep ocean "nx=${3-16} ny=${3-16} seed={1..$1} wind=100" --steps "$2"; }

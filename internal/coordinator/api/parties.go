@@ -24,8 +24,8 @@ func checkSlots(slots uint32) error {
 	return nil
 }
 
-// partyCommands returns what must be logged before a new token: the owner's move to a
-// party for a join token, and the party's size for an invitation.
+// partyCommands returns what must be logged before a new token: the owner's party and
+// size for a join token, and the party's size for an invitation.
 func (s Operator) partyCommands(ctx context.Context, req *pb.CreateTokenRequest) ([]*ledgerpb.Command, error) {
 	var isOwner, isParty, isInvited bool
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
@@ -34,14 +34,12 @@ func (s Operator) partyCommands(ctx context.Context, req *pb.CreateTokenRequest)
 	})
 	join, invitation := req.Role == pb.Role_ROLE_JOIN, req.Role == pb.Role_ROLE_INVITATION
 	switch {
-	case !join && req.Party != "", !invitation && (req.Slots != nil || req.MaxUses != 0):
-		return nil, apierror.Invalid("only a join token has a party, and only an invitation has slots or uses")
-	case req.Party != "":
-		set := &ledgerpb.SetOwner{Name: req.Holder, Party: &req.Party}
-		entry := asked(ctx, "put in party "+req.Party, req.Holder)
-		return []*ledgerpb.Command{{Asked: entry, Kind: &ledgerpb.Command_SetOwner{SetOwner: set}}}, checkHolder("party", req.Party)
-	case join && isInvited && !isOwner:
+	case !join && req.Party != "", !invitation && req.MaxUses != 0, !join && !invitation && req.Slots != nil:
+		return nil, apierror.Invalid("only a join token has a party, only an invitation has uses, and no other token has slots")
+	case join && isInvited && !isOwner && req.Party == "":
 		return nil, apierror.Precondition("%s is an invited party; give the owner another name", req.Holder)
+	case join:
+		return ownerCommands(ctx, req, isOwner)
 	case !invitation:
 		return nil, nil
 	case isParty && !isInvited:
@@ -56,6 +54,30 @@ func (s Operator) partyCommands(ctx context.Context, req *pb.CreateTokenRequest)
 	set := &ledgerpb.SetInvited{Party: req.Holder, Slots: *req.Slots}
 	entry := asked(ctx, fmt.Sprintf("declare %d slots", set.Slots), req.Holder)
 	return []*ledgerpb.Command{{Asked: entry, Kind: &ledgerpb.Command_SetInvited{SetInvited: set}}}, checkSlots(set.Slots)
+}
+
+// ownerCommands refuses a new owner with no size. Each would weigh as much as any other, so many small colluders could win every draw.
+func ownerCommands(ctx context.Context, req *pb.CreateTokenRequest, known bool) (commands []*ledgerpb.Command, err error) {
+	set := func(action string, c *ledgerpb.SetOwner) {
+		commands = append(commands, &ledgerpb.Command{Asked: asked(ctx, action, req.Holder), Kind: &ledgerpb.Command_SetOwner{SetOwner: c}})
+	}
+	if !known && req.GetSlots() == 0 {
+		return nil, apierror.Invalid("%s is a new owner, so say how many jobs its machines run at once: twinstep owner add %[1]s --slots N", req.Holder)
+	}
+	if req.Party != "" {
+		if err := checkHolder("party", req.Party); err != nil {
+			return nil, err
+		}
+		set("put in party "+req.Party, &ledgerpb.SetOwner{Name: req.Holder, Party: &req.Party})
+	}
+	if req.Slots != nil {
+		size := &ledgerpb.SetOwner{Name: req.Holder, Slots: req.Slots}
+		if !known && req.Party == "" {
+			size.Party = &req.Holder
+		}
+		set(fmt.Sprintf("declare %d slots", *req.Slots), size)
+	}
+	return commands, checkSlots(req.GetSlots())
 }
 
 func (s Operator) ListParties(ctx context.Context, req *pb.ListPartiesRequest) (*pb.ListPartiesResponse, error) {

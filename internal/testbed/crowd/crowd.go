@@ -16,7 +16,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	"github.com/twinstep/twinstep/internal/worker"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // A Member is one worker.
@@ -87,10 +86,7 @@ func (m Member) register(ctx context.Context, operator *client.Client, slots uin
 	if m.Token != "" {
 		return identity.ParseToken(m.Token)
 	}
-	text, err := operator.CreateToken(ctx, pb.Role_ROLE_JOIN, m.Owner, 0)
-	if err == nil {
-		err = operator.DeclareOwner(ctx, m.Owner, slots)
-	}
+	text, err := operator.AddOwner(ctx, client.Owner{Name: m.Owner, Slots: slots})
 	if err != nil {
 		return identity.Token{}, err
 	}

@@ -175,9 +175,9 @@ func (s *Siege) register(ctx context.Context, c *client.Client, owner string) (s
 	case Volunteers:
 		return c.Invite(ctx, client.Invitation{Party: party, Slots: new(uint32(hostileMachines))})
 	case OneParty:
-		return c.AddOwner(ctx, owner, party, 0)
+		return c.AddOwner(ctx, client.Owner{Name: owner, Party: party, Slots: 1})
 	}
-	return c.AddOwner(ctx, owner, "", 0)
+	return c.AddOwner(ctx, client.Owner{Name: owner, Slots: 1})
 }
 
 // besiege starts the hostile machines, and returns once they are connected.
@@ -188,9 +188,6 @@ func (s *Siege) besiege(ctx context.Context, r *rehearsal) error {
 	tokens := map[string]string{}
 	for _, owner := range hostileOwners {
 		token, err := s.register(ctx, r.client, owner)
-		if err == nil && s.Standing != Volunteers {
-			err = r.client.DeclareOwner(ctx, owner, 1)
-		}
 		if tokens[owner] = token; err != nil {
 			return err
 		}

@@ -132,6 +132,9 @@ type Worker struct {
 	MemoryBytes uint64 // as for --memory
 }
 
+// ownerSlots is the least size that an owner is registered with. So owners weigh the same, and have room for more workers.
+const ownerSlots = 32
+
 // AddWorker registers the worker's owner if need be, and starts it. It does not
 // wait for it to enrol: see [Cluster.Enrolled].
 func (c *Cluster) AddWorker(ctx context.Context, w Worker) (*Process, error) {
@@ -140,7 +143,7 @@ func (c *Cluster) AddWorker(ctx context.Context, w Worker) (*Process, error) {
 	c.mu.Unlock()
 	if token == "" {
 		var err error
-		if token, err = c.Client.CreateToken(ctx, pb.Role_ROLE_JOIN, w.Owner, 0); err != nil {
+		if token, err = c.Client.AddOwner(ctx, client.Owner{Name: w.Owner, Slots: uint32(max(w.Slots, ownerSlots))}); err != nil {
 			return nil, err
 		}
 	}

@@ -440,7 +440,7 @@ type CreateTokenRequest struct {
 	// For a join token: the party to put its owner in. If empty, a new owner is a party
 	// by itself, and a known one stays where it is.
 	Party string `protobuf:"bytes,130,opt,name=party,proto3" json:"party,omitempty"`
-	// For an invitation: its party's weight. It may be left out if the party exists.
+	// For an invitation, its party's weight. For a join token, its owner's. It may be left out if that exists.
 	Slots *uint32 `protobuf:"varint,131,opt,name=slots,proto3,oneof" json:"slots,omitempty"`
 	// For an invitation: how many volunteers it admits. Zero is for 50,000.
 	MaxUses       uint32 `protobuf:"varint,132,opt,name=max_uses,json=maxUses,proto3" json:"max_uses,omitempty"`

@@ -16,7 +16,7 @@ func suspicion(w *pb.Worker) float64 { return float64(w.GetSuspicionMilli()) / 1
 
 // Workers shows workers and their standing.
 var Workers = View[*pb.WorkerStatus]{
-	none:    "No worker has enrolled yet. `twinstep owner add NAME` prints a token to enrol with.",
+	none:    "No worker has enrolled yet. `twinstep owner add NAME --slots N` prints a token to enrol with.",
 	headers: []string{"WORKER", "OWNER", "STATE", "REASON", "TRUSTED", "SLOTS", "RUNNING", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION", "VERSION"},
 	cells: func(s *pb.WorkerStatus) []any {
 		w := s.Worker
@@ -85,7 +85,7 @@ func ownerStanding(o *pb.Owner) (state, reason string) {
 
 // Owners shows owners, each with the sum of its workers.
 var Owners = View[*pb.OwnerStatus]{
-	none:    "There are no owners yet. `twinstep owner add NAME` registers one.",
+	none:    "There are no owners yet. `twinstep owner add NAME --slots N` registers one.",
 	headers: []string{"OWNER", "PARTY", "STATE", "REASON", "WORKERS", "LIMITED", "BARRED", "SLOTS", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION", "WRONG-IN-A-PAIR"},
 	cells: func(s *pb.OwnerStatus) []any {
 		o := s.Owner
@@ -120,7 +120,7 @@ var Owners = View[*pb.OwnerStatus]{
 
 // Parties shows parties and their weights.
 var Parties = View[*pb.Party]{
-	none:    "There are no parties yet. `twinstep owner add NAME` registers one.",
+	none:    "There are no parties yet. `twinstep owner add NAME --slots N` registers one.",
 	headers: []string{"PARTY", "INVITED", "OWNERS", "SLOTS", "WEIGHT", "SHARE", "DOUBT"},
 	cells: func(p *pb.Party) []any {
 		return []any{p.Name, map[bool]string{true: "yes"}[p.Invited], p.Owners, p.OnlineSlots, p.Weight,

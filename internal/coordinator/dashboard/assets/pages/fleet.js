@@ -58,7 +58,7 @@ export async function fleet(query) {
           ["", flags, ".wide.flags"],
           ["Online", (owner) => `${number(owner.online)} of ${number(owner.workers)}`, ".number.wide"],
           ...record((owner) => owner),
-        ], ["No worker has enrolled. ", h("code", "twinstep owner add NAME"), " prints a token for one."]),
+        ], ["No worker has enrolled. ", h("code", "twinstep owner add NAME --slots N"), " prints a token for one."]),
         pager("fleet", query, found.nextPage),
       ]),
   ];
@@ -76,7 +76,7 @@ export async function parties(query) {
         ["Slots online", (party) => number(party.onlineSlots), ".number"],
         ["Weight", (party) => number(party.weight), ".number"],
         ["Share", (party) => `${(100 * party.share).toFixed(1)}%`, ".number"],
-      ], ["There are no parties yet. ", h("code", "twinstep owner add NAME"), " registers one."]),
+      ], ["There are no parties yet. ", h("code", "twinstep owner add NAME --slots N"), " registers one."]),
       pager("parties", query, found.nextPage)),
   ];
 }
