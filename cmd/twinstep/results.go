@@ -28,9 +28,10 @@ func resultsCommand(a *cli.App) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "results BATCH",
 		Short: "List the jobs that have ended, and download their outputs",
-		Long: `Lists the jobs that have ended so far. A job's line never changes, except that it
-gets an alarm if its accepted output is shown to be wrong. So --json warns on standard
-error of each output that is recalled or lost at present.
+		Long: `Lists the jobs that have ended so far. A job's outcome and digest never change.
+Its line says "recalled" while its output, or one that it was built on, is being checked
+again, and "lost" while no node has it. It gets an "alarm" for good if its output is
+shown to be wrong.
 
 With --out, it saves each accepted output that has no alarm as DIR/NAME, checked
 against its digest. For an executable that is a folder of the files that it wrote,
@@ -50,27 +51,9 @@ the disk before the command ends.`,
 
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		if dir == "" {
-			return listResults(ctx, a, c, args[0])
+			return show.Results.Print(a.Out, c.Results(ctx, args[0]))
 		}
 		return download(ctx, a, c, args[0], hostpath.Clean(dir), dir, func(context.Context) error { return nil })
-	})
-}
-
-// listResults keeps passing doubts out of the JSON lines, which scripts count on never changing.
-func listResults(ctx context.Context, a *cli.App, c *client.Client, batch string) error {
-	return show.Results.Print(a.Out, func(yield func(*pb.JobResult, error) bool) {
-		for r, err := range c.Results(ctx, batch) {
-			switch {
-			case err != nil || r.Alarm || !a.Out.JSON:
-			case r.Lost:
-				terminal.Note("Warning: the output of %s is lost from storage.", r.Name)
-			case r.Recalled:
-				terminal.Note("Warning: the output of %s is recalled, and may yet prove wrong.", r.Name)
-			}
-			if !yield(r, err) {
-				return
-			}
-		}
 	})
 }
 

@@ -40,7 +40,11 @@ var Results = View[*pb.JobResult]{
 		digest, _ := usableOutput(r)
 		return []any{job.Name, coloured(standingOf(job)), shortHex(digest), strings.Join(r.GetOwners(), ", "), r.GetReason()}
 	},
-	json: func(job *pb.JobResult) any { return newResultLine(job.Name, job.Result, job.Alarm) },
+	json: func(job *pb.JobResult) any {
+		line := newResultLine(job.Name, job.Result, job.Alarm)
+		line.Recalled, line.Lost = job.Recalled && !job.Alarm, job.Lost && !job.Alarm
+		return line
+	},
 }
 
 type resultLine struct {
@@ -54,6 +58,9 @@ type resultLine struct {
 	FailedStep *uint64  `json:"failed_step,omitempty"`
 	RanSteps   uint64   `json:"ran_steps,omitempty"` // of an executable
 	Alarm      bool     `json:"alarm,omitempty"`
+	// These two can come and go.
+	Recalled bool `json:"recalled,omitempty"`
+	Lost     bool `json:"lost,omitempty"`
 }
 
 func newResultLine(name string, r *pb.Result, alarm bool) resultLine {
@@ -61,7 +68,7 @@ func newResultLine(name string, r *pb.Result, alarm bool) resultLine {
 		return resultLine{Name: name}
 	}
 	digest, size := usableOutput(r)
-	return resultLine{name, outcome(r), hex.EncodeToString(digest), size, r.Files.GetCount(), r.Owners, r.Reason, r.FailedStep, r.Steps, alarm}
+	return resultLine{name, outcome(r), hex.EncodeToString(digest), size, r.Files.GetCount(), r.Owners, r.Reason, r.FailedStep, r.Steps, alarm, false, false}
 }
 
 // usableOutput leaves out the files of a job that failed, which a script might take for its output.
