@@ -31,6 +31,9 @@ var importRules = []importRule{{
 	why:  "the roster knows nothing of jobs",
 	from: `^internal/protocol/roster$`, to: `^internal/protocol/(game|ledger|referee|trace|schedule)`, indirect: true,
 }, {
+	why:  "trust decides, and only the ledger acts",
+	from: `^internal/protocol/trust$`, to: `^internal/protocol/(ledger|schedule)`, indirect: true,
+}, {
 	why:  "only the commands that rehearse faults use the test tools",
 	from: `^(internal/(coordinator|network|notify|sandbox|storage|worker)|client)`, to: `^internal/testbed/`,
 }, {

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -32,11 +33,14 @@ type gatherer struct {
 	voices     map[uint32]string
 	shortfalls map[string]*pb.Shortfall
 	pairs      map[[2]string]uint32
-	unchecked  map[uint32]bool  // workers with a root whose check was given up
-	sparedAt   map[uint32]int64 // workers that are doubted only in the outcomes before a statement
-	// Each worker's believed_from, and those whose results from before that are doubted though they have been reinstated.
-	believedFrom map[uint32]uint64
-	reinstated   map[uint32]bool
+	records    map[uint32]records
+	unchecked  map[uint32]bool // workers with a root whose check was given up
+	reinstated map[uint32]bool // those whose earlier results are doubted all the same
+}
+
+type records struct {
+	worker *ledgerpb.Worker
+	owner  *ledgerpb.Owner
 }
 
 // Gather returns the facts about a batch, other than the batch's own record.
@@ -94,8 +98,7 @@ func newGatherer(r ledger.Reader, b *ledgerpb.Batch) gatherer {
 	return gatherer{
 		BatchReport: &pb.BatchReport{}, store: r,
 		workers: map[uint32]*pb.WorkerReport{}, voices: map[uint32]string{}, shortfalls: map[string]*pb.Shortfall{}, pairs: map[[2]string]uint32{},
-		unchecked: map[uint32]bool{}, sparedAt: map[uint32]int64{},
-		believedFrom: map[uint32]uint64{}, reinstated: map[uint32]bool{},
+		records: map[uint32]records{}, unchecked: map[uint32]bool{}, reinstated: map[uint32]bool{},
 	}
 }
 
@@ -163,7 +166,7 @@ func Replayed(r ledger.Reader, job *ledgerpb.Job) bool {
 		// The output follows from the root, so only one of its holders is asked for it.
 		delivered := func(b *ledgerpb.Attempt) bool { return b.SameOutput && bytes.Equal(a.Root, b.Root) }
 		agrees := bytes.Equal(a.Root, job.Result.Root) || slices.ContainsFunc(job.Attempts, delivered)
-		return a.Owner == ledger.Referee && agrees && ledger.StillTrusted(ledger.ReadWorker(r, a.Worker), job, a)
+		return a.Owner == ledger.Referee && agrees && trust.StillReplay(ledger.ReadWorker(r, a.Worker), job, a)
 	})
 }
 
@@ -175,31 +178,19 @@ func (g gatherer) worker(id uint32) *pb.WorkerReport {
 		if !ledger.ReadParty(g.store, owner.GetParty()).GetInvited() {
 			g.voices[id] = owner.GetParty()
 		}
-		switch {
-		case record.Hold == pb.Hold_HOLD_CONVICTED:
-			w.Standing = "convicted"
-		case record.Hold == pb.Hold_HOLD_QUARANTINED:
-			w.Standing = "quarantined"
-		case owner.GetSuspended():
-			w.Standing = "suspended"
-		case owner.GetSparedAt() > 0: // no recall has reached the older results of its other machines
-			w.Standing, g.sparedAt[id] = "doubted", owner.SparedAt
-		}
-		g.workers[id], g.believedFrom[id] = w, record.BelievedFrom
+		w.Standing, g.workers[id], g.records[id] = trust.Discredit(record, owner), w, records{record, owner}
 	}
 	return g.workers[id]
 }
 
-// believes reports whether a worker's word on a job still counts. A machine is reinstated once it is repaired, which
-// says nothing for what it ran before. But if the job can no longer be audited, the operator's word must do.
+// believes reports whether a worker's word on a job still counts. If the job can no longer be audited, the operator's word for a repaired machine must do.
 func (g gatherer) believes(worker uint32, job *ledgerpb.Job) bool {
-	if g.worker(worker).Standing != "" && (g.sparedAt[worker] == 0 || job.GetOutcomeStatement() < g.sparedAt[worker]) {
+	g.worker(worker)
+	r := g.records[worker]
+	if trust.Discredited(r.worker, r.owner, job) {
 		return false
 	}
-	earlier := func(a *ledgerpb.Attempt) bool {
-		return a.Worker == worker && a.Root != nil && a.Id < g.believedFrom[worker]
-	}
-	if slices.ContainsFunc(job.Attempts, earlier) && ledger.InputsKept(ledger.ReadBatchByID(g.store, job.Batch), job) {
+	if trust.BeforeRepair(r.worker, job) && ledger.InputsKept(ledger.ReadBatchByID(g.store, job.Batch), job) {
 		g.reinstated[worker] = true
 		return false
 	}
@@ -263,7 +254,7 @@ func (g gatherer) noteRecall(job *ledgerpb.Job) {
 func (g gatherer) noteAccepted(job *ledgerpb.Job) (doubtful bool) {
 	var vouchers []*pb.WorkerReport
 	var believed []string // parties
-	for _, id := range ledger.Vouchers(job) {
+	for _, id := range trust.Vouchers(job) {
 		w := g.worker(id)
 		w.Vouched++
 		if vouchers = append(vouchers, w); g.believes(id, job) && !g.unchecked[id] && !slices.Contains(believed, g.voices[id]) {
@@ -296,7 +287,7 @@ func (g gatherer) noteAccepted(job *ledgerpb.Job) (doubtful bool) {
 func (g gatherer) confirmed(job *ledgerpb.Job) bool {
 	return (job.Recall == pb.Recall_RECALL_CONFIRMED || job.Recall == pb.Recall_RECALL_REFUTED) && slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		agrees := a.Root != nil && a.Refuted == nil && a.Verdict == 0 && (job.Recall == pb.Recall_RECALL_REFUTED || bytes.Equal(a.Root, job.Result.Root))
-		return a.VouchedAs == "" && agrees && g.believes(a.Worker, job) && ledger.MayConfirm(ledger.ReadWorker(g.store, a.Worker), job, a)
+		return a.VouchedAs == "" && agrees && g.believes(a.Worker, job) && trust.MayConfirm(ledger.ReadWorker(g.store, a.Worker), job, a)
 	})
 }
 

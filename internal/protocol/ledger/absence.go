@@ -5,6 +5,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -30,7 +31,7 @@ func (t *tx) judgeOverruled(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) boo
 func (t *tx) witnessed(h Held, hash []byte) {
 	for a, steps := range t.gameOf(h.Job).RefutedBy(h.Attempt, hash) {
 		// A dispute with the replay will say whether an overruled root was a drift.
-		spared := unsure(h.Job) || h.Job.Result == nil && game.Overruled(h.Job, a) && !game.Unresponsive(a)
+		spared := trust.Unsure(h.Job) || h.Job.Result == nil && game.Overruled(h.Job, a) && !game.Unresponsive(a)
 		if t.refute(Held{a, h.Job}, steps); !spared {
 			t.suspect(a.Worker, reputation.ForLostRoot)
 		}
@@ -46,15 +47,7 @@ func (t *tx) witnessed(h Held, hash []byte) {
 // refute records that the referee has computed some steps differently from an attempt.
 func (t *tx) refute(h Held, steps *pb.Steps) {
 	h.Refuted = steps
-	if referee.MayMiss(h.Job.Spec, steps) {
-		t.expose(h)
-	}
-	if game.HoldsAccepted(h.Job, h.Attempt) {
-		t.overturn(h.Job)
-		t.recall(h.Job) // until it is known whether the output is wrong too
-		t.suspendVoucher(h)
-	}
-	t.noteRefutedDrift(h)
+	t.findRefuted(h)
 	t.doubtProgram(h)
 }
 

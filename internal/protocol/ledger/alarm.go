@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -31,10 +32,10 @@ func (t *tx) condemn(job *ledgerpb.Job, reason string) {
 	job.Doubted, job.Audited = false, false
 	t.reconsider(job)
 	alarm := &pb.Alarm{Reason: reason}
-	if unsure(job) {
+	if trust.Unsure(job) {
 		alarm.Reason += "; nobody is blamed, since the job may have no one right result: " + job.Unsure
 	}
-	for _, id := range Vouchers(job) {
+	for _, id := range trust.Vouchers(job) {
 		alarm.Workers = append(alarm.Workers, t.Worker(id).Owner+"/"+t.Worker(id).Name)
 	}
 	t.store.Set(notAccepted.key().job(IDOf(job)), nil)

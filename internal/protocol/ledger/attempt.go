@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 
@@ -183,11 +184,11 @@ func Spent(h Held) bool {
 
 func (t *tx) freeTrace(c *ledgerpb.FreeTrace) {
 	if h, ok := t.attempts[c.Attempt]; ok && Spent(h) {
-		if slices.Contains(sharersOfWrongRoots(h.Job), h.Attempt) { // which would otherwise be done as the job closes
+		if slices.Contains(trust.SharersOfWrongRoots(h.Job), h.Attempt) { // which would otherwise be done as the job closes
 			t.warnOf(h.Job, []*ledgerpb.Attempt{h.Attempt})
 		}
 		if unjudged(h) {
-			t.recallOfUnjudged(h.Attempt)
+			t.find(trust.Unjudged, h)
 		}
 		game.Release(h.Attempt)
 		t.release(h)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -23,24 +24,38 @@ const (
 	longestYieldMs = 60 * 60 * 1000
 )
 
-// recallOfFaulty follows the proof that a worker was wrong where a delivery need not look. It may have won a gamble at any time.
-func (t *tx) recallOfFaulty(w *Worker) {
-	t.recallOtherNames(w)
-	t.recallAll(&ledgerpb.Backlog{Worker: w.Id, Next: w.Latest})
-}
-
-// recallOtherNames does the same for what a machine has run under other names. A default name changes with its host's.
-func (t *tx) recallOtherNames(w *Worker) {
-	for _, m := range w.OtherNamesEver() {
-		other := t.Worker(m.Id)
-		t.raise(other, &other.ConfirmsFrom, t.Horizon())
-		t.recallLater(other)
+// recallOf is the one way in which a finding on an attempt recalls a worker's results.
+func (t *tx) recallOf(w *Worker, reach trust.Reach, found *ledgerpb.Attempt) {
+	if reach >= trust.Latest {
+		for _, m := range w.OtherNamesEver() { // a machine's default name changes with its host's
+			other := t.Worker(m.Id)
+			t.raise(other, &other.ConfirmsFrom, t.Horizon())
+			t.putOff(other)
+		}
+	}
+	switch earlier := (*ledgerpb.Attempt).GetEarlierOfWorker; reach {
+	case trust.Replays, trust.All:
+		t.recallAll(&ledgerpb.Backlog{Worker: w.Id, Next: w.Latest, OnlyReplays: reach == trust.Replays})
+	case trust.AllLater:
+		t.putOff(w)
+	case trust.Alike:
+		ago := -1
+		t.recallFrom(w.Latest, trust.LookBack(w.Worker), trust.ADayBefore(found), earlier, func(h Held) bool {
+			ago++
+			return trust.Marked(w.Worker, h.Job.Spec, ago) && t.replayIfAlike(h.Job)
+		})
+	case trust.Latest:
+		// The worker can put its verdict off by going away, so meanwhile the rest are a provisional backlog.
+		if rest := t.recallFrom(w.Latest, trust.RecalledOfWorker, trust.ADayBefore(found), earlier, anyVoucher); rest != nil && found.Verdict == 0 {
+			b := cmp.Or(t.takeBacklog(w.Id), &ledgerpb.Backlog{Worker: w.Id, Provisional: true, YieldsUntilMs: t.ClockMs() + longestYieldMs})
+			b.Next, b.OnlyReplays = rest, false
+			t.counters.Backlogs = append(t.counters.Backlogs, b)
+		}
 	}
 }
 
-// recallLater is recallOfFaulty for a lie that could not have been accepted. On bad hardware each wave of recalls
-// would start the next. So this one lets other work go first, which also gives the operator time to reinstate the worker.
-func (t *tx) recallLater(w *Worker) {
+// putOff makes all of a worker's results a backlog that lets other work go first.
+func (t *tx) putOff(w *Worker) {
 	b := &ledgerpb.Backlog{Worker: w.Id, Next: w.Latest, YieldsUntilMs: t.ClockMs() + longestYieldMs}
 	if earlier := t.takeBacklog(w.Id); earlier != nil {
 		b.YieldsUntilMs = earlier.YieldsUntilMs
@@ -50,12 +65,28 @@ func (t *tx) recallLater(w *Worker) {
 	}
 }
 
-// recallUnlessSpared is for the older results of a worker that is exposed, and has no verdict yet. All will be recalled, unless
-// its program is found to be the cause. The worker can put that off by going away, so meanwhile they are a provisional backlog.
-func (t *tx) recallUnlessSpared(w *Worker, rest *ledgerpb.Voucher) {
-	b := cmp.Or(t.takeBacklog(w.Id), &ledgerpb.Backlog{Worker: w.Id, Provisional: true, YieldsUntilMs: t.ClockMs() + longestYieldMs})
-	b.Next, b.OnlyReplays = rest, false
-	t.counters.Backlogs = append(t.counters.Backlogs, b)
+// replayIfAlike reports whether all that vouch for an accepted result may err alike. It then has the job wait for a replay.
+func (t *tx) replayIfAlike(job *ledgerpb.Job) bool {
+	vouchers := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !game.HoldsAccepted(job, a) })
+	if !t.fleet().AllMarked(job, vouchers) && !t.fleet().MayErrAlike(job, vouchers) || !t.recallable(job) {
+		return false
+	}
+	if job.NeedsReplay = true; job.Doubted {
+		t.openRecall(job) // it may be blocked
+	}
+	return true
+}
+
+// voidReplay reports whether an accepted result rests on a replay by a worker that has since been seen to drift.
+// It then has the job wait for another, since the replay may have taken the place of an honest worker's root.
+func (t *tx) voidReplay(h Held) bool {
+	job := h.Job
+	if !game.Trusted(h.Attempt) || !trust.HasDrifted(t.Worker(h.Worker).Worker) || program.KindOf(job.Spec) == program.Executable || t.replayOf(job) != nil || !t.recallable(job) {
+		return false
+	}
+	job.NeedsReplay = true
+	t.openRecall(job)
+	return true
 }
 
 // reviewBacklogs takes up each provisional backlog whose worker can no longer be spared, and gives up those whose worker has been.
@@ -69,16 +100,11 @@ func (t *tx) reviewBacklogs() {
 		switch w := t.Worker(b.Worker); {
 		case !b.Provisional:
 		case slices.ContainsFunc(w.Held, unspared):
-			t.recallOfFaulty(w)
+			t.recallOf(w, trust.All, nil)
 		case !w.awaitsVerdict():
 			t.takeBacklog(w.Id)
 		}
 	}
-}
-
-// recallReplays follows the finding that a worker drifts.
-func (t *tx) recallReplays(w *Worker) {
-	t.recallAll(&ledgerpb.Backlog{Worker: w.Id, Next: w.Latest, OnlyReplays: true})
 }
 
 // recallAll recalls the next part of a backlog, which takes the place of any other of its worker.
@@ -86,6 +112,7 @@ func (t *tx) recallAll(b *ledgerpb.Backlog) {
 	if earlier := t.takeBacklog(b.Worker); earlier != nil {
 		b.OnlyReplays = b.OnlyReplays && earlier.OnlyReplays
 	}
+	anyAge := func(*ledgerpb.Voucher) bool { return true }
 	b.Next = t.recallFrom(b.Next, recalledAtOnce, anyAge, (*ledgerpb.Attempt).GetEarlierOfWorker, func(h Held) bool {
 		return t.voidReplay(h) || !b.OnlyReplays
 	})

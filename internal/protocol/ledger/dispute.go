@@ -204,24 +204,12 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 		for _, state := range evidenceContent(ruling) {
 			t.useBlob(state, t.batches[h.Job.Batch].Name)
 		}
-		t.convict(w)
+		t.findFault(h)
 	} else {
-		t.edit.Drifted(w.Member, h.Job.Spec.Program)
-		if !ruling.BuildsDiffer { // which is the program's doing
-			t.noteDrift(h, ruling.Step)
-			t.recallOfDrifter(h)
-		}
 		if q := referee.SpotCheck(h.Job.Spec, ruling.Step, t.rand.Uint64()); q != nil {
 			t.ask(h.Attempt, game.SpotCheck, q)
 		}
-	}
-	// This follows the conviction, so that recalls which ended on the worker's word open again.
-	if isFault(ruling) || referee.MayMiss(h.Job.Spec, &pb.Steps{First: ruling.Step, Last: ruling.Step}) {
-		t.expose(h)
-	}
-	if isFault(ruling) {
-		t.recallOfConvict(h)
-		t.suspendSpared(h)
+		t.findDrift(h, ruling)
 	}
 	put(t.store, verdicts.key().u32(h.Job.Batch).u64(h.Verdict), &pb.Verdict{
 		Id: h.Verdict, Batch: t.batches[h.Job.Batch].Name, Job: h.Job.Name, Attempt: h.Id,

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -38,7 +39,7 @@ func beyondRecall(r Reader, b *ledgerpb.Batch, nowMs int64) bool {
 	_, live := r.Get(liveBatches.key().u32(b.Id))
 	c := get[ledgerpb.Counters](r, counters.key())
 	awaited := slices.ContainsFunc(c.GetBacklogs(), func(backlog *ledgerpb.Backlog) bool { return b.Id <= newestBatch(backlog.Next) })
-	return min(nowMs-b.EndedMs, c.GetClockMs()-b.EndedClockMs) >= recallWithinMs && !live && !awaited &&
+	return min(nowMs-b.EndedMs, c.GetClockMs()-b.EndedClockMs) >= trust.DayMs && !live && !awaited &&
 		readJobIDs(r, pendingRecalls.key().u32(b.Id)) == nil && !checksFrom(r, b.EndedMs)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -86,7 +87,7 @@ func (t *tx) review(id uint32) {
 		t.raise(w, &w.BelievedFrom, t.Horizon())
 	}
 	for _, h := range slices.Clone(w.Held) {
-		untrusted := game.Trusted(h.Attempt) && !StillTrusted(w.Worker, h.Job, h.Attempt) && Undecided(h.Job)
+		untrusted := game.Trusted(h.Attempt) && !trust.StillReplay(w.Worker, h.Job, h.Attempt) && Undecided(h.Job)
 		if game.Granted(h.Attempt) && (untrusted || w.Barred()) {
 			t.takeBack(h, cancelled)
 		} else if untrusted {

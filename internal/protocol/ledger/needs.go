@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -103,7 +104,7 @@ func muchTried(job *ledgerpb.Job) bool {
 }
 
 func (l *Ledger) anyTrusted(job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(l.Workers(), func(w *Worker) bool { return TrustedWith(w.Worker, job.Spec) && l.MayWork(w) })
+	return slices.ContainsFunc(l.Workers(), func(w *Worker) bool { return trust.With(w.Worker, job.Spec) && l.MayWork(w) })
 }
 
 // Barred reports whether a run by a party would add nothing to a job, because it, or a
@@ -143,7 +144,7 @@ func (l *Ledger) hasFreePlace(job *ledgerpb.Job, w *Worker) bool {
 	case !Undecided(job) && len(l.stillChecked(job)) == 0, l.Parked(job.Spec), l.Barred(job, w.Party()):
 		return false
 	case w.Trusted:
-		return TrustedWith(w.Worker, job.Spec)
+		return trust.With(w.Worker, job.Spec)
 	}
 	return job.Result == nil && len(l.Checkable(job)) == 0 && l.takesRuns(job) && !l.leftOut(job, w.Party())
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -65,7 +66,7 @@ func (t *tx) settleOlder(job *ledgerpb.Job) {
 		case !game.Committed(a) || a.Released: // so the rest are replays since the upgrade
 		case a.Silent || game.Refuted(a):
 			t.voidReplayOfOlder(Held{a, job}, failed)
-		case !Recalled(job) || !StillTrusted(t.Worker(a.Worker).Worker, job, a):
+		case !Recalled(job) || !trust.StillReplay(t.Worker(a.Worker).Worker, job, a):
 			t.voidReplayOfOlder(Held{a, job}, cancelled)
 		case !game.Questioned(a):
 			t.ask(a, game.Delivering, game.Delivery(job, a, t.rand))

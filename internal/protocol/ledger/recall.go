@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -16,7 +17,7 @@ import (
 //	audited  a person asked for a check                ends on a trusted replay
 //	lost     no node has the output any more           ends when anybody delivers it
 //
-// exposure.go decides what is doubted, recheck.go whose word counts, and lost.go what is lost.
+// Package trust decides what is doubted, recheck.go whose word counts, and lost.go what is lost.
 
 const (
 	// The job takes attempts, or waits for some.
@@ -42,7 +43,7 @@ func recallPending(job *ledgerpb.Job) bool { return Recalled(job) || job.Recall 
 func (t *tx) recall(job *ledgerpb.Job) {
 	// A job whose inputs are gone can never be cleared. So it is recalled only if nobody's word is left for it,
 	// or else one flipped bit would hold up a chain of nights for ever.
-	gone := game.Agreed(job) && !job.Alarm && !t.recallable(job) && t.restsOnNobody(job) && !game.Overturned(job)
+	gone := game.Agreed(job) && !job.Alarm && !t.recallable(job) && t.fleet().RestsOnNobody(job) && !game.Overturned(job)
 	// A job may inherit an alarm while it is audited. If its replay then differs, only this lets the audit end.
 	if (t.recallable(job) || gone || job.Audited && Recalled(job)) && !job.Doubted && !t.cleared(job, t.recheckers(job)) {
 		job.Doubted, job.InputsGone = true, gone
@@ -79,7 +80,7 @@ func (t *tx) recallable(job *ledgerpb.Job) bool {
 func (t *tx) openRecall(job *ledgerpb.Job) {
 	t.reopen(job)
 	for _, a := range job.Attempts {
-		if w := t.Worker(a.Worker); game.Trusted(a) && !StillTrusted(w.Worker, job, a) {
+		if w := t.Worker(a.Worker); game.Trusted(a) && !trust.StillReplay(w.Worker, job, a) {
 			w.demote(a)
 		}
 	}
@@ -119,7 +120,7 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 
 // believedAgain reports whether the operator has taken back a suspension or a conviction on which a recall that cannot be run rests.
 func (l *Ledger) believedAgain(job *ledgerpb.Job) bool {
-	return job.InputsGone && !l.restsOnNobody(job)
+	return job.InputsGone && !l.fleet().RestsOnNobody(job)
 }
 
 func (l *Ledger) hasReason(job *ledgerpb.Job) bool {

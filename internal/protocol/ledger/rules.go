@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -23,7 +24,7 @@ func (l *Ledger) gameOf(job *ledgerpb.Job) game.Game { return game.Game{Job: job
 
 func (l host) MayVouch(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	w := l.Worker(a.Worker)
-	return !w.Barred() && !disowned(w.Worker, a)
+	return !w.Barred() && !trust.Disowned(w.Worker, a)
 }
 
 func (l host) BothAtOnce(job *ledgerpb.Job) bool { return l.options(job).GetBothAtOnce() }
@@ -73,12 +74,14 @@ func (t *tx) settle(job *ledgerpb.Job) {
 		if !game.Agreed(job) && len(game.Debts(job)) > 0 { // an input is lost, so the report must ask for an audit in place of the check
 			job.GivenUp = true
 		}
-		sharers := sharersOfWrongRoots(job)
+		sharers := trust.SharersOfWrongRoots(job)
 		escaped := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !unjudged(Held{a, job}) })
 		t.credit(job)
 		t.close(job)
 		t.warnOf(job, sharers)
-		t.recallOfUnjudged(escaped...)
+		for _, a := range escaped {
+			t.find(trust.Unjudged, Held{a, job})
+		}
 	}
 }
 
@@ -125,7 +128,7 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
 		t.redelivered(job, a, result)
 	}
 	vouchers := t.gameOf(job).Agreement()
-	if job.Result != nil || !slices.Contains(vouchers, a) || t.mayErrAlike(job, vouchers) || t.allMarked(job, vouchers) || t.judgeOverruled(job, vouchers) {
+	if job.Result != nil || !slices.Contains(vouchers, a) || t.fleet().MayErrAlike(job, vouchers) || t.fleet().AllMarked(job, vouchers) || t.judgeOverruled(job, vouchers) {
 		return
 	}
 	if len(f.Output.GetInline()) > 0 {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -61,7 +62,7 @@ func (t *tx) credit(job *ledgerpb.Job) {
 		case a.Released:
 		case a.State == failed && (!game.Agreed(job) || game.Unfinishable(job) != nil): // nothing shows that any machine could have finished
 			t.repay(a, reputation.ForGivingBack)
-		case a.Unanswerable && !game.Agreed(job) && game.Unfinishable(job) != nil, a.Silent && unsure(job):
+		case a.Unanswerable && !game.Agreed(job) && game.Unfinishable(job) != nil, a.Silent && trust.Unsure(job):
 			t.repay(a, reputation.ForTimeout)
 		case !game.Agreed(job), game.Refuted(a):
 		case a.State == failed:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -69,17 +70,17 @@ func finishUpgrade(w Writer, from format.Numbers) {
 // followUpUndecided keeps an upgrade from being an amnesty. No verdict can come for a job's earlier roots, so
 // the results that a verdict would have put in question are recalled without one. Nobody is blamed.
 func (t *tx) followUpUndecided(job *ledgerpb.Job) {
-	t.warnOf(job, sharersOfWrongRoots(job))
+	t.warnOf(job, trust.SharersOfWrongRoots(job))
 	for _, a := range job.Attempts {
 		switch h := (Held{a, job}); {
 		case unjudged(h):
-			t.recallOfUnjudged(a)
+			t.find(trust.Unjudged, h)
 		case !a.Released && !game.Trusted(a) && game.Stands(job, a) && game.Opposed(job, a) && wasChecked(h): // it may have lost a gamble
 			w := t.Worker(a.Worker)
-			t.recallFrom(w.Latest, recalledOfWorker, fromADayBefore(a), (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
+			t.recallFrom(w.Latest, trust.RecalledOfWorker, trust.ADayBefore(a), (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
 			// It may as well be honest, so it is not put in doubt for its results to come.
 			if p := t.PartyOf(w.Owner); p != nil {
-				t.recallFrom(p.Latest, math.MaxInt, after(a), (*ledgerpb.Attempt).GetEarlierOfParty, wasChecked)
+				t.recallFrom(p.Latest, math.MaxInt, trust.After(a), (*ledgerpb.Attempt).GetEarlierOfParty, wasChecked)
 			}
 		}
 	}

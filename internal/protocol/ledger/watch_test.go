@@ -142,7 +142,7 @@ func TestATrustedWorkersMarkNeverEnds(t *testing.T) {
 	w := newWatch(t)
 	w.drift(1)
 	w.replays(20, w.runsOf(shortRun))
-	if w.measure(w.ada, pb.Action_ACTION_TRUST); ledger.TrustedWith(w.ada.Worker, w.spec(longRun)) {
+	if w.measure(w.ada, pb.Action_ACTION_TRUST); trust.With(w.ada.Worker, w.spec(longRun)) {
 		t.Error("a machine that has drifted replays step functions")
 	}
 }

@@ -1,32 +1,37 @@
 package ledger
 
 import (
-	"math"
-
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A worker's standing can come back, but that must not bring back its word on what it ran before. So its record has
-// four horizons. An attempt from before one has lost one kind of credit. Its root still blocks every other.
-//
-//	vouches_from_key  to vouch                the worker has been barred since, and that key may be a thief's
-//	replays_from      to be a trusted replay  the worker has been barred or untrusted since
-//	confirms_from     to end a recall         the worker has been exposed since, or had yet to get its verdict
-//	believed_from     to satisfy a report     the worker has been convicted, quarantined or suspended since
+// This file applies what package trust says of a worker's word.
 
-// noAttempt is a horizon above every attempt, past or future.
-const noAttempt = math.MaxUint64
+func (l *Ledger) fleet() trust.Fleet { return trust.Fleet{Roster: l.Roster} }
 
-// StillTrusted reports whether an attempt by this worker was a trusted replay, and still counts as one.
-func StillTrusted(w *ledgerpb.Worker, job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return game.Trusted(a) && a.Id >= w.ReplaysFrom && TrustedWith(w, job.Spec)
+// believedAgreement returns the attempts on whose word a job may be accepted. If they may all err alike, it has the job wait for a replay instead.
+func (t *tx) believedAgreement(job *ledgerpb.Job) []*ledgerpb.Attempt {
+	// Marks are read afresh until a replay has begun. Otherwise two marked workers could queue any number of replays before the first had ended.
+	job.NeedsReplay, job.AllMarked = job.NeedsReplay || job.AllMarked && game.Replaying(job), false
+	switch vouchers := t.gameOf(job).Agreement(); {
+	case t.fleet().MayErrAlike(job, vouchers):
+		job.NeedsReplay = true
+	case t.fleet().AllMarked(job, vouchers):
+		job.AllMarked = true
+	default:
+		return vouchers
+	}
+	return nil
 }
 
-// MayConfirm reports whether an attempt by this worker can end a recall, as far as these horizons go.
-func MayConfirm(w *ledgerpb.Worker, job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return StillTrusted(w, job, a) || !game.Trusted(a) && a.Id >= w.ConfirmsFrom && !disowned(w, a)
+// tested records an admission test. A failure may take the trust from the worker's replays in jobs that are still undecided.
+func (t *tx) tested(c *ledgerpb.Tested) {
+	t.edit.Tested(c)
+	if w := t.Worker(c.Worker); w != nil && w.Trusted && !c.Passed && !c.Unfinished {
+		t.review(w.Id)
+	}
 }
 
 // formerReferee is the owner of a pool's replay that has lost its trust. No real owner can have such a name.
@@ -38,11 +43,6 @@ func (w *Worker) demote(a *ledgerpb.Attempt) {
 	if a.Owner = w.Owner; w.Owner == Referee {
 		a.Owner = formerReferee
 	}
-}
-
-// disowned reports whether an attempt no longer speaks for its worker.
-func disowned(w *ledgerpb.Worker, a *ledgerpb.Attempt) bool {
-	return a.KeyChanges < w.VouchesFromKey || w.Owner == Referee && a.Id < w.ReplaysFrom
 }
 
 func (t *tx) raise(w *Worker, horizon *uint64, to uint64) {

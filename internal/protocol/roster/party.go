@@ -24,8 +24,8 @@ type Party struct {
 // no other. Nothing that a volunteer does changes the weight of an invited party.
 func (p *Party) Weight() uint32 { return p.Slots }
 
-// InDoubt reports whether the results in which the party goes first are recalled. The
-// ledger's exposure.go has the reasons.
+// InDoubt reports whether the results in which the party goes first are recalled. Package
+// trust has the reasons.
 func (p *Party) InDoubt() bool { return p.Invited || p.Doubt > 0 }
 
 // Party returns a party, or nil. The referee is not a party.

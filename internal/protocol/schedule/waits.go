@@ -77,7 +77,7 @@ func (s *Scheduler) awaitedReplays(q *queue) string {
 		if e.job.Batch == q.batch.Id {
 			jobs++
 			possible = possible || s.canReplay(e.job)
-			failedTest = failedTest || slices.ContainsFunc(s.trusted, func(w *worker) bool { return !ledger.TrustedWith(w.Worker.Worker, e.job.Spec) })
+			failedTest = failedTest || slices.ContainsFunc(s.trusted, func(w *worker) bool { return !trust.With(w.Worker.Worker, e.job.Spec) })
 		}
 	}
 	reason := fmt.Sprintf("%d jobs are waiting for a trusted replay", jobs)

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -312,7 +313,7 @@ func (s *Scheduler) canStart(w *worker, job *ledgerpb.Job) bool {
 
 // suits is canRun for a worker with no time limit.
 func (w *worker) suits(job *ledgerpb.Job) bool {
-	if w.Trusted && !(ledger.TrustedWith(w.Worker.Worker, job.Spec) && platform.Decides(platform.Choose(w.capacity.GetPlatforms(), job.Spec), job.Spec)) {
+	if w.Trusted && !(trust.With(w.Worker.Worker, job.Spec) && platform.Decides(platform.Choose(w.capacity.GetPlatforms(), job.Spec), job.Spec)) {
 		return false
 	}
 	return w.Admitted(job.Spec.Program) && platform.Runs(w.capacity.GetPlatforms(), job.Spec) &&

@@ -1,9 +1,7 @@
-// Package trust says whose word counts, and what a worker, its owner and its party lose when it is found to be wrong.
 package trust
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/program"
@@ -63,11 +61,9 @@ func covers(watch *ledgerpb.Watch, spec *pb.Spec) bool {
 	return program.KindOf(spec) == program.StepFunction && (len(watch.Program) == 0 || bytes.Equal(watch.Program, spec.Program))
 }
 
-// Marked reports whether a worker's run of a job may share a drift with another's.
-func Marked(w *ledgerpb.Worker, spec *pb.Spec) bool { return MarkedAfter(w, spec, 0) }
-
-// MarkedAfter is [Marked] for a job that is so many results away. A mark reaches as far back as it does forward.
-func MarkedAfter(w *ledgerpb.Worker, spec *pb.Spec, results int) bool {
+// Marked reports whether a worker's run of a job, so many results ago, may share a drift with another's.
+// A mark reaches as far back as it does forward.
+func Marked(w *ledgerpb.Worker, spec *pb.Spec, results int) bool {
 	reaches := func(watch *ledgerpb.Watch) bool {
 		left := int(watch.Results) - results
 		return covers(watch, spec) && left > 0 && (left > watchedPerDrift-markedInLongRuns || !long(spec))
@@ -78,19 +74,19 @@ func MarkedAfter(w *ledgerpb.Worker, spec *pb.Spec, results int) bool {
 // LookBack returns how many of a worker's latest results its mark can reach.
 func LookBack(w *ledgerpb.Worker) (results int) {
 	if w.SharesDrift {
-		return math.MaxInt
+		return RecalledOfParty
 	}
 	for _, watch := range w.Watches {
 		results = max(results, int(watch.Results))
 	}
-	return results
+	return min(results, RecalledOfParty)
 }
 
 // HasDrifted reports whether a worker has ever been marked.
 func HasDrifted(w *ledgerpb.Worker) bool { return w.SharesDrift || w.ShowedDrift }
 
-// EverDrifted is [Marked] for a trusted worker. Nobody checks its replays, so its mark never ends.
-func EverDrifted(w *ledgerpb.Worker, spec *pb.Spec) bool {
+// everDrifted is [Marked] for a trusted worker. Nobody checks its replays, so its mark never ends.
+func everDrifted(w *ledgerpb.Worker, spec *pb.Spec) bool {
 	return program.KindOf(spec) == program.StepFunction && (HasDrifted(w) || failedTest(w, spec))
 }
 

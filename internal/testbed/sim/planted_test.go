@@ -133,8 +133,8 @@ var subtleBugs = []plantedBug{
 		"a.Worker == b.Worker && a.KeyChanges == b.KeyChanges", "a.Owner == b.Owner",
 	},
 	{
-		"let a faked drift expose nobody", "ledger/exposure.go",
-		"if h.Exposed ||", "if h.Exposed || h.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT ||",
+		"let a faked drift expose nobody", "trust/finding.go",
+		"return !a.Exposed &&", "return !a.Exposed && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT &&",
 	},
 }
 

@@ -42,9 +42,9 @@ func whyNoWork(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *pb.Capacity)
 			notice = "this worker has failed the admission test for a program; that is no fault, and it will be tested again"
 		case !w.Admitted(test.Job.GetProgram()):
 			idle = "it is waiting for admission, which takes a short test run of each program"
-		case w.Trusted && !trust.HasDrifted(w.Worker) && !ledger.TrustedWith(w.Worker, test.Job):
+		case w.Trusted && !trust.HasDrifted(w.Worker) && !trust.With(w.Worker, test.Job):
 			notice = "this trusted worker has failed an admission test of a step function; that is no fault, but it no longer replays that program"
-		case w.Trusted && !ledger.TrustedWith(w.Worker, test.Job):
+		case w.Trusted && !trust.With(w.Worker, test.Job):
 			notice = "this trusted worker has been seen to drift; that is no fault, but it now replays only executables"
 		case w.Trusted:
 			return "", "no trusted replay is needed just now"

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// This file keeps the lists of the results that rest on each worker and each party.
+
+func anyVoucher(Held) bool { return true }
+
+// noteAccepted follows the acceptance of a job on the word of these attempts.
+func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
+	for _, a := range vouchers {
+		// A result is also recalled if its attempt was granted while the party was in doubt. Otherwise the party
+		// could delay the acceptance until its doubt had ended.
+		if p := t.Party(a.Party); p != nil && (p.InDoubt() || a.Id < p.DoubtHorizon) && (wasChecked(Held{a, job}) || t.Worker(a.Worker).Doubted()) {
+			t.recall(job)
+		}
+		if t.Worker(a.Worker).awaitsVerdict() { // its exposure reached only the results that it had by then
+			t.recall(job)
+		}
+		t.noteVoucher(job, a)
+	}
+}
+
+// noteVoucher remembers that an accepted result rests on an attempt. The lists run
+// through records that are written anyway, so a job that goes well costs few more writes.
+func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
+	w := t.Worker(a.Worker)
+	p := t.PartyOf(w.Owner)
+	if a.Listed || p == nil {
+		return
+	}
+	a.Listed, a.EarlierOfWorker, a.EarlierOfParty = true, w.Latest, p.Latest
+	w.Latest = &ledgerpb.Voucher{Batch: job.Batch, Index: job.Index, Attempt: uint32(slices.Index(job.Attempts, a)), AtMs: t.nowMs, ListedAt: t.moment()}
+	if newest := newestBatch(a.EarlierOfWorker); newest > job.Batch {
+		w.Latest.NewerBatch = newest
+	}
+	w.Replayed = w.Replayed || game.Trusted(a)
+	t.workOffMark(w, job)
+	p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
+	if p.Latest = w.Latest; p.Doubt > 0 {
+		p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()
+	}
+	t.dirtyWorkers.add(w)
+	t.dirtyParties.add(p)
+}
+
+// recallFrom searches a list of vouchers, from the latest back, and recalls the results of
+// those that it picks. It stops at a depth or at a time, whichever comes first, and returns
+// the rest of the list.
+func (t *tx) recallFrom(at *ledgerpb.Voucher, depth int, within trust.Since, earlier func(*ledgerpb.Attempt) *ledgerpb.Voucher, pick func(Held) bool) *ledgerpb.Voucher {
+	for ; depth > 0 && at != nil && within(at); depth-- {
+		job := t.findJob(JobID{at.Batch, at.Index})
+		if job == nil {
+			return nil
+		}
+		h := Held{job.Attempts[at.Attempt], job}
+		if at = earlier(h.Attempt); pick(h) {
+			t.recall(job)
+		}
+	}
+	return at
+}
+
+// ReadVouched yields the jobs whose results rest on a worker, from the latest back.
+func ReadVouched(r Reader, w *ledgerpb.Worker) iter.Seq[*ledgerpb.Job] {
+	return func(yield func(*ledgerpb.Job) bool) {
+		for at := w.Latest; at != nil; {
+			job := ReadJob(r, JobID{at.Batch, at.Index})
+			if job == nil || !yield(job) {
+				return
+			}
+			at = job.Attempts[at.Attempt].EarlierOfWorker
+		}
+	}
+}
+
+func (l *Ledger) moment() *ledgerpb.Moment {
+	return &ledgerpb.Moment{Statements: l.counters.Statements, ClockMs: l.ClockMs()}
+}
+
+// workOffMark counts an accepted result toward the end of its worker's mark, for which other jobs may be waiting.
+func (t *tx) workOffMark(w *Worker, job *ledgerpb.Job) {
+	if len(w.Watches) == 0 {
+		return
+	}
+	trust.Agreed(w.Worker, job.Spec)
+	for _, h := range w.Held {
+		if h.Job.AllMarked && !trust.Marked(w.Worker, h.Job.Spec, 0) {
+			t.reconsider(h.Job)
+		}
+	}
+}

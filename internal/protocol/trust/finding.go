@@ -1,0 +1,126 @@
+package trust
+
+import (
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Exposes reports whether a wrong root is exposed now. One that comes after acceptance cannot be accepted, so it starts no
+// recalls without a conviction. Otherwise parties could take turns to lie in recalls or in late runs, and keep a batch from ending.
+func Exposes(job *game.Job, a *game.Attempt) bool {
+	late := job.Recall != pb.Recall_RECALL_UNSPECIFIED || game.Agreed(job) && a.CommittedAt.GetStatements() > job.GetOutcomeStatement()
+	return !a.Exposed && !late
+}
+
+// OfExposure returns the finding on an attempt that is exposed.
+func OfExposure(w *ledgerpb.Worker, job *game.Job, a *game.Attempt) Finding {
+	switch {
+	case program.KindOf(job.Spec) == program.Executable:
+		return ExposedInExecutable
+	case Drifted(w, a):
+		return ExposedAsDrift
+	}
+	return Exposed
+}
+
+// Drifted reports whether an attempt has a drift verdict that counts against its worker. One that has never been
+// marked has only run a program whose builds differ, which is the lab's doing.
+func Drifted(w *ledgerpb.Worker, a *game.Attempt) bool {
+	return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && HasDrifted(w)
+}
+
+// OfDrift returns the finding on a drift that is known to have reached some steps, of which any may be nil.
+func OfDrift(spec *pb.Spec, steps ...*pb.Steps) Finding {
+	if slices.ContainsFunc(steps, func(s *pb.Steps) bool { return Hidden(spec, s) }) {
+		return HiddenDrift
+	}
+	return ShownDrift
+}
+
+// OfWrongResult returns the finding on a holder of an accepted root that is refuted. Only a verdict on this very attempt rules
+// out a drift. One on another holder would not do: a cheat can lose on purpose, with a root that a hostile program gives to everybody.
+func OfWrongResult(job *game.Job, a *game.Attempt) Finding {
+	switch {
+	case Unsure(job):
+		return WrongResultOrChance
+	case program.KindOf(job.Spec) == program.Executable || a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP:
+		return WrongResult
+	}
+	return WrongResultOrDrift
+}
+
+// EndsDoubt reports whether an attempt's verdict is [WrongStepInResult]. It leaves alone an owner that the operator has resumed meanwhile.
+func EndsDoubt(owner *ledgerpb.Owner, job *game.Job, a *game.Attempt) bool {
+	return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP && game.HoldsAccepted(job, a) && a.Refuted != nil && !Unsure(job) && owner.SparedAt > 0
+}
+
+// Unsure reports whether the referee has found that a job may have more than one right result. A root that it refutes may then be an honest one.
+func Unsure(job *game.Job) bool { return job.Unsure != "" }
+
+// AwaitsVerdict reports whether an attempt is exposed, and its trace can still show whether that was a drift.
+// If a trusted replay could not finish the job either, it is the program that has kept it from a verdict.
+func AwaitsVerdict(job *game.Job, a *game.Attempt) bool {
+	return a.Exposed && a.Verdict == 0 && !a.Released && (game.Agreed(job) || game.Unfinishable(job) == nil)
+}
+
+// WasChecked reports whether a party was drawn to check an attempt's root, so that a lie would have been a gamble.
+// The order of the grants does not tell, because an accomplice can hold an earlier attempt and decide later what to
+// make of it. In a job that had no draws, it is true of the earliest attempt that has committed.
+func WasChecked(job *game.Job, a *game.Attempt) bool {
+	if len(job.Draws) == 0 {
+		return job.Attempts[slices.IndexFunc(job.Attempts, game.Committed)] == a
+	}
+	return slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return d.Checks == a.Id })
+}
+
+// A Since says whether a search goes back as far as a voucher. A wall clock may be wrong, so it never ends a search.
+type Since func(*ledgerpb.Voucher) bool
+
+// After reaches the results that were accepted after an attempt had committed.
+func After(a *game.Attempt) Since {
+	return func(v *ledgerpb.Voucher) bool {
+		return v.ListedAt.GetStatements() > a.CommittedAt.GetStatements() || v.AtMs >= a.EndedMs && ADayBefore(a)(v)
+	}
+}
+
+// ADayBefore reaches those of the day before that too.
+func ADayBefore(a *game.Attempt) Since {
+	return func(v *ledgerpb.Voucher) bool { return v.ListedAt.GetClockMs() > a.CommittedAt.GetClockMs()-DayMs }
+}
+
+// Searched reports whether a search of an owner's party for one more wrong result would find little that is new. The last one
+// came after that result was accepted, and went back about as far. Without this, each of its many wrong results would begin another.
+func Searched(owner *ledgerpb.Owner, job *game.Job, a *game.Attempt) bool {
+	const aboutMs = DayMs / 24
+	return (owner.Suspended || job.GetOutcomeStatement() < owner.SparedAt) && owner.SearchedForMs != nil && a.CommittedAt.GetClockMs() > *owner.SearchedForMs-aboutMs
+}
+
+// SharersOfWrongRoots returns the attempts of a closing job that committed the same wrong root as another owner.
+// Two faulty machines do not get the same wrong root by chance. Two drifting machines can, so drift is left out.
+// So is a root that only a replay speaks against: that may have flipped a bit, or the program may have drawn a hidden one.
+func SharersOfWrongRoots(job *game.Job) (sharers []*game.Attempt) {
+	if replay := game.Unfinishable(job); replay != nil && replay.Refuted != nil { // the program is to blame
+		return nil
+	}
+	for _, a := range job.Attempts {
+		if !game.Committed(a) || a.Released || game.HoldsAccepted(job, a) {
+			continue
+		}
+		var shared, wrong, drift bool
+		for _, b := range job.Attempts {
+			if game.Committed(b) && !game.Differ(a, b) {
+				shared = shared || b.Owner != a.Owner
+				wrong = wrong || b.Refuted != nil && !b.OnlyOverruled || b.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP
+				drift = drift || b.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT
+			}
+		}
+		if shared && wrong && !drift {
+			sharers = append(sharers, a)
+		}
+	}
+	return sharers
+}
