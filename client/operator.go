@@ -116,19 +116,15 @@ type Owner struct {
 	Name string
 	// Party is the one to put it in. If that is "", a new owner is a party by itself, and a known one stays where it is.
 	Party string
-	// Slots is how many jobs its machines run at once, and so its weight. It may be zero if the owner is known.
-	Slots uint32
+	// Slots is how many jobs its machines run at once, and so its weight. It may be nil if the owner is known.
+	Slots *uint32
 	// Lifetime is how long its workers may enrol with this token. Zero is for ever.
 	Lifetime time.Duration
 }
 
 // AddOwner registers an owner if it is new, and returns a join token for its workers.
 func (c *Client) AddOwner(ctx context.Context, o Owner) (string, error) {
-	request := &pb.CreateTokenRequest{Role: pb.Role_ROLE_JOIN, Holder: o.Name, Party: o.Party}
-	if o.Slots > 0 {
-		request.Slots = &o.Slots
-	}
-	return c.createToken(ctx, request, o.Lifetime)
+	return c.createToken(ctx, &pb.CreateTokenRequest{Role: pb.Role_ROLE_JOIN, Holder: o.Name, Party: o.Party, Slots: o.Slots}, o.Lifetime)
 }
 
 // An Invitation lets volunteers join a party.

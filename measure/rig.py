@@ -124,17 +124,16 @@ class Rig(Cluster[Metered]):
         if self.network and address:
             self.network.shape(address, up_mbit, down_mbit)
 
-    def enrol(self, machines: list[Machine], loss: float, declare: bool) -> None:
+    def enrol(self, machines: list[Machine], loss: float) -> None:
         """Registers every owner, and starts the machines that are there from the first."""
         self.machines, self.loss = machines, loss
         self.leader()
         # Evidence is verified after the cluster has stopped, so this cannot wait until then.
         pinned = b"--ca" in self.printed("verify", "--help") and b"checkpoint" in self.printed("--help")  # the oldest versions are not
         self.pin = ["--ca", self.rows("checkpoint")[0]["ca"]] if pinned else []
-        declare &= b"--slots" in self.printed("owner", "add", "--help")  # the oldest versions cannot
         slots = declared_slots(machines)
         for m in {m.owner: m for m in machines}.values():
-            flags = ["--slots", str(slots[m.owner])] * declare + ["--party", m.party] * bool(m.party) + ["--interchangeable"] * m.interchangeable
+            flags = ["--slots", str(slots[m.owner])] + ["--party", m.party] * bool(m.party) + ["--interchangeable"] * m.interchangeable
             self.once("owner", "add", m.owner, *flags, save=self.folder / f"{m.owner}.token")
         for i, machine in enumerate(machines):
             if not machine.joins_s:

@@ -35,7 +35,7 @@ func TestOnSIGTERMAWorkerFinishesItsRunGivesBackTheRestAndExits(t *testing.T) {
 		_, err := c.TakeAction(ctx, config.PoolName(1), pb.Action_ACTION_DRAIN)
 		return err == nil, nil
 	}))
-	token, err := c.AddOwner(ctx, client.Owner{Name: "leaver", Slots: 32})
+	token, err := c.AddOwner(ctx, client.Owner{Name: "leaver", Slots: new(uint32(32))})
 	must(err)
 	leaver := exec.CommandContext(ctx, "twinstep", "worker", "--name", "leaver", "--slots", "1", "--token", token,
 		"--data", filepath.Join(dir, "leaver"), "--misbehave", "slow:factor=10", "--memory", "1GB", "--disk", "1GB")

@@ -62,8 +62,8 @@ A result needs the word of two parties. An owner is a party by itself unless --p
 puts it in one with others. Do that for owners that one person or firm may control.
 
 --slots is how many jobs the owner's machines run at once. It is the owner's weight
-when a party is drawn to check a job, so a new owner needs it. Later, 0 takes the
-owner out. Run the command again to change any of these. The tokens that it printed
+when a party is drawn to check a job, so a new owner needs it. With 0 the owner
+is never drawn. Run the command again to change any of these. The tokens that it printed
 before stay valid.`,
 		Example: `  twinstep owner add north-cloud --slots 600 > north-cloud.token
   twinstep owner add physics --slots 40 --party university > physics.token`,
@@ -87,10 +87,11 @@ before stay valid.`,
 		if err := identity.CheckName("party", *party); err != nil && command.Flags().Changed("party") {
 			return cli.BadInput(err) // an unset variable must not make the owner independent
 		}
-		token, err := c.AddOwner(ctx, client.Owner{Name: args[0], Party: *party, Slots: *slots, Lifetime: expires})
-		if err == nil && *slots == 0 && command.Flags().Changed("slots") {
-			err = c.DeclareOwner(ctx, args[0], *slots)
+		owner := client.Owner{Name: args[0], Party: *party, Lifetime: expires}
+		if command.Flags().Changed("slots") {
+			owner.Slots = slots
 		}
+		token, err := c.AddOwner(ctx, owner)
 		if err == nil && command.Flags().Changed("workers") {
 			err = c.LimitOwner(ctx, args[0], *workers)
 		}

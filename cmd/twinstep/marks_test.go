@@ -30,7 +30,7 @@ func (s *site) write(c *client.Client) error {
 }
 
 func (s *site) joinToken(owner string) string {
-	token, err := s.Client.AddOwner(s.t.Context(), client.Owner{Name: owner, Slots: 32})
+	token, err := s.Client.AddOwner(s.t.Context(), client.Owner{Name: owner, Slots: new(uint32(32))})
 	s.must(err)
 	return token
 }

@@ -61,7 +61,7 @@ func ownerCommands(ctx context.Context, req *pb.CreateTokenRequest, known bool) 
 	set := func(action string, c *ledgerpb.SetOwner) {
 		commands = append(commands, &ledgerpb.Command{Asked: asked(ctx, action, req.Holder), Kind: &ledgerpb.Command_SetOwner{SetOwner: c}})
 	}
-	if !known && req.GetSlots() == 0 {
+	if !known && req.Slots == nil {
 		return nil, apierror.Invalid("%s is a new owner, so say how many jobs its machines run at once: twinstep owner add %[1]s --slots N", req.Holder)
 	}
 	if req.Party != "" {

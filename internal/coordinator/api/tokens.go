@@ -50,6 +50,9 @@ func (s Operator) CreateToken(ctx context.Context, req *pb.CreateTokenRequest) (
 	role := strings.ToLower(strings.TrimPrefix(req.Role.String(), "ROLE_"))
 	entry := asked(ctx, "create "+role+" token", fmt.Sprintf("%.8x for %s", req.SecretDigest, req.Holder))
 	commands = append(commands, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_AddToken{AddToken: token}})
+	if req.Role == pb.Role_ROLE_JOIN && req.Slots != nil && *req.Slots == 0 { // a new token brings an owner's weight back
+		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_SetOwner{SetOwner: &ledgerpb.SetOwner{Name: req.Holder, Slots: req.Slots}}})
+	}
 	if err := s.Ledger.ProposeNow(ctx, commands...); err != nil {
 		return nil, err
 	}

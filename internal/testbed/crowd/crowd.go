@@ -86,7 +86,7 @@ func (m Member) register(ctx context.Context, operator *client.Client, slots uin
 	if m.Token != "" {
 		return identity.ParseToken(m.Token)
 	}
-	text, err := operator.AddOwner(ctx, client.Owner{Name: m.Owner, Slots: slots})
+	text, err := operator.AddOwner(ctx, client.Owner{Name: m.Owner, Slots: &slots})
 	if err != nil {
 		return identity.Token{}, err
 	}

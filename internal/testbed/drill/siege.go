@@ -175,9 +175,9 @@ func (s *Siege) register(ctx context.Context, c *client.Client, owner string) (s
 	case Volunteers:
 		return c.Invite(ctx, client.Invitation{Party: party, Slots: new(uint32(hostileMachines))})
 	case OneParty:
-		return c.AddOwner(ctx, client.Owner{Name: owner, Party: party, Slots: 1})
+		return c.AddOwner(ctx, client.Owner{Name: owner, Party: party, Slots: new(uint32(1))})
 	}
-	return c.AddOwner(ctx, client.Owner{Name: owner, Slots: 1})
+	return c.AddOwner(ctx, client.Owner{Name: owner, Slots: new(uint32(1))})
 }
 
 // besiege starts the hostile machines, and returns once they are connected.

@@ -143,7 +143,7 @@ func (c *Cluster) AddWorker(ctx context.Context, w Worker) (*Process, error) {
 	c.mu.Unlock()
 	if token == "" {
 		var err error
-		if token, err = c.Client.AddOwner(ctx, client.Owner{Name: w.Owner, Slots: uint32(max(w.Slots, ownerSlots))}); err != nil {
+		if token, err = c.Client.AddOwner(ctx, client.Owner{Name: w.Owner, Slots: new(uint32(max(w.Slots, ownerSlots)))}); err != nil {
 			return nil, err
 		}
 	}
