@@ -4,6 +4,8 @@ Ids: break-labs-2
 State: fixed, but for a part of its cost
 Found by: an independent tester of the latest fixes
 
+The rest was fixed later: see [suspension](../suspension.md).
+
 ## How it showed
 
 An audit in one lab raised an alarm on two colluders' output. With no honest worker online, they then had 1 and 2 wrong outputs accepted for

@@ -6,6 +6,8 @@ State: fixed
 
 Found by: an independent tester of the fixes to disputes and recalls
 
+A mark no longer lasts for good: see [drift marks](../drift-marks.md).
+
 ## How it showed
 
 Each of two machines had a drift verdict, from a dispute with an honest one. They were then paired, and 3 of 9 accepted outputs were wrong. `wait` exited 0.

@@ -4,6 +4,8 @@ Ids: client-21
 State: fixed
 Found by: the review of 7d183a9
 
+Later, the line itself got `recalled` and `lost`, since a warning does not reach a script. The promise is now that its outcome and digest never change.
+
 ## How it showed
 
 During a recall `results --out` exited 3, but `job --out` exited 0, `results --json` printed the same line as before, and Python's `outputs` gave no warning.

@@ -6,6 +6,8 @@ State: fixed in part. The only full fix was built, and broke the brief's limit o
 
 Found by: the review of 7d183a9, the known limits
 
+A mark no longer lasts for good: see [drift marks](../drift-marks.md).
+
 ## How it showed
 
 Two workers added in the same other order, in steps that no delivery re-ran. 3 of 9 accepted outputs differed from a replay.

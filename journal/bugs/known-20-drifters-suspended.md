@@ -6,6 +6,8 @@ State: fixed, but for a drifter that is convicted, before any drift is seen, for
 
 Found by: the review of 7d183a9, the known limits
 
+The rest was fixed later: see [suspension](../suspension.md).
+
 ## How it showed
 
 Two machines added in the same other order, and got a root accepted. When a recall refuted it, both owners were suspended, with no fault verdict.

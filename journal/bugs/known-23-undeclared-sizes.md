@@ -6,6 +6,8 @@ State: the hang is fixed. The odds with undeclared sizes are open
 
 Found by: the known issues
 
+The rest was fixed later: [a new owner needs a size](../required-sizes.md).
+
 ## How it showed
 
 The modelled night, with no sizes declared, no operator, and 5% of the machines leaving each hour, had 50 of 4,000 jobs open after 48 hours. It had been left out of the scenarios.

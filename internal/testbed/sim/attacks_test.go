@@ -115,7 +115,7 @@ func TestEverySabotageWithNoSizeDeclared(t *testing.T) {
 	t.Parallel()
 	for _, attack := range gang.Attacks {
 		if attack.Strategy.Owners > 0 || strings.HasSuffix(attack.Name, "colluders") {
-			continue // they then have half of the weight, which is known-23
+			continue // they then have half of the weight
 		}
 		t.Run(attack.Name, func(t *testing.T) {
 			t.Parallel()
