@@ -104,6 +104,9 @@ func (r Run) IsSound() bool {
 	return r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !r.Alarm
 }
 
+// mayBeBettered also holds for a blocked result, since a retry takes those that an upgrade has blocked.
+func (r Run) mayBeBettered() bool { return !r.IsSound() || r.RecallBlocked }
+
 // BestRuns returns all the jobs of a batch, by name. Where a retry of the batch, or a retry of that, has
 // a sound output that the batch lacks, it returns the retry's run.
 func (c *Client) BestRuns(ctx context.Context, batch string) (map[string]Run, error) {
@@ -116,7 +119,7 @@ func (c *Client) BestRuns(ctx context.Context, batch string) (map[string]Run, er
 		if err != nil {
 			return nil, err
 		}
-		if runs[r.Name] = (Run{batch, r}); !runs[r.Name].IsSound() {
+		if runs[r.Name] = (Run{batch, r}); runs[r.Name].mayBeBettered() {
 			lacking++
 		}
 	}
@@ -135,7 +138,7 @@ func (c *Client) BestRuns(ctx context.Context, batch string) (map[string]Run, er
 		for r, err := range c.Results(ctx, queue[0].Name) {
 			if err != nil {
 				return nil, err
-			} else if again := (Run{queue[0].Name, r}); again.IsSound() && !runs[r.Name].IsSound() {
+			} else if again := (Run{queue[0].Name, r}); again.IsSound() && runs[r.Name].mayBeBettered() {
 				runs[r.Name] = again
 			}
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 )
@@ -119,6 +121,15 @@ func releaseParams(script, release string) testscript.Params {
 			if path := ts.MkAbs(name + ".token"); !slices.Contains(tokens, path) {
 				ts.Check(os.WriteFile(path, []byte(ts.ReadFile("stdout")), 0o600))
 			}
+		}
+	}
+	// best BATCH JOB FROM requires that what is built on a job would take its output from that batch.
+	params.Cmds["best"] = func(ts *testscript.TestScript, _ bool, args []string) {
+		c, err := client.New(ts.Getenv("TWINSTEP_TOKEN"))
+		ts.Check(err)
+		defer c.Close()
+		if runs, err := c.BestRuns(context.Background(), args[0]); err != nil || runs[args[1]].Batch != args[2] {
+			ts.Fatalf("the best runs are %v: %v", runs, err)
 		}
 	}
 	// record saves what the cluster says of its past, and compare requires that it still says so.

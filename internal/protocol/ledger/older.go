@@ -116,6 +116,7 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 		t.voidReplayOfOlder(h, cancelled)
 		return
 	}
+	h.Error = "it ran after an upgrade, and gave the accepted output, so it counts for that root"
 	if h.SameOutput, h.Signature = true, nil; !game.Overturned(job) {
 		h.Root = job.Result.Root
 		for _, a := range job.Attempts {
