@@ -74,7 +74,7 @@ export class Cluster {
   }
 
   async hire(name, owner, misbehave = "") {
-    this.spawn(name, "worker", "--name", name, "--data", name, "--slots", "1", "--misbehave", misbehave, "--token", await this.do("owner", "add", owner));
+    this.spawn(name, "worker", "--name", name, "--data", name, "--slots", "1", "--misbehave", misbehave, "--token", await this.do("owner", "add", owner, "--slots", "1"));
     await until(name, async () => (await this.list("workers")).some((w) => w.name === name && w.state !== "offline"));
   }
 
