@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/asked"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
@@ -74,6 +75,10 @@ func TestNoOtherOutputPassesUnderTheTrueRoot(t *testing.T) {
 			if f := examineWith(book, withOutput(c, forged)); !proto.Equal(f, &pb.Finding{Unavailable: true}) {
 				t.Errorf("%s is found to be {%v}", name, f)
 			}
+		}
+		withReport := withOutput(c, output)
+		if withReport.Answer.Asked = asked.Nothing().Bytes(); !proto.Equal(examineWith(book, withReport), &pb.Finding{Unavailable: true}) {
+			t.Error("a report passes that the last state does not have")
 		}
 		if c.Answer.Output = nil; !examineWith(book, c).Unavailable {
 			t.Error("an answer with no output is not taken for silence")
