@@ -44,15 +44,17 @@ func TestRetryFollowsAChainWhoseFirstBatchWasRetriedBefore(t *testing.T) {
 }
 
 func TestTheSameProgramAddBringsBackALostVersion(t *testing.T) {
-	d := newDesk(t)
 	const add = "twinstep program add gyre --jail-only -- ./model 1"
-	d.sh(0, add+" && twinstep sweep gyre '{1..2}' --as-args | twinstep submit - --batch mon")
-	d.loseBlobs()
-	d.staffed().awaitParked("mon")
-	if said := d.sh(0, add); !strings.Contains(said, "Uploaded the earlier version") {
-		t.Fatalf("it printed %s", said)
+	for _, change := range []string{"", "touch notes; "} { // which makes a new version of the same files
+		d := newDesk(t)
+		d.sh(0, add+" && twinstep sweep gyre '{1..2}' --as-args | twinstep submit - --batch mon")
+		d.loseBlobs()
+		d.staffed().awaitParked("mon")
+		if said := d.sh(0, change+add); strings.Contains(said, "Uploaded the earlier version") != (change != "") {
+			t.Fatalf("it printed %s", said)
+		}
+		d.until("its jobs are accepted", func() bool { return d.lastBatch().Accepted == 2 })
 	}
-	d.until("its jobs are accepted", func() bool { return d.lastBatch().Accepted == 2 })
 }
 
 func TestTheLabsCopyOfALostOutputStaysWhereItIs(t *testing.T) {
