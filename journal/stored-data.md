@@ -45,6 +45,11 @@ applied by other rules. The node refuses before it writes anything.
 
 A lone node refused in all three runs without a pause. After a start of the old version and a pause it was converted. So the steps begin with a pause.
 
+At first each node converted its disk as soon as it started. An independent check found the dead end. If one node refused, the others
+had been converted already, and the [vote gate](vote-gate.md) of each version waited for the nodes of the other. The only way out was to empty disks,
+and the wrong choice lost confirmed writes. The test had missed it by emptying the disk that refused. Now no node converts until every node
+completes a handshake of the new version, which a node that has refused never does.
+
 There is no cursor. Each conversion leaves a converted record as it is, and only the last update, which marks the ledger as done, may not be
 repeated. A ledger of 200,000 jobs took 2.6 and 2.9 s from 7d183a9, and 1.6 and 1.9 s from f12b5150, on a busy machine, with 305 MB at most.
 One test cuts the power before each write to the disk, and another ends the conversion after each update. Real nodes that were killed three

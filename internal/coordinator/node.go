@@ -124,6 +124,16 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	if err != nil {
 		return err
 	}
+	replicaConfig := replica.Config{
+		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Moves: cfg.Moves, Dir: filepath.Join(dataDir, ledgerDir),
+		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, NoMachine: cfg.NoMachine, StateVersion: ledger.StateVersion,
+		OnDamage: cfg.OnDamage, Founded: time.Now().After(cfg.FoundBy), HasBucket: cfg.Bucket != nil, Convert: convertLedger,
+	}
+	if err := replica.AwaitUpgrade(ctx, replicaConfig); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	listener, err := peer.Listen(cfg.Nodes[cfg.Node-1])
 	if err != nil {
 		return err
@@ -142,12 +152,9 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	}
 	_, noLedger := os.Stat(filepath.Join(dataDir, ledgerDir))
 	n.monitor.CertificateEnds = time.Now().Add(identity.NodeLifetime)
-	n.record.replica, err = replica.Open(replica.Config{
-		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Moves: cfg.Moves, Dir: filepath.Join(dataDir, ledgerDir),
-		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, NoMachine: cfg.NoMachine, StateVersion: ledger.StateVersion,
-		SeenOverrides: n.judge.SeenOverrides(), OnDamage: cfg.OnDamage, Notebook: n.notes, Founded: time.Now().After(cfg.FoundBy),
-		HasBucket: cfg.Bucket != nil, Kept: n.revoked.Text(), AmendRestored: n.revoked.Amend, Watch: peerWatch{n.judge, n.record}, Convert: convertLedger,
-	}, (*stateMachine)(n))
+	replicaConfig.SeenOverrides, replicaConfig.Notebook, replicaConfig.Watch = n.judge.SeenOverrides(), n.notes, peerWatch{n.judge, n.record}
+	replicaConfig.Kept, replicaConfig.AmendRestored = n.revoked.Text(), n.revoked.Amend
+	n.record.replica, err = replica.Open(replicaConfig, (*stateMachine)(n))
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -177,7 +178,7 @@ func (s Lab) storyOf(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResp
 			job.Result.Output.Inline = ledger.ReadOutput(r, job)
 		}
 		resp.Job = publicJob(job)
-		for _, a := range job.Attempts {
+		for _, a := range slices.Concat(job.EarlierAttempts, job.Attempts) {
 			resp.Workers[a.Worker] = ledger.ReadWorker(r, a.Worker).Name
 			if a.Verdict != 0 {
 				resp.Verdicts = append(resp.Verdicts, ledger.ReadVerdict(r, job, a))

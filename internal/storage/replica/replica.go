@@ -15,7 +15,7 @@
 //     receives. They steer around the library's traps.
 //   - progress.go tells the followers of each commit at once.
 //   - snapshot.go treats the state itself as the snapshot, and bounds the log.
-//   - version.go keeps nodes with different rules apart, and upgrades a disk.
+//   - version.go keeps nodes with different rules apart, and upgrades a disk; together.go waits until every node can.
 //   - grow.go takes a cluster from 1 node to 3 or 5, or from 3 to 5.
 //   - seat.go keeps a machine out once its node has moved to another, and rival.go lets nodes of different histories see each other.
 //   - damage.go looks for damage to the disk, and rebuilds a damaged one from the others.

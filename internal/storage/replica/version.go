@@ -100,8 +100,9 @@ func checkAllApplied(disk *store.Disk, dir string) error {
 			return err
 		}
 		if len(entry.Extensions) > 0 { // it is no mere barrier
-			return fmt.Errorf("%s has entries to apply that only the version before can: run that on every node, pause the batches until `twinstep cluster status` shows the nodes level, "+
-				"and stop them cleanly; or, if the other nodes are upgraded and running, empty the directory", dir)
+			return fmt.Errorf("%s has entries to apply that only the version before can: stop every node, run that version on all of them, "+
+				"pause the batches until `twinstep cluster status` shows the nodes level, and stop them cleanly; "+
+				"only if the other nodes are serving with this version, empty the directory instead", dir)
 		}
 	}
 	return nil

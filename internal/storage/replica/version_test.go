@@ -2,12 +2,16 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -223,4 +227,60 @@ func TestANodeThatLagsOrHasEntriesToApplyRejoinsAnUpgradedCluster(t *testing.T) 
 	c.expect("a", "X")
 	c.expect("b", "Y")
 	c.expectSnapshotOn(5)
+}
+
+// awaitUpgrade runs a stopped node up to the point at which it would upgrade its disk.
+func (c *testCluster) awaitUpgrade(ctx context.Context, number int) <-chan error {
+	n, tuning, listener, done := c.nodes[number], c.tuning, c.listen(), make(chan error, 1)
+	tuning.fs, tuning.listen = n.disk, func(string) (net.Listener, error) {
+		n.address.Store(new(listener.Addr().String()))
+		return listener, nil
+	}
+	cfg := Config{Node: number, Peers: n.peers, Dir: "data", ServerTLS: testTLS(), ClientTLS: testTLS(), Log: slog.New(slog.DiscardHandler), StateVersion: 1}
+	go func() { done <- awaitUpgrade(ctx, cfg, tuning) }()
+	return done
+}
+
+func TestNoNodeUpgradesItsDiskUntilEveryNodeCan(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.put(1, "a", "x")
+	c.expect("a", "x")
+	c.crash(3)
+	c.settle()
+	c.expect("a", "x")
+	c.stopCleanly(1, 2)
+	if err := <-c.awaitUpgrade(t.Context(), 3); err == nil || !strings.Contains(err.Error(), "only the version before") {
+		t.Fatalf("the node that was killed: %v", err)
+	}
+	c.start(3) // with the earlier version, which is no sign that it can
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	for _, done := range []<-chan error{c.awaitUpgrade(ctx, 1), c.awaitUpgrade(ctx, 2)} {
+		if err := <-done; !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("a node has not waited: %v", err)
+		}
+	}
+	c.start(1, 2)
+	c.settle()
+	c.expect("a", "x")
+	c.stopCleanly(c.all()...)
+
+	// Each starts as soon as it may, as a real node does.
+	waiting := map[int]<-chan error{1: c.awaitUpgrade(t.Context(), 1), 2: c.awaitUpgrade(t.Context(), 2), 3: c.awaitUpgrade(t.Context(), 3)}
+	c.eventually("all are upgraded", func() bool {
+		for number, done := range waiting {
+			select {
+			case err := <-done:
+				if err = cmp.Or(err, c.startStateVersion(1, number)); err != nil {
+					t.Fatal(err)
+				}
+				delete(waiting, number)
+			default:
+			}
+		}
+		return len(waiting) == 0
+	})
+	c.settle()
+	c.expect("a", "x")
 }
