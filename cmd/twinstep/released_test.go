@@ -51,8 +51,11 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 		t.Run(release.Release, func(t *testing.T) {
 			params := releaseParams("read.txtar", release.Release)
 			params.Condition = func(name string) (bool, error) {
-				if name == "same-jail" {
+				switch name {
+				case "same-jail":
 					return format.Rules.In(release) == format.Rules.Version, nil
+				case "older": // even the jobs that need no jail
+					return release.Commitment != format.Current.Commitment, nil
 				}
 				return condition(name)
 			}
