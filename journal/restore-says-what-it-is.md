@@ -63,6 +63,9 @@ messages for each command, so 16 of each node get it. The wait ends when all enr
 | `readmit --all` revives a thief. | Kept. It is the operator's word, and a token can be revoked first. |
 | One worker can end the wait, if the image knows of no other. | Kept. Always waiting would cost every restart of a lone node 5 s. |
 
+A later check on real processes found that old images served a token that had been revoked in their last 5 s, though the bucket had the list. Only a restore read
+that. A revocation now stores a milestone in the bucket too, before it is confirmed. Doing so for every write would make each wait for the bucket, so the others still lag.
+
 ## Wrong guesses
 
 - We thought that a machine's notes name every history that it has run. One that confirmed nothing is only named as the operator's choice. A node that was left from such a restore stopped the next one, until that counted too.

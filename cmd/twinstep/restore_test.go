@@ -374,3 +374,32 @@ func TestAColdStartServesAfterFiveSecondsThoughAWorkerStaysAway(t *testing.T) {
 	s.must(s.Reconfigure(s.Coordinators[0], func(c *config.Config) { c.StartWaitMs = time.Hour.Milliseconds() }), s.Coordinators[0].Restart())
 	s.healthy()
 }
+
+// The leader's note never reaches this bucket, as in the seconds after a write.
+func TestTheBucketShowsAtOnceThatOldImagesLackARevocation(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			s := newIdleSite(t, nodes)
+			east, bucket := s.joinToken("east"), s.giveBucket()
+			bucket.keepsOld.Store(true)
+			s.startEveryNode()
+			s.awaitBucketNotes(bucket, 1, "History")
+			s.onEveryNode(func(node *local.Process) error { node.Kill(); return node.CopyDisk() })
+			s.startEveryNode()
+			for warned := true; warned; { // a busy machine may take longer than a revocation waits
+				s.Client.Warned, warned = func(string) { warned = true }, false
+				s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"))
+			}
+			s.onEveryNode(func(node *local.Process) error { node.Kill(); return nil })
+			s.onEveryNode((*local.Process).RollBack)
+			s.must(s.loseNotes())
+			s.startEveryNode()
+			s.awaitStop(s.stranger(), "old cop")
+
+			s.startEveryNode("--lost", s.allNodes())
+			s.expectRevoked(east, true)
+			s.startEveryNode()
+			s.must(s.write(s.stranger()))
+		})
+	}
+}

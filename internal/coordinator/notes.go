@@ -54,7 +54,8 @@ func (n *node) noteAnswers() connect.HandlerOption {
 			if revocation, ok := response.Any().(*pb.RevokeTokensResponse); ok {
 				ctx, cancel := context.WithTimeout(ctx, shelvePatience)
 				defer cancel()
-				if err := n.revoked.Shelve(ctx); err != nil {
+				// The list is for a restore, and the milestone for old images of the machines.
+				if err := errors.Join(n.revoked.Shelve(ctx), n.notes.ShelveMilestone(ctx, n.judge)); err != nil {
 					revocation.Warning = fmt.Sprintf("the bucket has not taken the revocation, so a restore on new machines could undo it; "+
 						"make a backup now, or wait until `twinstep cluster status` shows no trouble with the bucket: %v", err)
 					n.outages.Failed(outage.Shelving, err)

@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ const startPatience = 10 * time.Second
 type Notebook struct {
 	*offdisk.Notes
 	shelf   *shelf   // nil without a bucket
+	extra   *shelf   // the same, for [Notebook.ShelveMilestone]
 	shelved [][]byte // what that had at the start
 	checked bool     // the milestone of the node's own history there has been judged
 }
@@ -53,6 +55,9 @@ func OpenNotebook(ctx context.Context, cfg *config.Config, dataDir string, log *
 	}
 	if b.shelf, err = openShelf(cfg, "note."); err != nil || b.shelf == nil {
 		return b, err
+	}
+	if b.extra, err = openShelf(cfg, "note."); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
@@ -96,12 +101,25 @@ func (b *Notebook) Shelve(ctx context.Context, j *Judge, note func() []byte) err
 	})
 }
 
-// WatchOthers judges the bucket's notes of other histories. A majority that was out of reach during a restore may learn of it nowhere else.
-func (b *Notebook) WatchOthers(ctx context.Context, j *Judge) error {
-	return b.check(ctx, j, func(history string) bool { return history != j.ledger.History() })
+// ShelveMilestone is for a write that cannot wait for the leader's next note. It stores a note that has only the milestone, under a new key.
+func (b *Notebook) ShelveMilestone(ctx context.Context, j *Judge) error {
+	if b.extra == nil {
+		return nil
+	}
+	return b.extra.put(ctx, func() (string, []byte) {
+		n := bucketNote{History: j.ledger.History()}
+		n.Proofs.Latest = j.Milestone()
+		text, _ := json.Marshal(n) // it has only plain fields
+		return n.History + "." + rand.Text(), text
+	})
 }
 
-func (b *Notebook) check(ctx context.Context, j *Judge, wanted func(history string) bool) error {
+// WatchOthers judges the bucket's notes of other histories. A majority that was out of reach during a restore may learn of it nowhere else.
+func (b *Notebook) WatchOthers(ctx context.Context, j *Judge) error {
+	return b.check(ctx, j, func(name string) bool { return historyOf(name) != j.ledger.History() })
+}
+
+func (b *Notebook) check(ctx context.Context, j *Judge, wanted func(name string) bool) error {
 	texts, err := b.shelf.all(ctx, wanted)
 	if err != nil { // if the bucket is up, and a note still cannot be read, that must not keep a new one out for ever
 		if _, err := b.shelf.all(ctx, func(string) bool { return false }); err != nil {

@@ -97,15 +97,14 @@ func (k *Revocations) recallBucket(ctx context.Context) (memories []replica.Memo
 		lists, err := k.shelf.all(ctx, everyName)
 		if err == nil && (notesErr == nil || warned) || len(k.cfg.Lost) > 0 {
 			for name, text := range lists {
-				history, _, _ := strings.Cut(name, ".")
-				notes[history] = nil
+				notes[name] = nil
 				memories = append(memories, replica.Memory{Kept: text})
 			}
 			if err != nil { // the list that matters may be among those that were not read
 				break
 			}
-			for history := range notes {
-				memories = append(memories, replica.Memory{Reached: map[string]uint64{history: math.MaxUint64}})
+			for name := range notes {
+				memories = append(memories, replica.Memory{Reached: map[string]uint64{historyOf(name): math.MaxUint64}})
 			}
 			break
 		}

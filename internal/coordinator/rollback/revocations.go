@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -158,7 +157,7 @@ func (k *Revocations) RevokeAgain(ctx context.Context) error {
 	if k.shelf != nil {
 		reading, cancel := context.WithTimeout(ctx, bucketPatience)
 		defer cancel()
-		texts, err := k.shelf.all(reading, func(name string) bool { return strings.HasPrefix(name, k.ledger.History()+".") })
+		texts, err := k.shelf.all(reading, func(name string) bool { return historyOf(name) == k.ledger.History() })
 		if err != nil {
 			k.log.Warn("cannot read the bucket's lists of revoked tokens; revoke again those that only the lost nodes knew of", "error", err)
 		}

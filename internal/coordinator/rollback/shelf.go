@@ -71,6 +71,12 @@ func (s *shelf) put(ctx context.Context, latest func() (name string, text []byte
 	return nil
 }
 
+// historyOf takes the name of a note or a list.
+func historyOf(name string) string {
+	history, _, _ := strings.Cut(name, ".")
+	return history
+}
+
 func everyName(string) bool { return true }
 
 // all returns texts by name, and leaves out what no node has signed. With an error, it returns those that it could read.
