@@ -11,7 +11,8 @@
 #include <unistd.h>
 #include <utime.h>
 
-static const char *command;
+extern char **environ;
+static const char *command, *volatile copied;
 
 static int print(FILE *f) {
   for (int c; f && (c = getc(f)) != EOF;) putchar(c);
@@ -78,6 +79,8 @@ static int run(const char *verb, const char *path) {
   if (!strcmp(verb, "stat")) return lstat(path, &s) == 0 && printf("%o %ld ", s.st_mode & S_IFMT, (long)s.st_size);
   if (!strcmp(verb, "link")) return readlink(path, text, sizeof text - 1) > 0 && printf("%s ", text);
   if (!strcmp(verb, "variable")) return printf("%s ", getenv(path) ? getenv(path) : "unset");
+  if (!strcmp(verb, "copy")) // of all its variables
+    for (char **each = environ; *each; each++) copied = strdup(*each);
   if (!strcmp(verb, "exit") && atoi(path)) exit(atoi(path));
   if (!strcmp(verb, "take")) {
     volatile char *memory = malloc(atol(path) << 20);

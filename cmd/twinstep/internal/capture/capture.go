@@ -70,7 +70,7 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&c.hidden, "hide", nil, "never send `PATH`: the command finds nothing there (repeatable)")
 	// Lets a model run that copies its environment, as those in Go and Perl do. It is off because a variable that the lab forgets is then
 	// missing with no error. Turn it on once --env names all that the model needs. See journal/the-labs-session.md.
-	command.Flags().BoolVar(&c.CleanEnv, "clean-env", false, "state that the command needs no variables but those of --env, and your user, home, locale, time zone and numbers of threads")
+	command.Flags().BoolVar(&c.CleanEnv, "clean-env", false, "state that --env names all the variables that the command needs, so that it may copy its environment")
 	command.Flags().StringArrayVar(&c.losable, "may-lose", nil, "go on though what the command writes at or below `PATH`, outside its folder, is lost (repeatable)")
 	// Shows every file that owners can read. It is off because installed software makes the list long. Turn it on to check what leaves the
 	// lab. The gain was not measured. See journal/capture.md.
@@ -130,7 +130,8 @@ func (c *Check) Begin(command []string) ([]string, error) {
 		return nil, Refused(cli.BadInput(err))
 	}
 	c.Recorder.Inherited, c.Recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
-	if err := c.Recorder.Withhold(c.Unreadable(), IsEmptyVariable); err != nil {
+	c.Recorder.MayCopyVariables = c.CleanEnv
+	if err := c.Recorder.Withhold(c.withheld(), IsEmptyVariable); err != nil {
 		return nil, cli.BadInput(err)
 	}
 	if info, err := os.Stdin.Stat(); err == nil && c.WithholdsInput() {

@@ -18,7 +18,7 @@ import (
 // not named, or a result could be lost. The error has every such reason, so that the next command can answer them all.
 func (c *Check) Refuse() error {
 	var reasons, hints []string
-	for _, check := range []func() (reason, hint string){c.missedVariables, c.unnamedAtHome, c.lostWrites} {
+	for _, check := range []func() (reason, hint string){c.readVariables, c.copiedVariables, c.unnamedAtHome, c.lostWrites} {
 		if reason, hint := check(); reason != "" {
 			reasons, hints = append(reasons, reason), append(hints, hint)
 		}
@@ -39,15 +39,22 @@ func flagFor(flag string, values []string) string {
 	return strings.Join(words, " ")
 }
 
-func (c *Check) missedVariables() (reason, hint string) {
-	if read := slices.Compact(slices.Sorted(slices.Values(c.Recorder.ReadVariables))); len(read) > 0 && len(c.Recorder.CopiedVariables()) == 0 {
-		return "it reads these variables, which are set here and would not travel: " + strings.Join(read, ", "),
-			fmt.Sprintf("Give `%s` if workers may read that. For one that the model does not need, put `env -u %s` before twinstep.", flagFor("--env", read), read[0])
-	} else if copied := c.Recorder.CopiedVariables(); len(copied) > 0 {
-		return fmt.Sprintf("it copies its whole environment, so twinstep cannot see which variables it uses. These are set here and would not travel: %.2000s", strings.Join(append(read, copied...), ", ")),
-			"Give `--env NAME` for each that the model needs, if it needs any, and add `--clean-env`."
+func (c *Check) readVariables() (reason, hint string) {
+	read := slices.Compact(slices.Sorted(slices.Values(c.Recorder.ReadVariables)))
+	if len(read) == 0 {
+		return "", ""
 	}
-	return "", ""
+	return "it reads these variables, which are set here and would not travel: " + strings.Join(read, ", "),
+		fmt.Sprintf("Give `%s` if workers may read that. For one that the model does not need, put `env -u %s` before twinstep.", flagFor("--env", read), read[0])
+}
+
+func (c *Check) copiedVariables() (reason, hint string) {
+	copied := c.Recorder.CopiedVariables()
+	if len(copied) == 0 || c.CleanEnv {
+		return "", ""
+	}
+	return fmt.Sprintf("it copies its whole environment, so twinstep cannot see which variables it uses. These are set here and would not travel: %.2000s", strings.Join(copied, ", ")),
+		"Give `--env NAME` for each that the model needs, if it needs any, and add `--clean-env`."
 }
 
 func (c *Check) unnamedAtHome() (reason, hint string) {

@@ -21,7 +21,8 @@ import (
 //   - It describes a machine that the job is not on ([machineNames]). A job does not have it.
 //   - It is withheld. A trial that reads it is refused, and a job that reads it fails (see package home).
 //
-// With --clean-env the lab says that no variable of the third kind matters, and a job does not have those either.
+// Nobody can see which variables a program takes from a copy of them all. With --clean-env the lab says that no withheld one matters,
+// so a copy may lack those. One that the program asks for by name shows the lab to be wrong, and is refused as ever.
 
 // machineNames are about the terminal, the network, the processor, speed and buffers. The jail has its own of each, or none.
 var machineNames = regexp.MustCompile(`^(PWD|PATH|SHELL|SHLVL|TMPDIR|EDITOR|PAGER|MAIL|(XDG|SSH|TWINSTEP)_\w+|` +
@@ -85,11 +86,16 @@ func (c *capturing) namedVariables() (variables []string, err error) {
 	return variables, nil
 }
 
-// Unreadable returns, in order, the names of the variables that are withheld. With --clean-env there are none.
-func (c *capturing) Unreadable() (names []string) {
+// Unreadable returns the names of the variables that are withheld, unless the lab has said that they do not matter.
+func (c *capturing) Unreadable() []string {
 	if c.CleanEnv {
 		return nil
 	}
+	return c.withheld()
+}
+
+// withheld returns their names in order.
+func (c *capturing) withheld() (names []string) {
 	isName := regexp.MustCompile(`^[\w.-]{1,255}$`).MatchString // a shell's function is none
 	jobs := kernel.Variables(c.Recorder.Tree)
 	for _, variable := range os.Environ() {

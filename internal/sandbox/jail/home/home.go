@@ -128,6 +128,8 @@ type Tree struct {
 	Superuser bool `json:"superuser,omitzero"`
 	// Withheld are the names of the lab's variables whose values a job must not read. See variables.go.
 	Withheld []string `json:"withheld,omitzero"`
+	// MayCopyVariables says that a job may go through all its variables, and then finds none of those.
+	MayCopyVariables bool `json:"may_copy_variables,omitzero"`
 	// Python says that the program tells the jail which of those it misses. See python.go.
 	Python bool `json:"python,omitzero"`
 	// PythonReadsAll says that its trial has gone through all of them.

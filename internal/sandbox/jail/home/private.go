@@ -29,19 +29,30 @@ func Homes() (dirs []string) {
 	return dirs
 }
 
+// movedFromHome returns the directories that the lab uses in place of ~/.config and its likes. They are as private, wherever they are.
+func movedFromHome() (dirs []string) {
+	for _, name := range []string{"XDG_CONFIG_HOME", "XDG_DATA_HOME", "XDG_CACHE_HOME"} {
+		if real, err := filepath.EvalSymlinks(os.Getenv(name)); err == nil && path.IsAbs(real) && real != "/" {
+			dirs = append(dirs, real)
+		}
+	}
+	return dirs
+}
+
 // UnnamedAtHome returns the files in the lab's home that the trial has read, and the directories that it has listed, unless they are named.
 // A job has these arguments, and the lab has included these paths.
 //
 // Many labs keep all their work in their home. So a name at the top of it counts as named, with all that is below, if the command
 // has anything there: its folder, its code, an argument, the value of a named variable, or the target of a link from one of those.
 func (r *Recorder) UnnamedAtHome(args, included []string) (unnamed []string) {
-	homes, open := Homes(), []string{r.Folder}
+	moved := movedFromHome()
+	homes, open := append(Homes(), moved...), []string{r.Folder}
 	for _, name := range included {
 		open = append(open, hostpath.Names(name)...)
 	}
 	for _, v := range r.Variables {
 		if dir, ok := strings.CutPrefix(v, "HOME="); ok {
-			open = append(open, hostpath.Names(dir)...)
+			open = slices.Concat(open, hostpath.Names(dir), moved)
 		}
 	}
 	isGuarded := func(name string) bool {

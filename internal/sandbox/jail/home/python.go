@@ -133,7 +133,7 @@ func (r *Recorder) addPythonLines(name string, e *Entry) {
 func (t *Tree) ReadAllInPython() error {
 	if t.recorder != nil {
 		t.PythonReadsAll = true
-	} else if !t.PythonReadsAll && len(t.Withheld) > 1 {
+	} else if !t.PythonReadsAll && !t.MayCopyVariables && len(t.Withheld) > 1 {
 		return t.ReadWithheld(decoy)
 	}
 	return nil

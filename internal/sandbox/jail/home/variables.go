@@ -23,7 +23,9 @@ const (
 // One that is empty has no value to keep, so it travels if the trial reads it.
 func (r *Recorder) Withhold(names []string, isEmpty func(name string) bool) error {
 	r.isEmpty = isEmpty
-	if len(names) > maxWithheld {
+	if len(names) > maxWithheld && r.MayCopyVariables {
+		names = nil
+	} else if len(names) > maxWithheld {
 		return fmt.Errorf("%d variables are set here, and a job can be kept from missing only %d: name those that the model needs with --env, and add --clean-env", len(names), maxWithheld)
 	}
 	if r.Withheld = nil; len(names) > 0 {
@@ -44,6 +46,9 @@ func (t *Tree) ReadWithheld(name string) error {
 	}
 	return fmt.Errorf("it read the variable %s, which is set on the lab's machine and does not travel: give --env %[1]s, or put `env -u %[1]s` before twinstep", name)
 }
+
+// HidesWithheld reports whether a job that begins to go through its variables is to find none of the withheld ones.
+func (t *Tree) HidesWithheld() bool { return t.MayCopyVariables && t.recorder == nil }
 
 // EndPass follows each run of the trial.
 func (r *Recorder) EndPass() {

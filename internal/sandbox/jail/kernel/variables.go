@@ -42,7 +42,7 @@ func (p *Process) ReadsVariable(addr uint64) (bool, error) {
 	if !pages.Holds(addr, 1) || page%2 == 0 || !overlaps(p.mm.Closed, image.Span{Addr: addr, Size: 1}) {
 		return false, nil
 	}
-	if isDecoy := page == 1; isDecoy && p.fs.Home.Python && !p.PythonHasCopied {
+	if isDecoy := page == 1; isDecoy && (p.fs.Home.Python && !p.PythonHasCopied || p.fs.Home.HidesWithheld()) {
 		p.showNames(false)
 	} else if err := p.fs.Home.ReadWithheld(p.fs.Home.Withheld[page/2]); err != nil {
 		return true, failure("%v", err)
