@@ -89,6 +89,9 @@ func (s *server) list(code []byte) ([][]byte, error) {
 func others(t *home.Tree) (files []File) {
 	// A directory goes without saying if something in it is named, or if every job has it.
 	implied := map[string]bool{"/": true, t.Folder: true, path.Dir(t.Folder): true}
+	for _, dir := range t.Homes {
+		implied[dir] = true
+	}
 	for name, e := range t.Entries {
 		if e.Kind != home.Missing {
 			implied[path.Dir(name)] = true

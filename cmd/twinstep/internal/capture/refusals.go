@@ -120,7 +120,7 @@ func (c *Check) lostWrites() (reason, hint string) {
 
 // isCache is true of the places in which installed software keeps what it can make again.
 func isCache(name string) bool {
-	isAtHome := slices.ContainsFunc(home.Homes(), func(dir string) bool { return home.Within(dir+"/.cache", name) || home.Within(dir+"/.config", name) })
+	isAtHome := slices.ContainsFunc(home.Homes(), func(dir string) bool { return home.Within(dir+"/.cache", name) })
 	named := os.Getenv("XDG_CACHE_HOME")
 	return isAtHome || home.Package(name) != "" || strings.Contains(name+"/", "/__pycache__/") || home.Within("/var/cache", name) || filepath.IsAbs(named) && home.Within(named, name)
 }

@@ -25,10 +25,12 @@ import (
 // so a copy may lack those. One that the program asks for by name shows the lab to be wrong, and is refused as ever.
 
 // machineNames are about the terminal, the network, the processor, speed and buffers. The jail has its own of each, or none.
-var machineNames = regexp.MustCompile(`^(PWD|PATH|SHELL|SHLVL|TMPDIR|EDITOR|PAGER|MAIL|(XDG|SSH|TWINSTEP)_\w+|` +
+// A short prefix could be a model's own, as SSH_ is for the height of the sea, so the names that have one are spelled out.
+var machineNames = regexp.MustCompile(`^(PWD|PATH|SHELL|SHLVL|TMPDIR|EDITOR|PAGER|MAIL|(XDG|TWINSTEP)_\w+|SSH_(AGENT_PID|ASKPASS|AUTH_SOCK|CLIENT|CONNECTION|TTY)|` +
 	`TERM|COLORTERM|(WAYLAND_)?DISPLAY|(NO|FORCE)_COLOR|COLUMNS|LINES|TERMINFO\w*|MPLBACKEND|` +
 	`(?i:(\w+_)?(https?|ftp|socks\d?|rsync|grpc|all|no)_proxy)|SSL_CERT_\w+|\w+_CA_(BUNDLE|CERTS)|OPENSSL_\w+|` +
-	`(G?OMP|KMP|MKL|OPENBLAS|GOTO|BLIS|NVPL|CUDA|MALLOC|LD|CONDA)_\w+|NPY_(DIS|EN)ABLE_CPU_FEATURES|NUMPY_MADVISE_HUGEPAGE|GLIBC_TUNABLES|HDF5_USE_FILE_LOCKING|` +
+	`(G?OMP|KMP|MKL|OPENBLAS|BLIS|NVPL|CUDA|MALLOC|CONDA)_\w+|LD_(BIND_NOT|DEBUG|DEBUG_OUTPUT|RUN_PATH|WARN)|GLIBC_TUNABLES|` +
+	`NPY_(DIS|EN)ABLE_CPU_FEATURES|NUMPY_MADVISE_HUGEPAGE|HDF5_USE_FILE_LOCKING|` +
 	`PYTHON(UNBUFFERED|FAULTHANDLER|STARTUP|PYCACHEPREFIX|BREAKPOINT)|GFORTRAN_UNBUFFERED_\w+|RUST_(LIB_)?BACKTRACE)$`)
 
 func isOfMachine(name, value string) bool {
@@ -36,7 +38,7 @@ func isOfMachine(name, value string) bool {
 		info, err := os.Stat(value)
 		return strings.HasPrefix(value, "/") && err == nil && info.IsDir()
 	}
-	return machineNames.MatchString(name) && !home.IsOfSession(name) && name != "LD_PRELOAD"
+	return machineNames.MatchString(name) && !home.IsOfSession(name)
 }
 
 // blasThreads is the one default that is not the lab's. OpenBLAS starts a thread for each core when it is loaded, and takes over

@@ -12,6 +12,7 @@ func TestAVariableTravelsOrIsWithheldUnlessItDescribesTheMachine(t *testing.T) {
 	for _, c := range []struct{ name, value, want string }{
 		{"USER", "ada", travels}, {"TZ", "Europe/Oslo", travels}, {"LC_COLLATE", "de_DE.UTF-8", travels}, {"OMP_NUM_THREADS", "4,2", travels}, {"OMP_SCHEDULE", "static,4", travels},
 		{"LC_TOKEN", "560", withheld}, {"MY_NUM_THREADS", "a secret", withheld}, {"LD_PRELOAD", "/lib/libm.so.6", withheld}, {"NPY_PROMOTION_STATE", "weak", withheld},
+		{"SSH_BIAS", "0.2", withheld}, {"LD_WINDOW", "50", withheld}, {"SSH_TTY", "/dev/pts/1", absent},
 		{"SST_PROXY", "560", withheld}, {"model.co2", "560", withheld}, {"wind-speed", "560", withheld}, {"2XCO2", "560", withheld}, {"TEMP", "288", withheld},
 		{"https_proxy", "560", absent}, {"NO_PROXY", "560", absent}, {"TEMP", "/", absent}, {"_", "560", absent}, {"BASH_FUNC_module%%", "560", absent},
 	} {

@@ -108,7 +108,7 @@ func (sums checksums) keep(names []string) checksums {
 }
 
 func (e *execution) scratchPaths() (paths []string) {
-	for _, dir := range []string{"/tmp", home.SharedMemory} {
+	for _, dir := range append(home.Homes(), "/tmp", home.SharedMemory) {
 		for _, name := range e.namesIn(dir, func(path string) bool { return !e.isOurs(path) && !isLog(path) }) {
 			paths = append(paths, filepath.Join(dir, name))
 		}

@@ -1,10 +1,14 @@
 package outside
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -17,4 +21,24 @@ func TestAProgramSeesAllOurCoresOrOne(t *testing.T) {
 			t.Errorf("it sees %q cores, want %d (%v)", status.String(), want, err)
 		}
 	}
+}
+
+func TestTheCopyOfAProgramRunsWhileOtherProcessesAreStarted(t *testing.T) {
+	program, err := exec.LookPath("true")
+	if err != nil {
+		t.Skip(err)
+	}
+	var all sync.WaitGroup
+	for range 8 {
+		copied := filepath.Join(t.TempDir(), "true")
+		all.Go(func() {
+			for range 100 {
+				if err := errors.Join(copyAll(copied, program), exec.Command(copied).Run(), os.Remove(copied)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
 }

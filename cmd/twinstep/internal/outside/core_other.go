@@ -10,6 +10,8 @@ import (
 // runConfined is never reached here, since there is no jail to compare with.
 func (Job) runConfined(cmd *exec.Cmd, _ []string) error { return cmd.Run() }
 
+func holdForks() (release func()) { return func() {} }
+
 // OnlineCores returns zero, for a number that is not known.
 func OnlineCores() int { return 0 }
 

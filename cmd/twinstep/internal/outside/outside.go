@@ -224,11 +224,16 @@ func copyAll(to, from string) error {
 	if err := os.MkdirAll(filepath.Dir(to), 0o777); err != nil {
 		return err
 	}
+	info, err := source.Stat()
+	isProgram := err == nil && info.Mode()&0o111 != 0
+	if isProgram { // a process that another goroutine started now would have the copy open, and Linux then refuses to run that
+		defer holdForks()()
+	}
 	copied, err := os.Create(to)
 	if err != nil {
 		return err
 	}
-	if info, err := source.Stat(); err == nil && info.Mode()&0o100 != 0 {
+	if isProgram && info.Mode()&0o100 != 0 {
 		copied.Chmod(0o755)
 	}
 	_, err = io.Copy(copied, source)

@@ -58,13 +58,13 @@ func (r *Recorder) holds(name string, f Fact, embedsPython bool) bool {
 }
 
 // Digest is the same for two trials that found the same, but for the files' contents. It leaves out what changes by itself: the
-// date, the other names in /tmp and /dev/shm, and the times of those two, of the folder and of the directories above that.
+// date, the other names in /tmp, /dev/shm and the home, and the times of those, of the folder and of the directories above them.
 func (t *Tree) Digest() [sha256.Size]byte {
 	steady := *t
 	steady.Began, steady.Entries = 0, maps.Clone(t.Entries)
 	steady.Unsent = slices.DeleteFunc(slices.Clone(t.Unsent), func(sum uint32) bool { return t.inScratch[sum] })
 	for name, e := range t.Entries {
-		if Within(name, t.Folder) || IsScratchTop(name) {
+		if Within(name, t.Folder) || IsScratchTop(name) || slices.ContainsFunc(t.Homes, func(dir string) bool { return Within(name, dir) }) {
 			timeless := *e
 			timeless.Time, steady.Entries[name] = 0, &timeless
 		}

@@ -102,12 +102,14 @@ type Tree struct {
 
 	// Entries are by absolute path, with no link before the last element.
 	Entries map[string]*Entry `json:"entries"`
-	// Unsent has, in order, the checksums of the paths in Folder and in /tmp that exist but have no entry.
+	// Unsent has, in order, the checksums of the paths in Folder, and at the top of /tmp and of Homes, that exist but have no entry.
 	// Each path ends in a slash, unless it is that of a plain file.
 	// Every other path in Folder is taken as missing, because jobs choose names that the trial never used.
 	Unsent []uint32 `json:"unsent,omitzero"`
 	// Below continues Unsent into those directories. It is nil if each directory that a job is given has an entry. See below.go.
 	Below []uint32 `json:"below,omitzero"`
+	// Homes are the lab's home directories. Libraries look for their settings there, often late, so a job is told which names those lack.
+	Homes []string `json:"homes,omitzero"`
 	// Given has, in order, the checksums of the paths that only the trial had, as its job's files. A job must bring its own.
 	Given []uint32 `json:"given,omitzero"`
 	// Script is an argument of the trial that names a file which it read, or the first that it gave to installed software. A job with no arguments would not read that.
@@ -264,10 +266,15 @@ func (t *Tree) Find(name string) (*Entry, error) {
 		return missing, nil
 	case parent.Names != nil && parent.kindOf(path.Base(name)) == 0 && !(Within(t.Folder, name) && t.hasChecksum(name+"/")): // see NoteAwaited
 		return missing, nil
-	case parent.Names == nil && !parent.Unlisted && Within(t.Folder, name) && !t.IsUnsent(name):
+	case parent.Names == nil && !parent.Unlisted && (Within(t.Folder, name) || t.IsAtKnownTop(name)) && !t.IsUnsent(name):
 		return missing, nil
 	}
 	return nil, Unasked(name)
+}
+
+// IsAtKnownTop reports whether a path outside the folder is in a directory of which [Tree.Unsent] has all the other names.
+func (t *Tree) IsAtKnownTop(name string) bool {
+	return slices.Contains(t.Homes, path.Dir(name)) || t.Session != nil && IsScratchTop(path.Dir(name))
 }
 
 // OtherName returns another path at which the tree has the file at this one, or "".
@@ -427,6 +434,7 @@ const (
 	MaxPathBytes    = 4096
 	maxEntries      = 1 << 16
 	maxNames        = 1 << 16
+	maxHomes        = 2
 	maxCommandBytes = 64 << 10
 )
 
@@ -449,7 +457,7 @@ func (t *Tree) Check() error {
 		return fmt.Errorf("its name and variables must be text of at most %d KiB", maxCommandBytes>>10)
 	case len(t.Withheld) > maxWithheld+1 || slices.ContainsFunc(t.Withheld, func(name string) bool { return !isName(name) }):
 		return errors.New("its list of withheld variables makes no sense")
-	case t.Session != nil && !t.Session.isSound():
+	case t.Session != nil && !t.Session.isSound() || len(t.Homes) > maxHomes:
 		return errors.New("its session makes no sense")
 	case executable == nil || !executable.Sent || !isPath(t.Folder) || t.Folder == "/" || IsMadeUp(t.Folder):
 		return errors.New("it has no executable, or no folder to run in")

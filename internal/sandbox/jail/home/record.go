@@ -295,7 +295,7 @@ func (r *Recorder) Anticipate() error {
 
 var digits = regexp.MustCompile(`[0-9]+`)
 
-// NoteUnsent makes a job fail if it asks for something that the folder or /tmp has here, and that does not travel.
+// NoteUnsent makes a job fail if it asks for something that the folder, /tmp or the home has here, and that does not travel.
 //
 // Fortran looks at each file before it replaces it, so every member with an old output would fail. Therefore a name that
 // differs only in its digits from one that the trial has written gets an entry. That guesses at what jobs will ask, and never at the answer.
@@ -306,10 +306,13 @@ func (r *Recorder) NoteUnsent(written []string) {
 			outputs[digits.ReplaceAllString(path.Join(r.Folder, name), "0")] = true
 		}
 	}
-	r.Unsent, r.inScratch = nil, map[uint32]bool{}
+	r.Unsent, r.Homes, r.inScratch = nil, nil, map[uint32]bool{}
+	if dir, _ := r.variable("HOME"); r.recorder != nil && path.IsAbs(dir) && r.NoteLinks(dir) == nil {
+		r.Homes = slices.DeleteFunc(Homes(), func(dir string) bool { return !r.Note(dir) })
+	}
 	for paths := slices.Sorted(maps.Keys(r.Entries)); len(paths) > 0; paths = paths[1:] {
 		dir := paths[0]
-		if r.Entries[dir].Kind != Directory || !Within(r.Folder, dir) && !IsScratchTop(dir) {
+		if r.Entries[dir].Kind != Directory || !Within(r.Folder, dir) && !IsScratchTop(dir) && !slices.Contains(r.Homes, dir) {
 			continue
 		}
 		inside, err := os.ReadDir(dir)

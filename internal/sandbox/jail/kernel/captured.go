@@ -54,7 +54,7 @@ func (fs *fileSystem) captured(abs string) (*home.Entry, error) {
 	if unasked && fs.experiment == image.HostProcessor {
 		return &home.Entry{Kind: home.Missing}, nil // the dynamic linker looks for libraries that are made for that processor
 	}
-	if name := fs.Home.NameOf(abs); err == nil && e.Kind == home.Missing && !path.IsAbs(name) || unasked && fs.isScratchTop(path.Dir(abs)) {
+	if name := fs.Home.NameOf(abs); err == nil && e.Kind == home.Missing && (!path.IsAbs(name) || fs.Home.IsAtKnownTop(abs)) || unasked && fs.isScratchTop(path.Dir(abs)) {
 		fs.Asked.AddMissing(name) // elsewhere, only an entry of the tree says that a name is missing
 	}
 	if _, changeable := fs.folderName(abs); !changeable || !unasked && (err != nil || e.Kind == home.Missing) {
