@@ -64,10 +64,27 @@ times and whole paths, which a receipt must not have, so each keeps its own list
 | A new variable strands a night. | `--clean-env` is no part of the command's digest, and a half-saved run finishes without it. |
 | The receipt leaks names. | It gains only checksums and the session. A checksum confirms a name that a reader has guessed. |
 
+## An independent try of the result
+
+It held in 33 repeats and against 20 dishonest folders. But `--inputs` refused every honest Python script beside a README, since
+Python lists its folder, and the only way on was to waive that whole listing. A receipt now has a checksum of each listed name. So
+`verify` names the very files that a listing lacked, and passes one that lacked none.
+
+## Folders of earlier releases
+
+At first all their members ran again, since nothing showed that the old outputs were right. That costs a night for each upgrade. The memo
+of f12b5150 has the same facts as today's, so it is now taken up (`ensemble/earlier.go`), with a report that stands for every name in the
+folder and every time. What those facts cannot show is the effect of the made-up session. So the first member runs once more, in the jail
+and outside, and its old output must match but for the clock and chance. As for any run, one member stands for all.
+
+Two things are taken on trust, as that release took them: new names in `/tmp`, and a run in place that has already replaced some inputs.
+
+The memo of 7d183a9 has only sizes and times, names only its last batch, and has no digest of any output. It cannot show that an output is
+that of today's files, so its members run again, and the old outputs move aside.
+
 ## What is left
 
 - The time of a file is in no receipt, and that of the folder itself is no input to a repeat.
-- A folder of an earlier release opens, but all its members run again, and the old outputs move aside. Those jobs had no reports, and a
-  made-up user and time zone, so nothing shows that they are right.
+- A file that a job only empties can be replaced by a directory, and the repeat keeps the output.
 - A lost directory still needs a copy with the same times. A fix must keep 8 bytes for each name of each directory in the ledger, or a
   second blob that every reader of a mount must know. It costs a new batch and no data, so it was left.

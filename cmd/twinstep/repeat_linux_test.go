@@ -1,11 +1,16 @@
 package main
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
 // The first member has the trial, and asks nothing. The second puts its argument's names together as it runs.
@@ -71,7 +76,7 @@ func TestAFileThatAppearsBeforeTheJobsHaveReportedCountsToo(t *testing.T) {
 	d.has("../asked/2/stdout", "7")
 }
 
-// The memos are as those two releases wrote them, but for their lists of paths.
+// The memos are as the first two releases wrote them, of another command.
 func TestTheFolderOfAnEarlierReleaseOpensAndLosesNothing(t *testing.T) {
 	d := newDesk(t).staffed()
 	const later = `{"command":"5e","basis":{"paths":{},"names":{"/lab":{"has":{"\"model\"":true}}},"files":{},"times":{"/lab/obs":7},"beside":{"variables":[1],"empty":null,"paths":[2],"sought":null}},
@@ -84,7 +89,7 @@ func TestTheFolderOfAnEarlierReleaseOpensAndLosesNothing(t *testing.T) {
 		lay(memo)
 		d.sh(0, execInto+"../next --file 'last=runs/{1..2}/result.txt' -- ./model day last")
 		d.has("../next/2/result.txt", "seed=day\nsecond\n")
-		if said := d.sh(0, execInto+"runs -- ./model '{1..2}'"); !strings.Contains(said, "The release of twinstep has changed") {
+		if said := d.sh(0, execInto+"runs -- ./model '{1..2}'"); !strings.Contains(said, "all jobs run again") {
 			t.Error(said)
 		}
 		d.has("runs/2/result.txt", "seed=2\n")
@@ -110,4 +115,60 @@ func TestTheFolderOfAnEarlierReleaseOpensAndLosesNothing(t *testing.T) {
 	d.sh(0, "twinstep results "+batch+" --out runs && "+night)
 	d.has("runs/1/result.txt", "seed=day\nseed=day\nseed=1\n")
 	d.has("runs/2/result.txt", "seed=day\nseed=day\nseed=2\n")
+}
+
+// asSecondRelease rewrites the memo in runs as that release would have left it, for a command with no flags.
+func (d *desk) asSecondRelease(command ...string) {
+	var memo, manifest map[string]json.RawMessage
+	d.must(json.Unmarshal([]byte(d.read("runs/.twinstep-exec.json")), &memo), json.Unmarshal(memo["basis"], &manifest))
+	manifest["beside"] = fmt.Appendf(nil, `{"variables":%s,"empty":null,"paths":[2],"sought":null}`, manifest["variables"])
+	for _, key := range []string{"version", "asked", "uncompared", "last_second", "scratch", "given_times", "variables", "empty"} {
+		delete(memo, key)
+		delete(manifest, key)
+	}
+	recorder, err := home.NewRecorder("/bin/sh", new(home.Session), nil, home.Options{MaxBytes: 1 << 30})
+	d.must(err)
+	pin := d.Client.Pin()
+	parts := []any{command, d.dir, filepath.Join(d.dir, command[0]), []string(nil), fmt.Sprint(recorder.StackBytes, true), hex.EncodeToString(pin[:])}
+	memo["command"] = fmt.Appendf(nil, `"%x"`, sha256.Sum256(fmt.Appendf(nil, "%q", parts)))
+	memo["basis"], _ = json.Marshal(manifest)
+	text, _ := json.Marshal(memo)
+	d.must(os.WriteFile(filepath.Join(d.dir, "runs/.twinstep-exec.json"), text, 0o666))
+}
+
+// The model prints its zone, in which that release's jobs differed from a run at home, and the time, in which all runs differ.
+func TestOutputsOfAnEarlierReleaseAreKeptIfTheyStillHold(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `echo 'int main() { printf("%.3s\n%ld\n", getenv("TZ"), time(0)); }' | cc -w -include stdio.h -include stdlib.h -include time.h -x c -o zone -`)
+	const command = "unset LD_LIBRARY_PATH; exec twinstep exec --out runs -- ./zone '{1..2}'"
+	for _, c := range []struct {
+		isInterrupted bool
+		change, want  string
+	}{
+		{false, "echo analysis >runs/1/mine", ""},
+		{true, "", ""},
+		{false, "touch more", "more has changed"},
+		{false, "touch zone", "zone has changed"},
+		{false, "TZ=CET-1", "gave the job 1 another stdout"},
+		{true, "TZ=CET-1", "gave the job 1 another stdout"},
+	} {
+		d.sh(0, "rm -rf runs; twinstep workers drain ada; twinstep workers drain bob")
+		before, run := len(d.batches()), d.start("export TZ=UTC0; "+command)
+		if d.awaitBatch(before + 1); c.isInterrupted {
+			d.must(run.Process.Signal(os.Interrupt))
+			run.exits(1)
+		}
+		d.sh(0, "twinstep workers reinstate ada; twinstep workers reinstate bob")
+		run.status()
+		d.asSecondRelease("./zone", "{1..2}")
+		said := d.sh(0, "export TZ=UTC0\n"+c.change+"\n"+command)
+		if more := len(d.batches()) - before - 1; (more == 0) != (c.want == "") || !strings.Contains(said, c.want) || strings.HasPrefix(d.read("runs/2/stdout"), "CET") != (c.change == "TZ=CET-1") {
+			t.Errorf("%v: it took %d more batches, and printed %s", c, more, said)
+		}
+		if c.want != "" {
+			continue
+		} else if said := d.sh(0, "export TZ=UTC0; "+command); strings.Contains(said, "earlier release") || !strings.Contains(said, "already has") {
+			t.Errorf("%v: the next repeat printed %s", c, said)
+		}
+	}
 }

@@ -332,7 +332,11 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 			return err
 		}
 		e.awaitComparison()
-		if err := cmp.Or(e.settleDoubts(ctx, c, name), cli.BeforeSaving(ctx, c)); err != nil {
+		if err := e.settleDoubts(ctx, c, name); err != nil {
+			return err
+		} else if err := e.confirmEarlier(ctx, c); err != nil {
+			return err
+		} else if err := cli.BeforeSaving(ctx, c); err != nil {
 			return err
 		}
 		e.memo.Saving = true

@@ -49,7 +49,7 @@ func (e *execution) askedOf(doubts ...doubt) string {
 }
 
 func (e *execution) noteReport(r *pb.JobResult) {
-	if isSound(r) {
+	if isSound(r) && (len(r.Result.Files.GetAsked()) > 0 || !e.memo.Earlier) {
 		e.reports = append(e.reports, asked.Parse(r.Result.Files.GetAsked()))
 	}
 }
@@ -60,12 +60,10 @@ func (e *execution) joinReports() {
 	}
 }
 
-// A staleError names a change that a job has turned out to depend on.
+// A staleError says why the outputs of the memo's batches have turned out not to count.
 type staleError string
 
-func (change staleError) Error() string {
-	return string(change) + " has changed since the jobs were submitted, and one of them may have asked about it"
-}
+func (reason staleError) Error() string { return string(reason) }
 
 // settleDoubts comes before any output of a batch is saved. Its jobs may have been running when the doubts arose.
 func (e *execution) settleDoubts(ctx context.Context, c *client.Client, batch string) error {
@@ -80,7 +78,7 @@ func (e *execution) settleDoubts(ctx context.Context, c *client.Client, batch st
 		}
 	}
 	if change := e.askedOf(e.doubts...); change != "" {
-		return staleError(change)
+		return staleError(change + " has changed")
 	}
 	return nil
 }

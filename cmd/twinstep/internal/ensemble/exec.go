@@ -241,12 +241,11 @@ func membersOf(t Template) ([]Member, error) {
 
 func (e *execution) run(ctx context.Context, c *client.Client) error {
 	err := e.complete(ctx, c)
-	if change, stale := errors.AsType[staleError](err); stale && e.Limits.Captured == nil {
-		e.memo.Batch = "" // it has ended
-		e.startOver(e.memo.Command, string(change))
+	if err == nil {
+		err = e.confirmEarlier(ctx, c)
+	}
+	if e.giveUp(err) {
 		err = e.complete(ctx, c)
-	} else if stale { // the trial has added to a manifest that is now void
-		err = cli.Exit(err, cli.ExitNotAccepted, "The same command runs them all again.")
 	}
 	if err == nil {
 		err = e.requireComparison(ctx)
@@ -258,6 +257,17 @@ func (e *execution) run(ctx context.Context, c *client.Client) error {
 		err = e.finish()
 	}
 	return err
+}
+
+// giveUp reports whether an error says that all members must run again. If so, the command begins anew, with another trial.
+func (e *execution) giveUp(err error) bool {
+	reason, stale := errors.AsType[staleError](err)
+	if stale {
+		e.awaitComparison()
+		e.memo.Batch, e.Limits.Captured, e.comparison = "", nil, nil // that batch has ended
+		e.startOver(e.memo.Command, string(reason))
+	}
+	return stale
 }
 
 // complete takes the members through as many batches as they need. It returns nil only if all have their outputs.

@@ -19,6 +19,12 @@ func (e *execution) runLocally(ctx context.Context) error {
 	terminal.Note(warning)
 	e.local, e.memo.Batch = true, ""
 	maps.DeleteFunc(e.memo.Batches, func(name, batch string) bool { return e.memo.Folders[name].Batch != batch || !e.isIntact(name) })
+	if len(e.memo.Batches) > 0 {
+		if err := e.confirmEarlier(ctx, nil); !e.giveUp(err) && err != nil {
+			return err
+		}
+	}
+	e.memo.Unconfirmed = e.memo.Unconfirmed && len(e.memo.Batches) > 0
 	if len(e.unassigned()) == 0 {
 		if err := e.requireComparison(ctx); err != nil {
 			return err

@@ -31,7 +31,7 @@ import (
 const memoName = ".twinstep-exec.json"
 
 // memoVersion is raised when a memo of the last release no longer shows that its outputs are right. The memos before
-// version 1 have no number. Of an earlier version, only the folders and their batches count, and all members run again.
+// version 1 have no number: see earlier.go.
 const memoVersion = 1
 
 // A memo is what `twinstep exec` keeps beside its outputs, so that the same command can carry on. It vouches for
@@ -51,6 +51,9 @@ type memo struct {
 	LastSecond uint32 `json:"last_second,omitzero"`
 	// Uncompared is set until a member has given the same files in the jail and outside. See compared.go.
 	Uncompared bool `json:"uncompared,omitzero"`
+	// Earlier says that a release whose jobs gave no reports has submitted some. Unconfirmed is set until their outputs have been checked.
+	Earlier     bool `json:"earlier,omitzero"`
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
 	// Saving is set from the first download until every member is saved.
 	Saving bool `json:"saving,omitzero"`
 	// Folders has the names that exec may have written, also for earlier commands, and what it last saved there.
@@ -85,6 +88,17 @@ func readMemo(dir string) *memo {
 	b := m.Manifest
 	if b.Paths == nil || b.Names == nil || b.Files == nil || b.Times == nil || b.GivenTimes == nil || slices.ContainsFunc(slices.Collect(maps.Values(b.Names)), func(n *knownNames) bool { return n == nil || n.Has == nil }) {
 		return nil
+	}
+	var second struct {
+		Basis struct {
+			Beside *struct { // where the second release has these
+				Variables checksums
+				Empty     []string
+			}
+		}
+	}
+	if json.Unmarshal(text, &second); m.Version == 0 && second.Basis.Beside != nil {
+		m.Manifest.Variables, m.Manifest.Empty = second.Basis.Beside.Variables, second.Basis.Beside.Empty
 	}
 	for name := range read.Saved {
 		m.Folders[name] = savedOutput{}
@@ -121,11 +135,14 @@ func (e *execution) recall() error {
 	if old == nil {
 		return nil
 	}
-	change := "The command or the cluster"
-	command := e.memo.Command
+	change, command := "The command or the cluster", e.memo.Command
 	if e.memo = old; old.Version < memoVersion {
-		change = "The release of twinstep"
-	} else if old.Command == command {
+		if obstacle := e.adopt(old); obstacle != "" {
+			e.startOver(command, obstacle)
+			return nil
+		}
+	}
+	if old.Command == command {
 		// A run that continues in place replaces its own inputs. To begin again from half of them would put members a day apart.
 		change, e.doubts = e.changeSince(old.Manifest, func(path string) bool {
 			isOutput := old.Saving && e.isOutput(resolved(path))
@@ -142,18 +159,18 @@ func (e *execution) recall() error {
 		e.overtaken = change
 		return e.refuseNewSettings()
 	}
-	e.startOver(command, change)
+	e.startOver(command, change+" has changed")
 	return nil
 }
 
-// startOver gives up the batches of the memo, because of a change.
-func (e *execution) startOver(command, change string) {
+// startOver gives up the batches of the memo, for a reason that begins a sentence.
+func (e *execution) startOver(command, reason string) {
 	old := e.memo
 	if e.isHalfSaved(old) {
 		e.halfSaved = old
 	}
 	e.memo, e.doubts, e.reports = newMemo(command, old.Folders), nil, nil
-	terminal.Note("%s has changed, so all jobs run again, and their outputs in %s will be replaced.", change, e.dir)
+	terminal.Note("%s, so all jobs run again, and their outputs in %s will be replaced.", reason, e.dir)
 	if e.app.HasToken() && slices.ContainsFunc(old.membersOf(old.Batch), func(name string) bool { return old.Folders[name].Batch != old.Batch }) {
 		terminal.Note("The earlier batch may still be running. `twinstep cancel %s` ends it.", old.Batch)
 	}
@@ -211,7 +228,7 @@ func (e *execution) refuseHalfSaved() error {
 		return isOutput || name == ""
 	}) {
 		return nil
-	} else if e.halfSaved.Version < memoVersion {
+	} else if e.halfSaved.Version < memoVersion || e.halfSaved.Earlier {
 		return cli.Exit(fmt.Errorf("it goes on from %s, where an earlier release of twinstep has saved only some of the members", e.dir), cli.ExitNotAccepted,
 			fmt.Sprintf("First save the rest, with `twinstep results BATCH --out %s` for each of %s.", show.ShellWord(e.dir), strings.Join(e.halfSaved.batches(), ", ")))
 	}
@@ -271,13 +288,19 @@ func (e *execution) remember() error {
 	return durable.SyncTrees(e.dir)
 }
 
+// digest leaves out the flags that only say what is checked, so that adding one costs no night.
 func (e *execution) digest() string {
-	parts := []any{e.command, e.Recorder.Folder, e.Recorder.Executable, e.Recorder.Variables, fmt.Sprint(e.Recorder.StackBytes, *e.Recorder.Session), e.cluster()}
+	return e.digestWith(fmt.Sprint(e.Recorder.StackBytes, *e.Recorder.Session), "clean-env", "jail-only", "unconfined", "may-differ", "may-lose", "trial-time")
+}
+
+func (e *execution) digestWith(session string, without ...string) string {
+	without = append(without, "out", "json", "all", "timeout", "token", "token-file")
+	parts := []any{e.command, e.Recorder.Folder, e.Recorder.Executable, e.Recorder.Variables, session, e.cluster()}
 	if !slices.Equal(e.Recorder.Args, e.command[:1]) { // PATH has led to a script or its interpreter, and may lead to others next time
 		parts = append(parts, e.Recorder.Args)
 	}
 	e.cobra.Flags().Visit(func(f *pflag.Flag) {
-		if !slices.Contains([]string{"out", "json", "all", "timeout", "token", "token-file", "clean-env", "jail-only", "unconfined", "may-differ", "may-lose", "trial-time"}, f.Name) {
+		if !slices.Contains(without, f.Name) {
 			parts = append(parts, f.Name, f.Value.String())
 		}
 	})
