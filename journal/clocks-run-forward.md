@@ -10,8 +10,8 @@ program, and one more instruction in every reading of a date. A program that was
 ## The rule
 
 The n-th job begins n seconds after its batch's second (14f9c561). The coordinator sets that to the last of the submission, the
-batch's newest input, and `clock_after`. `exec` passes there the last second of its earlier batches, the trial's date, and the time of
-the newest file in its program. A retry keeps the job's spec, and so its second.
+batch's newest input, and `clock_after`. `exec` passes there the last second of its earlier batches, or the trial's date.
+An input counts only if it is at most 15 minutes ahead. A retry keeps the job's spec, and so its second.
 
 A real queue could have started the jobs at those times. So every date that a model sees is one that it could have seen at home.
 
@@ -29,7 +29,11 @@ Nothing gives all three, since the jail cannot tell a reading for a seed from on
 
 It counted from the `exec`'s first submission, and let no job begin before its own newest input. An independent attack showed that these
 two together put many jobs in one second: after an input is edited, all are clamped to its time. Hence one second for the whole batch,
-which only the coordinator can work out, since it alone sees every input. A file that is dated years ahead moves all of its batch there.
+which only the coordinator can work out, since it alone sees every input.
+
+I then let any input move the batch, however far ahead it was. An independent try showed the cost: one forecast file, stamped with its valid
+time, moved every job's date by 30 days, with exit 0. At home that file just lies in the future. So only what a clock that is a little
+ahead can explain now counts, and the jail no longer looks at its inputs' times at all. A refusal was the other way, and would have turned away a model that works at home.
 
 The attack also said that last night's outputs would be dated 11 hours ahead. They are not: an output is dated by the real end of its job.
 

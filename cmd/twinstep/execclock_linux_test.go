@@ -53,11 +53,20 @@ func TestJobsBeginAfterTheirSubmissionAndAfterInputsThatAreDatedAhead(t *testing
 	for batch, path := range map[string]string{"files": "$i/restart", "directories": "$i"} {
 		d.sh(0, fmt.Sprintf(`for i in 1 2 3; do
 			mkdir -p $i; touch -d @$((%d - i)) $i/restart; echo '{"name": "'$i'", "program": "now", "files": ["'%s'"]}'
-		done >jobs; twinstep submit jobs --batch %s --out ../%[3]s`, before+1000, path, batch))
+		done >jobs; twinstep submit jobs --batch %s --out ../%[3]s`, before+600, path, batch))
 		for i := range int64(3) {
-			if second := d.second(fmt.Sprintf("../%s/%d/stdout", batch, i+1)); second != before+1000+i {
-				t.Errorf("with %s, job %d began %d s after the newest input", batch, i+1, second-before-999)
+			if second := d.second(fmt.Sprintf("../%s/%d/stdout", batch, i+1)); second != before+600+i {
+				t.Errorf("with %s, job %d began %d s after the newest input", batch, i+1, second-before-599)
 			}
 		}
+	}
+}
+
+func TestAnInputThatIsDatedFarAheadMovesNoClock(t *testing.T) {
+	d := newDesk(t).staffed()
+	before := time.Now().Unix()
+	d.sh(0, buildNow+"mkdir in; touch -d '30 days' given in/given included; "+execInto+"runs --file given --file in --include included -- ./now")
+	if second := d.second("runs/job/stdout"); second <= before || second > time.Now().Unix()+2 {
+		t.Errorf("it began %d s after the command", second-before)
 	}
 }

@@ -40,7 +40,11 @@ func TestAFolderIsComparedWithEachJobsInBothDirections(t *testing.T) {
 	// The lab keeps a published file from the model, in a place that the reviewer takes on trust.
 	check(2, "mv tuning doc/notes; EXEC --include doc -- ./model 1 tuning", "", "--allow doc", "did not have your tuning")
 	check(2, "mkdir ../part; EXEC --hide data --file data=../part -- ./model 1 data/wind", "", "", "did not have your data")
-	check(2, "rm tuning; EXEC -- ./model 1 '*'", "", "", "./*")
+	check(2, "rm tuning; EXEC -- ./model 1 '*'", "", "", "did not have your tuning")
+	check(0, "EXEC -- ./model 1 '*'", "", "", "is the folder")
+	check(0, "", "mkdir out; cp -r ../runs5/job out", "--output out", "is the folder")
+	check(2, "", "touch obs_1", "--allow './*'", "did not have your obs_1")
+	check(2, "", "rm tuning", "", "--allow './*'")
 	check(2, "rm tuning; EXEC --literal -- ./model 1 $(seq -f 'decoy%gx' 200) tuning", "", "", "tuning")
 }
 

@@ -170,7 +170,7 @@ func verifyReceipt(a *cli.App, file io.Reader, name string, held claims, checkCA
 	if err != nil {
 		return err
 	}
-	gaps, err := held.compare(r, matches)
+	gaps, err := held.compare(r, name, matches)
 	if err != nil {
 		return err
 	}
@@ -187,10 +187,10 @@ func verifyReceipt(a *cli.App, file io.Reader, name string, held claims, checkCA
 }
 
 // compare finds what the jobs had and the reviewer lacks, and the reverse. It fails if the reviewer's folder has another file under some name.
-func (c claims) compare(r *receipt.Receipt, matches []receipt.Match) (gaps receipt.Gaps, err error) {
+func (c claims) compare(r *receipt.Receipt, receiptPath string, matches []receipt.Match) (gaps receipt.Gaps, err error) {
 	var folder *receipt.Folder
 	if c.folder != "" {
-		if folder, err = r.CheckFolder(c.folder); errors.Is(err, receipt.ErrNoManifest) {
+		if folder, err = r.CheckFolder(c.folder, append(slices.Clip(c.outputs), receiptPath)...); errors.Is(err, receipt.ErrNoManifest) {
 			return gaps, cli.Exit(err, cli.ExitBadInput, "Check its files with --file, or ask the lab for a new receipt.")
 		} else if err != nil {
 			return gaps, cli.BadInput(fmt.Errorf("--inputs: %w", err))

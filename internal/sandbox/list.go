@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/asked"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
@@ -29,6 +30,8 @@ type File struct {
 	Command []string `json:",omitempty"`
 	// Session has the variables that every job gets unasked, such as the time zone.
 	Session []string `json:",omitempty"`
+	// Listed has the [asked.Sum] of each name in a directory of the folder that jobs can list.
+	Listed []uint32 `json:",omitempty"`
 	// Other says what it is, if it is no file whose contents travel. It then has no digest.
 	Other string `json:",omitempty"`
 }
@@ -111,6 +114,12 @@ func others(t *home.Tree) (files []File) {
 			f.Name, f.Other = path.Join(f.Name, "*"), fmt.Sprintf("a list of %d names, %.16x", len(e.Listing()), sha256.Sum256(names))
 			if name == t.Folder {
 				f.Name = "./*"
+			}
+			if home.Within(t.Folder, name) {
+				for inside := range e.Listing() {
+					f.Listed = append(f.Listed, asked.Sum(t.NameOf(path.Join(name, inside))))
+				}
+				slices.Sort(f.Listed)
 			}
 		case e.Kind == home.Directory && !implied[name] && !home.IsScratchTop(name):
 			f.Other = receipt.ADirectory

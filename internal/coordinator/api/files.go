@@ -179,7 +179,8 @@ func (c *fileChecker) check(m *pb.Mount) (err error) {
 		if err != nil {
 			return fmt.Errorf("the pack of %s: %w", m.Name, err)
 		}
-		c.whole[key], c.newestNs = true, max(c.newestNs, newestNs)
+		c.whole[key] = true
+		c.noteInput(newestNs)
 	}
 	if m.From == "." {
 		return nil
@@ -244,7 +245,7 @@ func (c *fileChecker) fillFromOutput(r ledger.Reader, m *pb.Mount) error {
 	}
 	m.Pack, m.Root, m.ChangedNs = job.Result.Output, job.Result.Files.Root, timeOfOutput(m, job)
 	c.dateAfter(job)
-	c.newestNs = max(c.newestNs, m.ChangedNs+int64(job.Result.Files.Count)*int64(time.Second))
+	c.noteInput(m.ChangedNs + int64(job.Result.Files.Count)*int64(time.Second))
 	m.Pack.Inline = ledger.ReadOutput(r, job)
 	return nil
 }

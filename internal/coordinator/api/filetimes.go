@@ -39,7 +39,16 @@ func (c *fileChecker) dateAfter(source *ledgerpb.Job) {
 func (c *fileChecker) dateInputs(files []*pb.Mount) {
 	for _, m := range files {
 		m.ChangedNs = cmp.Or(m.ChangedNs, c.nowNs)
-		c.newestNs = max(c.newestNs, m.ChangedNs)
+		c.noteInput(m.ChangedNs)
+	}
+}
+
+// noteInput has the jobs begin after an input whose time may come from a clock that is a little ahead of ours. One that is dated
+// further ahead lies in the future at home too, and must not give the jobs a wrong date.
+func (c *fileChecker) noteInput(changedNs int64) {
+	const maxSkew = 15 * time.Minute
+	if changedNs <= c.nowNs+int64(maxSkew) {
+		c.newestNs = max(c.newestNs, changedNs)
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 	// It has to read every file that it lists.
 	partJobs, partReadBytes, partOutputFiles = 256, 64 << 20, 10_000
 	// One job can have gigabytes of names. A part leaves out any source whose lines would take it past this.
-	partListedBytes, digestBytes = 32 << 20, 64
+	partListedBytes, digestBytes, sumBytes = 32 << 20, 64, 11
 )
 
 // A draft is a part of a receipt, with the programs and packs whose files it has yet to list.
@@ -132,6 +132,7 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 			Batch: b.Name, Jobs: b.Jobs, Digest: b.Digest, OneJob: req.Job != "", Issued: time.Now().UTC().Format(time.RFC3339),
 			Files: map[string]receipt.Listing{}, Executables: map[string]receipt.Listing{}, Commands: map[string][]string{},
 			Others: map[string]map[string]string{}, Runnable: map[string][]string{}, Asked: map[string]statement.Hex{}, Sessions: map[string][]string{},
+			Listed: map[string][]uint32{},
 		}
 		if req.Job == "" {
 			resp.NextPage, err = d.addPage(r, b, req.Page)
@@ -166,7 +167,7 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 func (d *draft) list(key string, files []sandbox.File) {
 	listedBytes := d.listedBytes
 	for _, f := range files {
-		listedBytes += digestBytes + len(f.Name) + len(f.Other)
+		listedBytes += digestBytes + len(f.Name) + len(f.Other) + sumBytes*len(f.Listed)
 	}
 	if listedBytes > partListedBytes {
 		return
@@ -177,7 +178,9 @@ func (d *draft) list(key string, files []sandbox.File) {
 			if d.cover.Others[key] == nil {
 				d.cover.Others[key] = map[string]string{}
 			}
-			d.cover.Others[key][f.Name] = f.Other
+			if d.cover.Others[key][f.Name] = f.Other; f.Listed != nil {
+				d.cover.Listed[key+"/"+f.Name] = f.Listed
+			}
 			continue
 		}
 		if f.Runnable {

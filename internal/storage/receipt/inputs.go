@@ -93,7 +93,9 @@ func walk(local, name string, above []fs.FileInfo, visit func(local, name string
 	if err != nil {
 		return err
 	}
-	if err := visit(local, path.Clean(name), info); err != nil || !info.IsDir() || slices.ContainsFunc(above, func(dir fs.FileInfo) bool { return os.SameFile(dir, info) }) {
+	if err := visit(local, path.Clean(name), info); err == fs.SkipDir {
+		return nil
+	} else if err != nil || !info.IsDir() || slices.ContainsFunc(above, func(dir fs.FileInfo) bool { return os.SameFile(dir, info) }) {
 		return err
 	}
 	inside, err := os.ReadDir(local)
@@ -111,8 +113,8 @@ type Folder struct {
 	names map[string]bool
 }
 
-// CheckFolder reads a folder, for [Receipt.Gaps].
-func (r *Receipt) CheckFolder(dir string) (*Folder, error) {
+// CheckFolder reads a folder, for [Receipt.Gaps]. It leaves out some paths that came after the jobs, such as their outputs.
+func (r *Receipt) CheckFolder(dir string, later ...string) (*Folder, error) {
 	if r.Runnable == nil {
 		return nil, fmt.Errorf("%w, and has neither the modes of the jobs' files nor what the jobs found missing", ErrNoManifest)
 	} else if _, err := os.ReadDir(dir); err != nil {
@@ -143,8 +145,18 @@ func (r *Receipt) CheckFolder(dir string) (*Folder, error) {
 			others[use{file{digest: what}, name}] = true
 		}
 	}
-	f := &Folder{names: map[string]bool{}}
+	f, sums := &Folder{names: map[string]bool{}}, map[uint32]bool{}
+	var laterFiles []fs.FileInfo
+	for _, local := range later {
+		if info, err := os.Stat(local); err == nil {
+			laterFiles = append(laterFiles, info)
+		}
+	}
 	err := walk(dir, ".", nil, func(local, name string, info fs.FileInfo) error {
+		sums[asked.Sum(name)] = true
+		if name != "." && theirs[name] == nil && slices.ContainsFunc(laterFiles, func(other fs.FileInfo) bool { return os.SameFile(info, other) }) {
+			return fs.SkipDir
+		}
 		f.names[name] = false
 		if what := describe(local, info); others[use{file{digest: what}, escaped(name)}] {
 			f.matches = append(f.matches, Match{Path: local, SHA256: what, name: escaped(name)})
@@ -165,6 +177,14 @@ func (r *Receipt) CheckFolder(dir string) (*Folder, error) {
 		}
 		return err
 	})
+	for key, byName := range r.Others {
+		for name, what := range byName {
+			listed, known := r.Listed[key+"/"+name]
+			if known && !slices.ContainsFunc(listed, func(sum uint32) bool { return !sums[sum] }) {
+				f.matches = append(f.matches, Match{SHA256: what, name: name})
+			}
+		}
+	}
 	return f, err
 }
 
@@ -225,7 +245,6 @@ func (r *Receipt) Gaps(matches []Match, f *Folder) Gaps {
 }
 
 // missed returns the names of those of the reader's files that an accepted job did not have, and may have looked for.
-// A directory that it listed without some of them is called DIR/*.
 //
 // A file that the reader names singly is meant for some job, so it counts too if none had it under that name.
 func (r *Receipt) missed(matches []Match, f *Folder) []string {
@@ -279,8 +298,12 @@ func (r *Receipt) missed(matches []Match, f *Folder) []string {
 			for _, name := range bySum[sum] {
 				if dir, listed := strings.CutSuffix(name, "/"); !listed {
 					miss(name)
-				} else if slices.ContainsFunc(inside[dir], func(name string) bool { return !has[name] }) {
-					found[escaped(dir)+"/*"] = true
+				} else {
+					for _, name := range inside[dir] {
+						if _, wasListed := slices.BinarySearch(r.Listed[program+"/"+escaped(dir)+"/*"], asked.Sum(name)); !wasListed && !has[name] {
+							found[escaped(name)] = true
+						}
+					}
 				}
 			}
 		}

@@ -66,7 +66,7 @@ func decode(signed []byte) (p *part, ok bool) {
 	const closingSections = 4 // the checkpoint has an empty line of its own
 	sections := strings.Split(string(signed), "\n\n")
 	p = &part{cover: Cover{Files: map[string]Listing{}, Executables: map[string]Listing{}, Commands: map[string][]string{}, Others: map[string]map[string]string{}}}
-	p.cover.Asked, p.cover.Sessions = map[string]statement.Hex{}, map[string][]string{}
+	p.cover.Asked, p.cover.Sessions, p.cover.Listed = map[string]statement.Hex{}, map[string][]string{}, map[string][]uint32{}
 	for ; len(sections) > closingSections; sections = sections[2:] {
 		r := record{statement: []byte(sections[0] + "\n")}
 		index, hashes, _ := strings.Cut(strings.TrimPrefix(sections[1], proofHeader), "\n")
@@ -85,7 +85,7 @@ func decode(signed []byte) (p *part, ok bool) {
 		p.certificates = append(p.certificates, block.Bytes)
 	}
 	ok = json.Unmarshal([]byte(sections[3]), &p.cover) == nil && p.cover.Files != nil && p.cover.Executables != nil && p.cover.Commands != nil && p.cover.Others != nil &&
-		p.cover.Asked != nil && p.cover.Sessions != nil
+		p.cover.Asked != nil && p.cover.Sessions != nil && p.cover.Listed != nil
 	return p, ok && len(p.certificates) >= 2
 }
 

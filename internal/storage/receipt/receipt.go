@@ -68,6 +68,8 @@ type Cover struct {
 	Sessions map[string][]string `json:"sessions,omitempty"`
 	// Others says, for each program and by name, what else its jobs can find: links, listings, and files that are there but are not read.
 	Others map[string]map[string]string `json:"others,omitempty"`
+	// Listed has, for each such listing in the folder, the checksums of its names, in order. Its keys are PROGRAM/DIR/*.
+	Listed map[string][]uint32 `json:"listed,omitempty"`
 	// Runnable has the names of those of the Files whose mode lets them be run. It is nil in a receipt from before version 3.
 	Runnable map[string][]string `json:"runnable,omitzero"`
 	// Asked has, by job, its report of the names that it found missing: see package asked.
@@ -128,6 +130,7 @@ func (r *Receipt) join(next *Receipt) error {
 	maps.Copy(r.Others, next.Others)
 	maps.Copy(r.Runnable, next.Runnable)
 	maps.Copy(r.Sessions, next.Sessions)
+	maps.Copy(r.Listed, next.Listed)
 	maps.Copy(r.Asked, next.Asked)
 	return nil
 }

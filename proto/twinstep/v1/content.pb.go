@@ -107,7 +107,7 @@ type Spec struct {
 	// An executable's random bytes, its process ID and the start of its clock follow from this. The coordinator sets it.
 	// The upper half comes from the name of the batch, and the lower half counts the batch's jobs from 1. A retry keeps it.
 	Seed uint64 `protobuf:"varint,11,opt,name=seed,proto3" json:"seed,omitempty"`
-	// For an executable: the second since 1970 of the batch's submission, or of its newest input, or its clock_after, whichever
+	// For an executable: the second since 1970 of the batch's submission, or of an input just after that, or its clock_after, whichever
 	// is last. The clock of the batch's n-th job begins n seconds later. The coordinator sets it, and a retry keeps it.
 	Submitted uint32 `protobuf:"varint,12,opt,name=submitted,proto3" json:"submitted,omitempty"`
 	// For an executable: variables of this job alone, as NAME=VALUE. They overrule those of its program.

@@ -31,12 +31,16 @@ func (q *Comparison) RunAgainst(ctx context.Context, earlier string) (differing 
 	if left = slices.DeleteFunc(left, q.isAllowed); err != nil || len(left) == 0 {
 		return "", err
 	}
-	// The inquiry has made these two runs, if the jail's files have differed from those outside at all. If not, nothing is harmless.
-	var harmless []outside.Experiment
-	for _, e := range []outside.Experiment{{q.folder(bare), q.folder("again")}, {q.folder(jailed), q.folder(string(image.OtherClock))}} {
-		if _, err := os.Stat(e[1]); err == nil {
-			harmless = append(harmless, e)
+	harmless := []outside.Experiment{{q.folder(bare), q.folder("again")}, {q.folder(jailed), q.folder(string(image.OtherClock))}}
+	if _, err := os.Stat(harmless[0][1]); err != nil { // there has been no inquiry, which makes those two runs
+		if err := q.measureToItsEnd(ctx); err != nil {
+			return "", err
+		} else if _, err := q.native.Run(ctx, harmless[0][1]); err != nil {
+			return "", q.failedOutside(err)
 		}
+		harmless[1] = q.inOtherJail(ctx, image.OtherClock)
+	} else if _, err := os.Stat(harmless[1][1]); err != nil { // it reads no clock
+		harmless = harmless[:1]
 	}
 	if left, err = outside.Remaining(compared, left, harmless...); err != nil || len(left) == 0 {
 		return "", err

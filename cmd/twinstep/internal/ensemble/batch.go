@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -21,7 +20,6 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -61,7 +59,8 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	clockAfter := max(e.memo.LastSecond, newestSecond(&tree))
+	// The trial's date counts too, since this machine's clock may be ahead of the cluster's.
+	clockAfter := max(e.memo.LastSecond, uint32(tree.Began/int64(time.Second)))
 	send := func(l *linker) (*pb.Batch, error) {
 		var jobs []client.Job
 		for _, m := range members {
@@ -96,17 +95,6 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 		terminal.Note("To watch one, run `twinstep logs %s %s --follow` in another terminal.", b.Name, show.ShellWord(members[0].Name))
 	}
 	return nil
-}
-
-// newestSecond is that of a program's trial, or of the newest of the lab's files in it. The cluster sees neither, and its clock may be behind.
-func newestSecond(tree *home.Tree) uint32 {
-	newest := tree.Began
-	for path, entry := range tree.Entries {
-		if entry.Sent && home.IsLabsOwn(path) {
-			newest = max(newest, entry.Time)
-		}
-	}
-	return uint32(min(newest/int64(time.Second), math.MaxUint32))
 }
 
 // checkFiles reads some members' files again, and fails unless they are as the manifest says.

@@ -47,7 +47,7 @@ func (p *Process) Boot(r *jail.Registers) error {
 	if p.fs.Home.Script != "" && len(p.job.Args) == 0 {
 		return failure(`it has no arguments, but its trial had %.200q among them: a job's "args" replace all of the trial's, so repeat those that it needs`, p.fs.Home.Script)
 	}
-	p.lane.clock.set(0)
+	p.lane.clock.set()
 	image.AddProcessorTime(p.mm.memory, p.lane.clock.startUpTime())
 	args, variables := p.command(), Variables(p.fs.Home)
 	text := p.job.firstRandomBytes() + strings.Join(slices.Concat(args, variables), "\x00") + "\x00"

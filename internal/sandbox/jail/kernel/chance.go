@@ -23,12 +23,12 @@ func (j *Job) processID() uint32 {
 }
 
 // set has the n-th job of a batch begin in the n-th second after its submission, as a queue could have started it. Many a model
-// seeds itself from the clock's whole seconds. No job begins before its trial, or before newestNs, the time of its newest input.
-func (c *clock) set(newestNs int64) {
+// seeds itself from the clock's whole seconds. No job begins before its trial.
+func (c *clock) set() {
 	const second = int64(time.Second)
 	const fractions = uint64(second) * 9 / 10 // the first readings of the clock must not reach the next job's second
 	trial := c.mm.image.Clock.Date(0) / second
-	first := max(trial, int64(c.Submitted)+1, newestNs/second+1)
+	first := max(trial, int64(c.Submitted)+1)
 	shift := uint64((first - trial) * second)
 	if c.Seed != 0 {
 		shift += uint64(uint32(c.Seed)-1)*uint64(second) + xxh3.HashSeed([]byte("clock"), c.Seed)%fractions

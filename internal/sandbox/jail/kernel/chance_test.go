@@ -13,7 +13,7 @@ func TestEachJobOfALargeBatchBeginsInAnotherSecond(t *testing.T) {
 	k, places := newKernel(t), map[time.Duration]uint64{}
 	for place := range uint64(jobs) {
 		k.job.Seed = batch + place + 1
-		k.lane.clock.set(0)
+		k.lane.clock.set()
 		late := (time.Duration(image.Shift(k.mm.memory)) + startUp).Truncate(time.Second)
 		if other, isTaken := places[late]; isTaken {
 			t.Fatalf("jobs %d and %d both begin %v after the trial", other, place, late)

@@ -22,13 +22,6 @@ func (fs *fileSystem) timeOfChange() int64 {
 	return fs.clock.dateOfFiles(fs.clock.pass(time.Microsecond))
 }
 
-// beginAfterInputs moves the date on for a file that is newer than the submission, as it can be for a job outside a batch.
-func (j *Job) beginAfterInputs() error {
-	newest, err := j.Files.NewestInput(j.Home.Epoch())
-	j.fs.clock.set(newest)
-	return err
-}
-
 // touchParent is for a path that has been made or removed. Python lists a directory again only if its time has changed.
 func (fs *fileSystem) touchParent(abs string) error {
 	switch name, ok := fs.folderName(path.Dir(abs)); {

@@ -80,7 +80,7 @@ func (j *Job) createOutputs() error {
 	if j.fs.HasOutputs || j.Files == nil {
 		return nil
 	}
-	err := cmp.Or(j.beginAfterInputs(), j.Files.Create(stdoutName), j.Files.Create(stderrName), j.Files.Mkdir(scratchDirectory), j.Files.Mkdir(home.SharedMemory))
+	err := cmp.Or(j.Files.Create(stdoutName), j.Files.Create(stderrName), j.Files.Mkdir(scratchDirectory), j.Files.Mkdir(home.SharedMemory))
 	j.fs.HasOutputs = true
 	return cmp.Or(err, j.fs.checkExecutable())
 }

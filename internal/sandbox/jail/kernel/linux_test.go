@@ -208,9 +208,16 @@ func TestAGivenFileIsNotTakenForTheLabsOwn(t *testing.T) {
 	}
 }
 
+// submitAt is for a job whose newest input is of this second, which the coordinator then gives its batch.
+func submitAt(k *Process, second uint32) {
+	k.job.Submitted = second
+	k.lane.clock.set()
+}
+
 func TestWhatAJobWritesIsNewerThanAnInputThatWasMadeAfterTheTrial(t *testing.T) {
 	k := capturedKernel(t, scratchTree)
 	give(k, "restart", "day 1", 1_900_000_000*int64(time.Second))
+	submitAt(k, 1_900_000_000)
 	call(k, "creat", at(k, "next"))
 	if given, next := statOf(t, k, "stat", at(k, "restart")).Modified, statOf(t, k, "stat", at(k, "next")).Modified; given.Seconds != 1_900_000_000 || next.Seconds <= given.Seconds {
 		t.Errorf("the input has the time %v, and the new file %v", given, next)
@@ -408,6 +415,7 @@ func TestFilesThatReplaceTheLabsKeepTheirOrderBeforeWhatAJobWrites(t *testing.T)
 	}
 	k.fs.Files = folder.New(store, []folder.Mount{{Name: ".", Root: must(folder.BuildWithTimes(store, files, nil, times)), From: "."}}, 1<<20)
 	k.fs.Files.Clock = k.fs.timeOfChange
+	submitAt(k, 1_600_000_120)
 	call(k, "creat", at(k, "next"))
 	last := uint64(1_600_000_000 - 1)
 	for _, name := range append(names, "next") {
