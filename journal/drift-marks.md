@@ -67,6 +67,7 @@ All are simulated, with every machine drifting in one run of 400.
 
 | night | result |
 | --- | --- |
+| 3,000 jobs on 16 machines, which is the test in CI | Only the 12 jobs with a drift had a replay. With marks for good, 877 others did. |
 | The lab's, at full size, with 29 trusted slots, on the first build | It ended after 6 h 50 min. Of 40,000 jobs, 218 had a replay, 26 of them for marks. |
 | Thirty nights of 1,333 jobs on 100 slots, one trusted, seed 1 | The first ten have a median of 6 h 21 min, and the last ten of 6 h 19 min. 196 drifts caused 29 other replays. The worst night took 8 h 39 min, with 25 replays on its one trusted slot. |
 | The same, seed 2 | 8 h 6 min and 8 h 1 min. 199 drifts caused 1 other replay. |

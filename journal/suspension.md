@@ -28,6 +28,8 @@ Two doubted owners always need a trusted replay. The question was a doubted owne
 | A trusted replay, while its party is in doubt. | 91, 6 | 1.444 | 8.51% | 4 |
 | **A recall by a third party, while its party is in doubt.** | **91, 6** | **1.039** | **0.35%** | **0** |
 
+f12b5150 has the same wrong outputs as the first and the last row, attack by attack.
+
 The attack on paper had asked for the replay. It stopped no more wrong outputs, and gave colluders a lever: once exposed, they work honestly and fill the trusted queue. The recall gained nothing in these nights either.
 We chose it because a known colluder can otherwise check its accomplice's lie at the usual odds, and it costs no trusted work. The replay stays for one case that had it before, a machine of a doubted owner that has had a fault.
 Such a machine works only if the operator has reinstated it.
