@@ -1,7 +1,7 @@
 # Files in the lab's home directory were still said to be missing
 
 Ids: break-jail-2
-State: fixed, but for a directory that a job makes in both places
+State: fixed. The fixes below were replaced by [the lab's session](../the-labs-session.md), which closes what they left
 Found by: an independent tester of the jail
 
 ## How it showed

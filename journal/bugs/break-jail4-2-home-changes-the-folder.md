@@ -1,7 +1,7 @@
 # A job removed or overwrote the lab's file in its folder by way of `HOME`
 
 Ids: break-jail4-2
-State: fixed, but for a job that enters its home, and given files that may be meant for it
+State: fixed. The fixes below were replaced by [the lab's session](../the-labs-session.md), which closes what they left
 Found by: an independent tester of the fixes to a job's times, variables and home, on 707707ae
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A job ran in the C locale, whatever the lab had
 
 Ids: clients3-1
-State: fixed, but for a program that copies all its variables
+State: fixed. The fixes below were replaced by [the lab's session](../the-labs-session.md), which closes what they left
 Found by: an independent tester of the clients, on 00d50ebd
 
 ## How it showed

@@ -1,7 +1,7 @@
 # `PWD` and `USER` were silently empty
 
 Ids: clients3-2
-State: fixed, but for `TMPDIR`, and a trial that asks a library for its user
+State: fixed. The fixes below were replaced by [the lab's session](../the-labs-session.md), which closes what they left
 Found by: an independent tester of the clients, on 00d50ebd
 
 ## How it showed

@@ -1,7 +1,7 @@
 # The lab's variables and home directory were silently absent
 
 Ids: jail-4
-State: fixed, except for a copy of the environment that the trial makes too, and variables about speed
+State: fixed. The fixes below were replaced by [the lab's session](../the-labs-session.md), which closes what they left
 Found by: the review of 7d183a9, of the jail
 
 ## How it showed

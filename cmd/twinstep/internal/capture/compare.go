@@ -26,7 +26,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const confinedHint = "The run outside may not write in your own folder or in /tmp, so a model that names either by a whole path can be compared only with --unconfined."
+const confinedHint = "The run outside may not write in your own folder or in /tmp, so a model that names either by a whole path cannot be compared."
 
 // A Comparison runs one job on this machine, in the jail and outside, and fails if their files differ for no harmless cause.
 // It uses nothing that a worker has made, so it says nothing about any worker.
@@ -81,7 +81,7 @@ var (
 func (c *Check) CanCompare() error {
 	if err := outside.CannotConfine(); err != nil && c.NeedsComparison() && !c.unconfined {
 		return cli.Exit(fmt.Errorf("its files must be compared with a run outside the jail, but nothing could keep that run from changing your own files, because %w", err),
-			cli.ExitBadInput, "Give --unconfined to run it with your own rights, or --jail-only to do without the comparison.")
+			cli.ExitBadInput, "Give --unconfined to run it with your own rights, if it writes only by paths that start in its folder, or --jail-only to do without the comparison.")
 	}
 	return nil
 }

@@ -84,7 +84,7 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 		return err
 	}
 	if len(left) == 0 {
-		q.say("Apart from that, its files are the same. What depends on the clock or on chance could not be compared, so a model that seeds itself needs a fixed seed for that.")
+		q.say("Apart from that, its files are the same. Numbers that depend on the clock or on chance were not compared, nor files whose names do. To compare those, fix the seed and the names.")
 		return nil
 	}
 	q.say("What follows does not come from the clock, the processor or chance.")

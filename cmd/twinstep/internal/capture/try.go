@@ -54,8 +54,8 @@ func (c *Check) AddFlags(command *cobra.Command) {
 	// Lets a model through whose log or timings differ outside the jail. It is off because a difference may be a wrong answer. Turn it on for
 	// a file whose difference you understand. The gain was not measured. See journal/bugs/jail-3-went-on-after-a-difference.md.
 	command.Flags().StringArrayVar(&c.mayDiffer, "may-differ", nil, "go on though the output `FILE`, which may have a *, differs outside the jail (repeatable)")
-	// Gains the comparison for a model that writes by whole paths, or on a kernel before Linux 6.2. It is off because the run can then
-	// overwrite the lab's files. Turn it on if the confined run is refused, and you know what the model writes. The gain was not measured.
+	// Gains the comparison on a kernel before Linux 6.2. It is off because the run can then
+	// overwrite the lab's files. Turn it on if it cannot be confined, and you know what the model writes. The gain was not measured.
 	// See journal/only-facts.md.
 	command.Flags().BoolVar(&c.unconfined, "unconfined", false, "let the run outside the jail write anywhere, also in your own files")
 }

@@ -80,7 +80,13 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 		writable = append(writable, sharedMemory)
 	}
 	j.setReadOnly(folder, inputs, 0o555)
+	labs := j.labsFiles()
 	took, err := j.runIn(ctx, folder, dir+".", writable)
+	for path, before := range labs {
+		if after, missing := os.Lstat(path); missing != nil || !after.ModTime().Equal(before.ModTime()) {
+			err = fmt.Errorf("it has changed your own %s, and not its copy of that", path) // and must not be run again
+		}
+	}
 	j.setReadOnly(folder, inputs, 0o755) // or they could not be removed
 	for path, before := range inputs {
 		if after, err := os.Lstat(path); err == nil && os.SameFile(before, after) && after.ModTime().Equal(before.ModTime()) {
@@ -88,6 +94,19 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 		}
 	}
 	return took, cmp.Or(err, addStreams(folder, dir+"."), os.Rename(folder, dir))
+}
+
+// labsFiles describes, by path, the files of the lab's real folder that the job uses, unless it is kept from changing them.
+func (j Job) labsFiles() map[string]fs.FileInfo {
+	files := map[string]fs.FileInfo{}
+	for path, e := range j.Home.Entries {
+		if j.Unconfined && e.Kind == home.File && home.Within(j.Home.Folder, path) {
+			if info, err := os.Lstat(path); err == nil {
+				files[path] = info
+			}
+		}
+	}
+	return files
 }
 
 // setTimes gives the copies in a folder the times that they have in the jail, and returns them by path.

@@ -46,7 +46,12 @@ func movedFromHome() (dirs []string) {
 // has anything there: its folder, its code, an argument, the value of a named variable, or the target of a link from one of those.
 func (r *Recorder) UnnamedAtHome(args, included []string) (unnamed []string) {
 	moved := movedFromHome()
-	homes, open := append(Homes(), moved...), []string{r.Folder}
+	for link, end := range r.links {
+		if slices.Contains(Homes(), path.Dir(link)) && strings.HasPrefix(path.Base(link), ".") {
+			moved = append(moved, end)
+		}
+	}
+	homes, open := append(Homes(), moved...), []string(nil)
 	for _, name := range included {
 		open = append(open, hostpath.Names(name)...)
 	}
@@ -57,7 +62,10 @@ func (r *Recorder) UnnamedAtHome(args, included []string) (unnamed []string) {
 	}
 	isGuarded := func(name string) bool {
 		isIn := func(dir string) bool { return Within(dir, name) }
-		return slices.ContainsFunc(homes, isIn) && !slices.ContainsFunc(open, isIn) && Package(name+"/") == ""
+		isPrivate := func(dir string) bool { // in a home that is part of the folder, only the names with a dot are
+			return isIn(dir) && (!isIn(r.Folder) || Within(r.Folder, dir) && strings.HasPrefix(name, dir+"/."))
+		}
+		return slices.ContainsFunc(homes, isPrivate) && !slices.ContainsFunc(open, isIn) && Package(name+"/") == ""
 	}
 	openAround := func(name string) {
 		for _, dir := range homes {
@@ -84,8 +92,10 @@ func (r *Recorder) UnnamedAtHome(args, included []string) (unnamed []string) {
 	for known := 0; known < len(open); {
 		known = len(open)
 		for link, end := range r.links {
-			if !isGuarded(link) {
-				openAround(end)
+			if isGuarded(link) {
+				continue
+			} else if openAround(end); slices.Contains(moved, end) && !slices.Contains(open, end) {
+				open = append(open, end)
 			}
 		}
 	}
