@@ -70,6 +70,10 @@ It held in 33 repeats and against 20 dishonest folders. But `--inputs` refused e
 Python lists its folder, and the only way on was to waive that whole listing. A receipt now has a checksum of each listed name. So
 `verify` names the very files that a listing lacked, and passes one that lacked none.
 
+It also found that a repeat on a machine with other cores reran the night, once jobs got the lab's session. To keep the old cores in
+silence would be wrong for a lab that has changed them on purpose, and nearly every numerical library asks for them, so a report would
+not help. So the command stops and names the change, and `--keep-session` carries on.
+
 ## Folders of earlier releases
 
 At first all their members ran again, since nothing showed that the old outputs were right. That costs a night for each upgrade. The memo

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -122,7 +123,7 @@ func (d *desk) asSecondRelease(command ...string) {
 	var memo, manifest map[string]json.RawMessage
 	d.must(json.Unmarshal([]byte(d.read("runs/.twinstep-exec.json")), &memo), json.Unmarshal(memo["basis"], &manifest))
 	manifest["beside"] = fmt.Appendf(nil, `{"variables":%s,"empty":null,"paths":[2],"sought":null}`, manifest["variables"])
-	for _, key := range []string{"version", "asked", "uncompared", "last_second", "scratch", "given_times", "variables", "empty"} {
+	for _, key := range []string{"version", "session", "asked", "uncompared", "last_second", "scratch", "given_times", "variables", "empty"} {
 		delete(memo, key)
 		delete(manifest, key)
 	}
@@ -171,4 +172,31 @@ func TestOutputsOfAnEarlierReleaseAreKeptIfTheyStillHold(t *testing.T) {
 			t.Errorf("%v: the next repeat printed %s", c, said)
 		}
 	}
+}
+
+func TestARepeatInAnotherSessionLosesNoNight(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `echo 'int main() { printf("%s %s", getenv("LC_TIME"), getenv("TZ")); }' | cc -w -include stdio.h -include stdlib.h -x c -o shows -`)
+	command := func(session, flag string) string {
+		return "export LC_TIME=C TZ=UTC0; " + session + "; " + execInto + "runs " + flag + " -- ./shows '{1..2}'"
+	}
+	d.sh(0, command(":", ""))
+	sessions := map[string]string{"LC_TIME=POSIX": "The variable LC_TIME"}
+	if runtime.NumCPU() > 1 {
+		sessions["taskset -cp $(taskset -cp $$ | grep -oE '[0-9]+$') $$"] = "now 1 of"
+	}
+	for session, want := range sessions {
+		if said := d.sh(2, command(session, "")); !strings.Contains(said, want) || !strings.Contains(said, "--keep-session") {
+			t.Error(said)
+		}
+		if said := d.sh(0, command(session, "--keep-session")); !strings.Contains(said, "already has") {
+			t.Error(said)
+		}
+	}
+	d.sh(0, "rm -r runs/2; twinstep drop "+d.lastBatch().Name+"; "+command("LC_TIME=POSIX", "--keep-session"))
+	d.has("runs/2/stdout", "C UTC0")
+	if said := d.sh(0, command("TZ=CET-1", "")); !strings.Contains(said, "The variable TZ has changed") {
+		t.Error(said)
+	}
+	d.has("runs/2/stdout", "C CET-1")
 }

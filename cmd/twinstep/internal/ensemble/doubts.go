@@ -118,7 +118,7 @@ func (e *execution) scratchPaths() (paths []string) {
 func (e *execution) extendSurroundings() {
 	b := &e.memo.Manifest
 	b.Scratch = b.Scratch.keep(slices.DeleteFunc(e.scratchPaths(), func(path string) bool { return e.Recorder.Entries[path] == nil && !e.Recorder.IsUnsent(path) }))
-	b.Variables = b.Variables.keep(e.Unreadable())
+	b.Session, b.Variables = e.Recorder.Session, b.Variables.keep(e.Unreadable())
 	for _, variable := range e.Recorder.Variables {
 		if name, ok := strings.CutSuffix(variable, "="); ok && capture.IsEmptyVariable(name) && !slices.Contains(b.Empty, name) {
 			b.Empty = append(b.Empty, name)

@@ -37,7 +37,7 @@ func (e *execution) adopt(old *memo) (obstacle string) {
 
 // earlierDigest is [execution.digest] as such a memo has it. That had the encoding of the locale, which is not known any more.
 func (e *execution) earlierDigest(isUTF8 bool) string {
-	return e.digestWith(fmt.Sprint(e.Recorder.StackBytes, isUTF8), "clean-env", "may-lose")
+	return e.digestWith(fmt.Sprint(e.Recorder.StackBytes, isUTF8), "keep-session", "clean-env", "may-lose")
 }
 
 // confirmEarlier comes before any output of such a memo is saved, and before exit 0. c may be nil if the first member is saved.

@@ -44,6 +44,8 @@ type execution struct {
 	dir     string
 	literal bool
 	bound   uint64
+	// keepSession has the jobs get the session of the memo, if there is one.
+	keepSession bool
 
 	command  []string
 	members  []Member
@@ -144,6 +146,9 @@ what is in the way, and the members of earlier commands, move into a hidden fold
 	// Passes braces and runs of numbers to the model untouched. It is off because exec is for ensembles. Turn it on if one job's arguments
 	// look like a range. The gain was not measured. See journal/bugs/client-12-unquoted-range.md.
 	flags.BoolVar(&e.literal, "literal", false, "make one job, with the arguments as they are")
+	// Gains a night that can be taken up on another machine, or from cron. It is off because the lab may mean other cores to give other
+	// threads. Turn it on when the command asks, or in a script that runs in several places. See journal/what-a-job-asked.md.
+	flags.BoolVar(&e.keepSession, "keep-session", false, "go on with the cores, user, locale and time zone of the last command in DIR")
 	flags.Uint64Var(&e.bound, "steps", trace.DefaultBound, "fail a job that is still running after `N` steps; the default is about a week")
 	flags.MarkHidden("arg")
 	e.cobra.MarkFlagRequired("out")

@@ -24,6 +24,8 @@ import (
 // A manifest is all that the jobs of an exec were given or told of the lab's machine. Their outputs count only while it is true,
 // but for a [doubt] that their reports rule out. Its parts are only added to, so all the batches of one memo have the same inputs.
 type manifest struct {
+	// Session is that of the first batch, which all later ones have too.
+	Session *home.Session `json:"session"`
 	// Paths are those that the program knows of.
 	Paths map[string]home.Fact `json:"paths"`
 	// Names are those of each directory in which a job is told that other names are missing.

@@ -136,6 +136,9 @@ func (e *execution) recall() error {
 		return nil
 	}
 	change, command := "The command or the cluster", e.memo.Command
+	if e.keepSession && old.Manifest.Session != nil { // some facts depend on it, such as the user's line in /etc/passwd
+		e.Recorder.Session = old.Manifest.Session
+	}
 	if e.memo = old; old.Version < memoVersion {
 		if obstacle := e.adopt(old); obstacle != "" {
 			e.startOver(command, obstacle)
@@ -153,6 +156,12 @@ func (e *execution) recall() error {
 		change = cmp.Or(change, e.askedOf(e.doubts...))
 		if old.Manifest.SeesOutputs && !old.Saving && !slices.ContainsFunc(e.members, func(m Member) bool { return old.Folders[m.Name].Batch != old.Batches[m.Name] }) {
 			change = cmp.Or(change, e.dir+", in which the command looks,")
+		}
+	}
+	if change == "" || e.spentInputs {
+		other, err := e.checkSession()
+		if change = cmp.Or(change, other); err != nil {
+			return err
 		}
 	}
 	if change == "" || e.spentInputs {
@@ -290,12 +299,12 @@ func (e *execution) remember() error {
 
 // digest leaves out the flags that only say what is checked, so that adding one costs no night.
 func (e *execution) digest() string {
-	return e.digestWith(fmt.Sprint(e.Recorder.StackBytes, *e.Recorder.Session), "clean-env", "jail-only", "unconfined", "may-differ", "may-lose", "trial-time")
+	return e.digestWith(fmt.Sprint(e.Recorder.StackBytes), "keep-session", "clean-env", "jail-only", "unconfined", "may-differ", "may-lose", "trial-time")
 }
 
-func (e *execution) digestWith(session string, without ...string) string {
+func (e *execution) digestWith(process string, without ...string) string {
 	without = append(without, "out", "json", "all", "timeout", "token", "token-file")
-	parts := []any{e.command, e.Recorder.Folder, e.Recorder.Executable, e.Recorder.Variables, session, e.cluster()}
+	parts := []any{e.command, e.Recorder.Folder, e.Recorder.Executable, e.Recorder.Variables, process, e.cluster()}
 	if !slices.Equal(e.Recorder.Args, e.command[:1]) { // PATH has led to a script or its interpreter, and may lead to others next time
 		parts = append(parts, e.Recorder.Args)
 	}

@@ -1,0 +1,50 @@
+package ensemble
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+)
+
+// otherSession names a part of the lab's session that is not as a manifest says, or returns "". It is isOfLogin if only
+// the cores, the locale or the user differ. Those change with the machine or the terminal, and are seldom meant to.
+func otherSession(then, now home.Session) (change string, isOfLogin bool) {
+	for _, variable := range slices.Concat(then.Variables, now.Variables) {
+		if name, _, _ := strings.Cut(variable, "="); !slices.Contains(then.Variables, variable) || !slices.Contains(now.Variables, variable) {
+			if change = "The variable " + name; !strings.HasPrefix(name, "LC_") && !slices.Contains([]string{"LANG", "LANGUAGE", "USER", "USERNAME", "LOGNAME"}, name) {
+				return change, false
+			}
+		}
+	}
+	switch {
+	case then.UsableCores != now.UsableCores || then.Cores != now.Cores:
+		change = fmt.Sprintf("The number of cores (then %d of %d, now %d of %d)", then.UsableCores, then.Cores, now.UsableCores, now.Cores)
+	case then.UserID != now.UserID || then.GroupID != now.GroupID:
+		change = "The user or the group"
+	}
+	return change, true
+}
+
+// checkSession is for a run that could otherwise carry on. It returns a change for which all members run again.
+// Nobody but the lab knows whether another login is meant to change the results, or only to collect them.
+func (e *execution) checkSession() (change string, err error) {
+	then := e.memo.Manifest.Session
+	if then == nil {
+		return "", nil
+	}
+	change, isOfLogin := otherSession(*then, *e.Recorder.Session)
+	switch {
+	case change == "":
+	case e.spentInputs:
+		e.Recorder.Session = then
+	case !isOfLogin:
+		return change, nil
+	default:
+		return "", cli.Exit(fmt.Errorf("the jobs were submitted in another session. %s has changed", change), cli.ExitBadInput,
+			"To carry on in that session, add --keep-session. To run all jobs in this one, choose another folder with --out.")
+	}
+	return "", nil
+}
