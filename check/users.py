@@ -337,13 +337,13 @@ def burglars(w):
 
 @trial(nodes=1)
 def readme(w):
-    """The README's commands, as they are written, in one shell. Only BATCH, JOB, DIR and PIN are filled in."""
+    """The commands of the README and of getting-started.md, as they are written, in one shell. Only BATCH, JOB, DIR and PIN are filled in."""
     here = w.jobs.folder / "readme"
     (here / "members").mkdir(parents=True)
     shutil.copy(w.jobs.folder / "member", here / "model")
     for n in range(1, 101):
         (here / "members" / f"{n}.nml").write_text(f"{1000 + n}\n")
-    text = (PROJECT / "README.md").read_text().split("## The promises")[0].replace("go run ./cmd/twinstep", "twinstep")
+    text = (PROJECT / "README.md").read_text().replace("go run ./cmd/twinstep", "twinstep") + (PROJECT / "docs/getting-started.md").read_text()
     commands = [line.strip().split(" #")[0].strip() for line in text.splitlines() if re.match(r" {4}(twinstep |export |M=)", line)]
     script, live_jobs = [], w.jobs.folder / "live.jsonl"
     live_jobs.write_text("".join(json.dumps({"name": f"j{n}", **ocean(n, 200_000)}) + "\n" for n in range(2000)))

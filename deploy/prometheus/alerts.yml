@@ -1,5 +1,5 @@
 # Every node reports the whole ledger, so a rule about it takes the maximum.
-# What to do about each alert is in docs/runbook.md, under its name.
+# What to do about each alert is in docs/monitoring.md, under its name.
 groups:
   - name: twinstep
     rules:

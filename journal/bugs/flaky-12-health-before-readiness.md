@@ -29,7 +29,7 @@ None.
 
 ## Attempt to break it
 
-An independent tester found the old test wrong. [The API](../../docs/api.md) says that the health check answers as `/readyz` does, and [the runbook](../../docs/runbook.md#monitoring) that this gives 503 until the node has its blobs.
+An independent tester found the old test wrong. [The API](../../docs/api.md) says that the health check answers as `/readyz` does, and [the runbook](../../docs/monitoring.md) that this gives 503 until the node has its blobs.
 Neither promises readiness at a node's first answer. The new test is as strict: it keeps every assertion and limit, and waits on `/readyz`, not on the answer that it checks. It passed 20 runs of 20.
 
 A search of the Go tests and scripts for readiness, a node's state and `token refresh` found one more that does not wait: `TestMetricsTellOfACheatAndNameNobody` wants `node_ready 1`.

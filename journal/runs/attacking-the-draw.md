@@ -92,7 +92,7 @@ The first three of these were worked on later. [Volunteers](../volunteers.md) an
   twenty times as fast also took more than half of some honest volunteers' work. Four cases of `TestEveryAttackByVolunteers` fail for these reasons.
 - **Parties with a quarter of the weight can hold a job up for a long time**, since they then win half of its draws. The nights of faults therefore have an operator, who follows
   the advice of `status`, and who withdraws hostile owners in the end if they hold that much. The second step was needed in 13 of 10,000 nights and 17 of 2,000 sieges.
-- The same person wrote the attacks and some of the fixes for them.
+- The attacks and some of the fixes for them have one author, so they are not independent.
 
 These commands repeat the figures. Add `-shrink 10` for a first look.
 

@@ -65,4 +65,4 @@ liar, who gets another. It adds about the fleet's rate of drift to the odds, and
 ## What is left
 
 - The simulator's gangs play none of these attacks, so the measured 1.75 wrong outputs a night does not include them.
-- The same person found these attacks and wrote the fixes.
+- These attacks and their fixes have one author, so they are not independent.
