@@ -29,6 +29,10 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A recall has three reasons, and can be blocked](recall-reasons.md) | A rotted input held another lab's batch for over a minute, and now for 1.2 s. |
 | [A cancel does not give up a recall](cancel-and-recalls.md) | `wait` exited 0 on results that an exposed liar had vouched for. |
 | [Doubt passes down a chain of nights, and survives a drop](chains.md) | All 24 wrong results got an alarm, where 16 had none. |
+| [The rules of one run are a package of their own](game.md) | 852 lines to read, and the same 1,340 ledgers from the same seeds. |
+| [One table says what a finding costs](trust-table.md) | 14 rows, and the same 1,340 ledgers. |
+| [A drift marks its worker for a number of results](drift-marks.md) | Thirty simulated nights get no slower. |
+| [Suspension only on a verdict](suspension.md) | The same wrong outputs in 25 attacks. A replay for every doubted owner lost, at a ratio of 1.44. |
 | [A new key does not inherit attempts](key-changes.md) | Without the rule, a stolen token gets an honest root refuted. |
 
 ## Who runs what
@@ -39,6 +43,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The ledger draws the checker, from the best half of the weight](draw.md) | A proof of 2*s*, where an attack on the old scheduler won 488 of 489. |
 | [A missed draw must be made up for](second-draws.md) | It holds colluders to *p* / (1 - *p*), where every other rule gave them certainty. |
 | [Only the operator raises a weight](weights.md) | By argument, and 30,000 random moves by workers raise none. |
+| [A new owner needs a size](required-sizes.md) | By argument: many small owners with no size could win every draw. |
 | [One deadline for each run, and a late run goes on](deadlines.md) | 50 short jobs behind a large batch took 5.9 s, against 17. |
 | [Deadlines for runs of unknown length](unknown-lengths.md) | With the bound as the deadline, one staller held a batch for over a day. Stalling volunteers hold a job of 10 s for 4 minutes at worst. |
 | [Each owner has a budget](budgets.md) | It limits a party to about 1% of its size in trusted work. |
@@ -69,6 +74,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Clear nothing between steps, and check a golden trace](same-everywhere.md) | One Fortran program had given three answers, by the length of its steps. |
 | [Replace approximate instructions](approximate-instructions.md) | A liar was convicted in 8 disputes of 8, where it had got 20 drifts. |
 | [An unknown system call fails the job by name](system-calls.md) | A faked error had made `qsort` give another sum, which was accepted. |
+| [The jail's kernel has Linux's objects, and an explicit encoding](kernel-objects.md) | No root changed through the split. The tables take 283 bytes against 916, and half the time to save. |
+| [A private page that is in doubt is closed](private-mappings.md) | Each of two guesses gave a wrong result in silence. |
 | [The clock ticks when it is read](clock.md) | By argument: every other clock depends on the host or on the steps. |
 | [Threads take turns, and switch inside the process](threads.md) | 3.0 s against 41.4 s when the parent switches them. |
 | [Our own MPI of one rank, under the real names](one-rank-of-mpi.md) | 64 system calls, against 14,900 with 105 sockets. |

@@ -43,7 +43,7 @@ func outcome(test, printed string, failed bool) string {
 	case failed:
 		return "still shows"
 	case strings.Contains(printed, "--- PASS: "+test+" "):
-		return "NO LONGER SHOWS: if it is fixed, take the mark off its test, and its entry out of the README"
+		return "NO LONGER SHOWS: if it is fixed, take the mark off its test, and its row out of docs/known-issues.md"
 	default:
 		return "WAS NOT TESTED: its test was skipped"
 	}
