@@ -124,6 +124,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [`Apply` appends each receipt's statement](receipts.md) | It needs no recovery code, and cost 10 to 14% of the peak rate. |
 | [The node lists a receipt's files when it is asked](batch-receipts.md) | Nothing changes in the log. 40,000 jobs take 83 MB, and 6 s to verify. |
 | [Four format versions, each including those in it](format-versions.md) | An upgrade had suspended three honest owners. |
+| [What a release stored opens in every later one](stored-data.md) | 200,000 jobs are converted in about 3 s. |
+| [A restore says what it is](restore-says-what-it-is.md) | Guessing from addresses had left eight bugs open. |
 | [No log ever holds two versions](upgrades.md) | By argument: replicas could otherwise part in silence. |
 
 ## Speed
@@ -143,11 +145,14 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Time a probe while the batch runs](drifting-hosts.md) | By argument: the hosts' speed moves by a third within minutes. |
 | [Four writers save the outputs](saving-outputs.md) | 1.43 s for 40,000, against 2.04 with one. |
 
-## People
+## Commands and clients
 
 | decision | what decided it |
 | --- | --- |
 | [One command runs an ensemble](exec.md) | It had taken four commands and a batch file. |
+| [A job reports what it asked for](what-a-job-asked.md) | By argument: the memo and the receipt had each guessed what matters. |
+| [No file is sent on a guess](no-guessed-files.md) | A guess had sent a file that nobody read or named. |
+| [Clocks run forward](clocks-run-forward.md) | After a trial at 20:00, 29,200 of 40,000 jobs had begun before it. |
 | [One name for one idea on the command line](fewer-commands.md) | 72 commands and 98 flags became 64 and 83, with the new ones. |
 | [The client tries a second node after 300 ms](client.md) | A paused node costs `status` 0.3 s, and not a timeout. |
 | [The dashboard runs on the viewer's machine](dashboard.md) | By argument. An open page costs the nodes 0.5% of a core. |
