@@ -151,6 +151,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | --- | --- |
 | [One command runs an ensemble](exec.md) | It had taken four commands and a batch file. |
 | [A job reports what it asked for](what-a-job-asked.md) | By argument: the memo and the receipt had each guessed what matters. |
+| [A job gets the lab's session](the-labs-session.md) | A long model had used 1.0 for the lab's 2.5, and exited 0. |
 | [No file is sent on a guess](no-guessed-files.md) | A guess had sent a file that nobody read or named. |
 | [Clocks run forward](clocks-run-forward.md) | After a trial at 20:00, 29,200 of 40,000 jobs had begun before it. |
 | [One name for one idea on the command line](fewer-commands.md) | 72 commands and 98 flags became 64 and 83, with the new ones. |
