@@ -34,6 +34,11 @@ def listing(w, batch):
     return w.insist("results", batch, "--json", batch=batch)["lines"]
 
 
+def lasting(lines):
+    """Those lines of `results`, without what says only how things stand now."""
+    return [{key: value for key, value in line.items() if key not in ("recalled", "lost")} for line in lines]
+
+
 def wrong_ones(w, batch):
     """The lines of a batch's accepted outputs that a native run does not give."""
     events = map(json.loads, (w.folder / "record.jsonl").read_text().splitlines())
@@ -240,7 +245,7 @@ def all_machines_lost(w, in_bucket=False, listed=False):
         w.expect("D55", "the first operator's token works, though nothing says that it was not revoked", not is_refused(w, old_admin), False)
         w.insist("owner", "readmit", "--all")
     w.expect("D55", "a revoked token works, after a restore", not is_refused(w, token), False)
-    w.expect("D43", "the results from before the backup", listing(w, "monday"), before)
+    w.expect("D43", "the results from before the backup", lasting(listing(w, "monday")), lasting(before))
     w.expect("D43", "batches from before the backup that are gone",
              sorted(batches - {line["batch"] for line in w.insist("status", "--json")["lines"]}), [])
     for batch in w.batches:

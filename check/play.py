@@ -10,16 +10,25 @@ import hosts  # noqa: F401 (importing registers the scenarios)
 import known
 import operations  # noqa: F401
 import relapses  # noqa: F401
+import restores  # noqa: F401
+import standing  # noqa: F401
 import storage  # noqa: F401
 import trials  # noqa: F401
+import upgrades
 import users  # noqa: F401
+from record import Record
 from world import ON_REQUEST, TRIALS, NotStaged, World
 
 
 def main(binary, folder, seed, name):
     play, size, arguments = TRIALS[name.removesuffix("+control")]
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    w = World(binary, Path(folder), size, int(seed), name.endswith("+control"), *arguments.pop("init_flags", ()))
+    first = upgrades.released(arguments["release"], Path(folder)) if "release" in arguments else binary
+    if not first:
+        Record(Path(folder)).add("not-staged", why="RELEASES names no folder with that release")
+        return
+    w = World(first, Path(folder), size, int(seed), name.endswith("+control"), *arguments.pop("init_flags", ()))
+    w.binary = binary
     w.record.add("scenario", name=name, seed=int(seed))
     try:
         w.cluster.leader()

@@ -4,7 +4,7 @@
 #   run.sh BINARY FOLDER [--seed N] [SCENARIO[+control]...]
 #
 # Call it as root. Every user must be able to reach FOLDER, and no scenario is played twice in it.
-# With no scenario it plays all but six (see README.md), AT_ONCE (3) at a time, and then shows that each rule can fail.
+# With no scenario it plays all but a few (see README.md), AT_ONCE (3) at a time, and then shows that each rule can fail.
 # It exits 0 if every rule held, 1 if one was broken, and 2 if it could not tell.
 # ONLY=RULE,... judges by those rules of rules.py alone. KEEP=1 keeps the disks.
 set -u

@@ -61,6 +61,8 @@ class World:
         self.call, self.insist = self.client.call, self.client.insist
         self.jobs, self.rng = Jobs(folder / "lab", self.client), random.Random(seed)
         self.batches, self.dropped, self.downloads = {}, set(), itertools.count()
+        self.binary = binary  # the one that is being checked, even while a release runs
+        self.releases = []    # clients of earlier releases, for the evidence that only they can check
 
     # The fleet.
 
@@ -185,7 +187,9 @@ class World:
         def evidence(verdict):
             path = self.folder / "lab" / f"{verdict['id']}.evidence"
             self.call("evidence", verdict["id"], save=path)
-            self.call("verify", path, "--ca", pin, "--json", offline=True, proof="evidence", verdict=verdict)
+            named = self.releases and self.call("verify", path, "--ca", pin, offline=True)["stderr"]
+            client = next((old for old in self.releases if old.binary.name.split("-")[1][:7] in named), self.client)
+            client.call("verify", path, "--ca", pin, "--json", offline=True, proof="evidence", verdict=verdict)
             path.unlink()
 
         with ThreadPoolExecutor(4) as pool:
@@ -243,9 +247,13 @@ def ready(w, node):
     return http(w, node, "/readyz") == 200
 
 
-def busy(w):
-    """Starts four honest workers and a liar. Returns what runs `beside` a scenario to keep them busy, and to watch."""
-    w.jobs.add_program("plume")
+def busy(w, added=False):
+    """Starts four honest workers and a liar. Returns what runs `beside` a scenario to keep them busy, and to watch.
+
+    With `added`, the scenario has added their program already.
+    """
+    if not added:
+        w.jobs.add_program("plume")
     for n in range(4):
         w.worker(f"honest-{n}", drop=0.05 * (n % 2))
     w.worker("cheat", f"lie:rate=0.1,seed={w.seed}")

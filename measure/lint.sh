@@ -1,9 +1,13 @@
 #!/usr/bin/env bash
-# Lints and type-checks measure/, and the part of check/ that it uses, and runs the unit tests.
+# Lints and type-checks measure/, and the annotated part of check/, and runs the unit tests.
 # It needs Debian's pyflakes3 and mypy.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 files=(measure/accept measure/*.py check/cluster.py check/record.py)
 pyflakes3 "${files[@]}"
 MYPYPATH=measure:check mypy --strict --scripts-are-modules --cache-dir /dev/null "${files[@]}"
+# These scenarios have annotations, and the part of the kit that they call has none.
+scenarios=(check/restores.py check/standing.py check/upgrades.py)
+pyflakes3 "${scenarios[@]}"
+MYPYPATH=check mypy --strict --allow-untyped-calls --allow-untyped-decorators --follow-imports silent --cache-dir /dev/null "${scenarios[@]}"
 python3 -B -m unittest discover --start-directory measure
