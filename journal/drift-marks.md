@@ -50,7 +50,7 @@ An independent check read the rule before it was built.
 | A steady drifter works off its count in a program that has no sums. | There are two counts: one for all step functions, and one for that program. |
 | A drift that first shows in the last stretch is rare, so the next is likely to be hidden. | It marks for good. |
 | A machine with many slots has old runs that work the count off at once. | Kept. Each of those agreed with an unmarked worker or a replay, so it is real evidence. A steady drifter has no such runs. |
-| If the first of two drifters has worked off its mark before the second is seen, their shared result is not replayed. | Kept. To count every partner that has ever drifted would replay 2% of the night, by arithmetic. |
+| If the first of two drifters has worked off its mark before the second is seen, their shared result is not replayed. | We first kept this, since to count every partner that has ever drifted would replay 2% of the night, by arithmetic. An independent check then showed it on real processes, and found the cheap mend: each attempt that a mark reaches is stamped, and the stamp stays. |
 | "Marked for good" is false of a machine that drifts only often. | True. The count is a random walk. At a rate of one half, four clean results end its first mark for long runs one time in 16. |
 
 ## What is given up

@@ -41,8 +41,14 @@ func (t *tx) recallOf(w *Worker, reach trust.Reach, found *ledgerpb.Attempt) {
 	case trust.Alike:
 		ago := -1
 		t.recallFrom(w.Latest, trust.LookBack(w.Worker), trust.ADayBefore(found), earlier, func(h Held) bool {
-			ago++
-			return trust.Marked(w.Worker, h.Job.Spec, ago) && t.replayIfAlike(h.Job)
+			if ago++; !trust.Marked(w.Worker, h.Job.Spec, ago) {
+				return false
+			}
+			if !h.Marked && !w.SharesDrift { // this mark may end before the other worker is seen to drift
+				h.Marked = true
+				put(t.store, jobs.key().job(IDOf(h.Job)), h.Job)
+			}
+			return t.replayIfAlike(h.Job)
 		})
 	case trust.Latest:
 		// The worker can put its verdict off by going away, so meanwhile the rest are a provisional backlog.

@@ -42,7 +42,7 @@ func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 		w.Latest.NewerBatch = newest
 	}
 	w.Replayed = w.Replayed || game.Trusted(a)
-	t.workOffMark(w, job)
+	t.workOffMark(w, Held{a, job})
 	p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
 	if p.Latest = w.Latest; p.Doubt > 0 {
 		p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()
@@ -86,11 +86,12 @@ func (l *Ledger) moment() *ledgerpb.Moment {
 }
 
 // workOffMark counts an accepted result toward the end of its worker's mark, for which other jobs may be waiting.
-func (t *tx) workOffMark(w *Worker, job *ledgerpb.Job) {
+func (t *tx) workOffMark(w *Worker, result Held) {
 	if len(w.Watches) == 0 {
 		return
 	}
-	trust.Agreed(w.Worker, job.Spec)
+	result.Marked = trust.Marked(w.Worker, result.Job.Spec, 0)
+	trust.Agreed(w.Worker, result.Job.Spec)
 	for _, h := range w.Held {
 		if h.Job.AllMarked && !trust.Marked(w.Worker, h.Job.Spec, 0) {
 			t.reconsider(h.Job)

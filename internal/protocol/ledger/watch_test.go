@@ -175,3 +175,26 @@ func TestAnUpgradeKeepsForGoodOnlyTheMarksOfHiddenDrifts(t *testing.T) {
 		}
 	}
 }
+
+func TestAResultWithinTwoMarksIsReplayedEvenIfOneHasEnded(t *testing.T) {
+	for _, adaDriftsFirst := range []bool{false, true} {
+		w := newWatch(t)
+		drift := func(m *ledger.Worker) {
+			w.Cast(w.Horizon(), earlyDrift(1))
+			w.finish(w.open(nil, w.spec(shortRun)), m, w.north, w.pool)
+		}
+		if adaDriftsFirst {
+			drift(w.ada)
+		}
+		shared := w.finish(w.open(nil, w.spec(shortRun)), w.ada, w.bob).Batch
+		if !adaDriftsFirst {
+			drift(w.ada)
+		}
+		for range 20 {
+			w.finish(w.open(nil, w.spec(shortRun)), w.ada, w.north)
+		}
+		if drift(w.bob); !ledger.Recalled(w.job(shared)) || !w.Needs(w.job(shared)).Replay {
+			t.Error(adaDriftsFirst, Describe(w.job(shared)))
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (f Fleet) MayErrAlike(job *game.Job, attempts []*game.Attempt) bool {
 
 // AllMarked reports whether they need one because they may have drifted alike.
 func (f Fleet) AllMarked(job *game.Job, attempts []*game.Attempt) bool {
-	return allUntrusted(attempts, func(a *game.Attempt) bool { return Marked(f.Member(a.Worker).Worker, job.Spec, 0) })
+	return allUntrusted(attempts, func(a *game.Attempt) bool { return a.Marked || Marked(f.Member(a.Worker).Worker, job.Spec, 0) })
 }
 
 func allUntrusted(attempts []*game.Attempt, is func(*game.Attempt) bool) bool {

@@ -1082,6 +1082,8 @@ type Attempt struct {
 	Released bool `protobuf:"varint,61,opt,name=released,proto3" json:"released,omitempty"`
 	// It has been counted as a reason to recall results.
 	Exposed bool `protobuf:"varint,62,opt,name=exposed,proto3" json:"exposed,omitempty"`
+	// Its result is within the reach of a drift mark of its worker's, which may have ended since.
+	Marked bool `protobuf:"varint,410,opt,name=marked,proto3" json:"marked,omitempty"`
 	// An accepted result rests on it. Such attempts form one linked list for each worker
 	// and one for each party, from the latest back.
 	Listed          bool     `protobuf:"varint,63,opt,name=listed,proto3" json:"listed,omitempty"`
@@ -1356,6 +1358,13 @@ func (x *Attempt) GetReleased() bool {
 func (x *Attempt) GetExposed() bool {
 	if x != nil {
 		return x.Exposed
+	}
+	return false
+}
+
+func (x *Attempt) GetMarked() bool {
+	if x != nil {
+		return x.Marked
 	}
 	return false
 }
@@ -2485,7 +2494,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\x88\f\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xa1\f\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2520,7 +2529,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x04late\x18f \x01(\bR\x04late\x12\x15\n" +
 	"\x05steps\x18\xbe\x01 \x01(\x04R\x05steps\x12\x1a\n" +
 	"\breleased\x18= \x01(\bR\breleased\x12\x18\n" +
-	"\aexposed\x18> \x01(\bR\aexposed\x12\x16\n" +
+	"\aexposed\x18> \x01(\bR\aexposed\x12\x17\n" +
+	"\x06marked\x18\x9a\x03 \x01(\bR\x06marked\x12\x16\n" +
 	"\x06listed\x18? \x01(\bR\x06listed\x12D\n" +
 	"\x11earlier_of_worker\x18@ \x01(\v2\x18.twinstep.ledger.VoucherR\x0fearlierOfWorker\x12B\n" +
 	"\x10earlier_of_party\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfParty\x12\x1f\n" +
