@@ -83,8 +83,9 @@ and outside, and its old output must match but for the clock and chance. As for 
 
 Two things are taken on trust, as that release took them: new names in `/tmp`, and a run in place that has already replaced some inputs.
 
-The memo of 7d183a9 has only sizes and times, names only its last batch, and has no digest of any output. It cannot show that an output is
-that of today's files, so its members run again, and the old outputs move aside.
+The memo of 7d183a9 has only sizes and times, and forgets its batches. I first took that to mean that its members must run again. But the
+cluster has the rest (`ensemble/first.go`). The job that made an output is found by that output's digest, and its program has the contents
+and the names that it was told of. Only what `--file` gave is still judged by size and time. With no token there is no cluster to ask, so those members run again.
 
 ## What is left
 

@@ -200,3 +200,32 @@ func TestARepeatInAnotherSessionLosesNoNight(t *testing.T) {
 	}
 	d.has("runs/2/stdout", "C CET-1")
 }
+
+func TestOutputsOfTheFirstReleaseAreKeptIfTheClusterShowsThatTheyStillHold(t *testing.T) {
+	d := newDesk(t).staffed()
+	const command = "unset LD_LIBRARY_PATH; exec twinstep exec --out runs -- ./model '{1..2}' nml opt_%s"
+	for _, c := range []struct{ change, want string }{
+		{"", "already has the outputs"},
+		{"echo edited >runs/2/result.txt", "Submitted 1 job"},
+		{"touch nml", "nml has changed"},
+		{"touch -r nml ../time; echo b >nml; touch -r ../time nml", "nml has changed"},
+		{"echo new >opt_2", "opt_2 has changed"},
+	} {
+		d.sh(0, "rm -rf runs; echo a >nml; "+command)
+		nml := filepath.Join(d.dir, "nml")
+		info, err := os.Stat(nml)
+		d.must(err)
+		pin := d.Client.Pin()
+		parts := []any{[]string{"./model", "{1..2}", "nml", "opt_%s"}, d.dir, filepath.Join(d.dir, "model"), []string(nil), pin[:]}
+		memo := fmt.Appendf(nil, `{"command":"%x","stamps":{%q:"%[2]s %d %d"},"batch":"","saved":{"1":true,"2":true}}`,
+			sha256.Sum256(fmt.Appendf(nil, "%q", parts)), nml, info.Size(), info.ModTime().UnixNano())
+		d.must(os.WriteFile(filepath.Join(d.dir, "runs/.twinstep-exec.json"), memo, 0o666))
+		if said := d.sh(0, c.change+"\n"+command); !strings.Contains(said, c.want) {
+			t.Errorf("after %q it printed %s", c.change, said)
+		}
+		d.has("runs/2/result.txt", "seed=2\n"+d.read("nml")+d.read("opt_2"))
+		if said := d.sh(0, command); strings.Contains(said, "earlier release") || !strings.Contains(said, "already has") {
+			t.Errorf("after %q the next repeat printed %s", c.change, said)
+		}
+	}
+}

@@ -33,9 +33,8 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	const nameBytes, suffixBytes = 24, 6
-	name := strings.Trim(regexp.MustCompile(`[^A-Za-z0-9]+`).ReplaceAllString(filepath.Base(e.command[0]), "-"), "-")
-	name = "exec-" + name[:min(len(name), nameBytes)] + "-" + strings.ToLower(rand.Text()[:suffixBytes])
+	const suffixBytes = 6
+	name := e.batchPrefix() + strings.ToLower(rand.Text()[:suffixBytes])
 
 	// The name is written down first. A crash then leaves a name with no batch, and never a batch that nobody waits for.
 	for _, m := range members {
@@ -95,6 +94,13 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 		terminal.Note("To watch one, run `twinstep logs %s %s --follow` in another terminal.", b.Name, show.ShellWord(members[0].Name))
 	}
 	return nil
+}
+
+// batchPrefix begins the name of each of the command's batches.
+func (e *execution) batchPrefix() string {
+	const nameBytes = 24
+	name := strings.Trim(regexp.MustCompile(`[^A-Za-z0-9]+`).ReplaceAllString(filepath.Base(e.command[0]), "-"), "-")
+	return "exec-" + name[:min(len(name), nameBytes)] + "-"
 }
 
 // checkFiles reads some members' files again, and fails unless they are as the manifest says.

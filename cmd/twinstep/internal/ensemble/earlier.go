@@ -17,15 +17,16 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A memo from before version 1 has all the facts of a manifest, if it has any. But its jobs gave no reports, and had a made-up user,
+// The memo of the second release has all the facts of a manifest. But its jobs gave no reports, and had a made-up user,
 // time zone and number of cores. Their outputs are kept if none of those facts has changed, no name has appeared in the
 // folder, and the first member's output is what that member gives today, in the jail and outside.
+
+// laterFlags are those that a lab may have to add to the same command, after an upgrade.
+var laterFlags = []string{"keep-session", "clean-env", "may-lose"}
 
 // adopt brings a memo from before version 1 up to date, if it is of this command. Otherwise it says why that cannot be done.
 func (e *execution) adopt(old *memo) (obstacle string) {
 	switch {
-	case len(old.Manifest.Paths) == 0:
-		return "The earlier release of twinstep did not record what its jobs were given"
 	case old.Command != e.earlierDigest(true) && old.Command != e.earlierDigest(false):
 		return "The command or the cluster has changed"
 	case slices.ContainsFunc(slices.Collect(maps.Keys(old.Batches)), func(name string) bool { return !e.isMember[name] }):
@@ -37,7 +38,7 @@ func (e *execution) adopt(old *memo) (obstacle string) {
 
 // earlierDigest is [execution.digest] as such a memo has it. That had the encoding of the locale, which is not known any more.
 func (e *execution) earlierDigest(isUTF8 bool) string {
-	return e.digestWith(fmt.Sprint(e.Recorder.StackBytes, isUTF8), "keep-session", "clean-env", "may-lose")
+	return e.digestWith(fmt.Sprint(e.Recorder.StackBytes, isUTF8), laterFlags...)
 }
 
 // confirmEarlier comes before any output of such a memo is saved, and before exit 0. c may be nil if the first member is saved.

@@ -55,6 +55,8 @@ type execution struct {
 	local        bool
 	memo         *memo
 	unlock       func()
+	// first is a memo of the first release, whose jobs have yet to be found.
+	first *memo
 	// comparison is nil unless one has been started beside the batch. abort ends the command early.
 	comparison *comparison
 	abort      context.CancelCauseFunc
@@ -245,7 +247,10 @@ func membersOf(t Template) ([]Member, error) {
 }
 
 func (e *execution) run(ctx context.Context, c *client.Client) error {
-	err := e.complete(ctx, c)
+	err := e.adoptFirst(ctx, c)
+	if err == nil {
+		err = e.complete(ctx, c)
+	}
 	if err == nil {
 		err = e.confirmEarlier(ctx, c)
 	}

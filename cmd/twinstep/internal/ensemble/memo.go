@@ -38,6 +38,7 @@ const memoVersion = 1
 // no output. Before exit 0, each member's batch is asked what its output is, and the member's files are read.
 type memo struct {
 	Version int `json:"version"`
+	firstMemo
 	// Command is a digest of the command, its flags, its folder and the cluster.
 	Command string `json:"command"`
 	// Manifest is what the jobs of all the Batches were given.
@@ -74,15 +75,10 @@ func newMemo(command string, folders map[string]savedOutput) *memo {
 
 // readMemo returns nil if a folder has none that can be used.
 func readMemo(dir string) *memo {
-	var read struct {
-		memo
-		// Saved has the members' names in the first release, whose memo has no Folders.
-		Saved map[string]bool `json:"saved"`
-	}
-	m := &read.memo
+	m := new(memo)
 	m.Manifest, m.Batches, m.Folders = newManifest(), map[string]string{}, map[string]savedOutput{}
 	text, err := os.ReadFile(filepath.Join(dir, memoName))
-	if err != nil || json.Unmarshal(text, &read) != nil || m.Command == "" || m.Batches == nil || m.Folders == nil {
+	if err != nil || json.Unmarshal(text, m) != nil || m.Command == "" || m.Batches == nil || m.Folders == nil {
 		return nil
 	}
 	b := m.Manifest
@@ -100,7 +96,7 @@ func readMemo(dir string) *memo {
 	if json.Unmarshal(text, &second); m.Version == 0 && second.Basis.Beside != nil {
 		m.Manifest.Variables, m.Manifest.Empty = second.Basis.Beside.Variables, second.Basis.Beside.Empty
 	}
-	for name := range read.Saved {
+	for name := range m.Saved {
 		m.Folders[name] = savedOutput{}
 	}
 	// These names are moved about, and the folder may have come from anybody.
@@ -138,6 +134,15 @@ func (e *execution) recall() error {
 	change, command := "The command or the cluster", e.memo.Command
 	if e.keepSession && old.Manifest.Session != nil { // some facts depend on it, such as the user's line in /etc/passwd
 		e.Recorder.Session = old.Manifest.Session
+	}
+	if old.Version < memoVersion && old.Stamps != nil {
+		if obstacle := e.checkFirst(old); obstacle != "" {
+			e.memo = old
+			e.startOver(command, obstacle)
+		} else {
+			e.first = old
+		}
+		return nil
 	}
 	if e.memo = old; old.Version < memoVersion {
 		if obstacle := e.adopt(old); obstacle != "" {
@@ -303,17 +308,21 @@ func (e *execution) digest() string {
 }
 
 func (e *execution) digestWith(process string, without ...string) string {
-	without = append(without, "out", "json", "all", "timeout", "token", "token-file")
 	parts := []any{e.command, e.Recorder.Folder, e.Recorder.Executable, e.Recorder.Variables, process, e.cluster()}
 	if !slices.Equal(e.Recorder.Args, e.command[:1]) { // PATH has led to a script or its interpreter, and may lead to others next time
 		parts = append(parts, e.Recorder.Args)
 	}
+	return digestOf(fmt.Sprintf("%q", append(parts, e.flagsWithout(without...)...)))
+}
+
+// flagsWithout returns the names and values of the flags that were given, but for some, and for those that never reach a job.
+func (e *execution) flagsWithout(without ...string) (parts []any) {
 	e.cobra.Flags().Visit(func(f *pflag.Flag) {
-		if !slices.Contains(without, f.Name) {
+		if !slices.Contains(without, f.Name) && !slices.Contains([]string{"out", "json", "all", "timeout", "token", "token-file"}, f.Name) {
 			parts = append(parts, f.Name, f.Value.String())
 		}
 	})
-	return digestOf(fmt.Sprintf("%q", parts))
+	return parts
 }
 
 // cluster returns the pin of the cluster, or "" if the command brings its own.
