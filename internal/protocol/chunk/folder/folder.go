@@ -222,18 +222,15 @@ func (m mounted) isOutput(name string) bool {
 	return e != nil && IsRank(e.time)
 }
 
-// NewestInput returns the latest time in the packs that the job was given, or zero. A rank counts from the epoch.
-func (f *Folder) NewestInput(epoch int64) (newest int64, err error) {
+// NewestInput returns the latest time in the packs that the job was given, or zero.
+func (f *Folder) NewestInput() (newest int64, err error) {
 	for _, m := range f.mounts {
 		entries, err := m.all()
 		if err != nil {
 			return 0, err
 		}
 		for _, e := range entries {
-			e = m.dated(e)
-			if newest = max(newest, e.time); IsRank(e.time) {
-				newest = max(newest, epoch+e.time)
-			}
+			newest = max(newest, m.dated(e).time)
 		}
 	}
 	return newest, nil

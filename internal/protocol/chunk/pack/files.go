@@ -115,7 +115,7 @@ func Newest(disk Disk, m *pb.Mount) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return folder.New(NewStack(chunk.Map{}, r), []folder.Mount{{Name: ".", From: ".", Root: chunk.Digest(m.Root)}}, 0).NewestInput(0)
+	return folder.New(NewStack(chunk.Map{}, r), []folder.Mount{{Name: ".", From: ".", Root: chunk.Digest(m.Root)}}, 0).NewestInput()
 }
 
 // EachFile visits the files that a pack has under a root, in the order of their names.
