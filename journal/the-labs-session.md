@@ -63,6 +63,7 @@ Independent checks, on paper and on the program, found all but the first.
 | Either run's failure ends the long comparison. | The native copy lacks the same late files as the jail, fails first, and ended `exec` before the cure. | The jail's failure comes first (dfb308eb). |
 | The two runs start side by side. | Now and then one failed with "text file busy", since a new process held the copy of the executable open. | No process is started during that copy (8398026c). |
 | `--clean-env` turns all watching off. | A model that read `DRAG` by name and added a random number passed with the default. | It waives only the copy (00e89c82). |
+| Under `--clean-env`, the native run notices a forgotten variable. | Not if the model adds a random number to it. | A copier whose runs differ is run again in the jail, where chance is fixed: with the lab's variables, and with the same values under other names. With one such control, Perl's order of hashes was blamed on a variable, so there are two. |
 | A job knows only what the trial asked of the home. | netCDF looks for `~/.ncrc` when it first opens a file, after the trial, and every job failed. | Jobs know which names the home lacks (8398026c). |
 | Only the home's own path is private. | Files were sent from `XDG_CONFIG_HOME`, and through a `~/.config` that was a link. | Those are private too. |
 | `SSH_*` and `LD_*` describe the machine. | `SSH` is also the height of the sea. | Their names are spelled out. |
@@ -73,6 +74,7 @@ Independent checks, on paper and on the program, found all but the first.
 - One member is compared. Another may use the host's name, or a variable of the machine's list such as `COLUMNS`.
 - Numbers that depend on a seed from the clock or the system cannot be compared, nor can a file whose name has the time. To require `--may-differ` for those would
   stop nearly every model, since a timing looks just the same, and the flag would check nothing.
-- Under `--clean-env`, a variable that the lab forgot is missing from a copy. A repeated `exec` does not notice one that has been set since.
+- Under `--clean-env`, a variable that the lab forgot is noticed only if the compared member uses it. A repeated `exec` does not notice one that has been set since.
 - A model that writes in its own folder by a whole path cannot be compared. A mount namespace would mend that where users may make one.
+- GROMACS with its default threads is refused, for a difference that no experiment explains. It counts the cores that it may not use too, so the repeat on one core does not help. It passes with one thread. The release before refused the same input.
 - The native run can use the network.

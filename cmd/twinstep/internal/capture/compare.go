@@ -38,6 +38,8 @@ type Comparison struct {
 	tried     *whole.Trial
 	native    outside.Job
 	mayDiffer []string
+	// uncopied are the variables that its copy of the environment lacks in a job.
+	uncopied []string
 	// hasThreads says that the number or the order of threads may be a cause.
 	hasThreads bool
 	say        func(format string, args ...any)
@@ -63,7 +65,7 @@ func (c *Check) Compared() bool { return c.compared }
 func (c *Check) Comparison(say func(format string, args ...any)) *Comparison {
 	q, build := &Comparison{MaxSteps: trace.DefaultBound, trial: c.Trial, tried: c.tried, mayDiffer: c.mayDiffer, say: say}, *c.Limits.Captured
 	build.Home = c.Recorder.AsSent()
-	q.trial.Limits.Captured = &build
+	q.trial.Limits.Captured, q.uncopied = &build, c.Recorder.CopiedVariables()
 	q.hasThreads = c.Seen.Threads > 1 || slices.ContainsFunc(build.Home.Sent(), threadedLibrary.MatchString)
 	// The lab's own environment and cores show whatever depends on those. Threads that spin could take minutes on a busy machine.
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, cli.TokenVariable+"=") })

@@ -1,12 +1,14 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -84,12 +86,53 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 		return err
 	}
 	if len(left) == 0 {
+		if err := q.tryUncopied(ctx); err != nil {
+			return err
+		}
 		q.say("Apart from that, its files are the same. Numbers that depend on the clock or on chance were not compared, nor files whose names do. To compare those, fix the seed and the names.")
 		return nil
 	}
 	q.say("What follows does not come from the clock, the processor or chance.")
 	q.show(left)
 	return q.nameCause(ctx, compared, left, harmless)
+}
+
+// tryUncopied is for a program that copies its environment, since chance can hide that it misses a variable. In the jail chance is the same
+// in every run. So it runs there again, on this machine only: with the lab's variables, and with the same values under other names.
+// A third run has yet other names, and shows what any name changes, such as the order of Perl's hashes.
+func (q *Comparison) tryUncopied(ctx context.Context) error {
+	if len(q.uncopied) == 0 {
+		return nil
+	}
+	dirs := [3]string{q.folder("own-names"), q.folder("other-names"), q.folder("third-names")}
+	var failures [3]error
+	var runs sync.WaitGroup
+	for i, dir := range dirs {
+		t, build, tree := q.trial, *q.trial.Limits.Captured, *q.native.Home
+		t.Limits.Captured, build.Home, tree.Withheld, tree.Variables = &build, &tree, nil, slices.Clone(tree.Variables)
+		for _, name := range q.uncopied {
+			tree.Variables = append(tree.Variables, string(name[0]^byte(i))+name[1:]+"="+os.Getenv(name))
+		}
+		runs.Go(func() { failures[i] = t.runPlainly(ctx, 1, q.MaxSteps, dir) })
+	}
+	runs.Wait()
+	if err := cmp.Or(failures[1], failures[2]); err != nil {
+		q.say("Warning: to see whether it uses a variable that does not travel, it was run with more of them, but %v.", err)
+		return ctx.Err()
+	}
+	hint := fmt.Sprintf("Give `--env NAME` for each that it needs. These do not travel: %.2000s.", strings.Join(q.uncopied, ", "))
+	if compared := [2]string{dirs[1], dirs[0]}; failures[0] == nil {
+		_, differences, err := outside.Compare(compared)
+		if err == nil {
+			differences, err = outside.Remaining(compared, slices.DeleteFunc(differences, q.isAllowed), outside.Experiment{dirs[1], dirs[2]})
+		}
+		if err != nil || len(differences) == 0 {
+			return err
+		}
+		failures[0] = fmt.Errorf("%s is different", differences[0].Name)
+		hint += fmt.Sprintf(" If the difference does no harm, give `--may-differ %s`.", show.ShellWord(differences[0].Name))
+	}
+	return cli.Exit(difference{fmt.Errorf("it uses a variable of your environment that does not travel, since with all of them %w", failures[0])}, cli.ExitFailed, hint)
 }
 
 // measureToItsEnd completes what a trial that was cut short has observed.
@@ -171,6 +214,9 @@ func (q *Comparison) nameCause(ctx context.Context, compared [2]string, left []o
 		cause = "because it uses a variable of your environment, which the jail does not pass on"
 	} else if cause = "and twinstep cannot tell why"; !q.native.Unconfined {
 		hint += " " + confinedHint
+	}
+	if q.hasThreads {
+		hint += " If its threads share out their work by how fast they run, have it use only one."
 	}
 	return cli.Exit(difference{errors.New("the jail gives it other results than it gets outside, " + cause)}, cli.ExitFailed,
 		fmt.Sprintf("%s If the difference does no harm, give `--may-differ %s`.", hint, show.ShellWord(left[0].Name)))
