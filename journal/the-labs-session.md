@@ -74,7 +74,7 @@ Independent checks, on paper and on the program, found all but the first.
 - One member is compared. Another may use the host's name, or a variable of the machine's list such as `COLUMNS`.
 - Numbers that depend on a seed from the clock or the system cannot be compared, nor can a file whose name has the time. To require `--may-differ` for those would
   stop nearly every model, since a timing looks just the same, and the flag would check nothing.
-- Under `--clean-env`, a variable that the lab forgot is noticed only if the compared member uses it. A repeated `exec` does not notice one that has been set since.
+- Under `--clean-env`, a variable that the lab forgot is noticed only if the compared member uses it. A repeated `exec` compares again if those variables have changed.
 - A model that writes in its own folder by a whole path cannot be compared. A mount namespace would mend that where users may make one.
 - GROMACS with its default threads is refused, for a difference that no experiment explains. It counts the cores that it may not use too, so the repeat on one core does not help. It passes with one thread. The release before refused the same input.
 - The native run can use the network.

@@ -25,13 +25,13 @@ Broke:
 
 | what happened | state |
 | --- | --- |
-| With `--clean-env` and a forgotten `DRAG=2.5`, a model that adds a random number gave 1000.9 for 2500.3, and exited 0. So did one whose output has a time in its name. | Mended for a model that asks for the variable by name. **Open** for one that copies its environment, as all in Perl and Go do: `exec` only says that such numbers could not be compared. |
+| With `--clean-env` and a forgotten `DRAG=2.5`, a model that adds a random number gave 1000.9 for 2500.3, and exited 0. So did one whose output has a time in its name. | Mended for a model that asks for the variable by name. One that copies its environment now runs in the jail with the lab's variables too, and is refused. |
 | A key below an `XDG_CONFIG_HOME` outside the home was sent. | mended |
 | A file in `~/.config` was sent if that directory was a link to scratch, or if the folder was the home. | mended |
 | `LD_WINDOW=50` was taken for the loader's, and a later member used its default. | Mended. **Open** for `COLUMNS`, `LINES`, `MAIL` and prefixes such as `CUDA_`, which are unset with no trap. |
 | A long model that names its own folder by a whole path was told to give `--unconfined`. That ran it twice on the lab's real files, moved its restart file two days on, and exited 0. f12b5150 had run it with no harm. | Mended: the advice is `--jail-only`. Such a model is not compared. |
 | A result in `~/.config` was lost with no warning. | Mended. One in `~/.cache` still is. |
-| After a run with `--clean-env`, the lab sets `DRAG=2.5` and repeats the command. It keeps the output for 1.0 and exits 0, though the comparison stops the same command with a new `--out`. | **open** |
+| After a run with `--clean-env`, the lab sets `DRAG=2.5` and repeats the command. It keeps the output for 1.0 and exits 0, though the comparison stops the same command with a new `--out`. | Mended: it compares again. |
 | With `ulimit -s unlimited` and `OMP_STACKSIZE` set, a Fortran model got the lab's threads but not their stack. It was told to set a variable that it had set. f12b5150 had run it on one thread. | Mended: the message gives the flag, which works. |
 | For one lock file the advice is `--may-lose /tmp`, which covers all else that is written there. | open |
 | In a later member `getgrnam` finds no other group, the shell is `/bin/sh`, and the umask is 022, whatever the lab has. | open |

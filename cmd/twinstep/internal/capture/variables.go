@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"regexp"
@@ -109,6 +110,24 @@ func (c *capturing) withheld() (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// MayMissVariables reports whether the lab's word is all that keeps the trial from missing one. With none withheld, nobody sees it copy them.
+func (c *capturing) MayMissVariables() bool {
+	return c.CleanEnv && (len(c.Recorder.CopiedVariables()) > 0 || len(c.withheld()) == 0)
+}
+
+// WithheldDigest changes with the withheld variables, but for OLDPWD, which every cd changes. Workers may
+// come to see it, so it is short, and leaves out what looks like a key.
+func (c *capturing) WithheldDigest(salt string) string {
+	digest := sha256.New()
+	fmt.Fprintln(digest, salt)
+	for _, name := range c.withheld() {
+		if variable := name + "=" + os.Getenv(name); name != "OLDPWD" && secret.Variable(variable) == "" {
+			fmt.Fprintf(digest, "%q", variable)
+		}
+	}
+	return fmt.Sprintf("%.4x", digest.Sum(nil))
 }
 
 // IsEmptyVariable reports whether a variable is set here, to nothing.

@@ -21,9 +21,24 @@ type comparison struct {
 	err   error
 }
 
+// noteTrial follows the first trial of a run.
+func (e *execution) noteTrial() {
+	e.noteNewVariables()
+	e.memo.Uncompared, e.memo.Uncopied = e.memo.Uncompared && !e.Compared(), ""
+	if e.MayMissVariables() {
+		e.memo.Uncopied = e.WithheldDigest(e.memo.Command)
+	}
+}
+
+func (e *execution) noteNewVariables() {
+	if e.memo.Uncopied != "" && !e.spentInputs && e.memo.Uncopied != e.WithheldDigest(e.memo.Command) {
+		e.memo.Uncompared = true
+	}
+}
+
 // compareBeside starts the comparison if one is owed, and none has been started. One that finds a difference ends the command.
 func (e *execution) compareBeside(ctx context.Context) error {
-	if !e.memo.Uncompared || !e.NeedsComparison() || e.comparison != nil {
+	if e.noteNewVariables(); !e.memo.Uncompared || !e.NeedsComparison() || e.comparison != nil {
 		return nil
 	} else if e.spentInputs {
 		return cli.Exit(fmt.Errorf("its files were never compared with a run outside the jail, and outputs in %s have taken the place of the inputs", e.dir),

@@ -55,6 +55,8 @@ type memo struct {
 	// Earlier says that a release whose jobs gave no reports has submitted some. Unconfirmed is set until their outputs have been checked.
 	Earlier     bool `json:"earlier,omitzero"`
 	Unconfirmed bool `json:"unconfirmed,omitzero"`
+	// Uncopied is a digest of the variables that were withheld then, if the command copies its environment. Others need a new comparison.
+	Uncopied string `json:"uncopied,omitzero"`
 	// Saving is set from the first download until every member is saved.
 	Saving bool `json:"saving,omitzero"`
 	// Folders has the names that exec may have written, also for earlier commands, and what it last saved there.

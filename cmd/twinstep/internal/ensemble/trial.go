@@ -38,7 +38,7 @@ func (e *execution) prepare(ctx context.Context) error {
 		terminal.Note("The trial was stopped before its end. If jobs later need a file that it did not, they will be run again with that. To send one now, give --include.")
 	}
 	err := e.Examine(ctx)
-	e.memo.Uncompared = e.memo.Uncompared && !e.Compared()
+	e.noteTrial()
 	return err
 }
 
