@@ -233,7 +233,7 @@ func TestAnUpgradeThatIsCutShortAtAnyUpdateComesToTheSameEnd(t *testing.T) {
 			})
 		}
 		want := maps.Clone(p.Store)
-		if err := upgrade(want, 1000, false); err != nil || !ledger.Older(ledger.ReadJob(want, monday)) {
+		if err := upgrade(want, 1000, false); err != nil || ledger.Older(ledger.ReadJob(want, monday)) != (from.Commitment < format.OwnJailSince) {
 			t.Fatal(err, ledger.ReadJob(want, monday))
 		}
 		for cut := 0; ; cut++ {

@@ -117,14 +117,14 @@ func TestADiskOfAnotherFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	}
 }
 
-// leaveAsRelease makes a stopped node's disk pass for one of the latest release.
+// leaveAsRelease makes a stopped node's disk pass for one of the first release.
 func (c *testCluster) leaveAsRelease(number int) {
 	disk, err := store.Open(c.nodes[number].disk, "data", slog.New(slog.DiscardHandler), nil)
 	if err != nil {
 		c.Fatal(err)
 	}
 	id := disk.Log.Identity()
-	id.Format = format.Data.In(format.Releases[len(format.Releases)-1])
+	id.Format = format.Data.In(format.Releases[0])
 	disk.Log.SetIdentity(id)
 	if err := disk.Close(); err != nil {
 		c.Fatal(err)
