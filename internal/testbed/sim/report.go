@@ -252,17 +252,19 @@ func (n *Night) count(r *Report, job *ledgerpb.Job, alarmed bool, caught map[uin
 		return f, 0
 	}
 
+	byCheat := func(a *ledgerpb.Attempt) bool { return n.worker(a.Worker).cheats() }
 	first := slices.MinFunc(rooted, func(a, b *ledgerpb.Attempt) int { return cmp.Compare(a.EndedMs, b.EndedMs) })
 	won := game.Agreed(job) && !slices.ContainsFunc(rooted, func(a *ledgerpb.Attempt) bool {
 		stoodIn := job.StoodIn && a.Owner == ledger.Referee
-		return stoodIn || n.honest(a.Worker) && (a.VouchedAs != "" || a.Late)
+		return stoodIn || !byCheat(a) && n.worker(a.Worker).home == nil && (a.VouchedAs != "" || a.Late)
 	})
-	if n.worker(first.Worker).Hostile() {
+	if byCheat(first) {
 		if f.Roots.count(won); lie(first) {
 			f.Lies.count(won)
 		}
 	}
-	if slices.ContainsFunc(rooted, lie) && !(wrong && alarmed) {
+	lied := slices.ContainsFunc(rooted, func(a *ledgerpb.Attempt) bool { return lie(a) && byCheat(a) }) // and did not merely drift
+	if (lied || wrong) && !(wrong && alarmed) {
 		f.Outputs.count(wrong)
 	}
 	return f, time.UnixMilli(first.EndedMs).Sub(epoch)
