@@ -14,7 +14,9 @@ int main(int argc, char **argv) {
     /* Coupled logistic maps are chaotic, so no output compresses, and a flipped bit never fades. */
     for (long i = 1; i < cells - 1; i++) {
       double mixed = 0.98 * now[i] + 0.01 * (now[i - 1] + now[i + 1]);
-      next[i] = 3.97 * mixed * (1 - mixed);
+      /* The turns keep the processor busy, so a run's time depends little on who else uses the memory. */
+      for (int turn = 0; turn < 12; turn++) mixed = 3.97 * mixed * (1 - mixed);
+      next[i] = mixed;
     }
     double *old = now;
     now = next, next = old;

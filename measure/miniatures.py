@@ -14,8 +14,8 @@ REPLACED_AFTER_H = 0.05
 VOLUNTEER, RENTED = {"up_mbit": 20, "down_mbit": 100}, {"up_mbit": 1000, "down_mbit": 1000}
 # More than their share. The log, the reports and each node's copy of the input use these links too, and shrink with neither.
 NODE_MBIT = 100
-# On the machine that the steps were counted for. On another, `accept` stretches the clock to fit.
-OCEAN_CELL_S, COAST_CELL_S = 3.6e-9, 1.0e-9
+# A first guess. `accept` fits the steps to its machine.
+OCEAN_CELL_S, COAST_CELL_S = 3.6e-9, 12e-9
 
 
 def fleet_slots(cores: int) -> int:
@@ -93,7 +93,7 @@ def large_night(rng: Random, cores: int = CORES, attacked: bool = False) -> Row:
     workers += [cheat(rng, f"rogue-{i}", attacked * rng.uniform(3, 5) * hour_s) for i in range(hostile)]
     return {"batches": [{"at_s": 0, "jobs": jobs}], "workers": workers + [trusted(math.ceil(slots * 0.06))], "loss": 0.05, "faults": [],
             "miniature": True, "early_download": True, "links": {"node_mbit": NODE_MBIT, "lab_mbit": 10_000 * share},
-            "bucket": True, "shared_bytes": round(gb), "state_bytes": round(4 * gb), "trial": [1, 400, round(6 * gb / 16), round(0.3 * gb / 8)],
+            "bucket": True, "shared_bytes": round(gb), "state_bytes": round(4 * gb), "trial": [1, 35, round(6 * gb / 16), round(0.3 * gb / 8)],
             "limits": {} if attacked else {"ratio": 1.35, "trusted_work": 0.03}}
 
 

@@ -61,6 +61,19 @@ def replay(folder: Path, jobs: dict[Job, Row]) -> tuple[dict[Job, str], dict[Job
     return {name: runs[c][0] for name, c in commands.items()}, {name: runs[c][1] for name, c in commands.items()}
 
 
+def with_steps(job: Row, times: float) -> Row:
+    steps = max(1, round(job["steps"] * times))
+    return {**job, "steps": steps} | ({"args": [job["args"][0], str(steps), *job["args"][2:]]} if "args" in job else {})
+
+
+def fit_steps(folder: Path, jobs: list[Row]) -> list[Row]:
+    """Gives a miniature's jobs the steps that take their `run_s` here, while every core is busy."""
+    part, sample = 0.2, jobs[:2 * CORES]
+    _, runs_s = replay(folder, {("", job["name"]): with_steps(job, part) for job in sample})
+    times = part * sum(job["run_s"] for job in sample) / sum(runs_s.values())
+    return [with_steps(job, times) for job in jobs]
+
+
 def add(rig: Rig, folder: Path, load: Row, programs: set[str], own_builds: list[Path]) -> None:
     if "lab-ocean" in programs:
         rig.once("program", "add", "lab-ocean", *own_builds or [build(folder, "lab-ocean")])
