@@ -403,3 +403,37 @@ func TestTheBucketShowsAtOnceThatOldImagesLackARevocation(t *testing.T) {
 		})
 	}
 }
+
+func TestATokenThatARestoredClusterRevokedStaysRevokedInAnotherRestoreOfThatBackup(t *testing.T) {
+	for _, left := range []string{"machine", "bucket", "operator's list"} {
+		t.Run(left, func(t *testing.T) {
+			s := newIdleSite(t, 1)
+			var bucket *agedBucket
+			if left == "bucket" {
+				bucket = s.giveBucket()
+				s.startEveryNode()
+			}
+			east, west := s.joinToken("east"), s.joinToken("west")
+			s.twinstep("backup", "backup.tar")
+			if bucket != nil {
+				s.awaitBucketNotes(bucket, 1, "History")
+			}
+			s.restore("backup.tar", false)
+			s.twinstep("token", "revoke", "--owner", "east")
+			if bucket != nil { // a revocation waits for a slow one only briefly
+				s.must(s.Until(t.Context(), "the bucket to have a list", func() (bool, error) { return len(bucket.keys()) > 0, nil }))
+			}
+			s.Coordinators[0].Kill()
+			gone := []string{filepath.Join(s.dir, "twinstep")}
+			if left == "operator's list" {
+				gone, _ = filepath.Glob(filepath.Join(s.dir, "config", "*.revoked"))
+			}
+			for _, path := range gone {
+				s.must(os.RemoveAll(path))
+			}
+			s.restore("backup.tar", left == "bucket")
+			s.expectRevoked(east, true)
+			s.expectRevoked(west, false)
+		})
+	}
+}
