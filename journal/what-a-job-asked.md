@@ -70,7 +70,10 @@ It held in 33 repeats and against 20 dishonest folders. But `--inputs` refused e
 Python lists its folder, and the only way on was to waive that whole listing. A receipt now has a checksum of each listed name. So
 `verify` names the very files that a listing lacked, and passes one that lacked none.
 
-It also found that a repeat on a machine with other cores reran the night, once jobs got the lab's session. To keep the old cores in
+A check of the changed tests found that one script now passed for another reason. With *all* published files moved to `pub/`, where the
+reviewer also had them, `--file pub/table` passed, and the old guess had refused that. So a job that looked in vain for an end of such a path now counts too.
+
+The first try also found that a repeat on a machine with other cores reran the night, once jobs got the lab's session. To keep the old cores in
 silence would be wrong for a lab that has changed them on purpose, and nearly every numerical library asks for them, so a report would
 not help. So the command stops and names the change, and `--keep-session` carries on.
 

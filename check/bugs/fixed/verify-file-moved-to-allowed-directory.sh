@@ -16,7 +16,8 @@ try() { # EXECUTABLE, where the lab puts feedback.txt, the reviewer's directory,
 	(cd "$3" && twinstep verify "$scratch/receipt" --ca "$pin" --program "$4/m" --file "$4/forcing.txt" --file "$4/feedback.txt" --output "$out" --allow "/usr/lib,/lib,/etc${5:-}" >"$scratch/log" 2>&1)
 	case $?,$(cat "$out/job/stdout") in
 	0,3) bad=1; echo "BUG: with the file at $2, verify exits 0 for the output 3, where the checked files give 3.1" ;;
-	*,3.1 | 2,3) ;;
+	*,3.1) ;;
+	2,3) grep -q 'did NOT have.*feedback.txt' "$scratch/log" || unsure "verify refused it for another reason" ;;
 	*) unsure "verify failed for another reason" ;;
 	esac
 }

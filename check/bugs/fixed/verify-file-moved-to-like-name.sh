@@ -16,11 +16,20 @@ try() { # EXECUTABLE, where the lab puts feedback.txt, the reviewer's directory,
 	(cd "$3" && twinstep verify "$scratch/receipt" --ca "$pin" --program "$4/m" --file "$4/forcing.txt" --file "$4/feedback.txt" --output "$out" --allow "/usr/lib,/lib,/etc${5:-}" >"$scratch/log" 2>&1)
 	case $?,$(cat "$out/job/stdout") in
 	0,3) bad=1; echo "BUG: with the file at $2, verify exits 0 for the output 3, where the checked files give 3.1" ;;
-	*,3.1 | 2,3) ;;
+	*,3.1) ;;
+	2,3) grep -q 'did NOT have.*feedback.txt' "$scratch/log" || unsure "verify refused it for another reason" ;;
 	*) unsure "verify failed for another reason" ;;
 	esac
 }
 try ./m pub/feedback.txt "$scratch" pub
 try pub/m pub/feedback.txt "$scratch/pub" .
 try ./m "$scratch/pub/feedback.txt" "$scratch/pub" .
+
+# With every file moved, each has the very name that the reviewer writes.
+mv forcing.txt pub
+ts exec --out "$scratch/all" --include pub/forcing.txt --include pub/feedback.txt -- ./m || unsure "exec failed"
+twinstep receipt "$(grep -om1 'exec-m-[a-z0-9]*' "$scratch/log" | head -1)" >"$scratch/receipt" 2>/dev/null || exit 2
+cd "$scratch" || exit 2
+ts verify receipt --ca "$pin" --program pub/m --file pub/forcing.txt --file pub/feedback.txt --output all --allow /usr/lib,/lib,/etc && bug "with all files moved, verify exits 0"
+grep -q 'did NOT have.*forcing.txt' log || unsure "verify refused it for another reason"
 exit $bad

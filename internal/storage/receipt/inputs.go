@@ -24,7 +24,6 @@ import (
 //
 // A path may be NAME=PATH, and must then have been given under that name. Any other is meant to be called as it is written.
 func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
-	isNamed := map[int]bool{}
 	for _, local := range paths {
 		name, rest, named := strings.Cut(local, "=")
 		if _, err := os.Stat(local); err == nil || !named {
@@ -37,7 +36,8 @@ func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
 				return nil
 			}
 			m, err := matchOf(local, name, info)
-			isNamed[len(matches)], matches = named, append(matches, m)
+			m.isBare = !named
+			matches = append(matches, m)
 			return err
 		}); err != nil {
 			return nil, err
@@ -62,7 +62,7 @@ func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
 		var uses []string
 		names := slices.Sorted(maps.Keys(jobs[m.SHA256]))
 		for _, name := range names {
-			if !isNamed[i] || name == m.name {
+			if m.isBare || name == m.name {
 				uses = append(uses, fmt.Sprintf("%s, as %s", r.name(jobs[m.SHA256][name]), name))
 				matches[i].Jobs = append(matches[i].Jobs, jobs[m.SHA256][name]...)
 			}
@@ -269,7 +269,7 @@ func (r *Receipt) missed(matches []Match, f *Folder) []string {
 	for dir := range inside {
 		bySum[asked.Sum(dir+"/")] = append(bySum[asked.Sum(dir+"/")], dir+"/")
 	}
-	found := map[string]bool{}
+	found, shorter := map[string]bool{}, shorterNames(matches)
 	for e, files := range r.manifests(func(name, _ string) bool { return !path.IsAbs(name) || ours[name] }) {
 		program := hex.EncodeToString(e.Spec.Program)
 		if r.Commands[program] == nil && len(e.Spec.Files) == 0 { // a step function has no folder, and its input no name
@@ -294,6 +294,12 @@ func (r *Receipt) missed(matches []Match, f *Folder) []string {
 		} else if !report.IsWhole() {
 			miss(".")
 		}
+		for name, path := range shorter {
+			// With no whole report, each library that is named by its whole path would count.
+			if !has[name] && report.MayMiss(name) && (report.IsWhole() || !strings.HasPrefix(path, "/")) {
+				found[escaped(path)] = true
+			}
+		}
 		for _, sum := range report {
 			for _, name := range bySum[sum] {
 				if dir, listed := strings.CutSuffix(name, "/"); !listed {
@@ -312,6 +318,19 @@ func (r *Receipt) missed(matches []Match, f *Folder) []string {
 		found[escaped(name)] = true
 	}
 	return r.distinct(slices.Collect(maps.Keys(found)))
+}
+
+// shorterNames returns each end of the paths that have no name, and such a path. A reader who writes pub/table from the folder above may
+// mean "table", and a lab could put the file at pub/table, where the model does not look. These names never account for a file.
+func shorterNames(matches []Match) map[string]string {
+	names := map[string]string{}
+	for _, m := range matches {
+		for rest := m.name; m.isBare && strings.Contains(rest, "/"); {
+			_, rest, _ = strings.Cut(rest, "/")
+			names[rest] = m.name
+		}
+	}
+	return names
 }
 
 // namesOf returns all that a job had in its folder: its files, its executable, what else its program knew of, and the directories above those.

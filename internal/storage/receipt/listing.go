@@ -70,6 +70,8 @@ type Match struct {
 	// name is what the reader means a job to call a file. runnable says that its mode lets it be run.
 	name     string
 	runnable bool
+	// isBare says that the reader has given only its path, and no name.
+	isBare bool
 	// Jobs are those that were given an input, or the one that made an output. A folder of all outputs has none.
 	Jobs []string `json:"-"`
 	// Resembles is another job, if the path holds its name, or goes through it, below the folder of the one that made the output.
