@@ -33,6 +33,18 @@ var keepRelease = flag.String("release", "", "add to "+releasedDir+" the archive
 // keptBatches are those whose jobs have ended in an archive.
 var keptBatches = []string{"mon", "files", "next", "fails", "lied", "alarmed", "wrong", "doubted", "trap", "stopped"}
 
+// Neither may be left out: an archive that is not listed is never opened.
+func TestTheArchivesAreThoseOfTheReleases(t *testing.T) {
+	var want []string
+	for _, release := range format.Releases {
+		want = append(want, filepath.Join(releasedDir, release.Release+".zip"))
+	}
+	slices.Sort(want)
+	if got, _ := filepath.Glob(filepath.Join(releasedDir, "*.zip")); !slices.Equal(got, want) {
+		t.Errorf("the archives are %q, and format.Releases needs %q: see docs/upgrading.md", got, want)
+	}
+}
+
 func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	if *keepRelease != "" {
 		t.Run("write", func(t *testing.T) {
