@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -122,6 +123,7 @@ func (s *site) awaitBucketNote(b *agedBucket) {
 }
 
 func TestTheBucketShowsThatWholeMachinesAreOldImagesOrNew(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		nodes int
 		spoil func(*local.Process) error
@@ -292,6 +294,7 @@ func idleSiteWithBackup(t *testing.T, nodes int) (*site, *agedBucket) {
 }
 
 func TestARestoreCanBeTakenBackWhateverHistoriesTheBucketHasSeen(t *testing.T) {
+	long.Test(t)
 	s, bucket := idleSiteWithBackup(t, 3)
 	for restores := 1; restores <= 2; restores++ {
 		takeBack := s.restoreAside("backup.tar")
@@ -303,6 +306,7 @@ func TestARestoreCanBeTakenBackWhateverHistoriesTheBucketHasSeen(t *testing.T) {
 }
 
 func TestTheBucketShowsThatMachinesAreImagesFromBeforeARestore(t *testing.T) {
+	long.Test(t)
 	for _, lost := range []string{"1", "1,2,3"} {
 		t.Run(lost, func(t *testing.T) {
 			s, bucket := idleSiteWithBackup(t, len(lost)/2+1)
@@ -400,6 +404,7 @@ func TestKnownBugAnImageFromBeforeARestoreServesANewCallerIfThereIsNoBucket(t *t
 
 // The restored cluster has the address of node 3, but does not run that node.
 func TestAMajorityThatReachesNoRestoredNodeLearnsOfTheRestoreFromTheBucket(t *testing.T) {
+	long.Test(t)
 	s, _ := idleSiteWithBackup(t, 3)
 	addresses, err := local.FreeAddresses(2)
 	s.must(err, os.CopyFS(filepath.Join(s.dir, "new"), os.DirFS(filepath.Join(s.dir, "config"))))
@@ -422,6 +427,7 @@ func TestAMajorityThatReachesNoRestoredNodeLearnsOfTheRestoreFromTheBucket(t *te
 }
 
 func TestABucketThatWasDownAtTheStartShowsLaterThatTheMachinesAreOldImages(t *testing.T) {
+	long.Test(t)
 	for _, lost := range []string{"1", "1,2,3"} {
 		t.Run(lost, func(t *testing.T) {
 			s := newSite(t, len(lost)/2+1)

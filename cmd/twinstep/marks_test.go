@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -186,6 +187,7 @@ func TestKnownBugAnOldImageOfTheWholeMachineBringsARevokedTokenBack(t *testing.T
 }
 
 func TestNoOutputIsSavedAfterARestoreEvenIfTheNodeIsSlow(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	node := s.Coordinators[0]
 	s.must(os.WriteFile(filepath.Join(s.dir, "jobs"), []byte(`{"name":"a","program":"ocean","steps":5,"input":"nx=4 ny=4 seed=1 wind=100"}`), 0o600))
@@ -267,6 +269,7 @@ func TestANodeOfThreeThatAMarkHasStoppedStopsAgainUntilTheOperatorDecides(t *tes
 }
 
 func TestOneOverrideIsEnoughForImagesFromBeforeAnEarlierOne(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	s.north.Kill()
 	s.south.Kill()

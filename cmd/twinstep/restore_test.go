@@ -65,6 +65,7 @@ func (s *site) expectRefused(token, why string) {
 
 // The rehearsal has all that once made it pass for the cluster: its address, its user, its bucket and a copy of its notes.
 func TestARehearsalAtTheRealAddressAffectsNoCallerWorkerNodeOrObject(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	node, bucket := s.Coordinators[0], s.giveBucket()
 	s.must(node.Start())
@@ -216,6 +217,7 @@ func TestARestoreHeedsTheOperatorsOwnListIfTheMachinesHaveMissedARevocation(t *t
 }
 
 func TestARevocationReachesABucketThatReplacesNothingAndAFailedWriteIsTold(t *testing.T) {
+	long.Test(t)
 	s := newIdleSite(t, 1)
 	bucket := s.giveBucket()
 	bucket.keepsOld.Store(true)
