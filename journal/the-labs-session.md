@@ -52,7 +52,7 @@ The search for a cause needs further local runs anyway, and it can now start bef
 So a name at the top of the home is open if the command has something there. In `.config`, `.cache` and `.local`, only one program's directory is.
 
 **Programs of earlier releases** keep their made-up home, as a second name for the folder. A Python program that f12b5150 had captured gave the same files under the new jail,
-but for one answer that had been the known bug.
+but for one answer that had been the known bug. Our first, shorter form of that let such a job see one file in both places. Now a job that uses one name in both fails by name.
 
 ## What was wrong at first
 

@@ -13,7 +13,7 @@ END
 chmod +x model && ./model 1 >/dev/null || exit 2
 run() { timeout -s KILL 120 twinstep exec ${CONTROL:+--env HOME} --include data --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
 mkdir data
-run || { echo "ok: exec did not succeed"; exit 0; }
+run || { grep -q 'wrote to .*/home/data' "$scratch/log" || unsure "exec failed for another reason"; fine "member 2 failed by name"; }
 home=$(./model 2) jail=$(cat "$scratch/runs/2/stdout")
 [ "$home" = "$jail" ] || { echo "BUG: member 2 has $jail, and $home at home"; exit 1; }
 echo "ok: member 2 has $jail"

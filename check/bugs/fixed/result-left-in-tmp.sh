@@ -13,6 +13,6 @@ END
 echo x >volcano
 ts exec --out "$scratch/runs" -- ./model '{1..3}'; status=$?
 [ -f "$scratch/runs/1/result.txt" ] || unsure "exec failed"
-[ $status = 0 ] || { echo "ok: exec exited $status"; exit 0; }
+[ $status = 0 ] || { grep -q 'would be lost: .*extreme-event' "$scratch/log" || unsure "exec failed for another reason"; fine "it was refused by name"; }
 grep -q 'extreme-event.*\|leaves files in /tmp' <(grep Warning "$scratch/log") && { echo "ok: it warned"; exit 0; }
 echo "BUG: exec exited 0 with no warning, and member 3 has only: $(ls "$scratch/runs/3" | xargs)"; exit 1

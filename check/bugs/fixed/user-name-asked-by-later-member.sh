@@ -10,7 +10,7 @@ END
 chmod +x model && ./model 1 >/dev/null || exit 2
 run() { timeout -s KILL 120 twinstep exec --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
 export USER=ada LOGNAME=ada
-run || { echo "ok: exec did not succeed"; exit 0; }
+run || unsure "exec failed"
 home=$(./model 2) jail=$(cat "$scratch/runs/2/stdout")
 [ "$home" = "$jail" ] || { echo "BUG: member 2 has $jail, and $home at home"; exit 1; }
 echo "ok: member 2 has $jail"

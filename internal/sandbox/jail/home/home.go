@@ -257,7 +257,7 @@ func (t *Tree) Find(name string) (*Entry, error) {
 	if t.recorder != nil {
 		return t.recorder.find(name)
 	}
-	if name == "/" || name == madeUpHome && t.Away != nil {
+	if name == "/" || name == MadeUpHome && t.Away != nil {
 		return top, nil
 	}
 	switch parent := t.Entries[path.Dir(name)]; {
@@ -329,7 +329,7 @@ func (t *Tree) Read(name string) ([]byte, error) {
 // List returns what a directory holds.
 func (t *Tree) List(name string) (map[string]Kind, error) {
 	switch e := t.Entries[name]; {
-	case name == madeUpHome && t.Away != nil:
+	case name == MadeUpHome && t.Away != nil:
 		return nil, Unasked("~/")
 	case e == nil || e.Kind != Directory:
 		return nil, nil

@@ -49,7 +49,7 @@ func (t *Tree) JobsSession() Session {
 	const firstUser = 1000
 	s := Session{Variables: []string{"HOME=" + t.Folder, "TZ=UTC0"}, UserID: firstUser, GroupID: firstUser, Cores: 1, UsableCores: 1}
 	if t.Away != nil {
-		s.Variables[0] = "HOME=" + madeUpHome
+		s.Variables[0] = "HOME=" + MadeUpHome
 	}
 	if t.UTF8 {
 		s.Variables = append(s.Variables, "LC_CTYPE=C.UTF-8")
@@ -105,8 +105,8 @@ func standIn(name string) (text string, ok bool) {
 	return fmt.Sprintf("%s:x:%d:\n", field(group.Name), os.Getgid()), true
 }
 
-// Earlier releases gave a job this HOME, and recorded the lab's own only as an [Away]. What a job writes there is in its folder.
-const madeUpHome = "/twinstep-home"
+// MadeUpHome is the HOME that earlier releases gave a job. They recorded the lab's own only as an [Away]. What a job writes there is in its folder.
+const MadeUpHome = "/twinstep-home"
 
 // Away has checksums, in order: of the names in the lab's home, and of the paths there at which the trial found nothing.
 type Away struct {
@@ -124,7 +124,7 @@ func (t *Tree) InMadeUpHome(name string) (below string, err error) {
 	if t.Away == nil {
 		return "", nil
 	}
-	below, inHome := strings.CutPrefix(path.Clean(name), madeUpHome+"/")
+	below, inHome := strings.CutPrefix(path.Clean(name), MadeUpHome+"/")
 	if !inHome {
 		return "", nil
 	}

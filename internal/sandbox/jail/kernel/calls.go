@@ -181,7 +181,7 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		}
 		return 0, p.paths.chdir(f)
 	case "getcwd":
-		dir := string(p.paths.Directory)
+		dir := p.fs.asReached(p.paths.Directory)
 		if uint64(len(dir)) >= a[1] {
 			return 0, outOfRange
 		}

@@ -476,7 +476,7 @@ func (fs *fileSystem) contentsOf(abs string) (names []string, kinds map[string]h
 	for _, name := range names {
 		if e, err := fs.own(path.Join(abs, name)); err != nil {
 			return nil, nil, err
-		} else if e != nil {
+		} else if e != nil && !(abs == fs.Home.Folder && slices.Contains(fs.NamesAtHome, name)) {
 			kinds[name] = e.Kind
 		}
 	}

@@ -37,7 +37,7 @@ func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 	case path.IsAbs(name):
 		name = fc.throughProc(name)
 	case uint32(from) == workingDirectory:
-		name = fc.throughProc(fc.bySelf("/" + string(fc.Directory) + "/" + name))
+		name = fc.throughProc(fc.bySelf("/" + fc.fs.asReached(fc.Directory) + "/" + name))
 	default:
 		f, err := fc.process.fds.file(from)
 		if err != nil {
@@ -46,7 +46,7 @@ func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 		if f.Kind != directory {
 			return "", notDirectory
 		}
-		name = fc.throughProc(fc.bySelf("/" + string(f.Name) + "/" + name))
+		name = fc.throughProc(fc.bySelf("/" + fc.fs.asReached(f.Name) + "/" + name))
 	}
 	if name, err = fc.fs.fromOldHome(name); err != nil {
 		return "", err

@@ -72,3 +72,35 @@ func TestAProgramOfAnEarlierReleaseKeepsItsMadeUpHome(t *testing.T) {
 		t.Errorf("it is told about a file that the lab had: %v", err)
 	}
 }
+
+func TestSuchAProgramsHomeAndFolderStayApart(t *testing.T) {
+	const home, missing, fails = "/twinstep-home/", "missing", "fails"
+	type step struct{ call, path, want string }
+	for name, steps := range map[string][]step{
+		"it leaves a directory of its home": {{"mkdir", home + "work", ""}, {"chdir", home + "work", ""}, {"creat", "../beside", ""}, {"access", home + "beside", ""}},
+		"it leaves an open one":             {{"mkdir", home + "work", ""}, {"open", home + "work", ""}, {"fchdir", "", ""}, {"creat", "../beside", ""}, {"access", home + "beside", ""}},
+		"it looks in both":                  {{"access", home + "rc", missing}, {"creat", "rc", ""}, {"access", home + "rc", missing}},
+		"it makes a directory in both":      {{"mkdir", home + "out", ""}, {"access", "out", fails}},
+		"it writes a file in both":          {{"creat", home + "log", ""}, {"creat", "log", fails}},
+	} {
+		k, result := capturedKernel(t, withFields(`"away": {}`)), uint64(0)
+		for _, s := range steps {
+			k.mm.put(scratchBuffer, []byte(s.path+"\x00"))
+			args, got := []uint64{scratchBuffer, map[string]uint64{"mkdir": 0o755, "creat": 0o644}[s.call]}, ""
+			if s.call == "fchdir" {
+				args[0] = result
+			}
+			var err error
+			if result, err = call(k, s.call, args...); err != nil {
+				got = fails
+			} else if errno(-result) == noSuchFile {
+				got = missing
+			} else if int64(result) < 0 {
+				got = fmt.Sprint(int64(result))
+			}
+			if got != s.want {
+				t.Errorf("%s: %s of %s: got %q, want %q (%v)", name, s.call, s.path, got, s.want, err)
+			}
+		}
+	}
+}
