@@ -78,6 +78,9 @@ that. A revocation now stores a milestone in the bucket too, before it is confir
 If every machine is an old image, and no bucket, worker or caller shows anything later, the nodes read the very bytes of a cluster that was switched off. That must start by itself.
 A majority that is cut off during a restore reads the bytes of one that has lost its minority, and must serve. Only giving up unattended service avoids either.
 
+Empty disks on new machines, in the first day, found a cluster without waiting for workers. An independent check had a write confirmed there, a second before the workers called.
+Waiting would close that, and cost every new cluster 5 s.
+
 A token that was revoked while the only surviving machine was down, or while the bucket was, still comes back. So does one that was revoked only in another restore whose machines are all gone.
 
 Without the rules for retired addresses, a node with old files may teach a new token an old address for a while. That now costs only a failed dial.
