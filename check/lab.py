@@ -169,18 +169,21 @@ class Lab:
             def verify(*flags, **notes):
                 self.client.call("verify", receipt, "--ca", self.pin, *flags, offline=True, proof="batch", batch=batch, **notes)
 
+            def named(flag, path):
+                return flag, f"{path.name}={path}" if flag == "--file" else path
+
             real = {"--program": [self.folder / name for name in sorted({job["program"] for job in jobs} - {"ocean"})],
                     "--file": [self.jobs.forcing] * any("files" in job for job in jobs)}
             if len(executables) < len(jobs):  # the built-in model has no executable to name
                 real["--program"] = []
             allowed = self.client.call("verify", receipt, "--json", offline=True, proof="listing")["lines"]
             allowed = [name for line in allowed for name in line.get("unchecked", []) + line.get("variables", [])]
-            verify("--output", out, *[arg for flag, paths in real.items() for path in paths for arg in (flag, path)],
+            verify("--output", out, *[arg for flag, paths in real.items() for path in paths for arg in named(flag, path)],
                    *[f"--allow={name}" for name in allowed], whole=len(sound) == len(jobs), recalled=is_recalled(receipt))
             for flag, paths in real.items():
                 for path in paths[:1]:
                     spoil(shutil.copy(path, here / path.name), rng)
-                    verify(flag, here / path.name, *[arg for other in paths[1:] for arg in (flag, other)], forged=flag)
+                    verify(*[arg for file in [here / path.name, *paths[1:]] for arg in named(flag, file)], forged=flag)
             for line in after:
                 if kept and line.get("alarm") and (kept / line["name"]).exists():
                     verify("--output", kept / line["name"], forged="an output with an alarm")
