@@ -162,7 +162,7 @@ def other_version(w, upgrade):
         w.expect("D53", f"the disk is as it was, after ours was {how}", digest(node.data) == before, True)
         w.start(node), w.cluster.leader()
     before = digest(backup)
-    w.expect("D53", "the status of its restore", status("restore", backup, "--replace", "--data", w.folder / "lab" / "restored"), 1)
+    w.expect("D53", "the status of its restore", status("restore", backup, *["--replace"] * upgrade, "--data", w.folder / "lab" / "restored"), 1)
     w.expect("D53", "what its restore left", [path.name for path in (w.folder / "lab" / "restored").glob("*")], [])
     w.expect("D53", "the backup is as it was", digest(backup), before)
     w.start(*workers)

@@ -1,14 +1,16 @@
 """The two kinds of restore: a rehearsal beside the live cluster, and a replacement that the old machines come back to."""
 import json
+import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import bucket
 from cluster import BUCKET_KEYS, Process
-from known import WITH_BUCKET, copy, expect_a_copy_of_each, lasting, listing, lose_machine
+from known import WITH_BUCKET, build, copy, expect_a_copy_of_each, lasting, listing, lose_machine
 from operations import as_a_stranger, is_refused, launch_node, new_token, readdress, serves
 from record import Client, Event, Record
-from world import World, beside, busy, long_faults, ocean, probe, trial, until
+from world import World, beside, busy, long_faults, ocean, probe, staged, trial, until
 
 
 class Aside(Record):
@@ -209,9 +211,9 @@ def old_majority(w: World, in_bucket: bool = False, running: bool = False) -> No
         expect_a_copy_of_each(w, store)
 
 
-@trial(one={"nodes": 1}, three={})
-def witnessed_images(w: World) -> None:
-    """Every machine comes back as an old image after a minute, with no bucket. But the workers have stayed on, and they have seen more."""
+@trial(one={"nodes": 1}, three={}, empty={"empty": True})
+def witnessed_images(w: World, empty: bool = False) -> None:
+    """Every machine comes back as an old image, or empty, after a minute, with no bucket. But the workers have stayed on, and they have seen more."""
     token, number = new_token(w, "stolen", "--role", "reader")
     with beside(*busy(w)):
         time.sleep(6)
@@ -228,13 +230,17 @@ def witnessed_images(w: World) -> None:
     time.sleep(60)  # the workers now dial as seldom as they ever do
     for node in w.nodes:
         node.home.rename(node.home.with_suffix(".own"))
-        copy(node.home.with_suffix(".image"), node.home)
+        node.home.mkdir() if empty else copy(node.home.with_suffix(".image"), node.home)
         w.may_exit(node, 2)
     as_a_stranger(w)
     w.start(*w.nodes)
-    w.expect("D79", "a token that was revoked after the image works", until("", lambda: any(serves(w, node, token) for node in w.nodes), 8, needed=False), False)
-    probe(w, "wednesday", 12)
+    with beside(lambda _: probe(w, "wednesday", 20)):
+        works = until("", lambda: any(serves(w, node, token) for node in w.nodes), 8, needed=False)
+    w.expect("D79", "a token that was revoked after the image works", works, False)
     w.expect("D79", "a write is confirmed on the old state", "wednesday" in w.batches, False)
+    if "wednesday" in w.batches:  # there are now two ledgers, and the operator would have to choose
+        w.record.add("finished")
+        return
     w.kill(*w.nodes)
     swap_machines(w.nodes, ".stopped", ".own")
     for node in w.nodes:
@@ -337,3 +343,46 @@ def taken_back(w: World, in_bucket: bool = False) -> None:
     w.finish()
     if store:
         expect_a_copy_of_each(w, store)
+
+
+@trial(nodes=1, plain={"seconds": 0}, fast_clock={"seconds": 365 * 86400})
+def two_ledgers(w: World, seconds: int) -> None:
+    """One backup is restored on two machines that know nothing of each other, and each confirms a write. The first one's clock may be a year ahead.
+
+    Each must stop for the other's milestone. `--lost` must then keep the second, and the first must stay stopped.
+    """
+    node, backup, usual = w.nodes[0], w.folder / "backup.tar", list(w.nodes[0].command)
+    commands = {"first": [str(build(w, "ahead")), str(seconds)] * bool(seconds) + usual, "second": usual}
+    w.insist("backup", backup)
+    users: dict[str, dict[str, str]] = {}
+
+    def run(machine: str, *flags: str) -> None:
+        w.kill(node)
+        time.sleep(1)  # the node ends a moment after `ahead` does
+        node.home.unlink() if node.home.is_symlink() else shutil.rmtree(node.home)
+        node.home.with_suffix(f".{machine}").mkdir(exist_ok=True)
+        node.home.symlink_to(node.home.with_suffix(f".{machine}"))
+        if machine not in users:
+            w.insist("restore", backup, "--replace", "--data", node.data, offline=True, patience=0, env=stranger(w, "restorer", ""))
+            users[machine] = stranger(w, machine, (node.data / "operator.token").read_text().strip())
+        subprocess.run(["chown", "-R", str(node.user), node.home.resolve()], check=True)
+        node.command = [*commands[machine], *flags]
+        w.start(node)
+        time.sleep(7)
+
+    w.record.add("restored")
+    w.may_exit(node, 2)
+    for machine in commands:
+        run(machine)
+        staged(f"the {machine} confirms a write", writes(w, machine, users[machine]))
+    w.call("status", "--timeout", "3s", env=stranger(w, "first", users["second"]["TWINSTEP_TOKEN"]))
+    w.expect("D88", "the second confirms a write, once it has been shown the first", writes(w, "stopped", users["second"]), False)
+    run("second", "--lost", "1")
+    w.expect("D88", "the second confirms a write, after `--lost`", writes(w, "chosen", users["second"]), True)
+    run("second")
+    w.call("status", "--timeout", "3s", env=stranger(w, "first", users["second"]["TWINSTEP_TOKEN"]))
+    w.expect("D88", "it still does, once it has been shown the first again", writes(w, "still", users["second"]), True)
+    run("first")
+    w.call("status", "--timeout", "3s", env=stranger(w, "second", users["first"]["TWINSTEP_TOKEN"]))
+    w.expect("D88", "the first confirms a write, once it has been shown the second", writes(w, "given-up", stranger(w, "new", users["first"]["TWINSTEP_TOKEN"])), False)
+    w.record.add("finished")

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
+from typing import Any
 
 import bucket
 from cluster import BUCKET_KEYS, Process
@@ -142,6 +143,24 @@ def check_proofs(w: World, release: str, proofs: list[tuple[Path, list[object], 
         w.expect("D74", f"the status of `verify` for the release's {path.name}: {reply['stderr'][-200:]}", before if handed_on else reply["status"], before)
 
 
+def suspicion(w: World) -> dict[str, int]:
+    return {line["name"]: line["suspicion"] for line in w.insist("workers", "--json")["lines"] if line["name"].startswith("honest")}
+
+
+def check_interrupted_jobs(w: World, stories: list[Any], upgraded_ms: float) -> None:
+    """A job was interrupted if the release gave it to a worker, and fewer than two of those who vouched for it had a root by then."""
+    def is_interrupted(story: Any) -> bool:
+        earlier = [run for run in story["attempts"] if run["granted_ms"] < upgraded_ms and run["owner"] != "referee"]
+        return bool(earlier) and len({run["owner"] for run in earlier if run.get("root")} & set(story["owners"])) < 2
+
+    interrupted = [story for story in stories if story.get("outcome") == "accepted" and is_interrupted(story)]
+    staged("the upgrade interrupted a job", interrupted)
+    w.expect("D73", f"of {len(interrupted)} jobs that were interrupted, those with no trusted replay",
+             [(story["batch"], story["name"]) for story in interrupted
+              if not any(run["owner"] == "referee" and run.get("root") for run in story["attempts"])], [])
+    w.expect("D73", "honest workers that are kept from a program", [line for line in w.read("workers") if line.get("reason") == "drift"], [])
+
+
 def check_wrong_results(w: World) -> None:
     """Their liar is exposed. So none may pass for right, the right ones are confirmed, and `retry` must mend the batch."""
     wrong = {line["name"] for line in wrong_ones(w, "first")}
@@ -223,7 +242,9 @@ def upgrade(w: World, release: str, how: str) -> None:
         ended = restore_old_backup(w, new, backup, began)
         w.expect("D80", "the restore has ended every token, as it must if the release kept no list", ended, release == "7d183a9")
     w.cluster.leader()
+    upgraded_ms, before = time.time() * 1000, suspicion(w)
     time.sleep(8)  # the release's workers meet the new nodes
+    w.expect("D73", "honest workers that have earned suspicion", [name for name, now in suspicion(w).items() if now > before[name]], [])
     w.kill(*w.cluster.workers)
     w.insist("owner", "add", "sleeper", "--slots", 0)
     for worker in w.cluster.workers:
@@ -252,6 +273,7 @@ def upgrade(w: World, release: str, how: str) -> None:
     w.finish()
     expect_a_copy_of_each(w, store)
     calls = [e for e in map(json.loads, (w.folder / "record.jsonl").read_text().splitlines()) if e["event"] == "call"]
+    check_interrupted_jobs(w, [line for e in calls if e["args"][0] == "job" for line in e["lines"]], upgraded_ms)
     w.expect("D71", "outputs that were lost", max(line["lost_outputs"] for e in calls if e["args"][0] == "status" for line in e["lines"]), 0)
     w.expect("D71", "commands that say that history was rewritten", [e["args"][0] for e in calls if "rewritten" in e["stderr"] and how != "restored"][:3], [])
     names = [line["name"] for line in w.read("workers", "--all")]
