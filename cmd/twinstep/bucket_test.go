@@ -169,6 +169,7 @@ func TestADropFreesTheBucketEvenAfterARestart(t *testing.T) {
 }
 
 func TestARestoredNodeIsRecoveringUntilTheBucketHasItsBlobs(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.run("large", blobSide)
 	s.twinstep("backup", "backup.tar")
@@ -263,6 +264,7 @@ func TestANewMachineWhoseFileLacksTheBucketDoesNotJoin(t *testing.T) {
 }
 
 func TestANewMachineWhoseBucketLacksTheBlobsIsRecoveringUntilTheyAreKnownToBeLost(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	node := s.Coordinators[0]
 	s.giveBucket()

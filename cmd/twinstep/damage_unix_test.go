@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // damageLog kills a node, and flips a bit in a table of its Raft log. The restart
@@ -33,6 +34,7 @@ func (s *site) damageLog(node *local.Process) {
 }
 
 func TestANodeWithAFlippedBitRebuildsItselfWithNobodyRestartingIt(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	s.run("before", blobSide)
 	for _, node := range s.Coordinators {

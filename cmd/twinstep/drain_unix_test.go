@@ -14,10 +14,12 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func TestOnSIGTERMAWorkerFinishesItsRunGivesBackTheRestAndExits(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	must := func(err error) {
 		t.Helper()

@@ -9,9 +9,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 func TestAnInterruptedDrillFailsAndLeavesNothing(t *testing.T) {
+	long.Test(t)
 	dir := t.TempDir()
 	cmd := exec.CommandContext(t.Context(), "twinstep", "drill", "load", "--workers", "4", "--jobs", "100", "--history", "100000000")
 	cmd.Env = append(os.Environ(), "TMPDIR="+dir)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 )
 
@@ -75,6 +76,7 @@ func TestAFullDiskStopsTheNodeWhichSaysWhyAndLosesNothingConfirmed(t *testing.T)
 
 // The log's files are made ahead of need, so it can go on long after blobs cannot.
 func TestANodeWithRoomForItsLogButNotForBlobsStopsToo(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	logged := s.shrinkDisk("disk/blobs", "4k")
 	s.run("large", blobSide)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // keptDir has small archives, with a node's data folder, receipts and evidence that a version really wrote.
@@ -35,6 +36,7 @@ func keptName() string {
 // What has this version's number or a release's must be read, with the answers that it gave when it was written.
 // What has another number must be refused in plain words, and never be taken for a fault.
 func TestWhatAVersionLeftBehindIsReadOrRefused(t *testing.T) {
+	long.Test(t)
 	current := filepath.Join(t.TempDir(), keptName()+".zip")
 	t.Run("write", func(t *testing.T) { writeKept(t, current) })
 	archives, _ := filepath.Glob(filepath.Join(keptDir, "*.zip"))

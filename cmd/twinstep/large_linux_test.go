@@ -18,6 +18,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -71,6 +72,7 @@ func withRaceDetector() bool {
 // Small states bound only the runtime's own memory, so .ci/run repeats this with states
 // that outweigh it. With -state-mib 256 it needs 12 GB of memory and 20 GB of disk.
 func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	stateMiB, nodes := *stateMiBFlag, 1
 	if stateMiB > 1 {

@@ -60,6 +60,7 @@ func rolledBack(t *testing.T) *site {
 }
 
 func TestALoneNodeOnAnOldDiskStopsWhenAClientShowsItThat(t *testing.T) {
+	long.Test(t)
 	s := rolledBack(t)
 	node := s.Coordinators[0]
 	s.must(s.loseNotes(), node.Start())
@@ -239,6 +240,7 @@ func TestNoOutputIsSavedAfterARestoreWhileTheFolderWasAwaited(t *testing.T) {
 }
 
 func TestANodeOfThreeThatAMarkHasStoppedStopsAgainUntilTheOperatorDecides(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	s.north.Kill()
 	s.south.Kill()

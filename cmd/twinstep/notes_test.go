@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -104,6 +105,7 @@ func TestNodesThatAllHaveOldOrEmptyDisksServeNobodyUntilTheOperatorDecides(t *te
 }
 
 func TestEmptyDisksOnNewMachinesFoundNoClusterWhoseFilesAreOld(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	s.north.Kill()
 	s.south.Kill()
@@ -292,6 +294,7 @@ func at(s *site, text, address string) string {
 }
 
 func TestNodesThatAllNameEachOtherAsLostWaitForTheNewestDisk(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	s.north.Kill()
 	s.south.Kill()

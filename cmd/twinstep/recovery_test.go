@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -163,6 +164,7 @@ func (s *site) checkPromises() {
 }
 
 func TestARestoreBringsBackEveryResultBlobAndPieceOfEvidence(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	liar := s.hire("liar", "lie")
 	s.south.Kill() // so that the liar is in the first pair
@@ -250,6 +252,7 @@ func TestAttemptsThatARestoreNumbersAgainBlameNobody(t *testing.T) {
 }
 
 func TestADeadMachineIsReplacedAtItsAddressOrAnother(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	s.run("before", blobSide)
 	s.must(s.Coordinators[0].Wipe())
@@ -286,6 +289,7 @@ func TestADeadMachineIsReplacedAtItsAddressOrAnother(t *testing.T) {
 }
 
 func TestARestartWaitsForADeadNodeUntilItIsDeclaredLost(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	s.run("before", blobSide)
 	s.healthy()
@@ -303,6 +307,7 @@ func TestARestartWaitsForADeadNodeUntilItIsDeclaredLost(t *testing.T) {
 }
 
 func TestALostMajorityIsRebuiltFromTheSurvivorOnlyOnTheOperatorsWord(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	s.run("before", blobSide)
 	// A node that has caught up after a restart is sure to hold every blob.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -47,6 +48,7 @@ func TestACallThatWasHeldBackGetsNoAnswerAfterItsTokenIsRevoked(t *testing.T) {
 }
 
 func TestATokenThatOnlyTheBucketListsStaysRevokedAfterALostMajority(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	east, bucket, survivor := s.joinToken("east"), s.giveBucket(), s.Coordinators[2]
 	s.startEveryNode()

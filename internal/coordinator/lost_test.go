@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -49,6 +50,7 @@ func TestAnOutputThatRotsOnEveryNodeIsComputedAgain(t *testing.T) {
 }
 
 func TestJobsWhoseInputIsLostAreParkedUntilItIsUploadedAgain(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1)
 	input := largeInput(1)
 	submit := func() { r.submit("night", nil, 20, input, input, input, input, input, input) }

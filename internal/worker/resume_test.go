@@ -16,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/worker"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -126,6 +127,7 @@ func TestARestartedWorkerResumesFromItsLastSoundCheckpoint(t *testing.T) {
 }
 
 func TestAnInterruptedRunThatIsNoLongerWantedLeavesNothingBehind(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c, dir := newCluster(t, 1), t.TempDir()
 	task, input := oceanTask(1, 16, 5000)

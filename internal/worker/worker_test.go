@@ -23,6 +23,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/testbed/lossy"
 	"github.com/twinstep/twinstep/internal/worker"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -225,6 +226,7 @@ func TestAWorkerLeavesADeafNodeAndUploadsItsStatesToTheNext(t *testing.T) {
 }
 
 func TestAWorkerGetsPastNodesThatAreDownOrPaused(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := newCluster(t, 1)
 	paused := must(net.Listen("tcp", "127.0.0.1:0"))

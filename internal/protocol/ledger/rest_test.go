@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -47,6 +48,7 @@ func TestAJobIsGivenToItsDriftersAgainInCaseTheyHaveBeenMended(t *testing.T) {
 }
 
 func TestAJobOnWhichEverybodyDriftsForGoodStillEnds(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	y, leader, online := amongDrifters(t)
 	for range 60 {

@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -91,6 +92,7 @@ func TestATrickleOfAnswersDoesNotKeepTheOtherQuestionsOpenForEver(t *testing.T) 
 }
 
 func TestAQuestionIsNotGivenUpBeforeItsSteadyWorkerHasBeenSentIt(t *testing.T) {
+	long.Test(t)
 	const jobs = 2 * ledger.MaxAsks
 	s, ada, eve := disputing(t, jobs)
 	s.answerEvery(5, ada)

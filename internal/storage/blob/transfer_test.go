@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/network/transfer"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // A node is a store behind a real socket, whose requests a test can tamper with.
@@ -124,6 +125,7 @@ func TestBlobsMakeTheRoundTripAndTravelOnce(t *testing.T) {
 }
 
 func TestTornTransfersResumeWhereTheyBroke(t *testing.T) {
+	long.Test(t)
 	overBothProtocols(t, func(t *testing.T, http2 bool) {
 		const each = 100_000
 		n, b := newNode(t, http2), newSample(1, (transfer.MaxFruitlessTries+1)*each+1)

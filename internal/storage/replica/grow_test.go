@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // openAmong starts a node whose configuration lists only the first so many.
@@ -65,6 +67,7 @@ func TestGrowingLosesNoWriteWhateverTheOrderOfStartsAndCrashes(t *testing.T) {
 }
 
 func TestTheLargerClusterWaitsUntilTheSmallerHasStopped(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := startSmall(t, 3, 5)
 	c.crash(3)

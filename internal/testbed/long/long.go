@@ -8,14 +8,14 @@ import (
 	"testing"
 )
 
-// Test marks a test that takes more than about five seconds, of the processor or of waiting.
+// Test marks a test that takes more than about three seconds, of the processor or of waiting.
 //
 // It runs whenever -run is given, so asking for it by name never passes without running it.
 // `go test -run . ./...` runs every such test, and .ci/run does that with and without the race detector.
 func Test(t testing.TB) {
 	t.Helper()
 	// TWINSTEP_THOROUGH=1 gains the long tests and the wider searches, and fails a test that lacks its tools. It is off so that a plain `go
-	// test ./...` needs only Go, and took 246 s on two cores at 9e9254a. Turn it on as .ci/run does. What it gains was not measured. See
+	// test ./...` needs only Go, and ends in about five minutes on two cores. Turn it on as .ci/run does. What it gains was not measured. See
 	// journal/test-time.md.
 	if flag.Lookup("test.run").Value.String() == "" && os.Getenv("TWINSTEP_THOROUGH") != "1" {
 		t.Skip("it takes long; name it with -run, or run all such tests with `-run .`")

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 var (
@@ -25,6 +27,7 @@ func TestThePromisesHoldThroughANightOfFaults(t *testing.T) {
 }
 
 func TestThePromisesHoldThroughANightOfFaultsInDisputes(t *testing.T) {
+	long.Test(t)
 	runSeeds(t, "FaultsInDisputes", RunWithFrozenDisputes, min(*seeds, 1000))
 }
 
@@ -33,6 +36,7 @@ func TestThePromisesHoldForJobsThatRunToTheirExit(t *testing.T) {
 }
 
 func TestThePromisesHoldForTheStepFunctionsOfLabs(t *testing.T) {
+	long.Test(t)
 	runSeeds(t, "OfLabs", RunInLabs, *seeds/2)
 }
 
