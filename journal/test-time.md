@@ -36,3 +36,11 @@ About 260 s of the 432 go to building, so the margin is small.
 All steps but the searches used to take turns, though many of them only wait for a server. On 16 cores or more, `.ci/run` now has four lanes. The searches and the simulations only compute, so they
 run from early on under Linux's idle policy, which gives way at once to any other process. The programs in the jail run beside the tests of other software, such as Slurm and the browser.
 The plain tests, the drills and the race detector still have no other test with timeouts beside them. On fewer cores the lanes take turns. No step was dropped or shortened.
+
+## After f12b5150
+
+The tests had grown again: 379 s with only Go, on two cores of a busy machine and with an empty build cache. That was with 24 more scripts and 9 more tests marked as long.
+Marking the rest of those over three seconds gave 325 s in the same conditions, which still misses 300 s. We did not take the build's share apart again.
+
+In CI, the 168 tests of `cmd/twinstep` ran one after another, and took 413 s, or 810 s with the race detector. They are now dealt out to six processes, and took 224 s without the detector.
+The scripts of fixed bugs took 457 s at three at a time, and now run seven at a time. No test was dropped or shortened.
