@@ -45,6 +45,15 @@ func TestTheArchivesAreThoseOfTheReleases(t *testing.T) {
 	}
 }
 
+// It is among the long tests, so that a format can go on changing while its number is new, but cannot pass CI without an archive.
+func TestThisVersionIsListedAsARelease(t *testing.T) {
+	long.Test(t)
+	last := format.Releases[len(format.Releases)-1]
+	if last.Release = ""; last != format.Current {
+		t.Error("a format's number has been raised: once it has stopped changing, list and keep this version as docs/upgrading.md says")
+	}
+}
+
 func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	if *keepRelease != "" {
 		t.Run("write", func(t *testing.T) {
