@@ -2,6 +2,39 @@
 
 These were once in [Performance](../../docs/performance.md), which has the present ones. Their limits are those of their day.
 
+## At 3e35aad
+
+These are all the timed runs that we made at `3e35aad`. **A figure in bold misses its limit.** In none of them was an output wrong, an honest worker blamed, or a job given up.
+[The journal](full-size.md#on-the-final-code) says where the time goes, and has [the figures of earlier versions](earlier-figures.md).
+
+The machines were AMD EPYC VMs (mostly family 26) on shared hosts, whose speed moved by up to 13% during a run. A short probe [corrects for that](../drifting-hosts.md), and the raw ratio is in brackets.
+Where one VM is named, it also ran three coordinators and the client.
+
+| workload | limit | ratio | |
+| --- | --- | --- | --- |
+| `real_size` in full on 32 cores: an executable with 100 MB, two cheats, 5% loss, a killed leader | 1.20 | 1.09 (1.11) | Coordinators 1.1% (limit 1.5). Stored 15 MB a job (limit 30). Written 8 MB a run (limit 250). The host was slow, with bare runs of 36 s, so fixed costs weighed less. |
+| that model on 12 two-core VMs, 60 ms away at 20 Mbit/s: 96 jobs of 50 to 57 s | 1.30 | 1.14 (1.18) | The slots were idle for 8% of the time, mostly at the end. |
+| the same, where one of the 12 lies in half of its runs | none | 1.48 (1.53) | All three lies were named at their step, and no honest worker timed out. The ideal still counts the convicted machine. One job's delivery took the last two minutes. |
+| the modelled night of such a model: 40,000 runs of 15 minutes, churn, attackers, 24 trusted cores | 1.10 | 1.07, 1.08, 1.09 | Three seeds of the **simulator**. It charges nothing for the jail, which cost 3% on shorter runs of that model, or for the lab's download. |
+| MITgcm's gyre, 104 jobs of 11 s on an 8-core VM | 1.20 | 1.10, 1.10 (1.18, 1.10) | Two VMs. Every file but the printed log, which has times, equalled the bare run's. |
+| miniWeather, 104 jobs of 8 s on an 8-core VM | 1.20 | 1.13, 1.09 (1.06, 1.19) | The same. |
+| the C ocean model's night with faults on 100 one-core VMs: five cheats, drift, 5% packet loss, and a power cut on the leader | 1.20 | **1.204** (1.214) | All 40,000 outputs were right. The longest pause in results was 1.1 s. The coordinators and the client had two cores each. |
+| `boinc_long` on 12 cores, with `--both-at-once` | 1.11 | **1.22, 1.22, 1.26** (1.19, 1.22, 1.29) | These ran beside the next row and the tests, on other cores of one VM. |
+| the same, paired blind | 1.25 | **1.251, 1.33, 1.43** (1.21, 1.42, 1.52) | |
+| `boinc_long` cut to 8 workers and 24 jobs, on an 8-core VM, with `--both-at-once` | 1.11 | **1.16, 1.18, 1.17** (1.15, 1.16, 1.18) | Three VMs. The limits are for 12 cores, where the coordinators and the driver weigh less, by about one point. |
+| the same, paired blind | 1.25 | **1.33, 1.29, 1.33** (1.46, 1.16, 1.26) | The slots were idle for 12 to 13% of the time, which is about one more run. |
+| a twentieth of `calm`, and of `night`, with the C ocean model on 32 cores | 1.10 and 1.13, in full | **1.23** (1.15), **1.28** (1.25) | Coordinators **2.4%** (limit 1.5) and 3.5%. Each batch took only 45 s, so its start and end weigh much more than in a full night. |
+| `volunteers`, on 32 cores of family 25 | 1.25 | 1.10 (0.96) | |
+| `silent`, on the same | none | 1.05 (1.07) | No job ran on a coordinator, and they took 0.8% (limit 2). |
+| `crashes`, on the same: 80,050 short jobs | none | 1.35 (1.38) | The longest pause in results was 2.8 s. |
+| `small_batches`, on the same | none | 2.13 (2.29) | **Coordinators ran 0.5% of the jobs themselves** (limit 0.1), and the last 1% took 62 s. They took 2.2% (limit 3). |
+
+**Not measured on this code:** `calm` and `night` in full. We stopped each at 15 minutes, which was too soon. When last run in full, on 8 cores, both missed their limits.
+
+[`measure`](../../measure/README.md) has the named workloads. [`deploy/measure`](../../deploy/measure/README.md) has the script for separate machines, which also timed MITgcm and miniWeather. For the simulator:
+
+    go test ./internal/testbed/sim -v -full -seed 1 -run 'Scenario/^executable-night'
+
 ## The first runs of a large executable, and of the C model in full
 
 These are from before one small change to the order of a batch's last jobs (`443238a`). **Most limits on speed are missed.** No run accepted an output that we found wrong, blamed an honest worker, or gave up a job.
