@@ -31,7 +31,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Doubt passes down a chain of nights, and survives a drop](chains.md) | All 24 wrong results got an alarm, where 16 had none. |
 | [The rules of one run are a package of their own](game.md) | 852 lines to read, and the same 1,340 ledgers from the same seeds. |
 | [One table says what a finding costs](trust-table.md) | 14 rows, and the same 1,340 ledgers. |
-| [A drift marks its worker for a number of results](drift-marks.md) | Thirty simulated nights get no slower. |
+| [A drift marks its worker for a number of results](drift-marks.md) | A fifth of the night takes 1.12 times the ideal, against 1.41. |
 | [Suspension only on a verdict](suspension.md) | The same wrong outputs in 25 attacks. A replay for every doubted owner lost, at a ratio of 1.44. |
 | [A new key does not inherit attempts](key-changes.md) | Without the rule, a stolen token gets an honest root refuted. |
 
@@ -203,7 +203,7 @@ These are logs, and not decisions. The figures of the present code are in [docs/
 
 | | |
 | --- | --- |
-| **Timings** | [the miniatures on f12b5150](runs/miniatures-on-f12b5150.md), [the first full nights](runs/first-full-nights.md), [separate machines](runs/separate-machines.md), [the first real models](runs/first-real-models.md), [where the time goes at full size](runs/full-size.md), [figures from earlier versions](runs/earlier-figures.md) |
+| **Timings** | [a fifth of the night on 87d1aa94](runs/a-fifth-of-the-night-on-87d1aa94.md), [the miniatures on f12b5150](runs/miniatures-on-f12b5150.md), [the first full nights](runs/first-full-nights.md), [separate machines](runs/separate-machines.md), [the first real models](runs/first-real-models.md), [where the time goes at full size](runs/full-size.md), [figures from earlier versions](runs/earlier-figures.md) |
 | **Faults** | [the first drills](runs/drills.md), [a rehearsal of long runs](runs/rehearsal.md), [the first release](runs/first-release.md), [the workloads on 00d50eb](runs/workloads-on-00d50eb.md) and [on 7528288](runs/workloads-on-7528288.md) |
 | **Independent checks** | [of the promises, on 7528288](runs/promises-on-7528288.md), [on 50c21cc](runs/promises-on-50c21cc.md), [on 649606f](runs/promises-on-649606f.md), [on 00d50eb](runs/promises-on-00d50eb.md), [on b785609](runs/promises-on-b785609.md), [on ace4183](runs/promises-on-ace4183.md), [on 075dfb68](runs/promises-of-the-last-round.md), [on 3e35aad](runs/final-check.md) and [before](runs/independent-check.md), with [the first list of them](runs/promises.md) and [misleading answers that it found](runs/silent-answers.md); [of the tests that changed](runs/changed-tests.md), and [of those that had been weakened](runs/weakened-tests.md); [of ordinary programs](runs/strangers-programs.md); [of the README, by a newcomer](runs/newcomer-trial.md) |
 | **Attacks on the fixes after f12b5150** | [on `exec` and the jail](runs/attack-on-exec-and-the-jail.md), [on the changed tests](runs/changed-tests-after-f12b5150.md) |

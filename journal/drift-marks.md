@@ -63,7 +63,10 @@ Marks for good still cost a replay for each job of two such workers. A program w
 
 ## Measured
 
-All are simulated, with every machine drifting in one run of 400.
+On real processes, [a fifth of `night`](runs/a-fifth-of-the-night-on-87d1aa94.md) went from 1.38, 1.41 and 1.44 to 1.118, 1.127 and 1.117, and the coordinators' share from 24 to 27% to under 2%.
+Those builds differ in more than this rule, but the other replays fell from 23 to 32% of the jobs to 0.1%, 0.175% and none. The second of those misses the limit of 0.1%.
+
+The rest are simulated, with every machine drifting in one run of 400.
 
 | night | result |
 | --- | --- |
