@@ -183,6 +183,12 @@ func signsAllOf(version int, t *pb.Task) bool {
 	if version >= 8 {
 		task.Jail = t.GetJail()
 	}
+	if version >= 9 {
+		task.Finish, task.Inherits, signed.Variables = t.GetFinish(), t.GetInherits(), s.GetVariables()
+		if signed.Bundle != nil {
+			signed.Bundle.Software = s.Bundle.Software
+		}
+	}
 	return proto.Equal(t, task)
 }
 
