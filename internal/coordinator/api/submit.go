@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -38,7 +37,7 @@ import (
 // MaxSubmitBytes bounds a submission.
 const MaxSubmitBytes = 128 << 20
 
-const maxSteps = 1 << 40
+const maxSteps, maxRunTime = 1 << 40, 30 * 24 * time.Hour
 
 func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitResponse, err error) {
 	if req.Batch, err = newName(ctx, "batch", req.Batch); err != nil {
@@ -114,7 +113,6 @@ func protectionLacking(kept, asked *pb.BatchOptions) string {
 }
 
 func checkBatch(req *pb.SubmitRequest) error {
-	const maxRunTime = 30 * 24 * time.Hour
 	drawShare := cmp.Or(req.Options.GetDrawShare(), draw.DefaultShare)
 	switch share := req.Options.GetTrustedShare(); {
 	case len(req.Jobs) == 0 || len(req.Jobs) > batchfile.MaxJobs:
@@ -131,6 +129,17 @@ func checkBatch(req *pb.SubmitRequest) error {
 	return nil
 }
 
+// checkRunTime refuses a batch in which only some jobs declare their length, since the others could not be compared with them.
+func checkRunTime(job, first *pb.NewJob) error {
+	switch {
+	case job.RunMs < 0 || job.RunMs > maxRunTime.Milliseconds():
+		return errors.New("the run time lies between 0 and 30 days")
+	case (job.RunMs == 0) != (first.RunMs == 0):
+		return errors.New("only some jobs have a run time: give one to each job, or to none")
+	}
+	return nil
+}
+
 func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, programs programsNamed, files *fileChecker) ([]*ledgerpb.StagedJob, error) {
 	staged := make([]*ledgerpb.StagedJob, len(jobs))
 	names := make(map[string]bool, len(jobs))
@@ -140,7 +149,7 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 	for i, job := range jobs {
 		spec, err := s.specify(ctx, job, programs, sizes)
 		if err == nil {
-			err = cmp.Or(checkMemory(spec, poolBytes), files.give(spec, job))
+			err = cmp.Or(checkRunTime(job, jobs[0]), checkMemory(spec, poolBytes), files.give(spec, job))
 		}
 		folded := strings.ToLower(job.Name) // as some file systems do
 		if names[folded] {
@@ -162,7 +171,7 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 		if names[folded] = true; program.KindOf(spec) == program.Executable {
 			spec.Seed = labs.Seed(batch, i)
 		}
-		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec, Copied: job.Copied}
+		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec, RunMs: job.RunMs, Copied: job.Copied}
 	}
 	return staged, nil
 }
@@ -310,28 +319,12 @@ func digestOfJobs(jobs []*ledgerpb.StagedJob, rootOf func(*pb.Mount) []byte) []b
 		for _, m := range slices.Concat(job.Spec.Files, job.Copied) {
 			line = fmt.Appendf(line, "(%q %x %q %q)", m.Name, rootOf(m), m.From, m.OutputOf)
 		}
+		if job.RunMs != 0 { // it decides the order, which must not change if another node completes the submission
+			line = fmt.Appendf(line, "~%d~", job.RunMs)
+		}
 		hash.Write(binary.BigEndian.AppendUint64(line, job.Spec.Steps))
 	}
 	return hash.Sum(nil)
-}
-
-// putInOrder sorts jobs as they will start. A large batch begins with the random sample by
-// which the ledger judges it. The rest go longest first, so that the night ends on short ones.
-//
-// The batch's digest seeds the sample, so that another node can complete a submission.
-func putInOrder(jobs []*ledgerpb.StagedJob, digest []byte) {
-	if len(jobs) >= ledger.MinJobsToSample {
-		random := rand.New(rand.NewChaCha8([sha256.Size]byte(digest)))
-		for range ledger.SampleJobs {
-			i := random.IntN(len(jobs))
-			drawn := jobs[i]
-			copy(jobs[1:], jobs[:i])
-			jobs[0], jobs = drawn, jobs[1:]
-		}
-	}
-	slices.SortStableFunc(jobs, func(a, b *ledgerpb.StagedJob) int {
-		return cmp.Or(cmp.Compare(schedule.Work(b.Spec), schedule.Work(a.Spec)), cmp.Compare(b.Spec.Steps, a.Spec.Steps))
-	})
 }
 
 // spreadInputs makes the inputs durable, and keeps them until release is called.
@@ -376,7 +369,7 @@ func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.
 	if err != nil {
 		return err
 	}
-	putInOrder(jobs, batch.Digest)
+	schedule.PutInOrder(jobs, batch.Digest)
 	for first := 0; first < len(jobs); {
 		var filled []*ledgerpb.StagedJob
 		if err := s.Ledger.Browse(func(r ledger.Reader) (err error) {

@@ -193,15 +193,15 @@ func (s *Scheduler) settle(w *worker, a *attempt) {
 	case a.State == ledger.Committed && a.Verdict == 0 && !a.Silent:
 		s.learnLag(a)
 		for _, b := range w.budgets {
-			b.replayed = max(0, b.replayed-a.timing.load(a.Job.Spec)/resultsPerReplay)
+			b.replayed = max(0, b.replayed-a.timing.load(a.Job)/resultsPerReplay)
 		}
-		w.owner.confirmed += float64(a.timing.run(a.Job.Spec)) / float64(s.meanRun)
+		w.owner.confirmed += float64(a.timing.run(a.Job)) / float64(s.meanRun)
 		return
 	case a.State != ledger.TimedOut && a.State != ledger.Committed && a.Error == "":
 		return // the cluster called it off
 	}
 	for _, b := range w.budgets {
-		b.lost += a.timing.load(a.Job.Spec) * (1 + min(trustedRuns, maxRerunShare)*trustedWorkCosts/lossLastsRuns)
+		b.lost += a.timing.load(a.Job) * (1 + min(trustedRuns, maxRerunShare)*trustedWorkCosts/lossLastsRuns)
 	}
 }
 

@@ -76,7 +76,7 @@ func (s *Scheduler) usualAllowance(job *ledgerpb.Job, finish time.Duration) time
 			finish = max(finish, run)
 		}
 	}
-	return slack + moving + scale(finish, deadlineFactor) + scale(s.timing(job).expected(job.Spec), deadlineMargin)
+	return slack + moving + scale(finish, deadlineFactor) + scale(s.timing(job).expected(job), deadlineMargin)
 }
 
 // doubling lengthens a job's deadlines once so many runs have missed theirs that the job
@@ -105,24 +105,24 @@ func doubling(job *ledgerpb.Job) float64 {
 }
 
 // allowedRun returns the run time that a deadline allows a worker of this slowness.
-func (t *timing) allowedRun(spec *pb.Spec, slowness float64) time.Duration {
-	return scale(t.expected(spec), min(slowness, maxAllowedSlowness))
+func (t *timing) allowedRun(job *ledgerpb.Job, slowness float64) time.Duration {
+	return scale(t.expected(job), min(slowness, maxAllowedSlowness))
 }
 
 // allowedFor returns the time from an attempt's grant to its deadline, or false if it has
 // none yet. If the referee or most of the fleet has since found the runs to be longer, that counts.
 func (s *Scheduler) allowedFor(a *attempt) (time.Duration, bool) {
 	if a.AllowedMs > 0 {
-		return max(milliseconds(a.AllowedMs), scale(a.timing.expected(a.Job.Spec), deadlineFactor+deadlineMargin)), true
+		return max(milliseconds(a.AllowedMs), scale(a.timing.expected(a.Job), deadlineFactor+deadlineMargin)), true
 	}
-	usual := s.usualAllowance(a.Job, lead+a.timing.allowedRun(a.Job.Spec, unknownSlowness))
+	usual := s.usualAllowance(a.Job, lead+a.timing.allowedRun(a.Job, unknownSlowness))
 	return scale(usual, doubling(a.Job)), a.timing.known()
 }
 
 // patience returns how long a run may go without progress. A new leader cannot tell that
 // until it has timed the batch again.
 func (s *Scheduler) patience(w *worker, a *attempt) time.Duration {
-	spec, run := a.Job.Spec, a.timing.expected(a.Job.Spec)
+	spec, run := a.Job.Spec, a.timing.expected(a.Job)
 	step, stepLimit := run/time.Duration(max(trace.ExpectedSteps(spec), 1)), milliseconds(spec.Bundle.GetStepMs())
 	if stepLimit > 0 { // a run that is longer than its trial has more steps, and not longer ones
 		step = min(step, stepLimit)
@@ -276,7 +276,7 @@ func (s *Scheduler) checkDraws(q *queue) {
 		gone := s.now-max(owed.ableAt, s.upsetAt+usualReconnection) > s.graceForAbsence(q)+s.party(record.Name).crowded
 		for _, d := range owed.debts {
 			if (gone || s.isLapsing(q, d) && s.now >= rollCall) && !s.full() {
-				s.party(record.Name).lapsed += s.timing(d.job).load(d.job.Spec)
+				s.party(record.Name).lapsed += s.timing(d.job).load(d.job)
 				lapse := &ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: d.job.Batch, Index: d.job.Index, Draw: uint32(slices.Index(d.job.Draws, d.Draw))}
 				s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Close{Close: lapse}})
 			}

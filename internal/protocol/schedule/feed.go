@@ -138,7 +138,7 @@ func (s *Scheduler) pressing(o *owed) bool {
 		return false
 	}
 	d := o.debts[0]
-	return s.timeUntil(d) < s.usualAllowance(d.job, s.timing(d.job).expected(d.job.Spec))
+	return s.timeUntil(d) < s.usualAllowance(d.job, s.timing(d.job).expected(d.job))
 }
 
 func (s *Scheduler) timeUntil(d debt) time.Duration { return s.at(d.SinceMs+d.AllowedMs) - s.now }
@@ -251,7 +251,7 @@ func (s *Scheduler) grantOwed(q *queue, w *worker, urgent bool) bool {
 		return false
 	}
 	if standing != nil && s.prospect(w, d.job) > max(scale(standing.quickest, aboutAsFast), standing.wait+standing.run) {
-		allowed := max(s.timeUntil(d), s.usualAllowance(d.job, s.timing(d.job).allowedRun(d.job.Spec, w.slowness)))
+		allowed := max(s.timeUntil(d), s.usualAllowance(d.job, s.timing(d.job).allowedRun(d.job, w.slowness)))
 		if w.Suspect() || !s.inTime(w, d.job, max(s.backlog(q), standing.wait)) || scale(s.prospect(w, d.job), aboutAsFast) > allowed {
 			return false
 		}
@@ -325,13 +325,13 @@ func (s *Scheduler) wouldStrandDisk(q *queue, job *ledgerpb.Job, w *worker) bool
 // prospect returns how long a run would take on w, with a deadline's time for each miss that it risks.
 func (s *Scheduler) prospect(w *worker, job *ledgerpb.Job) time.Duration {
 	t := s.timing(job)
-	return w.runOn(t, job.Spec) + scale(s.usualAllowance(job, t.run(job.Spec)), max(0, w.risk()-s.usualRisk))
+	return w.runOn(t, job) + scale(s.usualAllowance(job, t.run(job)), max(0, w.risk()-s.usualRisk))
 }
 
 // inTime reports whether w would finish a job about as soon as a typical worker that
 // started it at the end of the backlog.
 func (s *Scheduler) inTime(w *worker, job *ledgerpb.Job, backlog time.Duration) bool {
-	run := s.timing(job).run(job.Spec)
+	run := s.timing(job).run(job)
 	return scale(s.prospect(w, job)-scale(run, aboutAsFast), deadlineFactor) <= max(backlog, 0)+s.timeouts.delay()
 }
 
@@ -359,8 +359,8 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 	if w.Trusted {
 		grant.Finishes = s.toFinish(job).GetId()
 	}
-	if q.grantedAt, w.grantedAt, q.run = s.now, s.now, t.run(job.Spec); t.known() {
-		finish := t.allowedRun(job.Spec, w.assumedSlowness())
+	if q.grantedAt, w.grantedAt, q.run = s.now, s.now, t.run(job); t.known() {
+		finish := t.allowedRun(job, w.assumedSlowness())
 		if w.queued >= w.slots {
 			finish += min(w.cover/time.Duration(w.slots), lead)
 		}
@@ -376,7 +376,7 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 	if w.queued < w.slots && !w.Suspect() && !w.Trusted {
 		s.rush(q.run) // a slot is idle until this is logged
 	}
-	s.count(w, job.Spec, t, w.runOn(t, job.Spec), urgent, false)
+	s.count(w, job, t, w.runOn(t, job), urgent, false)
 	if !w.Trusted { // start-time fair queueing: a batch saves up no credit while it is idle
 		s.virtual = max(s.virtual, q.service)
 		q.service = s.virtual + q.run

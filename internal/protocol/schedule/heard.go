@@ -113,7 +113,7 @@ func (s *Scheduler) costsReplays(o *owner) bool {
 
 // longestRun returns how long a job's run is thought to take, or has taken.
 func (s *Scheduler) longestRun(job *ledgerpb.Job) time.Duration {
-	run := s.timing(job).expected(job.Spec)
+	run := s.timing(job).expected(job)
 	for _, a := range job.Attempts {
 		run = max(run, time.Duration(a.RunUs)*time.Microsecond)
 	}
@@ -193,7 +193,7 @@ func (s *Scheduler) checkDebts() {
 			if a := d.Attempt; forfeited(a) && a.State != ledger.Granted {
 				s.party(d.Party).unheard++
 				for _, b := range s.worker(a.Worker).budgets {
-					b.unheard += s.timing(e.job).load(e.job.Spec)
+					b.unheard += s.timing(e.job).load(e.job)
 				}
 			}
 		}
@@ -287,7 +287,7 @@ func (s *Scheduler) chargeForReplay(job *ledgerpb.Job) {
 	for _, d := range game.Unheard(job) {
 		if forfeited(d.Attempt) {
 			for _, b := range s.worker(d.Attempt.Worker).budgets {
-				b.replayed += unsigned * s.timing(job).load(job.Spec)
+				b.replayed += unsigned * s.timing(job).load(job)
 			}
 		}
 	}

@@ -51,7 +51,7 @@ func (s *Scheduler) letOldRecalls(queues []*queue, elapsed time.Duration) {
 		for ; len(p.entries) > 0 && (room > 0 || o.credit > 0 || o.awaited); room-- {
 			job := p.shuffleTo(s.rand, 0).job
 			if room <= 0 && !o.awaited {
-				o.credit -= s.timing(job).run(job.Spec)
+				o.credit -= s.timing(job).run(job)
 			}
 			o.let.set(job, true, s.now)
 			s.file(job)

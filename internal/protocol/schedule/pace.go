@@ -22,7 +22,7 @@ func (a *attempt) earned() time.Duration {
 		return 0
 	}
 	trials := float64(a.steps()) / float64(max(trace.ExpectedSteps(a.Job.Spec), 1))
-	return min(duration(a.timing.slowest*Work(a.Job.Spec)*min(trials*unknownSlowness, mostEarnedTrials)), mostEarned)
+	return min(duration(a.timing.slowest*workOf(a.Job)*min(trials*unknownSlowness, mostEarnedTrials)), mostEarned)
 }
 
 // onlyLong reports whether a late run keeps a usual pace, and its deadline was too short for the job. It is then
@@ -36,7 +36,7 @@ func (s *Scheduler) onlyLong(a *attempt, run time.Duration) bool {
 // crawls reports whether a run is so slow that it will miss its deadline by far, while its batch has nothing else to do.
 // It is then late at once. Promise 2 leaves only one way round it, which is a trusted worker.
 func (s *Scheduler) crawls(a *attempt) bool {
-	run, ran := a.timing.expected(a.Job.Spec), min(a.ran, s.seenRunning(a))
+	run, ran := a.timing.expected(a.Job), min(a.ran, s.seenRunning(a))
 	if ran < max(absentAfter, s.timeouts.Progress+run/2) || game.Trusted(a.Attempt) {
 		return false
 	}

@@ -313,7 +313,7 @@ func (s *Scheduler) requestDraw(c draws, q *queue, r *ranking, job *ledgerpb.Job
 	if s.startsFirst(q) {
 		wait += scale(q.run, float64(q.unstarted())/float64(max(s.slots, 1)))
 	}
-	finish := wait + t.allowedRun(job.Spec, float64(last.run)/float64(max(t.run(r.job.Spec), 1)))
+	finish := wait + t.allowedRun(job, float64(last.run)/float64(max(t.run(r.job), 1)))
 	c.Jobs = append(c.Jobs, &ledgerpb.DrawFor{
 		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Draws)), Checks: checked.GetId(), AllowedMs: s.allowed(q, job, finish).Milliseconds(),
 	})

@@ -34,7 +34,7 @@ func (s *Scheduler) newShortfall(q *queue, r *ranking, ready draws) *shortfall {
 // makeUpFor finds another way to check one of a job's roots, once the job has waited long enough.
 func (s *Scheduler) makeUpFor(short *shortfall, starts draws, e waiting, candidates []*ledgerpb.Attempt) {
 	q, r, job := short.q, short.r, e.job
-	grace, waited := max(absentAfter, s.timing(job).run(job.Spec)), s.now-e.since
+	grace, waited := max(absentAfter, s.timing(job).run(job)), s.now-e.since
 	if waited <= grace || s.putsOffStandIn(q, job) {
 		return
 	}

@@ -46,13 +46,13 @@ func (s *Scheduler) hasTimeFor(w *worker, job *ledgerpb.Job) bool {
 	switch trial := t.trials[w.Party()]; {
 	case !t.known():
 		return false
-	case w.lasts(w.runOn(t, job.Spec)):
+	case w.lasts(w.runOn(t, job)):
 		return true
 	case !s.tooLong(t):
 		return false
 	case trial != nil && trial.pace > 0:
-		return w.lasts(scale(duration(trial.pace*Work(job.Spec)), max(w.slowness, 1)))
-	case t.shown || !w.lasts(t.least) || !w.lasts(duration(t.otherPace*Work(job.Spec))):
+		return w.lasts(scale(duration(trial.pace*workOf(job)), max(w.slowness, 1)))
+	case t.shown || !w.lasts(t.least) || !w.lasts(duration(t.otherPace*workOf(job))):
 		return false
 	case trial != nil:
 		return w.lasts(2 * trial.ran)
@@ -67,13 +67,13 @@ func (s *Scheduler) tooLong(t *timing) bool {
 	}
 	var parties int
 	var suited, lasting uint64
-	t.otherPace = float64(t.run(t.job.Spec)) / Work(t.job.Spec)
+	t.otherPace = float64(t.run(t.job)) / workOf(t.job)
 	for _, p := range s.ledger.Parties() {
 		workers := s.party(p.Name).workers
 		if slices.ContainsFunc(workers, func(w *worker) bool { return w.suits(t.job) }) {
 			suited += uint64(p.Weight())
 		}
-		if slices.ContainsFunc(workers, func(w *worker) bool { return w.suits(t.job) && w.lasts(w.runOn(t, t.job.Spec)) }) {
+		if slices.ContainsFunc(workers, func(w *worker) bool { return w.suits(t.job) && w.lasts(w.runOn(t, t.job)) }) {
 			parties, lasting = parties+1, lasting+uint64(p.Weight())
 		}
 		for _, w := range workers {
@@ -85,7 +85,7 @@ func (s *Scheduler) tooLong(t *timing) bool {
 		}
 	}
 	// A party that has the time may be a staller, so it is not waited for beyond two runs.
-	if q := s.queues[t.job.Batch]; parties == 0 || q != nil && s.now-q.openedAt > 2*t.run(t.job.Spec) {
+	if q := s.queues[t.job.Batch]; parties == 0 || q != nil && s.now-q.openedAt > 2*t.run(t.job) {
 		t.otherPace = 0
 	}
 	t.tooLong, t.tooLongAt = parties < 2 || 2*lasting <= suited, s.sweptAt
@@ -94,7 +94,7 @@ func (s *Scheduler) tooLong(t *timing) bool {
 
 // onTrial reports whether w may be given a job only because the estimate is in doubt.
 func (s *Scheduler) onTrial(w *worker, job *ledgerpb.Job) bool {
-	return w.capacity.GetSecondsLeft() > 0 && !w.lasts(w.runOn(s.timing(job), job.Spec))
+	return w.capacity.GetSecondsLeft() > 0 && !w.lasts(w.runOn(s.timing(job), job))
 }
 
 // awaitsTrial reports whether w should leave a job until its party's trial has ended.

@@ -48,25 +48,33 @@ type vote struct {
 	finished     bool // its worker has finished a run
 }
 
-// Work is a job's size, in units that only compare within one program. That of an executable is only
-// a guess, the same for all its jobs, and the paces make up for how far it is from the usual length.
-func Work(spec *pb.Spec) float64 {
+// workOf is a job's size, in units that only compare within one program of one batch.
+func workOf(job *ledgerpb.Job) float64 {
+	if job.RunMs > 0 {
+		return float64(milliseconds(job.RunMs))
+	}
+	return guessedWork(job.Spec)
+}
+
+// guessedWork is the size of a job with no declared length. That of an executable is the same for
+// all its jobs, and the paces make up for how far it is from the usual length.
+func guessedWork(spec *pb.Spec) float64 {
 	return float64(max(trace.ExpectedSteps(spec), 1)) * float64(max(spec.StateBytes, 1))
 }
 
 // run returns a job's typical run time. With nothing known, it guesses just long
 // enough that nothing is queued behind the job.
-func (t *timing) run(spec *pb.Spec) time.Duration {
+func (t *timing) run(job *ledgerpb.Job) time.Duration {
 	if pace := cmp.Or(t.typical, t.referee); pace > 0 {
-		return duration(pace * Work(spec))
+		return duration(pace * workOf(job))
 	}
-	return max(lead, t.least)
+	return max(lead, t.least, milliseconds(job.RunMs))
 }
 
 // expected is the run time that deadlines are based on. It is like run, but never less than the lab has said, or
 // than any of the referee's samples suggests.
-func (t *timing) expected(spec *pb.Spec) time.Duration {
-	return max(t.run(spec), duration(t.slowest*Work(spec)), t.least)
+func (t *timing) expected(job *ledgerpb.Job) time.Duration {
+	return max(t.run(job), duration(t.slowest*workOf(job)), t.least, milliseconds(job.RunMs))
 }
 
 // known reports whether the referee has timed a run, or has found that all of its samples fail.
@@ -81,10 +89,10 @@ func (t *timing) knowsLength() bool {
 
 // load returns the share of a slot that an attempt takes up in a budget. Short runs
 // take less than a whole one, since each slot has several of them queued.
-func (t *timing) load(spec *pb.Spec) float64 {
+func (t *timing) load(job *ledgerpb.Job) float64 {
 	// It is rounded so that sums are exact, and a budget that holds nothing is at zero.
 	const partsOfASlot = 1 << 24
-	return math.Round(min(max(float64(t.run(spec))/float64(lead), leastLoad), 1)*partsOfASlot) / partsOfASlot
+	return math.Round(min(max(float64(t.run(job))/float64(lead), leastLoad), 1)*partsOfASlot) / partsOfASlot
 }
 
 func (s *Scheduler) timing(job *ledgerpb.Job) *timing {
@@ -143,10 +151,13 @@ func (s *Scheduler) Untimed() (jobs []*ledgerpb.Job) {
 // the run failed, which says nothing about the others.
 func (s *Scheduler) Timed(job *ledgerpb.Job, run time.Duration) {
 	t := s.timing(job)
+	if run > 0 && job.RunMs > 0 && program.KindOf(job.Spec) == program.Executable {
+		run = milliseconds(job.RunMs) // the referee can only tell how long the program's trial would take
+	}
 	var paces []float64
 	for _, sample := range t.samples {
 		if sample.job == job {
-			sample.timed, sample.pace = true, float64(run)/Work(job.Spec)
+			sample.timed, sample.pace = true, float64(run)/workOf(job)
 		}
 		if sample.pace > 0 {
 			paces = append(paces, sample.pace)
@@ -172,8 +183,8 @@ func (w *worker) pace(t *timing) *pace {
 	return w.paces[i]
 }
 
-func (p *pace) add(ran time.Duration, spec *pb.Spec) {
-	p.ns, p.work = p.ns*paceMemory+float64(max(ran, 1)), p.work*paceMemory+Work(spec)
+func (p *pace) add(ran time.Duration, job *ledgerpb.Job) {
+	p.ns, p.work = p.ns*paceMemory+float64(max(ran, 1)), p.work*paceMemory+workOf(job)
 }
 
 func (p *pace) finished() float64 { return p.ns / max(p.work, 1) }
@@ -193,8 +204,8 @@ func (s *Scheduler) seenRunning(a *attempt) time.Duration {
 // The steps of an executable do not say how many are to come. Once it has run for longer than
 // the referee or its worker's own finished runs would suggest, it is expected to need as long again as it is overdue.
 func (w *worker) claimedRun(a *attempt) (time.Duration, bool) {
-	if spec := a.Job.Spec; program.KindOf(spec) == program.Executable {
-		overdue := a.ran - duration(max(a.timing.referee, w.pace(a.timing).finished())*Work(spec))
+	if program.KindOf(a.Job.Spec) == program.Executable {
+		overdue := a.ran - duration(max(a.timing.referee, w.pace(a.timing).finished())*workOf(a.Job))
 		return a.ran + overdue, overdue > 0 && a.timing.referee > 0
 	}
 	return scale(a.ran, float64(a.Job.Spec.Steps)/float64(max(a.step, 1))), a.step > 0 && a.ran >= briefRun/2
@@ -207,7 +218,7 @@ func (s *Scheduler) timeRuns(queues []*queue) {
 		for i, a := range w.queue {
 			// Those that wait for a slot do not count, or many short ones would hide the long runs that they wait for.
 			if w.pace(a.timing); i < w.slots {
-				total, running = total+float64(a.timing.expected(a.Job.Spec)), running+1
+				total, running = total+float64(a.timing.expected(a.Job)), running+1
 			}
 		}
 		w.paces = slices.DeleteFunc(w.paces, func(p *pace) bool { return !p.timing.live })
@@ -237,7 +248,7 @@ func (s *Scheduler) timeRuns(queues []*queue) {
 	for _, w := range s.active {
 		var ran, typical float64
 		for _, p := range w.paces {
-			work := max(p.work, Work(p.timing.job.Spec))
+			work := max(p.work, workOf(p.timing.job))
 			if pace := w.currentPace(p); pace > 0 {
 				ran, typical = ran+work*pace, typical+work*cmp.Or(p.timing.typical, p.timing.referee)
 			}
@@ -253,7 +264,7 @@ func (w *worker) currentPace(p *pace) (pace float64) {
 	pace = p.finished()
 	if i := slices.IndexFunc(w.queue, func(a *attempt) bool { return a.timing == p.timing }); i >= 0 {
 		if run, known := w.claimedRun(w.queue[i]); known {
-			pace = max(pace, float64(run)/Work(w.queue[i].Job.Spec))
+			pace = max(pace, float64(run)/workOf(w.queue[i].Job))
 		}
 	}
 	return pace
@@ -290,11 +301,11 @@ func (t *timing) countVotes(voters float64) {
 
 // runOn returns how long a job should take on w. Its own finished runs count at once, since
 // the typical pace may be far too short until most of the fleet has finished one.
-func (w *worker) runOn(t *timing, spec *pb.Spec) time.Duration {
-	run := scale(t.run(spec), w.slowness)
+func (w *worker) runOn(t *timing, job *ledgerpb.Job) time.Duration {
+	run := scale(t.run(job), w.slowness)
 	for i := 0; !w.measured && i < len(w.paces); i++ {
 		if p := w.paces[i]; p.timing == t {
-			run = max(run, duration(p.finished()*Work(spec)))
+			run = max(run, duration(p.finished()*workOf(job)))
 		}
 	}
 	return run
@@ -313,7 +324,7 @@ func (w *worker) assumedSlowness() float64 {
 func (s *Scheduler) timeLeft(w *worker, a *attempt) time.Duration {
 	run, claimed := w.claimedRun(a)
 	if !claimed {
-		run = w.runOn(a.timing, a.Job.Spec)
+		run = w.runOn(a.timing, a.Job)
 	}
 	if !a.started || !claimed && !a.timing.known() {
 		return run

@@ -176,7 +176,7 @@ func (s *Scheduler) matchAttempts(w *worker) {
 	for i, a := range w.attempts {
 		if a.State == ledger.Committed && !a.timed {
 			if a.timed, w.finished, w.advancedAt = true, true, s.now; a.Failure == "" && a.Finishes == 0 {
-				w.pace(a.timing).add(max(time.Duration(a.RunUs)*time.Microsecond, s.seenRunning(a)), a.Job.Spec)
+				w.pace(a.timing).add(max(time.Duration(a.RunUs)*time.Microsecond, s.seenRunning(a)), a.Job)
 				a.timing.trials[w.Party()].finish(w.pace(a.timing).finished())
 			}
 		}
@@ -218,11 +218,11 @@ func (s *Scheduler) refresh(w *worker) {
 	w.stale, w.queue, w.queued, w.urgent, w.cover, w.front = false, w.queue[:0], 0, 0, 0, 0
 	w.used.Reset()
 	for _, a := range w.attempts {
-		load := a.timing.load(a.Job.Spec)
+		load := a.timing.load(a.Job)
 		switch {
 		case a.State == ledger.Granted:
 			w.queue = append(w.queue, a)
-			if s.count(w, a.Job.Spec, a.timing, s.slotTime(w, a), a.Urgent, a.started); a.Late {
+			if s.count(w, a.Job, a.timing, s.slotTime(w, a), a.Urgent, a.started); a.Late {
 				w.charge(charge{late: load})
 			}
 			continue
@@ -259,7 +259,7 @@ func (s *Scheduler) refresh(w *worker) {
 }
 
 // count adds an attempt that has this long left to run.
-func (s *Scheduler) count(w *worker, spec *pb.Spec, t *timing, left time.Duration, urgent, started bool) {
+func (s *Scheduler) count(w *worker, job *ledgerpb.Job, t *timing, left time.Duration, urgent, started bool) {
 	s.queued++
 	w.queued++
 	w.cover += min(left, lead)
@@ -269,9 +269,9 @@ func (s *Scheduler) count(w *worker, spec *pb.Spec, t *timing, left time.Duratio
 	if urgent || started {
 		w.front += min(left, lead)
 	}
-	w.charge(charge{open: t.load(spec), unconfirmed: t.load(spec)})
+	w.charge(charge{open: t.load(job), unconfirmed: t.load(job)})
 	if resources.Limited(w.capacity) {
-		w.used.Add(resources.ToRun(spec, w.capacity))
+		w.used.Add(resources.ToRun(job.Spec, w.capacity))
 	}
 }
 

@@ -988,6 +988,7 @@ type StagedJob struct {
 	Spec  *v1.Spec               `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	// As in a NewJob.
 	Copied        []*v1.Mount `protobuf:"bytes,3,rep,name=copied,proto3" json:"copied,omitempty"`
+	RunMs         int64       `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1042,13 @@ func (x *StagedJob) GetCopied() []*v1.Mount {
 		return x.Copied
 	}
 	return nil
+}
+
+func (x *StagedJob) GetRunMs() int64 {
+	if x != nil {
+		return x.RunMs
+	}
+	return 0
 }
 
 // Stop ends a batch's remaining jobs as unresolved.
@@ -3639,11 +3647,12 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05Stage\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.twinstep.ledger.BatchR\x05batch\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12.\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"r\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"\x8a\x01\n" +
 	"\tStagedJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12*\n" +
-	"\x06copied\x18\x03 \x03(\v2\x12.twinstep.v1.MountR\x06copied\"N\n" +
+	"\x06copied\x18\x03 \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12\x16\n" +
+	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\"N\n" +
 	"\x04Stop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +

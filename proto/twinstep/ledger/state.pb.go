@@ -510,6 +510,8 @@ type Job struct {
 	Unsure string `protobuf:"bytes,230,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// As in a NewJob.
 	Copied []*v1.Mount `protobuf:"bytes,113,rep,name=copied,proto3" json:"copied,omitempty"`
+	// As in a NewJob.
+	RunMs int64 `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
 	// An ancestor that never read what it was given from an earlier job, as BATCH/JOB, if it has one.
 	BuiltOnUnread string `protobuf:"bytes,140,opt,name=built_on_unread,json=builtOnUnread,proto3" json:"built_on_unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -789,6 +791,13 @@ func (x *Job) GetCopied() []*v1.Mount {
 		return x.Copied
 	}
 	return nil
+}
+
+func (x *Job) GetRunMs() int64 {
+	if x != nil {
+		return x.RunMs
+	}
+	return 0
 }
 
 func (x *Job) GetBuiltOnUnread() string {
@@ -2575,8 +2584,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x12first_accounted_ms\x18\x84\x02 \x01(\x03R\x10firstAccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\xff\n" +
-	"\n" +
+	"\x14_unstarted_statement\"\x97\v\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2618,7 +2626,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"inputsGone\x12\x1a\n" +
 	"\bstood_in\x18\x97\x01 \x01(\bR\astoodIn\x12\x17\n" +
 	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12*\n" +
-	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12'\n" +
+	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12\x16\n" +
+	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\x12'\n" +
 	"\x0fbuilt_on_unread\x18\x8c\x01 \x01(\tR\rbuiltOnUnreadB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
 	"\x10_alarm_statement\";\n" +

@@ -103,7 +103,10 @@ type NewJob struct {
 	// That may be BATCH/, for a job that inherits every recall and every later alarm of a batch.
 	Copied []*Mount `protobuf:"bytes,8,rep,name=copied,proto3" json:"copied,omitempty"`
 	// As in a Spec.
-	Variables     []string `protobuf:"bytes,240,rep,name=variables,proto3" json:"variables,omitempty"`
+	Variables []string `protobuf:"bytes,240,rep,name=variables,proto3" json:"variables,omitempty"`
+	// How long the lab expects one run of this job to take, up to 30 days. All jobs of a batch declare it, or none does.
+	// The longest start first, and no run's deadline assumes less. It is no part of the job's spec or its receipt.
+	RunMs         int64 `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +213,13 @@ func (x *NewJob) GetVariables() []string {
 		return x.Variables
 	}
 	return nil
+}
+
+func (x *NewJob) GetRunMs() int64 {
+	if x != nil {
+		return x.RunMs
+	}
+	return 0
 }
 
 type isNewJob_Source interface {
@@ -2580,7 +2590,7 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x123\n" +
 	"\aoptions\x18\x02 \x01(\v2\x19.twinstep.v1.BatchOptionsR\aoptions\x12'\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x13.twinstep.v1.NewJobR\x04jobs\"\xae\x02\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x13.twinstep.v1.NewJobR\x04jobs\"\xc6\x02\n" +
 	"\x06NewJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x14\n" +
@@ -2591,7 +2601,8 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04args\x18\x06 \x03(\tR\x04args\x12(\n" +
 	"\x05files\x18\a \x03(\v2\x12.twinstep.v1.MountR\x05files\x12*\n" +
 	"\x06copied\x18\b \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12\x1d\n" +
-	"\tvariables\x18\xf0\x01 \x03(\tR\tvariablesB\b\n" +
+	"\tvariables\x18\xf0\x01 \x03(\tR\tvariables\x12\x16\n" +
+	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMsB\b\n" +
 	"\x06source\":\n" +
 	"\n" +
 	"RefusedJob\x12\x14\n" +
