@@ -28,6 +28,8 @@ type Program struct {
 	// ExpectedSteps is about how many steps an executable's jobs take, or zero if that is
 	// not known. It only sets the first deadlines, and one that is too low does little harm.
 	ExpectedSteps uint64
+	// Cores is how many a job of an executable asks for, to run its ranks of MPI side by side. Zero means one.
+	Cores uint32 `json:",omitzero"`
 	// Temporary has it removed when a batch that runs it is dropped. Otherwise it is kept for ever.
 	Temporary bool
 	// Software, unless it is nil, has the files of an executable that are not in its build. `twinstep program add` makes it.
@@ -37,6 +39,9 @@ type Program struct {
 func (p Program) pack() ([]byte, error) {
 	b := bundle.Bundle{Limits: bundle.DefaultLimits, Builds: p.Builds}
 	b.DiskBytes, b.ExpectedSteps = p.DiskBytes, p.ExpectedSteps
+	if p.Cores > 1 {
+		b.Cores = p.Cores
+	}
 	if p.Software != nil {
 		b.SetSoftware(p.Software.Content)
 	}

@@ -47,6 +47,9 @@ func (l line) spec(s *Spec) line {
 		if l = l.number("expectedSteps", b.ExpectedSteps); b.Software != nil {
 			l = l.content("software", *b.Software)
 		}
+		if b.Cores != 0 {
+			l = l.number("cores", uint64(b.Cores))
+		}
 		l = l.close("}")
 	}
 	if s.Seed != 0 {

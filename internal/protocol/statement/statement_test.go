@@ -59,6 +59,7 @@ func TestAStatementHasEveryFieldOfASpec(t *testing.T) {
 	spec.Submitted = 1<<31 + 2
 	spec.Variables = []string{"ID=7"}
 	spec.Bundle.Software = &pb.Content{Sha256: []byte{27}, Size: 28}
+	spec.Bundle.Cores = 4
 	if s, err := Decode(OfResult("mon", "a", spec, &pb.Result{Outcome: pb.Outcome_OUTCOME_BOTH_WRONG}).Encode()); err != nil || !proto.Equal(s.Predicate.Spec.proto().Bundle, spec.Bundle) {
 		t.Errorf("the software does not come back: %v", err)
 	}

@@ -215,6 +215,9 @@ func (m message) spec(version int, s *pb.Spec) message {
 	if software := s.GetBundle().GetSoftware(); version >= 9 {
 		m = m.flag(software != nil).content(software)
 	}
+	if version >= 10 {
+		m = m.numbers(uint64(s.GetBundle().GetCores()))
+	}
 	return m
 }
 

@@ -27,6 +27,8 @@ import (
 const (
 	// MaxBytes bounds a packed bundle.
 	MaxBytes = 512 << 20
+	// MaxCores bounds [Limits.Cores].
+	MaxCores = 64
 
 	limitsName, buildsPrefix = "limits.json", "builds/"
 )
@@ -41,6 +43,8 @@ type Limits struct {
 	DiskBytes uint64 `json:"disk_bytes,omitzero"`
 	// ExpectedSteps is no limit. It is how many steps an executable took in its trial, or zero.
 	ExpectedSteps uint64 `json:"expected_steps,omitzero"`
+	// Cores is how many an executable's job asks for, if that is more than one. No result depends on it.
+	Cores uint32 `json:"cores,omitzero"`
 	// SoftwareSHA256 and SoftwareBytes are no limits either. They name the blob of [pb.Bundle.Software], if there is one.
 	SoftwareSHA256 []byte `json:"software_sha256,omitzero"`
 	SoftwareBytes  uint64 `json:"software_bytes,omitzero"`
@@ -78,6 +82,8 @@ func (b *Bundle) Check() error {
 		return errors.New("a program's memory is from 1 MiB to 1 TiB")
 	case b.StepMs < 1 || b.StepMs > maxStepMs:
 		return errors.New("the limit on a step is from a millisecond to a day")
+	case b.Cores > MaxCores || b.Cores > 0 && !IsExecutable(b.Builds[Native]):
+		return fmt.Errorf("only an unmodified executable can ask for cores, and for at most %d", MaxCores)
 	case b.Software() != nil && !(IsExecutable(b.Builds[Native]) && content.IsBlob(b.Software()) && content.Valid(b.Software())):
 		return errors.New("only an unmodified executable has software beside its bundle, and that is a blob")
 	case IsExecutable(b.Builds[Native]) && len(b.Builds) > 1:
@@ -150,5 +156,5 @@ func Unpack(file []byte) (*Bundle, error) {
 
 // Describe returns what the ledger keeps of a bundle that packs to this size.
 func (b *Bundle) Describe(size uint64) *pb.Bundle {
-	return &pb.Bundle{Size: size, Platforms: b.Platforms(), MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes, ExpectedSteps: b.ExpectedSteps, Software: b.Software()}
+	return &pb.Bundle{Size: size, Platforms: b.Platforms(), MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes, ExpectedSteps: b.ExpectedSteps, Cores: b.Cores, Software: b.Software()}
 }

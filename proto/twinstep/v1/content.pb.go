@@ -801,6 +801,9 @@ type Bundle struct {
 	// The steps that an executable took in its trial, or zero. Until its jobs show
 	// otherwise, they are expected to take as many. No result depends on it.
 	ExpectedSteps uint64 `protobuf:"varint,6,opt,name=expected_steps,json=expectedSteps,proto3" json:"expected_steps,omitempty"`
+	// The cores that a job asks for, which are as many as its ranks of MPI unless the lab says otherwise.
+	// Zero means one. No result depends on it: on fewer cores the ranks take turns.
+	Cores uint32 `protobuf:"varint,7,opt,name=cores,proto3" json:"cores,omitempty"`
 	// A pack of the chunks of those of an executable's files that are not in the bundle. It is always a blob. The
 	// bundle names it, and each of those files, by digest, so whatever vouches for the program vouches for them.
 	Software      *Content `protobuf:"bytes,20,opt,name=software,proto3" json:"software,omitempty"`
@@ -880,6 +883,13 @@ func (x *Bundle) GetExpectedSteps() uint64 {
 	return 0
 }
 
+func (x *Bundle) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
 func (x *Bundle) GetSoftware() *Content {
 	if x != nil {
 		return x.Software
@@ -948,7 +958,7 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x06opened\x18\x02 \x01(\v2\x13.twinstep.v1.OpenedR\x06opened\"?\n" +
 	"\vInheritance\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"\xee\x01\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"\x84\x02\n" +
 	"\x06Bundle\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1c\n" +
 	"\tplatforms\x18\x02 \x03(\tR\tplatforms\x12!\n" +
@@ -956,7 +966,8 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\astep_ms\x18\x04 \x01(\x03R\x06stepMs\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x05 \x01(\x04R\tdiskBytes\x12%\n" +
-	"\x0eexpected_steps\x18\x06 \x01(\x04R\rexpectedSteps\x120\n" +
+	"\x0eexpected_steps\x18\x06 \x01(\x04R\rexpectedSteps\x12\x14\n" +
+	"\x05cores\x18\a \x01(\rR\x05cores\x120\n" +
 	"\bsoftware\x18\x14 \x01(\v2\x14.twinstep.v1.ContentR\bsoftwareB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
