@@ -80,6 +80,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [An unknown system call fails the job by name](system-calls.md) | A faked error had made `qsort` give another sum, which was accepted. |
 | [The jail's kernel has Linux's objects, and an explicit encoding](kernel-objects.md) | No root changed through the split. The tables take 283 bytes against 916, and half the time to save. |
 | [A private page that is in doubt is closed](private-mappings.md) | Each of two guesses gave a wrong result in silence. |
+| [A job runs as on a very fast machine](watchdogs.md) | Why `timeout` comes late, and must not come early. |
 | [The clock ticks when it is read](clock.md) | By argument: every other clock depends on the host or on the steps. |
 | [Threads take turns, and switch inside the process](threads.md) | 3.0 s against 41.4 s when the parent switches them. |
 | [Processes take turns, and stay on one core while they make calls](processes.md) | 300 processes take 1.0 s, against 2.1 s when free to move. |

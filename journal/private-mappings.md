@@ -30,3 +30,4 @@ A page is not in doubt if it was never writable, if it differs from the file, if
 Where the old guess happened to be right, the job now fails by name: a model that reads its own `write` back through a writable private mapping, and one that takes a snapshot by writing a page's own bytes to it.
 
 A write through a shared mapping makes no call. So a private mapping of the same page misses it until `msync`, `munmap` or a read of the file. POSIX allows that.
+Between processes there is a moment to act: when the turn leaves the writer, its pages are stored if another process maps that file privately. We had first meant to fail such a job by name, but this is as short, and gives Linux's answer.

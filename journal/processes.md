@@ -50,11 +50,10 @@ It came after the code was written, and found no way to the host and no differen
 - Sleeping processes kept freed pages: eight held 241 to 302 MiB under a limit of 64. They now hold 48 to 61. By argument, the peak can still be three times the limit.
 - `MADV_WIPEONFORK` did nothing in silence, and `sigsuspend` could block `SIGKILL`.
 
-These are open. Only the first was seen in a run.
+These are open. None was seen in a run.
 
 | finding | a fix |
 | --- | --- |
-| A read-only private mapping misses what another process writes through a shared one. | Fail by name when the two meet. |
 | Calls can fill heap that was never given. In a build that names a function, only the step's time bounds that. | `put` refuses free heap. |
 | `Restore` lays out up to 256 executables before it checks the total, and the cache closes none. | Sum as they are added. |
 | `kill(-1)` with many shared mappings can take minutes, uncharged. | Bound the job's shared mappings, and charge in `publish`. |

@@ -34,8 +34,6 @@ type Recorder struct {
 	Changed bool
 	// OldOutputs are the files that the trial has replaced, and their likes. Their entries travel, and their contents only if they are read.
 	OldOutputs map[string]bool
-	// FoundIn is the directory of PATH that has the command, if that is an executable.
-	FoundIn string
 	// PlainFiles are the paths of those among [Tree.Unsent].
 	PlainFiles []string
 	// ReplacedMPI says that our MPI of one rank travels in place of the lab's.

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -56,18 +57,27 @@ func (p *Process) Boot(r *jail.Registers) error {
 	}
 	p.lane.clock.set()
 	image.AddProcessorTime(p.mm.memory, p.lane.clock.startUpTime())
-	return p.boot(r, p.job.firstRandomBytes(), p.command(), p.firstVariables())
+	return p.boot(r, p.job.firstRandomBytes(), p.firstFile(), p.command(), p.firstVariables())
+}
+
+// firstFile returns the path that the lab's shell would have given to execve. A script's comes after its interpreters.
+func (p *Process) firstFile() string {
+	name := p.fs.Home.Args[len(p.fs.Home.Args)-1]
+	if p.fs.Home.FoundIn != "" {
+		return path.Join(p.fs.Home.FoundIn, name)
+	}
+	return name
 }
 
 // randomBytes is how many Linux leaves on the stack.
 const randomBytes = 16
 
-func (p *Process) boot(r *jail.Registers, random string, args, variables []string) error {
+func (p *Process) boot(r *jail.Registers, random, file string, args, variables []string) error {
 	variables, withheld, err := p.placeWithheld(variables)
 	if err != nil {
 		return err
 	}
-	text := random + strings.Join(slices.Concat(args, variables), "\x00") + "\x00"
+	text := random + strings.Join(slices.Concat(args, variables, []string{file}), "\x00") + "\x00"
 	textAddr := p.mm.image.Stack.End() - uint64(len(text))
 	words, next := []uint64{uint64(len(args))}, textAddr+randomBytes
 	for i, list := range [][]string{args, variables} {
@@ -82,7 +92,7 @@ func (p *Process) boot(r *jail.Registers, random string, args, variables []strin
 	const (
 		atPhdr, atPhent, atPhnum, atPagesz, atBase, atEntry = 3, 4, 5, 6, 7, 9
 		atUID, atEUID, atGID, atEGID                        = 11, 12, 13, 14
-		atClktck, atSecure, atRandom                        = 17, 23, 25
+		atClktck, atSecure, atRandom, atExecfn              = 17, 23, 25, 31
 	)
 	user, group := uint64(p.fs.user()), uint64(p.fs.group())
 	exe := p.mm.image.Executable
@@ -90,7 +100,7 @@ func (p *Process) boot(r *jail.Registers, random string, args, variables []strin
 		words = append(words, atBase, p.mm.image.Linker.Base)
 	}
 	words = append(words, atPhdr, exe.Headers, atPhent, 56, atPhnum, exe.HeaderCount, atPagesz, image.PageBytes, atEntry, exe.Entry,
-		atUID, user, atEUID, user, atGID, group, atEGID, group, atClktck, 100, atSecure, 0, atRandom, textAddr, 0, 0)
+		atUID, user, atEUID, user, atGID, group, atEGID, group, atClktck, 100, atSecure, 0, atRandom, textAddr, atExecfn, next, 0, 0)
 	r.Rsp = (textAddr - uint64(8*len(words))) &^ 15
 	if p.mm.put(textAddr, []byte(text)) != nil || p.mm.put(r.Rsp, words) != nil {
 		return &jail.Failure{Reason: "its arguments do not fit on its stack"}

@@ -72,7 +72,7 @@ func (p *Process) exec(from, fileAddr, argsAddr, variablesAddr uint64) error {
 		return err
 	}
 	p.Path = []byte(p.fs.pathOf(string(file.Name)))
-	return cmp.Or(tooLate(p.become(img, args, variables)), errNoReturn)
+	return cmp.Or(tooLate(p.become(img, name, args, variables)), errNoReturn)
 }
 
 // tooLate is for an error that comes when the process can no longer be told of one.
@@ -80,7 +80,7 @@ func tooLate(err error) error {
 	err = answerForHome(err)
 	_, isRefusal := errors.AsType[folder.Error](err)
 	if _, isNumber := err.(errno); isRefusal || isNumber {
-		return failure("one of its processes could not close its files: %v", err)
+		return failure("one of its processes could not write or close its files: %v", err)
 	}
 	return err
 }
@@ -166,7 +166,7 @@ func (p *Process) words(list uint64, areVariables bool) (words []string, err err
 }
 
 // become gives the process new memory, in which it is about to start a program.
-func (p *Process) become(img *image.Image, args, variables []string) error {
+func (p *Process) become(img *image.Image, file string, args, variables []string) error {
 	memory, err := p.job.Host.Start(img)
 	if err != nil {
 		return err
@@ -192,5 +192,5 @@ func (p *Process) become(img *image.Image, args, variables []string) error {
 	random, r := make([]byte, randomBytes), memory.Registers()
 	p.lane.random(random)
 	*r = jail.Registers{Rip: img.Entry}.Canonical()
-	return cmp.Or(p.boot(r, string(random), args, variables), memory.SetFloats(jail.InitialFloats))
+	return cmp.Or(p.boot(r, string(random), file, args, variables), memory.SetFloats(jail.InitialFloats))
 }

@@ -187,6 +187,9 @@ func (l *Lane) goOn(next *Process, r *jail.Registers) error {
 	if next != l.running {
 		if !l.running.hasEnded {
 			l.charge(l.running.mm.publish() / 8) // to compare is that much quicker than to fill new memory
+			if err := l.running.storeForPrivate(); err != nil {
+				return err
+			}
 		}
 		r = next.mm.memory.Registers()
 		l.turnTo(next)

@@ -69,3 +69,25 @@ func (mm *addressSpace) publish() (compared uint64) {
 	}
 	return compared
 }
+
+// storeForPrivate lets the private mappings of other processes see what this one has written through shared ones.
+func (p *Process) storeForPrivate() error {
+	for _, m := range p.mm.Shared {
+		if m.MayWrite && p.mm.othersMapPrivately(m) {
+			p.lane.charge(m.Size)
+			if err := p.mm.store(m); err != nil {
+				return tooLate(err)
+			}
+		}
+	}
+	return nil
+}
+
+func (mm *addressSpace) othersMapPrivately(m mapping) bool {
+	for p := range mm.fs.processes {
+		if p.mm != mm && slices.ContainsFunc(p.mm.Shared, func(theirs mapping) bool { return theirs.Private && theirs.Object == m.Object }) {
+			return true
+		}
+	}
+	return false
+}

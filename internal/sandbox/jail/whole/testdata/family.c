@@ -12,6 +12,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/auxv.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/random.h>
@@ -44,6 +45,7 @@ static void takeSteps(void) { for (int i = 0; i < 20000; i++) getppid(); }
 
 static void misbehave(const char *how) {
 	int ends[2];
+	if (!strcmp(how, "name")) puts((char *)getauxval(AT_EXECFN) ?: "no name");
 	if (!strcmp(how, "forks")) for (;;) CHILD(pause());
 	if (!strcmp(how, "heaps")) for (int i = 0; i < 8; i++) CHILD(memset(sbrk(20 << 20), 1, 20 << 20); pause());
 	if (!strcmp(how, "stacks")) for (int i = 0; i < 20; i++) CHILD(deep(1200); pause());
@@ -144,6 +146,13 @@ int main(int argc, char **argv) {
 	char *mapped = mmap(0, 8, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
 	status(CHILD(memcpy(mapped, "child", 5)));
 	mapped[0] = 'C', pread(file, text, 5, 0), puts(text);
+	char *private = mmap(0, 8, PROT_READ, MAP_PRIVATE, file, 0);
+	pipe(ends), child = CHILD(mapped[6] = 6; write(ends[1], "x", 1); pause());
+	read(ends[0], &byte, 1);
+	SAY(private[6]);
+	kill(child, SIGKILL), status(child), munmap(private, 8);
+	puts((char *)getauxval(AT_EXECFN) ?: "no name");
+	status(CHILD(execl(argv[0], "another", "name", NULL)));
 	struct flock lock = {.l_type = F_WRLCK, .l_start = 2, .l_len = 2}, beside = {.l_type = F_WRLCK, .l_start = 4};
 	fcntl(file, F_SETLK, &lock);
 	status(CHILD(SAY(fcntl(file, F_SETLK, &lock)); SAY(fcntl(file, F_SETLK, &beside)); fcntl(file, F_GETLK, &lock); SAY(lock.l_pid == getppid())));
