@@ -8,7 +8,12 @@ import (
 	"testing"
 )
 
-// A preparer is Prepare, or a faulty version of it.
+func prepare(weights []uint64, ranking []int, share float64) (Shortlist, bool) {
+	list := Lay(weights, ranking).With(nil)
+	return list.Cut(list.Total, share)
+}
+
+// A preparer is prepare, or a faulty version of it.
 type preparer func(weights []uint64, ranking []int, share float64) (Shortlist, bool)
 
 // lots is how many evenly spaced lots stand in for all of them. A party's part of the
@@ -56,7 +61,7 @@ func findUnfairDraw(prepare preparer) string {
 }
 
 func TestNoRankingLetsAnyPartiesWinMoreThanTheirBound(t *testing.T) {
-	if unfair := findUnfairDraw(Prepare); unfair != "" {
+	if unfair := findUnfairDraw(prepare); unfair != "" {
 		t.Error(unfair)
 	}
 }
@@ -68,29 +73,32 @@ func TestTheSearchForUnfairDrawsFindsPlantedBugs(t *testing.T) {
 			for _, party := range ranking {
 				online[party] = weights[party]
 			}
-			return Prepare(online, ranking, share)
+			return prepare(online, ranking, share)
 		},
 		"a party that is ranked twice counts twice": func(weights []uint64, ranking []int, share float64) (Shortlist, bool) {
-			list, ok := Prepare(weights, ranking, share)
-			for i := range list.parties {
+			list, ok := prepare(weights, ranking, share)
+			for i := range list.line.parties {
 				if i > 0 && i < len(ranking) && ranking[i] == ranking[0] {
-					list.parties[i] = list.parties[0]
+					list.line.parties[i] = list.line.parties[0]
 				}
 			}
 			return list, ok
 		},
 		"every party on the shortlist has the same chance": func(weights []uint64, ranking []int, share float64) (Shortlist, bool) {
-			list, ok := Prepare(weights, ranking, share)
-			for i := range list.ends {
-				list.ends[i] = uint64(i + 1)
+			list, ok := prepare(weights, ranking, share)
+			if ok {
+				list.cut = uint64(list.line.places[list.Last()])
+			}
+			for i := range list.line.starts {
+				list.line.starts[i] = uint64(i)
 			}
 			return list, ok
 		},
 		"the line is cut a tenth too short": func(weights []uint64, ranking []int, share float64) (Shortlist, bool) {
-			return Prepare(weights, ranking, share*0.9)
+			return prepare(weights, ranking, share*0.9)
 		},
 		"there is no draw unless every party is online": func(weights []uint64, ranking []int, _ float64) (Shortlist, bool) {
-			return Prepare(weights, ranking, 1)
+			return prepare(weights, ranking, 1)
 		},
 	} {
 		if findUnfairDraw(prepare) == "" {

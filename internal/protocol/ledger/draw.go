@@ -40,14 +40,41 @@ func (l *Ledger) Checkable(job *ledgerpb.Job) []*ledgerpb.Attempt {
 	return slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !game.PrefixStands(a) || !host{l}.MayVouch(job, a) })
 }
 
-// Ranks turns the names of parties into their places in [Ledger.Parties].
-func (l *Ledger) Ranks(names []string) (ranking []int) {
+// A Ranking is the order in which the leader would have parties drawn. It holds only until a party or a weight changes.
+type Ranking struct {
+	places []int // in [Ledger.Parties]
+	// The lines for the check of a root, and of a volunteer's root, once they have been needed.
+	everyone, uninvited *draw.Line
+}
+
+// Ranks reads a ranking by the names of parties.
+func (l *Ledger) Ranks(names []string) *Ranking {
+	r := &Ranking{places: make([]int, 0, len(names))}
 	for _, name := range names {
-		if i, ok := slices.BinarySearchFunc(l.Parties(), name, func(p *Party, name string) int { return cmp.Compare(p.Name, name) }); ok {
-			ranking = append(ranking, i)
+		if p := l.Party(name); p != nil {
+			r.places = append(r.places, p.Place())
 		}
 	}
-	return ranking
+	return r
+}
+
+// line returns the ranked parties with their [Ledger.Weights], once the moves are made. All checks share two lines.
+func (l *Ledger) line(job *ledgerpb.Job, checked *ledgerpb.Attempt, r *Ranking) (*draw.Line, []draw.Move) {
+	switch {
+	case checked == nil:
+		return draw.Lay(l.Weights(job, nil), r.places), nil
+	case l.Invited(checked.Party):
+		if r.uninvited == nil {
+			r.uninvited = draw.Lay(l.Weights(job, checked), r.places)
+		}
+		return r.uninvited, nil
+	case r.everyone == nil:
+		r.everyone = draw.Lay(l.Weights(job, &ledgerpb.Attempt{Party: Referee}), r.places)
+	}
+	if p := l.Party(checked.Party); p != nil {
+		return r.everyone, []draw.Move{{Party: p.Place(), Tier: draw.Barred}}
+	}
+	return r.everyone, nil
 }
 
 // Weights returns the weight of each of [Ledger.Parties] in a draw that checks an
@@ -74,39 +101,42 @@ func DrawShare(b *ledgerpb.Batch) float64 {
 // Shortlist returns the parties among which a job's next draw would be held, or false if there can be none with
 // this ranking. Parties that have failed the job go last, so they get it again only if too few others are
 // available.
-func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking []int) (draw.Shortlist, bool) {
-	weights := l.Weights(job, checked)
-	times := failures(job)
-	failed := func(i int) int { return times[l.Parties()[i].Name] }
-	if len(times) > 0 {
-		ranking = slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return weights[i] == 0 || l.leftOut(job, l.Parties()[i].Name) })
-		slices.SortStableFunc(ranking, func(i, j int) int { return failed(i) - failed(j) })
-	}
-	if last := func(i int) bool { return lastForRecalls(l.Parties()[i]) }; job.Result != nil && slices.ContainsFunc(ranking, last) {
-		first := func(i int) bool { return !last(i) }
-		ranking = append(slices.DeleteFunc(slices.Clone(ranking), last), slices.DeleteFunc(slices.Clone(ranking), first)...)
-	}
+func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking *Ranking) (draw.Shortlist, bool) {
+	line, moves := l.line(job, checked, ranking)
+	list, share := line.With(l.appendSetbacks(moves, job)), DrawShare(l.batchOf(job))
 	if !bounded(job, checked) {
 		// The run will need a checker of its own, so this draw only spreads the work. It
 		// can leave out those that are offline, and those that have failed more than others.
-		weights = onlyOf(slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return failed(i) != failed(ranking[0]) }), weights)
+		return list.Cut(list.FirstTier(), share)
 	}
-	share := DrawShare(l.batchOf(job))
-	list, ok := draw.Prepare(weights, ranking, share)
+	list, ok := list.Cut(list.Total, share)
 	if !ok && l.replayOf(job) != nil {
 		// No lie can stand beside a trusted replay, so there are no odds to keep, and any party will do.
-		return draw.Prepare(onlyOf(ranking, weights), ranking, share)
+		return list.Cut(list.Ranked, share)
 	}
 	return list, ok
 }
 
-// onlyOf returns the weights of the ranked parties, and zero for the others.
-func onlyOf(ranking []int, weights []uint64) []uint64 {
-	kept := make([]uint64, len(weights))
-	for _, i := range ranking {
-		kept[i] = weights[i]
+// appendSetbacks adds a move for each party that goes behind the others in a job's draw, or is left out of it.
+func (l *Ledger) appendSetbacks(moves []draw.Move, job *ledgerpb.Job) []draw.Move {
+	const moreThanAnyFailures = 1 << 20
+	tiers := failures(job)
+	if job.Result != nil {
+		for _, p := range l.Parties() {
+			if lastForRecalls(p) {
+				tiers[p.Name] += moreThanAnyFailures
+			}
+		}
 	}
-	return kept
+	for name, tier := range tiers { // the line sorts them
+		if l.leftOut(job, name) {
+			tier = draw.LeftOut
+		}
+		if p := l.Party(name); p != nil {
+			moves = append(moves, draw.Move{Party: p.Place(), Tier: tier})
+		}
+	}
+	return moves
 }
 
 // MayStandIn reports whether the referee could take the place of the weight that a draw lacks.

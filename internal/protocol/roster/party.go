@@ -15,7 +15,11 @@ import (
 type Party struct {
 	*ledgerpb.Party
 	owners map[string]bool
+	place  int
 }
+
+// Place returns the party's index in [Roster.Parties]. A new party can change that.
+func (p *Party) Place() int { return p.place }
 
 // Weight returns the party's share in every draw, in slots.
 //
@@ -74,9 +78,12 @@ func (r *Roster) Owner(name string) *ledgerpb.Owner { return r.owners[name] }
 func (r *Roster) Owners() iter.Seq[*ledgerpb.Owner] { return maps.Values(r.owners) }
 
 func (r *Roster) addParty(record *ledgerpb.Party) {
-	p := &Party{record, map[string]bool{}}
+	p := &Party{Party: record, owners: map[string]bool{}}
 	at, _ := slices.BinarySearchFunc(r.parties, p.Name, func(p *Party, name string) int { return cmp.Compare(p.Name, name) })
 	r.parties, r.partyNamed[p.Name] = slices.Insert(r.parties, at, p), p
+	for ; at < len(r.parties); at++ {
+		r.parties[at].place = at
+	}
 }
 
 // SetInvited declares the weight of an invited party, which may be new.

@@ -280,7 +280,7 @@ func (s *Scheduler) requestDraws(q *queue) {
 // draws is a command that is being put together, and its ranking as the ledger will read it.
 type draws struct {
 	*ledgerpb.HoldDraws
-	ranks []int
+	ranks *ledger.Ranking
 }
 
 // newDraws begins a command whose ranking has only the parties that pass a test.
