@@ -35,6 +35,8 @@ type Crowd struct {
 	Dir     string
 	// Pace, if set, is how long the honest members sleep in each step of a run.
 	Pace time.Duration
+	// Arrival, if set, is the time over which the members start, one after another.
+	Arrival time.Duration
 	// Confess hears of each misdeed, and of each paced run.
 	Confess func(worker string, m cheat.Misdeed)
 	Log     *slog.Logger // nil: silent
@@ -67,8 +69,11 @@ func (c Crowd) Run(ctx context.Context, operator *client.Client) error {
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var workers sync.WaitGroup
-	for _, config := range configs {
+	for i, config := range configs {
 		workers.Go(func() {
+			if cheat.Sleep(running, c.Arrival/time.Duration(len(configs))*time.Duration(i)) != nil {
+				return
+			}
 			if err := worker.Run(running, config); err != nil {
 				stop(fmt.Errorf("worker %s: %w", config.Name, err))
 			}

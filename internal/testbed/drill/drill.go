@@ -4,7 +4,7 @@
 // the cluster. Whatever else it checks, it ends by checking what the lab saw against the five promises (package
 // promise). The honest code knows nothing of any of this.
 //
-// The scenarios are [Disputes], [Storm], [Disks], [Chaos], [Load], [RealTime] and [Siege], each in a file of its
+// The scenarios are [Disputes], [Storm], [Disks], [Chaos], [Load], [Herd], [RealTime] and [Siege], each in a file of its
 // own. lab.go has the moves that they share.
 package drill
 

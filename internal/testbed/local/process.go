@@ -22,6 +22,8 @@ const logTailBytes = 1 << 10
 // concurrent use.
 type Process struct {
 	Name string
+	// Cores, if set, are those of [Cores] that its next lives run on.
+	Cores []int
 
 	home, binary, token string
 	args                []string
@@ -73,10 +75,14 @@ func (p *Process) Start(flags ...string) error {
 
 	l, started := &life{ended: make(chan struct{})}, make(chan error)
 	go func() {
-		// Linux ties a child to the thread that started it, not to the process.
+		// Linux ties a child to the thread that started it, not to the process. The child also inherits the thread's cores.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := startTied(cmd)
+		defer confineThread(Cores())
+		err := confineThread(p.Cores)
+		if err == nil {
+			err = startTied(cmd)
+		}
 		if started <- err; err == nil {
 			l.err = cmd.Wait()
 			close(l.ended)
@@ -173,17 +179,23 @@ func replaceDir(to, from string) error {
 	return os.CopyFS(to, os.DirFS(from))
 }
 
-// Misdeeds returns what a worker itself says that it has done.
-func (p *Process) Misdeeds() ([]cheat.Misdeed, error) {
+// Output returns the whole lines that the process has printed, over all its lives.
+func (p *Process) Output() ([]byte, error) {
 	text, err := os.ReadFile(p.path("stdout"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	return text[:bytes.LastIndexByte(text, '\n')+1], nil
+}
+
+// Misdeeds returns what a worker itself says that it has done.
+func (p *Process) Misdeeds() ([]cheat.Misdeed, error) {
+	text, err := p.Output()
+	if err != nil {
+		return nil, err
+	}
 	var misdeeds []cheat.Misdeed
 	for line := range bytes.Lines(text) {
-		if !bytes.HasSuffix(line, []byte("\n")) {
-			break // it is still being written
-		}
 		var m cheat.Misdeed
 		if err := json.Unmarshal(line, &m); err != nil {
 			return nil, fmt.Errorf("%s wrote %q, which is no confession: %w", p.Name, line, err)

@@ -1,0 +1,94 @@
+package crowd
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/worker"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Bell rings at First, and then once in each Period. It makes a whole fleet's runs end together.
+type Bell struct {
+	First  time.Time
+	Period time.Duration
+}
+
+// After returns when the bell next rings.
+func (b Bell) After(t time.Time) time.Time {
+	if t.Before(b.First) {
+		return b.First
+	}
+	return b.First.Add(t.Sub(b.First).Truncate(b.Period) + b.Period)
+}
+
+// Prover is an honest one that spreads each run's steps over the time until the bell.
+func (b Bell) Prover(p program.Program) trace.Prover { return belled{trace.Honest(p), p, b} }
+
+type belled struct {
+	trace.Prover
+	program program.Program
+	bell    Bell
+}
+
+func (p belled) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) ([]byte, error) {
+	if job.Task.Attempt == 0 {
+		return p.Prover.Run(ctx, job, traceFile, progress)
+	}
+	step := time.Until(p.bell.After(time.Now())) / time.Duration(job.Task.Spec.Steps)
+	return trace.Honest(&sleeper{Program: p.program, ctx: ctx, step: step}).Run(ctx, job, traceFile, progress)
+}
+
+// A StreamEvent is the first orders on a worker's stream, or the end of a stream that has had some.
+type StreamEvent struct {
+	Worker string
+	At     time.Time
+	Ended  string `json:",omitempty"` // why
+}
+
+// WatchStreams returns a [Member.Wrap] that tells of a worker's streams.
+func WatchStreams(name string, tell func(StreamEvent)) func(worker.Link) worker.Link {
+	return func(link worker.Link) worker.Link {
+		return &watchedLink{Link: link, tell: func(ended string) { tell(StreamEvent{name, time.Now(), ended}) }}
+	}
+}
+
+type watchedLink struct {
+	worker.Link
+	tell func(ended string)
+
+	mu           sync.Mutex
+	began, ended bool
+}
+
+func (l *watchedLink) Receive() (*pb.Orders, error) {
+	orders, err := l.Link.Receive()
+	if err != nil {
+		l.end(err.Error())
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if orders.Seq > 0 && !l.began && !l.ended {
+		l.began = true
+		l.tell("")
+	}
+	return orders, nil
+}
+
+func (l *watchedLink) Close() error {
+	l.end("the worker hung up")
+	return l.Link.Close()
+}
+
+func (l *watchedLink) end(why string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.began && !l.ended {
+		l.tell(why)
+	}
+	l.ended = true
+}

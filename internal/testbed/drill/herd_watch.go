@@ -1,0 +1,157 @@
+package drill
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/testbed/crowd"
+	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/promise"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A herdWatch measures a [Herd]: its streams by the workers' word, and its nodes by their own.
+type herdWatch struct {
+	*rehearsal
+	workers int
+	hosts   []*local.Process
+
+	events    []crowd.StreamEvent // each worker's are in order
+	readBytes map[*local.Process]int
+
+	attending []int // each node's workers, when the fleet had settled
+	killedAt  time.Time
+	orphans   int // the workers of the node that was killed
+}
+
+func (w *herdWatch) crashes() (err error) {
+	for _, host := range w.hosts {
+		err = errors.Join(err, host.Crash())
+	}
+	return err
+}
+
+func (w *herdWatch) readEvents() error {
+	if w.readBytes == nil {
+		w.readBytes = map[*local.Process]int{}
+	}
+	for _, host := range w.hosts {
+		text, err := host.Output()
+		if err != nil {
+			return err
+		}
+		for line := range bytes.Lines(text[w.readBytes[host]:]) {
+			var e crowd.StreamEvent
+			if err := json.Unmarshal(line, &e); err != nil {
+				return err
+			}
+			w.events = append(w.events, e)
+		}
+		w.readBytes[host] = len(text)
+	}
+	return w.crashes()
+}
+
+// awaitSettled waits until every worker has a stream, and the nodes have stopped evening out their shares.
+func (w *herdWatch) awaitSettled(ctx context.Context) error {
+	const calm = 2 * time.Second
+	err := w.until(ctx, "workers to connect", func() (int, error) {
+		before, left := len(w.events), w.workers
+		err := errors.Join(sleep(ctx, calm), w.readEvents())
+		for _, e := range w.events {
+			if left--; e.Ended != "" {
+				left += 2
+			}
+		}
+		return max(left, len(w.events)-before), err
+	})
+	for _, n := range w.client.Nodes(ctx) {
+		w.attending = append(w.attending, int(n.Status.GetWorkers()))
+	}
+	return err
+}
+
+// spend says what the nodes used for one part of the drill.
+func (w *herdWatch) spend(ctx context.Context, what string, part func() error) error {
+	before, began := w.client.Nodes(ctx), time.Now()
+	err := part()
+	w.Say("%s: %.1f s.", what, time.Since(began).Seconds())
+	for i, n := range w.client.Nodes(ctx) {
+		was, is := before[i].Status, n.Status
+		if was == nil || is == nil {
+			w.Say("  Node %d did not answer.", n.Number)
+			continue
+		}
+		role := "follows"
+		if is.State == pb.NodeState_NODE_STATE_LEADER {
+			role = "leads"
+		}
+		w.Say("  Node %d used %.1f s of processor time, and saw %d elections. It %s, with %d workers in %d MB.",
+			n.Number, float64(is.CpuMs-was.CpuMs)/1000, is.Term-was.Term, role, is.Workers, is.MemoryBytes/1e6)
+	}
+	return err
+}
+
+// kill ends the leader for good, and times the gap in results. The first answer after that may
+// count results of the old leader, so the gap lasts until there are more.
+func (w *herdWatch) kill(ctx context.Context, leader *local.Process, b *promise.Batch) error {
+	w.killedAt, w.orphans = time.Now(), w.attending[slices.Index(w.cluster.Coordinators, leader)]
+	leader.Kill()
+	first := -1
+	err := w.until(ctx, "results to come again", func() (int, error) {
+		now, err := w.client.Batch(ctx, b.Name)
+		if err != nil {
+			return 0, err
+		}
+		if first < 0 {
+			first = int(client.Ended(now))
+		}
+		return min(first+1, w.workers) - int(client.Ended(now)), nil
+	})
+	if err == nil {
+		w.Say("The leader was killed with %d workers, when at most %d jobs had ended. The lab saw more results %.1f s later.", w.orphans, first, time.Since(w.killedAt).Seconds())
+	}
+	return err
+}
+
+var addresses = regexp.MustCompile(`127\.[0-9.]+:[0-9]+`)
+
+// checkStreams tells of the streams that ended in a span of time, and fails if there were more than the killed node had.
+func (w *herdWatch) checkStreams(from, to time.Time) error {
+	if err := w.readEvents(); err != nil {
+		return err
+	}
+	ended, reasons := 0, map[string]int{}
+	backAt := map[string]time.Time{} // of those that lost a stream, for the last time
+	for _, e := range w.events {
+		switch _, lost := backAt[e.Worker]; {
+		case e.At.Before(from) || e.At.After(to):
+		case e.Ended != "":
+			ended++
+			reasons[addresses.ReplaceAllString(e.Ended, "ADDRESS")]++
+			backAt[e.Worker] = to
+		case lost:
+			backAt[e.Worker] = e.At
+		}
+	}
+	w.Say("Streams: %d ended.", ended)
+	for _, reason := range slices.Sorted(maps.Keys(reasons)) {
+		w.Say("  %d: %s", reasons[reason], reason)
+	}
+	if times := slices.SortedFunc(maps.Values(backAt), time.Time.Compare); !w.killedAt.IsZero() && len(times) > 0 {
+		after := func(percent int) float64 { return times[(len(times)*percent+99)/100-1].Sub(w.killedAt).Seconds() }
+		w.Say("Of the %d workers that lost one, half had orders again %.1f s after the kill, 99%% after %.1f s, and all after %.1f s.", len(times), after(50), after(99), after(100))
+	}
+	if ended > w.orphans {
+		return fmt.Errorf("%d streams to living nodes were dropped", ended-w.orphans)
+	}
+	return nil
+}
