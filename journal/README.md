@@ -63,6 +63,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Pause a batch whose random sample all fails](pausing.md) | One bad value in 20 had ended all 40,000 jobs. It now pauses once in 10^26. |
 | [A batch's deadline counts the leaders' time](batch-deadlines.md) | A stepped clock had ended 119 jobs early. |
 | [Bound the open jobs, and keep only the rules that earn their place](scheduler-costs.md) | Latency fell from 19 s to 6. Of 17 rules, one could go. |
+| [A job of several cores runs on any worker](cores.md) | No party drops out of a draw, and nights of such jobs take 1.02 to 1.10 times the ideal. |
 
 ## Programs
 

@@ -7,6 +7,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -66,7 +67,7 @@ func stepsTaken(job *ledgerpb.Job, a *ledgerpb.Attempt) uint64 {
 func addRun(sum *pb.Work, spec *pb.Spec, steps uint64) {
 	weight := float64(spec.StateBytes) / (1 << 20)
 	if program.KindOf(spec) == program.Executable {
-		weight = 1 // its declared state is only a digest of the process
+		weight = float64(resources.Cores(spec)) // its declared state is only a digest of the process
 	}
 	sum.Jobs++
 	sum.Steps += steps

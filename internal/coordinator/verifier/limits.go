@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -37,7 +38,7 @@ var errTooLong = errors.New("it took too long")
 func examine(ctx context.Context, examiner referee.Examiner, c referee.Case, held time.Duration) (*pb.Finding, []byte, error) {
 	limit := leastExaminationTime + heldFactor*max(held, 0)
 	if program.KindOf(c.Job.Task.GetSpec()) == program.Executable {
-		limit = leastExaminationTime + heldFactorWithCheck*max(held, 0)
+		limit = leastExaminationTime + heldFactorWithCheck*max(held, 0)*time.Duration(resources.Cores(c.Job.Task.Spec)) // the ranks take turns here
 	}
 	limited, cancel := whileAwake(ctx, limit)
 	defer cancel()

@@ -49,15 +49,19 @@ func (s *Scheduler) Activities() map[uint32]*throughput.Activity {
 			}
 		}
 		clear(busy)
-		for _, a := range w.queue[:min(len(w.queue), idle)] {
+		for _, a := range w.queue {
+			if idle <= 0 {
+				break
+			}
 			busy[a.Job.Batch]++
-			idle--
+			idle = max(idle-w.width(a.Job), 0)
 		}
 		for id, activity := range all {
+			runs := busy[id] + s.queues[id].runsIn(idle)
 			if s.working(w) && !w.Trusted && slices.ContainsFunc(activity.Batch.Programs, w.Admitted) {
-				activity.AddSlots(w.Party(), busy[id]+idle)
+				activity.AddSlots(w.Party(), runs)
 			} else if s.working(w) && w.Trusted {
-				activity.TrustedSlots += busy[id] + idle
+				activity.TrustedSlots += runs
 			}
 		}
 	}

@@ -163,7 +163,7 @@ func (a *attempt) believedRun() time.Duration {
 // usualRun returns the time that an attempt's run took, but no more than a deadline allows for.
 // A worker can drag its run out, and must not hold up its job's questions for longer by that.
 func (a *attempt) usualRun() time.Duration {
-	return min(time.Duration(a.RunUs)*time.Microsecond, a.timing.allowedRun(a.Job, maxAllowedSlowness))
+	return min(time.Duration(a.RunUs)*time.Microsecond, scale(a.timing.allowedRun(a.Job, maxAllowedSlowness), a.turns()))
 }
 
 // believedUpload returns the time for the largest answer on the slowest link. A refuted attempt gets only the usual

@@ -195,7 +195,7 @@ func (s *Scheduler) settle(w *worker, a *attempt) {
 		for _, b := range w.budgets {
 			b.replayed = max(0, b.replayed-a.timing.load(a.Job)/resultsPerReplay)
 		}
-		w.owner.confirmed += float64(a.timing.run(a.Job)) / float64(s.meanRun)
+		w.owner.confirmed += cores(a.Job) * float64(a.timing.run(a.Job)) / float64(s.meanRun)
 		return
 	case a.State != ledger.TimedOut && a.State != ledger.Committed && a.Error == "":
 		return // the cluster called it off
@@ -228,6 +228,7 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 	}
 	s.slots, s.weight, s.usualRisk = 0, 0, 0
 	var online float64
+	var weightBySlots [MaxSlots + 1]float64
 	for _, record := range s.ledger.Parties() {
 		p, weight := s.party(record.Name), float64(record.Weight())
 		s.weight += int(record.Weight())
@@ -248,9 +249,11 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 		for _, w := range p.workers {
 			w.weight = weight / float64(len(p.workers))
 			online, s.usualRisk = online+w.weight, s.usualRisk+w.weight*w.risk()
+			weightBySlots[w.slots] += w.weight
 		}
 	}
 	s.usualRisk /= max(online, 1)
+	s.noteUsualSlots(weightBySlots[:], online)
 }
 
 func declaredSlots(o *ledgerpb.Owner) uint32 {

@@ -113,9 +113,9 @@ func (t *timing) allowedRun(job *ledgerpb.Job, slowness float64) time.Duration {
 // none yet. If the referee or most of the fleet has since found the runs to be longer, that counts.
 func (s *Scheduler) allowedFor(a *attempt) (time.Duration, bool) {
 	if a.AllowedMs > 0 {
-		return max(milliseconds(a.AllowedMs), scale(a.timing.expected(a.Job), deadlineFactor+deadlineMargin)), true
+		return max(milliseconds(a.AllowedMs), scale(a.timing.expected(a.Job), a.turns()*(deadlineFactor+deadlineMargin))), true
 	}
-	usual := s.usualAllowance(a.Job, lead+a.timing.allowedRun(a.Job, unknownSlowness))
+	usual := s.usualAllowance(a.Job, lead+scale(a.timing.allowedRun(a.Job, unknownSlowness), a.turns()))
 	return scale(usual, doubling(a.Job)), a.timing.known()
 }
 
@@ -131,7 +131,7 @@ func (s *Scheduler) patience(w *worker, a *attempt) time.Duration {
 	if !a.started && w.present && w.capacity.GetPreparing() {
 		limit += timeToMove(spec.Bundle.GetSize()+inputBytes(spec), slowLinkBytesPerSecond)
 	}
-	return scale(limit, doubling(a.Job))
+	return scale(limit, doubling(a.Job)*a.turns())
 }
 
 // handling returns the time that a worker is allowed for moving one of a job's states
@@ -184,7 +184,7 @@ func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
 		if a.heldUp { // the cluster is the cause, so this time does not count
 			a.began, a.since = a.began+elapsed, s.now
 		}
-		if !a.started && w.urgent > 0 && s.outranked(a) { // nor does the wait behind a higher priority
+		if !a.started && w.urgent > 0 && s.outranked(a) || w.awaitsSlots(a) { // nor does the wait behind a higher priority, or for several slots
 			a.began += elapsed
 		}
 		if !a.started { // it waits for a slot for as long as the runs before it advance

@@ -251,7 +251,7 @@ func (s *Scheduler) grantOwed(q *queue, w *worker, urgent bool) bool {
 		return false
 	}
 	if standing != nil && s.prospect(w, d.job) > max(scale(standing.quickest, aboutAsFast), standing.wait+standing.run) {
-		allowed := max(s.timeUntil(d), s.usualAllowance(d.job, s.timing(d.job).allowedRun(d.job, w.slowness)))
+		allowed := max(s.timeUntil(d), s.usualAllowance(d.job, scale(s.timing(d.job).allowedRun(d.job, w.slowness), w.turns(d.job))))
 		if w.Suspect() || !s.inTime(w, d.job, max(s.backlog(q), standing.wait)) || scale(s.prospect(w, d.job), aboutAsFast) > allowed {
 			return false
 		}
@@ -306,7 +306,7 @@ func (s *Scheduler) lookAhead(store ledger.Reader, q *queue, w *worker) {
 // mayBegin reports whether w may take a job out of a pool. That depends on its party and its budgets only
 // if the job has had no attempt yet.
 func (s *Scheduler) mayBegin(q *queue, job *ledgerpb.Job, w *worker) bool {
-	return w.Trusted || len(job.Attempts) > 0 || !w.awaitsChecks(q) && s.mayGoFirst(q, s.ranked(q, job), w.Party()) && !s.wouldStrandDisk(q, job, w)
+	return w.Trusted || len(job.Attempts) > 0 || !w.awaitsChecks(q) && s.mayGoFirst(q, s.ranked(q, job), w.Party()) && !s.wouldStrandDisk(q, job, w) && !s.tooSmall(q, w, job)
 }
 
 // wouldStrandDisk reports whether a batch that cannot be checked at present must leave the rest of w's disk to others.
@@ -331,7 +331,7 @@ func (s *Scheduler) prospect(w *worker, job *ledgerpb.Job) time.Duration {
 // inTime reports whether w would finish a job about as soon as a typical worker that
 // started it at the end of the backlog.
 func (s *Scheduler) inTime(w *worker, job *ledgerpb.Job, backlog time.Duration) bool {
-	run := s.timing(job).run(job)
+	run := s.usualRun(job)
 	return scale(s.prospect(w, job)-scale(run, aboutAsFast), deadlineFactor) <= max(backlog, 0)+s.timeouts.delay()
 }
 
@@ -359,8 +359,9 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 	if w.Trusted {
 		grant.Finishes = s.toFinish(job).GetId()
 	}
-	if q.grantedAt, w.grantedAt, q.run = s.now, s.now, t.run(job); t.known() {
-		finish := t.allowedRun(job, w.assumedSlowness())
+	q.grants, q.grantedSlots = q.grants+1, q.grantedSlots+w.width(job)
+	if q.grantedAt, w.grantedAt, q.run = s.now, s.now, s.usualRun(job); t.known() {
+		finish := scale(t.allowedRun(job, w.assumedSlowness()), w.turns(job)) + s.waitForSlots(w, job)
 		if w.queued >= w.slots {
 			finish += min(w.cover/time.Duration(w.slots), lead)
 		}
@@ -379,6 +380,6 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 	s.count(w, job, t, w.runOn(t, job), urgent, false)
 	if !w.Trusted { // start-time fair queueing: a batch saves up no credit while it is idle
 		s.virtual = max(s.virtual, q.service)
-		q.service = s.virtual + q.run
+		q.service = s.virtual + scale(t.run(job), cores(job))
 	}
 }

@@ -89,7 +89,7 @@ func (s *Scheduler) abandoned(w *worker, a *attempt) bool {
 
 // overrun reports whether a finish has gone on for too long to bear a root out. A state that is made up may never end.
 func (s *Scheduler) overrun(a *attempt) bool {
-	return a.Finishes != 0 && a.started && (a.step > likelySteps(a.Job) || a.ran > absentAfter+handling(a.Job.Spec)+scale(s.longestRun(a.Job), longestFinishRuns))
+	return a.Finishes != 0 && a.started && (a.step > likelySteps(a.Job) || a.ran > absentAfter+handling(a.Job.Spec)+scale(s.longestRun(a.Job), longestFinishRuns*a.turns()))
 }
 
 // TrustedHoursOwed returns, by batch, how long one trusted slot would need for the runs that trusted workers hold, for
@@ -99,13 +99,13 @@ func (s *Scheduler) TrustedHoursOwed() map[string]float64 {
 	hours := map[string]float64{}
 	owe := func(job *ledgerpb.Job, d time.Duration) {
 		if b := s.ledger.Batch(job.Batch); b != nil {
-			hours[b.Name] += d.Hours()
+			hours[b.Name] += cores(job) * d.Hours()
 		}
 	}
 	for _, w := range s.trusted {
 		for _, a := range w.queue {
 			if a.Urgent && game.Granted(a.Attempt) {
-				owe(a.Job, s.timeLeft(w, a))
+				owe(a.Job, scale(s.timeLeft(w, a), 1/a.turns()))
 			}
 		}
 	}

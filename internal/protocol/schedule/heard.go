@@ -203,7 +203,7 @@ func (s *Scheduler) checkDebts() {
 		if !s.replays.has(e.job) || s.canReplay(e.job) {
 			s.unheard.entries[i].since = s.now
 			// No replay is asked for before a job has a root, so trusted workers could not catch up on it.
-			s.owedReplays += min(ledger.Commitments(e.job), 1)
+			s.owedReplays += min(ledger.Commitments(e.job), 1) * int(cores(e.job))
 		} else if s.now-e.since > s.boundOnDebt(e.job)/2 && s.debtorsAreBusy(e.job) {
 			s.unheard.entries[i].since = s.now
 		} else if s.now-e.since > s.boundOnDebt(e.job) && !s.full() {

@@ -22,12 +22,13 @@ func (a *attempt) earned() time.Duration {
 		return 0
 	}
 	trials := float64(a.steps()) / float64(max(trace.ExpectedSteps(a.Job.Spec), 1))
-	return min(duration(a.timing.slowest*workOf(a.Job)*min(trials*unknownSlowness, mostEarnedTrials)), mostEarned)
+	return min(duration(a.timing.slowest*workOf(a.Job)*a.turns()*min(trials*unknownSlowness, mostEarnedTrials)), mostEarned)
 }
 
 // onlyLong reports whether a late run keeps a usual pace, and its deadline was too short for the job. It is then
 // waited for as if that deadline had been right. run is how long the job has taken elsewhere.
 func (s *Scheduler) onlyLong(a *attempt, run time.Duration) bool {
+	run = scale(run, a.turns())
 	usual := scale(run, unknownSlowness)
 	return a.prefix != nil && milliseconds(a.AllowedMs) < scale(run, deadlineFactor+deadlineMargin) && s.now-a.began < run+usual &&
 		scale(a.ran, float64(likelySteps(a.Job))/float64(max(a.steps(), 1))) < usual
@@ -41,6 +42,6 @@ func (s *Scheduler) crawls(a *attempt) bool {
 		return false
 	}
 	share, q := float64(a.step+1)/float64(max(likelySteps(a.Job), 1)), s.queues[a.Job.Batch]
-	due := scale(s.longestRun(a.Job), share*crawlingSlowness) + handling(a.Job.Spec)
+	due := scale(s.longestRun(a.Job), share*crawlingSlowness*a.turns()) + handling(a.Job.Spec)
 	return share < 0.5 && ran > due && q != nil && q.allStarted() && s.canReplay(a.Job)
 }

@@ -23,6 +23,8 @@ type queue struct {
 	// The time of its latest grant, and the typical run time of that job.
 	grantedAt, run time.Duration
 	anyWorkerUntil time.Duration // may start its jobs, however slow
+	// The grants that this leader has planned, and the slots that they take.
+	grants, grantedSlots int
 
 	staging staging
 
@@ -198,7 +200,7 @@ func (s *Scheduler) inOrder(queues []*queue) []*queue {
 // isYoung reports whether a batch has yet to start a job for each slot. Young batches
 // go ahead of their equals, so that a small one need not wait behind the night.
 func (s *Scheduler) isYoung(q *queue) bool {
-	return ledger.Running(q.batch) && int(q.batch.Started+q.starting) <= max(youngJobs, s.slots)
+	return ledger.Running(q.batch) && int(q.batch.Started+q.starting) <= max(youngJobs, s.places(q))
 }
 
 func (s *Scheduler) compare(a, b *queue) int {
@@ -259,10 +261,10 @@ func (q *queue) hasWork() bool { return q.mayStart() || q.waiting() > 0 }
 
 // backlog returns how long the whole fleet would need for the runs that a batch has yet to grant.
 func (s *Scheduler) backlog(q *queue) time.Duration {
-	return scale(q.run, float64(2*q.unstarted()+q.waiting())/float64(max(s.slots, 1)))
+	return scale(q.run, float64(2*q.unstarted()+q.waiting())/float64(max(s.places(q), 1)))
 }
 
 // startsFirst reports whether a batch is down to its last jobs, which start before any more checks do.
 func (s *Scheduler) startsFirst(q *queue) bool {
-	return q.unstarted() <= lastJobsPerSlot*s.slots && !q.batch.Options.GetBothAtOnce()
+	return q.unstarted() <= lastJobsPerSlot*s.places(q) && !q.batch.Options.GetBothAtOnce()
 }

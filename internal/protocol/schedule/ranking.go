@@ -132,7 +132,7 @@ func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*wo
 		counted[w.owner] += slots
 		untilRoom := s.timeUntilRoom(w, r.job)
 		c.full = c.full && untilRoom == longest
-		free = s.appendSlots(free, w, slots, untilRoom, run, q.urgent)
+		free = s.appendSlots(free, w, r.job, slots, untilRoom, run, q.urgent)
 	}
 	if s.freeSlots = free; len(free) == 0 {
 		return nil
@@ -159,13 +159,16 @@ func tighter(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // appendSlots adds so many of a worker's slots, with the time at which each would finish a
 // new run. An urgent run waits only for those that have started or are urgent themselves.
-func (s *Scheduler) appendSlots(free slots, w *worker, n int, untilRoom, run time.Duration, urgent bool) slots {
+func (s *Scheduler) appendSlots(free slots, w *worker, job *ledgerpb.Job, n int, untilRoom, run time.Duration, urgent bool) slots {
 	// An owner that has used up its budget must wait for its losses to fade.
 	var overdrawn, behind time.Duration
 	for _, b := range w.budgets {
 		if b.overdraft() >= 0 && b.wasted()+b.late > 0 {
 			overdrawn = max(overdrawn, scale(s.meanRun, 1+b.overdraft()/b.slots))
 		}
+	}
+	if w.hasWide || w.width(job) > 1 {
+		return s.appendWideSlots(free, w, job, n, max(overdrawn, untilRoom), run)
 	}
 	first := len(free)
 	for range n {
@@ -311,7 +314,7 @@ func (s *Scheduler) requestDraw(c draws, q *queue, r *ranking, job *ledgerpb.Job
 	}
 	wait := min(last.wait, maxAllowedWaitRuns*s.meanRun)
 	if s.startsFirst(q) {
-		wait += scale(q.run, float64(q.unstarted())/float64(max(s.slots, 1)))
+		wait += scale(q.run, float64(q.unstarted())/float64(max(s.places(q), 1)))
 	}
 	finish := wait + t.allowedRun(job, float64(last.run)/float64(max(t.run(r.job), 1)))
 	c.Jobs = append(c.Jobs, &ledgerpb.DrawFor{

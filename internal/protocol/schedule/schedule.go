@@ -51,15 +51,16 @@ type Scheduler struct {
 	queued    int                      // attempts granted and not committed
 
 	// From the last sweep.
-	active    []*worker     // online, or holding attempts
-	receivers []*worker     // those that are fetching blobs
-	crowded   time.Duration // see noteCrowding
-	held      int           // attempts that workers hold
-	slots     int           // of untrusted workers, as far as their owners' budgets allow
-	weight    int           // of all parties
-	meanRun   time.Duration // of the attempts that are running, and at least the lead
-	usualRisk float64       // the mean over the fleet, by weight
-	lag       time.Duration // how long the fleet usually takes to answer
+	active     []*worker     // online, or holding attempts
+	receivers  []*worker     // those that are fetching blobs
+	crowded    time.Duration // see noteCrowding
+	held       int           // attempts that workers hold
+	slots      int           // of untrusted workers, as far as their owners' budgets allow
+	weight     int           // of all parties
+	usualSlots int           // of one worker
+	meanRun    time.Duration // of the attempts that are running, and at least the lead
+	usualRisk  float64       // the mean over the fleet, by weight
+	lag        time.Duration // how long the fleet usually takes to answer
 
 	trusted      []*worker // that are working
 	trustedSlots int

@@ -88,11 +88,11 @@ func (t *timing) knowsLength() bool {
 }
 
 // load returns the share of a slot that an attempt takes up in a budget. Short runs
-// take less than a whole one, since each slot has several of them queued.
+// take less than a whole one, since each slot has several of them queued. A wide one takes that for each core.
 func (t *timing) load(job *ledgerpb.Job) float64 {
 	// It is rounded so that sums are exact, and a budget that holds nothing is at zero.
 	const partsOfASlot = 1 << 24
-	return math.Round(min(max(float64(t.run(job))/float64(lead), leastLoad), 1)*partsOfASlot) / partsOfASlot
+	return cores(job) * math.Round(min(max(float64(t.run(job))/float64(lead), leastLoad), 1)*partsOfASlot) / partsOfASlot
 }
 
 func (s *Scheduler) timing(job *ledgerpb.Job) *timing {
@@ -157,7 +157,7 @@ func (s *Scheduler) Timed(job *ledgerpb.Job, run time.Duration) {
 	var paces []float64
 	for _, sample := range t.samples {
 		if sample.job == job {
-			sample.timed, sample.pace = true, float64(run)/workOf(job)
+			sample.timed, sample.pace = true, float64(run)/cores(job)/workOf(job) // the referee has the ranks take turns
 		}
 		if sample.pace > 0 {
 			paces = append(paces, sample.pace)
@@ -205,7 +205,7 @@ func (s *Scheduler) seenRunning(a *attempt) time.Duration {
 // the referee or its worker's own finished runs would suggest, it is expected to need as long again as it is overdue.
 func (w *worker) claimedRun(a *attempt) (time.Duration, bool) {
 	if program.KindOf(a.Job.Spec) == program.Executable {
-		overdue := a.ran - duration(max(a.timing.referee, w.pace(a.timing).finished())*workOf(a.Job))
+		overdue := a.ran - duration(max(a.timing.referee, w.pace(a.timing).finished())*workOf(a.Job)*a.turns())
 		return a.ran + overdue, overdue > 0 && a.timing.referee > 0
 	}
 	return scale(a.ran, float64(a.Job.Spec.Steps)/float64(max(a.step, 1))), a.step > 0 && a.ran >= briefRun/2
@@ -264,7 +264,7 @@ func (w *worker) currentPace(p *pace) (pace float64) {
 	pace = p.finished()
 	if i := slices.IndexFunc(w.queue, func(a *attempt) bool { return a.timing == p.timing }); i >= 0 {
 		if run, known := w.claimedRun(w.queue[i]); known {
-			pace = max(pace, float64(run)/workOf(w.queue[i].Job))
+			pace = max(pace, float64(run)/workOf(w.queue[i].Job)/w.queue[i].turns())
 		}
 	}
 	return pace
@@ -308,7 +308,7 @@ func (w *worker) runOn(t *timing, job *ledgerpb.Job) time.Duration {
 			run = max(run, duration(p.finished()*workOf(job)))
 		}
 	}
-	return run
+	return scale(run, w.turns(job))
 }
 
 // assumedSlowness gives a worker that has yet to show its pace the benefit of the doubt.

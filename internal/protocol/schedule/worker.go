@@ -48,7 +48,9 @@ type worker struct {
 
 	// From the last refresh, and the grants planned since.
 	queue          []*attempt // not yet committed, in the order in which they will run
-	queued, urgent int
+	queued, urgent int        // the slots that those take, and the urgent ones
+	hasWide        bool
+	wideRuns       []int         // the slots of each wide one that will outlast the lead
 	cover          time.Duration // slot time within the lead that is spoken for
 	front          time.Duration // the part of that which a new urgent attempt would wait for
 	used           resources.Tally
@@ -59,6 +61,7 @@ type worker struct {
 // An attempt is the ledger's record of one, and what the leader has seen of it.
 type attempt struct {
 	ledger.Held
+	worker  *worker
 	timing  *timing
 	timed   bool // its run time is in its worker's pace
 	settled bool // its owner has been charged, if it came to nothing
@@ -176,7 +179,7 @@ func (s *Scheduler) matchAttempts(w *worker) {
 	for i, a := range w.attempts {
 		if a.State == ledger.Committed && !a.timed {
 			if a.timed, w.finished, w.advancedAt = true, true, s.now; a.Failure == "" && a.Finishes == 0 {
-				w.pace(a.timing).add(max(time.Duration(a.RunUs)*time.Microsecond, s.seenRunning(a)), a.Job)
+				w.pace(a.timing).add(scale(max(time.Duration(a.RunUs)*time.Microsecond, s.seenRunning(a)), 1/w.turns(a.Job)), a.Job)
 				a.timing.trials[w.Party()].finish(w.pace(a.timing).finished())
 			}
 		}
@@ -192,7 +195,7 @@ func (s *Scheduler) matchAttempts(w *worker) {
 	w.attempts = kept
 	for i, h := range w.Held {
 		if i == len(w.attempts) || w.attempts[i].Id != h.Id {
-			a := &attempt{Held: h, timing: s.timing(h.Job), began: s.now, since: s.now, queuedFor: 2 * lead, settled: h.Refuted != nil || h.Verdict != 0}
+			a := &attempt{Held: h, worker: w, timing: s.timing(h.Job), began: s.now, since: s.now, queuedFor: 2 * lead, settled: h.Refuted != nil || h.Verdict != 0}
 			a.download.staged = h.Id >= s.firstGrant && slices.Contains(w.capacity.GetStaged(), h.Job.Batch)
 			if h.Id < s.firstGrant && h.State == ledger.Granted {
 				a.began = s.at(h.SinceMs)
@@ -216,9 +219,10 @@ func (s *Scheduler) refresh(w *worker) {
 	s.queued -= w.queued
 	s.resetCharges(w)
 	w.stale, w.queue, w.queued, w.urgent, w.cover, w.front = false, w.queue[:0], 0, 0, 0, 0
+	w.hasWide, w.wideRuns = false, w.wideRuns[:0]
 	w.used.Reset()
 	for _, a := range w.attempts {
-		load := a.timing.load(a.Job)
+		load := w.load(a.timing, a.Job)
 		switch {
 		case a.State == ledger.Granted:
 			w.queue = append(w.queue, a)
@@ -260,16 +264,22 @@ func (s *Scheduler) refresh(w *worker) {
 
 // count adds an attempt that has this long left to run.
 func (s *Scheduler) count(w *worker, job *ledgerpb.Job, t *timing, left time.Duration, urgent, started bool) {
-	s.queued++
-	w.queued++
-	w.cover += min(left, lead)
+	width := w.width(job)
+	covered := min(left, lead) * time.Duration(width)
+	s.queued += width
+	w.queued += width
+	w.cover += covered
 	if urgent {
-		w.urgent++
+		w.urgent += width
 	}
-	if urgent || started {
-		w.front += min(left, lead)
+	if urgent || started || width > 1 { // the slots that a wide run has gathered are not for others
+		w.front += covered
 	}
-	w.charge(charge{open: t.load(job), unconfirmed: t.load(job)})
+	if w.hasWide = w.hasWide || width > 1; width > 1 && left >= lead {
+		w.wideRuns = append(w.wideRuns, width)
+	}
+	load := w.load(t, job)
+	w.charge(charge{open: load, unconfirmed: load})
 	if resources.Limited(w.capacity) {
 		w.used.Add(resources.ToRun(job.Spec, w.capacity))
 	}
@@ -334,7 +344,17 @@ func (w *worker) suits(job *ledgerpb.Job) bool {
 
 // fits reports whether a worker can run a job beside what it holds.
 func (s *Scheduler) fits(w *worker, job *ledgerpb.Job) bool {
-	return s.canRun(w, job) && !s.awaitsTrial(w, job) && (!resources.Limited(w.capacity) || w.used.Plus(s.toJoin(job, w.capacity)).Within(w.capacity))
+	if !s.canRun(w, job) || s.awaitsTrial(w, job) || w.wouldGainNothing(job) {
+		return false
+	} else if !resources.Limited(w.capacity) {
+		return true
+	}
+	need := s.toJoin(job, w.capacity)
+	used := w.used.Plus(need)
+	if w.width(job) > 1 && len(w.wideRuns) == 0 { // it waits for the memory of narrower runs, as it does for their slots
+		used.RunBytes = need.RunBytes
+	}
+	return used.Within(w.capacity)
 }
 
 // timeUntilRoom returns how long a job would wait for w's memory and disk. A run frees its memory when

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -23,6 +24,8 @@ type Batch struct {
 	Run time.Duration
 	// RunOf, if set, says that for each job instead.
 	RunOf func(index int) time.Duration
+	// CoresOf, if set, says how many cores each job asks for. Its time is that with all of them.
+	CoresOf func(index int) int
 	// Crashes, if set, says in which jobs the program fails, once their time is up.
 	Crashes func(index int) bool
 	// Steps is 1,023 unless set. Progress is reported in whole steps.
@@ -99,7 +102,11 @@ func (n *Night) Submit(b Batch) uint32 {
 		if n.sizesOf[string(spec.Input.Sha256)] = sizes; b.Trial > 0 && b.SizesOf != nil {
 			spec.Bundle.DiskBytes = max(spec.Bundle.DiskBytes, uint64(sizes.outputBytes))
 		}
-		s.work += run
+		if b.CoresOf != nil && b.CoresOf(i) > 1 {
+			spec.Bundle = cmp.Or(spec.Bundle, &pb.Bundle{Platforms: []string{ledgertest.Platform}})
+			spec.Bundle.Cores = uint32(b.CoresOf(i))
+		}
+		s.work += run * time.Duration(resources.Cores(spec))
 	}
 	n.setTest(specs[0])
 	n.Until(time.Hour, func() bool { return n.log.leader != nil })

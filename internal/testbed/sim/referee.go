@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -75,7 +76,7 @@ func (n *node) time(job *ledgerpb.Job) {
 	n.timing[job] = true
 	var spent time.Duration
 	steps := ledgertest.Length(job.Spec)
-	step := float64(n.RunTime(job.Spec)) / float64(steps) / n.cores().Speed * (1 + timingError*(2*n.rand.Float64()-1))
+	step := float64(n.RunTime(job.Spec)) * float64(resources.Cores(job.Spec)) / float64(steps) / n.cores().Speed * (1 + timingError*(2*n.rand.Float64()-1))
 	clock := func() time.Time { return epoch.Add(spent) }
 	estimate, err := referee.Time(context.Background(), trace.ExpectedSteps(job.Spec), clock, func(ctx context.Context, progress func(uint64)) error {
 		for s := uint64(1); s <= steps && ctx.Err() == nil; s++ {

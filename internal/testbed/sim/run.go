@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -56,7 +57,7 @@ func (w *Worker) run(a workerside.Run) {
 	if w.Shares {
 		stretch += sharingCosts
 	}
-	r.Run = w.host.Take(a.Task, r.ranBefore(), stretch, func() {
+	r.Run = w.host.Take(a.Task, r.ranBefore(), stretch*float64(resources.Turns(a.Task.Spec, w.Slots)), func() {
 		w.ending(0, func() { w.finish(r) })
 	})
 	r.Sign = func() *pb.Prefix { return w.sign(r) }
@@ -124,7 +125,7 @@ func (w *Worker) endRun(r *run) bool {
 	if i >= 0 {
 		w.runs = slices.Delete(w.runs, i, i+1)
 		r.Drop()
-		w.meter.spend(w, r.Task.Attempt, r.Ran()-r.ranBefore()-r.skipped)
+		w.meter.spend(w, r.Task.Attempt, (r.Ran()-r.ranBefore()-r.skipped)*time.Duration(resources.Slots(r.Task.Spec, w.Slots)))
 	}
 	return i >= 0
 }

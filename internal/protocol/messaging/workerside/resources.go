@@ -51,11 +51,20 @@ func (a *Planner) hasMemory(need resources.Usage) bool {
 	return !a.crowded
 }
 
-// beginRun takes a slot, and the memory for a job.
-func (a *Planner) beginRun(spec *pb.Spec) ID {
+// beginRun takes so many slots, and the memory for a job.
+func (a *Planner) beginRun(spec *pb.Spec, slots int) ID {
 	id := a.begin(running, None)
-	a.busy[len(a.busy)-1].memoryBytes = resources.ToRun(spec, nil).RunBytes
+	run := &a.busy[len(a.busy)-1]
+	run.slots, run.memoryBytes = slots, resources.ToRun(spec, nil).RunBytes
 	return id
+}
+
+func (a *Planner) freeSlots() int {
+	free := a.cfg.Slots
+	for _, w := range a.busy {
+		free -= w.slots
+	}
+	return free
 }
 
 // preparing reports whether attempts may be waiting for more than a slot.

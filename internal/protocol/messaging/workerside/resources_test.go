@@ -102,3 +102,28 @@ func TestADrainingWorkerStaysToHandOverALargeState(t *testing.T) {
 		t.Errorf("afterwards it did %v", s.did)
 	}
 }
+
+func withCores(o *pb.Orders, cores ...uint32) *pb.Orders {
+	for i, task := range o.Tasks {
+		task.Spec.Bundle = &pb.Bundle{Cores: cores[i]}
+	}
+	return o
+}
+
+func TestAWideRunGathersItsSlotsAndNoNarrowOneGoesPastIt(t *testing.T) {
+	s := connected(t, 4)
+	s.orders(withCores(run(6, 1, 2, 3, 4, 5), 1, 2, 3, 1, 1))
+	s.expect("run 1, run 2")
+	s.finish(1)
+	s.expect("")
+	s.finish(2)
+	s.expect("run 3, run 4")
+}
+
+func TestARunThatIsWiderThanItsWorkerTakesAllSlots(t *testing.T) {
+	s := connected(t, 2)
+	s.orders(withCores(run(3, 1, 2), 8, 1))
+	s.expect("run 1")
+	s.finish(1)
+	s.expect("run 2")
+}

@@ -120,11 +120,11 @@ func (a *Planner) planRuns(now time.Time) {
 	if a.rest.on {
 		a.giveBack(a.rest.reason)
 	}
-	free := a.cfg.Slots - a.count(running)
+	free := a.freeSlots()
 	for _, p := range a.probes {
 		if free > 0 && a.pause.kind == NotPaused && p.run == None && p.result == nil && a.hasMemory(resources.ToRun(p.order.Spec, a.limits())) {
 			free--
-			p.run = a.beginRun(p.order.Spec)
+			p.run = a.beginRun(p.order.Spec, 1)
 			a.do(Probe{p.run, &pb.Task{Spec: p.order.Spec}})
 		}
 	}
@@ -136,8 +136,11 @@ func (a *Planner) planRuns(now time.Time) {
 			}
 			// A slot does not wait for an input while other work is ready.
 			if resuming == (t.unfinished != None) && t.queued() && a.believed(now, t) && !t.lacksInput() && a.hasRoom(t) {
-				free--
-				t.run, t.startedAt = a.beginRun(t.task.Spec), now
+				slots := resources.Slots(t.task.Spec, a.cfg.Slots)
+				if free -= slots; free < 0 {
+					return // if narrower runs went past it, it might never have its slots
+				}
+				t.run, t.startedAt = a.beginRun(t.task.Spec, slots), now
 				a.do(Run{t.run, t.task, t.unfinished, resources.Checkpoints(t.task.Spec, a.limits())})
 				t.unfinished = None
 			}

@@ -133,7 +133,9 @@ type work struct {
 	kind  workKind
 	reads ID // the trace that a reply reads
 
-	memoryBytes uint64 // that a run takes
+	// What a run takes.
+	slots       int
+	memoryBytes uint64
 }
 
 type workKind int
