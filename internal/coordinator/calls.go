@@ -31,7 +31,7 @@ func (n *node) finishCalls() connect.HandlerOption {
 				if err != nil {
 					answer.Try[0] = byte(connect.CodeOf(err))
 				}
-				if err := n.record.write(ctx, n.record.replica.ProposeNow, &ledgerpb.Proposal{Call: answer}); err != nil {
+				if err := n.record.writeNow(ctx, &ledgerpb.Proposal{Call: answer}); err != nil {
 					return nil, err
 				}
 			}

@@ -49,7 +49,7 @@ func TestACallIsNotRefusedIfAnotherTryTookEffectJustAfterTheRefusal(t *testing.T
 	// This try finds no batch. Then the batch comes, and a try that was held up cancels it.
 	handler := connect.NewUnaryHandlerSimple(api.LabServiceCancelProcedure, func(ctx context.Context, _ *pb.CancelRequest) (*pb.CancelResponse, error) {
 		late := &ledgerpb.Call{Id: auth.CallOf(ctx).Id, Try: []byte("held up"), Finishes: true}
-		check(n.record.write(ctx, n.record.replica.ProposeNow, &ledgerpb.Proposal{Call: late}))
+		check(n.record.writeNow(ctx, &ledgerpb.Proposal{Call: late}))
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("there is no such batch"))
 	}, n.finishCalls())
 	request, answer := httptest.NewRequest(http.MethodPost, api.LabServiceCancelProcedure, strings.NewReader("{}")), httptest.NewRecorder()

@@ -54,6 +54,13 @@ func (r *record) View(f func(*ledger.Ledger, ledger.Reader)) {
 	r.replica.View(func(store replica.Reader) { f(r.ledger, store) })
 }
 
+// ViewInParts is View for long work. Entries may be applied whenever f calls pause.
+func (r *record) ViewInParts(f func(_ *ledger.Ledger, _ ledger.Reader, pause func())) {
+	r.replica.ViewInParts(func(store replica.Reader, pause func()) { f(r.ledger, store, pause) })
+}
+
+func (r *record) Holds() map[replica.Holder]replica.Holds { return r.replica.Holds() }
+
 // Browse runs f on a snapshot of the ledger's store, for as long as it takes.
 func (r *record) Browse(f func(ledger.Reader) error) error {
 	return r.replica.Browse(func(store replica.Reader) error { return f(store) })
@@ -104,38 +111,54 @@ func (r openRecord) CatchUp(ctx context.Context) error {
 	return r.errCatchingUp()
 }
 
-// Propose returns nil once the commands are committed and applied here.
+// Propose returns nil once the commands are committed and applied here. Many of them take several entries.
 func (r *record) Propose(ctx context.Context, commands ...*ledgerpb.Command) error {
 	return r.ProposeIn(ctx, 0, commands...)
 }
 
 // ProposeNow does not wait for other news to share the commit.
 func (r *record) ProposeNow(ctx context.Context, commands ...*ledgerpb.Command) error {
-	return r.write(ctx, r.replica.ProposeNow, &ledgerpb.Proposal{Commands: commands})
+	return r.writeNow(ctx, &ledgerpb.Proposal{Commands: commands})
 }
 
 // A callersRecord is the record as the API has it: each write names the client's call that it belongs to.
 type callersRecord struct{ *record }
 
 func (r callersRecord) ProposeNow(ctx context.Context, commands ...*ledgerpb.Command) error {
-	return r.write(ctx, r.replica.ProposeNow, &ledgerpb.Proposal{Commands: commands, Call: auth.CallOf(ctx), TokenDigest: auth.TokenDigestOf(ctx)})
+	return r.writeNow(ctx, &ledgerpb.Proposal{Commands: commands, Call: auth.CallOf(ctx), TokenDigest: auth.TokenDigestOf(ctx)})
 }
 
 // ProposeIn also makes the commands void unless they are logged in the term, if that is not 0.
 func (r *record) ProposeIn(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error {
-	return r.write(ctx, r.replica.Propose, &ledgerpb.Proposal{Term: term, Commands: commands})
+	var entries [][]byte
+	for _, part := range ledger.InEntries(commands) {
+		data, err := encode(&ledgerpb.Proposal{Term: term, Commands: part})
+		if err != nil {
+			return err
+		}
+		entries = append(entries, data)
+	}
+	return r.write(ctx, func(ctx context.Context) ([]byte, error) { return r.replica.ProposeAll(ctx, entries...) })
 }
 
-func (r *record) write(ctx context.Context, propose func(context.Context, []byte) ([]byte, error), p *ledgerpb.Proposal) error {
-	p.StateVersion = ledger.StateVersion
-	data, err := proto.Marshal(p)
+func (r *record) writeNow(ctx context.Context, p *ledgerpb.Proposal) error {
+	data, err := encode(p)
 	if err != nil {
 		return err
 	}
+	return r.write(ctx, func(ctx context.Context) ([]byte, error) { return r.replica.ProposeNow(ctx, data) })
+}
+
+func encode(p *ledgerpb.Proposal) ([]byte, error) {
+	p.StateVersion = ledger.StateVersion
+	return proto.Marshal(p)
+}
+
+func (r *record) write(ctx context.Context, propose func(context.Context) ([]byte, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
 	defer prometheus.NewTimer(r.logWrites).ObserveDuration()
-	result, err := propose(ctx, data)
+	result, err := propose(ctx)
 	if err != nil {
 		return apierror.Unavailable("node %d could not write to the log: %w", r.node, err)
 	}

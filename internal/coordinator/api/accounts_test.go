@@ -39,3 +39,7 @@ func TestAWrongClockMovesNoRunIntoAPeriodThatWasReadAndLosesNone(t *testing.T) {
 	table.NowMs = 3001
 	want(2, 2000, 3000)
 }
+
+func (l tableLedger) ViewInParts(f func(*ledger.Ledger, ledger.Reader, func())) {
+	l.View(func(state *ledger.Ledger, r ledger.Reader) { f(state, r, func() {}) })
+}

@@ -20,6 +20,7 @@ import (
 // up, so whatever takes long uses Browse.
 type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
+	ViewInParts(func(_ *ledger.Ledger, _ ledger.Reader, pause func()))
 	Browse(func(ledger.Reader) error) error
 	ProposeNow(context.Context, ...*ledgerpb.Command) error
 }

@@ -93,12 +93,13 @@ func (s Operator) ListParties(ctx context.Context, req *pb.ListPartiesRequest) (
 		return nil, err
 	}
 	var resp pb.ListPartiesResponse
-	s.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
+	s.Ledger.ViewInParts(func(l *ledger.Ledger, r ledger.Reader, pause func()) {
 		owners, online, total := map[string]uint32{}, map[string]uint32{}, 0.0
 		for owner := range l.Owners() {
 			owners[owner.Party]++
 		}
 		for id, slots := range present {
+			pause()
 			if w := l.Worker(id); w != nil && l.MayWork(w) {
 				online[w.Party()] += slots
 			}

@@ -109,7 +109,7 @@ func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*p
 		return nil, err
 	}
 	var resp pb.ListOwnersResponse
-	s.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
+	s.Ledger.ViewInParts(func(l *ledger.Ledger, r ledger.Reader, pause func()) {
 		listed := map[string]*pb.OwnerStatus{}
 		resp.NextPage = fillPage(ledger.ReadOwners(r, req.Page), func(owner *ledgerpb.Owner) int {
 			if owner.Name != ledger.Referee && seesOwner(ctx, owner.Name) {
@@ -119,6 +119,7 @@ func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*p
 			return proto.Size(owner)
 		})
 		for _, w := range l.Workers() {
+			pause()
 			if status := listed[w.Owner]; status != nil {
 				addStanding(status, w, w.Standing())
 				if l.MayWork(w) && !w.Trusted {

@@ -29,6 +29,7 @@ import (
 // A Ledger is what workers' orders are read from, and where their news goes.
 type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
+	ViewInParts(func(_ *ledger.Ledger, _ ledger.Reader, pause func()))
 	Propose(context.Context, ...*ledgerpb.Command) error
 	CommitGap() time.Duration
 	CatchUp(context.Context) error

@@ -25,7 +25,7 @@ type party struct {
 
 // glance runs look inside a view that is no older than the call, perhaps on
 // another goroutine. look must not block.
-func (l *lane) sharedRead(view func(func(*ledger.Ledger, ledger.Reader)), look func(*ledger.Ledger)) {
+func (l *lane) sharedRead(view func(func(*ledger.Ledger, ledger.Reader, func())), look func(*ledger.Ledger)) {
 	p, place := l.join(look)
 	if place > 0 {
 		if <-p.done; place >= p.taken {
@@ -35,8 +35,9 @@ func (l *lane) sharedRead(view func(func(*ledger.Ledger, ledger.Reader)), look f
 	}
 	defer close(p.done)
 	defer l.shut(p)
-	view(func(state *ledger.Ledger, _ ledger.Reader) {
+	view(func(state *ledger.Ledger, _ ledger.Reader, pause func()) {
 		for l.shut(p); p.taken < len(p.looks); p.taken++ {
+			pause()
 			p.looks[p.taken](state)
 		}
 	})
@@ -62,5 +63,5 @@ func (l *lane) shut(p *party) {
 }
 
 func (a *attendee) sharedRead(look func(*ledger.Ledger)) {
-	a.fleet.lanes[a.worker%lanes].sharedRead(a.fleet.ledger.View, look)
+	a.fleet.lanes[a.worker%lanes].sharedRead(a.fleet.ledger.ViewInParts, look)
 }

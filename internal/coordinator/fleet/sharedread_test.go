@@ -18,10 +18,10 @@ func crowd(inView func(view int32)) (looks, views, panics int32) {
 		attendees                sync.WaitGroup
 	)
 	applied := make(chan struct{})
-	view := func(f func(*ledger.Ledger, ledger.Reader)) {
+	view := func(f func(*ledger.Ledger, ledger.Reader, func())) {
 		<-applied
 		inView(viewed.Add(1))
-		f(nil, nil)
+		f(nil, nil, func() {})
 	}
 	for range 100 {
 		attendees.Go(func() {
@@ -65,7 +65,7 @@ func TestAViewThatPanicsStrandsNobodyBehindIt(t *testing.T) {
 func TestALateGlanceDoesNotJoinAViewThatHasBegun(t *testing.T) {
 	var l lane
 	views := 0
-	view := func(f func(*ledger.Ledger, ledger.Reader)) { views++; f(nil, nil) }
+	view := func(f func(*ledger.Ledger, ledger.Reader, func())) { views++; f(nil, nil, func() {}) }
 	l.sharedRead(view, func(*ledger.Ledger) { l.sharedRead(view, func(*ledger.Ledger) {}) })
 	if views != 2 {
 		t.Errorf("it took %d views, want 2", views)

@@ -25,8 +25,9 @@ func (l *Leadership) ExpireWorkers(ctx context.Context) {
 		}
 		before, gone := missed, new(ledgerpb.Remove)
 		missed = map[uint32]int{}
-		l.ledger.View(func(state *ledger.Ledger, _ ledger.Reader) {
+		l.ledger.ViewInParts(func(state *ledger.Ledger, _ ledger.Reader, pause func()) {
 			for _, w := range state.Workers() {
+				pause()
 				if _, online := present[w.Id]; online || !w.Expires() {
 					continue
 				}

@@ -30,6 +30,8 @@ import (
 // A Ledger is what the scheduler reads, and where its plans go.
 type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
+	// ViewInParts lets entries be applied whenever pause is called.
+	ViewInParts(func(_ *ledger.Ledger, _ ledger.Reader, pause func()))
 	// ProposeIn makes the commands void unless they are logged in the term.
 	ProposeIn(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error
 	CommitGap() time.Duration
@@ -52,10 +54,11 @@ type Leadership struct {
 	notifier notify.Notifier // the ledger has changed
 	untimed  notify.Notifier // the scheduler wants a batch timed
 
-	// The scheduler reads the ledger, so mu is taken inside a view, or by Apply.
+	inbox inbox
+
+	// mu is held for as long as a plan takes. So it is taken before a view, and never by Apply.
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler // nil unless this node leads
-	term      uint64
 	survey    survey
 }
 
@@ -72,40 +75,49 @@ func New(cfg *config.Config, l Ledger, workers Workers, client *http.Client, log
 
 // Notice passes on what an entry has changed.
 func (l *Leadership) Notice(changes ledger.Changes) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.scheduler != nil {
-		l.scheduler.Notice(changes)
+	if l.inbox.add(func(s *schedule.Scheduler) { s.Notice(changes) }) {
 		l.notifier.Notify()
 	}
 }
 
-// Resign drops the scheduler. If this node leads, it starts afresh from the ledger.
-func (l *Leadership) Resign() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.scheduler = nil
-}
+// Resign has the scheduler dropped. If this node leads, it starts afresh from the ledger.
+func (l *Leadership) Resign() { l.inbox.shut() }
 
 // leading runs f on the scheduler of the current term, if this node leads.
 func (l *Leadership) leading(f func(*schedule.Scheduler, ledger.Reader)) (term uint64, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	status := l.ledger.Status()
 	if status.State != replica.Leader {
 		l.Resign()
+		l.scheduler = nil
 		return 0, apierror.Unavailable("node %d is not the leader", l.cfg.Node)
 	}
-	l.ledger.View(func(state *ledger.Ledger, r ledger.Reader) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if l.scheduler == nil || l.term < status.Term {
+	l.ledger.ViewInParts(func(state *ledger.Ledger, r ledger.Reader, pause func()) {
+		news, wasOpen := l.inbox.take(status.Term)
+		if !wasOpen {
 			var seed [32]byte
 			rand.Read(seed[:])
-			l.scheduler, l.term = schedule.New(state, timeouts(l.cfg), seed), status.Term
+			l.scheduler = schedule.New(state, timeouts(l.cfg), seed)
 		}
-		term = l.term
+		l.scheduler.Pause = pause
+		for _, tell := range news {
+			tell(l.scheduler)
+			pause()
+		}
 		f(l.scheduler, r)
 	})
-	return term, nil
+	return status.Term, nil
+}
+
+// hear passes on a node's heartbeats. It does not wait for a plan, or the node would take a busy leader for a dead one.
+func (l *Leadership) hear(node uint32, heartbeats []*ledgerpb.Heartbeat) error {
+	tell := func(s *schedule.Scheduler) { s.Hear(node, heartbeats) }
+	if status := l.ledger.Status(); status.State == replica.Leader && l.inbox.addIn(status.Term, tell) {
+		return nil
+	}
+	_, err := l.leading(func(s *schedule.Scheduler, _ ledger.Reader) { tell(s) })
+	return err
 }
 
 // Dispatch plans, waits until the plan is applied, and plans again. So a plan

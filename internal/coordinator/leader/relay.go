@@ -132,7 +132,7 @@ func (l *Leadership) Service() ledgerpbconnect.PeerServiceHandler { return peer{
 type peer struct{ *Leadership }
 
 func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.RelayResponse, error) {
-	_, err := p.leading(func(d *schedule.Scheduler, _ ledger.Reader) { d.Hear(req.Node, req.Heartbeats) })
+	err := p.hear(req.Node, req.Heartbeats)
 	p.outages.note(req)
 	p.warnOfClones(req.Heartbeats)
 	return &ledgerpb.RelayResponse{

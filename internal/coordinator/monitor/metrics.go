@@ -56,12 +56,24 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		s.gauge("node_disk_free_bytes", "Room left for the data directory.", float64(disk.AvailBytes))
 		s.gauge("node_disk_size_bytes", "The size of the data directory's file system.", float64(disk.TotalBytes))
 	}
+	g.collectHolds(s)
 	// Totals from a ledger that is behind would look like counters that were reset.
 	if g.Ledger.Ready() {
 		g.collectBatches(s)
 		g.collectFleet(s)
 		g.collectLeader(s)
 	}
+}
+
+func (g gauges) collectHolds(s series) {
+	total, longest, long := map[string]float64{}, map[string]float64{}, map[string]float64{}
+	for holder, h := range g.Ledger.Holds() {
+		name := holder.String()
+		total[name], longest[name], long[name] = h.Total.Seconds(), h.Longest.Seconds(), float64(h.Long)
+	}
+	s.by("holder", prometheus.CounterValue, "ledger_lock_seconds_total", "How long the ledger's lock has been held. Readers can hold it together.", total)
+	s.by("holder", prometheus.GaugeValue, "ledger_lock_longest_seconds", "Its longest hold since this node started.", longest)
+	s.by("holder", prometheus.CounterValue, "ledger_lock_long_holds_total", "Its holds of "+replica.LongHold.String()+" or more.", long)
 }
 
 func (g gauges) collectBatches(s series) {
@@ -97,12 +109,13 @@ func (g gauges) collectFleet(s series) {
 	verdicts := map[string]float64{"fault": 0, "drift": 0}
 	standings := map[string]float64{roster.Active: 0, roster.Limited: 0, roster.Barred: 0}
 	var shared float64
-	g.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
-		for _, owner := range ledger.ReadOwners(r, nil) {
+	g.Ledger.ViewInParts(func(l *ledger.Ledger, _ ledger.Reader, pause func()) {
+		for owner := range l.Owners() {
 			shared += float64(owner.SharedWrongRoots + owner.WrongResults)
 		}
 		var faults, drifts float64
 		for _, w := range l.Workers() {
+			pause()
 			faults, drifts = faults+float64(w.Faults), drifts+float64(w.Drifts)
 			if state := w.Standing().State; !w.Removed && (state != roster.Active || w.Owner != ledger.Referee) {
 				standings[state]++
@@ -122,8 +135,9 @@ func (g gauges) collectLeader(s series) {
 		return
 	}
 	slots, parties := 0.0, map[string]bool{}
-	g.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+	g.Ledger.ViewInParts(func(l *ledger.Ledger, _ ledger.Reader, pause func()) {
 		for id, n := range present {
+			pause()
 			if w := l.Worker(id); w != nil && w.Owner != ledger.Referee && l.MayWork(w) {
 				slots, parties[w.Party()] = slots+float64(n), true
 			}

@@ -21,6 +21,8 @@ import (
 // A Ledger is read, and never written.
 type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
+	ViewInParts(func(_ *ledger.Ledger, _ ledger.Reader, pause func()))
+	Holds() map[replica.Holder]replica.Holds
 	Browse(func(ledger.Reader) error) error
 	Status() replica.Status
 	Ready() bool

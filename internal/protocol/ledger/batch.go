@@ -53,9 +53,16 @@ func (l *Ledger) Batches() []*Batch {
 
 // OpenJobs returns the jobs that have started and not closed, in order.
 func (l *Ledger) OpenJobs() []JobID {
-	return slices.SortedFunc(maps.Keys(l.jobs), func(a, b JobID) int {
-		return cmp.Or(cmp.Compare(a.Batch, b.Batch), cmp.Compare(a.Index, b.Index))
-	})
+	numbers := make([]uint64, 0, len(l.jobs)) // which sort several times as fast
+	for id := range l.jobs {
+		numbers = append(numbers, uint64(id.Batch)<<32|uint64(id.Index))
+	}
+	slices.Sort(numbers)
+	ids := make([]JobID, len(numbers))
+	for i, n := range numbers {
+		ids[i] = JobID{uint32(n >> 32), uint32(n)}
+	}
+	return ids
 }
 
 func (t *tx) stage(c *ledgerpb.Stage) {

@@ -39,7 +39,7 @@ func (s *Scheduler) Activities() map[uint32]*throughput.Activity {
 		}
 	}
 	busy := map[uint32]int{} // one worker's slots, by batch
-	for _, w := range s.active {
+	for w := range each(s, s.active) {
 		idle := w.usableSlots()
 		for _, a := range w.attempts {
 			if activity := all[a.Job.Batch]; activity != nil && a.running(w) {

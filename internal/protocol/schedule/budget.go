@@ -217,7 +217,7 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 		o.replayed *= remembered
 		o.offered, o.known, o.lost, o.confirmed = 0, false, o.lost*kept, o.confirmed*kept
 	}
-	for _, w := range s.active {
+	for w := range each(s, s.active) {
 		if o := w.owner; s.working(w) && !w.Trusted {
 			p := s.party(w.Party())
 			if p.workers = append(p.workers, w); o.offered == 0 {
@@ -229,7 +229,7 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 	s.slots, s.weight, s.usualRisk = 0, 0, 0
 	var online float64
 	var weightBySlots [MaxSlots + 1]float64
-	for _, record := range s.ledger.Parties() {
+	for record := range each(s, slices.Clone(s.ledger.Parties())) {
 		p, weight := s.party(record.Name), float64(record.Weight())
 		s.weight += int(record.Weight())
 		slots := 0

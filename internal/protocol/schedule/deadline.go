@@ -259,7 +259,10 @@ func (s *Scheduler) findingUs(w *worker) bool {
 
 // checkDraws finds the drawn parties that are late to start, or that have gone.
 func (s *Scheduler) checkDraws(q *queue) {
-	for _, record := range s.ledger.Parties() {
+	if len(q.owed) == 0 {
+		return
+	}
+	for record := range each(s, slices.Clone(s.ledger.Parties())) {
 		owed := q.owed[record.Name]
 		if owed == nil {
 			continue

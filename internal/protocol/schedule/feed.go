@@ -34,6 +34,7 @@ func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly b
 		if s.full() || len(s.replays.entries)+len(s.audits.entries)+len(s.unheard.entries) == 0 && !slices.ContainsFunc(queues, (*queue).hasWork) {
 			return 0
 		}
+		s.pause()
 		swap(i, i+s.rand.IntN(n-i))
 		w := s.hungry[i]
 		if w.listed = s.wants(w, s.young); !w.listed {
@@ -272,7 +273,7 @@ func (s *Scheduler) start(store ledger.Reader, q *queue, w *worker) *ledgerpb.Jo
 		q.next = ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: index})
 	}
 	job := q.next
-	if w.capacity.GetSecondsLeft() > 0 && !s.timing(job).known() {
+	if job == nil || w.capacity.GetSecondsLeft() > 0 && !s.timing(job).known() { // a snapshot may have replaced the store in a pause
 		return nil
 	}
 	fits := s.fits(w, job)
@@ -297,7 +298,7 @@ func (s *Scheduler) lookAhead(store ledger.Reader, q *queue, w *worker) {
 		q.looked = next
 	}
 	for end := min(q.looked+lookAheadJobs, q.batch.Jobs); q.looked < end; q.looked++ {
-		if s.canStart(w, ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.looked})) {
+		if job := ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.looked}); job != nil && s.canStart(w, job) {
 			q.passUntil = q.looked + 1
 		}
 	}

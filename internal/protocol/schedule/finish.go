@@ -110,7 +110,7 @@ func (s *Scheduler) TrustedHoursOwed() map[string]float64 {
 		}
 	}
 	for i, e := range slices.Concat(s.replays.entries, s.unheard.entries) {
-		if i < len(s.replays.entries) || !s.replays.has(e.job) && !game.Replaying(e.job) && !s.awaitsHeir(e.job) {
+		if s.pause(); i < len(s.replays.entries) || !s.replays.has(e.job) && !game.Replaying(e.job) && !s.awaitsHeir(e.job) {
 			owe(e.job, scale(s.longestRun(e.job), 1-signedShare(e.job, game.Finishable(e.job).GetPrefix())))
 		}
 	}

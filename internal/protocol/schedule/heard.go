@@ -172,7 +172,7 @@ func (s *Scheduler) outOfPatience(job *ledgerpb.Job) bool {
 // checkDebts finds the jobs whose wait is over, and counts the runs that each owner has lost and still owes.
 func (s *Scheduler) checkDebts() {
 	s.trusted, s.trustedSlots = s.trusted[:0], 0
-	for _, w := range s.active {
+	for w := range each(s, s.active) {
 		if w.Trusted && s.working(w) {
 			s.trusted, s.trustedSlots = append(s.trusted, w), s.trustedSlots+w.slots
 		}
@@ -185,7 +185,7 @@ func (s *Scheduler) checkDebts() {
 	}
 	s.owedReplays = 0
 	for i, e := range s.unheard.entries {
-		if s.awaitsWorkers(e.job) {
+		if s.pause(); s.awaitsWorkers(e.job) {
 			s.unheard.entries[i].since = s.now
 			continue
 		}

@@ -62,7 +62,7 @@ func (s *Scheduler) letOldRecalls(queues []*queue, elapsed time.Duration) {
 // spareSlots counts the idle slots that no batch is about to need. A party has no more of them than its weight, whatever it claims.
 func (s *Scheduler) spareSlots(queues []*queue) (spare int) {
 	idle := map[string]int{}
-	for _, w := range s.active {
+	for w := range each(s, s.active) {
 		if !w.Trusted && s.working(w) {
 			idle[w.Party()] += max(0, w.usableSlots()-w.queued)
 		}

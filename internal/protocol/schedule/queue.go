@@ -219,7 +219,7 @@ func (q *queue) unstarted() int {
 	if !ledger.Starting(q.batch) {
 		return 0
 	}
-	return int(q.batch.Jobs - q.batch.Started - q.starting)
+	return max(int(q.batch.Jobs-q.batch.Started)-int(q.starting), 0) // a plan that seemed lost may be applied in a pause
 }
 
 func (q *queue) allStarted() bool { return q.unstarted() == 0 }

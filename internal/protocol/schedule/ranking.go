@@ -92,7 +92,7 @@ func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
 	r := &ranking{job: job, at: s.now, byParty: map[string]*contender{}, room: &pb.Capacity{}}
 	elsewhere := s.owedElsewhere(q)
 	s.visits += len(s.active)
-	for _, p := range s.ledger.Parties() {
+	for _, p := range slices.Clone(s.ledger.Parties()) {
 		weight, invited := uint64(p.Weight()), uint64(0)
 		if p.Invited {
 			invited = weight
@@ -121,7 +121,7 @@ func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
 func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*worker, owedElsewhere time.Duration) *contender {
 	c, free := &contender{Party: p, quickest: longest, full: true}, s.freeSlots[:0]
 	counted := map[*owner]int{}
-	for _, w := range workers {
+	for w := range each(s, workers) {
 		if !s.working(w) || !s.canRun(w, r.job) {
 			continue
 		}
@@ -243,7 +243,11 @@ func (s *Scheduler) requestDraws(q *queue) {
 		return len(again.Jobs) + len(checks.Jobs) + len(starts.Jobs) + len(short.standIns.Jobs) + len(short.online.Jobs)
 	}
 	most := int(max(1, drawsPerSlot*float64(s.slots)*max(1, float64(lead)/float64(max(q.run, 1)))))
+	parties := len(s.ledger.Parties())
 	for tries := 0; tries < min(most+maxSearch, len(q.undrawn.entries)) && requested() < min(most, maxCommands); tries++ {
+		if s.pause(); len(s.ledger.Parties()) != parties {
+			break // they have new places
+		}
 		e := q.undrawn.shuffleTo(s.rand, tries)
 		// A party that was wrong about this job goes last, but a new leader has yet to hear from the others.
 		if !r.holdsFor(e.job) || s.now < rollCall && slices.ContainsFunc(e.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Verdict != 0 }) {
@@ -271,8 +275,8 @@ func (s *Scheduler) requestDraws(q *queue) {
 		}
 	}
 	for _, c := range []draws{again, checks, starts, short.standIns, short.online} {
-		if len(c.Jobs) > 0 {
-			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: c.HoldDraws}})
+		for jobs := range slices.Chunk(c.Jobs, ledger.JobsPerEntry) {
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: &ledgerpb.HoldDraws{Ranking: c.Ranking, StandIn: c.StandIn, Jobs: jobs}}})
 		}
 	}
 	if requested() == 0 {

@@ -25,6 +25,10 @@ import (
 
 // A Scheduler is not safe for concurrent use.
 type Scheduler struct {
+	// Pause, if set, is called often. It may apply entries to the ledger, but must not call the scheduler. See pause.go.
+	Pause func()
+	items int // that it has visited
+
 	ledger     *ledger.Ledger
 	timeouts   Timeouts
 	rand       *rand.Rand
@@ -114,7 +118,7 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 	s.now += min(elapsed, MaxTick)
 	s.plan = nil
 	queues := s.openQueues(elapsed, wallMs)
-	for _, job := range s.staleJobs {
+	for job := range each(s, s.staleJobs) {
 		s.file(job)
 	}
 	s.staleJobs = nil
@@ -136,7 +140,7 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 		s.reviewedAt = s.now
 		s.reviewGivenUp(store)
 	}
-	for _, w := range s.staleWorkers {
+	for w := range each(s, s.staleWorkers) {
 		if w.stale {
 			s.refresh(w)
 		}
@@ -185,7 +189,7 @@ func (s *Scheduler) sweep(queues []*queue) {
 	s.worker(uint32(len(s.ledger.Workers())))
 	suspicion := false
 	s.active = s.active[:0]
-	for _, w := range s.workers {
+	for w := range each(s, s.workers) {
 		suspicion = suspicion || w.SuspicionMilli > 0
 		if s.checkPresence(w); w.present || len(w.Held) > 0 {
 			s.refresh(w)
@@ -198,7 +202,7 @@ func (s *Scheduler) sweep(queues []*queue) {
 	s.noteCrowding(elapsed)
 	s.checkDebts()
 	s.checkAccused()
-	for _, w := range s.active {
+	for w := range each(s, s.active) {
 		s.allowForDownloads(w)
 		s.checkRuns(w, elapsed)
 		s.hasten(w)

@@ -112,7 +112,7 @@ func (s *Scheduler) endOfStaging(q *queue, spec *pb.Spec) time.Duration {
 // checkStaging has a batch wait while bytes arrive at a worker that it needs.
 func (s *Scheduler) checkStaging(queues []*queue, elapsed time.Duration) {
 	s.receivers = s.receivers[:0]
-	for _, w := range s.active {
+	for w := range each(s, s.active) {
 		if s.receiving(w) && !w.Trusted && s.ledger.MayStage(w.Worker) {
 			s.receivers = append(s.receivers, w)
 		}
@@ -205,7 +205,7 @@ func (s *Scheduler) whoStages(q *queue) string {
 	}
 	var staged, fetching, others int
 	var started bool
-	for _, w := range s.active {
+	for w := range each(s, s.active) {
 		if !s.working(w) || w.Trusted {
 			continue
 		}

@@ -214,7 +214,7 @@ func (w *worker) claimedRun(a *attempt) (time.Duration, bool) {
 // timeRuns works out each batch's typical pace, and how each worker compares with it.
 func (s *Scheduler) timeRuns(queues []*queue) {
 	var total, running, voters float64
-	for _, w := range s.active {
+	for w := range each(s, s.active) {
 		for i, a := range w.queue {
 			// Those that wait for a slot do not count, or many short ones would hide the long runs that they wait for.
 			if w.pace(a.timing); i < w.slots {
@@ -226,12 +226,12 @@ func (s *Scheduler) timeRuns(queues []*queue) {
 	if running > 0 {
 		s.meanRun = max(lead, duration(total/running))
 	}
-	for _, record := range s.ledger.Parties() {
+	for _, record := range slices.Clone(s.ledger.Parties()) {
 		if record.Invited {
 			continue // a few volunteers could cast the whole party's vote
 		}
 		voters += float64(record.Weight())
-		for _, w := range s.party(record.Name).workers {
+		for w := range each(s, s.party(record.Name).workers) {
 			for _, p := range w.paces {
 				// A worker can lie about its progress, so progress alone can raise its vote only so far.
 				if pace := min(w.currentPace(p), max(p.finished(), unknownSlowness*p.timing.slowest)); pace > 0 {
@@ -245,7 +245,7 @@ func (s *Scheduler) timeRuns(queues []*queue) {
 			t.countVotes(voters)
 		}
 	}
-	for _, w := range s.active {
+	for w := range each(s, s.active) {
 		var ran, typical float64
 		for _, p := range w.paces {
 			work := max(p.work, workOf(p.timing.job))

@@ -77,7 +77,7 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 func (s *Scheduler) awaitedReplays(q *queue) string {
 	var jobs int
 	var possible, failedTest bool
-	for _, e := range slices.Concat(s.replays.entries, s.audits.entries) {
+	for e := range each(s, slices.Concat(s.replays.entries, s.audits.entries)) {
 		if e.job.Batch == q.batch.Id {
 			jobs++
 			possible = possible || s.canReplay(e.job)
@@ -116,7 +116,7 @@ func (s *Scheduler) whyNothingRuns(q *queue, next []*ledgerpb.Job) string {
 		return !s.working(w) || w.Trusted || w.queued >= w.usableSlots() || !s.fits(w, next[0])
 	})
 	switch {
-	case len(idle) == 0 && slices.ContainsFunc(s.active, func(w *worker) bool { return s.fullOfTraces(w, next[0]) }):
+	case len(idle) == 0 && some(s, s.active, func(w *worker) bool { return s.fullOfTraces(w, next[0]) }):
 		return "the workers that are idle have their disks full of traces, which stay until their jobs have been checked or cancelled"
 	case len(idle) == 0:
 		return "every worker that could run it is busy with other work"
@@ -140,11 +140,11 @@ func (s *Scheduler) atAStand(q *queue) string {
 	switch {
 	case s.now-q.grantedAt <= absentAfter:
 	case s.now-q.grantedAt <= 2*q.run && s.isRunning(q):
-	case slices.ContainsFunc(q.undrawn.entries, func(e waiting) bool { return s.stranded(e.job) }):
+	case some(s, q.undrawn.entries, func(e waiting) bool { return s.stranded(e.job) }):
 		return "the parties that could take its next runs have their slots, memory or disk full with other work"
-	case !q.allStarted() && !slices.ContainsFunc(s.active, func(w *worker) bool { return s.working(w) && !w.Trusted && !w.awaitsChecks(q) }):
+	case !q.allStarted() && !some(s, s.active, func(w *worker) bool { return s.working(w) && !w.Trusted && !w.awaitsChecks(q) }):
 		return "every owner has as many results waiting to be checked as its declared slots allow"
-	case len(q.untried.entries)+q.unstarted() > 0 && slices.ContainsFunc(s.active, func(w *worker) bool { return idle(w) && s.unwanted(q, w) }):
+	case len(q.untried.entries)+q.unstarted() > 0 && some(s, s.active, func(w *worker) bool { return idle(w) && s.unwanted(q, w) }):
 		return "the workers that are idle are slow, or have timed out or lost runs of late, so it waits for a better one, for at most the time of a run"
 	}
 	return ""
@@ -152,7 +152,7 @@ func (s *Scheduler) atAStand(q *queue) string {
 
 // isRunning reports whether any worker has a run of a batch to make.
 func (s *Scheduler) isRunning(q *queue) bool {
-	return slices.ContainsFunc(s.active, func(w *worker) bool {
+	return some(s, s.active, func(w *worker) bool {
 		return slices.ContainsFunc(w.queue, func(a *attempt) bool { return a.Job.Batch == q.batch.Id })
 	})
 }
@@ -182,7 +182,7 @@ func (s *Scheduler) nextJobs(store ledger.Reader, q *queue) (jobs []*ledgerpb.Jo
 	if !q.allStarted() {
 		jobs = append(jobs, ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started}))
 	}
-	return jobs
+	return slices.DeleteFunc(jobs, func(job *ledgerpb.Job) bool { return job == nil }) // as in [Scheduler.start]
 }
 
 // commonObstacle says what leaves all of the jobs without a worker, or without enough weight
@@ -202,7 +202,7 @@ func (s *Scheduler) commonObstacle(q *queue, jobs []*ledgerpb.Job) (reason strin
 func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 	var working, hasBuild, fitting, admitted, awake bool
 	online, able := map[string]bool{}, map[string]bool{}
-	for _, w := range s.workers {
+	for w := range each(s, s.workers) {
 		if !w.present || w.Trusted {
 			continue
 		}

@@ -120,7 +120,7 @@ func (s *Scheduler) markStale(w *worker) {
 // with nothing to tell, to show that it is alive.
 func (s *Scheduler) Hear(node uint32, heartbeats []*ledgerpb.Heartbeat) {
 	s.nodeHeard[node] = s.now
-	for _, beat := range heartbeats {
+	for beat := range each(s, heartbeats) {
 		if s.ledger.Worker(beat.Worker) == nil {
 			continue
 		}
@@ -165,7 +165,7 @@ func (s *Scheduler) checkPresence(w *worker) {
 // Present returns the slots of each worker that is in touch, by id.
 func (s *Scheduler) Present() map[uint32]uint32 {
 	present := map[uint32]uint32{}
-	for _, w := range s.workers {
+	for w := range each(s, s.workers) {
 		if w.present {
 			present[w.Id] = uint32(w.slots)
 		}

@@ -28,7 +28,7 @@ var ErrTooLarge = errors.New("the proposal is too large")
 
 type proposal struct {
 	ctx    context.Context
-	data   []byte
+	data   [][]byte // an entry each
 	urgent bool
 
 	done    chan struct{}
@@ -47,28 +47,44 @@ type outcome struct {
 // up if this node's own disk turns out to be slow. After an error the entry may or
 // may not be applied, but never more than once.
 func (r *Replica) Propose(ctx context.Context, data []byte) ([]byte, error) {
-	return r.propose(ctx, data, false)
+	return r.propose(ctx, false, data)
+}
+
+// ProposeAll is Propose for several entries, which are logged in order. It returns the last one's result.
+// After an error, any of them may have been applied.
+func (r *Replica) ProposeAll(ctx context.Context, data ...[]byte) ([]byte, error) {
+	return r.propose(ctx, false, data...)
 }
 
 // ProposeNow is Propose for a write that someone is waiting for. It does not
 // wait for the commit gap.
 func (r *Replica) ProposeNow(ctx context.Context, data []byte) ([]byte, error) {
-	return r.propose(ctx, data, true)
+	return r.propose(ctx, true, data)
 }
 
-func (r *Replica) propose(ctx context.Context, data []byte, urgent bool) ([]byte, error) {
-	if len(data) > MaxProposalBytes {
-		return nil, fmt.Errorf("%w: %d bytes, of at most %d", ErrTooLarge, len(data), MaxProposalBytes)
+func (p *proposal) sizeBytes() (size int) {
+	for _, data := range p.data {
+		size += len(data)
 	}
+	return size
+}
+
+func (r *Replica) propose(ctx context.Context, urgent bool, entries ...[]byte) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	p := &proposal{ctx: ctx, urgent: urgent, done: make(chan struct{})}
+	for _, data := range entries {
+		p.data = append(p.data, bytes.Clone(data))
+	}
+	if p.sizeBytes() > MaxProposalBytes {
+		return nil, fmt.Errorf("%w: %d bytes, of at most %d", ErrTooLarge, p.sizeBytes(), MaxProposalBytes)
+	}
 	stoodAside := r.stoodAside.next()
 	go func() {
 		if await(ctx, r, stoodAside) == nil {
 			cancel(errSlowDisk)
 		}
 	}()
-	p := &proposal{ctx: ctx, data: bytes.Clone(data), urgent: urgent, done: make(chan struct{})}
 	select {
 	case r.proposals <- p:
 	case <-ctx.Done():
@@ -99,10 +115,10 @@ func (r *Replica) forward() {
 			return
 		}
 	gather:
-		for sizeBytes := len(batch[0].data); len(batch) < maxBatchProposals && sizeBytes < maxBatchBytes; {
+		for sizeBytes := batch[0].sizeBytes(); len(batch) < maxBatchProposals && sizeBytes < maxBatchBytes; {
 			select {
 			case p := <-r.proposals:
-				batch, sizeBytes = append(batch, p), sizeBytes+len(p.data)
+				batch, sizeBytes = append(batch, p), sizeBytes+p.sizeBytes()
 			default:
 				break gather
 			}
@@ -123,9 +139,9 @@ func (r *Replica) forwardBatch(batch []*proposal) {
 			notify.Sleep(leadership.ctx, redialPause)
 			continue
 		}
-		for i, p := range batch {
+		for _, p := range batch {
 			if p.err = err; err == nil {
-				p.outcome = outcomes[i]
+				p.outcome, outcomes = outcomes[len(p.data)-1], outcomes[len(p.data):]
 			}
 			close(p.done)
 		}
@@ -137,9 +153,9 @@ func (r *Replica) commitUnder(leadership *leadership, batch []*proposal) ([]outc
 	if leadership.leader == 0 || r.leaderless() {
 		return nil, errNotLeader // better to wait than to send it where it may vanish
 	}
-	data, urgent := make([][]byte, len(batch)), false
-	for i, p := range batch {
-		data[i], urgent = p.data, urgent || p.urgent
+	data, urgent := make([][]byte, 0, len(batch)), false
+	for _, p := range batch {
+		data, urgent = append(data, p.data...), urgent || p.urgent
 	}
 	if leadership.leader == r.cfg.Node {
 		return r.commit(leadership.ctx, data, urgent)

@@ -127,6 +127,8 @@ type Replica struct {
 	unreadable error
 	window     struct{ bytes, entries int }
 
+	holds [allViews + 1]holds
+
 	progress   signal // the applied position has moved
 	stoodAside signal // slowDisk has just been set
 	windowFull notify.Notifier

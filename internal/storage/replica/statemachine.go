@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"runtime"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -55,9 +56,8 @@ type Writer interface {
 func (r *Replica) View(f func(Reader)) {
 	r.applying.RLock()
 	defer r.applying.RUnlock()
-	if r.unreadable != nil {
-		panic(r.unreadable)
-	}
+	r.mustBeReadable()
+	defer r.holds[viewing].end(time.Now())
 	f(r.reader)
 }
 
@@ -89,10 +89,27 @@ func (r *Replica) load() error {
 // apply runs committed entries through the state machine. An entry without a seed is
 // a barrier, which only moves the applied position.
 func (r *Replica) apply(entries []*raft.Log) []any {
-	results := make([]any, len(entries))
 	r.announceCommit()
+	results := make([]any, 0, len(entries))
+	for len(entries) > 0 {
+		count := 0
+		for sizeBytes := 0; count < len(entries) && sizeBytes < partBytes; count++ {
+			sizeBytes += len(entries[count].Data)
+		}
+		if results, entries = append(results, r.applyPart(entries[:count])...), entries[count:]; len(entries) > 0 {
+			runtime.Gosched() // as in ViewInParts
+		}
+	}
+	return results
+}
+
+// applyPart saves what some entries change, and the position of the last, all or nothing. After a crash, the log has the rest.
+func (r *Replica) applyPart(entries []*raft.Log) []any {
+	results, asked := make([]any, len(entries)), time.Now()
 	r.applying.Lock()
 	defer r.applying.Unlock()
+	r.holds[allViews].end(asked)
+	defer r.holds[applying].end(time.Now())
 	if r.unreadable != nil || r.disk.Err() != nil {
 		return results
 	}

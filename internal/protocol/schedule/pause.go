@@ -1,0 +1,40 @@
+package schedule
+
+import "iter"
+
+// The scheduler reads the ledger's own records, so no entry can be applied while it works. It therefore pauses between
+// one worker or job and the next. It learns what has changed meanwhile only before its next plan, so until then its
+// pools and queues may list a job or an attempt that has moved on, or whose batch has gone.
+//
+// That is no new danger. Any of those entries could as well have been logged just after the plan was made, and before it
+// was applied. Each command is made from its record as it is then, with no pause in between, and the ledger checks it again.
+
+// itemsPerPause makes a pause's look at the clock cost little.
+const itemsPerPause = 8
+
+func (s *Scheduler) pause() {
+	if s.items++; s.items%itemsPerPause == 0 && s.Pause != nil {
+		s.Pause()
+	}
+}
+
+// each yields items, and may pause before any of them.
+func each[T any](s *Scheduler, items []T) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for _, item := range items {
+			if s.pause(); !yield(item) {
+				return
+			}
+		}
+	}
+}
+
+// some reports whether an item passes a test. It may pause before each.
+func some[T any](s *Scheduler, items []T, test func(T) bool) bool {
+	for item := range each(s, items) {
+		if test(item) {
+			return true
+		}
+	}
+	return false
+}
