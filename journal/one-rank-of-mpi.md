@@ -20,7 +20,7 @@ It has 242 calls, in 1,300 lines of C. The source is compiled against each libra
 CI compiles them again and requires the same bytes. They are linked without the C library, so they ask for no version of it.
 
 **Calls that it lacks.** The dynamic linker wants every imported symbol at the start, and `mpi_f08` alone imports hundreds that a model never calls. A fixed list of stubs would
-fit only one version of MPI. So `onerank.Replace` reads the symbols of the library that the lab has, and gives ours a new symbol table. Each
+fit only one version of MPI. So `mpi.Replace` reads the symbols of the library that the lab has, and gives ours a new symbol table. Each
 missing function gets a stub that reports its own name. The same step makes the profiling names and Fortran's many spellings, so the C source has each call once.
 
 **Fortran.** MPICH's binding calls only the C interface, so it is kept, and `mpi_f08` with it. Open MPI's reads the insides of its objects, so we replace it. A string of letters

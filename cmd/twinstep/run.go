@@ -113,7 +113,7 @@ With --program it runs a job of your own, and needs no cluster.`,
 		switch changed := cmd.Flags().Changed; {
 		case file != "":
 			return cli.Arguments()(cmd, args)
-		case slices.ContainsFunc([]string{"input", "input-file", "arg", "file", "memory-mib", "step-limit", "function", "every", "disk-mib"}, changed):
+		case slices.ContainsFunc([]string{"input", "input-file", "arg", "file", "memory-mib", "step-limit", "function", "every", "disk-mib", "cores"}, changed):
 			return errors.New("a job of a batch has its own input and limits; these flags go with --program")
 		}
 		return cli.Arguments("BATCH", "JOB")(cmd, args)

@@ -78,7 +78,7 @@ var scriptEndings = []string{".sh", ".py", ".R", ".r", ".pl"}
 // helpers are started by common programs, and wrappers start one that their arguments name.
 var (
 	helpers  = map[string][]string{"tar": {"/bin/sh", "gzip", "bzip2", "xz"}, "gunzip": {"gzip"}, "zcat": {"gzip"}}
-	wrappers = []string{"command", "env", "exec", "find", "nice", "nohup", "stdbuf", "time", "timeout", "xargs"}
+	wrappers = []string{"command", "env", "exec", "find", "mpiexec", "mpirun", "nice", "nohup", "stdbuf", "time", "timeout", "xargs"}
 )
 
 // namedCommands returns, in order, those of the lab's own scripts that the trial has read, and of one that is an argument.

@@ -27,7 +27,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/onerank"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/mpi"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
@@ -105,7 +105,7 @@ func (c *Check) CommandOf(file string) []string {
 	return command
 }
 
-// Begin finds the command's executable. It returns the command without any launcher of MPI.
+// Begin finds the command's executable. It returns the command without an mpirun that would start only one rank.
 func (c *Check) Begin(command []string) ([]string, error) {
 	if err := c.Programs.NoJail(); err != nil {
 		return nil, cli.Exit(fmt.Errorf("%w: %w", sandbox.ErrNoBuild, err), cli.ExitBadInput, NativeHint)
@@ -114,16 +114,13 @@ func (c *Check) Begin(command []string) ([]string, error) {
 		return nil, cli.BadInput(errors.New("a command needs no --arg: its arguments follow it"))
 	}
 	words := len(command)
-	command, err := onerank.WithoutLauncher(command)
-	if err != nil {
-		return nil, cli.BadInput(err)
-	}
+	command = mpi.WithoutLauncher(command)
 	variables, err := c.namedVariables()
 	if err != nil {
 		return nil, cli.BadInput(err)
 	}
 	if len(command) < words {
-		variables = append(variables, onerank.LauncherVariable)
+		variables = append(variables, mpi.LauncherVariable)
 	}
 	options := home.Options{MaxBytes: maxCapturedBytes, MaxInputBytes: c.MaxInputBytes, Hidden: c.networkSettings()}
 	for _, path := range c.hidden {
@@ -310,7 +307,7 @@ func (c *Check) Capture(ctx context.Context, patience time.Duration) (err error)
 	if err := c.packSoftware(); err != nil {
 		return Refused(err)
 	}
-	if c.TakesAdvice {
+	if c.setCores(); c.TakesAdvice {
 		c.setLimits()
 	}
 	c.Limits.Captured = &whole.Build{Home: c.Recorder.Tree}
@@ -445,9 +442,8 @@ func (c *Check) Announce() {
 	for _, line := range show.Sent(files, tree, c.listAll) {
 		c.Say("%s", line)
 	}
-	if c.announceRoot(); c.Recorder.ReplacedMPI {
-		c.Say("Its MPI library is replaced by one of twinstep's, which has a single rank and needs no network.")
-	}
+	c.announceRoot()
+	c.announceRanks()
 	old := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Recorder.OldOutputs)), func(path string) bool {
 		_, isSent := files[path]
 		return isSent || tree.Entries[path].Kind != home.File

@@ -20,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/mpi"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
@@ -42,7 +43,9 @@ type Comparison struct {
 	uncopied []string
 	// hasThreads says that the number or the order of threads may be a cause.
 	hasThreads bool
-	say        func(format string, args ...any)
+	// hasRanks says that it may run mpirun, even if its trial did not get so far. With inJailsOrder, the run outside reduces as the jail does.
+	hasRanks, inJailsOrder bool
+	say                    func(format string, args ...any)
 	// dir holds the folder of each run.
 	dir string
 }
@@ -67,6 +70,7 @@ func (c *Check) Comparison(say func(format string, args ...any)) *Comparison {
 	build.Home = c.Recorder.AsSent()
 	q.trial.Limits.Captured, q.uncopied = &build, c.Recorder.CopiedVariables()
 	q.hasThreads = c.Seen.Threads > 1 || slices.ContainsFunc(build.Home.Sent(), threadedLibrary.MatchString)
+	q.hasRanks = slices.ContainsFunc(build.Home.Sent(), mpi.IsLauncher)
 	// The lab's own environment and cores show whatever depends on those. Threads that spin could take minutes on a busy machine.
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, cli.TokenVariable+"=") })
 	q.native = outside.Job{Home: build.Home, Root: c.Recorder.Root, HasMPI: c.Recorder.ReplacedMPI, Args: c.Arguments, Unconfined: c.unconfined}
@@ -218,6 +222,12 @@ func (q *Comparison) judge(ctx context.Context) error {
 		if q.tried.Replaced != nil {
 			q.say("Warning: the last digits of other jobs may differ. %s", aboutReplaced(q.tried.Replaced))
 		}
+		return nil
+	}
+	if differences, err = q.withoutOrderOfLines([2]string{q.folder(jailed), q.folder(bare)}, differences); err != nil {
+		return err
+	} else if len(differences) == 0 {
+		q.say("Apart from that, its %s are the same in the jail and outside.", terminal.Count(files, "file"))
 		return nil
 	}
 	q.say("Warning: the runs in the jail and outside differ in %d of their %s.", len(differences), terminal.Count(files, "file"))

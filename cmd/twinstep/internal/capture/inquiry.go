@@ -28,7 +28,7 @@ import (
 // cause is present: nearly every model reads a clock. So it runs the job again with one cause
 // changed, and blames that cause only for what then changes.
 
-// explain returns an error unless every difference comes from the processor, the clock, chance or the order of threads.
+// explain returns an error unless every difference comes from the processor, the clock, chance or the order of threads or ranks.
 func (q *Comparison) explain(ctx context.Context, differences []outside.Difference) error {
 	// The experiments must know how often it calls its function.
 	if q.trial.Limits.Function != "" {
@@ -64,7 +64,12 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 		}
 	}
 	compared := [2]string{q.folder(jailed), q.folder(bare)}
-	left, err := outside.Remaining(compared, differences, harmless...)
+	left, err := q.remaining(compared, differences, harmless)
+	if err == nil && len(left) > 0 && q.hasRanks && !q.inJailsOrder {
+		if isCause, err := q.tryJailsOrder(ctx, harmless); isCause || err != nil {
+			return err
+		}
+	}
 	if err == nil && len(left) > 0 && q.hasThreads && !q.native.OneCore && q.native.Home.JobsSession().UsableCores > 1 {
 		return q.onOneCore(ctx)
 	}
@@ -80,7 +85,7 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 			differences = slices.DeleteFunc(differences, func(d outside.Difference) bool {
 				return !slices.ContainsFunc(left, func(l outside.Difference) bool { return l.Name == d.Name }) // workers get that file right
 			})
-			left, err = outside.Remaining(compared, differences, harmless...)
+			left, err = q.remaining(compared, differences, harmless)
 		}
 	}
 	if err != nil {
@@ -218,6 +223,9 @@ func (q *Comparison) nameCause(ctx context.Context, compared [2]string, left []o
 	}
 	if q.hasThreads {
 		hint += " If its threads share out their work by how fast they run, have it use only one."
+	}
+	if q.hasRanks {
+		hint += " Ranks that take messages as they come, with MPI_ANY_SOURCE or MPI_Waitany, get another order in the jail."
 	}
 	return cli.Exit(difference{errors.New("the jail gives it other results than it gets outside, " + cause)}, cli.ExitFailed,
 		fmt.Sprintf("%s If the difference does no harm, give `--may-differ %s`.", hint, show.ShellWord(left[0].Name)))

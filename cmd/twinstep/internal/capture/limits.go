@@ -28,6 +28,7 @@ type programLimits struct {
 	Function string
 	every    uint64
 	diskMiB  uint32
+	cores    uint32
 	// A trial sets these. The build is captured, and has no files to be read from.
 	Captured      *whole.Build
 	software      *spool.Input // or nil
@@ -43,7 +44,7 @@ func (l *programLimits) Add(ctx context.Context, c *client.Client, name string, 
 	if err != nil {
 		return nil, err
 	}
-	p := client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: l.step, DiskBytes: b.DiskBytes, ExpectedSteps: l.expectedSteps, Temporary: l.Temporary, Software: l.software}
+	p := client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: l.step, DiskBytes: b.DiskBytes, ExpectedSteps: l.expectedSteps, Cores: b.Cores, Temporary: l.Temporary, Software: l.software}
 	if l.Captured == nil || l.Temporary {
 		return c.AddProgram(ctx, name, p)
 	}
@@ -52,7 +53,7 @@ func (l *programLimits) Add(ctx context.Context, c *client.Client, name string, 
 	if l.stepIsMeasured {
 		step = 0
 	}
-	r.Found = fmt.Sprintf("%x %x %q %d %d %d %d %s", l.Captured.Home.Digest(), sha256.Sum256(contents), l.Function, l.every, l.memoryMiB, l.diskMiB, step, identity.Version())
+	r.Found = fmt.Sprintf("%x %x %q %d %d %d %d %d %s", l.Captured.Home.Digest(), sha256.Sum256(contents), l.Function, l.every, l.memoryMiB, l.diskMiB, b.Cores, step, identity.Version())
 	if r, err = r.orLatest(ctx, c, name); err != nil {
 		return nil, err
 	}
@@ -75,11 +76,15 @@ func (l *programLimits) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&l.Function, "function", "", "count steps in calls of the executable's function `NAME`, which makes one time step")
 	command.Flags().Uint64Var(&l.every, "every", 1, "with --function: `N` calls of it make one step")
 	command.Flags().Uint32Var(&l.diskMiB, "disk-mib", 256, "fail if the files that a job writes take over `N` MiB")
+	command.Flags().Uint32Var(&l.cores, "cores", 0, "ask for `N` cores for each job, which its ranks of MPI share (default: one for each rank of the trial)")
 }
 
 // bundle reads the builds in these files.
 func (l *programLimits) bundle(files []string) (*bundle.Bundle, error) {
 	b := &bundle.Bundle{Limits: bundle.Limits{MemoryBytes: uint64(l.memoryMiB) << 20, StepMs: l.step.Milliseconds()}, Builds: map[string][]byte{}}
+	if l.cores > 1 {
+		b.Cores = l.cores
+	}
 	if l.Captured != nil {
 		b.DiskBytes = uint64(l.diskMiB) << 20
 		if l.software != nil {

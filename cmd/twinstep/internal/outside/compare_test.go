@@ -53,16 +53,34 @@ func TestAnExperimentAccountsOnlyForWhatItChanges(t *testing.T) {
 		{"2000" + block + "5", "2011" + block + "5", "2027" + block + "5", false},
 		{"2000" + block + "5", "2011" + block + "5", "2027" + block + "6", true},
 	} {
-		holding := func(contents string) string {
-			dir := t.TempDir()
-			os.WriteFile(filepath.Join(dir, "file"), []byte(contents), 0o600)
-			return dir
-		}
-		dirs := [2]string{holding(c.jail), holding(c.outside)}
+		dirs := [2]string{holding(t, c.jail), holding(t, c.outside)}
 		_, differences, _ := Compare(dirs)
-		left, err := Remaining(dirs, differences, Experiment{dirs[0], holding(c.otherClock)})
+		left, err := Remaining(dirs, differences, Experiment{dirs[0], holding(t, c.otherClock)})
 		if err != nil || (len(left) > 0) != c.remains {
 			t.Errorf("of %q against %q, there remains %v, %v", c.jail, c.outside, left, err)
+		}
+	}
+}
+
+// holding returns a folder with one file.
+func holding(t *testing.T, contents string) string {
+	dir := t.TempDir()
+	os.WriteFile(filepath.Join(dir, "file"), []byte(contents), 0o600)
+	return dir
+}
+
+func TestTheOrderOfLinesAccountsForNothingWithinThem(t *testing.T) {
+	const jail, otherClock = "rank 0 at 0 heat 5\nrank 1 at 0 heat 6\n", "rank 0 at 11 heat 5\nrank 1 at 11 heat 6\n"
+	for outside, want := range map[string]bool{
+		"rank 1 at 27 heat 6\nrank 0 at 28 heat 5\n": true,
+		"rank 1 at 27 heat 5\nrank 0 at 28 heat 6\n": false,
+		"rank 1 at 27 heat 6\n":                      false,
+		"rank 1 at 0 heat 6\n" + jail:                false,
+	} {
+		dirs := [2]string{holding(t, jail), holding(t, outside)}
+		_, differences, _ := Compare(dirs)
+		if got, err := IsOrderOfLines(dirs, differences[0], Experiment{dirs[0], holding(t, otherClock)}); got != want || err != nil {
+			t.Errorf("%q: %v, %v", outside, got, err)
 		}
 	}
 }

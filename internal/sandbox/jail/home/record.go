@@ -36,7 +36,7 @@ type Recorder struct {
 	OldOutputs map[string]bool
 	// PlainFiles are the paths of those among [Tree.Unsent].
 	PlainFiles []string
-	// ReplacedMPI says that our MPI of one rank travels in place of the lab's.
+	// ReplacedMPI says that our MPI, or our mpirun, travels in place of the lab's.
 	ReplacedMPI bool
 
 	// ReadVariables are those that the trial has asked for by name, and that a job does not get.

@@ -2,11 +2,9 @@ package home
 
 import (
 	"os"
-	"path"
-	"strings"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/sandbox/jail/onerank"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/mpi"
 )
 
 // A few of the lab's files do not travel as they are.
@@ -31,9 +29,9 @@ func dateStandIn(name string, e *Entry) {
 	}
 }
 
-// replacementFor is [Recorder.standIn] that also looks into the libraries which may be MPI's.
+// replacementFor is [Recorder.standIn] that also looks into the files which may be MPI's.
 func (r *Recorder) replacementFor(name string) ([]byte, bool) {
-	if text, ok := r.standIn(name); ok || !strings.Contains(path.Base(name), "mpi") {
+	if text, ok := r.standIn(name); ok || !mpi.MayReplace(name) {
 		return text, ok
 	}
 	const mostBytes = 256 << 20
@@ -41,5 +39,5 @@ func (r *Recorder) replacementFor(name string) ([]byte, bool) {
 		return nil, false
 	}
 	data, _ := os.ReadFile(r.HostPath(name))
-	return onerank.Replace(data)
+	return mpi.Replace(name, data)
 }

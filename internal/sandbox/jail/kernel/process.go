@@ -132,7 +132,7 @@ func keepID(own uint32, ids []uint64) error {
 
 func (p *Process) prctl(operation uint32, argument uint64) (uint64, error) {
 	const setName, getName, readCapability, refuseHugePages, nameMemory = 15, 16, 23, 41, 0x5356_4d41
-	const forbidExit = 0x7477_4d50 // ours, for package onerank
+	const forbidExit = 0x7477_4d50 // ours, for package mpi
 	switch operation {
 	case forbidExit:
 		p.InMPI = argument != 0

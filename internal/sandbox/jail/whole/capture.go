@@ -27,6 +27,8 @@ type Captured struct {
 	ReadInput bool
 	// Threads is the most that it has had at once, or zero if it has started none.
 	Threads int
+	// Ranks is the most that it has had at once, or zero if it has launched none.
+	Ranks int
 	// Doubt is set if a job that does the same will run twice.
 	Doubt *home.Doubt
 }

@@ -1,32 +1,33 @@
-/* Datatypes, and the handles that Fortran has in Open MPI. */
-#include "onerank.h"
+/* Datatypes. */
+#include "library.h"
 #include <stdio.h>
 
-/* A predefined datatype is one value, which an int may follow. Its number is Open MPI's for Fortran. */
-static const struct predefined { MPI_Datatype handle; char name[28]; short number, bytes, alignment, int_offset; } predefined[] = {
-#define ONE(name, number, bytes) {MPI_##name, "MPI_" #name, number, bytes, bytes}
-#define TWO(name, number, bytes) {MPI_##name, "MPI_" #name, number, 2 * bytes, bytes}
-#define WITH_INT(name, number, bytes) {MPI_##name, "MPI_" #name, number, bytes, bytes < 4 ? 4 : bytes, bytes < 4 ? 4 : bytes}
-	ONE(DOUBLE, 46, 8), ONE(DOUBLE_PRECISION, 17, 8), ONE(INT, 39, 4), ONE(INTEGER, 7, 4), ONE(FLOAT, 45, 4), ONE(REAL, 13, 4),
-	ONE(BYTE, 1, 1), ONE(PACKED, 2, 1), ONE(CHAR, 34, 1), ONE(CHARACTER, 5, 1), ONE(UNSIGNED_CHAR, 35, 1), ONE(SIGNED_CHAR, 36, 1), ONE(WCHAR, 33, 4),
-	ONE(SHORT, 37, 2), ONE(UNSIGNED_SHORT, 38, 2), ONE(UNSIGNED, 40, 4), ONE(LONG, 41, 8), ONE(UNSIGNED_LONG, 42, 8),
-	ONE(LONG_LONG_INT, 43, 8), ONE(UNSIGNED_LONG_LONG, 44, 8), ONE(LONG_DOUBLE, 47, 16), ONE(AINT, 66, 8), ONE(OFFSET, 67, 8), ONE(COUNT, 72, 8),
-	ONE(INT8_T, 58, 1), ONE(UINT8_T, 59, 1), ONE(INT16_T, 60, 2), ONE(UINT16_T, 61, 2),
-	ONE(INT32_T, 62, 4), ONE(UINT32_T, 63, 4), ONE(INT64_T, 64, 8), ONE(UINT64_T, 65, 8),
-	ONE(LOGICAL, 6, 4), ONE(C_BOOL, 68, 1), ONE(CXX_BOOL, 54, 1),
-	ONE(INTEGER1, 8, 1), ONE(INTEGER2, 9, 2), ONE(INTEGER4, 10, 4), ONE(INTEGER8, 11, 8), ONE(REAL4, 14, 4), ONE(REAL8, 15, 8), ONE(REAL16, 16, 16),
-	TWO(COMPLEX, 18, 4), TWO(COMPLEX8, 19, 4), TWO(COMPLEX16, 20, 8), TWO(COMPLEX32, 21, 16), TWO(DOUBLE_COMPLEX, 22, 8),
-	TWO(C_FLOAT_COMPLEX, 69, 4), TWO(C_DOUBLE_COMPLEX, 70, 8), TWO(C_LONG_DOUBLE_COMPLEX, 71, 16),
-	TWO(CXX_FLOAT_COMPLEX, 55, 4), TWO(CXX_DOUBLE_COMPLEX, 56, 8), TWO(CXX_LONG_DOUBLE_COMPLEX, 57, 16),
-	TWO(2REAL, 23, 4), TWO(2DOUBLE_PRECISION, 24, 8), TWO(2INTEGER, 25, 4), TWO(2INT, 52, 4),
-	WITH_INT(FLOAT_INT, 48, 4), WITH_INT(DOUBLE_INT, 49, 8), WITH_INT(LONG_DOUBLE_INT, 50, 16), WITH_INT(LONG_INT, 51, 8), WITH_INT(SHORT_INT, 53, 2),
+/* A predefined datatype is one value or two, which an int may follow. Its number is Open MPI's for Fortran. */
+static const struct predefined { MPI_Datatype handle; char name[28]; short number; struct arithmetic arithmetic; short bytes, alignment, int_offset; } predefined[] = {
+#define ONE(name, number, class, bytes) {MPI_##name, "MPI_" #name, number, {SCALAR, class, bytes}, bytes, bytes}
+#define TWO(name, number, form, class, bytes) {MPI_##name, "MPI_" #name, number, {form, class, bytes}, 2 * bytes, bytes}
+#define AND_INT(name, number, class, bytes) {MPI_##name, "MPI_" #name, number, {WITH_INT, class, bytes}, bytes, bytes < 4 ? 4 : bytes, bytes < 4 ? 4 : bytes}
+	ONE(DOUBLE, 46, FLOATING, 8), ONE(DOUBLE_PRECISION, 17, FLOATING, 8), ONE(REAL8, 15, FLOATING, 8), ONE(INT, 39, SIGNED, 4), ONE(INTEGER, 7, SIGNED, 4),
+	ONE(FLOAT, 45, FLOATING, 4), ONE(REAL, 13, FLOATING, 4), ONE(BYTE, 1, UNSIGNED, 1), ONE(PACKED, 2, UNSIGNED, 1),
+	ONE(CHAR, 34, SIGNED, 1), ONE(CHARACTER, 5, SIGNED, 1), ONE(UNSIGNED_CHAR, 35, UNSIGNED, 1), ONE(SIGNED_CHAR, 36, SIGNED, 1), ONE(WCHAR, 33, SIGNED, 4),
+	ONE(SHORT, 37, SIGNED, 2), ONE(UNSIGNED_SHORT, 38, UNSIGNED, 2), ONE(UNSIGNED, 40, UNSIGNED, 4), ONE(LONG, 41, SIGNED, 8), ONE(UNSIGNED_LONG, 42, UNSIGNED, 8),
+	ONE(LONG_LONG_INT, 43, SIGNED, 8), ONE(UNSIGNED_LONG_LONG, 44, UNSIGNED, 8), ONE(LONG_DOUBLE, 47, EXTENDED, 16),
+	ONE(AINT, 66, SIGNED, 8), ONE(OFFSET, 67, SIGNED, 8), ONE(COUNT, 72, SIGNED, 8),
+	ONE(INT8_T, 58, SIGNED, 1), ONE(UINT8_T, 59, UNSIGNED, 1), ONE(INT16_T, 60, SIGNED, 2), ONE(UINT16_T, 61, UNSIGNED, 2),
+	ONE(INT32_T, 62, SIGNED, 4), ONE(UINT32_T, 63, UNSIGNED, 4), ONE(INT64_T, 64, SIGNED, 8), ONE(UINT64_T, 65, UNSIGNED, 8),
+	ONE(LOGICAL, 6, SIGNED, 4), ONE(C_BOOL, 68, UNSIGNED, 1), ONE(CXX_BOOL, 54, UNSIGNED, 1),
+	ONE(INTEGER1, 8, SIGNED, 1), ONE(INTEGER2, 9, SIGNED, 2), ONE(INTEGER4, 10, SIGNED, 4), ONE(INTEGER8, 11, SIGNED, 8), ONE(REAL4, 14, FLOATING, 4), ONE(REAL16, 16, FLOATING, 16),
+	TWO(COMPLEX, 18, COMPLEX, FLOATING, 4), TWO(COMPLEX8, 19, COMPLEX, FLOATING, 4), TWO(COMPLEX16, 20, COMPLEX, FLOATING, 8),
+	TWO(COMPLEX32, 21, COMPLEX, FLOATING, 16), TWO(DOUBLE_COMPLEX, 22, COMPLEX, FLOATING, 8),
+	TWO(C_FLOAT_COMPLEX, 69, COMPLEX, FLOATING, 4), TWO(C_DOUBLE_COMPLEX, 70, COMPLEX, FLOATING, 8), TWO(C_LONG_DOUBLE_COMPLEX, 71, COMPLEX, EXTENDED, 16),
+	TWO(CXX_FLOAT_COMPLEX, 55, COMPLEX, FLOATING, 4), TWO(CXX_DOUBLE_COMPLEX, 56, COMPLEX, FLOATING, 8), TWO(CXX_LONG_DOUBLE_COMPLEX, 57, COMPLEX, EXTENDED, 16),
+	TWO(2REAL, 23, PAIR, FLOATING, 4), TWO(2DOUBLE_PRECISION, 24, PAIR, FLOATING, 8), TWO(2INTEGER, 25, PAIR, SIGNED, 4), TWO(2INT, 52, PAIR, SIGNED, 4),
+	AND_INT(FLOAT_INT, 48, FLOATING, 4), AND_INT(DOUBLE_INT, 49, FLOATING, 8), AND_INT(LONG_DOUBLE_INT, 50, EXTENDED, 16),
+	AND_INT(LONG_INT, 51, SIGNED, 8), AND_INT(SHORT_INT, 53, SIGNED, 2),
 #ifdef OPEN_MPI
-	ONE(LOGICAL1, 29, 1), ONE(LOGICAL2, 30, 2), ONE(LOGICAL4, 31, 4), ONE(LOGICAL8, 32, 8), TWO(C_COMPLEX, 69, 4),
+	ONE(LOGICAL1, 29, SIGNED, 1), ONE(LOGICAL2, 30, SIGNED, 2), ONE(LOGICAL4, 31, SIGNED, 4), ONE(LOGICAL8, 32, SIGNED, 8), TWO(C_COMPLEX, 69, COMPLEX, FLOATING, 4),
 #endif
 };
-#define COUNT(array) (int)(sizeof(array) / sizeof *(array))
-
-static bool is_ours(intptr_t handle) { return handle >= FIRST_HANDLE && handle < END_OF_HANDLES; }
 
 static void add_run(struct type *t, MPI_Aint offset, MPI_Aint bytes) {
 	size_t n = t->run_count;
@@ -54,12 +55,12 @@ struct type *type_of(MPI_Datatype handle) {
 		struct type *t = &made[i];
 		if (p->handle != handle) continue;
 		if (t->size > 0) return t;
-		*t = (struct type){.upper = p->bytes, .alignment = p->alignment, .element_bytes = p->bytes, .combiner = MPI_COMBINER_NAMED};
+		*t = (struct type){.upper = p->bytes, .alignment = p->alignment, .element_bytes = p->bytes, .arithmetic = p->arithmetic, .combiner = MPI_COMBINER_NAMED};
 		strcpy(t->name, p->name);
 		add_run(t, 0, p->bytes);
 		if (p->int_offset) add_run(t, p->int_offset, sizeof(int)), t->upper = p->int_offset + sizeof(int), t->element_bytes = t->size, pad(t);
 #ifndef OPEN_MPI
-		if (p->int_offset || p->name[4] == '2') t->element_bytes /= 2; /* MPICH counts both halves of a pair, such as MPI_2INT */
+		if (p->int_offset || p->arithmetic.form == PAIR) t->element_bytes /= 2; /* MPICH counts both halves of a pair, such as MPI_2INT */
 #endif
 		return t;
 	}
@@ -146,9 +147,6 @@ static MPI_Datatype original(MPI_Datatype handle) {
 
 static void resize(struct type *t, MPI_Aint lower, MPI_Aint extent) { t->lower = lower, t->upper = lower + extent, t->resized = true; }
 
-#define EACH(count) for (int i = 0; i < count; i++)
-#define EXTENT(handle) extent_of(type_of(handle))
-
 CALL(Type_dup, (MPI_Datatype old, MPI_Datatype *to), add_block(begin(to, MPI_COMBINER_DUP, 0, NULL, 1, &old), 0, 1, old))
 CALL(Type_contiguous, (int n, MPI_Datatype old, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_CONTIGUOUS, 0, NULL, 1, &old);
@@ -203,6 +201,34 @@ int MPI_Type_create_subarray(int n, const int sizes[], const int parts[], const 
 	return MPI_SUCCESS;
 }
 
+/* One dimension of a distributed array. Of each period, our rank has a block that begins at first. */
+struct dimension { MPI_Aint size, first, block, period, stride_bytes; };
+
+/* The dimensions go from the slowest to the fastest. */
+static void add_distributed(struct type *t, MPI_Aint offset, const struct dimension *d, int left, MPI_Datatype old) {
+	for (MPI_Aint start = d->first; start < d->size; start += d->period) {
+		MPI_Aint length = d->size - start < d->block ? d->size - start : d->block;
+		if (left == 1) add_block(t, offset + start * d->stride_bytes, length, old);
+		else EACH(length) add_distributed(t, offset + (start + i) * d->stride_bytes, d + 1, left - 1, old);
+	}
+}
+
+int MPI_Type_create_darray(int ranks, int rank, int n, const int sizes[], const int ways[], const int blocks[], const int grid[], int order, MPI_Datatype old, MPI_Datatype *to) {
+	struct type *t = begin(to, MPI_COMBINER_DARRAY, 0, NULL, 1, &old);
+	KEEP(t, ranks, rank, n), keep_integers(t, n, sizes), keep_integers(t, n, ways), keep_integers(t, n, blocks), keep_integers(t, n, grid), KEEP(t, order);
+	struct dimension dimensions[n];
+	EACH(n) {
+		ranks /= grid[i];
+		MPI_Aint block = ways[i] == MPI_DISTRIBUTE_CYCLIC ? 1 : (sizes[i] + grid[i] - 1) / grid[i];
+		if (ways[i] != MPI_DISTRIBUTE_NONE && blocks[i] != MPI_DISTRIBUTE_DFLT_DARG) block = blocks[i];
+		dimensions[order == MPI_ORDER_C ? i : n - 1 - i] = (struct dimension){sizes[i], rank / ranks % grid[i] * block, block, grid[i] * block};
+	}
+	MPI_Aint extent = EXTENT(old);
+	for (int i = n - 1; i >= 0; i--) dimensions[i].stride_bytes = extent, extent *= dimensions[i].size;
+	add_distributed(t, 0, dimensions, n, old), resize(t, 0, extent);
+	return MPI_SUCCESS;
+}
+
 CALL(Type_commit, (MPI_Datatype *type), type_of(*type))
 CALL(Type_size, (MPI_Datatype type, int *size), *size = type_of(type)->size > INT32_MAX ? MPI_UNDEFINED : type_of(type)->size)
 CALL(Type_size_x, (MPI_Datatype type, MPI_Count *size), *size = type_of(type)->size)
@@ -231,6 +257,14 @@ CALL(Type_get_name, (MPI_Datatype type, char *name, int *length), put_text(name,
 CALL(Get_address, (const void *place, MPI_Aint *address), *address = (MPI_Aint)place)
 CALL(Address, (void *place, MPI_Aint *address), *address = (MPI_Aint)place)
 
+#ifndef OPEN_MPI /* which has macros for the first two, and has removed the others */
+MPI_Aint MPI_Aint_add(MPI_Aint a, MPI_Aint b) { return a + b; }
+MPI_Aint MPI_Aint_diff(MPI_Aint a, MPI_Aint b) { return a - b; }
+CALL(Type_hvector, (int n, int length, MPI_Aint stride, MPI_Datatype old, MPI_Datatype *to), MPI_Type_create_hvector(n, length, stride, old, to))
+CALL(Type_hindexed, (int n, int lengths[], MPI_Aint at[], MPI_Datatype old, MPI_Datatype *to), MPI_Type_create_hindexed(n, lengths, at, old, to))
+CALL(Type_struct, (int n, int lengths[], MPI_Aint at[], MPI_Datatype old[], MPI_Datatype *to), MPI_Type_create_struct(n, lengths, at, old, to))
+#endif
+
 CALL(Type_match_size, (int class, int bytes, MPI_Datatype *type),
 	const char *name = class == MPI_TYPECLASS_REAL ? "REAL" : class == MPI_TYPECLASS_INTEGER ? "INTEGER" : "COMPLEX";
 	char wanted[sizeof predefined->name];
@@ -238,64 +272,7 @@ CALL(Type_match_size, (int class, int bytes, MPI_Datatype *type),
 	EACH(COUNT(predefined)) if (!strcmp(predefined[i].name, wanted)) return *type = predefined[i].handle, MPI_SUCCESS;
 	stop("there is no datatype %s", wanted))
 
-/* Copies the first bytes of an array of this datatype to or from their packed form. */
-static void walk(char *array, MPI_Datatype handle, char *packed, MPI_Aint bytes, bool packing) {
-	const struct type *t = type_of(handle);
-	for (; bytes > 0; array += extent_of(t))
-		for (const struct run *r = t->runs; r < t->runs + t->run_count && bytes > 0; r++) {
-			MPI_Aint n = is_dense(t) || bytes < r->bytes ? bytes : r->bytes;
-			memmove(packing ? packed : array + r->offset, packing ? array + r->offset : packed, n);
-			packed += n, bytes -= n;
-		}
-}
-
-void pack(const void *from, MPI_Datatype type, void *packed, MPI_Aint bytes) { walk((char *)from, type, packed, bytes, true); }
-void unpack(const void *packed, MPI_Aint bytes, void *to, MPI_Datatype type) { walk(to, type, (char *)packed, bytes, false); }
-
-void transfer(const void *from, int count, MPI_Datatype type, void *to, int room, MPI_Datatype to_type) {
-	if (from == MPI_IN_PLACE || to == MPI_IN_PLACE || count == 0) return;
-	const struct type *t = type_of(type);
-	MPI_Aint bytes = count * t->size;
-	if (bytes > room * type_of(to_type)->size) stop("a message of %ld bytes is longer than the buffer that receives it", bytes);
-	if (is_dense(t)) return unpack((char *)from + t->runs[0].offset, bytes, to, to_type);
-	void *packed = allocate(bytes);
-	pack(from, type, packed, bytes), unpack(packed, bytes, to, to_type);
-	free(packed);
-}
-
-static MPI_Aint advance(int *position, MPI_Aint bytes, int end) {
-	if (*position + bytes > end) stop("MPI_Pack or MPI_Unpack passed the end of its buffer");
-	*position += bytes;
-	return bytes;
-}
-
-CALL(Pack_size, (int n, MPI_Datatype type, MPI_Comm comm, int *bytes), *bytes = n * type_of(type)->size)
-CALL(Pack, (const void *from, int n, MPI_Datatype type, void *packed, int end, int *position, MPI_Comm comm),
-	char *at = (char *)packed + *position;
-	pack(from, type, at, advance(position, n * type_of(type)->size, end)))
-CALL(Unpack, (const void *packed, int end, int *position, void *to, int n, MPI_Datatype type, MPI_Comm comm),
-	const char *at = (char *)packed + *position;
-	unpack(at, advance(position, n * type_of(type)->size, end), to, type))
-
-/* Fortran numbers the predefined handles of each kind, in this order. */
-#define CONVERT(Kind, ...) \
-	static const MPI_##Kind numbered_##Kind[] = {__VA_ARGS__}; \
-	MPI_##Kind MPI_##Kind##_f2c(MPI_Fint n) { return n >= 0 && n < COUNT(numbered_##Kind) ? numbered_##Kind[n] : (MPI_##Kind)(intptr_t)n; } \
-	MPI_Fint MPI_##Kind##_c2f(MPI_##Kind handle) { \
-		EACH(COUNT(numbered_##Kind)) if (numbered_##Kind[i] == handle) return i; \
-		return (intptr_t)handle; \
-	}
-
-CONVERT(File, MPI_FILE_NULL) /* MPICH's other handles are the same in both languages */
 #ifdef OPEN_MPI
-CONVERT(Comm, MPI_COMM_WORLD, MPI_COMM_SELF, MPI_COMM_NULL)
-CONVERT(Group, MPI_GROUP_NULL, MPI_GROUP_EMPTY)
-CONVERT(Info, MPI_INFO_NULL, MPI_INFO_ENV)
-CONVERT(Errhandler, MPI_ERRHANDLER_NULL, MPI_ERRORS_ARE_FATAL, MPI_ERRORS_RETURN)
-CONVERT(Request, MPI_REQUEST_NULL)
-CONVERT(Win, MPI_WIN_NULL)
-CONVERT(Op, MPI_OP_NULL, MPI_MAX, MPI_MIN, MPI_SUM, MPI_PROD, MPI_LAND, MPI_BAND, MPI_LOR, MPI_BOR, MPI_LXOR, MPI_BXOR, MPI_MAXLOC, MPI_MINLOC, MPI_REPLACE, MPI_NO_OP)
-
 MPI_Datatype MPI_Type_f2c(MPI_Fint n) {
 	EACH(COUNT(predefined)) if (predefined[i].number == n) return predefined[i].handle;
 	return n == 0 ? MPI_DATATYPE_NULL : (MPI_Datatype)(intptr_t)n;

@@ -1,27 +1,30 @@
-// Package onerank replaces Open MPI and MPICH with an MPI that has one rank, so that a model
-// which is linked to either runs in the jail without being linked again. Even for one rank, the real
-// libraries open sockets and look at the machine's hardware, and Open MPI starts a second process.
+// Package mpi replaces Open MPI and MPICH, and their mpirun, so that a model which is linked to either runs in the jail without
+// being linked again. The real ones open sockets, share memory and look at the machine's hardware.
 //
-// The replacement is written in C (see library/) and is kept here compiled, because the lab's machine
-// may have no compiler. It becomes a part of the lab's build like any other library, and so runs
+// The replacements are written in C (start at library/library.h) and are kept here compiled, because the lab's machine
+// may have no compiler. They become a part of the lab's build like any other file, and so run
 // only as the program's own code. Workers and coordinators never use this package.
-// See journal/one-rank-of-mpi.md.
-package onerank
+// See journal/one-rank-of-mpi.md and journal/mpi-library.md.
+package mpi
 
 import (
 	"bytes"
 	"debug/elf"
 	"embed"
-	"fmt"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 )
 
-//go:generate library/build.sh library
-//go:embed library/*.so
+//go:generate library/build.sh compiled
+//go:embed compiled
 var compiled embed.FS
+
+func ourFile(name string) []byte {
+	data, _ := compiled.ReadFile("compiled/" + name)
+	return data
+}
 
 // An mpiLibrary is one that we replace. It is known by its soname and by a symbol that it defines.
 type mpiLibrary struct {
@@ -38,12 +41,19 @@ var mpiLibraries = []mpiLibrary{
 	{regexp.MustCompile(`^libmpi(ch)?\.so\.12$`), "MPI_Init", "mpich.so", "libc.so.6"},
 }
 
-// Replace returns what takes the place of a shared library, if that is Open MPI's or MPICH's.
-// The replacement defines every symbol that the library does. A function that it lacks ends the program, by name, when it is called.
-func Replace(library []byte) (replacement []byte, ok bool) {
-	file, err := elf.NewFile(bytes.NewReader(library))
+// MayReplace reports whether a file is worth giving to [Replace].
+func MayReplace(path string) bool {
+	return strings.Contains(filepath.Base(path), "mpi") || IsLauncher(path)
+}
+
+// Replace returns what takes the place of a shared library or a launcher, if that is Open MPI's or MPICH's.
+// A library's replacement defines every symbol that the library does. A function that it lacks ends the program, by name, when it is called.
+func Replace(path string, data []byte) (replacement []byte, ok bool) {
+	file, err := elf.NewFile(bytes.NewReader(data))
 	if err != nil || file.Machine != elf.EM_X86_64 {
 		return nil, false
+	} else if IsLauncher(path) {
+		return replaceLauncher(data)
 	}
 	sonames, _ := file.DynString(elf.DT_SONAME)
 	for _, l := range mpiLibraries {
@@ -53,12 +63,14 @@ func Replace(library []byte) (replacement []byte, ok bool) {
 		exports, _ := file.DynamicSymbols()
 		exports = slices.DeleteFunc(exports, func(s elf.Symbol) bool { return s.Section == elf.SHN_UNDEF })
 		if slices.ContainsFunc(exports, func(s elf.Symbol) bool { return s.Name == l.symbol }) {
-			ours, _ := compiled.ReadFile("library/" + l.ours)
-			return standIn(ours, sonames[0], l.needed, exports), true
+			return standIn(ourFile(l.ours), sonames[0], l.needed, exports), true
 		}
 	}
 	return nil, false
 }
+
+// OrderLibrary returns a shared library for LD_PRELOAD. It makes a real MPI combine the values of a reduction in the order that ours does.
+func OrderLibrary() []byte { return ourFile("order.so") }
 
 // fortranName matches the spellings of a call in Open MPI's Fortran binding, such as mpi_send_, PMPI_SEND and ompi_send_f.
 var fortranName = regexp.MustCompile(`^(?:[op]?mpi_([a-z0-9_]+?)|P?MPI_([A-Z0-9_]+?))(?:_cptr|_CPTR)?(?:_f|_|__)?$`)
@@ -73,21 +85,4 @@ func ourName(name string) string {
 		return "MPI_" + rest
 	}
 	return name
-}
-
-var launcher = regexp.MustCompile(`^(mpirun|mpiexec|orterun)(\.\w+)?$`)
-
-// LauncherVariable is given to a command whose launcher was dropped. Our library then fails it where the launcher would.
-const LauncherVariable = "TWINSTEP_MPI_LAUNCHER=1"
-
-// WithoutLauncher turns "mpirun -np 1 ./model" into "./model". It leaves other commands as they are.
-func WithoutLauncher(command []string) ([]string, error) {
-	if len(command) == 0 || !launcher.MatchString(filepath.Base(command[0])) {
-		return command, nil
-	}
-	if len(command) > 3 && slices.Contains([]string{"-n", "-np", "--np"}, command[1]) && command[2] == "1" && !strings.HasPrefix(command[3], "-") {
-		return command[3:], nil
-	}
-	return nil, fmt.Errorf("a job has one rank of MPI, since twinstep fills the cores with many jobs: "+
-		"set the model up for one process, and give its command without %s", filepath.Base(command[0]))
 }

@@ -1,7 +1,8 @@
-package onerank
+package mpi
 
 import (
 	"bytes"
+	"cmp"
 	"debug/elf"
 	"os"
 	"os/exec"
@@ -25,7 +26,8 @@ func run(t *testing.T, dir string, command ...string) (output, errors string, er
 	var said strings.Builder
 	cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
 	// Open MPI then starts no daemon, and reads files with ROMIO. Its own reader loses the end of a view with gaps.
-	cmd.Env = append(os.Environ(), "LD_LIBRARY_PATH="+dir, "TMPDIR="+t.TempDir(), "OMPI_MCA_ess_singleton_isolated=1", "OMPI_MCA_io=^ompio")
+	cmd.Env = append(os.Environ(), "LD_LIBRARY_PATH="+dir, "TMPDIR="+t.TempDir(), "OMPI_MCA_ess_singleton_isolated=1", "OMPI_MCA_io=^ompio",
+		"OMPI_ALLOW_RUN_AS_ROOT=1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1", "OMPI_MCA_rmaps_base_oversubscribe=1", "OMPI_MCA_hwloc_base_binding_policy=none", "OMPI_MCA_mpi_yield_when_idle=1")
 	cmd.Dir, cmd.Stderr = dir, &said
 	printed, err := cmd.Output()
 	return string(printed), said.String(), err
@@ -45,7 +47,7 @@ func withOurs(t *testing.T, executable string) string {
 	dir := t.TempDir()
 	for _, found := range regexp.MustCompile(`(\S+) => (/\S+)`).FindAllStringSubmatch(mustRun(t, dir, "ldd", executable), -1) {
 		library, err := os.ReadFile(found[2])
-		if ours, ok := Replace(library); ok {
+		if ours, ok := Replace(found[2], library); ok {
 			err = os.WriteFile(filepath.Join(dir, found[1]), ours, 0o644)
 		}
 		if err != nil {
@@ -57,7 +59,7 @@ func withOurs(t *testing.T, executable string) string {
 
 func TestItAnswersAsTheRealLibrariesDo(t *testing.T) {
 	thorough(t)
-	const oneRank = "a job has one rank"
+	const oneRank = "with mpirun -np N"
 	inC := map[string]string{"spawn": "called MPI_Comm_spawn,", "neighbour": oneRank, "grid": oneRank, "wait": "nobody has sent", "unreceived": "nobody receives", "long": "longer than the buffer"}
 	inFortran := map[string]string{"merge": "(?i)called MPI_Intercomm_merge,"}
 	for _, mpi := range []string{"openmpi", "mpich"} {
@@ -106,10 +108,10 @@ func TestTheLibrariesAreMadeFromTheirSource(t *testing.T) {
 	thorough(t)
 	dir := t.TempDir()
 	mustRun(t, ".", "library/build.sh", dir)
-	for _, l := range mpiLibraries {
-		kept, _ := compiled.ReadFile("library/" + l.ours)
-		if made, err := os.ReadFile(filepath.Join(dir, l.ours)); err != nil || !bytes.Equal(made, kept) {
-			t.Errorf("%s is not what its source gives (%v): run go generate in this package, on Debian 12", l.ours, err)
+	files, _ := compiled.ReadDir("compiled")
+	for _, f := range files {
+		if made, err := os.ReadFile(filepath.Join(dir, f.Name())); err != nil || !bytes.Equal(made, ourFile(f.Name())) {
+			t.Errorf("%s is not what its source gives (%v): run go generate in this package, on Debian 12", f.Name(), err)
 		}
 	}
 }
@@ -120,7 +122,7 @@ func TestAStandInDefinesAllThatTheRealLibraryDoes(t *testing.T) {
 	for _, name := range []string{"MPI_Send", "PMPI_Send", "MPI_Novel", "PMPI_Novel", "MPI_Other"} {
 		exports = append(exports, elf.Symbol{Name: name, Info: function})
 	}
-	ours, _ := compiled.ReadFile("library/openmpi.so")
+	ours := ourFile("openmpi.so")
 	made := standIn(ours, "libmpi.so.40", "libc.so.6", exports)
 	file, err := elf.NewFile(bytes.NewReader(made))
 	if err != nil {
@@ -131,15 +133,15 @@ func TestAStandInDefinesAllThatTheRealLibraryDoes(t *testing.T) {
 	for _, s := range symbols {
 		at[s.Name] = s.Value
 	}
-	if at["MPI_Send"] != at["PMPI_Send"] || at["MPI_Novel"] != at["PMPI_Novel"] || at["MPI_Novel"] != at["onerank_stubs"] ||
+	if at["MPI_Send"] != at["PMPI_Send"] || at["MPI_Novel"] != at["PMPI_Novel"] || at["MPI_Novel"] != at["twinstep_stubs"] ||
 		at["MPI_Other"] != at["MPI_Novel"]+stubBytes || at["ompi_mpi_int"] != at["ompi_mpi_comm_world"]+512 {
 		t.Errorf("the symbols are at %x", at)
 	}
-	if _, ok := Replace(made); !ok {
+	if _, ok := Replace("libmpi.so", made); !ok {
 		t.Error("a library with Open MPI's soname and symbols was not recognised")
 	}
 	for _, other := range [][]byte{nil, []byte("text"), standIn(ours, "libmine.so.40", "libc.so.6", exports)} {
-		if _, ok := Replace(other); ok {
+		if _, ok := Replace("libmpi.so", other); ok {
 			t.Error("another file was taken for MPI")
 		}
 	}
@@ -148,10 +150,10 @@ func TestAStandInDefinesAllThatTheRealLibraryDoes(t *testing.T) {
 func TestOnlyALauncherOfOneRankIsDropped(t *testing.T) {
 	for command, want := range map[string]string{
 		"./model -np 4": "./model -np 4", "mpirun -np 1 ./model -n 4": "./model -n 4", "/usr/bin/mpiexec.hydra -n 1 model": "model",
-		"mpirun -np 4 ./model": "", "mpirun ./model": "", "mpirun -n 1 -x A ./model": "",
+		"mpirun -np 4 ./model": "", "mpirun ./model": "", "mpirun -n 1 -x A ./model": "", "mpirun -n 1 ./ocean : -n 1 ./air": "",
 	} {
-		if got, err := WithoutLauncher(strings.Fields(command)); strings.Join(got, " ") != want || (err == nil) != (want != "") {
-			t.Errorf("%s became %q, %v", command, got, err)
+		if got := WithoutLauncher(strings.Fields(command)); strings.Join(got, " ") != cmp.Or(want, command) {
+			t.Errorf("%s became %q", command, got)
 		}
 	}
 }

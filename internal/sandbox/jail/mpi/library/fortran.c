@@ -7,18 +7,18 @@
  *   i  an integer                 a  an address or offset, of 8 bytes      p  an address, as it is
  *   b  a buffer                   s  a status, or an array of them         0  no argument in Fortran, and NULL in C
  *   z  a string to read           Z  a string to write                     x  an index, which counts from 1
- *   X  as many indexes as the argument before says                         1  the next array has one element
- *   c g t o r n e f w  a communicator, group, datatype, operation, request, info, error handler, file or window
+ *   X  as many indexes as the argument before says                         #  the next array has a handle for each rank
+ *   c g t o r n e f w m  a communicator, group, datatype, operation, request, info, error handler, file, window or message
  *   capitals of those  such a handle that the call may change
  *   *  the next is an array of as many handles as the first argument says */
-#include "onerank.h"
+#include "library.h"
 #include <stdarg.h>
 
 extern int mpi_fortran_bottom_, mpi_fortran_in_place_, mpi_fortran_status_ignore_, mpi_fortran_statuses_ignore_;
 
-enum { MAX_ARGUMENTS = 12, MAX_STRING = 4096 };
+enum { MAX_ARGUMENTS = 12, MAX_STRING = 4096, FOR_EACH_RANK = -2 };
 
-#define KINDS(X) X('c', Comm) X('g', Group) X('t', Type) X('o', Op) X('r', Request) X('n', Info) X('e', Errhandler) X('f', File) X('w', Win)
+#define KINDS(X) X('c', Comm) X('g', Group) X('t', Type) X('o', Op) X('r', Request) X('n', Info) X('e', Errhandler) X('f', File) X('w', Win) X('m', Message)
 #define LOWER(letter) ((letter) | 0x20)
 
 static void *handle_in_c(char kind, int number) {
@@ -88,14 +88,15 @@ static void call(int (*function)(), const char *letters, void *first, va_list re
 	int count = 0;
 	void *next = first, *c[MAX_ARGUMENTS] = {0};
 	for (; *letters; letters++, count++) {
-		int length = *letters == '*' ? *a[0].given : *letters == '1' ? 1 : -1;
-		if (length >= 0) letters++;
+		int length = *letters == '*' ? *a[0].given : *letters == '#' ? FOR_EACH_RANK : -1;
+		if (length != -1) letters++;
 		a[count] = (struct argument){*letters, *letters == '0' ? NULL : next, length};
 		if (*letters != '0') next = va_arg(rest, void *);
 	}
 	int *error = next;
 	for (int i = 0; i < count; i++) {
 		if (LOWER(a[i].letter) == 'z') a[i].length = va_arg(rest, int);
+		if (a[i].length == FOR_EACH_RANK) MPI_Comm_size(MPI_Comm_f2c(*a[count - 1].given), &a[i].length);
 		convert(&a[i]), c[i] = a[i].in_c;
 	}
 	int result = function(c[0], c[1], c[2], c[3], c[4], c[5], c[6], c[7], c[8], c[9], c[10], c[11]);
@@ -103,7 +104,7 @@ static void call(int (*function)(), const char *letters, void *first, va_list re
 	if (error) *error = result;
 }
 
-/* Package onerank gives Fortran_Name all the spellings that compilers use. */
+/* Package mpi gives Fortran_Name all the spellings that compilers use. */
 #define F(Name, letters) \
 	void Fortran_##Name(void *first, ...) { \
 		va_list rest; \
@@ -114,12 +115,14 @@ static void call(int (*function)(), const char *letters, void *first, va_list re
 #define WITH_REQUEST(Name, name, letters) F(Name, letters) F(I##name, letters "R")
 #define SEND(Name, name) WITH_REQUEST(Name, name, "bitiic") F(Name##_init, "bitiicR")
 #define MOVE(name, letters) F(File_##name, letters "s") F(File_i##name, letters "R")
+#define SPLIT(name, letters) F(File_##name##_begin, letters) F(File_##name##_end, "fbs")
 #define EVERY_MOVE(verb) \
-	MOVE(verb, "fbit") MOVE(verb##_all, "fbit") MOVE(verb##_at, "fabit") MOVE(verb##_at_all, "fabit") MOVE(verb##_shared, "fbit") F(File_##verb##_ordered, "fbits")
+	MOVE(verb, "fbit") MOVE(verb##_all, "fbit") MOVE(verb##_at, "fabit") MOVE(verb##_at_all, "fabit") MOVE(verb##_shared, "fbit") F(File_##verb##_ordered, "fbits") \
+	SPLIT(verb##_all, "fbit") SPLIT(verb##_at_all, "fabit") SPLIT(verb##_ordered, "fbit")
 
 F(Init, "00") F(Init_thread, "00ip") F(Initialized, "p") F(Query_thread, "p") F(Is_thread_main, "p") F(Finalize, "") F(Finalized, "p") F(Abort, "ci")
 F(Get_version, "pp") F(Get_library_version, "Zp") F(Get_processor_name, "Zp") F(Alloc_mem, "anp") F(Free_mem, "p")
-F(Op_create, "piO") F(Op_free, "O") F(Comm_create_errhandler, "pE") F(Errhandler_free, "E") F(Error_class, "ip") F(Error_string, "iZp")
+F(Op_free, "O") F(Op_commutative, "op") F(Reduce_local, "bbito") F(Comm_create_errhandler, "pE") F(Errhandler_free, "E") F(Error_class, "ip") F(Error_string, "iZp")
 F(Info_create, "N") F(Info_set, "nzz") F(Info_get_valuelen, "nzpp") F(Info_get_nkeys, "np") F(Info_get_nthkey, "niZ")
 F(Info_delete, "nz") F(Info_dup, "nN") F(Info_free, "N")
 
@@ -129,7 +132,7 @@ F(Comm_rank, "cp") F(Comm_size, "cp") F(Comm_test_inter, "cp") F(Comm_get_parent
 F(Comm_split, "ciiC") F(Comm_split_type, "ciinC") F(Comm_dup, "cC") F(Comm_dup_with_info, "cnC") F(Comm_idup, "cCR") F(Comm_free, "C")
 F(Comm_set_name, "cz") F(Comm_get_name, "cZp") F(Comm_set_errhandler, "ce") F(Comm_get_errhandler, "cE") F(Errhandler_set, "ce") F(Comm_set_info, "cn") F(Comm_get_info, "cN")
 F(Dims_create, "iip") F(Cart_create, "cippiC") F(Cart_sub, "cpC") F(Topo_test, "cp") F(Cartdim_get, "cp") F(Cart_coords, "ciip") F(Cart_get, "cippp")
-F(Cart_rank, "cpp") F(Cart_shift, "ciipp")
+F(Cart_map, "cippp") F(Cart_rank, "cpp") F(Cart_shift, "ciipp")
 F(Win_create, "paincW") F(Win_allocate, "aincpW") F(Win_allocate_shared, "aincpW") F(Win_shared_query, "wippp") F(Win_free, "W") F(Put, "bitiaitw") F(Get, "bitiaitw")
 F(Win_fence, "iw") F(Win_lock, "iiiw") F(Win_unlock, "iw") F(Win_lock_all, "iw") F(Win_unlock_all, "w") F(Win_flush, "iw") F(Win_flush_all, "w") F(Win_sync, "w")
 
@@ -137,24 +140,25 @@ F(Type_dup, "tT") F(Type_contiguous, "itT") F(Type_vector, "iiitT") F(Type_creat
 F(Type_create_indexed_block, "iiptT") F(Type_create_hindexed_block, "iiptT") F(Type_create_struct, "ipp*tT") F(Type_create_resized, "taaT")
 F(Type_create_subarray, "ipppitT") F(Type_commit, "T") F(Type_free, "T") F(Type_size, "tp") F(Type_size_x, "tp") F(Type_get_extent, "tpp") F(Type_get_extent_x, "tpp")
 F(Type_get_true_extent, "tpp") F(Type_get_true_extent_x, "tpp") F(Type_get_envelope, "tpppp") F(Type_set_name, "tz") F(Type_get_name, "tZp") F(Type_match_size, "iiT")
-F(Get_address, "bp") F(Pack_size, "itcp") F(Pack, "bitpipc") F(Unpack, "pipbitc")
+F(Type_create_darray, "iiippppitT") F(Get_address, "bp") F(Pack_size, "itcp") F(Pack, "bitpipc") F(Unpack, "pipbitc")
 
 SEND(Send, send) SEND(Bsend, bsend) SEND(Rsend, rsend) SEND(Ssend, ssend)
 F(Recv, "bitiics") F(Irecv, "bitiicR") F(Recv_init, "bitiicR") F(Sendrecv, "bitiibitiics") F(Sendrecv_replace, "bitiiiics") F(Buffer_attach, "pi")
 F(Start, "R") F(Startall, "i*R") F(Probe, "iics") F(Iprobe, "iicps") F(Request_free, "R") F(Cancel, "R") F(Request_get_status, "rps")
 F(Test, "Rps") F(Testall, "i*Rps") F(Testany, "i*Rxps") F(Testsome, "i*RpXs") F(Wait, "Rs") F(Waitall, "i*Rs") F(Waitany, "i*Rxs") F(Waitsome, "i*RpXs")
-F(Get_count, "stp") F(Get_elements, "stp") F(Test_cancelled, "sp")
+F(Mprobe, "iicMs") F(Improbe, "iicpMs") F(Mrecv, "bitMs") F(Imrecv, "bitMR") F(Get_count, "stp") F(Get_elements, "stp") F(Test_cancelled, "sp")
 
 WITH_REQUEST(Barrier, barrier, "c") WITH_REQUEST(Bcast, bcast, "bitic") WITH_REQUEST(Reduce, reduce, "bbitoic") WITH_REQUEST(Allreduce, allreduce, "bbitoc")
 WITH_REQUEST(Scan, scan, "bbitoc") WITH_REQUEST(Exscan, exscan, "bbitoc") WITH_REQUEST(Reduce_scatter_block, reduce_scatter_block, "bbitoc")
 WITH_REQUEST(Reduce_scatter, reduce_scatter, "bbptoc") WITH_REQUEST(Gather, gather, "bitbitic") WITH_REQUEST(Scatter, scatter, "bitbitic")
 WITH_REQUEST(Allgather, allgather, "bitbitc") WITH_REQUEST(Alltoall, alltoall, "bitbitc") WITH_REQUEST(Gatherv, gatherv, "bitbpptic")
 WITH_REQUEST(Allgatherv, allgatherv, "bitbpptc") WITH_REQUEST(Scatterv, scatterv, "bpptbitic") WITH_REQUEST(Alltoallv, alltoallv, "bpptbpptc")
-WITH_REQUEST(Alltoallw, alltoallw, "bpp1tbpp1tc")
+WITH_REQUEST(Alltoallw, alltoallw, "bpp#tbpp#tc")
 
 F(File_open, "czinF") F(File_close, "F") F(File_delete, "zn") F(File_sync, "f") F(File_set_size, "fa") F(File_preallocate, "fa") F(File_get_size, "fp")
 F(File_get_amode, "fp") F(File_get_info, "fN") F(File_set_info, "fn") F(File_set_atomicity, "fi") F(File_get_atomicity, "fp") F(File_get_position, "fp")
-F(File_set_errhandler, "fe") F(File_get_errhandler, "fE") F(File_set_view, "fattzn") F(File_seek, "fai") EVERY_MOVE(read) EVERY_MOVE(write)
+F(File_set_errhandler, "fe") F(File_get_errhandler, "fE") F(File_set_view, "fattzn") F(File_seek, "fai") F(File_seek_shared, "fai") F(File_get_position_shared, "fp")
+F(File_get_view, "fpTTZ") F(File_get_byte_offset, "fap") F(File_get_group, "fG") F(File_get_type_extent, "ftp") EVERY_MOVE(read) EVERY_MOVE(write)
 
 /* These follow no pattern. */
 double Fortran_Wtime(void) { return MPI_Wtime(); }
@@ -163,6 +167,10 @@ MPI_Aint Fortran_Aint_add(MPI_Aint *a, MPI_Aint *b) { return *a + *b; }
 MPI_Aint Fortran_Aint_diff(MPI_Aint *a, MPI_Aint *b) { return *a - *b; }
 void Fortran_F_sync_reg(void) {}
 void Fortran_Pcontrol(void) {}
+
+void Fortran_Op_create(MPI_User_function *function, int *commutes, int *op, int *error) {
+	*op = twinstep_fortran_operation(function, *commutes), *error = MPI_SUCCESS;
+}
 
 /* It leaves the value alone if the key is missing. A program may have put its default there. */
 void Fortran_Info_get(int *info, char *key, int *room, char *value, int *found, int *error, int key_length, int value_length) {
@@ -179,6 +187,11 @@ void Fortran_Comm_get_attr(int *comm, int *key, MPI_Aint *value, int *found, int
 	int *attribute;
 	*error = MPI_Comm_get_attr(MPI_Comm_f2c(*comm), *key, &attribute, found);
 	if (*found) *value = *attribute;
+}
+
+void Fortran_Attr_get(int *comm, int *key, int *value, int *found, int *error) {
+	MPI_Aint wide = *value;
+	Fortran_Comm_get_attr(comm, key, &wide, found, error), *value = wide;
 }
 
 /* MPI-1 gives offsets as default integers. MPI-3 has removed these calls, but MITgcm makes them. */

@@ -1,35 +1,35 @@
 /* How the library ends a program. */
-#include "onerank.h"
+#include "library.h"
 #include <elf.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 
-bool has_stopped;
-
 void stop(const char *format, ...) {
-	char message[200];
+	char message[256];
 	va_list arguments;
 	va_start(arguments, format);
 	vsnprintf(message, sizeof message, format, arguments);
 	va_end(arguments);
+	fflush(NULL);
 	dprintf(2, "twinstep's MPI: %s\n", message);
-	has_stopped = true;
-	exit(1);
+	signal(SIGABRT, SIG_DFL);
+	abort(); /* which fails the whole job, so that no script goes on with half a result */
 }
 
-void lacks(const char *what) { stop("the program called %s, which this MPI for one rank does not have", what); }
+void lacks(const char *what) { stop("the program called %s, which this MPI does not have", what); }
 
-/* Package onerank gives each function that we lack one of these stubs, of five bytes. A stub finds
+/* Package mpi gives each function that we lack one of these stubs, of five bytes. A stub finds
  * its own name by looking for its address among the library's symbols. */
 enum { STUB_BYTES = 5 };
 __asm__(".pushsection .text\n"
-	".globl onerank_stubs\n"
-	".type onerank_stubs, @function\n"
-	"onerank_stubs:\n"
+	".globl twinstep_stubs\n"
+	".type twinstep_stubs, @function\n"
+	"twinstep_stubs:\n"
 	".rept 2048\n"
 	"call 1f\n"
 	".endr\n"
-	".size onerank_stubs, . - onerank_stubs\n"
+	".size twinstep_stubs, . - twinstep_stubs\n"
 	"1: mov (%rsp), %rdi\n"
 	"and $-16, %rsp\n"
 	"call stub_was_called\n"

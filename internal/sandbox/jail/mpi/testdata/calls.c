@@ -1,5 +1,6 @@
 /* Makes most of the calls that the library has, and prints their results. Those must equal the real library's.
  * With an argument, it does one thing that must end it. */
+#include "types.h"
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -89,33 +90,6 @@ static void messages(void) {
 	MPI_Recv(to, 2, MPI_INT, 0, 4, W, s), MPI_Wait(&r[0], s), MPI_Test(&r[1], &done, s), printf("the second: %d\n", done);
 	MPI_Recv(to + 2, 1, MPI_INT, 0, 4, W, s), MPI_Wait(&r[1], s), MPI_Request_free(&r[1]), MPI_Recv(to + 3, 1, MPI_INT, 0, 4, W, s), show("synchronous", 5);
 	MPI_Comm_free(&other);
-}
-
-static int pick(int n) { return rand() % n; }
-
-/* Every kind of constructor, nested. No element is used twice, so the result can be received too. */
-static MPI_Datatype some_type(int depth) {
-	if (depth == 0) return MPI_INT;
-	MPI_Datatype old = some_type(depth - 1), made;
-	MPI_Aint lower, extent;
-	MPI_Type_get_extent(old, &lower, &extent);
-	int lengths[] = {1 + pick(2), 1 + pick(2)}, at[] = {3 + pick(2), pick(2)};
-	MPI_Aint bytes[] = {at[0] * extent, at[1] * extent};
-	switch (pick(11)) {
-	case 0: MPI_Type_contiguous(lengths[0], old, &made); break;
-	case 1: MPI_Type_vector(2, lengths[0], at[0], old, &made); break;
-	case 2: MPI_Type_create_hvector(2, lengths[0], bytes[0], old, &made); break;
-	case 3: MPI_Type_indexed(2, lengths, at, old, &made); break;
-	case 4: MPI_Type_create_hindexed(2, lengths, bytes, old, &made); break;
-	case 5: MPI_Type_create_indexed_block(2, lengths[0], at, old, &made); break;
-	case 6: MPI_Type_create_hindexed_block(2, lengths[0], bytes, old, &made); break;
-	case 7: MPI_Type_create_struct(2, lengths, bytes, (MPI_Datatype[]){old, old}, &made); break;
-	case 8: MPI_Type_create_resized(old, lower - 4 * pick(2), extent + 8, &made); break;
-	case 9: MPI_Type_dup(old, &made); break;
-	default: MPI_Type_create_subarray(2, (int[]){3, 2}, (int[]){2, 1}, (int[]){pick(2), 1}, pick(2) ? MPI_ORDER_C : MPI_ORDER_FORTRAN, old, &made);
-	}
-	if (old != MPI_INT) MPI_Type_free(&old);
-	return made;
 }
 
 static void describe(MPI_Datatype type) {

@@ -1,4 +1,4 @@
-package onerank
+package mpi
 
 import (
 	"bytes"
@@ -67,7 +67,7 @@ func symbolsFor(ours *elf.File, exports []elf.Symbol, end uint64) (t symbolTable
 			defined[s.Name] = s
 		}
 	}
-	stubs, functions := defined["onerank_stubs"], map[string]uint64{}
+	stubs, functions := defined["twinstep_stubs"], map[string]uint64{}
 	// A stub reports the first name that it has. In this order that is MPI_Name, or MPI_NAME for Fortran.
 	slices.SortFunc(exports, func(a, b elf.Symbol) int { return strings.Compare(a.Name, b.Name) })
 	for _, s := range exports {

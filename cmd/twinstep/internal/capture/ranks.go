@@ -1,0 +1,96 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/mpi"
+)
+
+// This file has what is different for a command with ranks of MPI. See journal/mpi-library.md.
+
+// setCores never lowers what an earlier trial has set.
+func (c *Check) setCores() {
+	if !c.Given("cores") {
+		c.Limits.cores = max(c.Limits.cores, uint32(c.Seen.Ranks))
+	}
+}
+
+func (c *Check) announceRanks() {
+	if c.Recorder.ReplacedMPI {
+		c.Say("Its MPI is replaced by twinstep's, which needs no network.")
+	}
+	if c.Seen.Ranks > 1 {
+		c.Say("It has %d ranks, and a job asks for %s (--cores).", c.Seen.Ranks, terminal.Count(max(c.Limits.cores, 1), "core"))
+	}
+	if c.Given("cores") && c.Seen.Exited && int(c.Limits.cores) > max(c.Seen.Ranks, 1) {
+		c.Say("Warning: its trial could not use --cores %d. Only ranks of MPI run side by side. Threads and other processes take turns.", c.Limits.cores)
+	}
+}
+
+// remaining is [outside.Remaining], which also allows for the order in which ranks print.
+func (q *Comparison) remaining(compared [2]string, differences []outside.Difference, harmless []outside.Experiment) ([]outside.Difference, error) {
+	left, err := outside.Remaining(compared, differences, harmless...)
+	if err != nil {
+		return nil, err
+	}
+	return q.withoutOrderOfLines(compared, left, harmless...)
+}
+
+func (q *Comparison) withoutOrderOfLines(compared [2]string, differences []outside.Difference, harmless ...outside.Experiment) (left []outside.Difference, err error) {
+	if !q.hasRanks {
+		return differences, nil
+	}
+	var names []string
+	for _, d := range differences {
+		if isOrder, err := outside.IsOrderOfLines(compared, d, harmless...); err != nil {
+			return nil, err
+		} else if isOrder {
+			names = append(names, d.Name)
+		} else {
+			left = append(left, d)
+		}
+	}
+	if len(names) > 0 {
+		q.say("Its ranks write their lines in another order in the jail, in: %.500s.", strings.Join(names, ", "))
+	}
+	return left, nil
+}
+
+// tryJailsOrder has the lab's own MPI combine the values of a reduction in the jail's order. If that changes the
+// results, it may change every number, and to ignore those would hide any other cause. So the comparison begins again from that run.
+func (q *Comparison) tryJailsOrder(ctx context.Context, harmless []outside.Experiment) (isCause bool, err error) {
+	ordered := *q
+	ordered.dir, ordered.inJailsOrder = q.folder("jails-order"), true
+	library := ordered.folder("order.so")
+	if err := errors.Join(os.Mkdir(ordered.dir, 0o777), os.WriteFile(library, mpi.OrderLibrary(), 0o666)); err != nil {
+		return false, err
+	}
+	ordered.native.Env = append(slices.Clip(q.native.Env), "LD_PRELOAD="+library+" "+os.Getenv("LD_PRELOAD"))
+	if _, err := ordered.native.Run(ctx, ordered.folder(bare)); err != nil {
+		q.say("Warning: to see what depends on the order in which its ranks add up, it was run outside in the jail's order, but failed: %v.", err)
+		return false, ctx.Err()
+	}
+	experiment := outside.Experiment{q.folder(bare), ordered.folder(bare)}
+	_, changed, err := outside.Compare(experiment)
+	if err == nil {
+		changed, err = outside.Remaining(experiment, changed, harmless...)
+	}
+	if err != nil || len(changed) == 0 {
+		return false, err
+	}
+	q.say("The order in which its ranks add up may be the cause, so the run outside is repeated with your MPI in the jail's order.")
+	if err := os.Rename(q.folder(jailed), ordered.folder(jailed)); err != nil {
+		return true, err
+	} else if err := ordered.judge(ctx); err != nil {
+		return true, err
+	}
+	q.say("Warning: your MPI adds up the values of ranks in another order than the jail's does. " +
+		"This can change the last digits of what it computes, and a chaotic model makes such a change grow.")
+	return true, nil
+}

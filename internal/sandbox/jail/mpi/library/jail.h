@@ -1,0 +1,40 @@
+/* What the jail's kernel offers to ranks, and what our mpirun tells the library. */
+#include <stdint.h>
+
+enum { MAX_RANKS = 64, MAX_TRANSFERS = 4096 };
+
+enum {
+	/* launch(count, pids) forks that many ranks. It returns the rank in each, and the count in their parent. */
+	LAUNCH_CALL = 7400,
+	/* rank() returns size << 32 | rank. */
+	RANK_CALL,
+	/* exchange(transfers, count, until) finishes every send, and goes on with the receives, which are in the order of their posting. */
+	EXCHANGE_CALL,
+};
+
+/* An exchange returns when all the awaited receives have finished, when one has, or at the latest when no rank can move. */
+enum until { ALL_FINISHED, ONE_FINISHED, STANDSTILL };
+
+/* An exchange also returns, at a standstill, if any of its receives has got a message with this bit in its tag. */
+#define WAKES_RECEIVER (1UL << 63)
+
+enum { SENDS = 1, AWAITED = 2, PEEKS = 4, FINISHED = 8 };
+enum { ANY_PEER = -1 };
+
+/* A receive takes a message whose tag agrees with its own in the bits of the mask. The kernel then sets
+ * the peer, the tag and every bit of the mask. At the end, moved is the message's length, even if that is above the size. */
+struct transfer {
+	uint32_t flags;
+	int32_t peer;
+	uint64_t tag, mask;
+	char *address;
+	uint64_t size, moved;
+};
+
+/* Variables of a rank. A command whose launcher was dropped has only the first. */
+#define HAS_LAUNCHER "TWINSTEP_MPI_LAUNCHER"
+#define LAUNCHER_ID "TWINSTEP_MPI_LAUNCHER_ID"
+#define COMMAND_NUMBER "TWINSTEP_MPI_COMMAND"
+
+/* A rank sends this to the launcher, to have all ranks killed. */
+#define ABORT_SIGNAL SIGUSR1

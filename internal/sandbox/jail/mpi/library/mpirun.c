@@ -1,0 +1,174 @@
+/* What takes the place of Open MPI's mpirun, if OPEN_MPI is defined, or of MPICH's. It has the jail start the ranks, and waits for them. */
+#define _GNU_SOURCE
+#include "jail.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdarg.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+/* A flag is ignored if it only says where ranks run, or how their messages travel. */
+enum meaning { IGNORED, RANKS, VARIABLE, VARIABLE_OF_ALL, DIRECTORY, READER, VERSION };
+
+static const struct flag { const char *names; enum meaning meaning; int values; } flags[] = {
+#ifdef OPEN_MPI
+#define NAME "mpirun (Open MPI)"
+#define RANK_VARIABLES "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK", "PMIX_RANK"
+#define SIZE_VARIABLES "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_LOCAL_SIZE"
+	{" n np c ", RANKS, 1}, {" x ", VARIABLE, 1}, {" wdir wd ", DIRECTORY, 1}, {" stdin ", READER, 1}, {" V version ", VERSION},
+	{" oversubscribe nooversubscribe allow-run-as-root use-hwthread-cpus q quiet report-bindings bind-to-core bind-to-socket bycore byslot bynode ", IGNORED},
+	{" bind-to map-by rank-by cpu-set cpu-list cpus-per-proc cpus-per-rank N npernode npersocket H host hostfile machinefile ", IGNORED, 1},
+	{" mca gmca prtemca pmixmca ", IGNORED, 2},
+#else
+#define NAME "HYDRA (MPICH)"
+#define RANK_VARIABLES "PMI_RANK", "MPI_LOCALRANKID"
+#define SIZE_VARIABLES "PMI_SIZE", "MPI_LOCALNRANKS"
+	{" n np ", RANKS, 1}, {" env ", VARIABLE, 2}, {" genv ", VARIABLE_OF_ALL, 2}, {" wdir ", DIRECTORY, 1}, {" version info ", VERSION},
+	{" genvall envall ", IGNORED},
+	{" bind-to map-by membind ppn host hosts f hostfile machinefile launcher bootstrap iface ", IGNORED, 1},
+#endif
+};
+
+/* Colons separate the commands of one world. */
+static struct command { int ranks; char *directory, **words; } commands[MAX_RANKS];
+static int command_count, world_size, reader;
+
+enum { ALL_COMMANDS = -1 };
+static struct variable { int command; char *name, *value; } *variables;
+static int variable_count;
+
+/* It aborts, which fails the whole job. The real launcher would have gone on, so a script must not see a status. */
+__attribute__((format(printf, 1, 2))) static _Noreturn void refuse(const char *format, ...) {
+	char message[256];
+	va_list arguments;
+	va_start(arguments, format);
+	vsnprintf(message, sizeof message, format, arguments);
+	dprintf(2, "twinstep's mpirun: %s\n", message);
+	abort();
+}
+
+static const struct flag *flag_named(const char *word) {
+	char name[64];
+	snprintf(name, sizeof name, " %.60s ", word + (word[1] == '-' ? 2 : 1));
+	for (const struct flag *f = flags; f < flags + sizeof flags / sizeof *flags; f++)
+		if (strstr(f->names, name)) return f;
+	refuse("it does not have the flag %.60s: leave that out", word);
+}
+
+static int number_in(const char *flag, const char *text) {
+	char *end;
+	long n = strtol(text, &end, 10);
+	if (end == text || *end || n < 0 || n > MAX_RANKS) refuse("%s takes a number up to %d, and was given \"%.60s\"", flag, MAX_RANKS, text);
+	return n;
+}
+
+/* Cuts a word at its first equals sign, and returns the rest, or NULL. */
+static char *cut(char *word) {
+	strsep(&word, "=");
+	return word;
+}
+
+/* Returns the words that follow the flag and its values. */
+static char **read_flag(char **words, struct command *c) {
+	char *name = *words++, *values[2] = {cut(name)};
+	const struct flag *f = flag_named(name);
+	bool sets_variable = f->meaning == VARIABLE || f->meaning == VARIABLE_OF_ALL;
+	for (int i = 0; i < f->values; i++) {
+		if (!values[i] && !(values[i] = *words++)) refuse("%s needs a value", name);
+		if (i == 0 && sets_variable) values[1] = cut(values[0]);
+	}
+	if (f->meaning == VERSION) printf("twinstep's stand-in for " NAME "\n"), exit(0);
+	if (f->meaning == RANKS) c->ranks = number_in(name, values[0]);
+	if (f->meaning == DIRECTORY) c->directory = values[0];
+	if (f->meaning == READER) reader = strcmp(values[0], "none") ? number_in(name, values[0]) : -1;
+	if (sets_variable && values[1]) variables[variable_count++] = (struct variable){f->meaning == VARIABLE ? c - commands : ALL_COMMANDS, values[0], values[1]};
+	return words;
+}
+
+static void read_commands(char **words) {
+	do {
+		struct command *c = &commands[command_count++];
+		while (*words && **words == '-' && strcmp(*words, "--")) words = read_flag(words, c);
+		c->words = words += *words && !strcmp(*words, "--");
+		while (*words && strcmp(*words, ":")) words++;
+		if (words == c->words) refuse("it was given no command");
+		if (c->ranks == 0) refuse("say how many ranks %.100s has, with -np N", *c->words);
+		if (*words) *words++ = NULL;
+		if ((world_size += c->ranks) + (*words != NULL) > MAX_RANKS) refuse("a job has at most %d ranks", MAX_RANKS);
+	} while (*words);
+}
+
+static void set_numbers(const char *const names[], int n) {
+	char text[16];
+	snprintf(text, sizeof text, "%d", n);
+	while (*names) setenv(*names++, text, true);
+}
+#define SET(n, ...) set_numbers((const char *[]){__VA_ARGS__, NULL}, n)
+
+static _Noreturn void become_rank(int rank) {
+	struct command *c = commands;
+	for (int first = 0; rank >= first + c->ranks; c++) first += c->ranks;
+	setpgid(0, 0);
+	if (rank != reader) close(0), open("/dev/null", O_RDONLY);
+	SET(rank, RANK_VARIABLES), SET(world_size, SIZE_VARIABLES), SET(c - commands, COMMAND_NUMBER);
+	for (struct variable *v = variables; v < variables + variable_count; v++)
+		if (v->command == ALL_COMMANDS || v->command == c - commands) setenv(v->name, v->value, true);
+	if (c->directory && chdir(c->directory) < 0) refuse("%.150s: %s", c->directory, strerror(errno));
+#ifdef OPEN_MPI
+	if (c->directory) setenv("PWD", getcwd(NULL, 0), true);
+	execvp(*c->words, c->words);
+	if (errno == ENOENT) execv(*c->words, c->words); /* it also looks in the working directory */
+#else
+	execvp(*c->words, c->words);
+#endif
+	refuse("%.150s: %s", *c->words, strerror(errno));
+}
+
+static pid_t ranks[MAX_RANKS];
+static volatile sig_atomic_t aborted;
+
+/* A rank may be a script, so each has a process group. */
+static void kill_ranks(int cause) {
+	aborted = true;
+	for (int i = 0; i < world_size; i++)
+		if (ranks[i]) kill(-ranks[i], SIGKILL), kill(ranks[i], SIGKILL);
+}
+
+/* Returns the status of the first rank that fails by itself. */
+static int wait_for_ranks(void) {
+	int result = 0, status;
+	for (int left = world_size; left > 0;) {
+		pid_t ended = wait(&status);
+		for (int i = 0; i < world_size; i++) {
+			if (ranks[i] != ended) continue;
+			ranks[i] = 0, left--;
+			if (result == 0) result = WIFEXITED(status) ? WEXITSTATUS(status) : aborted ? 0 : 128 + WTERMSIG(status);
+			if (WIFSIGNALED(status)) kill_ranks(0);
+		}
+	}
+	return result ? result : aborted;
+}
+
+int main(int count, char **words) {
+	variables = calloc(count, sizeof *variables);
+	read_commands(words + 1);
+	SET(1, HAS_LAUNCHER), SET(getpid(), LAUNCHER_ID);
+	/* The ranks write straight to our streams. If those are files, Fortran would write blocks that end within lines. */
+	if (world_size > 1) setenv("GFORTRAN_UNBUFFERED_PRECONNECTED", "y", true);
+	signal(SIGCHLD, SIG_DFL), signal(ABORT_SIGNAL, kill_ranks), signal(SIGTERM, kill_ranks), signal(SIGINT, kill_ranks);
+	int rank = syscall(LAUNCH_CALL, (long)world_size, ranks);
+	if (rank < 0) refuse("it runs only in a job");
+	if (rank < world_size) become_rank(rank);
+	exit(wait_for_ranks());
+}
+
+/* The C library's own start would need a glibc as new as the one that we build with. */
+__asm__(".globl _start\n"
+	"_start: mov (%rsp), %edi\n"
+	"lea 8(%rsp), %rsi\n"
+	"call main");

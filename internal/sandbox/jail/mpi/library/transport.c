@@ -1,0 +1,180 @@
+/* Moves messages between ranks. The jail's kernel has the queues, and matches their messages to our receives.
+ *
+ * A system call costs as much as copying 100 KB, so a send is held back until the program next waits or tests.
+ * A whole exchange of halos is then one call. A message to our own rank needs none: it stays in this file. */
+#include "library.h"
+#include <unistd.h>
+
+/* The kernel's tag is a label, with the receiver's context in bits 32 to 60. A receipt answers a synchronous send. */
+#define RECEIPT_LABEL (1UL << 62)
+#define TAG_BITS 0xffffffffUL
+
+enum {
+	MAX_SENDS = 1024,
+	MAX_RECEIVES = MAX_TRANSFERS - MAX_SENDS - 1,
+	/* The real libraries copy a short message at once, and some programs rely on that by mistake. */
+	EAGER_BYTES = 8192,
+};
+
+/* A part is one transfer of a request. It owns packed bytes unless the kernel can use the program's own. */
+struct part {
+	struct part *next;
+	struct transfer transfer;
+	struct request *request;
+	struct data data;
+	char *packed;
+};
+
+/* Each has the oldest first. Those in to_ourselves belong to no request any more. */
+static struct list { struct part *first, **end; int count; } sends = {.end = &sends.first}, receives = {.end = &receives.first}, to_ourselves = {.end = &to_ourselves.first};
+
+int world_rank, world_size = 1;
+
+void join_world(void) {
+	if (!getenv(LAUNCHER_ID)) return;
+	long place = syscall(RANK_CALL);
+	world_size = place >> 32, world_rank = (int)place;
+}
+
+static void append(struct list *list, struct part *p) {
+	p->next = NULL, *list->end = p;
+	list->end = &p->next, list->count++;
+}
+
+static struct part *take(struct list *list, struct part **link) {
+	struct part *p = *link;
+	if (!(*link = p->next)) list->end = link;
+	list->count--;
+	return p;
+}
+
+#define EACH_LINK(list) for (struct part **link = &(list).first; *link; link = &(*link)->next)
+
+static bool matches(const struct transfer *receive, const struct transfer *own) {
+	return (receive->peer == world_rank || receive->peer == ANY_PEER) && ((receive->tag ^ own->tag) & receive->mask) == 0;
+}
+
+static struct part *new_part(struct request *r, struct transfer transfer, struct data data, bool packs) {
+	const struct type *t = type_of(data.type = data.count ? data.type : MPI_BYTE);
+	if (data.count < 0) stop("the program gave a message the count %ld", data.count);
+	struct part *p = duplicate(&(struct part){NULL, transfer, r, data}, sizeof *p);
+	p->transfer.size = data.count * t->size;
+	if (packs || t->run_count != 1 || (data.count > 1 && !is_dense(t))) p->transfer.address = p->packed = allocate(p->transfer.size);
+	else p->transfer.address = (char *)data.buffer + t->runs[0].offset;
+	keep_type(data.type), r->unfinished++;
+	return p;
+}
+
+static void finish_part(struct part *p) {
+	if (p->request) finish_one(p->request);
+	MPI_Type_free(&p->data.type), free(p->packed), free(p);
+}
+
+static void finish_receive(struct part *p) {
+	const struct transfer *t = &p->transfer;
+	int sender = rank_in(&p->request->comm->group, t->peer);
+	check_room(t->moved, t->size);
+	if (p->packed) unpack(p->packed, t->moved, p->data.buffer, p->data.type);
+	if (!(t->tag & (COLLECTIVE_LABEL | RECEIPT_LABEL))) set_status(&p->request->status, sender, t->tag & TAG_BITS, t->moved);
+	if (t->tag & SYNCHRONOUS_LABEL) add_send(p->request, (struct data){0}, sender, RECEIPT_LABEL | (t->tag & TAG_BITS), false);
+	finish_part(p);
+}
+
+static void deliver(struct part *own, struct part *receive) {
+	struct transfer *t = &receive->transfer;
+	t->peer = world_rank, t->tag = own->transfer.tag, t->moved = own->transfer.size;
+	if (t->moved <= t->size) memcpy(t->address, own->packed, t->moved);
+	finish_part(own), finish_receive(receive);
+}
+
+void add_send(struct request *r, struct data data, int rank, uint64_t label, bool copies_now) {
+	int peer = r->comm->group.members[check_rank(&r->comm->group, rank)];
+	copies_now |= peer == world_rank || (data.count > 0 && data.count * type_of(data.type)->size <= EAGER_BYTES);
+	struct part *p = new_part(r, (struct transfer){SENDS, peer, label | (uint64_t)r->comm->contexts[rank] << 32}, data, copies_now);
+	if (p->packed) pack(data.buffer, p->data.type, p->packed, p->transfer.size);
+	if (label & SYNCHRONOUS_LABEL) add_receive(r, (struct data){0}, rank, RECEIPT_LABEL | (label & TAG_BITS));
+	if (peer != world_rank) {
+		append(&sends, p);
+		if (sends.count == MAX_SENDS) flush_sends();
+		return;
+	}
+	p->request = NULL, finish_one(r);
+	EACH_LINK(receives) if (matches(&(*link)->transfer, &p->transfer)) return deliver(p, take(&receives, link));
+	append(&to_ourselves, p);
+}
+
+static struct transfer wanted(const struct communicator *c, int rank, int64_t label) {
+	return (struct transfer){
+		.peer = rank == MPI_ANY_SOURCE ? ANY_PEER : c->group.members[check_rank(&c->group, rank)],
+		.tag = (label == MPI_ANY_TAG ? 0 : label) | (uint64_t)c->contexts[c->rank] << 32,
+		.mask = ~(SYNCHRONOUS_LABEL | (label == MPI_ANY_TAG ? TAG_BITS : 0)),
+	};
+}
+
+void add_receive(struct request *r, struct data data, int rank, int64_t label) {
+	struct part *p = new_part(r, wanted(r->comm, rank, label), data, false);
+	EACH_LINK(to_ourselves) if (matches(&p->transfer, &(*link)->transfer)) return deliver(take(&to_ourselves, link), p);
+	if (receives.count == MAX_RECEIVES && world_size > 1) stop("a rank has posted %d receives that have not finished, which is the most that it may", MAX_RECEIVES);
+	append(&receives, p);
+}
+
+bool cancel_receive(struct request *r) {
+	EACH_LINK(receives) {
+		if ((*link)->request != r || (*link)->transfer.mask == UINT64_MAX) continue;
+		if ((*link)->transfer.tag & (RECEIPT_LABEL | COLLECTIVE_LABEL)) lacks("MPI_Cancel for a synchronous send or a collective call");
+		finish_part(take(&receives, link));
+		return true;
+	}
+	return false;
+}
+
+/* Makes the system call. With awaits unset, it returns as soon as the sends have gone. */
+static void call_kernel(enum until until, bool awaits, struct transfer *peek) {
+	static struct transfer transfers[MAX_TRANSFERS];
+	struct transfer *t = transfers;
+	EACH_LINK(receives) {
+		*t = (*link)->transfer;
+		t++->flags = awaits && (*link)->request->awaited ? AWAITED : 0;
+	}
+	EACH_LINK(sends) *t++ = (*link)->transfer;
+	if (peek) *t++ = *peek;
+	syscall(EXCHANGE_CALL, transfers, t - transfers, (long)until);
+	if (peek) *peek = t[-1];
+
+	/* Finishing a receive may send a receipt, so the lists are put in order first. */
+	struct list arrived = {.end = &arrived.first};
+	t = transfers;
+	for (struct part **link = &receives.first; *link; t++) {
+		(*link)->transfer = *t;
+		if (t->flags & FINISHED) append(&arrived, take(&receives, link));
+		else link = &(*link)->next;
+	}
+	while (sends.first) finish_part(take(&sends, &sends.first));
+	while (arrived.first) finish_receive(take(&arrived, &arrived.first));
+	flush_sends();
+}
+
+void flush_sends(void) {
+	if (sends.first) call_kernel(ALL_FINISHED, false, NULL);
+}
+
+static void exchange_and_peek(enum until until, struct transfer *peek) {
+	if (world_size > 1) call_kernel(until, true, peek);
+	else if (until != STANDSTILL) stop("the program waits for a message that nobody has sent, or that nobody receives, and it has one rank: start it with mpirun -np N");
+}
+
+/* It may return early, so the caller must look at its requests again. */
+void exchange(enum until until) { exchange_and_peek(until, NULL); }
+
+bool probe(struct communicator *c, int rank, int tag, bool waits, MPI_Status *status) {
+	struct transfer peek = wanted(c, rank, tag);
+	EACH_LINK(to_ourselves) {
+		const struct transfer *own = &(*link)->transfer;
+		if (matches(&peek, own)) return set_status(status, c->rank, own->tag & TAG_BITS, own->size), true;
+	}
+	peek.flags = PEEKS | AWAITED;
+	do exchange_and_peek(waits ? ALL_FINISHED : STANDSTILL, &peek);
+	while (waits && !(peek.flags & FINISHED));
+	if (peek.flags & FINISHED) set_status(status, rank_in(&c->group, peek.peer), peek.tag & TAG_BITS, peek.moved);
+	return peek.flags & FINISHED;
+}

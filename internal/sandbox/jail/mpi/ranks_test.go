@@ -1,0 +1,133 @@
+package mpi
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	seed   = flag.Int("seed", 1, "of the random calls among ranks")
+	rounds = flag.Int("rounds", 24, "of the random calls among ranks")
+)
+
+// A pair runs one program with a real MPI and with ours. Ours runs with no jail, over testdata/queues.c.
+type pair struct {
+	*testing.T
+	program    string
+	real, ours []string
+}
+
+func forEachMPI(t *testing.T, source string, test func(p pair, mpi string)) {
+	thorough(t)
+	for _, mpi := range []string{"openmpi", "mpich"} {
+		t.Run(mpi, func(t *testing.T) {
+			t.Parallel()
+			p, compiler := pair{T: t, program: filepath.Join(t.TempDir(), "program"), real: []string{"mpirun." + mpi}}, "mpicc."
+			if filepath.Ext(source) != ".c" {
+				compiler = "mpif90."
+			}
+			mustRun(t, ".", compiler+mpi, "-O1", "-o", p.program, source)
+			dir := withOurs(t, p.program)
+			mustRun(t, ".", "gcc", "-shared", "-fPIC", "-o", dir+"/queues.so", "testdata/queues.c")
+			path, _ := exec.LookPath(p.real[0])
+			launcher, _ := os.ReadFile(path)
+			if ours, ok := Replace(path, launcher); !ok || os.WriteFile(dir+"/text", ours, 0o644) != nil {
+				t.Fatalf("%s was not replaced", path)
+			}
+			mustRun(t, dir, "install", "text", "mpirun") // Linux runs no file that a child of another test has open
+			p.ours = []string{"env", "LD_LIBRARY_PATH=" + dir, "LD_PRELOAD=" + dir + "/queues.so", dir + "/mpirun"}
+			test(p, mpi)
+		})
+	}
+}
+
+// launch returns the lines that the ranks have written to their files. In the arguments, PROGRAM is the program.
+func (p pair) launch(launcher []string, arguments string) (lines []string, status int, said string) {
+	dir := p.TempDir()
+	_, said, err := run(p.T, dir, slices.Concat(launcher, strings.Fields(strings.ReplaceAll(arguments, "PROGRAM", p.program)))...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		return nil, exit.ExitCode(), said
+	}
+	files, _ := filepath.Glob(dir + "/rank-*")
+	if err != nil || len(files) == 0 {
+		p.Fatalf("%s wrote nothing: %v: %s", arguments, err, said)
+	}
+	for _, file := range files {
+		text, _ := os.ReadFile(file)
+		for line := range strings.Lines(string(text)) {
+			lines = append(lines, filepath.Base(file)+": "+line)
+		}
+	}
+	return lines, 0, said
+}
+
+func (p pair) compare(arguments string, status int) {
+	p.Helper()
+	want, realStatus, realSaid := p.launch(p.real, arguments)
+	got, ourStatus, weSaid := p.launch(p.ours, arguments)
+	if realStatus != status || ourStatus != status || len(got) != len(want) {
+		p.Errorf("%s: %d lines and the status %d, and with the real MPI %d and %d\n%s%s", arguments, len(got), ourStatus, len(want), realStatus, weSaid, realSaid)
+	}
+	for i := range min(len(want), len(got)) {
+		if got[i] != want[i] {
+			p.Errorf("%s: after\n%sit wrote\n%sand with the real MPI\n%s", arguments, strings.Join(got[max(0, i-6):i], ""), got[i], want[i])
+			return
+		}
+	}
+}
+
+func TestRandomCallsAmongRanksGiveWhatTheRealLibrariesGive(t *testing.T) {
+	forEachMPI(t, "testdata/ranks.c", func(p pair, mpi string) {
+		// MPICH's ranks spin, so more of them than there are free cores take minutes.
+		for _, ranks := range map[string][]int{"openmpi": {4, 7}, "mpich": {3}}[mpi] {
+			p.compare(fmt.Sprint("-np ", ranks, " PROGRAM ", 10**seed+ranks, " ", *rounds), 0)
+		}
+	})
+}
+
+func TestFortranAmongRanksGivesWhatTheRealLibrariesGive(t *testing.T) {
+	forEachMPI(t, "testdata/ranks.f90", func(p pair, _ string) { p.compare("-np 3 PROGRAM", 0) })
+}
+
+func TestARealMPIGivesOurSumsOnlyInOurOrder(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, _ string) {
+		const arguments = "-np 5 PROGRAM sums"
+		ours, _, _ := p.launch(p.ours, arguments)
+		if real, _, _ := p.launch(p.real, arguments); slices.Equal(real, ours) {
+			p.Error("the order changes no sum, so this test shows nothing")
+		}
+		order := filepath.Join(p.TempDir(), "order.so")
+		if err := os.WriteFile(order, OrderLibrary(), 0o644); err != nil {
+			p.Fatal(err)
+		}
+		p.real = append([]string{"env", "LD_PRELOAD=" + order}, p.real...)
+		p.compare(arguments, 0)
+	})
+}
+
+func TestOurMpirunStartsAndEndsRanksAsTheRealOnesDo(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, mpi string) {
+		p.compare(map[string]string{
+			"openmpi": "--oversubscribe --bind-to none --mca btl self,vader -x DRAG=a=b -np 1 PROGRAM one : -x WIND=3 -n 2 PROGRAM two",
+			"mpich":   "-bind-to none -genv DRAG 2 -n 1 PROGRAM one : -env WIND=3 -np 2 PROGRAM two",
+		}[mpi], 0)
+		p.compare("-n 2 PROGRAM abort", 7)
+		p.compare("-n 2 PROGRAM fail", 5)
+		for arguments, reason := range map[string]string{
+			"-n 2 PROGRAM leave": "without calling MPI_Finalize", "-n 2 PROGRAM window": "MPI_Win_create for several ranks",
+			"-n 2 --tag-output PROGRAM one": "the flag --tag-output", "PROGRAM one": "with -np N", "-n 65 PROGRAM one": "up to 64",
+			"-n 40 PROGRAM one : -n 40 PROGRAM two": "at most 64 ranks", "-n": "needs a value", "-n 2": "no command", "-n 2 ./none": "No such file",
+		} {
+			if _, status, said := p.launch(p.ours, arguments); status == 0 || !strings.Contains(said, reason) {
+				p.Errorf("%s: status %d: %s", arguments, status, said)
+			}
+		}
+	})
+}

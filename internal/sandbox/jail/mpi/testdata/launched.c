@@ -1,0 +1,38 @@
+/* Shows what mpirun gives a rank, or ends as its argument says. With "sums" it writes results that depend on the order of a reduction. */
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define W MPI_COMM_WORLD
+enum { N = 6000 };
+
+static void sums(FILE *out, int rank, int size) {
+	static double values[N], results[7][N];
+	int counts[size];
+	MPI_Request request;
+	for (int i = 0; i < N; i++) values[i] = 1.0 / (3 + 7 * rank + i % 97);
+	for (int i = 0; i < size; i++) counts[i] = 50 + i;
+	MPI_Reduce(values, results[0], N, MPI_DOUBLE, MPI_SUM, size - 1, W), MPI_Reduce(values, results[1], 90, MPI_DOUBLE, MPI_PROD, 0, W);
+	memcpy(results[2], values, sizeof values), MPI_Iallreduce(MPI_IN_PLACE, results[2], N, MPI_DOUBLE, MPI_SUM, W, &request), MPI_Wait(&request, MPI_STATUS_IGNORE);
+	MPI_Scan(values, results[3], 90, MPI_DOUBLE, MPI_SUM, W), MPI_Exscan(values, results[4], 90, MPI_DOUBLE, MPI_SUM, W);
+	memcpy(results[5], values, sizeof values), MPI_Reduce_scatter(MPI_IN_PLACE, results[5], counts, MPI_DOUBLE, MPI_SUM, W);
+	MPI_Reduce_scatter_block(values, results[6], 90, MPI_DOUBLE, MPI_SUM, W);
+	for (int i = 0; i < 7 * N; i++) fprintf(out, "%a\n", results[i / N][i % N]);
+}
+
+int main(int argc, char **argv) {
+	int rank, size, found, *command;
+	char name[32], line[32] = "";
+	MPI_Init(&argc, &argv), MPI_Comm_rank(W, &rank), MPI_Comm_size(W, &size), MPI_Comm_get_attr(W, MPI_APPNUM, &command, &found);
+	if (rank == 1 && !strcmp(argv[1], "abort")) MPI_Abort(W, 7);
+	if (rank == 1 && !strcmp(argv[1], "leave")) exit(0);
+	if (!strcmp(argv[1], "window")) MPI_Win_create(line, 1, 1, MPI_INFO_NULL, W, &(MPI_Win){0});
+	sprintf(name, "rank-%d", rank);
+	FILE *out = fopen(name, "w");
+	fprintf(out, "%d of %d, command %d, argument %s, drag %s, wind %s\n", rank, size, *command, argv[1], getenv("DRAG") ?: "-", getenv("WIND") ?: "-");
+	fprintf(out, "%s of %s\n", getenv("OMPI_COMM_WORLD_RANK") ?: getenv("PMI_RANK"), getenv("OMPI_COMM_WORLD_SIZE") ?: getenv("PMI_SIZE"));
+	if (!strcmp(argv[1], "sums")) sums(out, rank, size);
+	fclose(out), MPI_Finalize();
+	return rank == 1 && !strcmp(argv[1], "fail") ? 5 : 0;
+}
