@@ -80,7 +80,7 @@ def add(rig: Rig, folder: Path, load: Row, programs: set[str], own_builds: list[
     if "basin" in programs:
         rig.once("program", "add", "basin", "--", folder / "basin", 1, 300, cwd=folder)
     if "coast" in programs:
-        rig.once("program", "add", "coast", "--file", FORCING, "--", folder / "coast", *load["trial"], cwd=folder)
+        rig.once("program", "add", "coast", "--file", FORCING, *load.get("add_flags", []), "--", folder / "coast", *load["trial"], cwd=folder)
 
 
 def line(job: Row) -> Row:

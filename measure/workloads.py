@@ -111,6 +111,24 @@ def small_batches(rng: Random) -> Row:
             "limits": {"replayed": 0.001, "coordinator_cpu": 0.03}}
 
 
+def idle_fleet(rng: Random) -> Row:
+    """100 jobs on 100 machines with 8 slots. So that every slot has a core when it wants one, each sleeps for most of its time."""
+    return {**on_idle_machines(rng, 100, 500, f"slow:factor={1280 // CORES}"), "add_flags": ["--function", "time_step"]}
+
+
+def idle_cores(rng: Random) -> Row:
+    """The same at full speed and with automatic steps, but with only one job for every four cores."""
+    return on_idle_machines(rng, max(2, CORES // 4), 12_000, "")
+
+
+def on_idle_machines(rng: Random, count: int, steps: int, spec: str) -> Row:
+    size = [str(steps), "100000", "10000"]
+    jobs = [{"name": f"m{i:05}", "program": "coast", "steps": steps, "files": ["models/forcing.bin"], "args": [str(rng.getrandbits(31)), *size]}
+            for i in range(count)]
+    return {"batches": [{"at_s": 0, "jobs": jobs}], "trial": ["1", *size], "loss": 0, "faults": [],
+            "workers": [{**worker(rng, f"lab-{i % 20}", spec), "slots": 8} for i in range(count)], "limits": {"run_times": 1.4, "replayed": 0}}
+
+
 def volunteers(rng: Random) -> Row:
     """The real night's shape: about 27 runs a core, machines of unlike speed, and some that leave. For 20 cores or more."""
     speeds = honest(rng, 12) + honest(rng, 8, "slow:factor=2") + honest(rng, 8, "slow:factor=4")
@@ -143,5 +161,5 @@ def twelve_hosts(jobs: Row, *specs: str) -> Row:
 
 
 WORKLOADS: dict[str, Callable[[Random], Row]] = {make.__name__: make for make in (
-    smoke, calm, night, real_size, crashes, drift, silent, one_party, small_batches, volunteers,
+    smoke, calm, night, real_size, crashes, drift, silent, one_party, small_batches, idle_fleet, idle_cores, volunteers,
     boinc_short, boinc_long, boinc_shared_fault)} | MINIATURES

@@ -160,7 +160,7 @@ func (c *child) grant(k kind, request []byte, s *services) error {
 			return err
 		}
 		c.send(field, data)
-	case (k == reached || k == askWish || k == saved) && s.keeper != nil:
+	case (k == reached || k == askWish || k == saved || k == hinted || k == askPiece) && s.keeper != nil:
 		return c.serveKeeper(k, request, s.keeper)
 	case k == readFile:
 		c.send(field, s.read(request, c.buffer))

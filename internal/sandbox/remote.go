@@ -88,7 +88,8 @@ func (b *remote) StateSizes(ctx context.Context, inputs ...[]byte) ([]uint64, er
 
 func (b *remote) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(step uint64)) ([]byte, error) {
 	s := services{files: files{trace: traceFile}, progress: progress, print: job.Print, keeper: job.Keeper}
-	results, err := b.call(ctx, runOp, job, s, number(uint64(job.Checkpoints)), truth(job.Keeper != nil), encode(job.Own), encode(job.Inherited))
+	results, err := b.call(ctx, runOp, job, s, number(uint64(job.Checkpoints)), truth(job.Keeper != nil), encode(job.Own), encode(job.Inherited),
+		encode(job.Hints), number(uint64(job.Piece)))
 	if err != nil {
 		return nil, err
 	}

@@ -114,6 +114,10 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 		if job.Own, job.Inherited = snapshotIn(more[2]), snapshotIn(more[3]); numberIn(more[1]) != 0 {
 			job.Keeper = &farKeeper{wire: s.wire, askedAt: time.Now()}
 		}
+		job.Hints, job.Piece = new(pb.Hints), int(numberIn(more[5]))
+		if err := proto.Unmarshal(more[4], job.Hints); err != nil {
+			return nil, err
+		}
 		root, err := s.local.Run(ctx, job, traceFile, s.reporter(tails))
 		return [][]byte{root}, err
 	case replyOp:

@@ -34,10 +34,11 @@ const (
 	listOp
 	checkSoftwareOp
 
-	// Of the child's requests, only the first three are answered, with a field. If
+	// Of the child's requests, only the first four are answered, with a field. If
 	// the parent cannot grant one, it ends the child.
 	loadBlob // a Content
 	askWish
+	askPiece // its number, and whether the state is the same
 	readFile // a handle, an offset and a size
 	// The next two give the next handle to a file of the job's disk. The trace file has handle 0.
 	openBlob // a Content
@@ -49,6 +50,7 @@ const (
 	progressed
 	reached // a prefix
 	saved   // the number of a state, and the Content of its snapshot
+	hinted  // a Hint
 	wrote   // a stream, an offset, and the bytes
 	said
 	heartbeat // lets the child notice that the parent has died

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,7 @@ const (
 // A keeper is the [trace.Keeper] of one run.
 type keeper struct {
 	w    *worker
+	ctx  context.Context // ends with the run
 	run  workerside.Run
 	file *recording
 	disk *runDisk
@@ -34,6 +36,9 @@ type keeper struct {
 	// shareAt is the age of the run at which its next shared checkpoint is due, as a [time.Duration].
 	shareAt atomic.Int64
 	sharing atomic.Bool
+	// The age of the run at its last hint, and the time that it took to write.
+	hintedAt, hintTook time.Duration
+	hinting            atomic.Bool
 }
 
 func (k *keeper) Reached(p trace.Prefix) {
@@ -56,8 +61,10 @@ func (k *keeper) Wish() trace.Wish {
 	case age < signAfter:
 	case k.estate == nil && leaving && !k.savedToLeave:
 		return trace.AnyState
-	case k.estate != nil && !k.sharing.Load() && (leaving || age >= time.Duration(k.shareAt.Load())):
+	case k.estate != nil && !k.sharing.Load() && (leaving || age >= time.Duration(k.shareAt.Load()) && !k.hinting.Load()):
 		return trace.EndOfSection
+	case !leaving && k.wantsHint(age):
+		return trace.AHint
 	}
 	return trace.NoState
 }

@@ -31,8 +31,9 @@ func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore
 	if err != nil {
 		return nil, 0, err
 	}
-	k := &keeper{w: w, run: a, file: traceFile, disk: &runDisk{inputs: w.spool(ctx), store: w.traceStore}, estate: w.estateOf(a.Task)}
+	k := &keeper{w: w, ctx: ctx, run: a, file: traceFile, disk: &runDisk{inputs: w.spool(ctx), store: w.traceStore}, estate: w.estateOf(a.Task)}
 	defer k.disk.Close()
+	defer k.freePieces()
 	var c *pb.Commitment
 	root, err := k.makeRun(ctx)
 	if err == nil {
@@ -64,7 +65,7 @@ func (k *keeper) makeRun(ctx context.Context) (root []byte, err error) {
 	}
 	tails, forget := w.keepPrinted(task.Attempt)
 	defer forget()
-	job.Checkpoints, job.Print, job.Keeper = k.run.Checkpoints, tails.Print, k
+	job.Checkpoints, job.Print, job.Keeper, job.Hints = k.run.Checkpoints, tails.Print, k, k.run.Hints
 	if f, err := k.file.Snapshot(); err == nil {
 		job.Own = k.disk.adopt(f)
 	}
@@ -74,9 +75,7 @@ func (k *keeper) makeRun(ctx context.Context) (root []byte, err error) {
 		}
 		root, err = prover.Run(ctx, job, k.file, func(step uint64) {
 			k.file.progressed(step)
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			w.planner.Progressed(k.run.ID, step)
+			w.progressed(k.run.ID, step)
 		})
 		if !errors.Is(err, trace.ErrSnapshot) || job.Own == nil && job.Inherited == nil {
 			return root, err
@@ -88,6 +87,12 @@ func (k *keeper) makeRun(ctx context.Context) (root []byte, err error) {
 		}
 		job.Own, job.Inherited = nil, nil
 	}
+}
+
+func (w *worker) progressed(run workerside.ID, step uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.planner.Progressed(run, step)
 }
 
 // inherit returns the latest shared snapshot with at most so many sections, and how many it has. There may be none.

@@ -22,6 +22,8 @@ type runDisk struct {
 	store  *tracestore.Store
 	drafts []*draft // oldest first
 	closed atomic.Bool
+	// borrowed has the blob of the piece that was joined last, by its digest.
+	borrowed map[string]io.ReaderAt
 }
 
 type draft struct {
@@ -35,6 +37,9 @@ func (d *runDisk) Open(c *pb.Content) (io.ReaderAt, error) {
 		if string(draft.name.GetSha256()) == string(c.Sha256) {
 			return draft, nil
 		}
+	}
+	if blob := d.borrowed[string(c.Sha256)]; blob != nil {
+		return blob, nil
 	}
 	return d.inputs.Open(c)
 }

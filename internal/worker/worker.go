@@ -206,7 +206,8 @@ type worker struct {
 	stops   map[workerside.ID]context.CancelFunc
 	traces  map[workerside.ID]*tracestore.Trace
 	spools  map[workerside.ID]*spool.Spool // by trace: the chunks of its latest answer
-	stream  *stream                        // nil between nodes
+	pieces  map[pieceID]*piece
+	stream  *stream // nil between nodes
 	tally   tally
 	heard   *pb.Orders        // the latest on that stream, or nil
 	outage  error             // why the last stream ended
@@ -224,6 +225,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) (e
 		host:   sandbox.New(cfg.Programs, cfg.Prover),
 		stops:  make(map[workerside.ID]context.CancelFunc),
 		traces: make(map[workerside.ID]*tracestore.Trace),
+		pieces: make(map[pieceID]*piece),
 		spools: make(map[workerside.ID]*spool.Spool),
 	}
 	w.inputs = cache.New(cache.Config{Dir: filepath.Join(cfg.Dir, inputsDir), Find: up.Find, Needs: w.cacheNeeds, SpareBytes: cfg.diskForCache(), Log: cfg.Log})
@@ -334,6 +336,8 @@ func (w *worker) do(action workerside.Action) {
 		from := w.traces[a.Resume]
 		delete(w.traces, a.Resume)
 		w.begin(a.ID, func(ctx context.Context) ending { return w.run(ctx, a, from) })
+	case workerside.Piece:
+		w.beginPiece(a)
 	case workerside.Probe:
 		w.begin(a.ID, func(ctx context.Context) ending { return w.probe(ctx, a) })
 	case workerside.Reply:

@@ -139,8 +139,12 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 				continue
 			}
 			heardAt = time.Now()
-			for _, answer := range a.hear(report) {
+			answers, hints := a.hear(report)
+			for _, answer := range answers {
 				examinations.Go(func() { a.examine(ctx, answer) })
+			}
+			for _, hint := range hints {
+				examinations.Go(func() { a.keepHint(ctx, hint) })
 			}
 		case <-caughtUp:
 			a.conversation.Current, caughtUp = true, nil
@@ -230,8 +234,8 @@ func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
 	return reports
 }
 
-// hear passes a report's news on, and returns the answers in it.
-func (a *attendee) hear(report *pb.Report) []nodeside.Answer {
+// hear passes a report's news on, and returns the answers and the hints in it.
+func (a *attendee) hear(report *pb.Report) ([]nodeside.Answer, []*ledgerpb.AddHint) {
 	var news nodeside.News
 	a.conversation.CommitGap = a.fleet.ledger.CommitGap()
 	a.sharedRead(func(l *ledger.Ledger) {
@@ -244,7 +248,7 @@ func (a *attendee) hear(report *pb.Report) []nodeside.Answer {
 	a.account.charge(wasteReports * (news.Len() - len(commands) - len(answers)))
 	a.fleet.outbox.add(commands...)
 	a.beat(false)
-	return answers
+	return answers, news.Hints
 }
 
 // examine has an answer judged and the finding logged. If anything goes wrong

@@ -39,7 +39,7 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 			isInput = isInput || isInputOf(&pb.Task{Spec: shared}, d)
 		}
 		for _, h := range w.Held {
-			isInput = isInput || isInputOf(h.Task(), d)
+			isInput = isInput || isInputOf(h.Task(), d) || isHintFor(h, d)
 		}
 	})
 	if worker == 0 {
@@ -71,6 +71,8 @@ func (f *Fleet) mayUpload(worker uint32, d blob.Digest, size int64) (may bool) {
 			}
 			if game.Awaited(h.Attempt) && q.creditBytes() > 0 {
 				owed = append(owed, q)
+			} else if h.WantsHint() {
+				owed = append(owed, nextHintOf(h))
 			}
 		}
 		may = f.account(worker).mayUpload(d, size, owed)

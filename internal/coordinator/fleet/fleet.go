@@ -40,6 +40,7 @@ type Ledger interface {
 // A Referee judges answers, and has the admission tests.
 type Referee interface {
 	Judge(ctx context.Context, answer nodeside.Answer, from identity.Peer, party string) (*pb.Finding, error)
+	Secure(context.Context, *pb.Content) error
 	Tests() []nodeside.Test
 }
 

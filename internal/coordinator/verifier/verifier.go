@@ -222,6 +222,9 @@ func (b *Verifier) mendInputs(ctx context.Context, spec *pb.Spec) error {
 	return nil
 }
 
+// Secure makes a blob that a worker has uploaded durable.
+func (b *Verifier) Secure(ctx context.Context, c *pb.Content) error { return b.blobs.Spread(ctx, c) }
+
 // secure makes the blobs that a finding names durable. The store already has the answer's own.
 func (b *Verifier) secure(ctx context.Context, answer *pb.Answer, f *pb.Finding, output []byte, disk pack.Disk) error {
 	evidence, uploaded := f.Ruling.GetEvidence(), content.PackBlobs(answer)

@@ -101,6 +101,8 @@ const (
 	Witnessing = ledgerpb.Purpose_PURPOSE_WITNESS
 	Opening    = ledgerpb.Purpose_PURPOSE_OPENING
 	Naming     = ledgerpb.Purpose_PURPOSE_NAMING
+
+	DeliveringEarly = ledgerpb.Purpose_PURPOSE_EARLY_DELIVERY
 )
 
 // Ask puts a question to an attempt, in place of any other. It has a new serial, so that no answer to an earlier one counts.

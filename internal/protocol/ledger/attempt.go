@@ -63,6 +63,9 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	game.Inherit(job, a)
 	job.Attempts = append(job.Attempts, a)
 	t.hold(Held{a, job})
+	if grantHints(Held{a, job}, c); c.DeliverEarly {
+		t.askEarly(job)
+	}
 	t.told.add(w.Id)
 	t.reconsider(job)
 }
@@ -97,7 +100,7 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 		h.Job.NeedsReplay, h.Job.StoodIn = true, h.Job.StoodIn || b.Options.GetTrustedShare() < 1
 	}
 	h.EndedMs, h.CommittedAt = t.nowMs, t.moment()
-	h.RunUs = min(c.RunUs, uint64(h.HeldMs()+1)*1000) // no claim can stretch a timeout
+	h.RunUs = min(c.RunUs, uint64(h.HeldMs()+1)*1000*sideBySide(h.Attempt)) // no claim can stretch a timeout
 	t.told.add(h.Worker)
 	t.reconsider(h.Job)
 	if h.Finishes != 0 {

@@ -67,6 +67,8 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 	switch f := c.Finding; {
 	case f.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_BAD_PROOF:
 		t.badProof(h, f.Ruling)
+	case h.Purpose == game.DeliveringEarly && f.GetFailedCheck() == nil:
+		t.answeredEarly(h, f)
 	case f.GetFailure() != "":
 		t.stopAsking(h) // the worker did answer, so it earns no suspicion
 		t.noteUnanswerable(h, "the referee could not judge its answer: "+f.Failure)
@@ -105,7 +107,10 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 }
 
 func (t *tx) silence(c *ledgerpb.Silence) {
-	if h, ok := t.awaited(c.Attempt, c.Serial); ok && c.Unjudged {
+	if h, ok := t.awaited(c.Attempt, c.Serial); ok && h.Purpose == game.DeliveringEarly {
+		t.answeredEarly(h, nil)
+		t.reconsider(h.Job)
+	} else if ok && c.Unjudged {
 		t.stopAsking(h) // but its worker did answer, so it earns no suspicion
 		t.reconsider(h.Job)
 	} else if ok {

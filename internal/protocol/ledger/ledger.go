@@ -275,6 +275,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.askForState(c.Open)
 	case *ledgerpb.Command_Answered:
 		t.answered(c.Answered)
+	case *ledgerpb.Command_AddHint:
+		t.addHint(c.AddHint)
 	case *ledgerpb.Command_Silence:
 		t.silence(c.Silence)
 	case *ledgerpb.Command_Bypass:

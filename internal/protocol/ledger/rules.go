@@ -46,7 +46,8 @@ func (t *tx) settle(job *ledgerpb.Job) {
 	if t.jobs[IDOf(job)] == nil {
 		return
 	}
-	if Older(job) {
+	t.dropHints(job)
+	if t.settleEarly(job); Older(job) {
 		t.settleOlder(job)
 		return
 	}

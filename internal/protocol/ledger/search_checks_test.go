@@ -216,6 +216,7 @@ func (s *search) checkPosition(p *position) {
 	if p.open() {
 		s.checkNotStuck(p)
 	}
+	s.checkHurry(p)
 	s.checkRepeats(p)
 }
 

@@ -51,6 +51,10 @@ type scope struct {
 	interchangeable bool
 	// The lab may cancel the job at any time.
 	cancels bool
+	// The first attempt delivers while the second runs.
+	early bool
+	// The job is an executable's, and its first attempt may give a hint at any time.
+	hints bool
 }
 
 // "quick" and "closings" take half a minute of one core each, "three" nine minutes, and "four" many hours.
@@ -63,6 +67,12 @@ var scopes = map[string][]scope{
 		{attempts: 3, only: "TAA", briefDisputes: true, strangers: true, misses: 1},
 		{attempts: 3, only: "TAA", briefDisputes: true},
 		{attempts: 2, only: "AA", briefDisputes: true, idleDraws: 1},
+		{attempts: 2, traces: "TAD", briefDisputes: true, misses: 1, cancels: true, early: true},
+		{attempts: 2, traces: "TA", briefDisputes: true, misses: 1, cancels: true, early: true, hints: true},
+	},
+	"hurried": {
+		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, reruns: true, early: true, hints: true},
+		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, prefixes: 1, meek: true, early: true},
 	},
 	"three": {
 		{attempts: 3, only: "TAB", briefDisputes: true, strangers: true, misses: 1, bothAtOnce: true},
@@ -154,6 +164,7 @@ func lineups(attempts int, traces string) (all []string) {
 
 // A run is one of the traces, with the referee's findings on the answers about it so far.
 type run struct {
+	spec          *pb.Spec
 	prover        trace.Prover
 	file          trace.MemoryFile
 	root, outline []byte
@@ -199,30 +210,37 @@ type move struct {
 func newSearch(t *testing.T, sc scope, lineup string) *search {
 	s := &search{scope: sc, t: t, lineup: lineup, runs: map[byte]*run{}, seen: map[string]bool{}}
 	for letter, player := range searchPlayers {
-		r := &run{prover: player.Prover(func(uint64, Deed) {}), findings: map[string]*pb.Finding{}}
+		r := &run{spec: s.spec(), prover: player.Prover(func(uint64, Deed) {}), findings: map[string]*pb.Finding{}}
 		var err error
-		if r.root, err = r.prover.Run(t.Context(), searchJob(), &r.file, nil); err == nil {
-			r.outline, err = trace.ReadOutline(searchSpec(), &r.file, r.root)
+		if r.root, err = r.prover.Run(t.Context(), r.job(), &r.file, nil); err == nil {
+			r.outline, err = trace.ReadOutline(r.spec, &r.file, r.root)
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
-		if s.runs[letter] = r; r.finding(referee.Delivery(searchSpec(), searchSpec().Steps, false, 0)).Output == nil {
+		if s.runs[letter] = r; r.finding(referee.Delivery(r.spec, Length(r.spec), false, 0)).Output == nil {
 			t.Fatalf("every delivery catches trace %c, so the search would never see it accepted", letter)
 		}
 	}
 	return s
 }
 
-func searchJob() trace.Job { return JobOf(&pb.Task{Attempt: 1, Spec: searchSpec()}) }
+func (s *search) spec() *pb.Spec {
+	if s.hints {
+		return AsExecutable(searchSpec(), 12, 9)
+	}
+	return searchSpec()
+}
+
+func (r *run) job() trace.Job { return JobOf(&pb.Task{Attempt: 1, Spec: r.spec}) }
 
 // finding returns what the real referee makes of the real prover's answer.
 func (r *run) finding(q *pb.Question) *pb.Finding {
 	question, _ := proto.Marshal(q)
 	if r.findings[string(question)] == nil {
 		ask := &pb.Ask{Root: r.root, Question: q}
-		answer, _, _ := r.prover.Reply(context.Background(), searchJob(), ask, &r.file)
-		r.findings[string(question)], _, _ = referee.Examine(context.Background(), Toy{}, referee.Case{Job: searchJob(), Ask: ask, Answer: answer})
+		answer, _, _ := r.prover.Reply(context.Background(), r.job(), ask, &r.file)
+		r.findings[string(question)], _, _ = referee.Examine(context.Background(), Toy{}, referee.Case{Job: r.job(), Ask: ask, Answer: answer})
 	}
 	return proto.CloneOf(r.findings[string(question)])
 }
@@ -234,7 +252,7 @@ func (s *search) start() *position {
 		p.do(&ledgerpb.SetOwner{Name: "ada", Party: new("ada"), Interchangeable: new(true)})
 	}
 	// With so small a share the best-ranked party always wins, so the search can choose the winner.
-	p.do(Stage("job", &pb.BatchOptions{BothAtOnce: s.bothAtOnce, DrawShare: 1e-9}, searchSpec()), &ledgerpb.Grant{Batch: 1})
+	p.do(Stage("job", &pb.BatchOptions{BothAtOnce: s.bothAtOnce, DrawShare: 1e-9}, s.spec()), &ledgerpb.Grant{Batch: 1})
 	return p
 }
 
@@ -341,7 +359,7 @@ func (s *search) movesFrom(p *position) (moves []move) {
 		moves = append(moves, move{name: "ada is exposed on another job", play: s.exposeAda})
 	}
 	for i, a := range p.job.Attempts {
-		moves = slices.Concat(moves, s.movesOf(p, a, i), s.closings(p, a, i))
+		moves = slices.Concat(moves, s.movesOf(p, a, i), s.closings(p, a, i), s.hintings(p, a))
 		if a.State == ledger.Granted && !a.Late && p.misses < s.misses {
 			moves = append(moves, move{fmt.Sprintf("#%d misses its deadline", a.Id), func(p *position) {
 				p.misses++
@@ -356,7 +374,11 @@ func (s *search) movesFrom(p *position) (moves []move) {
 // drawn for a recall or to check any one of the attempts. The ledger refuses most.
 func grants(p *position, owner string) []move {
 	grant := func(p *position, worker uint32) {
-		p.do(&ledgerpb.Grant{Batch: 1, After: uint32(len(p.job.Attempts)), Worker: worker})
+		c := &ledgerpb.Grant{Batch: 1, After: uint32(len(p.job.Attempts)), Worker: worker, DeliverEarly: p.search.early}
+		if p.search.hints {
+			c.HintEvery = 2
+		}
+		p.do(c)
 	}
 	moves := []move{{name: "grant to " + owner, play: func(p *position) { grant(p, p.enrol(owner)) }}}
 	for i := -1; i < len(p.job.Attempts) && owner != ledger.Referee; i++ {
@@ -493,7 +515,7 @@ const throws = "signs a bad proof"
 // exposeAda has a worker of the first owner refuted on another job, which puts that
 // owner in doubt and recalls what it has vouched for.
 func (s *search) exposeAda(p *position) {
-	p.do(Stage("other", nil, searchSpec()))
+	p.do(Stage("other", nil, s.spec()))
 	liar := p.Horizon()
 	for i, owner := range []string{"ada", "bystander"} {
 		r := s.runs["AT"[i]]

@@ -18,9 +18,10 @@ import (
 
 // A hoarder is the keeper that keeps all that a run gives it.
 type hoarder struct {
-	wish      trace.Wish
-	prefixes  []trace.Prefix
-	snapshots map[uint64]*pb.Content
+	trace.Keeper // it has no hints
+	wish         trace.Wish
+	prefixes     []trace.Prefix
+	snapshots    map[uint64]*pb.Content
 }
 
 func (h *hoarder) Reached(p trace.Prefix) { h.prefixes = append(h.prefixes, p) }
@@ -212,8 +213,9 @@ func TestARunGoesOnFromItsOwnSnapshotOfAnyState(t *testing.T) {
 
 // A mortal is the keeper of a run that is killed once it has made a snapshot.
 type mortal struct {
-	chances int
-	last    *pb.Content
+	trace.Keeper // it has no hints
+	chances      int
+	last         *pb.Content
 }
 
 func (*mortal) Reached(trace.Prefix) {}

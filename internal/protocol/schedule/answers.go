@@ -222,7 +222,7 @@ func (s *Scheduler) bypassIfLate(w *worker, a *attempt, making, uploading time.D
 }
 
 func holdsUpJob(a *attempt) bool {
-	return ledger.Undecided(a.Job) && a.Purpose != ledgerpb.Purpose_PURPOSE_SPOT_CHECK
+	return ledger.Undecided(a.Job) && a.Purpose != game.SpotCheck && a.Purpose != game.DeliveringEarly
 }
 
 // learnLag moves the fleet's lag one small step toward the time that an output took to arrive. Steps that do not
@@ -233,6 +233,7 @@ func (s *Scheduler) learnLag(a *attempt) {
 	}
 	switch step := max(scale(s.lag, lagStep), briefRun); {
 	case a.Serial == 0 || len(a.Job.Disputes) > 0: // in a dispute, a side may be stalling
+	case a.Attempt == a.Job.Attempts[0]: // it may have delivered early, long ago
 	case s.now-a.began-handling(a.Job.Spec)-shortCommitInterval > s.lag: // few deliveries replay anything
 		s.lag += step
 	default:

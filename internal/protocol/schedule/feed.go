@@ -184,7 +184,7 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 	if !slices.ContainsFunc(q.batch.Programs, w.Admitted) || w.awaitsChecks(q) && !q.batch.Options.GetBothAtOnce() {
 		return false
 	}
-	if s.keepsPlace(q, w) || s.awaitsStaging(q, w) {
+	if s.keepsPlace(q, w) || s.awaitsStaging(q, w) || s.leavesToIdler(q, w, s.active, q.batch.BegunClockMs) {
 		return false
 	}
 	// Once no better worker has come for a whole run, all the others may start at once.
@@ -248,7 +248,7 @@ func (s *Scheduler) grantOwed(q *queue, w *worker, urgent bool) bool {
 	// the batch.
 	d := o.debts[i]
 	standing := s.ranked(q, d.job).byParty[w.Party()]
-	if s.leavesToStaged(q, w, standing, o) {
+	if s.leavesToStaged(q, w, standing, o) || s.leavesToIdler(q, w, s.party(w.Party()).workers, d.SinceMs) {
 		return false
 	}
 	if standing != nil && s.prospect(w, d.job) > max(scale(standing.quickest, aboutAsFast), standing.wait+standing.run) {
@@ -359,6 +359,8 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 	}
 	if w.Trusted {
 		grant.Finishes = s.toFinish(job).GetId()
+	} else {
+		s.hurry(q, job, grant)
 	}
 	q.grants, q.grantedSlots = q.grants+1, q.grantedSlots+w.width(job)
 	if q.grantedAt, w.grantedAt, q.run = s.now, s.now, s.usualRun(job); t.known() {

@@ -120,7 +120,7 @@ func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
 // cannot run it. The runs that it owes already take its slots in turn as they come free.
 func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*worker, owedElsewhere time.Duration) *contender {
 	c, free := &contender{Party: p, quickest: longest, full: true}, s.freeSlots[:0]
-	counted := map[*owner]int{}
+	counted, runs := map[*owner]int{}, q.owedBy(p.Name)
 	for w := range each(s, workers) {
 		if !s.working(w) || !s.canRun(w, r.job) {
 			continue
@@ -130,6 +130,7 @@ func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*wo
 		c.quickest, c.canStart = min(c.quickest, run), c.canStart || s.canStart(w, r.job)
 		slots := max(0, min(w.usableSlots(), int(openPerSlot*w.owner.slots)-counted[w.owner]))
 		counted[w.owner] += slots
+		runs += w.queued
 		untilRoom := s.timeUntilRoom(w, r.job)
 		c.full = c.full && untilRoom == longest
 		free = s.appendSlots(free, w, r.job, slots, untilRoom, run, q.urgent)
@@ -146,6 +147,7 @@ func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*wo
 	}
 	c.finish = free[0].finish + owedElsewhere/time.Duration(len(free))
 	c.run, c.wait, c.owing = free[0].run, c.finish-free[0].run, c.finish-unburdened
+	c.finish += s.timeLostToSharing(q, c.run, runs, len(free))
 	lapsed := s.party(p.Name).lapsed
 	c.finish += scale(s.usualAllowance(r.job, c.quickest), lapsed/(lapsed+float64(max(p.Weight(), 1))))
 	// Volunteers can leave their debts behind with their names, so their whole party waits for the trusted workers.
@@ -243,6 +245,9 @@ func (s *Scheduler) requestDraws(q *queue) {
 		return len(again.Jobs) + len(checks.Jobs) + len(starts.Jobs) + len(short.standIns.Jobs) + len(short.online.Jobs)
 	}
 	most := int(max(1, drawsPerSlot*float64(s.slots)*max(1, float64(lead)/float64(max(q.run, 1)))))
+	if s.spreads(q) { // each check then takes several slots
+		most = max(1, most/piecesPerRun)
+	}
 	parties := len(s.ledger.Parties())
 	for tries := 0; tries < min(most+maxSearch, len(q.undrawn.entries)) && requested() < min(most, maxCommands); tries++ {
 		if s.pause(); len(s.ledger.Parties()) != parties {

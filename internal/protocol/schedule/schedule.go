@@ -66,6 +66,9 @@ type Scheduler struct {
 	usualRisk  float64       // the mean over the fleet, by weight
 	lag        time.Duration // how long the fleet usually takes to answer
 
+	machinesBySlots map[int]int // the untrusted ones that have several
+	unended         int         // jobs of all batches, in this plan
+
 	trusted      []*worker // that are working
 	trustedSlots int
 	owedReplays  int // that they may have to make for unheard workers
@@ -118,6 +121,7 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 	s.now += min(elapsed, MaxTick)
 	s.plan = nil
 	queues := s.openQueues(elapsed, wallMs)
+	s.countUnended(queues)
 	for job := range each(s, s.staleJobs) {
 		s.file(job)
 	}
@@ -197,6 +201,7 @@ func (s *Scheduler) sweep(queues []*queue) {
 		}
 	}
 	s.setBudgets(elapsed)
+	s.countMachines()
 	s.timeRuns(queues)
 	s.checkStaging(queues, elapsed)
 	s.noteCrowding(elapsed)

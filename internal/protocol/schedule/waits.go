@@ -61,7 +61,7 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 			reason = s.awaitedReplays(q)
 		}
 		if reason == "" && still {
-			reason = s.whyNothingRuns(q, next)
+			reason = cmp.Or(s.awaitedIdleSlots(q), s.whyNothingRuns(q, next))
 		}
 		if reason == "" && ahead == nil && len(q.undrawn.entries) > 0 { // every job has started, and the draws set the pace
 			reason = s.undersized(q)

@@ -15,6 +15,11 @@ type Keeper interface {
 	Wish() Wish
 	// Saved is given each snapshot that was wished for, which the job's disk has. The run may read it until the next.
 	Saved(Saved)
+	// Hinted is given each hint that the run has made, or the one that a piece ends in. Its chunks are like a snapshot.
+	Hinted(*pb.Hint)
+	// Piece is told that the run has come to the step at which a piece begins, and whether in the same state. If so, it
+	// returns the hint that the piece has ended in, whose chunks the job's disk must then have. It may return nil.
+	Piece(number int, same bool) *pb.Hint
 }
 
 // A Wish says of which state a run is to make a snapshot.
@@ -27,6 +32,8 @@ const (
 	EndOfSection
 	// AnyState asks for the next that can be saved: any of an executable's, or the last of a step function's stretch.
 	AnyState
+	// AHint asks for no snapshot, but for a hint if one is due.
+	AHint
 )
 
 // Saved describes a snapshot.
@@ -44,6 +51,9 @@ func (r *recording) attend(m *Machine, marks, state []byte) (err error) {
 	}
 	grown := r.tellPrefix(keeper)
 	wish := keeper.Wish()
+	if wish == AHint && state != nil {
+		return r.giveHint(m, state)
+	}
 	wanted := wish == AnyState || wish == EndOfSection && grown
 	if !wanted || r.tree.size > maxSnapshotLeaves || r.chunked && !r.hasRoomForFiles(r.chunks) {
 		return nil

@@ -16,7 +16,9 @@ import (
 )
 
 func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) ([]byte, error) {
-	job.rebuilt = progress
+	if job.rebuilt = progress; job.Piece > 0 {
+		return nil, h.runPiece(&ticker{ctx: ctx, progress: progress}, job)
+	}
 	if progress != nil && program.KindOf(job.Task.GetSpec()) == program.StepFunction {
 		job.rebuilt = onlyForward(progress) // its instance runs ahead of its marks
 	}
@@ -107,13 +109,16 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 		if err != nil {
 			return root, nil, fmt.Errorf("writing the trace file: %w", err)
 		}
+		if err = r.attend(m, nil, state); err == nil && m.end == nil {
+			err = h.leap(r, m, state)
+		}
+		if err != nil {
+			return root, nil, err
+		}
 		if m.end != nil {
 			return g.paddingAfter(*m.end, r.sumsBytes).complete(Span{0, g.stretches() - 1}, r.tree.frontier), m.Err(), nil
 		}
 		record = record[:0]
-		if err := r.attend(m, nil, state); err != nil {
-			return root, nil, err
-		}
 	}
 	return r.tree.root(), nil, nil
 }
@@ -189,6 +194,8 @@ type recording struct {
 	task *pb.Task
 	tree growth
 	told int // the sections that its keeper knows of
+	// hinted is the step of the last hint that it gave.
+	hinted uint64
 	// chunks is the trace file of an executable, or nil.
 	chunks *chunkFile
 }

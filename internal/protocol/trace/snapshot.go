@@ -128,6 +128,11 @@ func (m *Machine) snapshot(tree growth, marks, state []byte) (*pb.Content, error
 			return nil, err
 		}
 	}
+	return m.endWithChunks(w)
+}
+
+// endWithChunks finishes a pack with the chunks of the machine's state.
+func (m *Machine) endWithChunks(w *pack.Writer) (*pb.Content, error) {
 	if m.files != nil {
 		if err := m.copyFiles(m.job.Chunks, w); err != nil {
 			return nil, err
@@ -152,27 +157,34 @@ func (m *Machine) copyFiles(from chunk.Source, into chunk.Store) error {
 	return errors.Join(files.Restore(state), files.ReadOwn())
 }
 
-// load brings a machine that has just started to the state of a snapshot, which may have been invented. The job's
-// store gets the files. The other chunks stay in the snapshot.
+// load is adopt for the state of a snapshot.
 func (m *Machine) load(s *snapshot, c *pb.Content) (state []byte, err error) {
 	state = make([]byte, s.state.Size())
-	_, err = io.ReadFull(s.state, state)
-	if err == nil && m.files != nil {
-		m.job.top.snapshot, err = pack.Open(m.job.Disk, c)
+	if _, err = io.ReadFull(s.state, state); err != nil || sha256.Sum256(state) != s.digest {
+		return nil, fmt.Errorf("%w: its state read differently the second time", ErrSnapshot)
+	}
+	return state, m.adopt(s.at, state, c)
+}
+
+// adopt brings a machine that has just started to a state, which may have been invented. The job's
+// store gets the files. The other chunks stay in their pack.
+func (m *Machine) adopt(s uint64, state []byte, chunks *pb.Content) (err error) {
+	if m.files != nil {
+		m.job.top.snapshot, err = pack.Open(m.job.Disk, chunks)
 	}
 	if err == nil {
-		err = m.Restore(s.at, state)
+		err = m.Restore(s, state)
 	}
 	if err == nil && m.files != nil {
 		err = m.copyFiles(m.job.top.snapshot, m.job.Chunks)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %v", ErrSnapshot, err)
+		return fmt.Errorf("%w: %v", ErrSnapshot, err)
 	}
-	if digest, err := m.Digest(); err != nil || digest != s.digest {
-		return nil, fmt.Errorf("%w: its state changes when it is restored", ErrSnapshot)
+	if saved, err := m.Save(false); err != nil || !bytes.Equal(saved, state) {
+		return fmt.Errorf("%w: its state changes when it is restored", ErrSnapshot)
 	}
-	return state, nil
+	return nil
 }
 
 // A topStore is where an instance puts its chunks.

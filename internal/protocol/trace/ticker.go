@@ -51,6 +51,13 @@ func (p *ticker) lookUp(s uint64) error {
 	return p.ctx.Err()
 }
 
+// report says at once that state s has been reached.
+func (p *ticker) report(s uint64) {
+	if p.progress != nil {
+		p.progress(s)
+	}
+}
+
 func (p *ticker) setTimer() {
 	if p.timer == nil {
 		overdue := new(atomic.Bool)

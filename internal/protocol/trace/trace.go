@@ -32,7 +32,8 @@
 // executable's job needs no number of steps, only a bound (exit.go).
 //
 // A worker signs the beginning of its trace as it goes (prefix.go). If it is lost, another machine gets the whole
-// state at that point (snapshot.go), and goes on from there (inherit.go).
+// state at that point (snapshot.go), and goes on from there (inherit.go). A checker with idle slots can take
+// several parts of its run at once (hint.go, piece.go).
 //
 // Every answer is the whole tree, pruned to what the question needs, so [Check]
 // needs only the question and the root. A [Prover] runs the same check before
@@ -87,6 +88,10 @@ type Job struct {
 	Own *pb.Content
 	// Inherited is a snapshot that an heir has found. It may be hostile.
 	Inherited *pb.Content
+	// Hints are those that the run is to give, or whose pieces it may join. They need a Keeper.
+	Hints *pb.Hints
+	// With a Piece, Run takes only the steps from that hint on, counting from 1. It has no trace file and no root.
+	Piece int
 
 	rebuilt func(state uint64) // see [program.Job]
 	// These are two parts of Chunks.

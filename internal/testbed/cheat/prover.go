@@ -3,6 +3,7 @@ package cheat
 import (
 	"bytes"
 	"context"
+	"errors"
 	"strconv"
 	"time"
 
@@ -56,6 +57,11 @@ func (p *prover) Run(ctx context.Context, job trace.Job, traceFile trace.File, p
 	if !affected {
 		return trace.Honest(p.program).Run(ctx, job, traceFile, progress)
 	}
+	if p.kind != slow { // the others count their steps, and so take them all in one run
+		if job.Hints = (&pb.Hints{Every: job.Hints.GetEvery()}); job.Piece > 0 {
+			return nil, errors.ErrUnsupported
+		}
+	}
 	misdeed := Misdeed{Misdeed: p.kind, Attempt: strconv.FormatUint(job.Task.Attempt, 10), Step: d.step}
 	switch p.kind {
 	case stall:
@@ -83,7 +89,7 @@ func (p *prover) Run(ctx context.Context, job trace.Job, traceFile trace.File, p
 	if err != nil {
 		return nil, err
 	}
-	if affected && job.Task.Attempt != 0 {
+	if affected && job.Task.Attempt != 0 && job.Piece == 0 {
 		p.confess(misdeed)
 	}
 	return root, nil

@@ -40,6 +40,14 @@ func Siege(seed uint64, story io.Writer) (Tally, error) {
 	return simulate(seed, story, (*draft).besiege)
 }
 
+// SiegeOfExecutables is [Siege] for jobs that run to their exit. Where the fleet has slots to spare, they have hints.
+func SiegeOfExecutables(seed uint64, story io.Writer) (Tally, error) {
+	return simulate(seed, story, func(n *draft) {
+		n.toExit = true
+		n.besiege()
+	})
+}
+
 // RunExecutables is [Run] for jobs that run to their exit. Their bounds and their trials say little of their lengths.
 func RunExecutables(seed uint64, story io.Writer) (Tally, error) {
 	return simulate(seed, story, func(n *draft) {
@@ -249,6 +257,9 @@ func (n *draft) besiege() {
 	for i := range specs {
 		specs[i] = ledgertest.Spec(ledgertest.Lasting, uint16(i), steps)
 		specs[i].Layout = &pb.Layout{StretchStates: 8, FingerprintBytes: 8}
+		if n.toExit {
+			ledgertest.AsExecutable(specs[i], trace.DefaultBound, steps)
+		}
 	}
 	n.submitSoon(ledgertest.Stage("a", &pb.BatchOptions{}, specs...))
 }

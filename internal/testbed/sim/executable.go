@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -61,6 +62,20 @@ func executableBill(ask *pb.Ask, run time.Duration, speed float64, of sizes) (b 
 		b = bill{replay, stretch, stateBytes}
 	case pb.QuestionKind_QUESTION_KIND_STATE:
 		b = bill{worker: replay + time.Duration(stateBytes)*packingPerByte, uploadedBytes: stateBytes + outputBytes/2}
+	}
+	b.referee += time.Duration(b.uploadedBytes) * workPerByte
+	return b
+}
+
+// deliveryBill is executableBill for the delivery of a job that does run to its exit. The ledger has then drawn the sample
+// at an executable's rate, and the question says how far the stretch is from one of the checkpoints that the lab's executable would have.
+func deliveryBill(task *pb.Task, q *pb.Question, run time.Duration, speed float64, of sizes) bill {
+	b := bill{worker: time.Duration(of.outputBytes) * packingPerByte, uploadedBytes: of.outputBytes}
+	if len(q.Reruns) > 0 {
+		step, leg := run/time.Duration(ledgertest.Length(task.Spec)), run/time.Duration(max(1, trace.CheckpointsWithin(labExecutable, time.Duration(float64(run)/speed))))
+		b.referee = step * time.Duration(q.Reruns[0].LastState-q.Reruns[0].FirstState+1)
+		b.worker += step*time.Duration(q.Reruns[0].FirstState)%leg + b.referee
+		b.uploadedBytes += of.stateBytes
 	}
 	b.referee += time.Duration(b.uploadedBytes) * workPerByte
 	return b

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func TestAPipeIsSharedEvenly(t *testing.T) {
@@ -18,7 +20,7 @@ func TestAPipeIsSharedEvenly(t *testing.T) {
 	}
 }
 
-// One job's two runs of 100 s follow each other, so each cost can be read from the batch's time.
+// One job's two runs of 100 s are made at once, and its delivery follows them, so each cost can be read from the batch's time.
 func TestANightPaysForTheJailAndForEachLink(t *testing.T) {
 	const tenSecondsAtOneMbit = 10 * bytesPerMbit
 	output := func(int) (int64, int64) { return 0, tenSecondsAtOneMbit }
@@ -30,7 +32,7 @@ func TestANightPaysForTheJailAndForEachLink(t *testing.T) {
 		for _, w := range n.AddMany(2, Machine{}) {
 			w.Link = link
 		}
-		b.Name, b.Jobs, b.Run, b.Executable = "a", 1, 100*time.Second, true
+		b.Name, b.Jobs, b.Run, b.Executable, b.Options = "a", 1, 100*time.Second, true, &pb.BatchOptions{BothAtOnce: true}
 		n.Submit(b)
 		return finish(t, n, time.Hour)
 	}
@@ -39,7 +41,7 @@ func TestANightPaysForTheJailAndForEachLink(t *testing.T) {
 		Report
 		more time.Duration
 	}{
-		"the jail":            {play(Batch{SizesOf: output, Jail: 0.04, StartUp: time.Second}, fast, Network{}), 10 * time.Second},
+		"the jail":            {play(Batch{SizesOf: output, Jail: 0.04, StartUp: time.Second}, fast, Network{}), 5 * time.Second},
 		"the uplink":          {play(Batch{SizesOf: output}, Link{UpMbit: 1}, Network{}), 10 * time.Second},
 		"the download":        {play(Batch{SizesOf: output}, fast, Network{LabMbit: 1}), 10 * time.Second},
 		"the input, staged":   {play(Batch{SizesOf: output, SharedBytes: tenSecondsAtOneMbit}, Link{UpMbit: 1000, DownMbit: 1}, Network{}), 10 * time.Second},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -29,6 +30,9 @@ func (n *Night) examine(task *pb.Task, ask *pb.Ask, answer *pb.Answer, accused *
 	})
 	size := n.sizesOf[string(task.Spec.Input.Sha256)]
 	if n.executables[string(task.Spec.Input.Sha256)] && !answer.Unavailable {
+		if program.KindOf(task.Spec) == program.Executable && ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_DELIVERY {
+			return finding, deliveryBill(task, ask.Question, n.RunTime(task.Spec), speed, size), err
+		}
 		return finding, executableBill(ask, n.RunTime(task.Spec), speed, size), err
 	}
 	parts := time.Duration(labStretches)

@@ -31,11 +31,15 @@ type run struct {
 	shareAt   time.Duration // the age at which its next shared checkpoint is due
 	inherited *pb.Content
 	skipped   time.Duration // the part that other machines have made
+	startedAt time.Duration
+	hinting   *hinting // nil unless it gives or has hints
 }
 
 func (r *run) job() trace.Job {
 	job := ledgertest.JobOf(r.Task)
-	job.Inherited = r.inherited
+	if job.Inherited = r.inherited; r.hinting != nil {
+		job.Hints, job.Keeper = r.hinting.hints, r.hinting
+	}
 	return job
 }
 
@@ -46,7 +50,7 @@ func (w *Worker) run(a workerside.Run) {
 		w.ending(0, func() { w.planner.Failed(w.clock(), a.ID, "the disk is full", false) })
 		return
 	}
-	r := &run{id: a.ID}
+	r := &run{id: a.ID, startedAt: w.now}
 	if from != nil {
 		w.tell("%s resumes attempt %d", w.name, a.Task.Attempt)
 		w.tally["runs resumed"]++
@@ -62,6 +66,7 @@ func (w *Worker) run(a workerside.Run) {
 	})
 	r.Sign = func() *pb.Prefix { return w.sign(r) }
 	w.skipAhead(r)
+	w.foreseeHints(r, a.Hints)
 }
 
 func (r *run) ranBefore() time.Duration {
@@ -133,6 +138,9 @@ func (w *Worker) endRun(r *run) bool {
 // stop cuts a run short, or finds that it is too late to. Other work is brief,
 // and ends by itself.
 func (w *Worker) stop(id workerside.ID) {
+	if p := w.endPiece(id); p != nil {
+		p.since = 0
+	}
 	i := slices.IndexFunc(w.runs, func(r *run) bool { return r.id == id })
 	if i < 0 {
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -81,7 +82,11 @@ func (s *stream) hear(r *pb.Report) {
 		return
 	}
 	s.heardAt, s.conversation.CommitGap = n.now, n.log.commitGap()
-	commands, answers := s.conversation.Check(s.conversation.Hear(n.ledger, r, n.clock()))
+	news := s.conversation.Hear(n.ledger, r, n.clock())
+	commands, answers := s.conversation.Check(news)
+	for _, hint := range news.Hints {
+		commands = append(commands, ledgertest.Command(hint))
+	}
 	n.post(commands...)
 	s.heartbeat = s.conversation.Heartbeat(s.worker.uploading())
 	if s.heartbeat != nil {

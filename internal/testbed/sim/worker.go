@@ -52,6 +52,7 @@ type Worker struct {
 	stream     *stream
 	dials      int
 	runs       []*run
+	pieces     []*piece // under way
 	rebuilding []uint64 // the attempts whose states it is
 	alarm      alarm
 }
@@ -144,7 +145,7 @@ func (w *Worker) Up() {
 	if w.limits.Time > 0 {
 		config.Deadline = w.clock().Add(w.limits.Time)
 	}
-	w.planner = workerside.New(config)
+	w.planner, w.pieces = workerside.New(config), nil
 	w.host = &gang.Host{Machine: w.Machine, World: w.Night, Name: w.name, Send: w.send, Quit: w.HangUp}
 	w.host.Start()
 	if w.disk.key == nil || w.home != nil {
@@ -230,6 +231,9 @@ func (w *Worker) send(r *pb.Report) {
 
 // act carries out what the planner wants now.
 func (w *Worker) act() {
+	for _, r := range w.runs {
+		w.attendToHints(r)
+	}
 	for i := 0; w.Behaviour == nil && i < len(w.runs); i++ { // a behaviour speaks for itself
 		r, signed := w.runs[i], w.runs[i].prefix
 		if w.planner.Progressed(r.id, r.Step()); w.sign(r) != signed {
@@ -246,6 +250,8 @@ func (w *Worker) act() {
 			w.stage(a)
 		case workerside.Run:
 			w.run(a)
+		case workerside.Piece:
+			w.runPiece(a)
 		case workerside.Probe:
 			root, _ := w.Player.Prover(w.auditor.Confess).Run(context.Background(), ledgertest.JobOf(a.Task), &trace.MemoryFile{}, nil)
 			w.ending(w.upTo(20*time.Millisecond), func() { w.planner.Probed(a.ID, root) })

@@ -84,7 +84,7 @@ func (x Close_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Close_Reason.Descriptor instead.
 func (Close_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36, 0}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Proposal is a group of commands, applied in order and atomically.
@@ -260,6 +260,7 @@ type Command struct {
 	//	*Command_Tested
 	//	*Command_Commit
 	//	*Command_Answered
+	//	*Command_AddHint
 	//	*Command_SetLost
 	//	*Command_Grant
 	//	*Command_Close
@@ -532,6 +533,15 @@ func (x *Command) GetAnswered() *Answered {
 	return nil
 }
 
+func (x *Command) GetAddHint() *AddHint {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddHint); ok {
+			return x.AddHint
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetLost() *SetLost {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetLost); ok {
@@ -775,6 +785,10 @@ type Command_Answered struct {
 	Answered *Answered `protobuf:"bytes,14,opt,name=answered,proto3,oneof"`
 }
 
+type Command_AddHint struct {
+	AddHint *AddHint `protobuf:"bytes,620,opt,name=add_hint,json=addHint,proto3,oneof"`
+}
+
 type Command_SetLost struct {
 	// From a node, about its own storage.
 	SetLost *SetLost `protobuf:"bytes,111,opt,name=set_lost,json=setLost,proto3,oneof"`
@@ -887,6 +901,8 @@ func (*Command_Tested) isCommand_Kind() {}
 func (*Command_Commit) isCommand_Kind() {}
 
 func (*Command_Answered) isCommand_Kind() {}
+
+func (*Command_AddHint) isCommand_Kind() {}
 
 func (*Command_SetLost) isCommand_Kind() {}
 
@@ -2512,6 +2528,59 @@ func (x *Answered) GetFinding() *v1.Finding {
 	return nil
 }
 
+// AddHint keeps a hint whose chunks are durable.
+type AddHint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Hint          *v1.Hint               `protobuf:"bytes,2,opt,name=hint,proto3" json:"hint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddHint) Reset() {
+	*x = AddHint{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddHint) ProtoMessage() {}
+
+func (x *AddHint) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddHint.ProtoReflect.Descriptor instead.
+func (*AddHint) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *AddHint) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *AddHint) GetHint() *v1.Hint {
+	if x != nil {
+		return x.Hint
+	}
+	return nil
+}
+
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -2524,15 +2593,19 @@ type Grant struct {
 	// The build that the worker is to run. Empty for a built-in program.
 	Platform string `protobuf:"bytes,30,opt,name=platform,proto3" json:"platform,omitempty"`
 	// As in Attempt.
-	AllowedMs     int64  `protobuf:"varint,100,opt,name=allowed_ms,json=allowedMs,proto3" json:"allowed_ms,omitempty"`
-	Finishes      uint64 `protobuf:"varint,500,opt,name=finishes,proto3" json:"finishes,omitempty"`
+	AllowedMs int64  `protobuf:"varint,100,opt,name=allowed_ms,json=allowedMs,proto3" json:"allowed_ms,omitempty"`
+	Finishes  uint64 `protobuf:"varint,500,opt,name=finishes,proto3" json:"finishes,omitempty"`
+	// For a job's first attempt: it is to give hints, about so many steps apart.
+	HintEvery uint64 `protobuf:"varint,620,opt,name=hint_every,json=hintEvery,proto3" json:"hint_every,omitempty"`
+	// For its second: the first is to deliver meanwhile.
+	DeliverEarly  bool `protobuf:"varint,621,opt,name=deliver_early,json=deliverEarly,proto3" json:"deliver_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2617,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2630,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -2616,6 +2689,20 @@ func (x *Grant) GetFinishes() uint64 {
 	return 0
 }
 
+func (x *Grant) GetHintEvery() uint64 {
+	if x != nil {
+		return x.HintEvery
+	}
+	return 0
+}
+
+func (x *Grant) GetDeliverEarly() bool {
+	if x != nil {
+		return x.DeliverEarly
+	}
+	return false
+}
+
 // Tick advances the cluster's clock, which counts the time during which there was a leader.
 type Tick struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2626,7 +2713,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2725,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2738,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Tick) GetClockMs() int64 {
@@ -2676,7 +2763,7 @@ type HoldDraws struct {
 
 func (x *HoldDraws) Reset() {
 	*x = HoldDraws{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2775,7 @@ func (x *HoldDraws) String() string {
 func (*HoldDraws) ProtoMessage() {}
 
 func (x *HoldDraws) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2788,7 @@ func (x *HoldDraws) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldDraws.ProtoReflect.Descriptor instead.
 func (*HoldDraws) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HoldDraws) GetRanking() []string {
@@ -2740,7 +2827,7 @@ type DrawFor struct {
 
 func (x *DrawFor) Reset() {
 	*x = DrawFor{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2839,7 @@ func (x *DrawFor) String() string {
 func (*DrawFor) ProtoMessage() {}
 
 func (x *DrawFor) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2852,7 @@ func (x *DrawFor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawFor.ProtoReflect.Descriptor instead.
 func (*DrawFor) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrawFor) GetBatch() uint32 {
@@ -2813,7 +2900,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2912,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2925,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Miss) GetAttempt() uint64 {
@@ -2858,7 +2945,7 @@ type Hasten struct {
 
 func (x *Hasten) Reset() {
 	*x = Hasten{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +2957,7 @@ func (x *Hasten) String() string {
 func (*Hasten) ProtoMessage() {}
 
 func (x *Hasten) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +2970,7 @@ func (x *Hasten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hasten.ProtoReflect.Descriptor instead.
 func (*Hasten) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Hasten) GetAttempt() uint64 {
@@ -2903,7 +2990,7 @@ type FreeTrace struct {
 
 func (x *FreeTrace) Reset() {
 	*x = FreeTrace{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +3002,7 @@ func (x *FreeTrace) String() string {
 func (*FreeTrace) ProtoMessage() {}
 
 func (x *FreeTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3015,7 @@ func (x *FreeTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeTrace.ProtoReflect.Descriptor instead.
 func (*FreeTrace) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FreeTrace) GetAttempt() uint64 {
@@ -2957,7 +3044,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3056,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3069,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Close) GetReason() Close_Reason {
@@ -3045,7 +3132,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3144,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3157,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Open) GetBatch() uint32 {
@@ -3100,7 +3187,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3199,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3212,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -3158,7 +3245,7 @@ type RecallMore struct {
 
 func (x *RecallMore) Reset() {
 	*x = RecallMore{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3257,7 @@ func (x *RecallMore) String() string {
 func (*RecallMore) ProtoMessage() {}
 
 func (x *RecallMore) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3270,7 @@ func (x *RecallMore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMore.ProtoReflect.Descriptor instead.
 func (*RecallMore) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
 }
 
 // Fade lowers all suspicion, because time has passed.
@@ -3197,7 +3284,7 @@ type Fade struct {
 
 func (x *Fade) Reset() {
 	*x = Fade{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3296,7 @@ func (x *Fade) String() string {
 func (*Fade) ProtoMessage() {}
 
 func (x *Fade) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3309,7 @@ func (x *Fade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fade.ProtoReflect.Descriptor instead.
 func (*Fade) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Fade) GetAfter() uint64 {
@@ -3243,7 +3330,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3342,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3355,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -3311,7 +3398,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3410,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3423,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -3429,7 +3516,7 @@ type Statements struct {
 
 func (x *Statements) Reset() {
 	*x = Statements{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3528,7 @@ func (x *Statements) String() string {
 func (*Statements) ProtoMessage() {}
 
 func (x *Statements) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3541,7 @@ func (x *Statements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statements.ProtoReflect.Descriptor instead.
 func (*Statements) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Statements) GetBefore() int64 {
@@ -3484,7 +3571,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3583,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3596,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -3543,7 +3630,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3642,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3655,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -3582,7 +3669,7 @@ var File_twinstep_ledger_commands_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x1btwinstep/ledger/state.proto\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc7\x01\n" +
+	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x1btwinstep/ledger/state.proto\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc7\x01\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12#\n" +
@@ -3592,7 +3679,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\fR\x03try\x12\x1a\n" +
-	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\x80\x11\n" +
+	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xb8\x11\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
@@ -3623,7 +3710,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06arrive\x18) \x01(\v2\x17.twinstep.ledger.ArriveH\x00R\x06arrive\x121\n" +
 	"\x06tested\x18\v \x01(\v2\x17.twinstep.ledger.TestedH\x00R\x06tested\x121\n" +
 	"\x06commit\x18\f \x01(\v2\x17.twinstep.ledger.CommitH\x00R\x06commit\x127\n" +
-	"\banswered\x18\x0e \x01(\v2\x19.twinstep.ledger.AnsweredH\x00R\banswered\x125\n" +
+	"\banswered\x18\x0e \x01(\v2\x19.twinstep.ledger.AnsweredH\x00R\banswered\x126\n" +
+	"\badd_hint\x18\xec\x04 \x01(\v2\x18.twinstep.ledger.AddHintH\x00R\aaddHint\x125\n" +
 	"\bset_lost\x18o \x01(\v2\x18.twinstep.ledger.SetLostH\x00R\asetLost\x12.\n" +
 	"\x05grant\x18\x14 \x01(\v2\x16.twinstep.ledger.GrantH\x00R\x05grant\x12/\n" +
 	"\x05close\x18\x88\x04 \x01(\v2\x16.twinstep.ledger.CloseH\x00R\x05close\x12,\n" +
@@ -3762,7 +3850,10 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bAnswered\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12.\n" +
-	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"\xd1\x01\n" +
+	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"J\n" +
+	"\aAddHint\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
+	"\x04hint\x18\x02 \x01(\v2\x11.twinstep.v1.HintR\x04hint\"\x97\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -3772,7 +3863,10 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bplatform\x18\x1e \x01(\tR\bplatform\x12\x1d\n" +
 	"\n" +
 	"allowed_ms\x18d \x01(\x03R\tallowedMs\x12\x1b\n" +
-	"\bfinishes\x18\xf4\x03 \x01(\x04R\bfinishes\"!\n" +
+	"\bfinishes\x18\xf4\x03 \x01(\x04R\bfinishes\x12\x1e\n" +
+	"\n" +
+	"hint_every\x18\xec\x04 \x01(\x04R\thintEvery\x12$\n" +
+	"\rdeliver_early\x18\xed\x04 \x01(\bR\fdeliverEarly\"!\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\"n\n" +
 	"\tHoldDraws\x12\x18\n" +
@@ -3860,7 +3954,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(Close_Reason)(0),       // 0: twinstep.ledger.Close.Reason
 	(*Proposal)(nil),        // 1: twinstep.ledger.Proposal
@@ -3892,44 +3986,46 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Tested)(nil),          // 27: twinstep.ledger.Tested
 	(*Commit)(nil),          // 28: twinstep.ledger.Commit
 	(*Answered)(nil),        // 29: twinstep.ledger.Answered
-	(*Grant)(nil),           // 30: twinstep.ledger.Grant
-	(*Tick)(nil),            // 31: twinstep.ledger.Tick
-	(*HoldDraws)(nil),       // 32: twinstep.ledger.HoldDraws
-	(*DrawFor)(nil),         // 33: twinstep.ledger.DrawFor
-	(*Miss)(nil),            // 34: twinstep.ledger.Miss
-	(*Hasten)(nil),          // 35: twinstep.ledger.Hasten
-	(*FreeTrace)(nil),       // 36: twinstep.ledger.FreeTrace
-	(*Close)(nil),           // 37: twinstep.ledger.Close
-	(*Open)(nil),            // 38: twinstep.ledger.Open
-	(*Silence)(nil),         // 39: twinstep.ledger.Silence
-	(*RecallMore)(nil),      // 40: twinstep.ledger.RecallMore
-	(*Fade)(nil),            // 41: twinstep.ledger.Fade
-	(*Bypass)(nil),          // 42: twinstep.ledger.Bypass
-	(*Counters)(nil),        // 43: twinstep.ledger.Counters
-	(*Statements)(nil),      // 44: twinstep.ledger.Statements
-	(*BlobUse)(nil),         // 45: twinstep.ledger.BlobUse
-	(*Versions)(nil),        // 46: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 47: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 48: twinstep.v1.Token
-	(*v1.Program)(nil),      // 49: twinstep.v1.Program
-	(*Batch)(nil),           // 50: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 51: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 52: twinstep.v1.Mount
-	(v1.Action)(0),          // 53: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 54: twinstep.v1.Finding
-	(*v1.Prefix)(nil),       // 55: twinstep.v1.Prefix
-	(*Backlog)(nil),         // 56: twinstep.ledger.Backlog
+	(*AddHint)(nil),         // 30: twinstep.ledger.AddHint
+	(*Grant)(nil),           // 31: twinstep.ledger.Grant
+	(*Tick)(nil),            // 32: twinstep.ledger.Tick
+	(*HoldDraws)(nil),       // 33: twinstep.ledger.HoldDraws
+	(*DrawFor)(nil),         // 34: twinstep.ledger.DrawFor
+	(*Miss)(nil),            // 35: twinstep.ledger.Miss
+	(*Hasten)(nil),          // 36: twinstep.ledger.Hasten
+	(*FreeTrace)(nil),       // 37: twinstep.ledger.FreeTrace
+	(*Close)(nil),           // 38: twinstep.ledger.Close
+	(*Open)(nil),            // 39: twinstep.ledger.Open
+	(*Silence)(nil),         // 40: twinstep.ledger.Silence
+	(*RecallMore)(nil),      // 41: twinstep.ledger.RecallMore
+	(*Fade)(nil),            // 42: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 43: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 44: twinstep.ledger.Counters
+	(*Statements)(nil),      // 45: twinstep.ledger.Statements
+	(*BlobUse)(nil),         // 46: twinstep.ledger.BlobUse
+	(*Versions)(nil),        // 47: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 48: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 49: twinstep.v1.Token
+	(*v1.Program)(nil),      // 50: twinstep.v1.Program
+	(*Batch)(nil),           // 51: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 52: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 53: twinstep.v1.Mount
+	(v1.Action)(0),          // 54: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 55: twinstep.v1.Finding
+	(*v1.Hint)(nil),         // 56: twinstep.v1.Hint
+	(*v1.Prefix)(nil),       // 57: twinstep.v1.Prefix
+	(*Backlog)(nil),         // 58: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Proposal.call:type_name -> twinstep.ledger.Call
-	47, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	48, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	4,  // 3: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	6,  // 4: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	7,  // 5: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
 	10, // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
 	8,  // 7: twinstep.ledger.Command.close_accounts:type_name -> twinstep.ledger.CloseAccounts
-	48, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	49, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	17, // 9: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	18, // 10: twinstep.ledger.Command.end_tokens:type_name -> twinstep.ledger.EndTokens
 	19, // 11: twinstep.ledger.Command.readmit:type_name -> twinstep.ledger.Readmit
@@ -3939,7 +4035,7 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	11, // 15: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
 	12, // 16: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
 	13, // 17: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	49, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	50, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
 	26, // 19: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
 	23, // 20: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
 	24, // 21: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
@@ -3947,39 +4043,41 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	27, // 23: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
 	28, // 24: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
 	29, // 25: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	14, // 26: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
-	30, // 27: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	37, // 28: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
-	38, // 29: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
-	39, // 30: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	16, // 31: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	15, // 32: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	42, // 33: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	41, // 34: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	40, // 35: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
-	31, // 36: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
-	32, // 37: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
-	34, // 38: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
-	35, // 39: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
-	9,  // 40: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
-	36, // 41: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
-	50, // 42: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	5,  // 43: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	51, // 44: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	52, // 45: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	53, // 46: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	54, // 47: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	33, // 48: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	0,  // 49: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
-	55, // 50: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
-	56, // 51: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	44, // 52: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
-	49, // 53: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	30, // 26: twinstep.ledger.Command.add_hint:type_name -> twinstep.ledger.AddHint
+	14, // 27: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
+	31, // 28: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	38, // 29: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
+	39, // 30: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
+	40, // 31: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	16, // 32: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	15, // 33: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
+	43, // 34: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	42, // 35: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	41, // 36: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
+	32, // 37: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
+	33, // 38: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
+	35, // 39: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
+	36, // 40: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
+	9,  // 41: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
+	37, // 42: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
+	51, // 43: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	5,  // 44: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	52, // 45: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	53, // 46: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	54, // 47: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	55, // 48: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	56, // 49: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
+	34, // 50: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	0,  // 51: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
+	57, // 52: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
+	58, // 53: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	45, // 54: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
+	50, // 55: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -4012,6 +4110,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Tested)(nil),
 		(*Command_Commit)(nil),
 		(*Command_Answered)(nil),
+		(*Command_AddHint)(nil),
 		(*Command_SetLost)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Close)(nil),
@@ -4037,7 +4136,7 @@ func file_twinstep_ledger_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

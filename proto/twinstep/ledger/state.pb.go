@@ -42,6 +42,8 @@ const (
 	Purpose_PURPOSE_OPENING Purpose = 5
 	// To open a state from which the referee can name a refuted root's wrong step.
 	Purpose_PURPOSE_NAMING Purpose = 6
+	// A delivery before its job's check has ended. Nothing waits for it.
+	Purpose_PURPOSE_EARLY_DELIVERY Purpose = 7
 )
 
 // Enum value maps for Purpose.
@@ -54,15 +56,17 @@ var (
 		4: "PURPOSE_WITNESS",
 		5: "PURPOSE_OPENING",
 		6: "PURPOSE_NAMING",
+		7: "PURPOSE_EARLY_DELIVERY",
 	}
 	Purpose_value = map[string]int32{
-		"PURPOSE_UNSPECIFIED": 0,
-		"PURPOSE_DISPUTE":     1,
-		"PURPOSE_DELIVERY":    2,
-		"PURPOSE_SPOT_CHECK":  3,
-		"PURPOSE_WITNESS":     4,
-		"PURPOSE_OPENING":     5,
-		"PURPOSE_NAMING":      6,
+		"PURPOSE_UNSPECIFIED":    0,
+		"PURPOSE_DISPUTE":        1,
+		"PURPOSE_DELIVERY":       2,
+		"PURPOSE_SPOT_CHECK":     3,
+		"PURPOSE_WITNESS":        4,
+		"PURPOSE_OPENING":        5,
+		"PURPOSE_NAMING":         6,
+		"PURPOSE_EARLY_DELIVERY": 7,
 	}
 )
 
@@ -466,6 +470,8 @@ type Job struct {
 	Disputes   []*v1.Dispute `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	// The parties that were drawn for its later attempts, in order.
 	Draws []*Draw `protobuf:"bytes,100,rep,name=draws,proto3" json:"draws,omitempty"`
+	// The latest that its first attempt has given, for as long as its second can use them.
+	Hints []*v1.Hint `protobuf:"bytes,620,rep,name=hints,proto3" json:"hints,omitempty"`
 	// It was picked for a trusted replay, or two parties gave it back. It is not accepted without one.
 	NeedsReplay bool `protobuf:"varint,7,opt,name=needs_replay,json=needsReplay,proto3" json:"needs_replay,omitempty"`
 	// Only workers that are marked for drift agree on it. It waits for a trusted replay, or for one of those marks to end.
@@ -621,6 +627,13 @@ func (x *Job) GetDisputes() []*v1.Dispute {
 func (x *Job) GetDraws() []*Draw {
 	if x != nil {
 		return x.Draws
+	}
+	return nil
+}
+
+func (x *Job) GetHints() []*v1.Hint {
+	if x != nil {
+		return x.Hints
 	}
 	return nil
 }
@@ -1107,6 +1120,12 @@ type Attempt struct {
 	Bypassed bool `protobuf:"varint,20,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
 	// The number that chose the stretch of its sampled delivery.
 	StretchDraw *uint64 `protobuf:"varint,183,opt,name=stretch_draw,json=stretchDraw,proto3,oneof" json:"stretch_draw,omitempty"`
+	// What it has delivered early, until its job's check has ended.
+	Delivered *v1.Finding `protobuf:"bytes,620,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// As in its Grant.
+	HintEvery uint64 `protobuf:"varint,621,opt,name=hint_every,json=hintEvery,proto3" json:"hint_every,omitempty"`
+	// How many it has given or, if it is a check, was given.
+	Hints uint32 `protobuf:"varint,622,opt,name=hints,proto3" json:"hints,omitempty"`
 	// It left a question unanswered, and is asked no more.
 	Silent bool `protobuf:"varint,14,opt,name=silent,proto3" json:"silent,omitempty"`
 	// It is silent because the program failed on its answer, at the referee or by its own word.
@@ -1331,6 +1350,27 @@ func (x *Attempt) GetBypassed() bool {
 func (x *Attempt) GetStretchDraw() uint64 {
 	if x != nil && x.StretchDraw != nil {
 		return *x.StretchDraw
+	}
+	return 0
+}
+
+func (x *Attempt) GetDelivered() *v1.Finding {
+	if x != nil {
+		return x.Delivered
+	}
+	return nil
+}
+
+func (x *Attempt) GetHintEvery() uint64 {
+	if x != nil {
+		return x.HintEvery
+	}
+	return 0
+}
+
+func (x *Attempt) GetHints() uint32 {
+	if x != nil {
+		return x.Hints
 	}
 	return 0
 }
@@ -2540,7 +2580,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xe6\t\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xe6\t\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2584,7 +2624,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x12first_accounted_ms\x18\x84\x02 \x01(\x03R\x10firstAccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\x97\v\n" +
+	"\x14_unstarted_statement\"\xc1\v\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2598,7 +2638,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"unrepeated\x124\n" +
 	"\battempts\x18\x05 \x03(\v2\x18.twinstep.ledger.AttemptR\battempts\x120\n" +
 	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12+\n" +
-	"\x05draws\x18d \x03(\v2\x15.twinstep.ledger.DrawR\x05draws\x12!\n" +
+	"\x05draws\x18d \x03(\v2\x15.twinstep.ledger.DrawR\x05draws\x12(\n" +
+	"\x05hints\x18\xec\x04 \x03(\v2\x11.twinstep.v1.HintR\x05hints\x12!\n" +
 	"\fneeds_replay\x18\a \x01(\bR\vneedsReplay\x12\x1e\n" +
 	"\n" +
 	"all_marked\x18\x9a\x03 \x01(\bR\tallMarked\x12+\n" +
@@ -2657,7 +2698,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xfb\x0e\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xe7\x0f\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2677,7 +2718,11 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\afinding\x18\r \x01(\v2\x14.twinstep.v1.FindingR\afinding\x122\n" +
 	"\tput_aside\x18< \x01(\v2\x15.twinstep.v1.QuestionR\bputAside\x12\x1a\n" +
 	"\bbypassed\x18\x14 \x01(\bR\bbypassed\x12'\n" +
-	"\fstretch_draw\x18\xb7\x01 \x01(\x04H\x00R\vstretchDraw\x88\x01\x01\x12\x16\n" +
+	"\fstretch_draw\x18\xb7\x01 \x01(\x04H\x00R\vstretchDraw\x88\x01\x01\x123\n" +
+	"\tdelivered\x18\xec\x04 \x01(\v2\x14.twinstep.v1.FindingR\tdelivered\x12\x1e\n" +
+	"\n" +
+	"hint_every\x18\xed\x04 \x01(\x04R\thintEvery\x12\x15\n" +
+	"\x05hints\x18\xee\x04 \x01(\rR\x05hints\x12\x16\n" +
 	"\x06silent\x18\x0e \x01(\bR\x06silent\x12#\n" +
 	"\funanswerable\x18\xaa\x01 \x01(\bR\funanswerable\x12,\n" +
 	"\arefuted\x18\x0f \x01(\v2\x12.twinstep.v1.StepsR\arefuted\x12&\n" +
@@ -2818,7 +2863,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\"6\n" +
 	"\tMilestone\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\rR\x05ended*\xa3\x01\n" +
+	"\x05ended\x18\x02 \x01(\rR\x05ended*\xbf\x01\n" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPURPOSE_DISPUTE\x10\x01\x12\x14\n" +
@@ -2826,7 +2871,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x12PURPOSE_SPOT_CHECK\x10\x03\x12\x13\n" +
 	"\x0fPURPOSE_WITNESS\x10\x04\x12\x13\n" +
 	"\x0fPURPOSE_OPENING\x10\x05\x12\x12\n" +
-	"\x0ePURPOSE_NAMING\x10\x06B=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
+	"\x0ePURPOSE_NAMING\x10\x06\x12\x1a\n" +
+	"\x16PURPOSE_EARLY_DELIVERY\x10\aB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
 
 var (
 	file_twinstep_ledger_state_proto_rawDescOnce sync.Once
@@ -2863,18 +2909,19 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(*v1.Spec)(nil),         // 17: twinstep.v1.Spec
 	(*v1.Odds)(nil),         // 18: twinstep.v1.Odds
 	(*v1.Dispute)(nil),      // 19: twinstep.v1.Dispute
-	(*v1.Result)(nil),       // 20: twinstep.v1.Result
-	(v1.Recall)(0),          // 21: twinstep.v1.Recall
-	(*v1.Mount)(nil),        // 22: twinstep.v1.Mount
-	(v1.AttemptState)(0),    // 23: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 24: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 25: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 26: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 27: twinstep.v1.VerdictKind
-	(*v1.Prefix)(nil),       // 28: twinstep.v1.Prefix
-	(*v1.Opened)(nil),       // 29: twinstep.v1.Opened
-	(v1.Hold)(0),            // 30: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 31: twinstep.v1.Admission
+	(*v1.Hint)(nil),         // 20: twinstep.v1.Hint
+	(*v1.Result)(nil),       // 21: twinstep.v1.Result
+	(v1.Recall)(0),          // 22: twinstep.v1.Recall
+	(*v1.Mount)(nil),        // 23: twinstep.v1.Mount
+	(v1.AttemptState)(0),    // 24: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 25: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 26: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 27: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 28: twinstep.v1.VerdictKind
+	(*v1.Prefix)(nil),       // 29: twinstep.v1.Prefix
+	(*v1.Opened)(nil),       // 30: twinstep.v1.Opened
+	(v1.Hold)(0),            // 31: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 32: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	15, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
@@ -2888,35 +2935,37 @@ var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	6,  // 8: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
 	19, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
 	5,  // 10: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	20, // 11: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	21, // 12: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
-	22, // 13: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
-	23, // 14: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	24, // 15: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
-	0,  // 16: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	25, // 17: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	24, // 18: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	26, // 19: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	27, // 20: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	11, // 21: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	11, // 22: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	13, // 23: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	28, // 24: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
-	29, // 25: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
-	30, // 26: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	8,  // 27: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
-	11, // 28: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	31, // 29: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	11, // 30: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	11, // 31: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	11, // 32: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	13, // 33: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	11, // 34: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	20, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
+	21, // 12: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	22, // 13: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	23, // 14: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
+	24, // 15: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	25, // 16: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	0,  // 17: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
+	26, // 18: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	25, // 19: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	26, // 20: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
+	27, // 21: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	28, // 22: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	11, // 23: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	11, // 24: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	13, // 25: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
+	29, // 26: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
+	30, // 27: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
+	31, // 28: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	8,  // 29: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
+	11, // 30: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	32, // 31: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	11, // 32: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	11, // 33: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	11, // 34: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	13, // 35: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	11, // 36: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }

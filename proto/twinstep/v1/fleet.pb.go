@@ -172,6 +172,8 @@ type Report struct {
 	Answers      []*Answer      `protobuf:"bytes,7,rep,name=answers,proto3" json:"answers,omitempty"`
 	Failures     []*Failure     `protobuf:"bytes,8,rep,name=failures,proto3" json:"failures,omitempty"`
 	ProbeResults []*ProbeResult `protobuf:"bytes,9,rep,name=probe_results,json=probeResults,proto3" json:"probe_results,omitempty"`
+	// A hint is sent only until orders have acknowledged it. Its chunks are uploaded first.
+	Hints []*Hints `protobuf:"bytes,620,rep,name=hints,proto3" json:"hints,omitempty"`
 	// The reply to a peek. Such a report has nothing else, not even a seq.
 	Printed       *Printed `protobuf:"bytes,200,opt,name=printed,proto3" json:"printed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -267,6 +269,13 @@ func (x *Report) GetFailures() []*Failure {
 func (x *Report) GetProbeResults() []*ProbeResult {
 	if x != nil {
 		return x.ProbeResults
+	}
+	return nil
+}
+
+func (x *Report) GetHints() []*Hints {
+	if x != nil {
+		return x.Hints
 	}
 	return nil
 }
@@ -635,6 +644,133 @@ func (x *Failure) GetPrefix() *Prefix {
 	return nil
 }
 
+// Hint is one state of an executable's run, from which the job's checker can run a piece in an idle slot.
+// Nobody signs or believes it, and it has no hash of the trace.
+type Hint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The step that made the state, which ends a stretch.
+	Step  uint64 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	State []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// A pack of the chunks that the state names, but for those of the job's inputs.
+	Chunks        *Content `protobuf:"bytes,3,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hint) Reset() {
+	*x = Hint{}
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hint) ProtoMessage() {}
+
+func (x *Hint) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hint.ProtoReflect.Descriptor instead.
+func (*Hint) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Hint) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Hint) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *Hint) GetChunks() *Content {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+// Hints are those that one attempt gives or gets.
+type Hints struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// If it is to give any: about how many steps apart.
+	Every uint64 `protobuf:"varint,2,opt,name=every,proto3" json:"every,omitempty"`
+	// By rising step.
+	Given         []*Hint `protobuf:"bytes,3,rep,name=given,proto3" json:"given,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hints) Reset() {
+	*x = Hints{}
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hints) ProtoMessage() {}
+
+func (x *Hints) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hints.ProtoReflect.Descriptor instead.
+func (*Hints) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Hints) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Hints) GetEvery() uint64 {
+	if x != nil {
+		return x.Every
+	}
+	return 0
+}
+
+func (x *Hints) GetGiven() []*Hint {
+	if x != nil {
+		return x.Given
+	}
+	return nil
+}
+
 // Probe is an admission test: a short run whose root the node knows.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -646,7 +782,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[7]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +794,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[7]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +807,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -699,7 +835,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[8]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +847,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[8]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +860,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProbeResult) GetId() uint64 {
@@ -761,6 +897,8 @@ type Orders struct {
 	Run []uint64 `protobuf:"varint,5,rep,packed,name=run,proto3" json:"run,omitempty"`
 	// The tasks of those in run that the worker's last report did not hold.
 	Tasks []*Task `protobuf:"bytes,6,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// For some of those tasks.
+	Hints []*Hints `protobuf:"bytes,620,rep,name=hints,proto3" json:"hints,omitempty"`
 	// Committed attempts whose job is still open.
 	Keep   []uint64 `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
 	Asks   []*Ask   `protobuf:"bytes,8,rep,name=asks,proto3" json:"asks,omitempty"`
@@ -785,7 +923,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[9]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +935,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[9]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +948,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Orders) GetSeq() uint64 {
@@ -858,6 +996,13 @@ func (x *Orders) GetRun() []uint64 {
 func (x *Orders) GetTasks() []*Task {
 	if x != nil {
 		return x.Tasks
+	}
+	return nil
+}
+
+func (x *Orders) GetHints() []*Hints {
+	if x != nil {
+		return x.Hints
 	}
 	return nil
 }
@@ -937,7 +1082,7 @@ type Printed struct {
 
 func (x *Printed) Reset() {
 	*x = Printed{}
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[10]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1094,7 @@ func (x *Printed) String() string {
 func (*Printed) ProtoMessage() {}
 
 func (x *Printed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[10]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1107,7 @@ func (x *Printed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Printed.ProtoReflect.Descriptor instead.
 func (*Printed) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Printed) GetAttempt() uint64 {
@@ -998,7 +1143,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[11]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1155,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[11]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1168,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tail) GetData() []byte {
@@ -1054,7 +1199,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\rEnrolResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x19\n" +
-	"\ainvited\x18\x82\x01 \x01(\bR\ainvited\"\xb4\x03\n" +
+	"\ainvited\x18\x82\x01 \x01(\bR\ainvited\"\xdf\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12\x18\n" +
@@ -1064,7 +1209,8 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\vcommitments\x18\x06 \x03(\v2\x17.twinstep.v1.CommitmentR\vcommitments\x12-\n" +
 	"\aanswers\x18\a \x03(\v2\x13.twinstep.v1.AnswerR\aanswers\x120\n" +
 	"\bfailures\x18\b \x03(\v2\x14.twinstep.v1.FailureR\bfailures\x12=\n" +
-	"\rprobe_results\x18\t \x03(\v2\x18.twinstep.v1.ProbeResultR\fprobeResults\x12/\n" +
+	"\rprobe_results\x18\t \x03(\v2\x18.twinstep.v1.ProbeResultR\fprobeResults\x12)\n" +
+	"\x05hints\x18\xec\x04 \x03(\v2\x12.twinstep.v1.HintsR\x05hints\x12/\n" +
 	"\aprinted\x18\xc8\x01 \x01(\v2\x14.twinstep.v1.PrintedR\aprinted\"\xe9\x02\n" +
 	"\bCapacity\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\rR\x05slots\x12!\n" +
@@ -1097,13 +1243,21 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +
 	"in_program\x18\x03 \x01(\bR\tinProgram\x12+\n" +
-	"\x06prefix\x18\x04 \x01(\v2\x13.twinstep.v1.PrefixR\x06prefix\">\n" +
+	"\x06prefix\x18\x04 \x01(\v2\x13.twinstep.v1.PrefixR\x06prefix\"^\n" +
+	"\x04Hint\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\x12,\n" +
+	"\x06chunks\x18\x03 \x01(\v2\x14.twinstep.v1.ContentR\x06chunks\"`\n" +
+	"\x05Hints\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x14\n" +
+	"\x05every\x18\x02 \x01(\x04R\x05every\x12'\n" +
+	"\x05given\x18\x03 \x03(\v2\x11.twinstep.v1.HintR\x05given\">\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"1\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xcd\x03\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xf8\x03\n" +
 	"\x06Orders\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12#\n" +
@@ -1111,7 +1265,8 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12\x19\n" +
 	"\acurrent\x18\xa1\x01 \x01(\bR\acurrent\x12\x10\n" +
 	"\x03run\x18\x05 \x03(\x04R\x03run\x12'\n" +
-	"\x05tasks\x18\x06 \x03(\v2\x11.twinstep.v1.TaskR\x05tasks\x12\x12\n" +
+	"\x05tasks\x18\x06 \x03(\v2\x11.twinstep.v1.TaskR\x05tasks\x12)\n" +
+	"\x05hints\x18\xec\x04 \x03(\v2\x12.twinstep.v1.HintsR\x05hints\x12\x12\n" +
 	"\x04keep\x18\a \x03(\x04R\x04keep\x12$\n" +
 	"\x04asks\x18\b \x03(\v2\x10.twinstep.v1.AskR\x04asks\x12*\n" +
 	"\x06probes\x18\t \x03(\v2\x12.twinstep.v1.ProbeR\x06probes\x120\n" +
@@ -1145,7 +1300,7 @@ func file_twinstep_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_fleet_proto_rawDescData
 }
 
-var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*EnrolRequest)(nil),  // 0: twinstep.v1.EnrolRequest
 	(*EnrolResponse)(nil), // 1: twinstep.v1.EnrolResponse
@@ -1154,45 +1309,52 @@ var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*Staging)(nil),       // 4: twinstep.v1.Staging
 	(*Progress)(nil),      // 5: twinstep.v1.Progress
 	(*Failure)(nil),       // 6: twinstep.v1.Failure
-	(*Probe)(nil),         // 7: twinstep.v1.Probe
-	(*ProbeResult)(nil),   // 8: twinstep.v1.ProbeResult
-	(*Orders)(nil),        // 9: twinstep.v1.Orders
-	(*Printed)(nil),       // 10: twinstep.v1.Printed
-	(*Tail)(nil),          // 11: twinstep.v1.Tail
-	(*Commitment)(nil),    // 12: twinstep.v1.Commitment
-	(*Answer)(nil),        // 13: twinstep.v1.Answer
-	(*Spec)(nil),          // 14: twinstep.v1.Spec
-	(*Prefix)(nil),        // 15: twinstep.v1.Prefix
-	(*Task)(nil),          // 16: twinstep.v1.Task
-	(*Ask)(nil),           // 17: twinstep.v1.Ask
+	(*Hint)(nil),          // 7: twinstep.v1.Hint
+	(*Hints)(nil),         // 8: twinstep.v1.Hints
+	(*Probe)(nil),         // 9: twinstep.v1.Probe
+	(*ProbeResult)(nil),   // 10: twinstep.v1.ProbeResult
+	(*Orders)(nil),        // 11: twinstep.v1.Orders
+	(*Printed)(nil),       // 12: twinstep.v1.Printed
+	(*Tail)(nil),          // 13: twinstep.v1.Tail
+	(*Commitment)(nil),    // 14: twinstep.v1.Commitment
+	(*Answer)(nil),        // 15: twinstep.v1.Answer
+	(*Spec)(nil),          // 16: twinstep.v1.Spec
+	(*Prefix)(nil),        // 17: twinstep.v1.Prefix
+	(*Content)(nil),       // 18: twinstep.v1.Content
+	(*Task)(nil),          // 19: twinstep.v1.Task
+	(*Ask)(nil),           // 20: twinstep.v1.Ask
 }
 var file_twinstep_v1_fleet_proto_depIdxs = []int32{
 	3,  // 0: twinstep.v1.Report.capacity:type_name -> twinstep.v1.Capacity
 	5,  // 1: twinstep.v1.Report.held:type_name -> twinstep.v1.Progress
-	12, // 2: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
-	13, // 3: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
+	14, // 2: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
+	15, // 3: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
 	6,  // 4: twinstep.v1.Report.failures:type_name -> twinstep.v1.Failure
-	8,  // 5: twinstep.v1.Report.probe_results:type_name -> twinstep.v1.ProbeResult
-	10, // 6: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
-	14, // 7: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
-	15, // 8: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
-	15, // 9: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
-	14, // 10: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
-	16, // 11: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
-	17, // 12: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
-	7,  // 13: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
-	4,  // 14: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
-	11, // 15: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
-	11, // 16: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
-	0,  // 17: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
-	2,  // 18: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
-	1,  // 19: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
-	9,  // 20: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
-	19, // [19:21] is the sub-list for method output_type
-	17, // [17:19] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 5: twinstep.v1.Report.probe_results:type_name -> twinstep.v1.ProbeResult
+	8,  // 6: twinstep.v1.Report.hints:type_name -> twinstep.v1.Hints
+	12, // 7: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
+	16, // 8: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
+	17, // 9: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
+	17, // 10: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
+	18, // 11: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
+	7,  // 12: twinstep.v1.Hints.given:type_name -> twinstep.v1.Hint
+	16, // 13: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
+	19, // 14: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
+	8,  // 15: twinstep.v1.Orders.hints:type_name -> twinstep.v1.Hints
+	20, // 16: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
+	9,  // 17: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
+	4,  // 18: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
+	13, // 19: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
+	13, // 20: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
+	0,  // 21: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
+	2,  // 22: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
+	1,  // 23: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
+	11, // 24: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
+	23, // [23:25] is the sub-list for method output_type
+	21, // [21:23] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_fleet_proto_init() }
@@ -1208,7 +1370,7 @@ func file_twinstep_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_fleet_proto_rawDesc), len(file_twinstep_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,6 +61,7 @@ type Conversation struct {
 	drops map[item]int
 	// Those that have come to nothing because this node was not fit to judge them.
 	unjudged map[item]bool
+	hinted   map[uint64]hinted // by attempt
 
 	sent    *pb.Orders // the latest
 	sendAt  time.Time  // when orders go out, changed or not; zero for never
@@ -81,12 +82,15 @@ type item struct {
 func New(worker uint32, key ed25519.PublicKey) *Conversation {
 	return &Conversation{
 		worker: worker, key: key, held: map[uint64]bool{}, inHand: map[item]bool{}, drops: map[item]int{}, sent: &pb.Orders{},
-		unjudged: map[item]bool{}, examiner: examiner{markedAt: map[string]time.Time{}},
+		unjudged: map[item]bool{}, hinted: map[uint64]hinted{}, examiner: examiner{markedAt: map[string]time.Time{}},
 	}
 }
 
 // News is what a report has that the ledger is waiting for.
 type News struct {
+	// Hints are for the caller to log, once it has seen that the worker sent their chunks and has made those durable.
+	Hints []*ledgerpb.AddHint
+
 	commands    []*ledgerpb.Command
 	commitments []commitment
 	answers     []Answer
@@ -161,6 +165,7 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 			news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Close{Close: c}})
 		}
 	}
+	news.Hints = d.hearHints(l, r)
 	if tested := d.mark(d.worker, r.ProbeResults, now); tested != nil {
 		news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Tested{Tested: tested}})
 	}

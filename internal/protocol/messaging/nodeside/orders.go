@@ -57,6 +57,7 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 		_, ok := d.wanted(l, it)
 		return !ok
 	})
+	maps.DeleteFunc(d.hinted, func(attempt uint64, _ hinted) bool { return !slices.Contains(orders.Run, attempt) })
 	maps.DeleteFunc(d.unjudged, func(it item, _ bool) bool { return d.drops[it] == 0 })
 	if !slices.Equal(orders.Run, d.sent.Run) || !slices.Equal(orders.Keep, d.sent.Keep) ||
 		len(orders.Asks) != len(d.sent.Asks) || orders.Notice != d.sent.Notice || orders.Needed != d.sent.Needed ||
@@ -102,6 +103,9 @@ func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 		orders.Run = append(orders.Run, h.Id)
 		if !d.held[h.Id] && room > 0 {
 			addTask(h)
+			if hints := h.Hints(); hints != nil {
+				orders.Hints, room = append(orders.Hints, hints), room-proto.Size(hints)
+			}
 		}
 	}
 	return orders

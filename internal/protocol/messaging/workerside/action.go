@@ -32,6 +32,8 @@ type Run struct {
 	Resume ID
 	// Checkpoints is the most that there is disk for, if the job is an executable's.
 	Checkpoints int
+	// Hints are those that it is to give, with [Planner.Hinted], or that a [Piece] may start from.
+	Hints *pb.Hints
 }
 
 // Probe computes a root and keeps nothing. It ends with [Planner.Probed].

@@ -32,6 +32,7 @@ type attempt struct {
 	step       uint64
 	prefix     *pb.Prefix // the latest
 	prefixNews news
+	hinting
 
 	unfinished ID           // a trace from an earlier life, until its run resumes
 	before     *pb.Progress // in that life
@@ -157,6 +158,9 @@ func (a *Planner) keep(id uint64) {
 func (a *Planner) clear(t *attempt) {
 	a.stop(&t.fetch)
 	a.stop(&t.run)
+	for i := range t.pieces {
+		a.stop(&t.pieces[i].work)
+	}
 	if t.onDisk() {
 		a.freeing = append(a.freeing, cmp.Or(t.trace, t.unfinished))
 	}

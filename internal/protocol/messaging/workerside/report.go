@@ -59,6 +59,9 @@ func (a *Planner) allNews(yield func(*news, proto.Message) bool) {
 		if t.commitment != nil && !yield(&t.news, t.commitment) || t.failure != nil && !yield(&t.news, t.failure) {
 			return
 		}
+		if unheard := t.hint != nil && t.hintNews.remindAt.IsZero(); unheard && !yield(&t.hintNews, t.hint) {
+			return
+		}
 	}
 }
 
@@ -173,6 +176,8 @@ func (a *Planner) addNews(now time.Time, r *pb.Report) (carried int) {
 			r.ProbeResults = append(r.ProbeResults, item)
 		case *pb.Commitment:
 			r.Commitments = append(r.Commitments, item)
+		case *pb.Hints:
+			r.Hints = append(r.Hints, item)
 		case *pb.Failure:
 			r.Failures = append(r.Failures, item)
 		}

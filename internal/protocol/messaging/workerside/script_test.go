@@ -53,6 +53,8 @@ func (s *script) next() {
 			s.begin(a.ID, "fetch %d", a.Task.Attempt)
 		case workerside.Run:
 			s.begin(a.ID, "run %d", a.Task.Attempt)
+		case workerside.Piece:
+			s.begin(a.ID, "piece %d.%d", a.Task.Attempt, a.Number)
 		case workerside.Probe:
 			s.begin(a.ID, "probe")
 		case workerside.Reply:

@@ -141,7 +141,7 @@ func (a *Planner) planRuns(now time.Time) {
 					return // if narrower runs went past it, it might never have its slots
 				}
 				t.run, t.startedAt = a.beginRun(t.task.Spec, slots), now
-				a.do(Run{t.run, t.task, t.unfinished, resources.Checkpoints(t.task.Spec, a.limits())})
+				a.do(Run{t.run, t.task, t.unfinished, resources.Checkpoints(t.task.Spec, a.limits()), a.hintsFor(t)})
 				t.unfinished = None
 			}
 		}

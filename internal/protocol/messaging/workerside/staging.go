@@ -59,6 +59,7 @@ func (a *Planner) Blobs() (blobs []*pb.Content, diskBytes uint64) {
 	for _, t := range a.attempts {
 		if t.task != nil {
 			blobs = append(append(blobs, content.Blobs(t.task.Spec)...), content.TaskBlobs(t.task)...)
+			blobs = append(blobs, t.hinting.blobs()...)
 		}
 	}
 	for _, p := range a.probes {

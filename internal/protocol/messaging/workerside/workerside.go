@@ -77,6 +77,7 @@ func (a *Planner) Next(now time.Time) (actions []Action, wake time.Time) {
 	a.planPause(now)
 	a.planReplies(now)
 	a.planRuns(now)
+	a.planPieces()
 	a.planStages()
 	a.planFetches()
 	a.planFrees()
@@ -99,6 +100,7 @@ func (a *Planner) Ordered(now time.Time, o *pb.Orders) bool {
 		tasks[task.Attempt] = task
 	}
 	a.matchAttempts(now, o, tasks)
+	a.matchHints(o.Hints)
 	a.matchQuestions(o.Asks, tasks)
 	a.matchProbes(o.Probes)
 	a.matchStages(o.Stagings)
@@ -147,6 +149,7 @@ const (
 	uploading
 	staging
 	syncing // a run that has left its slot, and waits for the disk
+	lent    // a piece, in a slot that is idle
 )
 
 func (a *Planner) begin(kind workKind, reads ID) ID {

@@ -1,0 +1,43 @@
+package ledger_test
+
+import (
+	"fmt"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// The ledger cannot tell a true hint from a false one, so the search needs only one. Package referee tests that no hint changes a root.
+var hintChunks = content.Of(make([]byte, content.MaxInlineBytes+1))
+
+func hintAt(spec *pb.Spec, step uint64) *pb.Hint {
+	return &pb.Hint{Step: step, State: make([]byte, spec.StateBytes), Chunks: hintChunks}
+}
+
+func (s *search) hintings(p *position, a *ledgerpb.Attempt) []move {
+	if !s.hints || !game.Granted(a) || a.HintEvery == 0 || a.Hints > 0 || len(p.job.Attempts) > 1 || p.job.Result != nil {
+		return nil
+	}
+	return []move{{fmt.Sprintf("#%d gives a hint", a.Id), func(p *position) { p.do(&ledgerpb.AddHint{Attempt: a.Id, Hint: hintAt(p.job.Spec, 3)}) }, a}}
+}
+
+// checkHurry requires that hints and early deliveries reach nobody too soon, and leave nothing behind.
+func (s *search) checkHurry(p *position) {
+	if named := ledger.ReadBlob(p.store, hintChunks.Sha256) != nil; named != (len(p.job.Hints) > 0) || named && !p.open() {
+		s.fail(p, "the chunks of a hint are not kept for just as long as the hint")
+	}
+	for i, a := range p.job.Attempts {
+		given := ledger.Held{Attempt: a, Job: p.job}.Hints().GetGiven()
+		switch {
+		case len(given) > 0 && (i != 1 || game.Trusted(a) || !game.Committed(p.job.Attempts[0]) || len(p.draws) == 0):
+			s.fail(p, "attempt %d has hints, and is not the drawn check of a root", a.Id)
+		case a.HintEvery > 0 && i > 0:
+			s.fail(p, "attempt %d gives hints, and is not the first", a.Id)
+		case (a.Delivered != nil || a.Purpose == game.DeliveringEarly) && (p.job.Result != nil || len(p.job.Attempts) != 2 || !game.Granted(p.job.Attempts[1])):
+			s.fail(p, "the early delivery of attempt %d has outlived the check", a.Id)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// A job takes a run, a check and a delivery, one after the other. A large batch hides that behind its other jobs. At
+// its end, and in all of a small one, the lab waits for it. So there the delivery is made during the check, and the
+// check is made in pieces, side by side.
+
+// piecesPerRun is how many a check is cut into. More would be shorter, but each costs a transfer of the whole state. See journal/hints.md.
+const piecesPerRun = 4
+
+// A run waits for an idler machine for no more than this part of its length.
+const waitsPerRun = 32
+
+// hurry adds to a grant what shortens its job's wait.
+func (s *Scheduler) hurry(q *queue, job *ledgerpb.Job, grant *ledgerpb.Grant) {
+	switch {
+	case q.batch.Options.GetBothAtOnce():
+	case len(job.Attempts) == 1:
+		first := job.Attempts[0]
+		grant.DeliverEarly = q.allStarted() && s.backlog(q) <= q.run && first.RunUs >= uint64(lead.Microseconds()) && s.worker(first.Worker).present
+	case len(job.Attempts) == 0 && s.hasSlotsForPieces(q, job):
+		grant.HintEvery = max(trace.ExpectedSteps(job.Spec)/piecesPerRun, 1)
+	}
+}
+
+// hasSlotsForPieces reports whether a job is to have hints. It is if every job that has yet to end could run twice at once on one machine.
+func (s *Scheduler) hasSlotsForPieces(q *queue, job *ledgerpb.Job) bool {
+	if 2*s.unended > s.slots || program.KindOf(job.Spec) != program.Executable || q.batch.Options.GetBothAtOnce() {
+		return false
+	}
+	pairs := 0
+	for slots, machines := range s.machinesBySlots {
+		pairs += slots / (2 * resources.Cores(job.Spec)) * machines
+	}
+	return pairs >= s.unended
+}
+
+func (s *Scheduler) countUnended(queues []*queue) {
+	s.unended = 0
+	for _, q := range queues {
+		b := q.batch
+		s.unended += q.unstarted() + max(0, int(b.Started)-int(b.Accepted+b.BothWrong+b.Unresolved))
+	}
+}
+
+func (s *Scheduler) countMachines() {
+	s.machinesBySlots = map[int]int{}
+	for _, w := range s.active {
+		if w.present && !w.Trusted && w.usableSlots() > 1 {
+			s.machinesBySlots[w.slots]++
+		}
+	}
+}
+
+// spreads reports whether a batch's runs should be spread over the fleet, since their hints need links and slots.
+func (s *Scheduler) spreads(q *queue) bool {
+	return len(q.timings) > 0 && s.hasSlotsForPieces(q, q.timings[0].job)
+}
+
+// leavesToIdler reports whether a run that has waited since some time had better go to another of these workers, which
+// would have more slots for it. That one may never take it, so the wait is short.
+func (s *Scheduler) leavesToIdler(q *queue, w *worker, others []*worker, sinceMs int64) bool {
+	if w.queued == 0 || len(others) == 0 || !s.spreads(q) {
+		return false
+	}
+	t, patience := q.timings[0], lead
+	if t.known() {
+		patience = t.run(t.job) / waitsPerRun
+	}
+	from := s.rand.IntN(len(others))
+	for i := 0; i < min(len(others), maxSearch) && s.now-s.at(sinceMs) < patience; i++ {
+		o := others[(from+i)%len(others)]
+		if o.usableSlots()*(w.queued+1) > w.slots*(o.queued+1) && !o.Trusted && s.working(o) {
+			return true
+		}
+	}
+	return false
+}
+
+// timeLostToSharing returns how much longer a check takes at a party whose runs leave too few slots for all their pieces.
+// It grows a little before then too, so that the emptiest parties rank first.
+func (s *Scheduler) timeLostToSharing(q *queue, run time.Duration, runs, slots int) time.Duration {
+	if !s.spreads(q) {
+		return 0
+	}
+	return scale(run, min(1, float64(runs)/float64(slots)))
+}
