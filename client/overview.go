@@ -36,3 +36,8 @@ func (c *Client) FindVerdicts(ctx context.Context, request *pb.FindVerdictsReque
 func (c *Client) FindAlarms(ctx context.Context, request *pb.FindAlarmsRequest) (*pb.FindAlarmsResponse, error) {
 	return read(ctx, c, (*node).FindAlarms, request)
 }
+
+// Fleet says what the fleet's slots have been doing, and which machines need seeing to.
+func (c *Client) Fleet(ctx context.Context) (*pb.DescribeFleetResponse, error) {
+	return read(ctx, c, (*node).DescribeFleet, &pb.DescribeFleetRequest{})
+}

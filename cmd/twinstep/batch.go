@@ -163,7 +163,8 @@ func statusCommand(a *cli.App) *cobra.Command {
 	return a.Listing(&cobra.Command{
 		Use:   "status [BATCH]",
 		Short: "Show how far each batch is, and what holds it up",
-		Long: `Shows how far each batch is. With a batch, it also lists the first of its jobs that are running.
+		Long: `Shows how far each batch is, what the fleet's slots are doing, and who is missing or cloned.
+With a batch, it lists the first of its jobs that are running.
 DONE and LEFT rest on what workers say of their runs. An executable runs to its exit, so the
 time left is unknown until one of the batch's runs has finished.`,
 		Example: `  twinstep status
@@ -175,6 +176,9 @@ time left is unknown until one of the batch's runs has finished.`,
 			return err
 		}
 		if len(args) == 0 {
+			if fleet, err := c.Fleet(ctx); err == nil && !a.Out.JSON {
+				defer show.FleetNotes(fleet)
+			}
 			return show.ExplainedBatches(waits).Print(a.Out, c.Batches(ctx))
 		}
 		b, err := c.Batch(ctx, args[0])

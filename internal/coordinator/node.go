@@ -172,7 +172,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	for _, loop := range []func(context.Context){
 		n.fleet.DrainOutbox, n.fleet.GiveTurns, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.TendPins, n.blobSync.ProbeBucket,
 		n.blobSync.Gate().Run,
-		n.leader.PruneDropped, n.blobSync.ReportLosses, n.blobSync.Settle, n.monitor.LogEvents, n.monitor.TellReadiness,
+		n.leader.PruneDropped, n.leader.KeepChronicle, n.blobSync.ReportLosses, n.blobSync.Settle, n.monitor.LogEvents, n.monitor.TellReadiness,
 		func(ctx context.Context) { n.openToUsers(ctx, noLedger != nil) },
 		func(ctx context.Context) { n.outages.Run(ctx, log) },
 		n.leader.RelayHeartbeats, n.keepNotes, n.keepShelved, n.keepBucketNote, n.watchBucket,

@@ -48,6 +48,10 @@ func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.
 	return resp, nil
 }
 
+func (s Overview) DescribeFleet(ctx context.Context, req *pb.DescribeFleetRequest) (*pb.DescribeFleetResponse, error) {
+	return s.Leader.DescribeFleet(ctx, req)
+}
+
 func (s Overview) FindBatches(ctx context.Context, req *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {
 	var resp pb.FindBatchesResponse
 	return &resp, browseBatchOrAll(ctx, s.Ledger, req.Batch, func(r ledger.Reader, only *ledgerpb.Batch) error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -56,9 +57,6 @@ type tally struct {
 	Workers        uint32 `json:"workers"`
 	Online         uint32 `json:"online"`
 	Slots          uint32 `json:"slots"`
-	Busy           uint32 `json:"busy"`
-	TrustedSlots   uint32 `json:"trustedSlots"`
-	TrustedBusy    uint32 `json:"trustedBusy"`
 	Vouched        uint64 `json:"vouched"`
 	Faults         uint32 `json:"faults"`
 	SuspicionMilli uint64 `json:"suspicionMilli"`
@@ -71,11 +69,6 @@ func (t *tally) add(w *pb.WorkerStatus) {
 	t.Workers++
 	t.Online += min(w.Slots, 1)
 	t.Slots += w.Slots
-	t.Busy += min(w.Running, w.Slots)
-	if w.Worker.GetTrusted() {
-		t.TrustedSlots += w.Slots
-		t.TrustedBusy += min(w.Running, w.Slots)
-	}
 	t.Vouched += w.Worker.GetVouched()
 	t.Faults += w.Worker.GetFaults()
 	t.SuspicionMilli += uint64(w.Worker.GetSuspicionMilli())
@@ -122,6 +115,14 @@ func (a *api) owners(ctx context.Context, q url.Values) (any, error) {
 	}
 	owners, next := screen(slices.SortedFunc(maps.Values(byOwner), worstFirst), q)
 	return object{"total": total, "count": len(byOwner), "owners": owners, "nextPage": next}, err
+}
+
+func (a *api) slots(ctx context.Context, _ url.Values) (any, error) {
+	fleet, err := a.cluster.Fleet(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return object{"fleet": record{fleet}, "notices": report.FleetNotices(fleet)}, nil
 }
 
 // parties lists the heaviest first, since they matter most in a draw.

@@ -15,7 +15,7 @@ func TestACloneIsReportedOnceAndARestartNever(t *testing.T) {
 		for _, life := range lives {
 			warnings += len(c.hear([]*ledgerpb.Heartbeat{{Worker: 1, Capacity: &pb.Capacity{Life: uint64(life)}}, {Worker: 1, Gone: true}}, time.Now()))
 		}
-		if warnings != want {
+		if warnings != want || len(c.recent(time.Now())) != want || len(c.recent(time.Now().Add(time.Hour))) != 0 {
 			t.Errorf("the lives %s brought %d warnings", lives, warnings)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -43,16 +44,17 @@ type Ledger interface {
 
 // Leadership is a node's part in leading, whether it or another leads just now.
 type Leadership struct {
-	cfg      *config.Config
-	ledger   Ledger
-	workers  Workers
-	log      *slog.Logger
-	peers    []ledgerpbconnect.PeerServiceClient // by node, from 1
-	clones   clones
-	shares   shares
-	outages  outages
-	notifier notify.Notifier // the ledger has changed
-	untimed  notify.Notifier // the scheduler wants a batch timed
+	cfg       *config.Config
+	ledger    Ledger
+	workers   Workers
+	log       *slog.Logger
+	peers     []ledgerpbconnect.PeerServiceClient // by node, from 1
+	clones    clones
+	chronicle atomic.Pointer[pb.DescribeFleetResponse]
+	shares    shares
+	outages   outages
+	notifier  notify.Notifier // the ledger has changed
+	untimed   notify.Notifier // the scheduler wants a batch timed
 
 	inbox inbox
 

@@ -162,7 +162,7 @@ func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsRes
 	if err != nil {
 		return nil, err
 	}
-	resp.Reasons = p.withOutages(resp.Reasons)
+	resp.Reasons, resp.Missing = p.withOutages(resp.Reasons), p.chronicle.Load().GetMissing()
 	p.addParked(&resp)
 	return &resp, nil
 }

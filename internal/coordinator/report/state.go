@@ -36,7 +36,7 @@ func State(b *pb.Batch) string {
 
 // Holdup says what keeps a batch from its end, with the trusted work that it is owed if that is enough to plan for. It may be empty.
 func Holdup(b *pb.Batch, heard *pb.ListWaitsResponse) string {
-	reason := cmp.Or(b.Stopped, b.Paused, heard.GetReasons()[b.Name], Unsettled(b))
+	reason := cmp.Or(b.Stopped, b.Paused, Waiting(b.Name, heard), Unsettled(b))
 	if hours := heard.GetTrustedHoursOwed()[b.Name]; hours >= 0.1 {
 		return strings.TrimPrefix(fmt.Sprintf("%s; %.1f hours of trusted work are owed", reason, hours), "; ")
 	}

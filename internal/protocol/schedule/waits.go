@@ -228,7 +228,7 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 	}
 	switch {
 	case len(online) == 0:
-		return able, "no worker is online"
+		return able, nobodyOnline
 	case !working:
 		return able, "every worker that is online is draining or kept from work"
 	case !hasBuild:
@@ -244,9 +244,9 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 	case !awake:
 		return able, "the parties that could run it keep giving it back, or giving a result that the referee has refuted, so it waits for other machines, and tries them again now and then"
 	case len(online) == 1 && job.Result == nil:
-		return able, "only one party is online"
+		return able, onePartyOnline
 	case len(able) == 1 && job.Result == nil:
-		return able, "only one party has a worker that may run it"
+		return able, onePartyAble
 	}
 	return able, ""
 }

@@ -123,8 +123,10 @@ type ListWaitsResponse struct {
 	Outlooks map[string]*Outlook `protobuf:"bytes,200,rep,name=outlooks,proto3" json:"outlooks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By batch: the hours that one trusted slot would need for the replays and finishes that it is owed, audits apart.
 	TrustedHoursOwed map[string]float64 `protobuf:"bytes,500,rep,name=trusted_hours_owed,json=trustedHoursOwed,proto3" json:"trusted_hours_owed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in DescribeFleetResponse.
+	Missing       []*MissingParty `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListWaitsResponse) Reset() {
@@ -185,6 +187,313 @@ func (x *ListWaitsResponse) GetTrustedHoursOwed() map[string]float64 {
 	return nil
 }
 
+func (x *ListWaitsResponse) GetMissing() []*MissingParty {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+type DescribeFleetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeFleetRequest) Reset() {
+	*x = DescribeFleetRequest{}
+	mi := &file_twinstep_v1_overview_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeFleetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeFleetRequest) ProtoMessage() {}
+
+func (x *DescribeFleetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_overview_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeFleetRequest.ProtoReflect.Descriptor instead.
+func (*DescribeFleetRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{2}
+}
+
+// None of this is logged. Every node keeps a copy, so it is lost only if all of them restart together.
+type DescribeFleetResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first, for up to a day. The last is of the present.
+	Slots []*SlotCount `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
+	// The largest first.
+	Missing       []*MissingParty `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
+	Clones        []*ClonedWorker `protobuf:"bytes,3,rep,name=clones,proto3" json:"clones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeFleetResponse) Reset() {
+	*x = DescribeFleetResponse{}
+	mi := &file_twinstep_v1_overview_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeFleetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeFleetResponse) ProtoMessage() {}
+
+func (x *DescribeFleetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_overview_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeFleetResponse.ProtoReflect.Descriptor instead.
+func (*DescribeFleetResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DescribeFleetResponse) GetSlots() []*SlotCount {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *DescribeFleetResponse) GetMissing() []*MissingParty {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *DescribeFleetResponse) GetClones() []*ClonedWorker {
+	if x != nil {
+		return x.Clones
+	}
+	return nil
+}
+
+// SlotCount puts each slot that is online, and may work, into one class. The coordinators' own are left out.
+type SlotCount struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	AtMs    int64                  `protobuf:"varint,1,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Running uint32                 `protobuf:"varint,2,opt,name=running,proto3" json:"running,omitempty"`
+	// Those that wait for a program or an input to arrive.
+	Staging       uint32 `protobuf:"varint,3,opt,name=staging,proto3" json:"staging,omitempty"`
+	Idle          uint32 `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`
+	TrustedBusy   uint32 `protobuf:"varint,5,opt,name=trusted_busy,json=trustedBusy,proto3" json:"trusted_busy,omitempty"`
+	TrustedIdle   uint32 `protobuf:"varint,6,opt,name=trusted_idle,json=trustedIdle,proto3" json:"trusted_idle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotCount) Reset() {
+	*x = SlotCount{}
+	mi := &file_twinstep_v1_overview_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotCount) ProtoMessage() {}
+
+func (x *SlotCount) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_overview_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotCount.ProtoReflect.Descriptor instead.
+func (*SlotCount) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SlotCount) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *SlotCount) GetRunning() uint32 {
+	if x != nil {
+		return x.Running
+	}
+	return 0
+}
+
+func (x *SlotCount) GetStaging() uint32 {
+	if x != nil {
+		return x.Staging
+	}
+	return 0
+}
+
+func (x *SlotCount) GetIdle() uint32 {
+	if x != nil {
+		return x.Idle
+	}
+	return 0
+}
+
+func (x *SlotCount) GetTrustedBusy() uint32 {
+	if x != nil {
+		return x.TrustedBusy
+	}
+	return 0
+}
+
+func (x *SlotCount) GetTrustedIdle() uint32 {
+	if x != nil {
+		return x.TrustedIdle
+	}
+	return 0
+}
+
+// A MissingParty has workers that may work, and none of them is online. Volunteers are never missed.
+type MissingParty struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Party   string                 `protobuf:"bytes,1,opt,name=party,proto3" json:"party,omitempty"`
+	Workers uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	// Zero if it was gone before the first count.
+	SinceMs       int64 `protobuf:"varint,3,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingParty) Reset() {
+	*x = MissingParty{}
+	mi := &file_twinstep_v1_overview_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingParty) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingParty) ProtoMessage() {}
+
+func (x *MissingParty) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_overview_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingParty.ProtoReflect.Descriptor instead.
+func (*MissingParty) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MissingParty) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *MissingParty) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *MissingParty) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+// A ClonedWorker is one whose key two machines have used in the last ten minutes.
+type ClonedWorker struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClonedWorker) Reset() {
+	*x = ClonedWorker{}
+	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClonedWorker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClonedWorker) ProtoMessage() {}
+
+func (x *ClonedWorker) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClonedWorker.ProtoReflect.Descriptor instead.
+func (*ClonedWorker) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ClonedWorker) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ClonedWorker) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Outlook is how far a batch is. It rests on what workers say, and is only for display.
 type Outlook struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -203,7 +512,7 @@ type Outlook struct {
 
 func (x *Outlook) Reset() {
 	*x = Outlook{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[2]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +524,7 @@ func (x *Outlook) String() string {
 func (*Outlook) ProtoMessage() {}
 
 func (x *Outlook) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[2]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +537,7 @@ func (x *Outlook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
 func (*Outlook) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outlook) GetShare() float32 {
@@ -270,7 +579,7 @@ type FindBatchesRequest struct {
 
 func (x *FindBatchesRequest) Reset() {
 	*x = FindBatchesRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[3]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +591,7 @@ func (x *FindBatchesRequest) String() string {
 func (*FindBatchesRequest) ProtoMessage() {}
 
 func (x *FindBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[3]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +604,7 @@ func (x *FindBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatchesRequest.ProtoReflect.Descriptor instead.
 func (*FindBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindBatchesRequest) GetBatch() string {
@@ -322,7 +631,7 @@ type FindBatchesResponse struct {
 
 func (x *FindBatchesResponse) Reset() {
 	*x = FindBatchesResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[4]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +643,7 @@ func (x *FindBatchesResponse) String() string {
 func (*FindBatchesResponse) ProtoMessage() {}
 
 func (x *FindBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[4]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +656,7 @@ func (x *FindBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatchesResponse.ProtoReflect.Descriptor instead.
 func (*FindBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindBatchesResponse) GetBatches() []*BatchProgress {
@@ -374,7 +683,7 @@ type BatchProgress struct {
 
 func (x *BatchProgress) Reset() {
 	*x = BatchProgress{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[5]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +695,7 @@ func (x *BatchProgress) String() string {
 func (*BatchProgress) ProtoMessage() {}
 
 func (x *BatchProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[5]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +708,7 @@ func (x *BatchProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchProgress.ProtoReflect.Descriptor instead.
 func (*BatchProgress) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BatchProgress) GetBatch() *Batch {
@@ -434,7 +743,7 @@ type Throughput struct {
 
 func (x *Throughput) Reset() {
 	*x = Throughput{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +755,7 @@ func (x *Throughput) String() string {
 func (*Throughput) ProtoMessage() {}
 
 func (x *Throughput) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +768,7 @@ func (x *Throughput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throughput.ProtoReflect.Descriptor instead.
 func (*Throughput) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Throughput) GetUntilMs() int64 {
@@ -505,7 +814,7 @@ type FindJobsRequest struct {
 
 func (x *FindJobsRequest) Reset() {
 	*x = FindJobsRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +826,7 @@ func (x *FindJobsRequest) String() string {
 func (*FindJobsRequest) ProtoMessage() {}
 
 func (x *FindJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +839,7 @@ func (x *FindJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindJobsRequest.ProtoReflect.Descriptor instead.
 func (*FindJobsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindJobsRequest) GetBatch() string {
@@ -579,7 +888,7 @@ type FindJobsResponse struct {
 
 func (x *FindJobsResponse) Reset() {
 	*x = FindJobsResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +900,7 @@ func (x *FindJobsResponse) String() string {
 func (*FindJobsResponse) ProtoMessage() {}
 
 func (x *FindJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +913,7 @@ func (x *FindJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindJobsResponse.ProtoReflect.Descriptor instead.
 func (*FindJobsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindJobsResponse) GetJobs() []*Job {
@@ -635,7 +944,7 @@ type FindVerdictsRequest struct {
 
 func (x *FindVerdictsRequest) Reset() {
 	*x = FindVerdictsRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +956,7 @@ func (x *FindVerdictsRequest) String() string {
 func (*FindVerdictsRequest) ProtoMessage() {}
 
 func (x *FindVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +969,7 @@ func (x *FindVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*FindVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindVerdictsRequest) GetBatch() string {
@@ -701,7 +1010,7 @@ type FindVerdictsResponse struct {
 
 func (x *FindVerdictsResponse) Reset() {
 	*x = FindVerdictsResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +1022,7 @@ func (x *FindVerdictsResponse) String() string {
 func (*FindVerdictsResponse) ProtoMessage() {}
 
 func (x *FindVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +1035,7 @@ func (x *FindVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*FindVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindVerdictsResponse) GetVerdicts() []*Verdict {
@@ -752,7 +1061,7 @@ type FindAlarmsRequest struct {
 
 func (x *FindAlarmsRequest) Reset() {
 	*x = FindAlarmsRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +1073,7 @@ func (x *FindAlarmsRequest) String() string {
 func (*FindAlarmsRequest) ProtoMessage() {}
 
 func (x *FindAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +1086,7 @@ func (x *FindAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*FindAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindAlarmsRequest) GetPage() []byte {
@@ -797,7 +1106,7 @@ type FindAlarmsResponse struct {
 
 func (x *FindAlarmsResponse) Reset() {
 	*x = FindAlarmsResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[12]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +1118,7 @@ func (x *FindAlarmsResponse) String() string {
 func (*FindAlarmsResponse) ProtoMessage() {}
 
 func (x *FindAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[12]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +1131,7 @@ func (x *FindAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*FindAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindAlarmsResponse) GetAlarms() []*Alarm {
@@ -844,12 +1153,13 @@ var File_twinstep_v1_overview_proto protoreflect.FileDescriptor
 const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x1atwinstep/v1/overview.proto\x12\vtwinstep.v1\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x12\n" +
-	"\x10ListWaitsRequest\"\xf6\x03\n" +
+	"\x10ListWaitsRequest\"\xab\x04\n" +
 	"\x11ListWaitsResponse\x12E\n" +
 	"\areasons\x18\x01 \x03(\v2+.twinstep.v1.ListWaitsResponse.ReasonsEntryR\areasons\x12\x16\n" +
 	"\x06parked\x18\x02 \x03(\tR\x06parked\x12I\n" +
 	"\boutlooks\x18\xc8\x01 \x03(\v2,.twinstep.v1.ListWaitsResponse.OutlooksEntryR\boutlooks\x12c\n" +
-	"\x12trusted_hours_owed\x18\xf4\x03 \x03(\v24.twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntryR\x10trustedHoursOwed\x1a:\n" +
+	"\x12trusted_hours_owed\x18\xf4\x03 \x03(\v24.twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntryR\x10trustedHoursOwed\x123\n" +
+	"\amissing\x18\x03 \x03(\v2\x19.twinstep.v1.MissingPartyR\amissing\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
@@ -858,7 +1168,26 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.twinstep.v1.OutlookR\x05value:\x028\x01\x1aC\n" +
 	"\x15TrustedHoursOwedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x16\n" +
+	"\x14DescribeFleetRequest\"\xad\x01\n" +
+	"\x15DescribeFleetResponse\x12,\n" +
+	"\x05slots\x18\x01 \x03(\v2\x16.twinstep.v1.SlotCountR\x05slots\x123\n" +
+	"\amissing\x18\x02 \x03(\v2\x19.twinstep.v1.MissingPartyR\amissing\x121\n" +
+	"\x06clones\x18\x03 \x03(\v2\x19.twinstep.v1.ClonedWorkerR\x06clones\"\xae\x01\n" +
+	"\tSlotCount\x12\x13\n" +
+	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x18\n" +
+	"\arunning\x18\x02 \x01(\rR\arunning\x12\x18\n" +
+	"\astaging\x18\x03 \x01(\rR\astaging\x12\x12\n" +
+	"\x04idle\x18\x04 \x01(\rR\x04idle\x12!\n" +
+	"\ftrusted_busy\x18\x05 \x01(\rR\vtrustedBusy\x12!\n" +
+	"\ftrusted_idle\x18\x06 \x01(\rR\vtrustedIdle\"Y\n" +
+	"\fMissingParty\x12\x14\n" +
+	"\x05party\x18\x01 \x01(\tR\x05party\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x19\n" +
+	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\"8\n" +
+	"\fClonedWorker\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"v\n" +
 	"\aOutlook\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x02R\x05share\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\rR\arunning\x12\x17\n" +
@@ -907,9 +1236,10 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x16JOB_FILTER_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fJOB_FILTER_OPEN\x10\x01\x12\x17\n" +
 	"\x13JOB_FILTER_DISPUTED\x10\x02\x12\x1b\n" +
-	"\x17JOB_FILTER_NOT_ACCEPTED\x10\x032\x9c\x03\n" +
+	"\x17JOB_FILTER_NOT_ACCEPTED\x10\x032\xf4\x03\n" +
 	"\x0fOverviewService\x12J\n" +
-	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponse\x12P\n" +
+	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponse\x12V\n" +
+	"\rDescribeFleet\x12!.twinstep.v1.DescribeFleetRequest\x1a\".twinstep.v1.DescribeFleetResponse\x12P\n" +
 	"\vFindBatches\x12\x1f.twinstep.v1.FindBatchesRequest\x1a .twinstep.v1.FindBatchesResponse\x12G\n" +
 	"\bFindJobs\x12\x1c.twinstep.v1.FindJobsRequest\x1a\x1d.twinstep.v1.FindJobsResponse\x12S\n" +
 	"\fFindVerdicts\x12 .twinstep.v1.FindVerdictsRequest\x1a!.twinstep.v1.FindVerdictsResponse\x12M\n" +
@@ -929,59 +1259,70 @@ func file_twinstep_v1_overview_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_overview_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_twinstep_v1_overview_proto_goTypes = []any{
-	(JobFilter)(0),               // 0: twinstep.v1.JobFilter
-	(*ListWaitsRequest)(nil),     // 1: twinstep.v1.ListWaitsRequest
-	(*ListWaitsResponse)(nil),    // 2: twinstep.v1.ListWaitsResponse
-	(*Outlook)(nil),              // 3: twinstep.v1.Outlook
-	(*FindBatchesRequest)(nil),   // 4: twinstep.v1.FindBatchesRequest
-	(*FindBatchesResponse)(nil),  // 5: twinstep.v1.FindBatchesResponse
-	(*BatchProgress)(nil),        // 6: twinstep.v1.BatchProgress
-	(*Throughput)(nil),           // 7: twinstep.v1.Throughput
-	(*FindJobsRequest)(nil),      // 8: twinstep.v1.FindJobsRequest
-	(*FindJobsResponse)(nil),     // 9: twinstep.v1.FindJobsResponse
-	(*FindVerdictsRequest)(nil),  // 10: twinstep.v1.FindVerdictsRequest
-	(*FindVerdictsResponse)(nil), // 11: twinstep.v1.FindVerdictsResponse
-	(*FindAlarmsRequest)(nil),    // 12: twinstep.v1.FindAlarmsRequest
-	(*FindAlarmsResponse)(nil),   // 13: twinstep.v1.FindAlarmsResponse
-	nil,                          // 14: twinstep.v1.ListWaitsResponse.ReasonsEntry
-	nil,                          // 15: twinstep.v1.ListWaitsResponse.OutlooksEntry
-	nil,                          // 16: twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
-	(*Batch)(nil),                // 17: twinstep.v1.Batch
-	(*Job)(nil),                  // 18: twinstep.v1.Job
-	(VerdictKind)(0),             // 19: twinstep.v1.VerdictKind
-	(*Verdict)(nil),              // 20: twinstep.v1.Verdict
-	(*Alarm)(nil),                // 21: twinstep.v1.Alarm
+	(JobFilter)(0),                // 0: twinstep.v1.JobFilter
+	(*ListWaitsRequest)(nil),      // 1: twinstep.v1.ListWaitsRequest
+	(*ListWaitsResponse)(nil),     // 2: twinstep.v1.ListWaitsResponse
+	(*DescribeFleetRequest)(nil),  // 3: twinstep.v1.DescribeFleetRequest
+	(*DescribeFleetResponse)(nil), // 4: twinstep.v1.DescribeFleetResponse
+	(*SlotCount)(nil),             // 5: twinstep.v1.SlotCount
+	(*MissingParty)(nil),          // 6: twinstep.v1.MissingParty
+	(*ClonedWorker)(nil),          // 7: twinstep.v1.ClonedWorker
+	(*Outlook)(nil),               // 8: twinstep.v1.Outlook
+	(*FindBatchesRequest)(nil),    // 9: twinstep.v1.FindBatchesRequest
+	(*FindBatchesResponse)(nil),   // 10: twinstep.v1.FindBatchesResponse
+	(*BatchProgress)(nil),         // 11: twinstep.v1.BatchProgress
+	(*Throughput)(nil),            // 12: twinstep.v1.Throughput
+	(*FindJobsRequest)(nil),       // 13: twinstep.v1.FindJobsRequest
+	(*FindJobsResponse)(nil),      // 14: twinstep.v1.FindJobsResponse
+	(*FindVerdictsRequest)(nil),   // 15: twinstep.v1.FindVerdictsRequest
+	(*FindVerdictsResponse)(nil),  // 16: twinstep.v1.FindVerdictsResponse
+	(*FindAlarmsRequest)(nil),     // 17: twinstep.v1.FindAlarmsRequest
+	(*FindAlarmsResponse)(nil),    // 18: twinstep.v1.FindAlarmsResponse
+	nil,                           // 19: twinstep.v1.ListWaitsResponse.ReasonsEntry
+	nil,                           // 20: twinstep.v1.ListWaitsResponse.OutlooksEntry
+	nil,                           // 21: twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
+	(*Batch)(nil),                 // 22: twinstep.v1.Batch
+	(*Job)(nil),                   // 23: twinstep.v1.Job
+	(VerdictKind)(0),              // 24: twinstep.v1.VerdictKind
+	(*Verdict)(nil),               // 25: twinstep.v1.Verdict
+	(*Alarm)(nil),                 // 26: twinstep.v1.Alarm
 }
 var file_twinstep_v1_overview_proto_depIdxs = []int32{
-	14, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
-	15, // 1: twinstep.v1.ListWaitsResponse.outlooks:type_name -> twinstep.v1.ListWaitsResponse.OutlooksEntry
-	16, // 2: twinstep.v1.ListWaitsResponse.trusted_hours_owed:type_name -> twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
-	6,  // 3: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
-	17, // 4: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
-	7,  // 5: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
-	0,  // 6: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
-	18, // 7: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
-	19, // 8: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
-	20, // 9: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	21, // 10: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	3,  // 11: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
-	1,  // 12: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	4,  // 13: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
-	8,  // 14: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
-	10, // 15: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
-	12, // 16: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
-	2,  // 17: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	5,  // 18: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
-	9,  // 19: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
-	11, // 20: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
-	13, // 21: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	19, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
+	20, // 1: twinstep.v1.ListWaitsResponse.outlooks:type_name -> twinstep.v1.ListWaitsResponse.OutlooksEntry
+	21, // 2: twinstep.v1.ListWaitsResponse.trusted_hours_owed:type_name -> twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
+	6,  // 3: twinstep.v1.ListWaitsResponse.missing:type_name -> twinstep.v1.MissingParty
+	5,  // 4: twinstep.v1.DescribeFleetResponse.slots:type_name -> twinstep.v1.SlotCount
+	6,  // 5: twinstep.v1.DescribeFleetResponse.missing:type_name -> twinstep.v1.MissingParty
+	7,  // 6: twinstep.v1.DescribeFleetResponse.clones:type_name -> twinstep.v1.ClonedWorker
+	11, // 7: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
+	22, // 8: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
+	12, // 9: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
+	0,  // 10: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
+	23, // 11: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
+	24, // 12: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	25, // 13: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	26, // 14: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	8,  // 15: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
+	1,  // 16: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	3,  // 17: twinstep.v1.OverviewService.DescribeFleet:input_type -> twinstep.v1.DescribeFleetRequest
+	9,  // 18: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
+	13, // 19: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
+	15, // 20: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
+	17, // 21: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
+	2,  // 22: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	4,  // 23: twinstep.v1.OverviewService.DescribeFleet:output_type -> twinstep.v1.DescribeFleetResponse
+	10, // 24: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
+	14, // 25: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
+	16, // 26: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
+	18, // 27: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
+	22, // [22:28] is the sub-list for method output_type
+	16, // [16:22] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_overview_proto_init() }
@@ -997,7 +1338,7 @@ func file_twinstep_v1_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_overview_proto_rawDesc), len(file_twinstep_v1_overview_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -46,7 +47,7 @@ func (p *Progress) Update(b *pb.Batch, ask func() *pb.ListWaitsResponse) {
 	text := describe(b, outlook)
 	if waiting := p.heard.GetReasons()[b.Name]; stuck && waiting != "" && p.askedAt.After(p.endedAt) {
 		if !p.said[withoutDigits(waiting)] {
-			terminal.Note("%s is waiting: %s.", b.Name, waiting)
+			terminal.Note("%s is waiting: %s.", b.Name, report.Waiting(b.Name, p.heard))
 		}
 		p.said[withoutDigits(waiting)] = true
 		text += "  waiting: " + terminal.Printable(waiting)

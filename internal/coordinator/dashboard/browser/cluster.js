@@ -47,8 +47,12 @@ export class Cluster {
       // One test watches the referee give up on a silent worker.
       const config = join(this.dir, `config/node-${n}.conf`);
       writeFileSync(config, JSON.stringify({ ...JSON.parse(readFileSync(config, "utf8")), answer_timeout_ms: 5000 }));
-      this.spawn(`node-${n}`, "coordinator", "--config", config, "--data", `node-${n}`);
     }
+    await this.startNodes(...addresses.map((_, i) => i + 1));
+  }
+
+  async startNodes(...numbers) {
+    for (const n of numbers) this.spawn(`node-${n}`, "coordinator", "--config", `config/node-${n}.conf`, "--data", `node-${n}`);
     await until("every node", async () => (await this.list("cluster", "status")).every(({ state }) => /leader|follower/.test(state)));
   }
 

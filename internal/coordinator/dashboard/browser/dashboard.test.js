@@ -428,6 +428,28 @@ test("without the key nothing is shown", async () => {
   forgiveFailedRequests();
 });
 
+test("the fleet's page says who is missing, and keeps its chart through a failover", async () => {
+  await page.goto("about:blank");
+  await cluster.hire("brief-1", "briefly");
+  await cluster.hire("brief-2", "briefly");
+  await cluster.hire("brief-3", "briefly");
+  await cluster.kill("brief-1", "brief-2", "brief-3");
+  const look = async () => {
+    await visit("fleet");
+    await see("Slots over time");
+    await see(/briefly \(3 workers, since /);
+    return page.locator(".axis span").first().innerText();
+  };
+  const began = await look();
+  await inspect("slots");
+  assert.ok(await page.locator(".stacks .busy").count() > 0 && await page.locator(".stacks .plain").count() > 0);
+  const { node } = (await cluster.list("cluster", "status")).find(({ state }) => state === "leader");
+  await page.goto("about:blank");
+  await cluster.kill(`node-${node}`);
+  await cluster.startNodes(node);
+  assert.equal(await look(), began);
+});
+
 test("the pages outlive the leader, and say so when they are out of date", async () => {
   const nodes = await cluster.list("cluster", "status"), named = (state) => `node-${nodes.find((n) => n.state === state).node}`;
   await visit("coordinators");

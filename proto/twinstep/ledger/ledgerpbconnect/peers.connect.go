@@ -38,6 +38,9 @@ const (
 	PeerServiceRelayProcedure = "/twinstep.ledger.PeerService/Relay"
 	// PeerServiceListPresentProcedure is the fully-qualified name of the PeerService's ListPresent RPC.
 	PeerServiceListPresentProcedure = "/twinstep.ledger.PeerService/ListPresent"
+	// PeerServiceDescribeFleetProcedure is the fully-qualified name of the PeerService's DescribeFleet
+	// RPC.
+	PeerServiceDescribeFleetProcedure = "/twinstep.ledger.PeerService/DescribeFleet"
 	// PeerServiceListWaitsProcedure is the fully-qualified name of the PeerService's ListWaits RPC.
 	PeerServiceListWaitsProcedure = "/twinstep.ledger.PeerService/ListWaits"
 	// PeerServiceListRunningProcedure is the fully-qualified name of the PeerService's ListRunning RPC.
@@ -50,6 +53,7 @@ const (
 type PeerServiceClient interface {
 	Relay(context.Context, *ledger.RelayRequest) (*ledger.RelayResponse, error)
 	ListPresent(context.Context, *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error)
+	DescribeFleet(context.Context, *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error)
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 	ListRunning(context.Context, *ledger.ListRunningRequest) (*ledger.ListRunningResponse, error)
 	// Peek is for the node that the worker is connected to. The others are for the leader.
@@ -79,6 +83,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListPresent")),
 			connect.WithClientOptions(opts...),
 		),
+		describeFleet: connect.NewClient[v1.DescribeFleetRequest, v1.DescribeFleetResponse](
+			httpClient,
+			baseURL+PeerServiceDescribeFleetProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("DescribeFleet")),
+			connect.WithClientOptions(opts...),
+		),
 		listWaits: connect.NewClient[v1.ListWaitsRequest, v1.ListWaitsResponse](
 			httpClient,
 			baseURL+PeerServiceListWaitsProcedure,
@@ -102,11 +112,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	relay       *connect.Client[ledger.RelayRequest, ledger.RelayResponse]
-	listPresent *connect.Client[ledger.ListPresentRequest, ledger.ListPresentResponse]
-	listWaits   *connect.Client[v1.ListWaitsRequest, v1.ListWaitsResponse]
-	listRunning *connect.Client[ledger.ListRunningRequest, ledger.ListRunningResponse]
-	peek        *connect.Client[ledger.PeekRequest, ledger.PeekResponse]
+	relay         *connect.Client[ledger.RelayRequest, ledger.RelayResponse]
+	listPresent   *connect.Client[ledger.ListPresentRequest, ledger.ListPresentResponse]
+	describeFleet *connect.Client[v1.DescribeFleetRequest, v1.DescribeFleetResponse]
+	listWaits     *connect.Client[v1.ListWaitsRequest, v1.ListWaitsResponse]
+	listRunning   *connect.Client[ledger.ListRunningRequest, ledger.ListRunningResponse]
+	peek          *connect.Client[ledger.PeekRequest, ledger.PeekResponse]
 }
 
 // Relay calls twinstep.ledger.PeerService.Relay.
@@ -121,6 +132,15 @@ func (c *peerServiceClient) Relay(ctx context.Context, req *ledger.RelayRequest)
 // ListPresent calls twinstep.ledger.PeerService.ListPresent.
 func (c *peerServiceClient) ListPresent(ctx context.Context, req *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error) {
 	response, err := c.listPresent.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DescribeFleet calls twinstep.ledger.PeerService.DescribeFleet.
+func (c *peerServiceClient) DescribeFleet(ctx context.Context, req *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error) {
+	response, err := c.describeFleet.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -158,6 +178,7 @@ func (c *peerServiceClient) Peek(ctx context.Context, req *ledger.PeekRequest) (
 type PeerServiceHandler interface {
 	Relay(context.Context, *ledger.RelayRequest) (*ledger.RelayResponse, error)
 	ListPresent(context.Context, *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error)
+	DescribeFleet(context.Context, *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error)
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 	ListRunning(context.Context, *ledger.ListRunningRequest) (*ledger.ListRunningResponse, error)
 	// Peek is for the node that the worker is connected to. The others are for the leader.
@@ -181,6 +202,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceListPresentProcedure,
 		svc.ListPresent,
 		connect.WithSchema(peerServiceMethods.ByName("ListPresent")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceDescribeFleetHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceDescribeFleetProcedure,
+		svc.DescribeFleet,
+		connect.WithSchema(peerServiceMethods.ByName("DescribeFleet")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceListWaitsHandler := connect.NewUnaryHandlerSimple(
@@ -207,6 +234,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceRelayHandler.ServeHTTP(w, r)
 		case PeerServiceListPresentProcedure:
 			peerServiceListPresentHandler.ServeHTTP(w, r)
+		case PeerServiceDescribeFleetProcedure:
+			peerServiceDescribeFleetHandler.ServeHTTP(w, r)
 		case PeerServiceListWaitsProcedure:
 			peerServiceListWaitsHandler.ServeHTTP(w, r)
 		case PeerServiceListRunningProcedure:
@@ -228,6 +257,10 @@ func (UnimplementedPeerServiceHandler) Relay(context.Context, *ledger.RelayReque
 
 func (UnimplementedPeerServiceHandler) ListPresent(context.Context, *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.ListPresent is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) DescribeFleet(context.Context, *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.DescribeFleet is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error) {

@@ -4,6 +4,7 @@ import { get, programName, Refusal } from "../api.js";
 import { h } from "../dom.js";
 import { badge, card, facts, figure, finder, heading, link, notice, pager, table, tiles, toneOf } from "../parts.js";
 import { clock, count, duration, hex, number } from "../words.js";
+import { slotChart } from "./slots.js";
 import { verdictTable } from "./verdicts.js";
 
 // What each reason for a standing means.
@@ -25,10 +26,10 @@ const summary = (t) => tiles(
   ["Suspicion", figure(t.suspicionMilli / 1000, "warn"), "timeouts, no blame"],
   ["Drift", figure(t.drifts, "drift"), "rounding, no blame"]);
 
-const load = (t, owedMs) => tiles(
-  ["Busy slots", number(t.busy), `of ${number(t.slots)}`],
-  ["Idle slots", number(t.slots - t.busy), "online, with no job"],
-  ["Trusted slots", number(t.trustedSlots), `${number(t.trustedBusy)} busy, and the coordinators' own`],
+const load = (now, owedMs) => tiles(
+  ["Busy slots", number(now.running), `and ${number(now.staging)} staging`],
+  ["Idle slots", number(now.idle), "fit to work, with no job"],
+  ["Trusted slots", number(now.trustedBusy + now.trustedIdle), `${number(now.trustedBusy)} busy, and the coordinators' own`],
   ["Trusted work owed", owedMs > 0 ? duration(owedMs) : "None", "as the time of one slot"]);
 
 const record = (of) => [
@@ -53,11 +54,13 @@ const flags = (owner) => ["barred", "limited"].map((state) =>
   owner[state] > 0 && h("span.badge", { tone: toneOf(state) }, `${number(owner[state])} ${state}`));
 
 export async function fleet(query) {
-  const [found, matches, waits] = await Promise.all([get("owners", query), query.find && get("workers", query), get("waits")]);
+  const [found, matches, waits, slots] = await Promise.all([get("owners", query), query.find && get("workers", query), get("waits"), get("slots")]);
   return [
     heading([], "Fleet", link("parties", {}, "Parties and weights")),
+    h("", slots.notices?.map((text) => notice("warn", "", text))),
     summary(found.total),
-    load(found.total, Object.values(waits.trustedHoursOwed).reduce((sum, hours) => sum + 3_600_000 * hours, 0)),
+    slots.fleet.slots.length > 0 && load(slots.fleet.slots.at(-1), Object.values(waits.trustedHoursOwed).reduce((sum, hours) => sum + 3_600_000 * hours, 0)),
+    h("", slotChart(slots.fleet.slots)),
     card(matches ? count(matches.total.workers, "worker") : count(found.count, "owner"), finder(query, "Find a worker or an owner…"),
       matches ? workers("fleet", query, matches) : [
         table(found.owners, [

@@ -1,0 +1,19 @@
+package show
+
+import (
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/coordinator/report"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// FleetNotes says, beside a command's output, what the slots are doing and what needs seeing to.
+func FleetNotes(fleet *pb.DescribeFleetResponse) {
+	if len(fleet.Slots) == 0 {
+		return
+	}
+	now := fleet.Slots[len(fleet.Slots)-1]
+	terminal.Note("Slots: %d running, %d staging, %d idle. Trusted: %d busy, %d idle.", now.Running, now.Staging, now.Idle, now.TrustedBusy, now.TrustedIdle)
+	for _, notice := range report.FleetNotices(fleet) {
+		terminal.Note("%s", notice)
+	}
+}

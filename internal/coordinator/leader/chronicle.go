@@ -1,0 +1,95 @@
+package leader
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// The chronicle is what the leader has seen of the fleet over time. It is never changed, only replaced. See journal/fleet-chronicle.md.
+
+const (
+	musterGap, copyGap = time.Second, 5 * time.Second
+	// Counts thin out as they pile up, until this many cover a day.
+	mostCounts, chronicleSpan = 288, 24 * time.Hour
+)
+
+// KeepChronicle adds to it while this node leads, and otherwise copies the leader's.
+func (l *Leadership) KeepChronicle(ctx context.Context) {
+	for gap := musterGap; notify.Sleep(ctx, notify.UntilBeat(gap)); {
+		began := time.Now()
+		if l.muster() == nil {
+			gap = min(max(musterGap, (surveyLifePerCost*time.Since(began)).Round(musterGap)), copyGap)
+		} else if theirs, err := l.DescribeFleet(ctx, &pb.DescribeFleetRequest{}); err == nil {
+			l.chronicle.Store(theirs)
+			gap = copyGap
+		}
+	}
+}
+
+func (l *Leadership) muster() error {
+	var count *pb.SlotCount
+	var missing []*pb.MissingParty
+	_, err := l.leading(func(d *schedule.Scheduler, _ ledger.Reader) {
+		if d.KnowsWhoIsOnline(len(l.peers)) {
+			count, missing = d.CountSlots(), d.MissingParties()
+		}
+	})
+	if count != nil {
+		count.AtMs = time.Now().UnixMilli()
+		next := extended(l.chronicle.Load(), count, missing)
+		next.Clones = l.nameClones(l.clones.recent(time.Now()))
+		l.chronicle.Store(next)
+	}
+	return err
+}
+
+// extended returns a chronicle with one more count, and dates the parties that are missing.
+func extended(old *pb.DescribeFleetResponse, count *pb.SlotCount, missing []*pb.MissingParty) *pb.DescribeFleetResponse {
+	since := map[string]int64{}
+	for _, m := range old.GetMissing() {
+		since[m.Party] = m.SinceMs
+	}
+	for _, m := range missing {
+		var wasMissing bool
+		if m.SinceMs, wasMissing = since[m.Party]; !wasMissing && len(old.GetSlots()) > 0 {
+			m.SinceMs = count.AtMs
+		}
+	}
+	counts := slices.DeleteFunc(slices.Clone(old.GetSlots()), func(c *pb.SlotCount) bool {
+		return c.AtMs >= count.AtMs || count.AtMs-c.AtMs > chronicleSpan.Milliseconds() // another node's clock may have been ahead
+	})
+	if counts = append(counts, count); len(counts) > mostCounts {
+		crowded := 1
+		for i := 2; i < len(counts)-1; i++ {
+			if counts[i+1].AtMs-counts[i-1].AtMs < counts[crowded+1].AtMs-counts[crowded-1].AtMs {
+				crowded = i
+			}
+		}
+		counts = slices.Delete(counts, crowded, crowded+1)
+	}
+	return &pb.DescribeFleetResponse{Slots: counts, Missing: missing}
+}
+
+// DescribeFleet asks the leader for its chronicle, which nobody may change.
+func (l *Leadership) DescribeFleet(ctx context.Context, req *pb.DescribeFleetRequest) (*pb.DescribeFleetResponse, error) {
+	leader := l.ledger.Status().Leader
+	ctx, cancel := l.callContext(ctx, leader, askTimeout)
+	defer cancel()
+	resp, err := l.peerAt(leader).DescribeFleet(ctx, req)
+	if err != nil {
+		return nil, apierror.Unavailable("cannot ask the leader about the fleet: %w", err)
+	}
+	return resp, nil
+}
+
+func (p peer) DescribeFleet(context.Context, *pb.DescribeFleetRequest) (*pb.DescribeFleetResponse, error) {
+	return cmp.Or(p.chronicle.Load(), &pb.DescribeFleetResponse{}), nil
+}
