@@ -31,6 +31,7 @@ type File struct {
 	// Without, if set, is the path of a directory that is left out of the one at Path.
 	Without string
 	// OutputOf is an accepted job, as BATCH/JOB. Its output stays in the cluster.
+	// BATCH/* is each job of a batch in turn, and a * in Name is then that job's name.
 	// From picks one file or directory of that output. Together with Path, the two say what that is
 	// a copy of, so that alarms and recalls are passed on although the output has been dropped.
 	OutputOf, From string

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/piece"
@@ -70,7 +71,14 @@ func (c *Client) Submit(ctx context.Context, batch string, jobs []Job, options *
 		blobs:   map[[sha256.Size]byte]sender{},
 	}
 	s.requestBytes = proto.Size(s.request)
+	batches, gatheredBytes := spreader{}, uint64(0)
 	for i, job := range jobs {
+		var err error
+		if job.Files, err = batches.spread(ctx, c, i, job.Files); err != nil {
+			return nil, err
+		} else if len(job.Files) > folder.MaxMounts {
+			gatheredBytes += bytesPerGathered * uint64(len(job.Files))
+		}
 		if err := s.add(job); err != nil {
 			return nil, &JobError{i, err.Error()}
 		}
@@ -83,7 +91,7 @@ func (c *Client) Submit(ctx context.Context, batch string, jobs []Job, options *
 		}
 	}
 
-	return call(ctx, c, shape{write: true, bytes: uint64(s.requestBytes) + s.blobBytes}, func(ctx context.Context, n *node) (*pb.Batch, error) {
+	return call(ctx, c, shape{write: true, bytes: uint64(s.requestBytes) + s.blobBytes + gatheredBytes}, func(ctx context.Context, n *node) (*pb.Batch, error) {
 		if err := s.upload(ctx, n, c.newMeter("uploading")); err != nil {
 			return nil, err
 		}

@@ -83,6 +83,7 @@ type fileChecker struct {
 	nowNs, newestNs int64
 	copies          copies
 	copiedBytes     uint64
+	gathered        int
 }
 
 // A packRoot is all that a caller says of a pack, so that no part of it goes unchecked.
@@ -109,20 +110,22 @@ func (c *fileChecker) give(spec *pb.Spec, job *pb.NewJob) error {
 		return fmt.Errorf("its arguments are over %d bytes, or have a zero byte", maxArgsBytes)
 	case slices.ContainsFunc(job.Variables, func(v string) bool { return strings.Index(v, "=") < 1 }):
 		return errors.New("each of its variables must be NAME=VALUE")
-	case len(job.Files) > folder.MaxMounts:
-		return fmt.Errorf("it lists over %d inputs: list their directory instead", folder.MaxMounts)
+	case len(job.Files) > folder.MaxEntries:
+		return fmt.Errorf("it lists over %d inputs", folder.MaxEntries)
 	}
-	inlineBytes := 0
+	var copiedBytes uint64
 	for _, m := range job.Files {
-		if err := c.check(m); err != nil {
+		if err := c.check(m, len(job.Files) > folder.MaxMounts); err != nil {
 			return err
 		}
-		if !content.IsBlob(m.Pack) {
-			inlineBytes += int(m.Pack.Size)
-		}
 		if c.copies[m] != nil && !c.repeat {
-			c.copiedBytes += m.Pack.Size
+			copiedBytes += m.Pack.Size
 		}
+	}
+	if fitInTask(job.Files) {
+		c.copiedBytes += copiedBytes
+	} else if err := c.checkGathering(job.Files); err != nil {
+		return err
 	}
 	if err := c.checkCopied(job); err != nil {
 		return err
@@ -130,15 +133,13 @@ func (c *fileChecker) give(spec *pb.Spec, job *pb.NewJob) error {
 	if c.copiedBytes > maxCopiedBytes {
 		return fmt.Errorf("the jobs up to this one use over %d GiB of small outputs, each of which is copied into its job: split the batch", maxCopiedBytes>>30)
 	}
-	if inlineBytes > maxInlineMountBytes {
-		return errors.New("it lists too many small inputs: list their directory instead")
-	}
 	c.dateInputs(job.Files)
 	spec.Args, spec.Variables, spec.Files = job.Args, job.Variables, job.Files
 	return nil
 }
 
-func (c *fileChecker) check(m *pb.Mount) (err error) {
+// check does not open an output that willBeGathered, since that opens it anyway.
+func (c *fileChecker) check(m *pb.Mount, willBeGathered bool) (err error) {
 	for _, name := range []string{m.Name, m.From} {
 		if name != "." && !folder.ValidName(name) {
 			return fmt.Errorf(`%.80q cannot be the name of an input: write it like "data" or "forcing/wind.bin"`, name)
@@ -153,7 +154,7 @@ func (c *fileChecker) check(m *pb.Mount) (err error) {
 			return nil
 		})
 	}
-	if err != nil || c.repeat && m.Pack != nil {
+	if err != nil || c.repeat && m.Pack != nil || willBeGathered && m.OutputOf != "" {
 		return err
 	}
 	if !content.Valid(m.Pack) || len(m.Root) != sha256.Size {
@@ -206,6 +207,7 @@ func (c *fileChecker) checkCopied(job *pb.NewJob) (err error) {
 		return fmt.Errorf("it has copies of over %d outputs", maxCopied)
 	}
 	for _, m := range job.Copied {
+		m.ChangedNs = 0 // see isGathered
 		isFile := indexOfCopy(job.Files, m) >= 0 && (m.From == "." || folder.ValidName(m.From))
 		if m.Pack != nil || !isFile && len(m.Name)+len(m.Root)+len(m.From) > 0 {
 			return errors.New("an item of copied has only an output_of, or else also a from, and the name and root of one uploaded file")

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,7 @@ type Lab struct {
 		Size(blob.Digest) (uint64, error)
 		Spool(context.Context) *spool.Spool
 		Glance(context.Context) *spool.Spool
+		Write(*pb.Content, io.Reader) error
 		Spread(context.Context, *pb.Content) error
 		SpreadAll(context.Context, []*pb.Content) (release func(), failed int, err error)
 	}

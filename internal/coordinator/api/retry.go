@@ -56,7 +56,7 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 		return &pb.RetryResponse{Needs: plan.needs, Heirs: plan.heirs}, err
 	}
 	for _, m := range plan.redirected {
-		if err := files.check(m); err != nil {
+		if err := files.check(m, false); err != nil {
 			return nil, apierror.Precondition("%w", err)
 		}
 	}
@@ -75,7 +75,7 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 
 type retryPlan struct {
 	jobs []*ledgerpb.StagedJob
-	// Their mounts that now name the retry of a wrong output, and have yet to be filled in.
+	// Their mounts that were gathered, or now name the retry of a wrong output, and have yet to be filled in.
 	redirected []*pb.Mount
 	// As in a RetryResponse.
 	needs string
@@ -113,6 +113,12 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 			return plan, errDropped("large inputs or the program", b)
 		}
 		// A copy of a wrong output gives way to that output, and so to its retry.
+		if slices.ContainsFunc(job.Copied, func(c *pb.Mount) bool {
+			_, source := ledger.ReadSource(r, c)
+			return isGathered(c) && lacking.spoilt(source)
+		}) {
+			scatter(job)
+		}
 		var copied []*pb.Mount
 		for _, c := range job.Copied {
 			if batch, source := ledger.ReadSource(r, c); !lacking.spoilt(source) && !(job.Alarm && ledger.IsWholeBatch(c) && alarmedSince(r, batch, b.SubmittedMs)) {
@@ -125,7 +131,10 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 		}
 		for i, m := range job.Spec.Files {
 			batch, source := ledger.ReadSource(r, m)
-			if !lacking.spoilt(source) {
+			if !lacking.spoilt(source) && m.Pack == nil {
+				plan.redirected = append(plan.redirected, m)
+				continue
+			} else if !lacking.spoilt(source) {
 				copies.leaveOut(m, func(r ledger.Reader) []byte { return ledger.ReadJob(r, id).Spec.Files[i].Pack.Inline })
 				continue
 			}

@@ -55,8 +55,12 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 	files.setClocks(jobs, req.Options.GetClockAfter())
 	// The batch may exist already, and be submitted again only to bring a lost input back.
 	var anyLost bool
-	if s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { anyLost = ledger.ReadLost(r) != nil }); anyLost {
-		release, err := s.spreadInputs(ctx, nil, jobs)
+	if s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { anyLost = ledger.ReadLost(r) != nil }); anyLost && files.repeat {
+		asLogged, err := s.gather(ctx, jobs, files.copies)
+		if err != nil { // the outputs may have been dropped
+			asLogged = jobs
+		}
+		release, err := s.spreadInputs(ctx, nil, asLogged)
 		defer release()
 		if err != nil {
 			return nil, err
@@ -364,6 +368,10 @@ func (s Lab) spreadInputs(ctx context.Context, temporary []*pb.Program, jobs []*
 // stage logs the jobs. If the node dies midway, nobody has seen the batch, and a
 // retry completes it.
 func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.StagedJob, copies copies) error {
+	jobs, err := s.gather(ctx, jobs, copies)
+	if err != nil {
+		return err
+	}
 	release, err := s.spreadInputs(ctx, batch.Temporary, jobs)
 	defer release()
 	if err != nil {

@@ -182,6 +182,22 @@ func EachInput(store chunk.Store, root chunk.Digest, maxBytes uint64, visit Visi
 	return x.eachFile(maxBytes, false, visit)
 }
 
+// EachGiven is [EachInput] for the files that a mount gives to a job, by the job's names for them.
+func (m Mount) EachGiven(store chunk.Store, maxBytes uint64, visit func(name string, size uint64, changed time.Time, contents io.Reader) error) error {
+	whole := New(store, []Mount{{Name: ".", From: ".", Root: m.Root, Time: m.Time}}, 0)
+	return EachInput(store, m.Root, maxBytes, func(theirs string, size uint64, contents io.Reader) error {
+		name, isGiven := rebase(theirs, m.From, m.Name)
+		if !isGiven {
+			return nil
+		}
+		info, err := whole.Stat(theirs)
+		if err != nil {
+			return err
+		}
+		return visit(name, size, time.Unix(0, info.Time), contents)
+	})
+}
+
 // eachFile counts the sizes itself, since a hostile state can say anything of them.
 func (x *index) eachFile(maxBytes uint64, everything bool, visit Visitor) error {
 	entries, err := x.all()

@@ -77,6 +77,9 @@ func (c *Catalogue) Tail(offset uint64) (tail, root []byte, err error) {
 	return appendIndex(tail, c.places), top[:], nil
 }
 
+// ErrFileAtTop refuses a mount of one file under the name ".".
+var ErrFileAtTop = errors.New(`the name "." merges a directory into the job's folder, and a file needs a name of its own`)
+
 // CheckMount returns an error unless a pack has what the mount takes from it.
 func CheckMount(disk Disk, m *pb.Mount) error {
 	r, err := Open(disk, m.Pack)
@@ -85,7 +88,7 @@ func CheckMount(disk Disk, m *pb.Mount) error {
 	}
 	info, err := folder.New(NewStack(chunk.Map{}, r), []folder.Mount{{Name: ".", Root: chunk.Digest(m.Root), From: "."}}, 0).Stat(m.From)
 	if err == nil && m.Name == "." && !info.Dir { // the job would get nothing
-		return errors.New(`the name "." merges a directory into the job's folder, and a file needs a name of its own`)
+		return ErrFileAtTop
 	}
 	return err
 }
