@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,8 @@ type Job struct {
 	// InputFile, if set, is read in place of Input. A large file is streamed,
 	// and uploaded once however many jobs use it.
 	InputFile string
+	// RunTime is about how long one run takes. Give it to all jobs of a batch, or to none. The longest then start first.
+	RunTime time.Duration
 
 	// Args and Files are for an executable, whose input is its standard input. Where
 	// files overlap, the last counts. Those that jobs share are uploaded once.
@@ -161,7 +164,7 @@ func (s *submission) add(job Job) error {
 	if err != nil {
 		return err
 	}
-	message := &pb.NewJob{Name: job.Name, Program: job.Program, Steps: job.Steps, Args: job.Args, Variables: job.Variables, Source: &pb.NewJob_Input{Input: input.Inline}}
+	message := &pb.NewJob{Name: job.Name, Program: job.Program, Steps: job.Steps, RunMs: job.RunTime.Milliseconds(), Args: job.Args, Variables: job.Variables, Source: &pb.NewJob_Input{Input: input.Inline}}
 	if content.IsBlob(input) {
 		message.Source = &pb.NewJob_InputBlob{InputBlob: input}
 		u := upload{input, index, job, s.lists[input]}

@@ -63,6 +63,8 @@ A file named .csv or .tsv has a column for each field. For a table of parameters
 		switch {
 		case err != nil:
 			return err
+		case cli.RunTimePattern(flags) != "":
+			return cli.BadInput(errors.New(`--run-time takes one length here: for each job's own, give its line a "run_time"`))
 		case flags.Changed("out"):
 			dir = hostpath.Clean(dir)
 			if err := outputs.CheckOutputFolder(dir); err != nil { // better known now than in the morning
@@ -143,7 +145,7 @@ func submitFile(ctx context.Context, c *client.Client, path, name string, option
 	}
 	jobs := make([]client.Job, len(lines))
 	for i, l := range lines {
-		jobs[i] = client.Job{Name: l.Name, Program: l.Program, Steps: l.Steps, Input: l.Input, InputFile: l.InputFile, Args: l.Args}
+		jobs[i] = client.Job{Name: l.Name, Program: l.Program, Steps: l.Steps, Input: l.Input, InputFile: l.InputFile, Args: l.Args, RunTime: l.RunTime}
 		for _, f := range l.Files {
 			file := client.File{Name: f.Name, Path: f.Path, OutputOf: f.OutputOf, From: f.From}
 			if f.Text != nil {
@@ -176,7 +178,7 @@ time left is unknown until one of the batch's runs has finished.`,
 			return err
 		}
 		if len(args) == 0 {
-			if fleet, err := c.Fleet(ctx); err == nil && !a.Out.JSON {
+			if fleet, err := c.Fleet(ctx); err == nil && !a.Out.JSON && len(waits.Reasons)+len(waits.Outlooks)+len(fleet.Clones) > 0 {
 				defer show.FleetNotes(fleet)
 			}
 			return show.ExplainedBatches(waits).Print(a.Out, c.Batches(ctx))

@@ -26,13 +26,14 @@ func sweepCommand(a *cli.App) *cobra.Command {
 		Steps   uint64 `json:"steps,omitzero"`
 		Input   string `json:"input"`
 
-		Args  []string         `json:"args,omitempty"`
-		Files []batchfile.File `json:"files,omitempty"`
+		Args    []string         `json:"args,omitempty"`
+		Files   []batchfile.File `json:"files,omitempty"`
+		RunTime string           `json:"run_time,omitempty"`
 	}
 	var (
-		arguments, paths, taken  []string
-		asFile, after, tablePath string
-		asArgs                   bool
+		arguments, paths, taken           []string
+		asFile, after, tablePath, runTime string
+		asArgs                            bool
 	)
 	command := &cobra.Command{
 		Use:   "sweep PROGRAM INPUT [--steps N]",
@@ -76,7 +77,7 @@ ended or are not in that batch, and names each on standard error.`,
 		if err != nil {
 			return err
 		}
-		sweep, err := batchfile.NewSweep(args[1:], 1, table)
+		sweep, err := batchfile.NewSweep([]string{args[1], runTime}, 1, table)
 		if err != nil {
 			return cli.BadInput(err)
 		} else if sweep.IsPlain() {
@@ -88,6 +89,8 @@ ended or are not in that batch, and names each on standard error.`,
 		for p := range sweep.Points() {
 			if err := batchfile.CheckJobName(p.Name); err != nil {
 				return cli.BadInput(err)
+			} else if _, err := batchfile.ParseRunTime(cmp.Or(p.Word(1), runTime)); err != nil && runTime != "" {
+				return cli.BadInput(fmt.Errorf("%s: %w", p.Name, err))
 			}
 		}
 		job.Program = args[0]
@@ -108,6 +111,7 @@ ended or are not in that batch, and names each on standard error.`,
 		for p := range sweep.Points() {
 			name, input := p.Name, p.Word(0)
 			job.Name, job.Args, job.Files = name, slices.Clip(arguments), slices.Clip(shared)
+			job.RunTime = p.Word(1)
 			run := earlier[name]
 			if reason := whyUnusable(run); earlier != nil && reason != "" {
 				terminal.Note("Leaving out %s, which has no output in %s: %s", name, after, reason)
@@ -152,6 +156,7 @@ ended or are not in that batch, and names each on standard error.`,
 	command.Flags().Uint64Var(&job.Steps, "steps", 0, "run each job for `N` steps; an executable runs to its exit, and for it this is an optional upper bound")
 	capture.AddFileFlags(command, &arguments, &paths)
 	command.Flags().StringVar(&tablePath, "table", "", "make a job for each row of this `FILE` of CSV or TSV")
+	command.Flags().StringVar(&runTime, "run-time", "", "say how long each run takes, as a `duration` such as '{hours}h'; the longest start first")
 	command.Flags().StringVar(&asFile, "as-file", "", "give INPUT to each job as a file with this `NAME`")
 	// Varies a model that takes its parameters as arguments. It is off because a step function takes only an input. Turn it on for such an
 	// executable. The gain was not measured. No journal entry is about it.

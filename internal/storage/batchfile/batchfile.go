@@ -21,6 +21,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
@@ -47,6 +48,9 @@ type Job struct {
 	Input   []byte
 	// InputFile, if set, is a path that can be opened from the working directory.
 	InputFile string
+
+	// RunTime is zero unless the line says how long a run takes.
+	RunTime time.Duration
 
 	Args []string
 	// The paths among them can be opened from the working directory too.
@@ -153,12 +157,26 @@ func jobOf(fields map[string]string, path string, line int) (job Job, err error)
 			job.Files[i].Path = beside(path, f.Path)
 		}
 	}
+	if text, ok := fields["run_time"]; ok {
+		if job.RunTime, err = ParseRunTime(text); err != nil {
+			return Job{}, err
+		}
+	}
 	if steps, ok := fields["steps"]; ok {
 		if job.Steps, err = strconv.ParseUint(steps, 10, 64); err != nil || job.Steps < 1 {
 			return Job{}, fmt.Errorf(`"steps" must be a whole number of at least 1, not %.30s`, steps)
 		}
 	}
 	return job, nil
+}
+
+// ParseRunTime reads how long one job's run takes.
+func ParseRunTime(text string) (time.Duration, error) {
+	d, err := time.ParseDuration(text)
+	if err != nil || d < time.Millisecond {
+		return 0, fmt.Errorf("the run time %.30q is not a length with its unit, such as 90s, 15m or 1.5h", text)
+	}
+	return d, nil
 }
 
 // decode returns the fields of one line as text. Decoding into a struct would
@@ -190,7 +208,7 @@ func decode(text []byte) (map[string]string, error) {
 		}
 		rest = strings.TrimLeft(rest, punctuation)
 		switch key {
-		case "name", "program", "input", "input_file":
+		case "name", "program", "input", "input_file", "run_time":
 			if rest[0] != '"' {
 				return nil, fmt.Errorf("%q must be a string", key)
 			}
@@ -204,7 +222,7 @@ func decode(text []byte) (map[string]string, error) {
 			}
 			fields[key], rest = rest[:len(rest)-len(after)], after
 		default:
-			return nil, fmt.Errorf("unknown field %.40q: a job has name, program, steps, input or input_file, args and files", key)
+			return nil, fmt.Errorf("unknown field %.40q: a job has name, program, steps, input or input_file, args, files and run_time", key)
 		}
 	}
 }

@@ -42,9 +42,9 @@ const (
 
 // A capturing is what a trial of a command finds out: the files that it needs, and its limits.
 type capturing struct {
-	variables, included, hidden, losable []string
-	root                                 string
-	listAll                              bool
+	variables, included, hidden, losable, kept []string
+	root                                       string
+	listAll                                    bool
 	// keptBack are the files of the root that look like secrets.
 	keptBack []string
 	// CleanEnv says that no variable matters but those that travel. See variables.go.
@@ -70,6 +70,7 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&c.variables, "env", nil, "give the command this variable, as `NAME[=VALUE]` (repeatable)")
 	command.Flags().StringArrayVar(&c.included, "include", nil, "also send the file or directory at `PATH`, though the trial does not read it (repeatable)")
 	command.Flags().StringArrayVar(&c.hidden, "hide", nil, "never send `PATH`: the command finds nothing there (repeatable)")
+	command.Flags().StringArrayVar(&c.kept, "keep", nil, "bring back only stdout, stderr and the files that match this `GLOB`, such as '*.nc' (repeatable)")
 	command.Flags().StringVar(&c.root, "root", "", "send all the software in `DIR`: a conda or Python environment, or an unpacked image")
 	// Lets a model run that copies its environment, as those in Go and Perl do. It is off because a variable that the lab forgets is then
 	// missing with no error. Turn it on once --env names all that the model needs. See journal/the-labs-session.md.
@@ -89,8 +90,8 @@ func (c *Check) CommandIn(cmd *cobra.Command, args []string, names int) (before,
 		return nil, nil, cli.BadInput(fmt.Errorf("the usage is: %s", cmd.UseLine()))
 	case c.Limits.Function != "":
 		return args[:names], c.CommandOf(args[names]), nil
-	case slices.ContainsFunc([]string{"env", "clean-env", "include", "hide", "root", "may-lose", "all"}, cmd.Flags().Changed):
-		return nil, nil, cli.BadInput(errors.New("--env, --clean-env, --include, --hide, --root, --may-lose and --all go with a command, after --"))
+	case slices.ContainsFunc([]string{"env", "clean-env", "include", "hide", "keep", "root", "may-lose", "all"}, cmd.Flags().Changed):
+		return nil, nil, cli.BadInput(errors.New("--env, --clean-env, --include, --hide, --keep, --root, --may-lose and --all go with a command, after --"))
 	}
 	return args, nil, nil
 }
@@ -136,7 +137,10 @@ func (c *Check) Begin(command []string) ([]string, error) {
 		return nil, Refused(cli.BadInput(err))
 	}
 	c.Recorder.Inherited, c.Recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
-	c.Recorder.MayCopyVariables = c.CleanEnv
+	c.Recorder.MayCopyVariables, c.Recorder.Keep = c.CleanEnv, c.kept
+	if err := c.Recorder.Keep.Check(); err != nil {
+		return nil, cli.BadInput(fmt.Errorf("--keep: %w", err))
+	}
 	if err := c.Recorder.Withhold(c.withheld(), IsEmptyVariable); err != nil {
 		return nil, cli.BadInput(err)
 	}

@@ -213,7 +213,7 @@ func (q *Comparison) judge(ctx context.Context) error {
 	if cpu.X86.HasAVX512F && !q.native.OneCore && slices.ContainsFunc(q.native.Home.Sent(), numericalLibrary.MatchString) {
 		q.say("Warning: the last digits of its results may differ from those at home, even if this job's do not. Its numerical library may use AVX-512 here, and never does in the jail.")
 	}
-	files, differences, err := outside.Compare([2]string{q.folder(jailed), q.folder(bare)})
+	files, differences, err := outside.Compare([2]string{q.folder(jailed), q.folder(bare)}, q.native.Home.Keep)
 	if err != nil {
 		return err
 	}

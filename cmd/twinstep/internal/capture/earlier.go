@@ -27,7 +27,7 @@ func (q *Comparison) RunAgainst(ctx context.Context, earlier string) (differing 
 		return "", err
 	}
 	compared := [2]string{q.folder(jailed), earlier}
-	_, left, err := outside.Compare(compared)
+	_, left, err := outside.Compare(compared, q.native.Home.Keep)
 	if left = slices.DeleteFunc(left, q.isAllowed); err != nil || len(left) == 0 {
 		return "", err
 	}

@@ -50,14 +50,14 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 		return q.failedOutside(err)
 	}
 	harmless := []outside.Experiment{{q.folder(bare), again}}
-	if names, err := namesOfDiffering(harmless[0]); err != nil {
+	if names, err := q.namesOfDiffering(harmless[0]); err != nil {
 		return err
 	} else if names != "" {
 		q.say("Two runs outside the jail also differ from each other, in: %.500s. In the jail every run is the same.", names)
 	}
 	if mayReadClock {
 		harmless = append(harmless, byClock)
-		if names, err := namesOfDiffering(byClock); err != nil {
+		if names, err := q.namesOfDiffering(byClock); err != nil {
 			return err
 		} else if names != "" {
 			q.say("Some of its output differs because of the jail's clock, in: %.500s.", names)
@@ -79,7 +79,7 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 		onHost := q.inOtherJail(ctx, image.HostProcessor)
 		compared[0] = onHost[1]
 		if err = q.blameProcessor(ctx, onHost); err == nil {
-			_, differences, err = outside.Compare(compared)
+			_, differences, err = outside.Compare(compared, q.native.Home.Keep)
 		}
 		if err == nil {
 			differences = slices.DeleteFunc(differences, func(d outside.Difference) bool {
@@ -128,7 +128,7 @@ func (q *Comparison) tryUncopied(ctx context.Context) error {
 	}
 	hint := fmt.Sprintf("Give `--env NAME` for each that it needs. These do not travel: %.2000s.", strings.Join(q.uncopied, ", "))
 	if compared := [2]string{dirs[1], dirs[0]}; failures[0] == nil {
-		_, differences, err := outside.Compare(compared)
+		_, differences, err := outside.Compare(compared, q.native.Home.Keep)
 		if err == nil {
 			differences, err = outside.Remaining(compared, slices.DeleteFunc(differences, q.isAllowed), outside.Experiment{dirs[1], dirs[2]})
 		}
@@ -177,7 +177,7 @@ func (q *Comparison) onOneCore(ctx context.Context) error {
 }
 
 func (q *Comparison) blameProcessor(ctx context.Context, onHost outside.Experiment) error {
-	names, err := namesOfDiffering(onHost)
+	names, err := q.namesOfDiffering(onHost)
 	if names == "" {
 		return err
 	}
@@ -188,7 +188,7 @@ func (q *Comparison) blameProcessor(ctx context.Context, onHost outside.Experime
 	}
 	// If no replaced instruction has run, rewriting can have changed a result only by mistake.
 	if q.tried.Replaced == nil {
-		if harmed, err := namesOfDiffering(q.inOtherJail(ctx, image.LeastRewriting)); err != nil {
+		if harmed, err := q.namesOfDiffering(q.inOtherJail(ctx, image.LeastRewriting)); err != nil {
 			return err
 		} else if harmed != "" {
 			return cli.Exit(difference{errors.New("the jail gives it wrong results, because it takes some constants for instructions and rewrites them")}, cli.ExitFailed,
@@ -279,8 +279,8 @@ func (t *Trial) runPlainly(ctx context.Context, leastSteps, steps uint64, out st
 	return SaveEnding(end, job.Disk, out)
 }
 
-func namesOfDiffering(e outside.Experiment) (string, error) {
-	_, differences, err := outside.Compare(e)
+func (q *Comparison) namesOfDiffering(e outside.Experiment) (string, error) {
+	_, differences, err := outside.Compare(e, q.native.Home.Keep)
 	var names []string
 	for _, d := range differences {
 		names = append(names, d.Name)

@@ -77,7 +77,7 @@ func (q *Comparison) tryJailsOrder(ctx context.Context, harmless []outside.Exper
 		return false, ctx.Err()
 	}
 	experiment := outside.Experiment{q.folder(bare), ordered.folder(bare)}
-	_, changed, err := outside.Compare(experiment)
+	_, changed, err := outside.Compare(experiment, q.native.Home.Keep)
 	if err == nil {
 		changed, err = outside.Remaining(experiment, changed, harmless...)
 	}

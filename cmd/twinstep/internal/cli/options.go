@@ -2,19 +2,21 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // AddBatchFlags adds the flags that say how a batch is run. Each call of the function that it returns gives new options.
 func AddBatchFlags(flags *pflag.FlagSet) func() (*pb.BatchOptions, error) {
 	var (
-		deadline, runTime time.Duration
-		options           pb.BatchOptions
+		deadline time.Duration
+		options  pb.BatchOptions
 	)
 	// Gains a batch that ends in time, even if a program never exits. It is off because it gives up jobs that would have been accepted. Turn
 	// it on if late results are of no use. The gain was not measured. See journal/batch-deadlines.md.
@@ -27,7 +29,7 @@ func AddBatchFlags(flags *pflag.FlagSet) func() (*pb.BatchOptions, error) {
 	flags.Float64Var(&options.DrawShare, "draw-share", 0, "draw each checker among this `SHARE` of the declared slots, 0.1 to 1 (default 0.5): more is safer, and slower")
 	// Gains the three to five runs for each job that a small batch wastes if it is far longer than its trial. It is off because only the lab
 	// knows that time. Turn it on for such a batch. See journal/unknown-lengths.md.
-	flags.DurationVar(&runTime, "run-time", 0, "expect a run to take at least this long, if its first steps are no guide")
+	runTime := flags.String("run-time", "", "expect a run to take at least this `duration`, if its first steps are no guide")
 	// Gains time for a small batch: 20 modelled jobs took 4 min 58 s against 6 min 32 s, and 4,000 gained nothing. It is off because
 	// colluders can then tell when they hold both attempts, and lie only then. Turn it on if you wait for a few long jobs, and trust their
 	// owners not to collude. See journal/blind-pairing.md.
@@ -39,7 +41,21 @@ func AddBatchFlags(flags *pflag.FlagSet) func() (*pb.BatchOptions, error) {
 		case !(0 <= share && share <= 1):
 			return nil, BadInput(errors.New("--trusted-share must be from 0 to 1"))
 		}
-		options.DeadlineAfterMs, options.RunMs = deadline.Milliseconds(), runTime.Milliseconds()
+		if options.DeadlineAfterMs = deadline.Milliseconds(); *runTime != RunTimePattern(flags) {
+			length, err := time.ParseDuration(*runTime)
+			if err != nil {
+				return nil, BadInput(fmt.Errorf("--run-time: %w", err))
+			}
+			options.RunMs = length.Milliseconds()
+		}
 		return proto.CloneOf(&options), nil
 	}
+}
+
+// RunTimePattern returns the value of --run-time if that gives each member its own, as '{hours}h' does, and otherwise "".
+func RunTimePattern(flags *pflag.FlagSet) string {
+	if text, _ := flags.GetString("run-time"); batchfile.HasName(text) {
+		return text
+	}
+	return ""
 }

@@ -70,7 +70,7 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 				input, _ = e.ReadInputFile(m.InputFile) // it has been read before
 			}
 			jobs = append(jobs, client.Job{
-				Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Steps: e.bound,
+				Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Steps: e.bound, RunTime: m.RunTime,
 				Args: m.Args, Variables: m.Variables, Input: input, Files: files, BuiltOn: builtOn,
 			})
 		}

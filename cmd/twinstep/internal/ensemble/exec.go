@@ -120,6 +120,7 @@ Patterns in the arguments, --file, --env, --input or --input-file make an ensemb
 
 '{n=1..100}' has a name, and '{n}' or '{n:03}' repeats its value. With --table each row
 is a member, named by the column "name" if there is one, and '{kappa}' is its cell in that column.
+With --run-time '{hours}h' each member says how long it takes, and the longest start first.
 
 Put them in quotes. Arguments that count up, as a range does that a shell has written
 out, are refused, unless they are names of files. --literal turns all this off.
@@ -257,7 +258,7 @@ func (e *execution) expand(t Template) error {
 	}
 	byName := func(path string) bool { return batchfile.HasName(path) && !batchfile.HasPattern(path) }
 	included := e.list("include").GetSlice()
-	members, spelled, err := Of(t, table, slices.DeleteFunc(slices.Clone(included), func(path string) bool { return !byName(path) })...)
+	members, spelled, err := Of(t, table, cli.RunTimePattern(e.cobra.Flags()), slices.DeleteFunc(slices.Clone(included), func(path string) bool { return !byName(path) })...)
 	if err != nil && table == nil {
 		return cli.Exit(err, cli.ExitBadInput, "If those braces are not meant as a pattern, give --literal.")
 	} else if err != nil {

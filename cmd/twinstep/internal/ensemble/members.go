@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 )
@@ -24,6 +25,8 @@ type Template struct {
 type Member struct {
 	Name string
 	Template
+	// RunTime is no part of what the member is: another does not make it run again.
+	RunTime time.Duration
 	// patterns are those of the template that make jobs, and values what they stand for here.
 	patterns, values []string
 }
@@ -36,15 +39,15 @@ func Only(t Template) []Member {
 
 // Of returns a member for each combination of a template's patterns, and of the rows of a table if that is not nil. Outside the arguments,
 // a pattern that repeats an earlier one goes in step with it, so that a member gets its own namelist and its own restart file.
-// shared are other words, with no patterns but names such as {n}. It also returns all that the members make of those.
-func Of(t Template, table *batchfile.Table, shared ...string) (members []Member, spelled []string, err error) {
+// runTime and shared are other words, with no patterns but names such as {n}. It also returns all that the members make of shared.
+func Of(t Template, table *batchfile.Table, runTime string, shared ...string) (members []Member, spelled []string, err error) {
 	words := slices.Concat(t.Args, t.Files)
 	for _, variable := range t.Variables { // a member is called 7, and not SLURM_ARRAY_TASK_ID=7
 		_, value, _ := strings.Cut(variable, "=")
 		words = append(words, value)
 	}
 	files, variables, input := len(t.Args), len(t.Args)+len(t.Files), len(words)
-	words = append(append(words, t.Input, t.InputFile), shared...)
+	words = append(append(words, t.Input, t.InputFile, runTime), shared...)
 	sweep, err := batchfile.NewSweep(words, files, table)
 	if err != nil {
 		return nil, nil, err
@@ -65,11 +68,16 @@ func Of(t Template, table *batchfile.Table, shared ...string) (members []Member,
 				m.Files = append(m.Files, p.File(i))
 			case i < input && (sweep.Varies(i) || p.Word(i) != word):
 				m.Variables = append(m.Variables, strings.TrimSuffix(t.Variables[i-variables], word)+p.Word(i))
-			case i > input+1:
+			case i > input+2:
 				spelled = append(spelled, p.Word(i))
 			}
 		}
 		m.Args, m.Input, m.InputFile = slices.Clip(m.Args), p.Word(input), p.Word(input+1)
+		if runTime != "" {
+			if m.RunTime, err = batchfile.ParseRunTime(p.Word(input + 2)); err != nil {
+				return nil, nil, fmt.Errorf("%s: %w", m.Name, err)
+			}
+		}
 		members = append(members, m)
 	}
 	return members, slices.Compact(slices.Sorted(slices.Values(spelled))), nil

@@ -23,7 +23,7 @@ func TestARangeThatAShellHasWrittenOutIsFoundAgain(t *testing.T) {
 }
 
 func TestEachMemberKeepsTheBoundsOfItsArguments(t *testing.T) {
-	members, _, err := Of(Template{Args: []string{"{a", "b}", "", "two words", "in={x/1,y}", "{1..2}"}}, nil)
+	members, _, err := Of(Template{Args: []string{"{a", "b}", "", "two words", "in={x/1,y}", "{1..2}"}}, nil, "")
 	if err != nil || len(members) != 4 {
 		t.Fatal(members, err)
 	}
@@ -40,7 +40,7 @@ func TestAFileGoesInStepWithAnEarlierPatternOfTheSameSpelling(t *testing.T) {
 		{"{1..2}", "r/{1,2}", "1,1[1][r/1] 1,2[1][r/2] 2,1[2][r/1] 2,2[2][r/2] "},
 		{"{1..2} {1..2}", "", "1,1[1 1][] 1,2[1 2][] 2,1[2 1][] 2,2[2 2][] "},
 	} {
-		members, _, err := Of(Template{Args: strings.Fields(c.args), Files: strings.Fields(c.files)}, nil)
+		members, _, err := Of(Template{Args: strings.Fields(c.args), Files: strings.Fields(c.files)}, nil, "")
 		got := ""
 		for _, m := range members {
 			got += fmt.Sprintf("%s%s%s ", m.Name, m.Args, m.Files)
@@ -52,7 +52,7 @@ func TestAFileGoesInStepWithAnEarlierPatternOfTheSameSpelling(t *testing.T) {
 }
 
 func TestVariablesAndTheInputHavePatternsToo(t *testing.T) {
-	members, _, err := Of(Template{Variables: []string{"ID={1..2}", "FILE=in_{1..2}"}, Input: "wind={5,6}"}, nil)
+	members, _, err := Of(Template{Variables: []string{"ID={1..2}", "FILE=in_{1..2}"}, Input: "wind={5,6}"}, nil, "")
 	if err != nil || len(members) != 4 {
 		t.Fatal(members, err)
 	}
@@ -62,7 +62,7 @@ func TestVariablesAndTheInputHavePatternsToo(t *testing.T) {
 }
 
 func TestAFileIsRenamedOnlyWhereItHoldsAMembersValue(t *testing.T) {
-	members, _, _ := Of(Template{Args: []string{"{7..12}"}, Files: []string{"data={warm,cold}"}}, nil)
+	members, _, _ := Of(Template{Args: []string{"{7..12}"}, Files: []string{"data={warm,cold}"}}, nil, "")
 	for name, want := range map[string]string{
 		"wind_007.nc": "wind_012.nc wind_{007..012}.nc", "7/warm.nml": "12/cold.nml {7..12}/{warm,cold}.nml", "era1977.nc": "era1977.nc era1977.nc",
 	} {

@@ -46,7 +46,7 @@ func TestEachMemberOfALargeNightIsBuiltOnEveryOutputThatItMayRead(t *testing.T) 
 func TestAMemberIsBuiltOnTheTriedMembersOutputThoughItHasItsOwn(t *testing.T) {
 	e := &execution{origins: map[string][]origin{"/lab/runs/1/restart": {{batch: "mon", job: "1", name: "."}}}}
 	e.Recorder = &home.Recorder{Tree: &home.Tree{Folder: "/lab"}}
-	e.members, _, _ = Of(Template{Args: []string{"runs/{1..2}/restart"}}, nil)
+	e.members, _, _ = Of(Template{Args: []string{"runs/{1..2}/restart"}}, nil, "")
 	e.owners = map[string]string{"/lab/runs/1/restart": e.members[0].Name}
 	second := e.members[1]
 	second.Files = []string{e.JobFile("/lab/runs/2/restart")}

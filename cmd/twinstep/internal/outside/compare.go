@@ -12,6 +12,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 )
 
@@ -34,9 +35,9 @@ type Side struct {
 	Binary bool
 }
 
-// Compare looks at every file that either of two runs has written, and returns how many
+// Compare looks at every kept file that either of two runs has written, and returns how many
 // there are and how they differ.
-func Compare(dirs [2]string) (files int, differences []Difference, err error) {
+func Compare(dirs [2]string, keep home.Keep) (files int, differences []Difference, err error) {
 	var names []string
 	for _, dir := range dirs {
 		written, err := writtenIn(dir)
@@ -45,7 +46,7 @@ func Compare(dirs [2]string) (files int, differences []Difference, err error) {
 		}
 		names = append(names, written...)
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == kernel.LinksName }) // which is the jail's own
+	names = slices.DeleteFunc(names, func(name string) bool { return !keep.Keeps(name) || name == kernel.LinksName }) // the last is the jail's own
 	slices.Sort(names)
 	names = slices.Compact(names)
 	for _, name := range names {

@@ -24,7 +24,7 @@ func TestCompareShowsWhereEachFileDiffers(t *testing.T) {
 		}
 	}
 	os.Chtimes(filepath.Join(dirs[1], "input"), untouched, untouched)
-	files, differences, err := Compare(dirs)
+	files, differences, err := Compare(dirs, nil)
 	var lines []string
 	for _, d := range differences {
 		lines = append(lines, d.Describe([2]string{"in", "out"})...)
@@ -54,7 +54,7 @@ func TestAnExperimentAccountsOnlyForWhatItChanges(t *testing.T) {
 		{"2000" + block + "5", "2011" + block + "5", "2027" + block + "6", true},
 	} {
 		dirs := [2]string{holding(t, c.jail), holding(t, c.outside)}
-		_, differences, _ := Compare(dirs)
+		_, differences, _ := Compare(dirs, nil)
 		left, err := Remaining(dirs, differences, Experiment{dirs[0], holding(t, c.otherClock)})
 		if err != nil || (len(left) > 0) != c.remains {
 			t.Errorf("of %q against %q, there remains %v, %v", c.jail, c.outside, left, err)
@@ -78,7 +78,7 @@ func TestTheOrderOfLinesAccountsForNothingWithinThem(t *testing.T) {
 		"rank 1 at 0 heat 6\n" + jail:                false,
 	} {
 		dirs := [2]string{holding(t, jail), holding(t, outside)}
-		_, differences, _ := Compare(dirs)
+		_, differences, _ := Compare(dirs, nil)
 		if got, err := IsOrderOfLines(dirs, differences[0], Experiment{dirs[0], holding(t, otherClock)}); got != want || err != nil {
 			t.Errorf("%q: %v, %v", outside, got, err)
 		}

@@ -31,6 +31,8 @@ func (t *Tree) Check() error {
 		return fmt.Errorf("its name and variables must be text of at most %d KiB", maxCommandBytes>>10)
 	case len(t.Withheld) > maxWithheld+1 || slices.ContainsFunc(t.Withheld, func(name string) bool { return !isName(name) }):
 		return errors.New("its list of withheld variables makes no sense")
+	case t.Keep.Check() != nil:
+		return t.Keep.Check()
 	case t.Session != nil && !t.Session.isSound() || len(t.Homes) > maxHomes:
 		return errors.New("its session makes no sense")
 	case executable == nil || !executable.Sent || !isPath(t.Folder) || t.Folder == "/" || IsMadeUp(t.Folder):

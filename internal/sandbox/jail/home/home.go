@@ -100,6 +100,7 @@ type Tree struct {
 	Variables []string `json:"variables,omitzero"`
 	// FoundIn is the directory of PATH that has the command, if that is an executable.
 	FoundIn string `json:"found_in,omitzero"`
+	Keep    Keep   `json:"keep,omitzero"`
 	// Folder is where the command was given. A job has its own files there, on top of the entries.
 	Folder string `json:"folder"`
 	// Began is when the trial did, in nanoseconds since 1970. No job's clock begins before the next whole

@@ -27,6 +27,8 @@ func (j *Job) Conclude() (*SecondRun, error) {
 	if j.Files != nil {
 		if err := j.fs.settleLinks(); err != nil {
 			return nil, err
+		} else if err := j.fs.dropUnkept(); err != nil {
+			return nil, err
 		}
 	}
 	doubt := j.Looks.Doubt(j.Home.Epoch())
