@@ -13,17 +13,18 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A plan holds the ledger's lock, so the longest one matters as much as the mean. Each
+// A plan holds the ledger's lock from one pause to the next. Each
 // iteration is one beat of a fleet whose runs take 100 beats. Use -benchtime 300x.
 func BenchmarkPlanningForManyBatches(b *testing.B) {
-	const workers, owners, beatsPerRun = 30_000, 300, 100
-	for _, batches := range []int{1, 100} {
-		b.Run(fmt.Sprint(batches), func(b *testing.B) {
+	const workers, owners, beatsPerRun = 30_000, 1000, 100
+	for _, c := range []struct{ batches, jobs int }{{1, 2 * workers}, {100, 2 * workers}, {1, workers / 10}} {
+		batches := c.batches
+		b.Run(fmt.Sprint(batches, " of ", c.jobs/batches), func(b *testing.B) {
 			table := ledgertest.NewTable(func(err error) { b.Fatal(err) })
 			s := schedule.New(table.Ledger, schedule.DefaultTimeouts, [32]byte{})
 			table.Applied = func(_ ledger.Entry, changes ledger.Changes) { s.Notice(changes) }
 			for i := range batches {
-				table.Do(ledgertest.Command(blind(manyJobs(fmt.Sprint("batch", i), 2*workers/batches))))
+				table.Do(ledgertest.Command(blind(manyJobs(fmt.Sprint("batch", i), c.jobs/batches))))
 			}
 			var heartbeats []*ledgerpb.Heartbeat
 			var enrolments []*ledgerpb.Command // in one entry, since the auditor reads every worker after each
@@ -36,7 +37,9 @@ func BenchmarkPlanningForManyBatches(b *testing.B) {
 				heartbeats = append(heartbeats, &ledgerpb.Heartbeat{Worker: i + 1, Capacity: &pb.Capacity{Slots: 1}})
 			}
 			table.Do(enrolments...)
-			var all, longest time.Duration
+			var all, longest, longestHold time.Duration
+			var pausedAt time.Time
+			endHold := func() { longestHold, pausedAt = max(longestHold, time.Since(pausedAt)), time.Now() }
 			for turn := 0; b.Loop(); turn++ {
 				var reports []*ledgerpb.Command
 				for i, w := range table.Workers() {
@@ -59,7 +62,10 @@ func BenchmarkPlanningForManyBatches(b *testing.B) {
 					s.Timed(job, beatsPerRun*beat)
 				}
 				began := time.Now()
+				pausedAt, s.Pause = began, endHold
 				plan := s.Plan(table.Store, beat, table.NowMs)
+				endHold()
+				s.Pause = nil
 				all, longest = all+time.Since(began), max(longest, time.Since(began))
 				table.Do(plan...)
 			}
@@ -69,6 +75,7 @@ func BenchmarkPlanningForManyBatches(b *testing.B) {
 			}
 			b.ReportMetric(all.Seconds()*1000/float64(b.N), "ms/plan")
 			b.ReportMetric(longest.Seconds()*1000, "ms/longest-plan")
+			b.ReportMetric(longestHold.Seconds()*1000, "ms/longest-hold")
 			b.ReportMetric(float64(accepted), "accepted")
 		})
 	}
