@@ -89,6 +89,12 @@ func (s *Scheduler) yields(w *worker) bool {
 
 // A party is what the leader has seen of one's workers, at the last sweep.
 type party struct {
+	name string
+	// See changed.go.
+	dozing  []*worker
+	stirred bool
+	changes uint64
+
 	workers []*worker // untrusted, and may be given work
 	// When a deadline of theirs last stood still for a download.
 	downloadingAt time.Duration
@@ -127,7 +133,8 @@ func (s *Scheduler) owner(name string) *owner {
 
 func (s *Scheduler) party(name string) *party {
 	if s.parties[name] == nil {
-		s.parties[name] = &party{}
+		s.parties[name] = &party{name: name}
+		s.allParties = append(s.allParties, s.parties[name])
 	}
 	return s.parties[name]
 }
@@ -172,7 +179,7 @@ func (s *Scheduler) resetCharges(w *worker) {
 	}
 	w.budgets = append(w.budgets, &w.owner.budget)
 	if !w.owner.known && s.ledger.Party(w.Party()).Invited {
-		w.budgets = append(w.budgets, &s.party(w.Party()).newcomers)
+		w.budgets = append(w.budgets, &s.partyOf(w).newcomers)
 	}
 }
 
@@ -219,7 +226,7 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 	}
 	for w := range each(s, s.active) {
 		if o := w.owner; s.working(w) && !w.Trusted {
-			p := s.party(w.Party())
+			p := s.partyOf(w)
 			if p.workers = append(p.workers, w); o.offered == 0 {
 				p.owners = append(p.owners, o)
 			}

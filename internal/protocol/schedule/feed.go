@@ -20,6 +20,7 @@ func (s *Scheduler) feed(store ledger.Reader, queues []*queue) {
 		}
 	}
 	for _, q := range queues {
+		q.offered = q.mayStart()
 		q.starting = 0 // the ledger counts them from here on
 	}
 	clear(s.refused)
@@ -37,16 +38,20 @@ func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly b
 		s.pause()
 		swap(i, i+s.rand.IntN(n-i))
 		w := s.hungry[i]
-		if w.listed = s.wants(w, s.young); !w.listed {
+		wants := s.wants(w, s.young)
+		offered := wants && (!idleOnly || w.queued < w.slots && !s.yields(w))
+		if offered && s.serveSeveral(store, queues, w) {
+			swap(i, served)
+			served++
+		} else if !wants || offered && !w.Trusted {
+			if w.listed = false; offered || !w.withinBudget() {
+				s.doze(w)
+			}
 			n--
 			swap(i, n)
 			swap(n, len(s.hungry)-1)
 			s.hungry = s.hungry[:len(s.hungry)-1]
 			continue
-		}
-		if (!idleOnly || w.queued < w.slots && !s.yields(w)) && s.serveSeveral(store, queues, w) {
-			swap(i, served)
-			served++
 		}
 		i++
 	}
@@ -116,12 +121,12 @@ func (s *Scheduler) holdsBackLower(q *queue, w *worker) bool {
 // peers are the workers of one party that have had work of late, or those that have not. Anyone
 // can enrol volunteers that fit no job, and they must not use up the turns of those that work.
 type peers struct {
-	party string
+	party *party
 	busy  bool
 }
 
 func (s *Scheduler) peersOf(w *worker) peers {
-	return peers{w.Party(), w.grantedAt > 0 && s.now-w.grantedAt < busyForRuns*s.meanRun}
+	return peers{s.partyOf(w), w.grantedAt > 0 && s.now-w.grantedAt < busyForRuns*s.meanRun}
 }
 
 // grantFrom plans one of a batch's runs for w, and reports whether it did. Checks come
@@ -326,7 +331,10 @@ func (s *Scheduler) wouldStrandDisk(q *queue, job *ledgerpb.Job, w *worker) bool
 // prospect returns how long a run would take on w, with a deadline's time for each miss that it risks.
 func (s *Scheduler) prospect(w *worker, job *ledgerpb.Job) time.Duration {
 	t := s.timing(job)
-	return w.runOn(t, job) + scale(s.usualAllowance(job, t.run(job)), max(0, w.risk()-s.usualRisk))
+	if risk := w.risk() - s.usualRisk; risk > 0 {
+		return w.runOn(t, job) + scale(s.usualAllowance(job, t.run(job)), risk)
+	}
+	return w.runOn(t, job)
 }
 
 // inTime reports whether w would finish a job about as soon as a typical worker that
@@ -375,6 +383,7 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 		s.staleJobs = append(s.staleJobs, job)
 	}
 	s.markStale(w)
+	s.stir(s.partyOf(w))
 	s.noteTrial(w, job)
 	s.noteGrantInStaging(q, job, w)
 	if w.queued < w.slots && !w.Suspect() && !w.Trusted {

@@ -22,6 +22,7 @@ func (s *Scheduler) fileDebts(job *ledgerpb.Job, open bool) {
 	}
 	s.unheard.set(job, len(debts) > 0, s.now)
 	for _, d := range debts {
+		s.stir(s.party(d.Party))
 		if a := d.Attempt; a == nil {
 			s.party(d.Party).legacies.set(job, true, s.now)
 		} else if game.Is(a, game.Closed) && a.Interchangeable {
@@ -34,7 +35,7 @@ func (s *Scheduler) fileDebts(job *ledgerpb.Job, open bool) {
 
 // grantToHeir plans a run that w or its party owes, and reports whether it did.
 func (s *Scheduler) grantToHeir(w *worker) bool {
-	for _, p := range []*pool{&w.legacies, &w.owner.legacies, &s.party(w.Party()).legacies} {
+	for _, p := range []*pool{&w.legacies, &w.owner.legacies, &s.partyOf(w).legacies} {
 		for i := 0; i < min(len(p.entries), maxSearch); i++ {
 			job := p.shuffleTo(s.rand, i).job
 			q := s.queues[job.Batch]
@@ -45,7 +46,7 @@ func (s *Scheduler) grantToHeir(w *worker) bool {
 				for _, p := range []*pool{p, &s.unheard, &s.replays, &q.undrawn} {
 					p.set(job, false, 0)
 				}
-				s.party(w.Party()).inheritedAt = s.now
+				s.partyOf(w).inheritedAt = s.now
 				s.grant(q, job, w, q.priority() >= s.topPriority, 0) // with the shortest deadline, or a staller would have a long one twice
 				return true
 			}

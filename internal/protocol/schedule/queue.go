@@ -43,6 +43,8 @@ type queue struct {
 	owed    map[string]*owed // by party
 	filed   map[*ledgerpb.Draw]bool
 
+	offered bool // it had jobs left to start when the workers last dozed off
+
 	// Within one plan.
 	starting uint32 // jobs that it starts
 	urgent   bool
@@ -71,6 +73,7 @@ func (s *Scheduler) openQueues(elapsed time.Duration, wallMs int64) (queues []*q
 		}
 		if q := s.queue(b.Batch); !ledger.Running(b.Batch) || s.beforeDeadline(q, elapsed) {
 			q.held = s.awaitsSample(q)
+			q.offered = q.offered && q.mayStart()
 			queues = append(queues, q)
 		}
 	}
@@ -153,6 +156,7 @@ func (s *Scheduler) fileNeeds(job *ledgerpb.Job, need ledger.Need) {
 	// Even a run that checks nothing is drawn once the job has lost one. Otherwise those
 	// who give jobs back, and so are always idle, could use up all of a job's attempts.
 	free := len(job.Attempts) == 0 || len(job.Attempts) == 1 && q.batch.Options.GetBothAtOnce()
+	s.workForAll = s.workForAll || need.Runs > 0 && free && !q.untried.has(job)
 	q.untried.set(job, need.Runs > 0 && free, s.now)
 	q.passed.set(job, need.Runs > 0 && len(job.Attempts) == 0, s.now)
 	q.undrawn.set(job, need.Runs > 0 && !free && !s.awaitsHeir(job) && !held, s.now)
@@ -163,6 +167,7 @@ func (s *Scheduler) fileNeeds(job *ledgerpb.Job, need ledger.Need) {
 			if q.filed[d] = true; q.owed[d.Party] == nil {
 				q.owed[d.Party] = &owed{ableAt: s.now}
 			}
+			s.stir(s.party(d.Party))
 			q.owed[d.Party].debts = append(q.owed[d.Party].debts, debt{d, job})
 		}
 	}

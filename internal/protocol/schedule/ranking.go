@@ -18,8 +18,12 @@ import (
 // ledger draws among the first of them, so a good ranking keeps every slot busy and
 // gives a batch's last runs to the quickest. A bad one costs time and nothing else.
 type ranking struct {
-	job     *ledgerpb.Job
-	at      time.Duration
+	job *ledgerpb.Job
+	at  time.Duration
+	// The sweep that it follows, and whether its batch was urgent.
+	sweptAt time.Duration
+	urgent  bool
+
 	parties []*contender
 	byParty map[string]*contender
 	// The least memory and disk of any worker that it counts on.
@@ -46,6 +50,8 @@ type contender struct {
 	canStart bool
 	// It counts on workers that have yet to stage.
 	unstaged bool
+	// How often the party had changed by then.
+	changes uint64
 }
 
 // ranked returns a recent ranking that holds for a job. A plan that has spent long enough on
@@ -89,16 +95,24 @@ func (s *Scheduler) owedElsewhere(q *queue) map[string]time.Duration {
 
 // rank makes a new ranking, and keeps it for [Scheduler.ranked].
 func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
-	r := &ranking{job: job, at: s.now, byParty: map[string]*contender{}, room: &pb.Capacity{}}
+	r := &ranking{job: job, at: s.now, sweptAt: s.sweptAt, urgent: q.urgent, byParty: make(map[string]*contender, len(s.parties)), room: &pb.Capacity{}}
+	var earlier map[string]*contender
+	if old := s.toAmend(q, job); old != nil {
+		r.job, r.room, earlier = old.job, old.room, old.byParty
+	}
 	elsewhere := s.owedElsewhere(q)
-	s.visits += len(s.active)
 	for _, p := range slices.Clone(s.ledger.Parties()) {
 		weight, invited := uint64(p.Weight()), uint64(0)
 		if p.Invited {
 			invited = weight
 		}
 		r.total, r.totalInvited = r.total+weight, r.totalInvited+invited
-		if c := s.contendStaged(q, r, p, elsewhere[p.Name]); c != nil {
+		c, seen := earlier[p.Name], s.party(p.Name)
+		if s.visits++; c == nil || c.changes != seen.changes {
+			c, s.visits = s.contendStaged(q, r, p, elsewhere[p.Name]), s.visits+len(seen.workers)
+		}
+		if c != nil {
+			c.changes = seen.changes
 			r.parties, r.byParty[p.Name] = append(r.parties, c), c
 			r.listed, r.listedInvited = r.listed+weight, r.listedInvited+invited
 		}

@@ -40,6 +40,8 @@ type Scheduler struct {
 	sweptAt  time.Duration
 	fadedAt  time.Duration
 	upsetAt  time.Duration // when a node was last found to have gone
+	// When it last met a new batch.
+	unsettledAt time.Duration
 	// When it last looked for a backlog of recalls.
 	recalledAt time.Duration
 	// And for recalls that were given up.
@@ -85,6 +87,10 @@ type Scheduler struct {
 	topPriority int32         // of the running batches
 	unhurried   time.Duration // a delay that matters to no batch
 
+	allParties []*party // in the order met
+	stirred    []*party // since the last plan
+	workForAll bool     // has come up since then
+
 	staleJobs    []*ledgerpb.Job
 	staleWorkers []*worker
 	freeSlots    slots         // kept only to be used again
@@ -112,6 +118,7 @@ func (s *Scheduler) Notice(changes ledger.Changes) {
 	s.staleJobs = append(s.staleJobs, changes.Jobs...)
 	for _, id := range changes.Workers {
 		s.markStale(s.worker(id))
+		s.stir(s.partyOf(s.worker(id)))
 	}
 }
 
@@ -153,6 +160,7 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 
 	s.noteRush(queues)
 	queues = s.inOrder(queues)
+	s.wake(queues)
 	s.visits = 0
 	s.feed(store, queues)
 	s.visits = 0 // or draws could wait for ever behind grants
@@ -180,7 +188,10 @@ func (s *Scheduler) at(clockMs int64) time.Duration { return milliseconds(clockM
 
 // sweepInterval is longer for a large fleet, and while all runs are so long that nothing turns on a few seconds.
 func (s *Scheduler) sweepInterval() time.Duration {
-	return max(briefRun/2, time.Duration(len(s.active)+s.held)*sweepTimePerItem, negligible(s.meanRun), s.unhurried)
+	least := time.Duration(len(s.active)+s.held) * sweepTimePerItem
+	// A new leader has yet to hear from the fleet, and a new batch to be timed.
+	settled := min(settledSweeps*least, (s.now-s.unsettledAt)/settledSweeps, longestSweepInterval)
+	return max(briefRun/2, least, settled, negligible(s.meanRun), s.unhurried)
 }
 
 // negligible returns a delay that does not matter beside a run of this length.

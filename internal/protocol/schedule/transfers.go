@@ -73,7 +73,7 @@ func (s *Scheduler) noteCrowding(elapsed time.Duration) {
 // crowding returns how much longer w is waited for, because the downloads of others may fill its link. Its own
 // connection then loses packets, and can be silent for half a minute.
 func (s *Scheduler) crowding(w *worker) time.Duration {
-	return max(s.crowded, s.party(w.Party()).crowded)
+	return max(s.crowded, s.partyOf(w).crowded)
 }
 
 // allowForDownloads stops the clocks of the attempts that wait for bytes to arrive at w.
@@ -106,7 +106,7 @@ func (s *Scheduler) allowForDownloads(w *worker) {
 		d.allBytes, d.ownBytes = max(d.allBytes, all), max(d.ownBytes, own)
 		until := s.endOfWait(s.queues[a.Job.Batch], granted, *d)
 		if s.now < until && !w.Trusted {
-			s.party(w.Party()).downloadingAt = s.now
+			s.partyOf(w).downloadingAt = s.now
 		}
 		a.began, a.since = max(a.began, min(s.now, until)), max(a.since, min(s.now, granted+slowestTransfer(d.allBytes)))
 	}

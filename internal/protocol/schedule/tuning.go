@@ -39,9 +39,12 @@ const (
 	agesPerDeadline, longestBetweenAges = 100, 30 * time.Second
 	// A plan, and so an entry of the log, has at most this many commands.
 	maxCommands = 4096
-	// Sweeps are this far apart for each worker and attempt, which keeps them to a
-	// few percent of a core on any fleet. Rankings are a cheaper kind of sweep.
+	// Sweeps are this far apart for each worker and attempt, and so many times as far once things
+	// have settled. That keeps them to a few percent of a core on any fleet. Rankings are a cheaper kind of sweep.
+	settledSweeps                       = 4
 	sweepTimePerItem, rankTimePerWorker = 10 * time.Microsecond, 4 * time.Microsecond
+	// A smaller fleet than this is ranked afresh each time.
+	leastToAmend = 1000
 	// However long the runs are, a node that is down must be noticed well before its workers count as absent.
 	longestSweepInterval = absentAfter / 4
 	// A delay is negligible if this many of them would fit in a run.

@@ -19,6 +19,7 @@ import (
 type worker struct {
 	*ledger.Worker
 	owner   *owner
+	party   *party    // use [Scheduler.partyOf]
 	budgets []*budget // that its attempts are charged to
 	charged charge
 	// What it is charged for stranded roots, by batch.
@@ -55,7 +56,7 @@ type worker struct {
 	front          time.Duration // the part of that which a new urgent attempt would wait for
 	used           resources.Tally
 
-	stale, listed bool // in staleWorkers; in hungry
+	stale, listed, dozing bool // in staleWorkers; in hungry; in its party's list
 }
 
 // An attempt is the ledger's record of one, and what the leader has seen of it.
@@ -256,10 +257,7 @@ func (s *Scheduler) refresh(w *worker) {
 		return 2
 	}
 	slices.SortStableFunc(w.queue, func(a, b *attempt) int { return rank(a) - rank(b) })
-	if !w.listed && s.wants(w, s.young) {
-		w.listed = true
-		s.hungry = append(s.hungry, w)
-	}
+	s.list(w)
 }
 
 // count adds an attempt that has this long left to run.
