@@ -217,8 +217,9 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 }
 
 // keepsPlace reports whether a batch leaves the rest of w's queue to its first checks, which give its first results.
+// Its last jobs do not give way, or checks could take every place and leave one of them to add a whole run to the batch.
 func (s *Scheduler) keepsPlace(q *queue, w *worker) bool {
-	return s.isYoung(q) && w.urgent >= urgentPerSlot*w.slots || q.keepsPlaceForCheck(w)
+	return s.isYoung(q) && w.urgent >= urgentPerSlot*w.slots || q.keepsPlaceForCheck(w) && !s.startsFirst(q)
 }
 
 // unwanted reports whether a batch had better wait for another worker. A first attempt has to leave the time for a second.
