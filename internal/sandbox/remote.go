@@ -36,7 +36,7 @@ func (b *remote) call(ctx context.Context, op kind, job trace.Job, s services, m
 		}
 	}
 	s.disk, s.stateBytes = job.Disk, job.Task.GetSpec().GetStateBytes()
-	results, err = c.call(ctx, op, append([][]byte{encode(job.Task), job.Input, s.describeTrace()}, more...), &s)
+	results, err = c.call(ctx, op, append([][]byte{encode(job.Task), job.Input, s.describeTrace(), number(uint64(job.Cores))}, more...), &s)
 	if err == nil && s.stateBytes+uint64(len(job.Input)) <= maxKeptBytes {
 		b.sandbox.idle.put(b, c)
 	} else {

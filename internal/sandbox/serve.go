@@ -99,7 +99,9 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 	if err := proto.Unmarshal(fields[0], job.Task); err != nil {
 		return nil, err
 	}
-	traceFile, more := s.farTrace(fields[2]), fields[3:]
+	traceFile, more := s.farTrace(fields[2]), fields[4:]
+	job.Cores = min(int(numberIn(fields[3])), runtime.NumCPU())
+	runtime.GOMAXPROCS(max(job.Cores, 1) + 1) // one is for the guard
 	defer s.guard.watch(job)()
 
 	ctx := context.Background() // the parent cancels by killing

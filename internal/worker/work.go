@@ -159,5 +159,5 @@ func (w *worker) prepare(ctx context.Context, task *pb.Task, disk pack.Disk) (tr
 	if err != nil {
 		return nil, trace.Job{}, err
 	}
-	return runner, trace.Job{Task: task, Input: input, Disk: disk}, nil
+	return runner, trace.Job{Task: task, Input: input, Disk: disk, Cores: min(int(task.Spec.GetBundle().GetCores()), w.cfg.Slots)}, nil
 }

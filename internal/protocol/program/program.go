@@ -70,6 +70,8 @@ type Job struct {
 	Checking bool
 	// NotesChunks says that the chunks which it gets may become evidence, so it must get all that it needs, though an earlier job has left them in memory.
 	NotesChunks bool
+	// Cores is how many of its ranks may run at once. With zero they take turns. No state depends on it.
+	Cores int
 
 	// Rebuilt, unless it is nil, is told of each earlier state that the instance makes again in order to
 	// take a step. That can last for most of the run so far, and must not look like one endless step.

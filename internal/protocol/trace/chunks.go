@@ -65,7 +65,7 @@ func Beginning(spec *pb.Spec, steps uint64) *pb.Spec {
 // ForProgram returns the job as the program is given it.
 func (job Job) ForProgram() program.Job {
 	spec := job.Task.Spec
-	given := program.Job{Input: job.Input, Args: spec.Args, Variables: spec.Variables, Seed: spec.Seed, Submitted: spec.Submitted, Checking: job.Checking, NotesChunks: job.NotesChunks, Rebuilt: job.rebuilt, Print: job.Print}
+	given := program.Job{Input: job.Input, Args: spec.Args, Variables: spec.Variables, Seed: spec.Seed, Submitted: spec.Submitted, Checking: job.Checking, NotesChunks: job.NotesChunks, Cores: job.Cores, Rebuilt: job.rebuilt, Print: job.Print}
 	if program.KindOf(spec) == program.Executable {
 		mounts := make([]folder.Mount, len(spec.Files))
 		for i, m := range spec.Files {

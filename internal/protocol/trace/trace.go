@@ -79,6 +79,8 @@ type Job struct {
 	Checking bool
 	// NotesChunks is as in [program.Job].
 	NotesChunks bool
+	// Cores is as in [program.Job].
+	Cores int
 	// Print is that of [program.Job]. It may be told of several writes at once, and only of their end.
 	Print func(stream int, offset uint64, data []byte)
 

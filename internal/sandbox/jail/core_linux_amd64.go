@@ -17,8 +17,8 @@ const (
 	stayFor         = 50 * time.Millisecond
 )
 
-// A stay is that of one thread, and of all the processes that it runs.
-type stay struct {
+// A Stay is that of one thread, and of all the processes that it runs.
+type Stay struct {
 	// all is the thread's own set of cores, and only is the one that it keeps to. That is empty between stays.
 	all, only unix.CPUSet
 	since     time.Time
@@ -26,7 +26,7 @@ type stay struct {
 }
 
 // consider comes before each resumption.
-func (s *stay) consider(wasLong bool) {
+func (s *Stay) consider(wasLong bool) {
 	switch s.stops++; {
 	case wasLong || s.stops > stopsBeforeStay && time.Since(s.since) > stayFor:
 		s.leave()
@@ -41,7 +41,7 @@ func (s *stay) consider(wasLong bool) {
 	}
 }
 
-func (s *stay) leave() {
+func (s *Stay) leave() {
 	if s.only != (unix.CPUSet{}) {
 		unix.SchedSetaffinity(0, &s.all)
 	}
@@ -50,12 +50,12 @@ func (s *stay) leave() {
 
 // followParent has the twin that is about to run set its own cores. A confined parent may not set another's, which could be any process of its user.
 func (p *Process) followParent() {
-	if p.stay.consider(p.waiter.long&1 != 0); p.cores == p.stay.only {
+	if p.Stay.consider(p.waiter.long&1 != 0); p.cores == p.Stay.only {
 		return
 	}
-	wanted := p.stay.only
+	wanted := p.Stay.only
 	if p.cores = wanted; wanted == (unix.CPUSet{}) {
-		wanted = p.stay.all
+		wanted = p.Stay.all
 	}
 	const setOffset, setBytes = callsOffset + 2*callBytes, unsafe.Sizeof(wanted)
 	calls := []call{{"choosing its cores", unix.SYS_SCHED_SETAFFINITY, [6]uint64{0, uint64(setBytes), setupAddr + setOffset}}}
@@ -66,3 +66,6 @@ func (p *Process) followParent() {
 	p.Regs = regs
 	clear(p.memory[:setOffset+setBytes])
 }
+
+// Yield lets any other thread have the caller's core.
+func Yield() { unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

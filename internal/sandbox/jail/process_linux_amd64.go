@@ -59,7 +59,8 @@ type Process struct {
 // An Allowance is a limit on processor time. That is the ticks that its processes have had, and what their parent has spent on them.
 type Allowance struct {
 	limit, ticked, parentStart time.Duration
-	stay                       stay
+	// Stay is that of the thread which runs its processes.
+	Stay *Stay
 }
 
 // The first tick of each twin may come at once, so those do not count.
@@ -70,6 +71,18 @@ const freeTicks = 2
 // on a machine that is busy or suspended does not count.
 func (a *Allowance) Allow(limit time.Duration) {
 	a.limit, a.ticked, a.parentStart = limit, 0, threadTime()
+}
+
+// Count runs a task, for an allowance whose thread also does other things. Only the time of such tasks counts.
+func (a *Allowance) Count(task func()) {
+	a.parentStart = threadTime()
+	task()
+	a.ticked += threadTime() - a.parentStart
+}
+
+// CatchUp leaves it no more time than another has.
+func (a *Allowance) CatchUp(other *Allowance) {
+	a.limit, a.ticked = other.limit, max(a.ticked, other.ticked)
 }
 
 func threadTime() time.Duration {
@@ -334,7 +347,7 @@ func (p *Process) Close() {
 		unix.Munmap(p.mapping)
 	}
 	p.file.Close()
-	p.stay.leave()
+	p.Stay.leave()
 	runtime.UnlockOSThread()
 }
 

@@ -232,7 +232,7 @@ func writeSetup(to []byte, calls []call) int {
 // Start returns a process that is stopped before the image's first instruction,
 // with an empty stack. It belongs to the calling goroutine, which must close it.
 func (prog *Program) Start() (*Process, error) {
-	a := new(Allowance)
+	a := &Allowance{Stay: new(Stay)}
 	p, err := prog.StartWithin(a)
 	a.Allow(defaultLimit)
 	return p, err
@@ -241,7 +241,7 @@ func (prog *Program) Start() (*Process, error) {
 // StartWithin is [Program.Start] for one of several processes of a goroutine.
 func (prog *Program) StartWithin(a *Allowance) (*Process, error) {
 	runtime.LockOSThread() // Linux takes a thread, and not a process, to be the tracer
-	p := &Process{program: prog, thread: unix.Gettid(), Allowance: a, cores: a.stay.only, idleCores: a.stay.only}
+	p := &Process{program: prog, thread: unix.Gettid(), Allowance: a, cores: a.Stay.only, idleCores: a.Stay.only}
 	if err := p.start(); err != nil {
 		p.Close()
 		return nil, err

@@ -28,7 +28,9 @@ type Process struct {
 	*Allowance
 }
 
-type Allowance struct{}
+type Allowance struct{ Stay *Stay }
+
+type Stay struct{}
 
 func (*Program) Start() (*Process, error)                     { return nil, Probe() }
 func (*Program) StartWithin(*Allowance) (*Process, error)     { return nil, Probe() }
@@ -42,6 +44,9 @@ func (*Process) Release(image.Span)                           {}
 func (*Process) Clear(image.Span)                             {}
 func (*Process) Protect(Protection)                           {}
 func (*Allowance) Allow(time.Duration)                        {}
+func (*Allowance) Count(func())                               {}
+func (*Allowance) CatchUp(*Allowance)                         {}
+func Yield()                                                  {}
 func (*Process) Empty()                                       {}
 func (*Process) Renew()                                       {}
 func (*Process) DropCopies()                                  {}

@@ -76,13 +76,29 @@ func (p *Process) textWithin(addr uint64, maxBytes int) (string, error) {
 	return "", nameTooLong
 }
 
-// mayUse fails a program that gives a call a buffer which it could not read itself, or write.
-func (p *Process) mayUse(addr, size uint64, write bool) error {
+// isOpen reports whether no page of a buffer is forbidden, or with write, read-only.
+func (mm *addressSpace) isOpen(addr, size uint64, write bool) bool {
 	meets := func(spans []image.Span) bool {
 		i := sort.Search(len(spans), func(i int) bool { return spans[i].End() > addr })
 		return i < len(spans) && spans[i].Addr < addr+size
 	}
-	if size == 0 || !image.ProgramsMemory.Holds(addr, size) || !meets(p.mm.forbiddenPages()) && !(write && meets(p.mm.ReadOnly)) {
+	return size == 0 || !image.ProgramsMemory.Holds(addr, size) || !meets(mm.forbiddenPages()) && !(write && meets(mm.ReadOnly))
+}
+
+// usable returns a buffer if the program could read it itself, or write it. Between standstills, the stack does not grow for that.
+func (mm *addressSpace) usable(addr, size uint64, write bool) ([]byte, bool) {
+	if constant := mm.image.Constant(addr); size == 0 || !write && uint64(len(constant)) >= size {
+		return constant[:size], true
+	} else if mm.fs != nil {
+		mm.growStackTo(addr)
+	}
+	view, ok := mm.memory.Memory(addr, size)
+	return view, ok && mm.isOpen(addr, size, write)
+}
+
+// mayUse fails a program that gives a call a buffer which it could not read itself, or write.
+func (p *Process) mayUse(addr, size uint64, write bool) error {
+	if p.mm.isOpen(addr, size, write) {
 		return nil
 	}
 	if isVariable, err := p.ReadsVariable(addr); isVariable {

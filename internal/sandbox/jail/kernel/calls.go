@@ -41,6 +41,10 @@ const noFollowing = 0x100
 
 type arguments [6]uint64
 
+func argumentsIn(r *jail.Registers) arguments {
+	return arguments{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9}
+}
+
 func failure(format string, args ...any) error {
 	return &jail.Failure{Reason: fmt.Sprintf(format, args...)}
 }
@@ -281,6 +285,14 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, p.prlimit(uint32(a[0]), a[1], 0)
 	case "prlimit64":
 		return 0, p.prlimit(uint32(a[1]), a[2], a[3])
+
+	// Ranks.
+	case "launch":
+		return p.launch(r, a[0], a[1])
+	case "rank":
+		return p.lane.place(), nil
+	case "exchange":
+		return 0, p.exchange(r)
 
 	// Signals.
 	case "rt_sigaction":

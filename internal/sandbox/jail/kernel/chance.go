@@ -73,6 +73,7 @@ func (l *Lane) random(to []byte) uint64 {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], l.RandomCalls)
 	binary.LittleEndian.PutUint64(seed[8:], l.job.Seed)
+	binary.LittleEndian.PutUint32(seed[16:], l.id)
 	l.RandomCalls++
 	n, _ := rand.NewChaCha8(seed).Read(to[:min(len(to), maxBytes)])
 	return uint64(n)

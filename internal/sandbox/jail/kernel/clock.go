@@ -139,3 +139,8 @@ func (tg *threadGroup) sleep(until uint64, err error) error {
 	}
 	return err
 }
+
+// catchUp moves the clock in a memory on to a time, unless it is past that. Its process has been idle meanwhile.
+func catchUp(m image.Memory, time uint64) {
+	image.PassIdleTime(m, time-min(time, image.PassTime(m, 0)))
+}

@@ -18,6 +18,8 @@ type coder struct {
 	err error
 	// isTooLong says that it has written a list of which it would read only a part.
 	isTooLong bool
+	// fragments counts those of messages, which have one bound together.
+	fragments int
 }
 
 type integer interface {

@@ -49,7 +49,7 @@ func (p *Process) setAffinity(id, size uint32, from uint64) error {
 
 // threadWith takes zero for the running thread. It returns nil if the job has none with this ID.
 func (p *Process) threadWith(id uint32) *thread {
-	for t := range p.lane.threads {
+	for t := range p.job.threads {
 		if t.ID == cmp.Or(id, p.group.running.ID) {
 			return t
 		}

@@ -167,7 +167,7 @@ func (p *Process) words(list uint64, areVariables bool) (words []string, err err
 
 // become gives the process new memory, in which it is about to start a program.
 func (p *Process) become(img *image.Image, file string, args, variables []string) error {
-	memory, err := p.job.Host.Start(img)
+	memory, err := p.job.Host.Start(p.lane.id, img)
 	if err != nil {
 		return err
 	}

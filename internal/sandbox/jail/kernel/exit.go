@@ -44,7 +44,7 @@ func (p *Process) end(status uint32) error {
 		return failure("it was ended by signal %d%s", status, causes[status])
 	case isFirst && status != 0:
 		return p.endJob(uint8(status >> 8))
-	case len(l.processes) == 1:
+	case p.job.processCount() == 1:
 		return p.endJob(0)
 	}
 	z := zombie{ID: id, Group: p.Group, Status: status, Time: image.ProcessorTime(p.mm.memory)}
@@ -52,18 +52,19 @@ func (p *Process) end(status uint32) error {
 		return tooLate(err)
 	}
 	l.processes, p.hasEnded = slices.DeleteFunc(slices.Clone(l.processes), func(other *Process) bool { return other == p }), true
-	for _, other := range l.processes {
+	for other := range p.job.processes {
 		if other.Parent == id {
 			other.Parent = initID
 		}
 	}
-	if parent := l.process(p.Parent); parent != nil {
+	if parent := p.job.process(p.Parent); parent != nil {
 		return parent.bury(z)
 	}
 	return nil
 }
 
 func (p *Process) endJob(status uint8) error {
+	p.job.dropEmptyLanes()
 	return cmp.Or[error](p.fs.needTails(), p.mm.store(p.mm.Shared...), p.fs.checkScratch(status), &Exit{status})
 }
 
@@ -108,7 +109,7 @@ func (p *Process) awaitChild(who int32, options uint32, usageTo uint64) (zombie,
 			p.Zombies = slices.Delete(p.Zombies, i, i+1)
 		}
 		return z, p.mm.putIfAsked(usageTo, [18]uint64{z.Time / uint64(time.Second), z.Time % uint64(time.Second) / uint64(time.Microsecond)})
-	case !slices.ContainsFunc(p.lane.processes, func(c *Process) bool { return c.Parent == p.group.id && isMeant(c.group.id, c.Group) }):
+	case !p.job.hasProcess(func(c *Process) bool { return c.Parent == p.group.id && isMeant(c.group.id, c.Group) }):
 		return zombie{}, noChild
 	case options&doNotHang != 0:
 		return zombie{}, nil
@@ -142,7 +143,7 @@ func (p *Process) waitid(a arguments) error {
 
 // target returns the process with an ID, where zero means the caller.
 func (p *Process) target(id uint64) (*Process, error) {
-	if other := p.lane.process(cmp.Or(uint32(id), p.group.id)); other != nil {
+	if other := p.job.process(cmp.Or(uint32(id), p.group.id)); other != nil {
 		return other, nil
 	}
 	return nil, noSuchProcess
@@ -169,7 +170,7 @@ func (p *Process) onGroup(call string, a arguments) (uint64, error) {
 		return 0, noSuchProcess
 	}
 	group := cmp.Or(uint32(a[1]), other.group.id)
-	isThere := slices.ContainsFunc(p.lane.processes, func(member *Process) bool {
+	isThere := p.job.hasProcess(func(member *Process) bool {
 		return member.Session == p.Session && (member.Group == group || slices.ContainsFunc(member.Zombies, func(z zombie) bool { return z.Group == group }))
 	})
 	if other.Session != p.Session || group != other.group.id && !isThere {

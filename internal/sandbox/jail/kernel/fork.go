@@ -24,27 +24,35 @@ type loan struct {
 
 // fork adds a process that has a copy of the running thread, and goes on from these registers.
 func (p *Process) fork(r *jail.Registers, c cloneArguments) (uint64, error) {
-	if p.job.Host == nil {
-		return 0, otherProcess()
-	} else if len(p.lane.processes) == MaxProcesses {
-		return 0, failure("it has more than %d processes at once: they share one core, so use fewer", MaxProcesses)
+	child, err := p.forkInto(p.lane, r, c)
+	if err != nil || child.Loan != nil { // the registers are then the child's
+		return 0, err
 	}
-	id, err := p.lane.newID()
+	return uint64(child.group.id), nil
+}
+
+func (p *Process) forkInto(l *Lane, r *jail.Registers, c cloneArguments) (*Process, error) {
+	if p.job.Host == nil {
+		return nil, otherProcess()
+	} else if p.job.processCount() == MaxProcesses {
+		return nil, failure("it has more than %d processes at once: they share one core, so use fewer", MaxProcesses)
+	}
+	id, err := p.job.newID()
 	floats, floatsErr := p.mm.memory.Floats()
 	if err := cmp.Or(err, floatsErr, p.mm.dropFlags(r)); err != nil {
-		return 0, err
+		return nil, err
 	}
 	p.lane.clock.pass(startTime)
 	mm := p.mm
 	if c.Flags&asVfork == 0 {
-		if mm, err = p.copyMemory(); err != nil {
-			return 0, err
+		if mm, err = p.copyMemory(l); err != nil {
+			return nil, err
 		}
 	}
-	child := newProcess(p.lane, id, mm)
+	child := newProcess(l, id, mm)
 	child.inherit(p)
-	p.lane.processes = append(p.lane.processes, child)
-	p.job.observed.Processes = max(p.job.observed.Processes, len(p.lane.processes))
+	l.processes = append(l.processes, child)
+	p.job.observed.Processes = max(p.job.observed.Processes, p.job.processCount())
 	if c.Flags&resetHandlers != 0 {
 		child.resetHandlers()
 	}
@@ -61,13 +69,13 @@ func (p *Process) fork(r *jail.Registers, c cloneArguments) (uint64, error) {
 	if mm == p.mm {
 		child.Loan, p.hasLent = &loan{own, floats}, true
 		child.Loan.Registers.Rax, r.Rsp = uint64(id), cmp.Or(c.Stack+c.StackBytes, r.Rsp)
-		return 0, nil
+		return child, nil
 	}
 	own.Rax, own.Rsp = 0, cmp.Or(c.Stack+c.StackBytes, r.Rsp)
 	*mm.memory.Registers() = own
 	mm.put(p.group.running.Context+image.WaitedOffset, uint64(0))
 	p.lane.clock.start(mm, 0)
-	return uint64(id), mm.memory.SetFloats(floats)
+	return child, mm.memory.SetFloats(floats)
 }
 
 func otherProcess() error {
@@ -85,13 +93,13 @@ func (p *Process) inherit(parent *Process) {
 	t.Context, t.BlockedSignals, t.Guard, t.SignalStack, t.Cores = from.Context, from.BlockedSignals, from.Guard, from.SignalStack, from.Cores
 }
 
-// copyMemory returns a new address space that holds what the process's does.
-func (p *Process) copyMemory() (*addressSpace, error) {
+// copyMemory returns a new address space for a lane, which holds what the process's does.
+func (p *Process) copyMemory(l *Lane) (*addressSpace, error) {
 	mm := p.mm
-	if err := cmp.Or(mm.shareAnonymous(), p.lane.checkMemory(mm.chargedBytes())); err != nil {
+	if err := cmp.Or(mm.shareAnonymous(), p.job.checkMemory(mm.chargedBytes())); err != nil {
 		return nil, err
 	}
-	memory, err := p.job.Host.Start(mm.image)
+	memory, err := p.job.Host.Start(l.id, mm.image)
 	if err != nil {
 		return nil, err
 	}
@@ -120,13 +128,13 @@ func (p *Process) copyMemory() (*addressSpace, error) {
 
 // leaveMemory is for an exec or an exit. Memory that vfork has lent goes back to the parent.
 func (p *Process) leaveMemory() error {
-	p.fs.publish()
+	p.lane.publish()
 	for _, t := range p.group.Threads {
 		p.group.abandonLocks(t)
 	}
 	p.mm.publish()
 	if loan := p.Loan; loan != nil {
-		p.lane.process(p.Parent).hasLent, p.Loan = false, nil
+		p.job.process(p.Parent).hasLent, p.Loan = false, nil
 		*p.mm.memory.Registers() = loan.Registers
 		return p.mm.memory.SetFloats(loan.Floats)
 	}

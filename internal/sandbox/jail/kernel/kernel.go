@@ -20,7 +20,7 @@
 //	      ├─ fsContext         its working directory, and the calls that take a path    paths.go
 //	      └─ limits                                                                     limits.go
 //
-// A job has one lane. Whatever Linux shares between processes is in an object above them,
+// A job has one lane, and one more for each rank of MPI (see standstill.go). Whatever Linux shares between processes is in an object above them,
 // and reaches them only through [Job.processes].
 //
 // In each object, the fields with a capital letter are its part of a state. See state.go.
@@ -50,9 +50,11 @@ type Memory interface {
 type Host interface {
 	// Image lays out the executable that the program has at a path.
 	Image(path string) (*image.Image, error)
-	// Start takes one of those, or the job's first.
-	Start(*image.Image) (Memory, error)
+	// Start takes one of those, or the job's first, for the lane with this [Lane.ID].
+	Start(lane uint32, img *image.Image) (Memory, error)
 	End(Memory)
+	// Wake asks for a [Lane.TryAgain] before the next standstill. Any lane's goroutine may call it.
+	Wake(lane uint32)
 }
 
 // Config is what a run is given.

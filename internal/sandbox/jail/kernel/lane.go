@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/mail"
 )
 
 // Threads take turns, in the order in which they were started, and so do processes. The turn of both ends when the thread
@@ -29,6 +30,8 @@ const (
 
 	// Processes that outlive the first may all sleep this often.
 	maxLingering = 256
+	// Time may pass this often in a row and wake no thread.
+	mostSilentRings = 1 << 16
 
 	never = 1<<64 - 1
 )
@@ -43,6 +46,21 @@ type Lane struct {
 	retired []Memory
 	cost    int64
 
+	// A state has these once the job has ranks. Its id is that of its first process, or zero for the job's first lane.
+	id    uint32
+	world *world
+	rank  int
+	// waitingCall is the number of the call at which its running process has stopped, until that is answered.
+	waitingCall *uint64
+	// isIdle says that none of its threads was ready when it last looked.
+	isIdle bool
+
+	// private is set between two standstills, if there are other lanes.
+	private privateCalls
+	// These are for one standstill: what its exchange waits for, and whether that has moved nothing.
+	lacks    *mail.Transfer
+	isInVain bool
+
 	CallsLeft uint64 // in this turn
 	// Checks counts those since the last other call. Digest is that of memory at one of them, or zero.
 	Checks, Digest uint64
@@ -52,13 +70,16 @@ type Lane struct {
 	Lingered uint64
 }
 
-// newLane returns one with the job's first process, which has this memory.
-func newLane(j *Job, mm *addressSpace) *Lane {
-	l := &Lane{job: j, clock: &clock{Config: &j.Config, mm: mm}, CallsLeft: callsInTurn}
-	l.running = newProcess(l, j.processID(), mm)
-	l.processes = []*Process{l.running}
-	return l
+// newLane returns one that has no process yet.
+func newLane(j *Job, id uint32) *Lane {
+	return &Lane{job: j, id: id, clock: &clock{Config: &j.Config}, CallsLeft: callsInTurn}
 }
+
+// ID stays the same while the lane lasts, and no other has it.
+func (l *Lane) ID() uint32 { return l.id }
+
+// Rank returns false for a lane that no launch has made.
+func (l *Lane) Rank() (int, bool) { return l.rank, l.id != 0 }
 
 func (l *Lane) isSound() bool {
 	var previous uint32
@@ -68,45 +89,8 @@ func (l *Lane) isSound() bool {
 		}
 		previous = p.group.id
 	}
-	return l.running != nil && !l.running.hasLent && l.CallsLeft <= callsInTurn && l.threadCount() <= maxThreads && l.chargedBytes() <= l.running.mm.image.MemoryBytes
-}
-
-func (l *Lane) threadCount() (n int) {
-	for _, p := range l.processes {
-		n += len(p.group.Threads)
-	}
-	return n
-}
-
-// newID returns that of a new thread or process.
-func (l *Lane) newID() (uint32, error) {
-	if l.threadCount() == maxThreads || l.job.LastThread == maxThreadID {
-		return 0, failure("it started more than %d threads at once, or a billion in all: they share one core, so use fewer", maxThreads)
-	}
-	l.job.LastThread++
-	return l.job.LastThread, nil
-}
-
-// process returns nil if there is none with this ID.
-func (l *Lane) process(id uint32) *Process {
-	if i := slices.IndexFunc(l.processes, func(p *Process) bool { return p.group.id == id }); i >= 0 {
-		return l.processes[i]
-	}
-	return nil
-}
-
-// spaces yields each once, in the order of their processes.
-func (l *Lane) spaces(yield func(*addressSpace) bool) {
-	for _, p := range l.processes {
-		if p.Loan == nil && !yield(p.mm) {
-			return
-		}
-	}
-}
-
-// Memories yields all that the lane has of its [Host], in an order that follows from the state.
-func (l *Lane) Memories(yield func(Memory) bool) {
-	l.spaces(func(mm *addressSpace) bool { return yield(mm.memory) })
+	return l.running != nil && !l.running.hasLent && l.CallsLeft <= callsInTurn &&
+		l.id <= l.job.LastThread && (l.world != nil) == l.job.HasRanks() && (l.waitingCall == nil || !l.isIdle)
 }
 
 // Running returns the process whose turn it is.
@@ -123,10 +107,8 @@ func (l *Lane) threads(yield func(*thread) bool) {
 	}
 }
 
-// Call answers the system call at which the running process has stopped, and chooses the thread that goes on, which may be another's.
-// It returns an [*Exit] if the program has ended, a [*jail.Failure] if it has asked for what it
-// can never have, and any error of the files that is more than a refusal.
-func (l *Lane) Call(r *jail.Registers) error {
+// answer is [Lane.Call] while no other lane runs.
+func (l *Lane) answer(r *jail.Registers) error {
 	if r.Orig_rax == image.CheckCall {
 		return l.check(r)
 	}
@@ -170,7 +152,7 @@ func (l *Lane) schedule(r *jail.Registers) error {
 	return l.goOn(l.nextReady(), r)
 }
 
-// nextReady returns the process whose turn follows the running one's, and may be that. Some process must be ready.
+// nextReady returns the process whose turn follows the running one's, and may be that. It returns nil if none is ready.
 func (l *Lane) nextReady() (next *Process) {
 	for _, p := range l.processes {
 		if p.isReady() && p.group.id > l.running.group.id {
@@ -182,11 +164,19 @@ func (l *Lane) nextReady() (next *Process) {
 	return next
 }
 
-// goOn gives the turn to a process that is ready. The registers are those of the one that has had it.
+// goOn gives the turn to a process that is ready, or with nil leaves the lane idle. The registers are those of the one that has had it.
 func (l *Lane) goOn(next *Process, r *jail.Registers) error {
+	switch l.isIdle = next == nil; {
+	case len(l.processes) == 0:
+		return nil
+	case l.isIdle && (l.running.hasEnded || l.running.hasLent):
+		next = l.processes[len(l.processes)-1] // which has lent its memory to none, and keeps the clock
+	case l.isIdle:
+		next = l.running
+	}
 	if next != l.running {
 		if !l.running.hasEnded {
-			l.charge(l.running.mm.publish() / 8) // to compare is that much quicker than to fill new memory
+			l.chargeCopy(l.running.mm.publish())
 			if err := l.running.storeForPrivate(); err != nil {
 				return err
 			}
@@ -194,11 +184,17 @@ func (l *Lane) goOn(next *Process, r *jail.Registers) error {
 		r = next.mm.memory.Registers()
 		l.turnTo(next)
 	}
+	if l.endRetired(); l.isIdle {
+		return nil
+	}
+	return next.group.goOn(r)
+}
+
+func (l *Lane) endRetired() {
 	for _, memory := range l.retired {
 		l.job.Host.End(memory)
 	}
 	l.retired = nil
-	return next.group.goOn(r)
 }
 
 // turnTo takes the clock along.
@@ -209,35 +205,39 @@ func (l *Lane) turnTo(p *Process) {
 
 func (l *Lane) endTurn() { l.CallsLeft = 0 }
 
-// makeReady ends the waits and the timers that have run out. If all threads still wait, time passes until one does not.
+// endTimeouts ends the waits and the timers that have run out.
+func (l *Lane) endTimeouts() error {
+	now := l.clock.now()
+	for t := range l.threads {
+		if t.Wait != nil && t.Wait.Until <= now && t.Wait.Until != never {
+			t.Wait = nil
+		}
+	}
+	for _, p := range l.processes {
+		if err := p.ringTimers(now); err != nil {
+			return answerForHome(err)
+		}
+	}
+	return nil
+}
+
+// makeReady does that. If all threads still wait, and no other lane could wake them, time passes until one does not.
 func (l *Lane) makeReady() error {
-	const mostSilentRings = 1 << 16
 	for range mostSilentRings {
-		now := l.clock.now()
-		for t := range l.threads {
-			if t.Wait != nil && t.Wait.Until <= now && t.Wait.Until != never {
-				t.Wait = nil
-			}
+		if err := l.endTimeouts(); err != nil || len(l.job.lanes) > 1 || slices.ContainsFunc(l.processes, (*Process).isReady) {
+			return err
 		}
-		for _, p := range l.processes {
-			if err := p.ringTimers(now); err != nil {
-				return answerForHome(err)
-			}
-		}
-		if slices.ContainsFunc(l.processes, (*Process).isReady) {
-			return nil
-		}
-		if l.hasLostFirst() {
+		if l.job.hasLostFirst() {
 			l.Lingered++
 		}
 		if l.Lingered > maxLingering || !l.skipToTimeout(true) {
 			break
 		}
 	}
-	return l.deadlock()
+	return l.job.deadlock()
 }
 
-func (l *Lane) hasLostFirst() bool { return l.processes[0].group.id != l.job.processID() }
+func (j *Job) hasLostFirst() bool { return j.lanes[0].processes[0].group.id != j.processID() }
 
 // firstTimeout returns the first time at which a wait or a timer runs out, or never.
 func (l *Lane) firstTimeout() uint64 {
@@ -270,12 +270,14 @@ func (l *Lane) skipToTimeout(idle bool) bool {
 	return first != never
 }
 
-func (l *Lane) deadlock() error {
-	if l.hasLostFirst() {
-		return failure("it exited and left %.100q running, which does not end: have it kill that process, or wait for it", strings.Join(l.processes[0].command(), " "))
+func (j *Job) deadlock() error {
+	if ranks := j.stuckRanks(); ranks != "" {
+		return failure("it is deadlocked: %s", ranks)
+	} else if j.hasLostFirst() {
+		return failure("it exited and left %.100q running, which does not end: have it kill that process, or wait for it", strings.Join(j.lanes[0].processes[0].command(), " "))
 	}
 	var kinds []string
-	threads := slices.Collect(l.threads)
+	threads := slices.Collect(j.threads)
 	for _, t := range threads {
 		kind := "a signal or an event"
 		if t.Wait == nil || t.Wait.Child {
@@ -325,7 +327,7 @@ func (l *Lane) check(r *jail.Registers) error {
 func (l *Lane) MayBeInterrupted() bool {
 	isOtherReady := func(p *Process) bool { return p != l.running && p.isReady() }
 	hasSignal := func(t *thread) bool { return len(t.Pending) > 0 }
-	return (len(l.processes) > 1 || len(l.running.Timers) > 0) && l.firstTimeout() != never ||
+	return len(l.job.lanes) > 1 || (len(l.processes) > 1 || len(l.running.Timers) > 0) && l.firstTimeout() != never ||
 		slices.ContainsFunc(l.processes, isOtherReady) || slices.ContainsFunc(l.running.group.Threads, hasSignal)
 }
 
@@ -333,37 +335,53 @@ func (l *Lane) MayBeInterrupted() bool {
 func (l *Lane) MindsTime() bool {
 	var hasRead bool
 	l.running.mm.get(image.ReadClockAddr, &hasRead)
-	return hasRead || l.threadCount() > 1 || l.MayBeInterrupted()
+	return hasRead || l.job.threadCount() > 1 || l.MayBeInterrupted()
 }
 
-// Work is told, at the end of a step, the least time that one core could have taken for it. It returns by how much that has moved
-// the clock. The running thread's turn ends if another's wait has run out, or if it has had its turn for too long. It may also get a signal.
-func (l *Lane) Work(r *jail.Registers, nanoseconds uint64, tooLong bool) (moved uint64, err error) {
-	p, img := l.running, l.running.mm.image
-	cores := len(p.group.Threads) // at home, each thread may have one
+// Work is told, at the end of a step, the least time that one core could have taken for it. It returns by how much that has moved the clock.
+func (l *Lane) Work(nanoseconds uint64) uint64 {
+	cores := len(l.running.group.Threads) // at home, each thread may have one
 	for _, other := range l.processes {
-		if other != p && other.isReady() {
+		if other != l.running && other.isReady() {
 			cores += len(other.group.Threads)
 		}
 	}
-	moved = image.PassWork(p.mm.memory, nanoseconds/uint64(cores))
-	if l.threadCount() == 1 && !l.MayBeInterrupted() {
-		return moved, nil
+	return image.PassWork(l.running.mm.memory, nanoseconds/uint64(cores))
+}
+
+// Interrupt follows that. A running thread's turn ends if another's wait has run out, or if it has had its turn for too long. It may also get a signal.
+func (j *Job) Interrupt(tooLong bool) error {
+	lanes := j.lanes
+	for _, l := range lanes {
+		if !l.CanRun() || l.running.hasEnded || j.threadCount() == 1 && !l.MayBeInterrupted() {
+			continue
+		} else if err := l.interrupt(l.enter().memory.Registers(), tooLong); err != nil {
+			return err
+		}
+		j.dropEmptyLanes()
 	}
+	if len(lanes) == 1 {
+		return nil
+	}
+	return j.tidy()
+}
+
+func (l *Lane) interrupt(r *jail.Registers, tooLong bool) error {
+	p, img := l.running, l.running.mm.image
 	// A switch of threads loses these, so it must wait for another step.
 	if len(img.Constant(r.Rip)) == 0 || image.IsSwitching(r.Rip) || img.MayReadFlags(r.Rip) || img.MayReadX87Codes(r.Rip) {
-		return moved, nil
+		return nil
 	}
 	if err := p.group.findRunning(); err != nil {
-		return moved, err
+		return err
 	} else if !img.IsCall(r.Rip) { // or the signal would not interrupt a call that the thread is about to make again
-		if err := cmp.Or(p.deliverSignals(r), l.checkMemory(0)); err != nil {
-			return moved, answerForHome(err)
+		if err := cmp.Or(p.deliverSignals(r), l.job.checkMemory(0)); err != nil {
+			return answerForHome(err)
 		}
 	}
 	if !tooLong && l.firstTimeout() > l.clock.now() && !p.hasEnded {
-		return moved, nil
+		return nil
 	}
 	l.endTurn()
-	return moved, l.schedule(r)
+	return l.schedule(r)
 }

@@ -68,3 +68,8 @@ func (p *Process) checkLimits() error {
 	seconds, memory := image.ProcessorTime(p.mm.memory)/uint64(time.Second), p.mm.usedBytes()
 	return cmp.Or(p.limits.within(timeLimit, seconds), p.limits.within(dataLimit, memory), p.limits.within(memoryLimit, memory))
 }
+
+// boundMemory reports whether the process has set itself a limit on that.
+func (l *limits) boundMemory() bool {
+	return l.within(dataLimit, never-1) != nil || l.within(memoryLimit, never-1) != nil
+}

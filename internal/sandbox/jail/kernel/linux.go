@@ -52,6 +52,12 @@ func nameOf(number uint64) string {
 		return earlierCalls[number]
 	case number-firstLaterCall < uint64(len(laterCalls)):
 		return laterCalls[number-firstLaterCall]
+	case number == launchCall:
+		return "launch"
+	case number == rankCall:
+		return "rank"
+	case number == exchangeCall:
+		return "exchange"
 	}
 	return "number " + strconv.FormatUint(number, 10)
 }

@@ -162,7 +162,7 @@ func (mm *addressSpace) load(name string, offset, size uint64, cut bool) error {
 
 func (mm *addressSpace) share(m mapping) error {
 	clashes := func(other mapping) bool {
-		return !m.Private && !other.Private && (m.MayWrite || other.MayWrite) && other.Object == m.Object && other.Offset < m.Offset+m.Size && m.Offset < other.Offset+other.Size
+		return !m.Private && !other.Private && m.meets(other)
 	}
 	if slices.ContainsFunc(mm.Shared, clashes) {
 		return unanswered("mmap with MAP_SHARED, for a part of the file %.100q that it may write and has already mapped", m.Name)

@@ -101,5 +101,5 @@ func (p *Process) mmap(addr, size, flags, descriptor, offset uint64) (uint64, er
 		return span.Addr, err
 	}
 	fileBytes, err := p.fs.size(file)
-	return span.Addr, cmp.Or(err, p.mm.share(mapping{span, file.Name, p.fs.inodeOf(string(file.Name)), offset, fileBytes, mayWrite, flags&shared == 0}))
+	return span.Addr, cmp.Or(err, p.share(mapping{span, file.Name, p.fs.inodeOf(string(file.Name)), offset, fileBytes, mayWrite, flags&shared == 0}))
 }

@@ -89,7 +89,7 @@ func (fc *fsContext) findOfOther(abs string) (*openFile, error) {
 		return p != fc.process && p.group.id == id || slices.ContainsFunc(p.Zombies, func(z zombie) bool { return z.ID == id })
 	}
 	switch {
-	case !inProc || !isNumber || !slices.ContainsFunc(fc.process.lane.processes, has):
+	case !inProc || !isNumber || !fc.process.job.hasProcess(has):
 		return nil, nil
 	case rest == "":
 		return &openFile{Kind: directory, Name: []byte(abs)}, nil

@@ -80,7 +80,7 @@ func (p *Process) call(r *jail.Registers) error {
 	}
 	t := p.group.running
 	t.mask = nil
-	result, err := p.answer(r, arguments{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9})
+	result, err := p.answer(r, argumentsIn(r))
 	err = answerForHome(cmp.Or(p.checkLimits(), err))
 	if refusal, ok := errors.AsType[folder.Error](err); ok {
 		err = answerTo(refusal)
@@ -92,7 +92,7 @@ func (p *Process) call(r *jail.Registers) error {
 		return err
 	}
 	if p.mm.forbidden == nil { // it may have been given more
-		if err := p.lane.checkMemory(0); err != nil {
+		if err := p.job.checkMemory(0); err != nil {
 			return err
 		}
 	}

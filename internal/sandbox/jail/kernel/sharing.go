@@ -41,7 +41,41 @@ func (mm *addressSpace) shareAnonymous() error {
 }
 
 // publish brings all copies up to date with those of the running process.
-func (fs *fileSystem) publish() { fs.clock.mm.publish() }
+func (l *Lane) publish() { l.clock.mm.publish() }
+
+// publish does that in every lane.
+func (fs *fileSystem) publish() {
+	for p := range fs.processes {
+		if p == p.lane.processes[0] {
+			p.lane.publish()
+		}
+	}
+}
+
+// meets reports whether a write to one of two mappings could show in the other.
+func (m mapping) meets(other mapping) bool {
+	return (m.MayWrite || other.MayWrite) && other.Object == m.Object && other.Offset < m.Offset+m.Size && m.Offset < other.Offset+other.Size
+}
+
+// isWrittenThrough reports whether any process could change what a mapping holds, with no system call.
+func (mm *addressSpace) isWrittenThrough(m mapping) bool {
+	for p := range mm.fs.processes {
+		if slices.ContainsFunc(p.mm.Shared, m.meets) {
+			return true
+		}
+	}
+	return false
+}
+
+// share refuses a mapping through which two lanes would share memory. They run at the same time, so no copying could make that look like one.
+func (p *Process) share(m mapping) error {
+	if p.job.hasProcess(func(other *Process) bool {
+		return other.lane != p.lane && slices.ContainsFunc(other.mm.Shared, m.meets)
+	}) {
+		return sharesWithRank()
+	}
+	return p.mm.share(m)
+}
 
 // publish returns how many bytes it has compared.
 func (mm *addressSpace) publish() (compared uint64) {

@@ -131,7 +131,7 @@ func (p *Process) kill(who int32, number uint32) error {
 		return uint32(who) == id || who == -1 && id != p.group.id || cmp.Or(uint32(-who), p.Group) == group
 	}
 	isFound := who == initID
-	for _, other := range p.lane.processes {
+	for other := range p.job.processes {
 		isFound = isFound || slices.ContainsFunc(other.Zombies, func(z zombie) bool { return isMeant(z.ID, z.Group) })
 		if !other.hasEnded && (isMeant(other.group.id, other.Group) || other.group.hasThread(uint32(who))) {
 			if isFound = true; number == 0 {
@@ -154,7 +154,7 @@ func (p *Process) killThread(id, number uint32) error {
 	} else if number == cancelSignal {
 		return failure("it called pthread_cancel on a thread that was waiting, and the jail cannot interrupt one: wake the thread and let it return")
 	}
-	for _, other := range p.lane.processes {
+	for other := range p.job.processes {
 		if i := slices.IndexFunc(other.group.Threads, func(t *thread) bool { return t.ID == id }); i >= 0 && number == 0 {
 			return nil
 		} else if i >= 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/mail"
 )
 
 // This file says how the kernel's part of a state is stored. Each object has a function that lists its fields in
@@ -39,8 +40,10 @@ func (j *Job) Save() []byte {
 func (j *Job) CheckTables() error {
 	var c coder
 	codeJob(&c, j)
-	if err := j.Lane().checkMemory(0); err != nil { // any call can make a stack grow
+	if err := j.checkMemory(0); err != nil { // any call can make a stack grow
 		return err
+	} else if c.fragments > MaxFragments {
+		return failure("its ranks have sent more than %d messages that none has received", MaxFragments)
 	} else if len(c.data) > MaxSavedBytes {
 		return failure("its pipes, open files and mappings take more than %d MiB", MaxSavedBytes>>20)
 	} else if j.fs.experiment == "" && (c.isTooLong || !j.isSound()) {
@@ -62,15 +65,20 @@ func (j *Job) Restore(saved []byte) (err error) {
 	} else if !spare.isSound() || !bytes.Equal(spare.Save(), saved) {
 		return ErrUnsound
 	}
-	old := slices.Collect(j.Lane().Memories)
+	old := slices.Collect(j.Memories)
 	if codeJob(&coder{isReading: true, data: saved}, j); j.Host == nil {
 		return nil
+	}
+	for _, w := range j.worlds {
+		w.Recount()
 	}
 	for _, memory := range old {
 		j.Host.End(memory)
 	}
-	for mm := range j.Lane().spaces {
-		if mm.memory, err = j.Host.Start(mm.image); err != nil {
+	for p := range j.processes {
+		if p.Loan != nil {
+			continue
+		} else if p.mm.memory, err = j.Host.Start(p.lane.id, p.mm.image); err != nil {
 			return err
 		}
 	}
@@ -90,11 +98,64 @@ func codeJob(c *coder, j *Job) {
 	c.bytes(&j.LastError, lastWordsBytes)
 	codeDoubts(c, &j.doubts)
 	codeFileSystem(c, j.fs)
-	fixed(c, len(j.lanes))
+	codeWorlds(c, j)
 	for _, l := range j.lanes {
-		codeLane(c, l)
+		if codeLane(c, l); c.err != nil {
+			return
+		}
 	}
-	codeCores(c, slices.Collect(j.Lane().threads))
+	codeCores(c, slices.Collect(j.threads))
+}
+
+// codeWorlds says which lanes there are. For a job with no ranks it is the number 1.
+func codeWorlds(c *coder, j *Job) {
+	count := uint64(len(j.worlds) + 1)
+	if number(c, &count); j.Host == nil {
+		return
+	} else if c.isReading {
+		j.worlds, j.lanes, j.quiet, j.silentRings = nil, []*Lane{newLane(j, 0)}, 0, 0
+		j.fs.clock = j.lanes[0].clock
+	}
+	if count--; count == 0 || count > mail.MaxRanks+1 {
+		return
+	}
+	numbers(c, &j.quiet, &j.silentRings)
+	for i := range count {
+		if c.isReading {
+			j.addWorld(max(c.length(0, mail.MaxRanks), 1))
+		} else {
+			c.length(len(j.worlds[i].lanes), mail.MaxRanks)
+		}
+		for rank := range j.worlds[i].Boxes {
+			codeBox(c, &j.worlds[i].Boxes[rank])
+		}
+	}
+	for n := c.length(len(j.lanes), mail.MaxRanks+1); len(j.lanes) < n; {
+		j.lanes = append(j.lanes, newLane(j, 0))
+	}
+	for _, l := range j.lanes {
+		world, rank := uint32(slices.Index(j.worlds, l.world)), uint32(l.rank)
+		numbers(c, &l.id, &world, &rank)
+		optional(c, &l.waitingCall, number)
+		if c.flags(&l.isIdle); c.isReading && uint64(world) < count && int(rank) < len(j.worlds[world].lanes) && j.worlds[world].lanes[rank] == nil {
+			l.join(j.worlds[world], int(rank))
+		}
+	}
+}
+
+// MaxFragments bounds what [Job.Messages] yields.
+const MaxFragments = 1 << 19
+
+func codeBox(c *coder, b *mail.Box) {
+	c.flags(&b.IsClosed)
+	for i := range b.Queues {
+		number(c, &b.Queues[i].Doublings)
+	}
+	list(c, &b.Settled, max(MaxFragments-c.fragments, 0), func(c *coder, f *mail.Fragment) {
+		number(c, &f.From)
+		numbers(c, &f.Tag, &f.Offset, &f.Size, &f.Total)
+	})
+	c.fragments += len(b.Settled)
 }
 
 // codeCores comes last, and is left out unless some thread has chosen its cores.
@@ -196,28 +257,35 @@ func codeFamily(c *coder, l *Lane) {
 			members = append(members, member{ID: p.group.id, Executable: []byte(p.mm.image.Path)})
 		}
 	}
-	running := l.running.group.id
+	running, most := uint32(0), MaxProcesses
+	if c.isReading {
+		most -= l.job.processCount()
+	} else {
+		running = l.running.group.id
+	}
 	number(c, &running)
-	list(c, &members, MaxProcesses, func(c *coder, m *member) {
+	list(c, &members, most, func(c *coder, m *member) {
 		numbers(c, &m.ID, &m.Lender)
 		c.bytes(&m.Executable, maxPathBytes)
 	})
 	if !c.isReading {
 		return
 	}
-	l.processes, l.retired, l.cost = nil, nil, 0
 	for _, m := range members {
 		if c.err = l.add(m); c.err != nil {
 			return
+		} else if l.job.chargedBytes() > l.job.limitBytes { // before it lays out any more
+			c.err = ErrUnsound
+			return
 		}
 	}
-	if l.running = l.process(running); l.running != nil {
-		l.clock.mm = l.running.mm
+	if p := l.job.process(running); p != nil && p.lane == l {
+		l.running, l.clock.mm = p, p.mm
 	}
 }
 
 func (l *Lane) add(m member) error {
-	if lender := l.process(m.Lender); lender != nil && !lender.hasLent {
+	if lender := l.job.process(m.Lender); lender != nil && lender.lane == l && !lender.hasLent {
 		p := newProcess(l, m.ID, lender.mm)
 		l.processes, p.Parent, p.Loan, lender.hasLent = append(l.processes, p), m.Lender, new(loan), true
 		return nil

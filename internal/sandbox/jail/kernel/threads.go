@@ -114,7 +114,7 @@ func (p *Process) clone(r *jail.Registers, c cloneArguments) (uint64, error) {
 
 // start adds a thread, which begins with these registers.
 func (tg *threadGroup) start(r *jail.Registers, c cloneArguments) (uint64, error) {
-	id, err := tg.lane.newID()
+	id, err := tg.lane.job.newID()
 	if err != nil {
 		return 0, err
 	}

@@ -14,7 +14,7 @@ func (p *Process) GrowStack() (bool, error) {
 		return false, nil
 	}
 	p.mm.growStackTo(p.mm.image.Stack.End() - p.mm.StackBytes - 1)
-	return true, p.lane.checkMemory(0)
+	return true, p.job.checkMemory(0)
 }
 
 func (mm *addressSpace) growStackTo(addr uint64) {
@@ -41,24 +41,36 @@ func (mm *addressSpace) neededBytes() uint64 {
 	return max((staticBytes+mm.mostHeapBytes)*image.StackShare/(image.StackShare-1), stackBytes*image.StackShare)
 }
 
-// chargedBytes is the sum for all of the lane's processes.
-func (l *Lane) chargedBytes() (total uint64) {
-	for mm := range l.spaces {
+// chargedBytes is the sum for all of the job's processes, and all that its queues may hold.
+func (j *Job) chargedBytes() uint64 {
+	total := j.queueBytes()
+	for mm := range j.spaces {
 		total += mm.chargedBytes()
 	}
 	return total
 }
 
+func (j *Job) queueBytes() (total uint64) {
+	for _, w := range j.worlds {
+		room, _ := w.RoomBytes()
+		total += room
+	}
+	return total
+}
+
 // checkMemory fails a job whose processes would have too much, with this many more bytes. One alone cannot.
-func (l *Lane) checkMemory(more uint64) error {
-	if len(l.processes) == 1 && more == 0 {
+func (j *Job) checkMemory(more uint64) error {
+	if j.processCount() == 1 && more == 0 && !j.HasRanks() {
 		return nil
 	}
-	total, limit := l.chargedBytes()+more, l.running.mm.image.MemoryBytes
-	if l.job.observed.MemoryBytes = max(l.job.observed.MemoryBytes, total); total > limit {
-		return failure("it needs more than its %d MiB of memory: its processes have %d MiB together, since each fork has a whole copy; raise --memory-mib", limit>>20, total>>20+1)
+	total, limit := j.chargedBytes()+more, j.limitBytes
+	switch j.observed.MemoryBytes = max(j.observed.MemoryBytes, total); {
+	case total <= limit:
+		return nil
+	case j.HasRanks():
+		return failure("it needs more than its %d MiB of memory: all of its ranks have %d MiB together, with %d MiB for messages that wait; raise --memory-mib", limit>>20, total>>20+1, j.queueBytes()>>20)
 	}
-	return nil
+	return failure("it needs more than its %d MiB of memory: its processes have %d MiB together, since each fork has a whole copy; raise --memory-mib", limit>>20, total>>20+1)
 }
 
 // Some calls take far longer than the rest. They count as one call for each callsBytes that they may have to copy,
@@ -67,8 +79,12 @@ const callsBytes, startBytes = 32 << 10, 2 << 20
 
 func (l *Lane) charge(bytes uint64) { l.cost += int64(bytes / callsBytes) }
 
+// chargeCopy is for bytes that are compared, or copied to memory that is in use. That is much quicker than to fill new memory.
+func (l *Lane) chargeCopy(bytes uint64) { l.charge(bytes / 8) }
+
 // TakeCost returns as how many ordinary calls the others have counted, since it was last asked.
 func (l *Lane) TakeCost() (calls int64) {
-	calls, l.cost = l.cost, 0
+	l.chargeCopy(l.private.copiedBytes)
+	calls, l.cost, l.private.copiedBytes = l.cost, 0, 0
 	return calls
 }

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,10 +17,13 @@ type budget struct {
 	finish  func(*share) error
 	// afterCall may be nil too.
 	afterCall func()
+	// isBoundary, unless it is nil, says where a process may trap, in place of its meters.
+	isBoundary func(*process) bool
+	// Among several lanes, it spends at most a slice of its work between two standstills. Zero stands for no such bound.
+	firstSlice, slice int64
 
 	shares  []*share
 	current *share
-	err     error // the first of finish
 }
 
 // A share is what one process spends of a budget.
@@ -55,7 +59,7 @@ func (b *budget) turnTo(p *process) {
 		b.prepare(b.shares[i])
 	}
 	s := b.shares[i]
-	if b.current, s.given = s, b.work<<s.doublings; s.counts {
+	if b.current, s.given = s, min(b.work, cmp.Or(b.slice, unlimited))<<s.doublings; s.counts {
 		s.translator.Allow(s.given)
 		s.setCounter(unlimited)
 	} else {
@@ -63,15 +67,36 @@ func (b *budget) turnTo(p *process) {
 	}
 }
 
-// drop is for a process that will have no further turn.
-func (b *budget) drop(p *process) {
+// drop is for a process that will have no further turn. It returns the error of finish.
+func (b *budget) drop(p *process) (err error) {
 	if b.current != nil && b.current.process == p {
 		b.turnTo(nil)
 	}
 	if i := slices.IndexFunc(b.shares, func(s *share) bool { return s.process == p }); i >= 0 {
 		if b.finish != nil {
-			b.err = cmp.Or(b.err, b.finish(b.shares[i]))
+			err = b.finish(b.shares[i])
 		}
 		b.shares = slices.Delete(b.shares, i, i+1)
 	}
+	return err
+}
+
+func (b *budget) mayTrap(p *process) bool {
+	if b.isBoundary != nil {
+		return b.isBoundary(p)
+	}
+	return p.image.IsAfterMeter(p.Regs.Rip)
+}
+
+// slicesPerStep says how short the first slice is, beside a [Pace.Step].
+const slicesPerStep = 64
+
+// sliceAfter takes the number of standstills since one has ended a call. A rank that reads a file, or waits for any other, must not wait a
+// whole step for each call while the others compute. But a standstill costs time too. So slices grow while none is of use. See journal/lanes.md.
+func (b *budget) sliceAfter(quiet uint64) int64 {
+	slice := b.firstSlice
+	for ; quiet > 0 && slice > 0 && slice < min(b.work, math.MaxInt64/2); quiet-- {
+		slice += slice / 4
+	}
+	return slice
 }

@@ -81,12 +81,16 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 	const slice, quiet, startUp = 100 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second
 	c, began := new(Captured), time.Now()
 	for known, learned := 0, time.Duration(0); !c.Exited; {
-		m.lane.Allow(slice)
+		m.allow(slice)
 		err := m.answerCalls(c)
 		if failure, ok := errors.AsType[*jail.Failure](err); ok && failure.OutOfTime && m.lane.kernel.MayBeInterrupted() {
-			err = cmp.Or(m.lane.passWork(instructionsInTurn, instructionsInTurn/16), err) // as the ends of a job's steps will
+			for _, l := range m.lanes {
+				l.ran, l.known = instructionsInTurn, instructionsInTurn/16
+			}
+			err = cmp.Or(m.passWork(), err) // as the ends of a job's steps will
 		}
-		c.ReadInput, c.Threads = m.kernel.Observed().ReadInput, m.kernel.Observed().Threads
+		observed := m.kernel.Observed()
+		c.ReadInput, c.Threads, c.Ranks = observed.ReadInput, observed.Threads, observed.Ranks
 		if exit, ok := errors.AsType[*kernel.Exit](err); ok && exit.Status == 0 {
 			c.Exited = true
 		} else if failure, ok := errors.AsType[*jail.Failure](err); !ok || !failure.OutOfTime {
@@ -110,9 +114,8 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 
 // answerCalls runs the job until it ends, fails or has used the time that it was allowed.
 func (m *instance) answerCalls(c *Captured) error {
-	_, err := m.lane.runMetered(&budget{
+	return m.run(budget{
 		work: unlimited, calls: unlimited, prepare: func(*share) {},
 		afterCall: func() { c.DiskBytes = max(c.DiskBytes, m.job.Files.UsedBytes()) },
 	})
-	return err
 }

@@ -113,7 +113,7 @@ func TestGoingBackLeavesAFlippedBitInTheTrace(t *testing.T) {
 		must(faulty.Save(false))
 		step()
 		must(0, faulty.rebuild(faulty.Steps))
-		if step(); faulty.Fingerprint() != sound.Fingerprint() || faulty.Program != p || faulty.lane.translateFor != sound.lane.translateFor {
+		if step(); faulty.Fingerprint() != sound.Fingerprint() || faulty.Program != p || faulty.translateFor != sound.translateFor {
 			t.Error("it does not go on as a sound machine does")
 		}
 	}

@@ -242,7 +242,7 @@ func runWithAutomaticSteps(t *testing.T, name string, named *Build, want map[str
 		b.Pace = Pace{Meters: meters, Speed: slowly}
 		m := start(t, must(Load(&b, corpusMemory, time.Hour)), newJob())
 		if translated {
-			m.lane.translateFor = math.MaxInt
+			m.translateFor = math.MaxInt
 		}
 		digest, err := digestOfSteps(m)
 		files := m.Files()

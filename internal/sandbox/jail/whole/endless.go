@@ -25,18 +25,18 @@ func (m *instance) settleUnlessEndless(steps uint64) error {
 	}
 	registers, _ := binary.Append(nil, binary.LittleEndian, &m.lane.running.saved.Regs)
 	now := watched{Registers: xxh3.Hash(registers)}
-	if now.Registers != m.lane.Watched.Registers && steps%stepsPerWatch != 0 || m.lane.kernel.MayBeInterrupted() {
+	if now.Registers != m.Watched.Registers && steps%stepsPerWatch != 0 || m.lane.kernel.MayBeInterrupted() {
 		return nil
 	}
 	kept, keptGait := m.header(), m.lane.running.gait
-	m.Steps, m.lane.progress, m.lane.running.gait = 0, progress{}, gait{}
+	m.Steps, m.progress, m.lane.running.gait = 0, progress{}, gait{}
 	image.PassTime(m.lane.running, -kept.Progress.Passed) // a loop that reads the clock moves it by more than this
 	now.Whole = m.Fingerprint()
 	image.PassTime(m.lane.running, kept.Progress.Passed)
 	m.lane.running.gait = keptGait
-	if m.setHeader(kept); now == m.lane.Watched {
+	if m.setHeader(kept); now == m.Watched {
 		return &jail.Failure{Reason: "it is in a loop that can never end, in " + m.lane.running.function() + m.lane.kernel.Running().Advice()}
 	}
-	m.lane.Watched = now
+	m.Watched = now
 	return nil
 }

@@ -106,7 +106,7 @@ func (p Pace) StepLimit(memoryBytes uint64) time.Duration {
 	return min(timesThePatience*p.patience(p.budget(math.MaxUint32, memoryBytes), memoryBytes), longest).Round(time.Minute)
 }
 
-// progress is a lane's part of a state's header. Only automatic steps use it.
+// progress is a part of a state's header. Only automatic steps use it.
 type progress struct {
 	// Elapsed is the sum of the steps' budgets.
 	Elapsed time.Duration
@@ -150,8 +150,8 @@ func (m *instance) runPaced() error {
 			// One slow step should not slow all the rest. But to go back can cost as much as the
 			// run so far, so the instance waits much longer each time before it tries again.
 			const timesLonger = 8
-			m.lane.caution = timesLonger * max(m.lane.caution, 1)
-			m.lane.translateFor = m.lane.caution
+			m.caution = timesLonger * max(m.caution, 1)
+			m.translateFor = m.caution
 			err = m.attempt()
 		}
 	}
@@ -167,7 +167,7 @@ var errTooLong = errors.New("the step took too long to be sure of its state")
 func (m *instance) attempt() error {
 	steps := m.runSteps()
 	m.Steps++
-	if err := m.lane.spendBudget(m.build.Pace, steps, m.stepLimit, !m.rebuilding); err != nil {
+	if err := m.spendBudget(m.build.Pace, steps, !m.rebuilding); err != nil {
 		return err
 	}
 	return m.settleUnlessEndless(m.runSteps())
@@ -192,9 +192,9 @@ func (m *instance) rebuild(steps uint64) error {
 
 // isOnlyOutcome reports whether a checking translation leads from the origin to this state. The instance must then go back again.
 func (m *instance) isOnlyOutcome(outcome named) bool {
-	defer func(p *Program, l lane) {
-		m.Program, m.lane.translateFor, m.lane.isChecking = p, l.translateFor, l.isChecking
-	}(m.Program, m.lane)
+	defer func(p *Program, translateFor int, isChecking bool) {
+		m.Program, m.translateFor, m.isChecking = p, translateFor, isChecking
+	}(m.Program, m.translateFor, m.isChecking)
 	m.beginChecking()
 	return m.retrace(outcome.steps, outcome) == nil
 }
@@ -243,11 +243,11 @@ func (m *instance) Place() string {
 		return ""
 	}
 	unit := time.Second
-	if m.lane.stepBegan < 10*time.Second {
+	if m.stepBegan < 10*time.Second {
 		unit /= 100
 	}
-	when := fmt.Sprintf("about %v into the run", m.lane.stepBegan.Round(unit))
-	if m.lane.stepBegan == 0 {
+	when := fmt.Sprintf("about %v into the run", m.stepBegan.Round(unit))
+	if m.stepBegan == 0 {
 		when = "at the start of the run"
 	}
 	if m.runSteps() == 0 {
@@ -257,7 +257,7 @@ func (m *instance) Place() string {
 	}
 	if function := m.lane.running.function(); m.Exited {
 		return when + ", as the program exited"
-	} else if m.lane.Elapsed != m.lane.stepBegan && function != "" { // a step that fails leaves the registers as they were
+	} else if m.Elapsed != m.stepBegan && function != "" { // a step that fails leaves the registers as they were
 		return when + ", ending in " + function + m.inChild(" of %s")
 	}
 	return when

@@ -88,7 +88,7 @@ func TestEveryKindOfLoopIsCutIntoStepsThatAreTheSameHoweverTheyAreComputed(t *te
 				var digests []string
 				for _, translateFor := range []int{0, math.MaxInt} {
 					m := start(t, p, newJob(chunk.Map{}, path, fmt.Sprint(n), l.plugin))
-					m.lane.translateFor = translateFor
+					m.translateFor = translateFor
 					digest, err := digestOfSteps(m)
 					if err != nil {
 						t.Fatal(err)
@@ -131,7 +131,7 @@ func TestCodeOnTheStackCountsAsAnyOther(t *testing.T) {
 	var steps [2]uint64
 	for i, calls := range []string{"0", "100000"} {
 		m := start(t, p, newJob(chunk.Map{}, "nested", calls))
-		m.lane.translateFor = math.MaxInt
+		m.translateFor = math.MaxInt
 		if err := finish(m); err != nil {
 			t.Fatal(err)
 		}
@@ -150,7 +150,7 @@ func TestCodeThatKeepsChangingMayFillTheTranslatorsMemory(t *testing.T) {
 	const changes = "40000"
 	l := fitLoops(t)
 	m := start(t, l.load(), newJob(chunk.Map{}, "renested", changes))
-	m.lane.translateFor = math.MaxInt
+	m.translateFor = math.MaxInt
 	if err := finish(m); err != nil || read(t, m, "stdout") != l.outside(t, "renested", changes) {
 		t.Errorf("it printed %q: %v", read(t, m, "stdout"), err)
 	}
@@ -165,7 +165,7 @@ func TestMetersThatAreFarTooHeavyDoNotMakeAJobAllSteps(t *testing.T) {
 	var digests [2]string
 	for i, translateFor := range []int{0, math.MaxInt} {
 		m := start(t, l.load(), newJob(chunk.Map{}, "usual", "1000"))
-		m.lane.translateFor = translateFor
+		m.translateFor = translateFor
 		if digests[i] = must(digestOfSteps(m)); m.Steps > 8*stepsPerCheck {
 			t.Errorf("it took %d steps", m.Steps)
 		}
@@ -183,7 +183,7 @@ func TestManySystemCallsEndAStepWhereThereIsNoMeter(t *testing.T) {
 	var digests [2]string
 	for i, translateFor := range []int{0, math.MaxInt} {
 		m := start(t, l.load(), newJob(chunk.Map{}, "calling", fmt.Sprint((wantSteps-1)*callsPerStep+callsPerStep/2)))
-		m.lane.translateFor = translateFor
+		m.translateFor = translateFor
 		if digests[i] = must(digestOfSteps(m)); m.Steps != wantSteps {
 			t.Errorf("it took %d steps", m.Steps)
 		}

@@ -17,6 +17,7 @@ import (
 type process struct {
 	*jail.Process
 	image *image.Image
+	lane  *lane
 	gait
 	// saved has its registers between two steps. The floating-point ones are in the host's process only while it isLoaded.
 	saved    registers
@@ -40,11 +41,12 @@ type registers struct {
 
 func (p *process) Registers() *jail.Registers { return &p.Regs }
 
-func (p *process) Floats() (jail.FloatRegisters, error) {
-	if p.isLoaded {
-		return p.Process.Floats()
+func (p *process) Floats() (floats jail.FloatRegisters, err error) {
+	if !p.isLoaded {
+		return p.saved.Floats, nil
 	}
-	return p.saved.Floats, nil
+	p.lane.core.do(func() { floats, err = p.Process.Floats() })
+	return floats, err
 }
 
 func (p *process) SetFloats(floats jail.FloatRegisters) error {
@@ -79,24 +81,27 @@ func (p *process) runToStop(k *kernel.Process) (jail.Stop, error) {
 			return 0, err
 		}
 	}
-	for p.isLoaded = true; ; {
-		p.Protect(k.Protection())
-		stop, err := p.Resume()
-		failure, ok := errors.AsType[*jail.Failure](err)
-		if !ok || !failure.BadAddress {
-			return stop, err
-		}
-		mayGoOn, refusal := k.ReadsVariable(failure.Page)
-		if !mayGoOn && failure.Page != 0 {
-			mayGoOn, refusal = k.GrowStack()
-		}
-		if !mayGoOn || refusal != nil {
-			if failure.MayBeTheCopys {
-				return stop, err
-			}
-			return stop, cmp.Or(refusal, k.ExplainCrash(failure, p.Regs.Rsp))
-		}
+	p.isLoaded = true
+	p.Protect(k.Protection())
+	return p.Resume()
+}
+
+// afterFault takes an error of that. It returns nil if the process may go on. No other lane may be running.
+func (p *process) afterFault(k *kernel.Process, err error) error {
+	failure, ok := errors.AsType[*jail.Failure](err)
+	if !ok || !failure.BadAddress {
+		return err
 	}
+	mayGoOn, refusal := k.ReadsVariable(failure.Page)
+	if !mayGoOn && failure.Page != 0 {
+		mayGoOn, refusal = k.GrowStack()
+	}
+	if mayGoOn && refusal == nil {
+		return nil
+	} else if failure.MayBeTheCopys {
+		return err
+	}
+	return cmp.Or(refusal, k.ExplainCrash(failure, p.Regs.Rsp))
 }
 
 func (p *process) strayTrap() error {

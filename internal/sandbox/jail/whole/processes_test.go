@@ -262,11 +262,16 @@ func TestForgedTablesOfSeveralProcessesHarmOnlyTheirOwnRun(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	f := captureFamily(t, jailtest.Compile(t, "testdata/family.c", "-w", "-lm"))
-	m, random, restored := start(t, f.load(t), f.job()), rand.New(rand.NewPCG(1, 0)), 0
-	impatient := must(Load(f.Build, familyMemory, 100*time.Millisecond))
+	checkForgeries(t, f, f.load(t), func(m *instance) int { return 15 * (len(m.lane.processes) - 1) })
+}
+
+// checkForgeries flips a bit in the tables of each state, as often as count says.
+func checkForgeries(t *testing.T, f family, p *Program, count func(*instance) int) {
+	m, random, restored := start(t, p, f.job()), rand.New(rand.NewPCG(1, 0)), 0
+	impatient := must(Load(f.Build, p.memoryBytes, 100*time.Millisecond))
 	for step(m) == nil && !m.Exited {
 		record, tables := must(chunk.LoadBytes(f.store, must(chunk.ParseRef(save(t, m))), familyMemory)), m.kernel.Save()
-		for range 15 * (len(m.lane.processes) - 1) {
+		for range count(m) {
 			forged, other := bytes.Clone(record), must(impatient.start(f.job()))
 			forged[bytes.Index(record, tables)+random.IntN(len(tables))] ^= 1 << random.IntN(7)
 			err := other.Restore(bytes.NewReader(must(chunk.SaveBytes(f.store, forged, true)).Append(nil)))

@@ -90,10 +90,10 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 		if len(windows) >= shortWindows {
 			allowed = max(allowed, total/parts)
 		}
-		var taken int64
+		var taken int64             // by the lane that has run most
 		isOpen := map[string]bool{} // whether an executable has a window for this one
-		m.lane.Allow(p.stepLimit + patience)
-		_, err := m.lane.runMetered(&budget{
+		m.allow(p.stepLimit + patience)
+		err := m.run(budget{
 			work: allowed, calls: callsInTrialsPart,
 			prepare: func(s *share) { s.translator, s.counts, s.began = s.Translate(true), true, s.OwnTime() },
 			finish: func(s *share) error {
@@ -107,12 +107,13 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 					w.runs, entries = append(w.runs, blockRuns{addr, runs}), entries+1
 				}
 				w.instructions += float64(max(s.spent, 1))
-				taken, took = taken+max(s.spent, 1), took+s.OwnTime()-s.began
+				s.lane.ran += uint64(max(s.spent, 1))
+				s.lane.known, taken, took = s.lane.ran, max(taken, int64(s.lane.ran)), took+s.OwnTime()-s.began
 				return nil
 			},
 		})
 		if err == nil && m.lane.kernel.MayBeInterrupted() { // or a loop that waits for another process would be all that the trial sees
-			err = m.lane.passWork(uint64(taken), uint64(taken))
+			err = m.passWork()
 		}
 		if err == nil {
 			err = m.settleUnlessEndless(uint64(len(windows)))
@@ -144,13 +145,13 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 	}
 	m := started.(*instance)
 	defer m.Close()
-	m.lane.Allow(p.stepLimit + longest)
+	m.allow(p.stepLimit + longest)
 	var speed float64
 	var total time.Duration
 	for part := 0; part < parts && err == nil; part++ {
 		var weight int64
 		var took time.Duration
-		_, err = m.lane.runMetered(&budget{
+		err = m.run(budget{
 			work: int64(instructions/parts) + 1, calls: callsInTrialsPart,
 			prepare: func(s *share) {
 				if s.began, s.counts = s.OwnTime(), !s.image.HasMeters(); s.counts {

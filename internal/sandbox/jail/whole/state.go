@@ -2,9 +2,11 @@ package whole
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,6 +24,7 @@ import (
 //	the length of the kernel's tables, in 4 bytes, and the tables
 //	for each address space, in the kernel's order: a [spaceHeader], and then
 //		for each piece of memory that is not all zeros, its address and its digest
+//	the digest of each part of a message that waits between two ranks
 //
 // A piece is the part of a writable segment that lies between two multiples of
 // pieceBytes. So the record depends on what memory holds, and not on which pages
@@ -44,11 +47,11 @@ type header struct {
 }
 
 func (m *instance) header() header {
-	return header{m.Steps, m.Exited, m.lane.progress}
+	return header{m.Steps, m.Exited, m.progress}
 }
 
 func (m *instance) setHeader(h header) {
-	m.Steps, m.Exited, m.lane.progress = h.Steps, h.Exited, h.Progress
+	m.Steps, m.Exited, m.progress = h.Steps, h.Exited, h.Progress
 }
 
 type spaceHeader struct {
@@ -60,33 +63,41 @@ type spaceHeader struct {
 // settle follows a step. It fails a job whose state [instance.Restore] would refuse, since an honest worker could not defend that.
 func (m *instance) settle() error {
 	var size uint64
-	for _, p := range m.lane.processes {
-		if len(m.lane.processes) > 1 {
+	var err error
+	isAlone := len(m.lanes) == 1 && len(m.lane.processes) == 1
+	m.onEachProcess(func(p *process) {
+		if p.lane.err = cmp.Or(p.lane.err, p.settle()); !isAlone {
+			p.stateBytes()
+		}
+	})
+	for p := range m.processes {
+		if err = cmp.Or(err, p.lane.takeError()); !isAlone {
 			size += p.stateBytes()
 		}
 	}
 	if size > m.maxStateBytes() {
 		return &jail.Failure{Reason: fmt.Sprintf("it needs more than its %d MiB of memory, in all of its processes; raise --memory-mib", m.image.MemoryBytes>>20)}
-	} else if err := m.kernel.CheckTables(); err != nil {
-		return err
 	}
-	return m.lane.settle()
+	return cmp.Or(m.kernel.CheckTables(), err)
 }
 
 // maxStateBytes bounds the pieces of all processes. It is more than their memory, since a piece is more than a page.
 func (m *instance) maxStateBytes() uint64 { return m.image.MemoryBytes * 5 / 4 }
 
-// record lays a state out, given the bytes that stand for its files, and the entries of each process.
-func (m *instance) record(files []byte, entries func(*process) []byte) []byte {
+// record lays a state out, given the bytes that stand for its files and for a part of a message, and the entries of each process.
+func (m *instance) record(files []byte, digest func([]byte) []byte, entries func(*process) []byte) []byte {
 	tables := m.kernel.Save()
 	record, _ := binary.Append(nil, binary.LittleEndian, m.header())
 	record = append(record, files...)
 	record = append(binary.LittleEndian.AppendUint32(record, uint32(len(tables))), tables...)
-	for memory := range m.lane.kernel.Memories {
+	for memory := range m.kernel.Memories {
 		p := memory.(*process)
 		pieces := entries(p)
 		record, _ = binary.Append(record, binary.LittleEndian, spaceHeader{p.saved, p.gait, uint32(len(pieces) / entryBytes)})
 		record = append(record, pieces...)
+	}
+	for part := range m.kernel.Messages {
+		record = append(record, digest(part)...)
 	}
 	return record
 }
@@ -99,14 +110,14 @@ func (p *process) entries(digest func(piece []byte) []byte) (entries []byte) {
 }
 
 func (m *instance) Fingerprint() uint64 {
-	var scratch [8]byte
-	encode := func(n uint64) []byte { return binary.LittleEndian.AppendUint64(scratch[:0], n) }
-	return xxh3.Hash(m.record(encode(m.job.Files.Fingerprint()), func(p *process) []byte {
-		if p.known.fingerprints == nil || p == m.lane.running {
-			p.known.fingerprints = p.entries(func(piece []byte) []byte { return encode(xxh3.Hash(piece)) })
+	encode := func(n uint64) []byte { return binary.LittleEndian.AppendUint64(nil, n) }
+	fingerprint := func(piece []byte) []byte { return encode(xxh3.Hash(piece)) }
+	m.onEachProcess(func(p *process) {
+		if p.known.fingerprints == nil || p == p.lane.running {
+			p.known.fingerprints = p.entries(fingerprint)
 		}
-		return p.known.fingerprints
-	}))
+	})
+	return xxh3.Hash(m.record(encode(m.job.Files.Fingerprint()), fingerprint, func(p *process) []byte { return p.known.fingerprints }))
 }
 
 func (m *instance) Save(keep bool) ([]byte, error) {
@@ -121,8 +132,13 @@ func (m *instance) Save(keep bool) ([]byte, error) {
 		}
 		return digest[:]
 	}
-	record := m.record(files, func(p *process) []byte {
-		if p.known.digests == nil || p == m.lane.running || keep {
+	m.onEachProcess(func(p *process) {
+		if !keep && (p.known.digests == nil || p == p.lane.running) {
+			p.known.digests = p.entries(digest)
+		}
+	})
+	record := m.record(files, digest, func(p *process) []byte {
+		if keep { // only this goroutine may use the store
 			p.known.digests = p.entries(digest)
 		}
 		return p.known.digests
@@ -152,7 +168,7 @@ func (m *instance) Restore(from io.Reader) error {
 	}
 	fixedBytes := binary.Size(header{}) + folder.StateBytes + 4
 	maxPieces := m.maxStateBytes() / image.PageBytes
-	record, err := chunk.LoadBytes(m.job.Chunks, ref, uint64(fixedBytes+kernel.MaxSavedBytes+kernel.MaxProcesses*binary.Size(spaceHeader{}))+maxPieces*uint64(entryBytes))
+	record, err := chunk.LoadBytes(m.job.Chunks, ref, uint64(fixedBytes+kernel.MaxSavedBytes+kernel.MaxProcesses*binary.Size(spaceHeader{}))+(maxPieces+kernel.MaxFragments)*uint64(entryBytes))
 	if err != nil {
 		return err
 	}
@@ -172,10 +188,23 @@ func (m *instance) Restore(from io.Reader) error {
 	} else if err != nil {
 		return err
 	}
-	m.lane.follow()
+	for _, p := range slices.Collect(m.processes) {
+		if !slices.Contains(slices.Collect(m.kernel.Memories), kernel.Memory(p)) { // a call that failed has left it
+			m.End(p)
+		}
+	}
+	m.follow()
 	left := m.maxStateBytes()
-	for memory := range m.lane.kernel.Memories {
+	for memory := range m.kernel.Memories {
 		if err := memory.(*process).restore(in, m.job.Chunks, &left); err != nil {
+			return err
+		}
+	}
+	for part := range m.kernel.Messages {
+		var digest chunk.Digest
+		if n, _ := in.Read(digest[:]); n < len(digest) {
+			return errMalformed
+		} else if err := readChunk(part, m.job.Chunks, digest); err != nil {
 			return err
 		}
 	}
@@ -201,16 +230,20 @@ func (p *process) restore(record *bytes.Buffer, chunks chunk.Store, left *uint64
 		if span.Size == 0 || span.Addr != addr || addr < end || span.Size > *left {
 			return errMalformed
 		}
-		data, err := chunks.Get(digest)
-		if err != nil {
+		piece, _ := p.Memory(span.Addr, span.Size)
+		if err := readChunk(piece, chunks, digest); err != nil {
 			return err
 		}
-		if uint64(len(data)) != span.Size {
-			return errMalformed
-		}
-		piece, _ := p.Memory(span.Addr, span.Size)
-		copy(piece, data)
 		end, *left = span.End(), *left-span.Size
 	}
 	return nil
+}
+
+// readChunk requires that it fills the room.
+func readChunk(room []byte, chunks chunk.Store, digest chunk.Digest) error {
+	data, err := chunks.Get(digest)
+	if copy(room, data); err == nil && len(data) != len(room) {
+		return errMalformed
+	}
+	return err
 }

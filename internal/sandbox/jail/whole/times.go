@@ -22,7 +22,7 @@ func (m *instance) conclude() error {
 		return m.returnTo(m.origin)
 	}
 	m.setHeader(header{Steps: m.Steps, Exited: true})
-	for _, p := range m.lane.processes {
+	for p := range m.processes {
 		p.saved, p.gait = registers{Regs: jail.Registers{}.Canonical()}, gait{}
 		p.clearMemory()
 	}

@@ -79,8 +79,8 @@ func (p *Program) Try(start func(program.Program) (program.Instance, error), pat
 	var running time.Duration // since the first call
 	for turn, calls := uint64(0), uint64(0); running < patience && !t.Exited; turn++ {
 		begun, began := min(turn, 1), time.Now()
-		m.lane.Allow(p.stepLimit)
-		made, err := m.lane.runCalls(calls-begun, p.image, p.boundary)
+		m.allow(p.stepLimit)
+		made, err := m.countCalls(calls - begun)
 		took := time.Since(began)
 		exit, exited := errors.AsType[*kernel.Exit](err)
 		switch {

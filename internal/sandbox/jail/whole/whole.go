@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -110,7 +111,7 @@ func (p *Program) start(job program.Job) (*instance, error) {
 		return nil, err
 	}
 	m := &instance{Program: p, job: job, firstFiles: files}
-	if job.Checking {
+	if m.most = min(job.Cores, runtime.NumCPU()); job.Checking {
 		m.beginChecking()
 	}
 	if err := m.reboot(); err != nil {
@@ -122,49 +123,56 @@ func (p *Program) start(job program.Job) (*instance, error) {
 // beginChecking has the instance's next processes run in a checking translation.
 func (m *instance) beginChecking() {
 	checked := *m.Program
-	m.Program, m.lane.isChecking, m.lane.translateFor, checked.stepLimit = &checked, true, math.MaxInt, image.CheckingIsSlower*m.stepLimit
+	m.Program, m.isChecking, m.translateFor, checked.stepLimit = &checked, true, math.MaxInt, image.CheckingIsSlower*m.stepLimit
 }
 
 // reboot gives the instance a new process at state 0, and leaves its files as they are.
 func (m *instance) reboot() error {
-	job, l := m.job, &m.lane
+	job := m.job
 	tree := m.build.Home.ForJob(job.Variables, job.Chunks)
-	l.find = func(path string) (executable, error) { return m.executable(tree, path, job.NotesChunks) }
-	l.close()
-	first, err := l.start(m.image)
+	m.find = func(path string) (executable, error) { return m.executable(tree, path, job.NotesChunks) }
+	m.close()
+	m.add()
+	first, err := m.startIn(m.laneWith(0), m.image)
 	if err != nil {
 		return err
 	}
 	m.kernel = kernel.New(m.image, first, kernel.Config{
-		Host: l, LacksUname: m.build.lacksUname, Args: job.Args, Stdin: job.Input, Seed: job.Seed, Submitted: job.Submitted, Files: job.Files, Home: tree, Print: job.Print,
+		Host: &m.host, LacksUname: m.build.lacksUname, Args: job.Args, Stdin: job.Input, Seed: job.Seed, Submitted: job.Submitted, Files: job.Files, Home: tree, Print: job.Print,
 	})
-	m.Steps, m.Exited = 0, false
-	l.kernel, l.progress, l.running = m.kernel.Lane(), progress{}, first
-	l.Allow(m.stepLimit)
+	m.Steps, m.Exited, m.progress = 0, false, progress{}
+	m.follow()
+	m.allow(m.stepLimit)
 	// State 0 is never read from the process, whose registers are at first as the host has left them.
 	first.Regs = jail.Registers{Rip: m.image.Entry}
-	if err = cmp.Or(l.kernel.Running().Boot(&first.Regs), first.settle()); err != nil {
+	if err = cmp.Or(m.lane.kernel.Running().Boot(&first.Regs), first.settle()); err != nil {
 		m.Close()
 	}
 	return err
 }
 
-// An instance is a job that runs here. As in package kernel, it has a [lane], and that has each [process].
-// It makes the steps, saves and restores the states, and goes back to an earlier state when the lane must.
+// An instance is a job that runs here. As in package kernel, it has each [lane], and that has each [process].
+// It makes the steps, saves and restores the states, and goes back to an earlier state when a lane must.
 type instance struct {
 	*Program
-	job        program.Job
-	kernel     *kernel.Job
-	lane       lane
+	job    program.Job
+	kernel *kernel.Job
+	host
+	// lane is the one that has ended the last step, or failed in it.
+	lane       *lane
 	firstFiles []byte // the folder's state 0
 
 	Steps  uint64 // taken so far
 	Exited bool
+	progress
 
 	// These say how automatic steps are computed here, and are no part of the state. See pace.go.
 	origin     origin
 	named      named
 	rebuilding bool
+	// translateFor is how many more steps are taken in translation, and caution is how many that was at first.
+	translateFor, caution int
+	stepBegan             time.Duration // what had elapsed before the last step
 }
 
 func (m *instance) Step() error {
@@ -187,17 +195,21 @@ func (m *instance) Step() error {
 func (m *instance) runCalls() error {
 	begun := min(m.runSteps(), 1) // every state but the first is at the start of a call
 	m.Steps++
-	m.lane.Allow(m.stepLimit)
-	if _, err := m.lane.runCalls(m.build.Every-begun, m.image, m.boundary); err != nil {
+	m.allow(m.stepLimit)
+	if _, err := m.countCalls(m.build.Every - begun); err != nil {
 		return m.lane.running.locateIfOutOfTime(err, m.lane.kernel.Running().Advice())
 	}
 	return m.settle()
 }
 
-// inChild puts the name of the running executable into a text. That is empty for the program's first.
+// inChild puts the name of the running executable into a text, with its rank. That is empty for the program's first, outside a rank.
 func (m *instance) inChild(format string) string {
-	if name := m.lane.kernel.Running().Executable(); name != m.image.Path {
-		return fmt.Sprintf(format, strconv.QuoteToASCII(path.Base(name)))
+	file := m.lane.kernel.Running().Executable()
+	name := strconv.QuoteToASCII(path.Base(file))
+	if rank, isRank := m.lane.kernel.Rank(); isRank {
+		return fmt.Sprintf(format, fmt.Sprintf("rank %d of %s", rank, name))
+	} else if file != m.image.Path {
+		return fmt.Sprintf(format, name)
 	}
 	return ""
 }
@@ -225,8 +237,8 @@ type Place struct{ Instruction, Place string }
 
 // observed reads the memory of the processes, which is cleared when the last step has ended.
 func (m *instance) observed() Observed {
-	o := m.lane.observed
-	for _, p := range m.lane.processes {
+	o := m.ended
+	for p := range m.processes {
 		o = p.observed(o)
 	}
 	o.AskedForRandomness = m.kernel.Observed().AskedForRandomness
@@ -257,4 +269,4 @@ func (m *instance) Memory() []byte { return m.lane.running.longestStretch() }
 func (m *instance) Sums() []byte                  { return nil }
 func (m *instance) StepWith([]byte) (bool, error) { return true, m.Step() }
 func (m *instance) Files() *folder.Folder         { return m.job.Files }
-func (m *instance) Close()                        { m.lane.close() }
+func (m *instance) Close()                        { m.close() }

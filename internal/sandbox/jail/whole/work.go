@@ -22,17 +22,22 @@ type work struct {
 // needsExcess reports whether a clock that matters would wait for the meters to be checked. They may run far ahead of the instructions.
 func (g gait) needsExcess() bool { return g.Excess == 0 && g.Instructions > idleInstructions }
 
-// passWork follows a step that has run about this many instructions. Only those that are known move the clock.
-func (l *lane) passWork(instructions, known uint64) error {
-	before := l.Instructions
-	if l.Instructions += instructions; before <= idleInstructions {
+// passWork follows a step. The lane that has run most says how far the job has got.
+func (m *instance) passWork() error {
+	before := m.Instructions
+	for _, l := range m.lanes {
+		if m.Instructions = max(m.Instructions, before+l.ran); before > idleInstructions {
+			m.Passed += l.kernel.Work(l.known / mostInstructionsPerNanosecond)
+		}
+	}
+	if before <= idleInstructions {
 		return nil
+	} else if err := m.kernel.Interrupt(before/instructionsInTurn != m.Instructions/instructionsInTurn); err != nil {
+		return err
 	}
-	passed, err := l.kernel.Work(&l.running.Regs, known/mostInstructionsPerNanosecond, before/instructionsInTurn != l.Instructions/instructionsInTurn)
-	l.Passed += passed
-	l.kernel.TakeCost() // which is in no state, and so must not reach the next step
-	if err == nil {
-		l.follow()
+	m.follow()
+	for _, l := range m.lanes {
+		l.kernel.TakeCost() // which is in no state, and so must not reach the next step
 	}
-	return err
+	return nil
 }

@@ -21,7 +21,7 @@ func TestAProgramThatComputesWhileItWaitsComesToItsEnd(t *testing.T) {
 			store := chunk.Map{}
 			m := start(t, p, newJob(store, deed))
 			must(0, step(m))
-			for m.lane.Instructions = skipped; !m.Exited; { // that saves seconds
+			for m.Instructions = skipped; !m.Exited; { // that saves seconds
 				restored := start(t, p, newJob(store, deed))
 				must(0, restored.Restore(bytes.NewReader(save(t, m))))
 				if err := step(m); err != nil || m.Steps > mostSteps {

@@ -1,0 +1,250 @@
+package kernel
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/mail"
+)
+
+// A job with ranks alternates between two phases:
+//
+//   - After [Job.Resume], its lanes may run in parallel. Each runs only its running process, and gets only the answers of
+//     private.go. At any other call it stops. Its caller may use [Lane.Call], [Lane.CanRun], [Lane.TryAgain], [Lane.TakeCost] and [Process.Protection].
+//   - When no lane can go on, the job is at a standstill, which is the same under any schedule (see package mail).
+//     [Job.Pause] then leaves nothing but what a state holds, and [Job.Resume] answers the calls, in the order of the lanes.
+//
+// So files, IDs, signals and the ends of processes change only at standstills, in one goroutine. See journal/lanes.md.
+
+// standstillTime passes at each, while any thread waits for a time. Or else a rank that polls would keep it waiting for ever.
+const standstillTime = 10 * time.Microsecond
+
+// Call answers the system call at which the running process has stopped, and chooses the thread that goes on, which may be another's.
+// It returns an [*Exit] if the program has ended, a [*jail.Failure] if it has asked for what it
+// can never have, and any error of the files that is more than a refusal.
+//
+// A job that has a [Host] may have to leave the call to a standstill. See [Lane.CanRun].
+func (l *Lane) Call(r *jail.Registers) error {
+	switch {
+	case l.private.mm != nil:
+		if l.private.answer(r) {
+			return nil
+		}
+	case r.Orig_rax != launchCall && r.Orig_rax != exchangeCall || l.job.Host == nil:
+		return l.answer(r)
+	case l.world == nil:
+		l.join(l.job.addWorld(1), 0)
+	}
+	l.waitingCall = new(r.Orig_rax)
+	l.running.mm.dropFlags(r) // or else it is not [Lane.MayBeSaved]
+	return nil
+}
+
+// CanRun reports whether the running process may be resumed.
+func (l *Lane) CanRun() bool { return l.waitingCall == nil && !l.isIdle }
+
+// MayGoOn reports whether the running process could come to be resumed before the next standstill.
+func (l *Lane) MayGoOn() bool { return l.CanRun() || l.private.exchange != nil }
+
+// TryAgain is for a lane that its [Host] was told to wake.
+func (l *Lane) TryAgain() {
+	if l.private.exchange != nil && l.private.advance(l.running.mm.memory.Registers()) {
+		l.waitingCall = nil
+	}
+}
+
+// MayBeSaved is false at a call after which the program may read the processor's flags. Some of those could differ between machines.
+func (l *Lane) MayBeSaved() bool {
+	return l.waitingCall == nil || !l.running.mm.image.MayReadFlags(l.running.mm.memory.Registers().Rip)
+}
+
+// Pause begins a standstill.
+func (j *Job) Pause() (err error) {
+	var freedBytes uint64
+	for _, l := range j.lanes {
+		if x := l.private.exchange; x != nil {
+			if x.Advance() {
+				err = fmt.Errorf("%w: its ranks were stopped while one could go on", program.ErrUnfit)
+			}
+			l.chargeCopy(x.store())
+		}
+		if mm := l.private.mm; mm != nil {
+			mm.fs, freedBytes = j.fs, freedBytes+l.private.mostBytes-mm.usedBytes()
+		}
+		l.cost = l.TakeCost()
+		l.private = privateCalls{}
+	}
+	for _, w := range j.worlds {
+		w.Settle()
+	}
+	j.observed.MemoryBytes = max(j.observed.MemoryBytes, j.chargedBytes()+freedBytes)
+	return err
+}
+
+// Resume ends a standstill, and returns what [Lane.Call] would, with the lane whose call has failed, if one has. The next standstill may follow at once.
+func (j *Job) Resume() (*Lane, error) {
+	if j.firstTimeout() != never {
+		image.PassIdleTime(j.lanes[0].enter().memory, uint64(standstillTime))
+	}
+	moved, failed, err := j.answerWaiting()
+	if moved {
+		j.silentRings = 0
+	} else if err == nil {
+		err = j.unblock()
+	}
+	if err != nil {
+		return failed, err
+	} else if err := j.checkMemory(0); err != nil || len(j.lanes) == 1 {
+		return nil, err
+	}
+	spare := (j.limitBytes - j.chargedBytes()) / uint64(len(j.lanes))
+	for _, l := range j.lanes {
+		p, c := l.running, &l.private
+		c.mm, c.world, c.rank, c.isShut = p.mm, l.world.World, l.rank, p.hasSignal() || p.Copying == bashIsCopying
+		if p.mm.fs, c.mostBytes = nil, p.mm.usedBytes(); !p.limits.boundMemory() {
+			c.limitBytes = c.mostBytes + spare
+		}
+	}
+	return nil, nil
+}
+
+// QuietStandstills counts those since the last that ended a call.
+func (j *Job) QuietStandstills() uint64 { return j.quiet }
+
+// answerWaiting reports whether any lane has done more than to ask in vain for a message.
+func (j *Job) answerWaiting() (moved bool, failed *Lane, err error) {
+	if err := j.tidy(); err != nil {
+		return false, nil, err
+	}
+	j.quiet++
+	moved = slices.ContainsFunc(j.lanes, (*Lane).CanRun)
+	for _, l := range j.lanes {
+		call := l.waitingCall
+		if l.lacks, l.isInVain = nil, false; call == nil || l.running.hasEnded {
+			continue
+		}
+		r := l.enter().memory.Registers()
+		r.Orig_rax, l.waitingCall = *call, nil
+		switch err := l.answer(r); err {
+		case errStays:
+			l.waitingCall = call
+		case nil:
+			j.quiet = 0
+		default:
+			return false, l, err
+		}
+		moved = moved || !l.isInVain
+		j.dropEmptyLanes()
+	}
+	return moved, nil, j.tidy()
+}
+
+// enter comes before a lane does anything that another could see. It gets the latest of all clocks, so no time runs backwards.
+func (l *Lane) enter() *addressSpace {
+	for _, other := range l.job.lanes {
+		if other != l {
+			catchUp(l.clock.mm.memory, other.clock.now())
+		}
+	}
+	l.job.fs.clock = l.clock
+	return l.clock.mm
+}
+
+// tidy shows each lane the time, and what the others have done to its processes.
+func (j *Job) tidy() error {
+	now := image.PassTime(j.lanes[0].enter().memory, 0)
+	for _, l := range j.lanes {
+		catchUp(l.clock.mm.memory, now)
+		j.fs.clock = l.clock
+		if err := l.endTimeouts(); err != nil {
+			return err
+		}
+	}
+	j.dropEmptyLanes()
+	for _, l := range j.lanes {
+		if l.running.hasEnded || l.isIdle && l.nextReady() != nil {
+			l.waitingCall, l.private.exchange, l.CallsLeft = nil, nil, callsInTurn
+			if err := l.goOn(l.nextReady(), l.running.mm.memory.Registers()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (j *Job) dropEmptyLanes() {
+	for _, l := range j.lanes {
+		if len(l.processes) > 0 {
+			continue
+		}
+		j.lanes = slices.DeleteFunc(slices.Clone(j.lanes), func(other *Lane) bool { return other == l })
+		catchUp(j.lanes[0].enter().memory, l.clock.now())
+		l.endRetired()
+		l.world.lanes[l.rank] = nil
+		if l.world.Close(l.rank); !slices.ContainsFunc(j.lanes, func(other *Lane) bool { return other.world == l.world }) {
+			j.worlds = slices.DeleteFunc(j.worlds, func(w *world) bool { return w == l.world })
+		}
+	}
+}
+
+func (j *Job) firstTimeout() uint64 {
+	first := uint64(never)
+	for _, l := range j.lanes {
+		first = min(first, l.firstTimeout())
+	}
+	return first
+}
+
+// unblock is for a standstill at which nothing has moved. It gives full queues more room, or else lets time pass.
+func (j *Job) unblock() error {
+	var fullBytes uint64
+	for _, w := range j.worlds {
+		_, full := w.RoomBytes()
+		fullBytes += full
+	}
+	timeout, polls := j.firstTimeout(), slices.ContainsFunc(j.lanes, (*Lane).CanRun)
+	// A rank that sleeps may yet take the messages for which there is no memory.
+	if fullBytes > 0 && (timeout == never || j.chargedBytes()+fullBytes <= j.limitBytes) {
+		for _, w := range j.worlds {
+			w.Double()
+		}
+		return nil
+	} else if polls {
+		return nil
+	}
+	first := j.lanes[0]
+	if j.hasLostFirst() {
+		first.Lingered++
+	}
+	if timeout == never || first.Lingered > maxLingering || j.silentRings >= mostSilentRings {
+		return j.deadlock()
+	}
+	catchUp(first.clock.mm.memory, timeout)
+	j.silentRings++
+	return nil
+}
+
+// stuckRanks says who waits for whom, or nothing if no lane waits in an exchange.
+func (j *Job) stuckRanks() string {
+	const most = 4
+	var waits []string
+	for _, l := range j.lanes {
+		switch t := l.lacks; {
+		case t == nil || l.waitingCall == nil || len(waits) == most:
+		case t.Peer == mail.AnyRank:
+			waits = append(waits, fmt.Sprintf("rank %d waits for a message from any rank", l.rank))
+		case t.Flags&mail.Send != 0:
+			waits = append(waits, fmt.Sprintf("rank %d waits to send to rank %d", l.rank, t.Peer))
+		case l.world.lanes[t.Peer] == nil:
+			waits = append(waits, fmt.Sprintf("rank %d waits for a message from rank %d, which has ended", l.rank, t.Peer))
+		default:
+			waits = append(waits, fmt.Sprintf("rank %d waits for a message from rank %d", l.rank, t.Peer))
+		}
+	}
+	return strings.Join(waits, "; ")
+}
