@@ -39,7 +39,7 @@ class Client:
 
     def __init__(self, binary: Path, keys: Path, folder: Path, record: Record) -> None:
         self.binary, self.record = binary, record
-        self.env = {"PATH": os.environ["PATH"], "XDG_STATE_HOME": str(folder / "state"), "TMPDIR": str(folder)}
+        self.env = {"PATH": os.environ["PATH"], "XDG_STATE_HOME": str(folder / "state"), "TMPDIR": str(folder), "TWINSTEP": str(binary)}
         self.token = (keys / "admin.token").read_text().strip()
 
     def call(self, *command: object, limit: float | None = 90, offline: bool = False, save: Path | None = None,

@@ -53,8 +53,8 @@ func CheckSame(before, now *pb.Batch) error {
 	return nil
 }
 
-// noteSubmitted makes a batch's name stand for that very batch, until this client submits under it again.
-func (c *Client) noteSubmitted(name string, b *pb.Batch) {
+// Expect makes sure that no other batch passes for this one under a name, as one could after a restore. [Client.Submit] calls it.
+func (c *Client) Expect(name string, b *pb.Batch) {
 	if b.GetSubmittedMs() != 0 {
 		kept := &pb.Batch{Name: b.Name, SubmittedMs: b.SubmittedMs}
 		c.submitted.Store(name, kept)

@@ -77,7 +77,8 @@ func (c *Client) Download(ctx context.Context, batch, dir string) iter.Seq2[*pb.
 	return c.DownloadAfter(ctx, batch, dir, func(context.Context) error { return nil })
 }
 
-func hasOutput(r *pb.JobResult) bool { return accepted(r) && !r.Lost && !r.Alarm }
+// HasOutput reports whether a job has an output to save. That may still be recalled.
+func HasOutput(r *pb.JobResult) bool { return accepted(r) && !r.Lost && !r.Alarm }
 
 func (c *Client) download(ctx context.Context, batch string, to *Folder, from *hoard) iter.Seq2[*pb.JobResult, error] {
 	return each(func(yield func([]*pb.JobResult, error) bool) {
@@ -98,7 +99,7 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 				ended, err = missing.note(jobs, to)
 			}
 			for _, job := range ended {
-				if hasOutput(job) {
+				if HasOutput(job) {
 					saved[job.Name] = recallOf(job)
 				}
 			}
@@ -121,7 +122,7 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 		}
 		if err != nil {
 			yield(nil, err)
-		} else if missing.Unended+missing.NotAccepted+missing.Alarmed+missing.Recalled+missing.Blocked+missing.Lost > 0 {
+		} else if !missing.isEmpty() {
 			missing.Stale, missing.StaleDir = to.Stale, to.StaleDir
 			yield(nil, &missing)
 		}
@@ -176,32 +177,39 @@ func checkNames(jobs []*pb.JobResult) error {
 	return nil
 }
 
+func (e *IncompleteError) count(job *pb.JobResult) {
+	e.Jobs++
+	switch {
+	case job.Result == nil:
+		e.Unended++
+	case !accepted(job):
+		if e.NotAccepted++; content.Failed(job.Result) && !job.Alarm {
+			e.Failed, e.FirstFailed = e.Failed+1, cmp.Or(e.FirstFailed, job.Name)
+		}
+	case job.Alarm:
+		e.Alarmed++
+	case job.Lost:
+		e.Lost++
+	case job.RecallBlocked:
+		e.Blocked++
+	case job.Recalled:
+		e.Recalled++
+	}
+}
+
+func (e *IncompleteError) isEmpty() bool {
+	return e.Unended+e.NotAccepted+e.Alarmed+e.Recalled+e.Blocked+e.Lost == 0
+}
+
 // note counts the jobs that have no output, and clears their names in the folder. It
 // returns the jobs that have ended.
 func (e *IncompleteError) note(jobs []*pb.JobResult, in *Folder) (ended []*pb.JobResult, err error) {
 	for _, job := range jobs {
-		e.Jobs++
-		if job.Result != nil {
+		if e.count(job); job.Result != nil {
 			ended = append(ended, job)
 		}
-		switch {
-		case job.Result == nil:
-			e.Unended++
-		case !accepted(job):
-			if e.NotAccepted++; content.Failed(job.Result) && !job.Alarm {
-				e.Failed, e.FirstFailed = e.Failed+1, cmp.Or(e.FirstFailed, job.Name)
-			}
-		case job.Alarm:
-			e.Alarmed++
-		case job.Lost:
-			e.Lost++
-		case job.RecallBlocked:
-			e.Blocked++
-		case job.Recalled:
-			e.Recalled++
-		}
 		// The lab's copy of a lost output may be the last.
-		if hasOutput(job) || in.skips(job) || accepted(job) && !job.Alarm && holds(filepath.Join(in.Path, job.Name), job.Result) {
+		if HasOutput(job) || in.skips(job) || accepted(job) && !job.Alarm && holds(filepath.Join(in.Path, job.Name), job.Result) {
 			continue
 		}
 		if err := in.MoveAside(job.Name); err != nil {
@@ -215,7 +223,7 @@ func (e *IncompleteError) note(jobs []*pb.JobResult, in *Folder) (ended []*pb.Jo
 func (f *Folder) save(ctx context.Context, jobs []*pb.JobResult, from *hoard) error {
 	defer from.meter.pause()
 	for _, r := range jobs {
-		if hasOutput(r) && !f.skips(r) {
+		if HasOutput(r) && !f.skips(r) {
 			from.meter.add(0, blobBytes(r.Result))
 		}
 	}
@@ -253,7 +261,7 @@ func saveAll(ctx context.Context, results []*pb.JobResult, dir string, save func
 		group.Go(func() error {
 			for i := taken.Add(1) - 1; i < int64(len(results)) && ctx.Err() == nil; i = taken.Add(1) - 1 {
 				r := results[i]
-				if !hasOutput(r) {
+				if !HasOutput(r) {
 					continue
 				}
 				if err := save(ctx, r); errors.Is(err, ErrLost) {

@@ -105,7 +105,7 @@ func (h *hoard) fetchEarly(ctx context.Context, batch string, to *Folder) {
 		began := time.Now()
 		var fresh []*pb.JobResult
 		for r, err := range h.Results(ctx, batch) {
-			if err == nil && hasOutput(r) && content.IsBlob(r.Result.Output) && !tried[string(r.Result.Output.Sha256)] {
+			if err == nil && HasOutput(r) && content.IsBlob(r.Result.Output) && !tried[string(r.Result.Output.Sha256)] {
 				fresh, tried[string(r.Result.Output.Sha256)] = append(fresh, r), true
 			}
 		}

@@ -62,6 +62,12 @@ func (c *Client) Log(ctx context.Context, batch, name string) (*Log, error) {
 	return log, nil
 }
 
+// Printed returns what the worker that is running a job says that it has printed, or nil. Nobody has checked that.
+func (c *Client) Printed(ctx context.Context, batch, name string) (*pb.Printed, error) {
+	r, err := read(ctx, c, (*node).GetPrinted, &pb.GetPrintedRequest{Batch: batch, Job: name})
+	return r.GetPrinted(), err
+}
+
 func (c *Client) verifiedLog(ctx context.Context, batch, name string) (*Log, error) {
 	log := &Log{Verified: true, Final: true, Stdout: new(pb.Tail), Stderr: new(pb.Tail)}
 	return log, c.readOutput(ctx, batch, name, func(r *pb.Result, output io.Reader) error {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"iter"
 	"path/filepath"
@@ -20,61 +19,6 @@ import (
 // output is only named, by its digest and size.
 func (c *Client) Results(ctx context.Context, batch string) iter.Seq2[*pb.JobResult, error] {
 	return each(c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch}))
-}
-
-// An Output is what an accepted job computed.
-type Output struct {
-	Job string
-	// Data is the last state of a step function.
-	Data []byte
-	// Files are those that an executable wrote, by name.
-	Files map[string][]byte
-	// Recalled says that it, or an output that it was built on, is being checked again, and may yet prove wrong.
-	Recalled bool
-}
-
-// Outputs yields the outputs of a batch's accepted jobs so far, each checked
-// against its digest. It leaves out those that have an alarm. If one that it has yielded
-// gets an alarm or a recall before it ends, it ends with an [*IncompleteError].
-func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, error] {
-	return func(yield func(Output, error) bool) {
-		yielded := map[string]recall{}
-		for r, err := range each(c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true})) {
-			if err != nil {
-				yield(Output{}, err)
-				return
-			}
-			if !accepted(r) || r.Alarm {
-				continue
-			}
-			output := Output{Job: r.Name, Recalled: r.Recalled}
-			if output.Data, err = c.Fetch(ctx, r.Result.Output); err == nil && r.Result.Files != nil {
-				output.Files, err = filesIn(output.Data, r.Result.Files)
-				output.Data = nil
-			}
-			if err != nil {
-				yield(Output{}, fmt.Errorf("the output of %s: %w", r.Name, err))
-				return
-			}
-			if yielded[r.Name] = recallOf(r); !yield(output, nil) {
-				return
-			}
-		}
-		doubted, err := c.doubtedSince(ctx, batch, yielded)
-		missing := &IncompleteError{Jobs: len(yielded)}
-		for _, job := range doubted {
-			if job.Alarm {
-				missing.Alarmed++
-			} else {
-				missing.Recalled++
-			}
-		}
-		if err != nil {
-			yield(Output{}, err)
-		} else if len(doubted) > 0 {
-			yield(Output{}, missing)
-		}
-	}
 }
 
 // WriteOutput writes one job's output, once it has been checked against its digest. That of

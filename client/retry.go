@@ -65,7 +65,7 @@ func (c retryChain) retry(ctx context.Context, batch, name string) (heirs []stri
 		case err != nil:
 			return nil, err
 		case r.Needs == "":
-			c.noteSubmitted(name, r.Batch)
+			c.Expect(name, r.Batch)
 			if r.Batch != nil && !c.made[r.Batch.Name] && !c.yield(r.Batch, nil) {
 				return nil, errStopped
 			}

@@ -103,7 +103,7 @@ func (c *Client) Submit(ctx context.Context, batch string, jobs []Job, options *
 			// The node has lost a blob since, perhaps with its disk. Start over.
 			return nil, cause(err)
 		}
-		c.noteSubmitted(batch, response.GetBatch())
+		c.Expect(batch, response.GetBatch())
 		return response.GetBatch(), refusal(err, len(jobs))
 	})
 }

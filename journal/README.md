@@ -168,6 +168,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [One command runs an ensemble](exec.md) | It had taken four commands and a batch file. |
 | [A job reports what it asked for](what-a-job-asked.md) | By argument: the memo and the receipt had each guessed what matters. |
 | [Members come from tables](tables-and-names.md) | 100,000 rows are submitted in 5.8 s, and going from 10 members to 12 runs 2 jobs, not 12. |
+| [Many outputs are copied into one input](gathering.md) | A job gathers 10,000 members, and `--keep` drops the rest. |
+| [Python drives the program](python-drives-the-binary.md) | One copy of the rules, for 30 ms a call. |
 | [Variables in shells](variables-in-shells.md) | A bash script needs no flag, and still fails by name if it reads a setting that stayed at home. |
 | [The programs that a trial never reaches](looking-ahead.md) | Each command of a script is started by itself. Letting the script run on would have sent data. |
 | [No output is a link](links.md) | A link to what the job wrote comes back as a copy. |

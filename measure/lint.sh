@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Lints and type-checks measure/, and the annotated part of check/, and runs the unit tests.
+# Lints and type-checks measure/, and the annotated parts of check/ and python/, and runs the unit tests.
 # It needs Debian's pyflakes3 and mypy.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -10,4 +10,6 @@ MYPYPATH=measure:check mypy --strict --scripts-are-modules --cache-dir /dev/null
 scenarios=(check/lost.py check/restores.py check/standing.py check/upgrades.py)
 pyflakes3 "${scenarios[@]}"
 MYPYPATH=check mypy --strict --allow-untyped-calls --allow-untyped-decorators --follow-imports silent --cache-dir /dev/null "${scenarios[@]}"
+pyflakes3 python
+mypy --strict --allow-untyped-calls --follow-imports silent --cache-dir /dev/null python/twinstep/{client,jobs,program,progress,records}.py
 python3 -B -m unittest discover --start-directory measure

@@ -20,6 +20,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/bridge"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/drills"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
@@ -78,6 +79,6 @@ worker at fault, with evidence that anyone can check.`,
 	heading("To run a cluster:",
 		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), workersCommand(a),
 		historyCommand(a), dropCommand(a), backupCommand(a), restoreCommand(a), salvageCommand(a))
-	root.AddCommand(drills.Drill(a), childCommand(), keeperCommand()) // both are hidden
+	root.AddCommand(drills.Drill(a), childCommand(), keeperCommand(), bridge.Command(a)) // these are hidden
 	return root
 }

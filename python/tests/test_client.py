@@ -1,54 +1,39 @@
 """Run from python/ with `python3 -m unittest discover tests`."""
 
-import base64
 import contextlib
 import dataclasses
 import hashlib
-import http.server
 import io
-import json
 import os
 import platform
 import random
 import shutil
 import signal
-import ssl
 import subprocess
 import sys
-import threading
 import unittest
 import warnings
-import zlib
 from unittest import mock
 
 from rig import ROOT, Rig, until
 
 import twinstep
-from twinstep import Job, cluster, ensemble, identity
+from twinstep import Job, ensemble
 
 
 def setUpModule():
     global rig
     rig = Rig(unittest.addModuleCleanup)
-    os.environ["XDG_STATE_HOME"] = str(rig.dir / "state")
+    os.environ.update(XDG_STATE_HOME=str(rig.dir / "state"), TWINSTEP=str(rig.binary))
 
 
 def ocean(count, steps=500, size=8):
     return [Job(f"m{seed}", "ocean", steps, f"nx={size} ny={size} seed={seed} wind=100") for seed in range(count)]
 
 
-def token_for(addresses):
-    """The rig's token, with other addresses in it."""
-    word = rig.token.strip().removeprefix("twinstep1_")
-    body = base64.b32decode(word + "=" * (-len(word) % 8), casefold=True)[:64] + ",".join(addresses).encode()
-    return "twinstep1_" + base64.b32encode(body + zlib.crc32(body).to_bytes(4, "big")).decode().rstrip("=").lower()
-
-
 class Case(unittest.TestCase):
-    def connect(self, token=None, first=1, **options):
-        """Returns a client that begins with the given node."""
-        with mock.patch("random.shuffle", lambda nodes: nodes.insert(0, nodes.pop(first - 1))):
-            client = twinstep.Client(token or rig.token, **options)
+    def connect(self, token=None, **options):
+        client = twinstep.Client(token or rig.token, **options)
         self.addCleanup(client.close)
         return client
 
@@ -111,10 +96,9 @@ class Batches(Case):
         client.submit("endless", ocean(1, steps=2_000_000, size=128))
         self.assertIsNone(client.resume("endless", priority=2).paused)
         self.assertEqual(rig.lines("status", "endless")[0]["priority"], 2)
-        until("it runs", lambda: client.printed("endless", "m0") == ("", "") and "leftMs" in client._outlook("endless"))
+        until("it runs", lambda: client.printed("endless", "m0") == ("", ""))
         self.assertTrue(client.cancel_job("endless", "m0"))
         self.assertEqual([r.reason for r in client.results("endless")], ["the job was cancelled"])
-        self.assertEqual(twinstep.client._printable(base64.b64encode(b"\x1b[1ma\x07\r\nb\xff")), "a\nb\ufffd")
 
     def test_last_nights_files_never_pass_for_missing_outputs(self):
         client, folder = self.connect(), rig.dir / "yesterday"
@@ -128,33 +112,14 @@ class Batches(Case):
         self.assertEqual([p.read_text() for p in folder.glob(".stale-*/m0")], ["last night"])
         self.assertEqual(client.download("unended", folder, partial=True), [])
 
-    def test_a_download_goes_on_with_what_a_killed_one_left(self):
-        client, folder = self.connect(), rig.dir / "resumed"
-        self.run_batch(client, "resumed", [Job(name, "ocean", 1, f"nx=128 ny=128 seed={i} wind=100") for i, name in enumerate(("begun", "torn"))])
-        outputs, hidden, send, ranges = dict(client.outputs("resumed")), folder / ".partial-download-0", cluster.Node._request, []
-        hidden.mkdir(parents=True)
-        for name, part in (("begun", outputs["begun"][:1000]), ("torn", b"?" * 2000)):
-            (hidden / hashlib.sha256(f"{name}/{hashlib.sha256(outputs[name]).hexdigest()}".encode()).hexdigest()).write_bytes(part)
-
-        def noting(node, method, path, body=None, headers=None, work_bytes=0):
-            ranges.extend([(headers or {}).get("Range", "all")] if method == "GET" else [])
-            return send(node, method, path, body, headers, work_bytes)
-
-        with mock.patch.object(cluster.Node, "_request", noting):
-            client.download("resumed", folder)
-        self.assertEqual({path.name: path.read_bytes() for path in folder.iterdir()}, outputs)
-        self.assertEqual(sorted(ranges), ["all", "bytes=1000-", "bytes=2000-"])
-
-    def test_a_download_deletes_nothing_and_syncs_what_it_saves(self):
+    def test_a_download_deletes_nothing(self):
         client, folder = self.connect(), rig.dir / "in-use"
         self.run_batch(client, "beside", ocean(2))
         folder.mkdir()
         (folder / "m0").write_text("my notes")
-        synced, fsync = set(), os.fsync
-        with mock.patch("os.fsync", lambda fd: (synced.add(os.fstat(fd).st_ino), fsync(fd))), warnings.catch_warnings(record=True):
-            paths = client.download("beside", folder) + client.download("beside", folder)
+        with warnings.catch_warnings(record=True):
+            self.assertEqual(len(client.download("beside", folder) + client.download("beside", folder)), 4)
         self.assertEqual([p.read_text() for p in folder.glob(".stale-*/*")], ["my notes"])
-        self.assertLessEqual({p.stat().st_ino for p in (*paths, folder, folder.parent)}, synced)
 
     def test_a_job_from_a_generator_gets_the_file_as_it_was_then(self):
         client, scratch = self.connect(), rig.dir / "rewritten"
@@ -177,46 +142,12 @@ class Batches(Case):
             [Job(name, "model", files=shared) for name in ("first", "second")]
 
     def test_a_batch_that_has_taken_the_name_after_a_restore_does_not_pass_for_the_one_that_was_submitted(self):
-        client, call = self.connect(), twinstep.cluster.Node.call
+        client = self.connect()
         self.run_batch(client, "taken", ocean(1))
-
-        def restored(node, method, *rest, **options):
-            answer = call(node, method, *rest, **options)
-            if method == "ListBatches":
-                answer["batches"][0]["submittedMs"] = "1"
-            return answer
-
-        with mock.patch.object(twinstep.cluster.Node, "call", restored):
-            self.assertRaisesRegex(twinstep.NotFound, "another batch", client.wait, "taken", progress=False)
-            self.assertRaisesRegex(twinstep.NotFound, "another batch", client.download, "taken", rig.dir / "taken")
+        client._submitted["taken"] -= 1
+        self.assertRaisesRegex(twinstep.NotFound, "another batch", client.wait, "taken", progress=False)
+        self.assertRaisesRegex(twinstep.NotFound, "another batch", client.download, "taken", rig.dir / "taken")
         self.assertEqual(list((rig.dir / "taken").iterdir()), [])
-
-    def test_a_recalled_output_comes_with_a_warning(self):
-        client = self.connect()
-        self.run_batch(client, "doubted", ocean(1))
-        records = [{**record, "recalled": True} for record in client._records("doubted", outputs=True)]
-        with mock.patch.object(client, "_records", return_value=records):
-            with self.assertWarnsRegex(UserWarning, "is recalled"):
-                self.assertEqual(len(list(client.outputs("doubted"))), 1)
-            self.assertEqual([result.recalled for result in client.results("doubted")], [True])
-
-    def test_a_partial_download_warns_of_a_recall(self):
-        client = self.connect()
-        self.run_batch(client, "partly", ocean(1))
-        records = [{**record, "recalled": True} for record in client._records("partly", outputs=True)]
-        with mock.patch.object(client, "_records", return_value=records), self.assertWarnsRegex(UserWarning, "are recalled"):
-            self.assertEqual(len(client.download("partly", rig.dir / "partly", partial=True)), 1)
-
-    def test_an_alarm_during_a_download_is_noticed(self):
-        client = self.connect()
-        self.run_batch(client, "meanwhile", ocean(1))
-        before = list(client._records("meanwhile", outputs=True))
-        lists = [before, [{**record, "alarm": True} for record in before]]
-        with mock.patch.object(client, "_records", side_effect=lists), self.assertWarnsRegex(UserWarning, "an alarm meanwhile"):
-            list(client.outputs("meanwhile"))
-        with mock.patch.object(client, "_records", side_effect=lists), self.assertWarns(UserWarning), self.assertRaises(twinstep.Incomplete):
-            client.download("meanwhile", rig.dir / "meanwhile")
-        self.assertFalse((rig.dir / "meanwhile" / before[0]["name"]).exists())
 
     def test_an_output_with_an_alarm_is_handed_over_only_on_request(self):
         client = self.connect()
@@ -247,9 +178,23 @@ class Batches(Case):
         until("every node has it", lambda: len(copies()) == len(list(rig.dir.glob("*/blobs"))))
         for copy in copies():
             copy.write_bytes(bytes(copy.stat().st_size))
-        self.assertRaisesRegex(twinstep.Incomplete, "1 of 2 jobs", client.download, "rotten", folder)
+        self.assertRaisesRegex(twinstep.Incomplete, "1 of 2 outputs are lost", client.download, "rotten", folder)
         until("it is back", lambda: copies() and client.status("rotten").whole)
         self.assertEqual(len(client.download("rotten", folder)), 2)
+
+    def test_outputs_come_while_the_batch_runs_and_a_missing_one_is_an_error(self):
+        client = self.connect()
+        client.submit("uneven", [*ocean(2), Job("endless", "ocean", 4_000_000_000, "nx=8 ny=8 seed=1 wind=100")])
+        outputs = client.as_completed("uneven")
+        self.assertEqual(dict([next(outputs), next(outputs)]), dict(client.outputs("uneven")))
+        client.cancel("uneven")
+        self.assertRaisesRegex(twinstep.Incomplete, "1 of 3", next, outputs)
+        self.run_batch(client, "even", ocean(3))
+        self.assertEqual(len(list(client.as_completed("even"))), 3)
+
+    def test_without_the_program_the_error_says_what_to_do(self):
+        with mock.patch.dict(os.environ, TWINSTEP="absent"):
+            self.assertRaisesRegex(twinstep.Error, "put it on the PATH", self.connect)
 
     def test_steps_are_never_rounded(self):
         client = self.connect()
@@ -267,25 +212,6 @@ class Batches(Case):
         reader = self.connect(rig.run("token", "create", "--role", "reader"))
         self.assertRaises(twinstep.Denied, reader.submit, "bad", ocean(1))
         self.assertRaises(twinstep.Denied, reader.submit, "bad", [Job("x", "ocean", 1, bytes(8 << 20))])
-
-    def test_an_output_that_changed_on_the_way_is_never_handed_over(self):
-        client, honest = self.connect(), cluster.Node._request
-
-        def damaging(node, method, path, *arguments, **options):
-            response = honest(node, method, path, *arguments, **options)
-            body = bytearray(response.read())
-            at = 0 if method == "GET" else body.index(b'"', body.index(b'"inline"') + 8) + 1 if b'"inline"' in body else None
-            if at is not None:
-                body[at] = ord("B") if body[at] == ord("A") else ord("A")
-            response.read = io.BytesIO(body).read
-            return response
-
-        for name, size in (("damaged-inline", 8), ("damaged-blob", 64)):
-            self.run_batch(client, name, ocean(1, size=size))
-            with mock.patch.object(cluster.Node, "_request", damaging):
-                self.assertRaises(twinstep.Damaged, list, client.outputs(name))
-                self.assertRaises(twinstep.Damaged, client.download, name, rig.dir / name)
-            self.assertEqual(os.listdir(rig.dir / name), [])
 
     def test_the_example_draws_its_picture(self):
         picture = rig.dir / "ensemble.png"
@@ -313,16 +239,6 @@ class Files(Case):
         restart = twinstep.File("restart.in", twinstep.Output("river-mon", "m3", "restart.out"))
         self.run_batch(client, "river-tue", [dataclasses.replace(jobs[3], files=[*jobs[3].files, restart])])
 
-        rain, send, sent = (common / "rain").read_bytes(), cluster.Node._request, []
-
-        def counting(node, method, path, body=None, headers=None, work_bytes=0):
-            sent.append((headers or {}).get("Content-Length", 0))
-            return send(node, method, path, body, headers, work_bytes)
-
-        with mock.patch.object(cluster.Node, "_request", counting):
-            self.run_batch(client, "river-edited", [dataclasses.replace(jobs[0], files=[*jobs[0].files, twinstep.File("rain", b"more" + rain)])])
-        self.assertTrue(0 < sum(sent) < len(rain), "only the pieces at both ends are new")
-
         (common / "settings").write_text("gain=3")
         for batch in ("river-mon", "river-tue"):
             subprocess.run([rig.dir / "river", "20", "1"], cwd=common, check=True)
@@ -342,6 +258,24 @@ class Files(Case):
         self.assertIn("out/series", next(client.failed_files("river-broken"))[1])
         self.assertIsNone(client.resume("river-broken").paused)
         client.cancel("river-broken")
+
+    def test_a_command_is_mapped_over_a_table_and_a_new_row_runs_one_job(self):
+        client, lab = self.connect(), rig.dir / "lab"
+        lab.mkdir()
+        self.addCleanup(os.chdir, os.getcwd())
+        os.chdir(lab)
+        rows = [{"name": "calm", "wind": 0.5}, {"name": "odd", "wind": 'a, "b" {1..3}'}, {"name": "new", "wind": 9}]
+        for count, jobs in ((2, "2 jobs"), (3, "1 job")):
+            with contextlib.redirect_stderr(io.StringIO()) as said:
+                folders = client.map(["/bin/echo", "{wind}"], rows[:count], "runs", jail_only=True)
+            self.assertIn(f"Submitted {jobs} as", said.getvalue())
+            self.assertEqual({name: (f / "stdout").read_text() for name, f in folders.items()}, {r["name"]: f"{r['wind']}\n" for r in rows[:count]})
+            (lab / "runs/notes").mkdir(exist_ok=True)
+        with contextlib.redirect_stderr(io.StringIO()):
+            self.assertRaisesRegex(twinstep.Invalid, "wnid", client.map, ["/bin/echo", "{wnid}"], rows, "other")
+            program = client.add_program("echo", ["/bin/echo", "1"])
+        self.run_batch(client, "echoes", [Job("a", program, args=["hello"], run_s=1)])
+        self.assertEqual(dict(client.outputs("echoes"))["a"]["stdout"], b"hello\n")
 
     def test_netcdf_outputs_open_as_one_dataset_with_the_parameters_as_coordinates(self):
         import xarray
@@ -429,26 +363,9 @@ class LostInput(Case):
 
 
 class Failover(Case):
-    def test_a_try_that_was_held_up_does_not_undo_the_next_call(self):
-        client, send, held = self.connect(), cluster.Node._request, []
-        client.submit("held-up", ocean(200, steps=5_000_000))
-        self.addCleanup(client.cancel, "held-up")
-
-        def hold_the_first(node, *request):
-            if held:
-                return send(node, *request)
-            held.extend([node, *request])
-            raise TimeoutError()
-
-        with mock.patch.object(cluster.Node, "_request", hold_the_first):
-            self.assertTrue(client.pause("held-up").paused)
-        client.resume("held-up")
-        until("the first try is answered", lambda: (answer := send(*held)).read() and answer.status == 200)
-        self.assertIsNone(client.status("held-up").paused)
-
-    def test_a_wait_outlives_the_leader_that_it_was_asking(self):
+    def test_a_wait_outlives_the_leader(self):
         leader = rig.leader()
-        client = self.connect(first=leader)
+        client = self.connect()
         client.submit("killed", ocean(200, steps=50_000))
         until("some jobs are accepted", lambda: client.status("killed").accepted)
         rig.nodes[leader].kill()
@@ -460,23 +377,11 @@ class Failover(Case):
 
     def test_a_submission_gets_past_a_paused_leader(self):
         leader = rig.leader()
-        client = self.connect(first=leader)
+        client = self.connect()
         self.assertRaises(twinstep.NotFound, client.status, "paused")
         rig.nodes[leader].send_signal(signal.SIGSTOP)
         self.addCleanup(rig.nodes[leader].send_signal, signal.SIGCONT)
         self.run_batch(client, "paused", ocean(3))
-
-
-class Moves(Case):
-    def test_an_address_that_the_cluster_has_left_is_no_longer_dialled(self):
-        token = token_for(["127.0.0.1:1", *rig.addresses[1:]])
-        first = self.connect(token)
-        self.assertRaises(twinstep.NotFound, first.status, "unknown")
-        for client in (first, self.connect(token)):
-            with mock.patch.object(cluster.Node, "call", autospec=True, side_effect=twinstep.Unavailable("down")) as call:
-                client.timeout_s = 0
-                self.assertRaises(twinstep.Unavailable, client.status, "unknown")
-            self.assertEqual({c.args[0].address for c in call.call_args_list}, set(rig.addresses))
 
 
 class LostHistory(Case):
@@ -516,60 +421,3 @@ class LostHistory(Case):
         subprocess.run([self.rig.binary, "checkpoint", "--accept", "--token", self.rig.token], check=True, capture_output=True)
         self.assertEqual(len(list(client.outputs("mon"))), 3)
         self.assertTrue(client.status("mon").whole)
-
-
-class Impostors(Case):
-    def openssl(self, name, *arguments):
-        """Makes a key and its certificate, and returns their paths."""
-        key, certificate = rig.dir / f"{name}.key", rig.dir / f"{name}.crt"
-        command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", key, "-out", certificate, *arguments]
-        subprocess.run(command, check=True, capture_output=True)
-        return certificate, key
-
-    def serve(self, credentials, ca_pem):
-        """Starts a server, and returns its address and all the headers that it hears."""
-        heard = []
-
-        class Handler(http.server.BaseHTTPRequestHandler):
-            def do_GET(self):
-                heard.append(str(self.headers))
-                self.send_response(200)
-                self.end_headers()
-                self.wfile.write(ca_pem.encode())
-
-            do_POST = do_GET
-
-            def log_message(self, *_):
-                pass
-
-        server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        context.load_cert_chain(*credentials)
-        server.socket = context.wrap_socket(server.socket, server_side=True)
-        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
-        self.addCleanup(server.server_close)
-        self.addCleanup(server.shutdown)
-        return f"127.0.0.1:{server.server_port}", heard
-
-    def test_the_secret_reaches_only_a_node_that_the_pinned_ca_certified(self):
-        real_ca = (rig.dir / "keys/ca.pem").read_text()
-        authority = rig.dir / "authority.pem"
-        authority.write_text(json.loads((rig.dir / "keys/node-1.conf").read_text())["ca"])
-        certified = ("-CA", authority, "-CAkey", authority)
-        forged = self.openssl("forged", "-subj", "/OU=node/CN=twinstep node 1")
-        forged_ca = forged[0].read_text()
-        both = ssl.DER_cert_to_PEM_cert(ssl.PEM_cert_to_DER_cert(real_ca) + ssl.PEM_cert_to_DER_cert(forged_ca))
-        secret = identity.Token.parse(rig.token).secret
-        for case, credentials, ca_pem, hears in (
-            ("another CA", forged, forged_ca, False),
-            ("the real CA, without its key", forged, real_ca, False),
-            ("its own CA, hidden behind the real one", forged, both, False),
-            ("no CA", forged, "hello", False),
-            ("a worker of this cluster", self.openssl("worker", "-subj", "/OU=worker/CN=w", *certified), real_ca, False),
-            ("a node, to show that this test can fail", self.openssl("node", "-subj", "/OU=node/CN=n", *certified), real_ca, True),
-        ):
-            with self.subTest(case):
-                address, heard = self.serve(credentials, ca_pem)
-                self.assertRaises(twinstep.NotFound, self.connect(token_for([address, *rig.addresses])).status, "unknown")
-                self.assertTrue(heard)
-                self.assertEqual(secret in "".join(heard), hears)

@@ -22,8 +22,7 @@ func ByContent() *Cutter { return &Cutter{byContent: true, most: maxByContent, h
 func Fixed() *Cutter { return &Cutter{most: MaxBytes, hash: sha256.New()} }
 
 // A piece ends where 18 bits of a rolling hash have one value. The hash begins after [MinBytes], and those bits depend on
-// the last 25 bytes. It is this simple so that plain Python can find the same places quickly (python/twinstep/pieces.py).
-// Changing it costs one more transfer of each input.
+// the last 25 bytes. Changing it costs one more transfer of each input.
 const cutMask, cutValue = 0x3ffff << 7, 0xb5c7 << 7
 
 // A long run of one value, such as the land in an ocean field, has no such place.

@@ -8,7 +8,6 @@ import (
 	"testing"
 )
 
-// noiseAndZeros is also in the Python client's tests.
 func noiseAndZeros() (data []byte) {
 	for i := range 200_000 {
 		sum := sha256.Sum256(fmt.Append(nil, i))
@@ -25,7 +24,7 @@ func cut(data []byte, writeBytes int) List {
 	return cutter.List()
 }
 
-func TestTheCutIsThatOfThePythonClientHoweverTheBytesCome(t *testing.T) {
+func TestTheCutIsTheSameHoweverTheBytesCome(t *testing.T) {
 	const want = "3851965243c89939335635e90cea7e75a4603cebae2a86310b8f5cba1084577e"
 	data := noiseAndZeros()
 	for _, writeBytes := range []int{7, MinBytes, len(data)} {

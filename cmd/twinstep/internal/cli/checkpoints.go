@@ -21,7 +21,8 @@ import (
 // Each user remembers the latest checkpoint of each cluster in a file. The next one must
 // extend it. If it does not, the file stays as it is until the user accepts the change.
 
-const rewrittenHint = "Results and alarms that you have seen may be gone or different. This is expected only if the operator has restored " +
+// RewrittenHint says what a rewritten history means, and what to do.
+const RewrittenHint = "Results and alarms that you have seen may be gone or different. This is expected only if the operator has restored " +
 	"an older backup. If so, run `twinstep checkpoint --accept`, audit again whatever had an alarm, and download the recent results again."
 
 // watchTimeout bounds what a check adds to a command.
@@ -54,7 +55,7 @@ func (a *App) watchHistory(command *cobra.Command, c *client.Client, run func() 
 		_, err := CheckHistory(ctx, c)
 		if rewritten, ok := errors.AsType[*client.RewrittenError](err); ok {
 			a.Out.Flush() // so that the warning comes last; Run reports any error
-			fmt.Fprintf(os.Stderr, "%s %v.\n%s\n", terminal.Paint(os.Stderr, terminal.Red, "WARNING:"), rewritten, rewrittenHint)
+			fmt.Fprintf(os.Stderr, "%s %v.\n%s\n", terminal.Paint(os.Stderr, terminal.Red, "WARNING:"), rewritten, RewrittenHint)
 			return errNotAccepted
 		}
 		return err
@@ -101,7 +102,7 @@ func CheckHistory(ctx context.Context, c *client.Client, earlier ...*client.Chec
 	}
 	now, err := c.Checkpoint(ctx, earlier...)
 	if errors.As(err, new(*client.RewrittenError)) {
-		return nil, Exit(err, ExitFailed, rewrittenHint)
+		return nil, Exit(err, ExitFailed, RewrittenHint)
 	} else if err != nil {
 		return nil, err
 	}

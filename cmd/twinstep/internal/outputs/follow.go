@@ -17,21 +17,26 @@ import (
 )
 
 const (
-	// waitTimeout lets a night's wait outlast a reboot of the coordinators.
-	waitTimeout = 30 * time.Minute
+	// WaitTimeout lets a night's wait outlast a reboot of the coordinators.
+	WaitTimeout = 30 * time.Minute
 	// A wait does without the leader's outlook if that takes longer than this.
 	outlookTimeout = 2 * time.Second
 )
 
 func SitOutOutages(command *cobra.Command, c *client.Client) {
 	if !command.Flags().Changed("timeout") {
-		c.Timeout = waitTimeout
+		c.Timeout = WaitTimeout
 	}
 }
 
 // Follow shows a batch's progress, and returns it once it is settled.
-func Follow(ctx context.Context, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
-	var bar show.Progress
+func Follow(ctx context.Context, c *client.Client, b *pb.Batch) (*pb.Batch, error) {
+	defer terminal.EraseProgress()
+	return FollowWith(ctx, c, b, new(show.Progress).Update)
+}
+
+// FollowWith is [Follow] with another way to show it. It notices a batch that cannot end only if that asks now and then.
+func FollowWith(ctx context.Context, c *client.Client, b *pb.Batch, update func(b *pb.Batch, ask func() *pb.ListWaitsResponse)) (_ *pb.Batch, err error) {
 	var outlooks *pb.ListWaitsResponse
 	ask := func() *pb.ListWaitsResponse { // the wait goes on even if no node can say
 		ctx, cancel := context.WithTimeout(ctx, outlookTimeout)
@@ -47,13 +52,12 @@ func Follow(ctx context.Context, c *client.Client, b *pb.Batch) (_ *pb.Batch, er
 		if err != nil {
 			break
 		}
-		if bar.Update(b, ask); slices.Contains(outlooks.GetParked(), b.Name) {
+		if update(b, ask); slices.Contains(outlooks.GetParked(), b.Name) {
 			err = cli.Exit(fmt.Errorf("%s cannot end, because %s", b.Name, outlooks.Reasons[b.Name]), cli.ExitNotAccepted,
 				fmt.Sprintf("It carries on once the file is back. `twinstep cancel %s` gives up its jobs.", b.Name))
 			break
 		}
 	}
-	terminal.EraseProgress()
 	return b, err
 }
 
