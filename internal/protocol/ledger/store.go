@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,7 +25,7 @@ type Reader interface {
 	Scan(from, to []byte) iter.Seq2[[]byte, []byte]
 }
 
-// A Writer reads its own writes.
+// A Writer copies what it is given, and reads its own writes.
 type Writer interface {
 	Reader
 	Set(key, value []byte)
@@ -145,8 +146,12 @@ func decode[T any, R record[T]](k key, data []byte) R {
 	return message
 }
 
+var putBuffers = sync.Pool{New: func() any { return new([8 << 10]byte) }}
+
 func put(w Writer, k key, message proto.Message) {
-	data, err := proto.Marshal(message)
+	buffer := putBuffers.Get().(*[8 << 10]byte)
+	defer putBuffers.Put(buffer)
+	data, err := proto.MarshalOptions{}.MarshalAppend(buffer[:0], message)
 	if err != nil {
 		panic(fmt.Sprintf("ledger: record %x cannot be encoded: %v", []byte(k), err))
 	}

@@ -35,6 +35,7 @@ type Log struct {
 
 	writing  sync.Mutex
 	timing   timing
+	tail     tail
 	first    atomic.Uint64 // 0 while the log is empty
 	last     atomic.Pointer[Position]
 	term     atomic.Uint64
@@ -97,18 +98,25 @@ func (l *Log) FirstIndex() (uint64, error) { return l.first.Load(), nil }
 // LastIndex is the index of the newest entry, or 0.
 func (l *Log) LastIndex() (uint64, error) { return l.Last().Index, nil }
 
-// GetLog reads one entry.
+// GetLog reads one entry. Its bytes must not be changed.
 func (l *Log) GetLog(index uint64, entry *raft.Log) error {
 	if index < l.first.Load() || index > l.Last().Index {
 		return raft.ErrLogNotFound
 	}
-	value, closer, err := l.db.Get(entryKey(index))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return raft.ErrLogNotFound
-	} else if err != nil {
-		l.disk.halt(err)
+	value := l.tail.get(index)
+	if value == nil {
+		stored, closer, err := l.db.Get(entryKey(index))
+		if errors.Is(err, pebble.ErrNotFound) {
+			return raft.ErrLogNotFound
+		} else if err != nil {
+			l.disk.halt(err)
+		}
+		value = slices.Clone(stored)
+		if err := closer.Close(); err != nil {
+			return err
+		}
 	}
-	body, extensionBytes := slices.Clone(value[entryHeaderBytes:]), int(value[17])
+	body, extensionBytes := value[entryHeaderBytes:], int(value[17])
 	*entry = raft.Log{
 		Index:      index,
 		Term:       binary.BigEndian.Uint64(value),
@@ -117,19 +125,15 @@ func (l *Log) GetLog(index uint64, entry *raft.Log) error {
 		Extensions: body[:extensionBytes:extensionBytes],
 		Data:       body[extensionBytes:],
 	}
-	return closer.Close()
+	return nil
 }
 
-func putEntry(batch *pebble.Batch, entry *raft.Log) error {
-	key := entryKey(entry.Index)
-	op := batch.SetDeferred(len(key), entryHeaderBytes+len(entry.Extensions)+len(entry.Data))
-	copy(op.Key, key)
-	binary.BigEndian.PutUint64(op.Value, entry.Term)
-	binary.BigEndian.PutUint64(op.Value[8:], uint64(entry.AppendedAt.UnixNano()))
-	op.Value[16], op.Value[17] = byte(entry.Type), byte(len(entry.Extensions))
-	n := copy(op.Value[entryHeaderBytes:], entry.Extensions)
-	copy(op.Value[entryHeaderBytes+n:], entry.Data)
-	return op.Finish()
+func encodeEntry(entry *raft.Log) []byte {
+	value := make([]byte, 0, entryHeaderBytes+len(entry.Extensions)+len(entry.Data))
+	value = binary.BigEndian.AppendUint64(value, entry.Term)
+	value = binary.BigEndian.AppendUint64(value, uint64(entry.AppendedAt.UnixNano()))
+	value = append(value, byte(entry.Type), byte(len(entry.Extensions)))
+	return append(append(value, entry.Extensions...), entry.Data...)
 }
 
 // StoreLog appends one entry.
@@ -139,12 +143,15 @@ func (l *Log) StoreLog(entry *raft.Log) error { return l.StoreLogs([]*raft.Log{e
 func (l *Log) StoreLogs(entries []*raft.Log) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	values := make([][]byte, len(entries))
 	l.write(func(batch *pebble.Batch) (err error) {
-		for _, entry := range entries {
-			err = errors.Join(err, putEntry(batch, entry))
+		for i, entry := range entries {
+			values[i] = encodeEntry(entry)
+			err = errors.Join(err, batch.Set(entryKey(entry.Index), values[i], nil))
 		}
 		return err
 	})
+	l.tail.add(entries[0].Index, values...)
 	last := entries[len(entries)-1]
 	l.first.CompareAndSwap(0, entries[0].Index)
 	l.last.Store(&Position{last.Term, last.Index})
@@ -166,6 +173,7 @@ func (l *Log) DeleteRange(from, to uint64) error {
 			return err
 		}
 	}
+	l.tail.add(0)
 	l.write(func(batch *pebble.Batch) error { return batch.DeleteRange(entryKey(from), entryKey(to+1), nil) })
 	l.last.Store(&Position{before.Term, before.Index})
 	l.first.CompareAndSwap(from, 0)
@@ -202,10 +210,11 @@ func (l *Log) Align(applied Position) error {
 	if entry.Term == applied.Term {
 		return nil
 	}
+	l.tail.add(0)
 	l.write(func(batch *pebble.Batch) error {
 		return errors.Join(
 			batch.DeleteRange(entryKey(0), []byte{entryPrefix + 1}, nil),
-			putEntry(batch, &raft.Log{Index: applied.Index, Term: applied.Term, Type: raft.LogNoop}))
+			batch.Set(entryKey(applied.Index), encodeEntry(&raft.Log{Term: applied.Term, Type: raft.LogNoop}), nil))
 	})
 	l.first.Store(applied.Index)
 	l.last.Store(&applied)
