@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
@@ -159,5 +160,5 @@ func (w *worker) prepare(ctx context.Context, task *pb.Task, disk pack.Disk) (tr
 	if err != nil {
 		return nil, trace.Job{}, err
 	}
-	return runner, trace.Job{Task: task, Input: input, Disk: disk, Cores: min(int(task.Spec.GetBundle().GetCores()), w.cfg.Slots)}, nil
+	return runner, trace.Job{Task: task, Input: input, Disk: disk, Cores: resources.Slots(task.Spec, w.cfg.Slots)}, nil
 }

@@ -9,9 +9,12 @@ import (
 // Well below the replica's limit, so that one more command always fits.
 const proposalBytes = 1 << 20
 
+// Jobs that are staged take little time each, so more than [JobsPerEntry] of them can share an entry.
+const proposalMessages = 2048
+
 // Fitting returns how many of the messages make up one proposal.
 func Fitting[M proto.Message](messages []M) (count int) {
-	for size := 0; count < len(messages) && size < proposalBytes; count++ {
+	for size := 0; count < min(len(messages), proposalMessages) && size < proposalBytes; count++ {
 		size += proto.Size(messages[count])
 	}
 	return count

@@ -35,6 +35,7 @@ type Member struct {
 	*ledgerpb.Worker
 	owner  *ledgerpb.Owner
 	roster *Roster
+	token  *pb.Token // that it enrolled with, if the roster had it then
 }
 
 // A worker's name is unique only within its owner, so no owner can take a name that another needs.
@@ -65,7 +66,7 @@ func (r *Roster) WorkerID(owner, name string) uint32 {
 }
 
 func (r *Roster) addMember(record *ledgerpb.Worker) *Member {
-	m := &Member{record, r.owners[record.Owner], r}
+	m := &Member{record, r.owners[record.Owner], r, r.tokens[record.Token]}
 	r.members = append(r.members, m)
 	r.byName[memberName{m.Owner, m.Name}] = m
 	r.byOwner[m.Owner] = append(r.byOwner[m.Owner], m)
@@ -120,6 +121,7 @@ func (e Editor) Enrol(c *ledgerpb.Enrol) (rekeyed bool) {
 		m.FormerKeys = append(m.FormerKeys[max(0, len(m.FormerKeys)+1-maxFormerKeys):], m.Key)
 	}
 	m.Key, m.Token, m.Platforms = c.Key, c.Token, c.Platforms
+	m.token = e.tokens[c.Token]
 	if rekeyed {
 		m.Trusted = false // the operator trusted the old key
 		m.KeyChanges++

@@ -76,7 +76,12 @@ func Accused(owner *ledgerpb.Owner) bool {
 }
 
 // Revoked reports whether the token that a worker enrolled with is revoked.
-func (m *Member) Revoked() bool { return m.roster.TokenRevoked(m.roster.tokens[m.Token]) }
+func (m *Member) Revoked() bool {
+	if m.token != nil { // the scheduler asks this of every worker, again and again
+		return m.roster.TokenRevoked(m.token)
+	}
+	return m.roster.TokenRevoked(m.roster.tokens[m.Token])
+}
 
 // Suspect reports whether a worker has earned enough suspicion to get less work.
 func (m *Member) Suspect() bool { return m.SuspicionMilli >= reputation.Suspect }

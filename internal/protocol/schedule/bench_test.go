@@ -10,7 +10,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // A plan holds the ledger's lock from one pause to the next. Each
@@ -26,17 +25,7 @@ func BenchmarkPlanningForManyBatches(b *testing.B) {
 			for i := range batches {
 				table.Do(ledgertest.Command(blind(manyJobs(fmt.Sprint("batch", i), c.jobs/batches))))
 			}
-			var heartbeats []*ledgerpb.Heartbeat
-			var enrolments []*ledgerpb.Command // in one entry, since the auditor reads every worker after each
-			for i := range uint32(workers) {
-				owner := fmt.Sprint("owner", i%owners)
-				enrolments = append(enrolments,
-					ledgertest.Command(&ledgerpb.Enrol{Owner: owner, Name: fmt.Sprint("w", i)}),
-					ledgertest.Command(&ledgerpb.Tested{Worker: i + 1, Program: []byte("toy"), Passed: true}),
-					ledgertest.Command(&ledgerpb.SetOwner{Name: owner, Slots: new(uint32(workers / owners))}))
-				heartbeats = append(heartbeats, &ledgerpb.Heartbeat{Worker: i + 1, Capacity: &pb.Capacity{Slots: 1}})
-			}
-			table.Do(enrolments...)
+			heartbeats := enrolFleet(table, workers, owners)
 			var all, longest, longestHold time.Duration
 			var pausedAt time.Time
 			endHold := func() { longestHold, pausedAt = max(longestHold, time.Since(pausedAt)), time.Now() }

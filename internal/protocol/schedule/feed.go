@@ -43,7 +43,7 @@ func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly b
 		if offered && s.serveSeveral(store, queues, w) {
 			swap(i, served)
 			served++
-		} else if !wants || offered && !w.Trusted {
+		} else if !wants || offered && !w.Trusted && len(s.hungry) > mostAwake {
 			if w.listed = false; offered || !w.withinBudget() {
 				s.doze(w)
 			}

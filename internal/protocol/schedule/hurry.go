@@ -53,7 +53,7 @@ func (s *Scheduler) countUnended(queues []*queue) {
 
 func (s *Scheduler) countMachines() {
 	s.machinesBySlots = map[int]int{}
-	for _, w := range s.active {
+	for w := range each(s, s.active) {
 		if w.present && !w.Trusted && w.usableSlots() > 1 {
 			s.machinesBySlots[w.slots]++
 		}

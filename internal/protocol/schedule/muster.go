@@ -11,7 +11,7 @@ import (
 // CountSlots says what the fleet's slots are doing now.
 func (s *Scheduler) CountSlots() *pb.SlotCount {
 	var count pb.SlotCount
-	for _, w := range s.workers {
+	for w := range each(s, s.workers) {
 		if !w.present || w.Owner == ledger.Referee {
 			continue
 		}
@@ -37,7 +37,7 @@ func (s *Scheduler) CountSlots() *pb.SlotCount {
 // MissingParties returns them without their dates, the largest first.
 func (s *Scheduler) MissingParties() (missing []*pb.MissingParty) {
 	away, isOnline := map[string]uint32{}, map[string]bool{}
-	for _, w := range s.workers {
+	for w := range each(s, s.workers) {
 		if w.present && !w.Trusted {
 			isOnline[w.Party()] = true
 		} else if !w.Trusted && !w.Removed && s.ledger.MayWork(w.Worker) {

@@ -43,6 +43,8 @@ const (
 	// have settled. That keeps them to a few percent of a core on any fleet. Rankings are a cheaper kind of sweep.
 	settledSweeps                       = 4
 	sweepTimePerItem, rankTimePerWorker = 10 * time.Microsecond, 4 * time.Microsecond
+	// This many workers that have found no work are still offered some in every plan.
+	mostAwake = 64
 	// A smaller fleet than this is ranked afresh each time.
 	leastToAmend = 1000
 	// However long the runs are, a node that is down must be noticed well before its workers count as absent.
