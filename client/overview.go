@@ -38,6 +38,6 @@ func (c *Client) FindAlarms(ctx context.Context, request *pb.FindAlarmsRequest) 
 }
 
 // Fleet says what the fleet's slots have been doing, and which machines need seeing to.
-func (c *Client) Fleet(ctx context.Context) (*pb.DescribeFleetResponse, error) {
-	return read(ctx, c, (*node).DescribeFleet, &pb.DescribeFleetRequest{})
+func (c *Client) Fleet(ctx context.Context) (*pb.GetFleetResponse, error) {
+	return read(ctx, c, (*node).GetFleet, &pb.GetFleetRequest{})
 }

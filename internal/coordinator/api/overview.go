@@ -48,8 +48,8 @@ func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.
 	return resp, nil
 }
 
-func (s Overview) DescribeFleet(ctx context.Context, req *pb.DescribeFleetRequest) (*pb.DescribeFleetResponse, error) {
-	return s.Leader.DescribeFleet(ctx, req)
+func (s Overview) GetFleet(ctx context.Context, req *pb.GetFleetRequest) (*pb.GetFleetResponse, error) {
+	return s.Leader.GetFleet(ctx, req)
 }
 
 func (s Overview) FindBatches(ctx context.Context, req *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {

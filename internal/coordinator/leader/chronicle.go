@@ -27,7 +27,7 @@ func (l *Leadership) KeepChronicle(ctx context.Context) {
 		began := time.Now()
 		if l.muster() == nil {
 			gap = min(max(musterGap, (surveyLifePerCost*time.Since(began)).Round(musterGap)), copyGap)
-		} else if theirs, err := l.DescribeFleet(ctx, &pb.DescribeFleetRequest{}); err == nil {
+		} else if theirs, err := l.GetFleet(ctx, &pb.GetFleetRequest{}); err == nil {
 			l.chronicle.Store(theirs)
 			gap = copyGap
 		}
@@ -52,7 +52,7 @@ func (l *Leadership) muster() error {
 }
 
 // extended returns a chronicle with one more count, and dates the parties that are missing.
-func extended(old *pb.DescribeFleetResponse, count *pb.SlotCount, missing []*pb.MissingParty) *pb.DescribeFleetResponse {
+func extended(old *pb.GetFleetResponse, count *pb.SlotCount, missing []*pb.MissingParty) *pb.GetFleetResponse {
 	since := map[string]int64{}
 	for _, m := range old.GetMissing() {
 		since[m.Party] = m.SinceMs
@@ -75,21 +75,21 @@ func extended(old *pb.DescribeFleetResponse, count *pb.SlotCount, missing []*pb.
 		}
 		counts = slices.Delete(counts, crowded, crowded+1)
 	}
-	return &pb.DescribeFleetResponse{Slots: counts, Missing: missing}
+	return &pb.GetFleetResponse{Slots: counts, Missing: missing}
 }
 
-// DescribeFleet asks the leader for its chronicle, which nobody may change.
-func (l *Leadership) DescribeFleet(ctx context.Context, req *pb.DescribeFleetRequest) (*pb.DescribeFleetResponse, error) {
+// GetFleet asks the leader for its chronicle, which nobody may change.
+func (l *Leadership) GetFleet(ctx context.Context, req *pb.GetFleetRequest) (*pb.GetFleetResponse, error) {
 	leader := l.ledger.Status().Leader
 	ctx, cancel := l.callContext(ctx, leader, askTimeout)
 	defer cancel()
-	resp, err := l.peerAt(leader).DescribeFleet(ctx, req)
+	resp, err := l.peerAt(leader).GetFleet(ctx, req)
 	if err != nil {
 		return nil, apierror.Unavailable("cannot ask the leader about the fleet: %w", err)
 	}
 	return resp, nil
 }
 
-func (p peer) DescribeFleet(context.Context, *pb.DescribeFleetRequest) (*pb.DescribeFleetResponse, error) {
-	return cmp.Or(p.chronicle.Load(), &pb.DescribeFleetResponse{}), nil
+func (p peer) GetFleet(context.Context, *pb.GetFleetRequest) (*pb.GetFleetResponse, error) {
+	return cmp.Or(p.chronicle.Load(), &pb.GetFleetResponse{}), nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheChronicleCoversADayEvenlyAndEndsWithThePresent(t *testing.T) {
-	var c *pb.DescribeFleetResponse
+	var c *pb.GetFleetResponse
 	const gap, end = 5 * time.Second, 60 * time.Hour
 	for now := gap; now <= end; now += gap {
 		c = extended(c, &pb.SlotCount{AtMs: now.Milliseconds()}, nil)
@@ -26,7 +26,7 @@ func TestTheChronicleCoversADayEvenlyAndEndsWithThePresent(t *testing.T) {
 }
 
 func TestAPartyIsMissingSinceTheCountThatFirstLackedIt(t *testing.T) {
-	var c *pb.DescribeFleetResponse
+	var c *pb.GetFleetResponse
 	for i, away := range []string{"ac", "ab", "abc"} {
 		var missing []*pb.MissingParty
 		for _, party := range away {

@@ -50,7 +50,7 @@ type Leadership struct {
 	log       *slog.Logger
 	peers     []ledgerpbconnect.PeerServiceClient // by node, from 1
 	clones    clones
-	chronicle atomic.Pointer[pb.DescribeFleetResponse]
+	chronicle atomic.Pointer[pb.GetFleetResponse]
 	shares    shares
 	outages   outages
 	notifier  notify.Notifier // the ledger has changed

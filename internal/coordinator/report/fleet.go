@@ -30,7 +30,7 @@ func Missing(parties []*pb.MissingParty) string {
 }
 
 // FleetNotices returns a sentence for each thing about the fleet that an operator should see to.
-func FleetNotices(fleet *pb.DescribeFleetResponse) (notices []string) {
+func FleetNotices(fleet *pb.GetFleetResponse) (notices []string) {
 	if len(fleet.Missing) > 0 {
 		notices = append(notices, Missing(fleet.Missing)+".")
 	}

@@ -581,11 +581,11 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\">\n" +
 	"\fPeekResponse\x12.\n" +
-	"\aprinted\x18\x01 \x01(\v2\x14.twinstep.v1.PrintedR\aprinted2\xf2\x03\n" +
+	"\aprinted\x18\x01 \x01(\v2\x14.twinstep.v1.PrintedR\aprinted2\xe3\x03\n" +
 	"\vPeerService\x12F\n" +
 	"\x05Relay\x12\x1d.twinstep.ledger.RelayRequest\x1a\x1e.twinstep.ledger.RelayResponse\x12X\n" +
-	"\vListPresent\x12#.twinstep.ledger.ListPresentRequest\x1a$.twinstep.ledger.ListPresentResponse\x12V\n" +
-	"\rDescribeFleet\x12!.twinstep.v1.DescribeFleetRequest\x1a\".twinstep.v1.DescribeFleetResponse\x12J\n" +
+	"\vListPresent\x12#.twinstep.ledger.ListPresentRequest\x1a$.twinstep.ledger.ListPresentResponse\x12G\n" +
+	"\bGetFleet\x12\x1c.twinstep.v1.GetFleetRequest\x1a\x1d.twinstep.v1.GetFleetResponse\x12J\n" +
 	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponse\x12X\n" +
 	"\vListRunning\x12#.twinstep.ledger.ListRunningRequest\x1a$.twinstep.ledger.ListRunningResponse\x12C\n" +
 	"\x04Peek\x12\x1c.twinstep.ledger.PeekRequest\x1a\x1d.twinstep.ledger.PeekResponseB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
@@ -604,26 +604,26 @@ func file_twinstep_ledger_peers_proto_rawDescGZIP() []byte {
 
 var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
-	(*RelayRequest)(nil),             // 0: twinstep.ledger.RelayRequest
-	(*RelayResponse)(nil),            // 1: twinstep.ledger.RelayResponse
-	(*Heartbeat)(nil),                // 2: twinstep.ledger.Heartbeat
-	(*ListPresentRequest)(nil),       // 3: twinstep.ledger.ListPresentRequest
-	(*ListPresentResponse)(nil),      // 4: twinstep.ledger.ListPresentResponse
-	(*ListRunningRequest)(nil),       // 5: twinstep.ledger.ListRunningRequest
-	(*ListRunningResponse)(nil),      // 6: twinstep.ledger.ListRunningResponse
-	(*PeekRequest)(nil),              // 7: twinstep.ledger.PeekRequest
-	(*PeekResponse)(nil),             // 8: twinstep.ledger.PeekResponse
-	nil,                              // 9: twinstep.ledger.ListPresentResponse.SlotsEntry
-	nil,                              // 10: twinstep.ledger.ListRunningResponse.RunningEntry
-	nil,                              // 11: twinstep.ledger.ListRunningResponse.NodesEntry
-	(*v1.Capacity)(nil),              // 12: twinstep.v1.Capacity
-	(*v1.Progress)(nil),              // 13: twinstep.v1.Progress
-	(*v1.Printed)(nil),               // 14: twinstep.v1.Printed
-	(*v1.Running)(nil),               // 15: twinstep.v1.Running
-	(*v1.DescribeFleetRequest)(nil),  // 16: twinstep.v1.DescribeFleetRequest
-	(*v1.ListWaitsRequest)(nil),      // 17: twinstep.v1.ListWaitsRequest
-	(*v1.DescribeFleetResponse)(nil), // 18: twinstep.v1.DescribeFleetResponse
-	(*v1.ListWaitsResponse)(nil),     // 19: twinstep.v1.ListWaitsResponse
+	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
+	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
+	(*Heartbeat)(nil),            // 2: twinstep.ledger.Heartbeat
+	(*ListPresentRequest)(nil),   // 3: twinstep.ledger.ListPresentRequest
+	(*ListPresentResponse)(nil),  // 4: twinstep.ledger.ListPresentResponse
+	(*ListRunningRequest)(nil),   // 5: twinstep.ledger.ListRunningRequest
+	(*ListRunningResponse)(nil),  // 6: twinstep.ledger.ListRunningResponse
+	(*PeekRequest)(nil),          // 7: twinstep.ledger.PeekRequest
+	(*PeekResponse)(nil),         // 8: twinstep.ledger.PeekResponse
+	nil,                          // 9: twinstep.ledger.ListPresentResponse.SlotsEntry
+	nil,                          // 10: twinstep.ledger.ListRunningResponse.RunningEntry
+	nil,                          // 11: twinstep.ledger.ListRunningResponse.NodesEntry
+	(*v1.Capacity)(nil),          // 12: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 13: twinstep.v1.Progress
+	(*v1.Printed)(nil),           // 14: twinstep.v1.Printed
+	(*v1.Running)(nil),           // 15: twinstep.v1.Running
+	(*v1.GetFleetRequest)(nil),   // 16: twinstep.v1.GetFleetRequest
+	(*v1.ListWaitsRequest)(nil),  // 17: twinstep.v1.ListWaitsRequest
+	(*v1.GetFleetResponse)(nil),  // 18: twinstep.v1.GetFleetResponse
+	(*v1.ListWaitsResponse)(nil), // 19: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
 	2,  // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
@@ -636,13 +636,13 @@ var file_twinstep_ledger_peers_proto_depIdxs = []int32{
 	15, // 7: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
 	0,  // 8: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
 	3,  // 9: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	16, // 10: twinstep.ledger.PeerService.DescribeFleet:input_type -> twinstep.v1.DescribeFleetRequest
+	16, // 10: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
 	17, // 11: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
 	5,  // 12: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
 	7,  // 13: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
 	1,  // 14: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
 	4,  // 15: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	18, // 16: twinstep.ledger.PeerService.DescribeFleet:output_type -> twinstep.v1.DescribeFleetResponse
+	18, // 16: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
 	19, // 17: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
 	6,  // 18: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
 	8,  // 19: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse

@@ -123,7 +123,7 @@ type ListWaitsResponse struct {
 	Outlooks map[string]*Outlook `protobuf:"bytes,200,rep,name=outlooks,proto3" json:"outlooks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By batch: the hours that one trusted slot would need for the replays and finishes that it is owed, audits apart.
 	TrustedHoursOwed map[string]float64 `protobuf:"bytes,500,rep,name=trusted_hours_owed,json=trustedHoursOwed,proto3" json:"trusted_hours_owed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// As in DescribeFleetResponse.
+	// As in GetFleetResponse.
 	Missing       []*MissingParty `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -194,26 +194,26 @@ func (x *ListWaitsResponse) GetMissing() []*MissingParty {
 	return nil
 }
 
-type DescribeFleetRequest struct {
+type GetFleetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DescribeFleetRequest) Reset() {
-	*x = DescribeFleetRequest{}
+func (x *GetFleetRequest) Reset() {
+	*x = GetFleetRequest{}
 	mi := &file_twinstep_v1_overview_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DescribeFleetRequest) String() string {
+func (x *GetFleetRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DescribeFleetRequest) ProtoMessage() {}
+func (*GetFleetRequest) ProtoMessage() {}
 
-func (x *DescribeFleetRequest) ProtoReflect() protoreflect.Message {
+func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_v1_overview_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -225,13 +225,13 @@ func (x *DescribeFleetRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DescribeFleetRequest.ProtoReflect.Descriptor instead.
-func (*DescribeFleetRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
+func (*GetFleetRequest) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{2}
 }
 
 // None of this is logged. Every node keeps a copy, so it is lost only if all of them restart together.
-type DescribeFleetResponse struct {
+type GetFleetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first, for up to a day. The last is of the present.
 	Slots []*SlotCount `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
@@ -242,20 +242,20 @@ type DescribeFleetResponse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DescribeFleetResponse) Reset() {
-	*x = DescribeFleetResponse{}
+func (x *GetFleetResponse) Reset() {
+	*x = GetFleetResponse{}
 	mi := &file_twinstep_v1_overview_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DescribeFleetResponse) String() string {
+func (x *GetFleetResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DescribeFleetResponse) ProtoMessage() {}
+func (*GetFleetResponse) ProtoMessage() {}
 
-func (x *DescribeFleetResponse) ProtoReflect() protoreflect.Message {
+func (x *GetFleetResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_v1_overview_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -267,26 +267,26 @@ func (x *DescribeFleetResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DescribeFleetResponse.ProtoReflect.Descriptor instead.
-func (*DescribeFleetResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use GetFleetResponse.ProtoReflect.Descriptor instead.
+func (*GetFleetResponse) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *DescribeFleetResponse) GetSlots() []*SlotCount {
+func (x *GetFleetResponse) GetSlots() []*SlotCount {
 	if x != nil {
 		return x.Slots
 	}
 	return nil
 }
 
-func (x *DescribeFleetResponse) GetMissing() []*MissingParty {
+func (x *GetFleetResponse) GetMissing() []*MissingParty {
 	if x != nil {
 		return x.Missing
 	}
 	return nil
 }
 
-func (x *DescribeFleetResponse) GetClones() []*ClonedWorker {
+func (x *GetFleetResponse) GetClones() []*ClonedWorker {
 	if x != nil {
 		return x.Clones
 	}
@@ -1168,9 +1168,9 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.twinstep.v1.OutlookR\x05value:\x028\x01\x1aC\n" +
 	"\x15TrustedHoursOwedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x16\n" +
-	"\x14DescribeFleetRequest\"\xad\x01\n" +
-	"\x15DescribeFleetResponse\x12,\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x11\n" +
+	"\x0fGetFleetRequest\"\xa8\x01\n" +
+	"\x10GetFleetResponse\x12,\n" +
 	"\x05slots\x18\x01 \x03(\v2\x16.twinstep.v1.SlotCountR\x05slots\x123\n" +
 	"\amissing\x18\x02 \x03(\v2\x19.twinstep.v1.MissingPartyR\amissing\x121\n" +
 	"\x06clones\x18\x03 \x03(\v2\x19.twinstep.v1.ClonedWorkerR\x06clones\"\xae\x01\n" +
@@ -1236,10 +1236,10 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x16JOB_FILTER_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fJOB_FILTER_OPEN\x10\x01\x12\x17\n" +
 	"\x13JOB_FILTER_DISPUTED\x10\x02\x12\x1b\n" +
-	"\x17JOB_FILTER_NOT_ACCEPTED\x10\x032\xf4\x03\n" +
+	"\x17JOB_FILTER_NOT_ACCEPTED\x10\x032\xe5\x03\n" +
 	"\x0fOverviewService\x12J\n" +
-	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponse\x12V\n" +
-	"\rDescribeFleet\x12!.twinstep.v1.DescribeFleetRequest\x1a\".twinstep.v1.DescribeFleetResponse\x12P\n" +
+	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponse\x12G\n" +
+	"\bGetFleet\x12\x1c.twinstep.v1.GetFleetRequest\x1a\x1d.twinstep.v1.GetFleetResponse\x12P\n" +
 	"\vFindBatches\x12\x1f.twinstep.v1.FindBatchesRequest\x1a .twinstep.v1.FindBatchesResponse\x12G\n" +
 	"\bFindJobs\x12\x1c.twinstep.v1.FindJobsRequest\x1a\x1d.twinstep.v1.FindJobsResponse\x12S\n" +
 	"\fFindVerdicts\x12 .twinstep.v1.FindVerdictsRequest\x1a!.twinstep.v1.FindVerdictsResponse\x12M\n" +
@@ -1261,42 +1261,42 @@ func file_twinstep_v1_overview_proto_rawDescGZIP() []byte {
 var file_twinstep_v1_overview_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_twinstep_v1_overview_proto_goTypes = []any{
-	(JobFilter)(0),                // 0: twinstep.v1.JobFilter
-	(*ListWaitsRequest)(nil),      // 1: twinstep.v1.ListWaitsRequest
-	(*ListWaitsResponse)(nil),     // 2: twinstep.v1.ListWaitsResponse
-	(*DescribeFleetRequest)(nil),  // 3: twinstep.v1.DescribeFleetRequest
-	(*DescribeFleetResponse)(nil), // 4: twinstep.v1.DescribeFleetResponse
-	(*SlotCount)(nil),             // 5: twinstep.v1.SlotCount
-	(*MissingParty)(nil),          // 6: twinstep.v1.MissingParty
-	(*ClonedWorker)(nil),          // 7: twinstep.v1.ClonedWorker
-	(*Outlook)(nil),               // 8: twinstep.v1.Outlook
-	(*FindBatchesRequest)(nil),    // 9: twinstep.v1.FindBatchesRequest
-	(*FindBatchesResponse)(nil),   // 10: twinstep.v1.FindBatchesResponse
-	(*BatchProgress)(nil),         // 11: twinstep.v1.BatchProgress
-	(*Throughput)(nil),            // 12: twinstep.v1.Throughput
-	(*FindJobsRequest)(nil),       // 13: twinstep.v1.FindJobsRequest
-	(*FindJobsResponse)(nil),      // 14: twinstep.v1.FindJobsResponse
-	(*FindVerdictsRequest)(nil),   // 15: twinstep.v1.FindVerdictsRequest
-	(*FindVerdictsResponse)(nil),  // 16: twinstep.v1.FindVerdictsResponse
-	(*FindAlarmsRequest)(nil),     // 17: twinstep.v1.FindAlarmsRequest
-	(*FindAlarmsResponse)(nil),    // 18: twinstep.v1.FindAlarmsResponse
-	nil,                           // 19: twinstep.v1.ListWaitsResponse.ReasonsEntry
-	nil,                           // 20: twinstep.v1.ListWaitsResponse.OutlooksEntry
-	nil,                           // 21: twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
-	(*Batch)(nil),                 // 22: twinstep.v1.Batch
-	(*Job)(nil),                   // 23: twinstep.v1.Job
-	(VerdictKind)(0),              // 24: twinstep.v1.VerdictKind
-	(*Verdict)(nil),               // 25: twinstep.v1.Verdict
-	(*Alarm)(nil),                 // 26: twinstep.v1.Alarm
+	(JobFilter)(0),               // 0: twinstep.v1.JobFilter
+	(*ListWaitsRequest)(nil),     // 1: twinstep.v1.ListWaitsRequest
+	(*ListWaitsResponse)(nil),    // 2: twinstep.v1.ListWaitsResponse
+	(*GetFleetRequest)(nil),      // 3: twinstep.v1.GetFleetRequest
+	(*GetFleetResponse)(nil),     // 4: twinstep.v1.GetFleetResponse
+	(*SlotCount)(nil),            // 5: twinstep.v1.SlotCount
+	(*MissingParty)(nil),         // 6: twinstep.v1.MissingParty
+	(*ClonedWorker)(nil),         // 7: twinstep.v1.ClonedWorker
+	(*Outlook)(nil),              // 8: twinstep.v1.Outlook
+	(*FindBatchesRequest)(nil),   // 9: twinstep.v1.FindBatchesRequest
+	(*FindBatchesResponse)(nil),  // 10: twinstep.v1.FindBatchesResponse
+	(*BatchProgress)(nil),        // 11: twinstep.v1.BatchProgress
+	(*Throughput)(nil),           // 12: twinstep.v1.Throughput
+	(*FindJobsRequest)(nil),      // 13: twinstep.v1.FindJobsRequest
+	(*FindJobsResponse)(nil),     // 14: twinstep.v1.FindJobsResponse
+	(*FindVerdictsRequest)(nil),  // 15: twinstep.v1.FindVerdictsRequest
+	(*FindVerdictsResponse)(nil), // 16: twinstep.v1.FindVerdictsResponse
+	(*FindAlarmsRequest)(nil),    // 17: twinstep.v1.FindAlarmsRequest
+	(*FindAlarmsResponse)(nil),   // 18: twinstep.v1.FindAlarmsResponse
+	nil,                          // 19: twinstep.v1.ListWaitsResponse.ReasonsEntry
+	nil,                          // 20: twinstep.v1.ListWaitsResponse.OutlooksEntry
+	nil,                          // 21: twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
+	(*Batch)(nil),                // 22: twinstep.v1.Batch
+	(*Job)(nil),                  // 23: twinstep.v1.Job
+	(VerdictKind)(0),             // 24: twinstep.v1.VerdictKind
+	(*Verdict)(nil),              // 25: twinstep.v1.Verdict
+	(*Alarm)(nil),                // 26: twinstep.v1.Alarm
 }
 var file_twinstep_v1_overview_proto_depIdxs = []int32{
 	19, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
 	20, // 1: twinstep.v1.ListWaitsResponse.outlooks:type_name -> twinstep.v1.ListWaitsResponse.OutlooksEntry
 	21, // 2: twinstep.v1.ListWaitsResponse.trusted_hours_owed:type_name -> twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
 	6,  // 3: twinstep.v1.ListWaitsResponse.missing:type_name -> twinstep.v1.MissingParty
-	5,  // 4: twinstep.v1.DescribeFleetResponse.slots:type_name -> twinstep.v1.SlotCount
-	6,  // 5: twinstep.v1.DescribeFleetResponse.missing:type_name -> twinstep.v1.MissingParty
-	7,  // 6: twinstep.v1.DescribeFleetResponse.clones:type_name -> twinstep.v1.ClonedWorker
+	5,  // 4: twinstep.v1.GetFleetResponse.slots:type_name -> twinstep.v1.SlotCount
+	6,  // 5: twinstep.v1.GetFleetResponse.missing:type_name -> twinstep.v1.MissingParty
+	7,  // 6: twinstep.v1.GetFleetResponse.clones:type_name -> twinstep.v1.ClonedWorker
 	11, // 7: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
 	22, // 8: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
 	12, // 9: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
@@ -1307,13 +1307,13 @@ var file_twinstep_v1_overview_proto_depIdxs = []int32{
 	26, // 14: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
 	8,  // 15: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
 	1,  // 16: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	3,  // 17: twinstep.v1.OverviewService.DescribeFleet:input_type -> twinstep.v1.DescribeFleetRequest
+	3,  // 17: twinstep.v1.OverviewService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
 	9,  // 18: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
 	13, // 19: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
 	15, // 20: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
 	17, // 21: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
 	2,  // 22: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	4,  // 23: twinstep.v1.OverviewService.DescribeFleet:output_type -> twinstep.v1.DescribeFleetResponse
+	4,  // 23: twinstep.v1.OverviewService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
 	10, // 24: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
 	14, // 25: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
 	16, // 26: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse

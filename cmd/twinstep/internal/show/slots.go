@@ -7,7 +7,7 @@ import (
 )
 
 // FleetNotes says, beside a command's output, what the slots are doing and what needs seeing to.
-func FleetNotes(fleet *pb.DescribeFleetResponse) {
+func FleetNotes(fleet *pb.GetFleetResponse) {
 	if len(fleet.Slots) == 0 {
 		return
 	}

@@ -38,9 +38,8 @@ const (
 	PeerServiceRelayProcedure = "/twinstep.ledger.PeerService/Relay"
 	// PeerServiceListPresentProcedure is the fully-qualified name of the PeerService's ListPresent RPC.
 	PeerServiceListPresentProcedure = "/twinstep.ledger.PeerService/ListPresent"
-	// PeerServiceDescribeFleetProcedure is the fully-qualified name of the PeerService's DescribeFleet
-	// RPC.
-	PeerServiceDescribeFleetProcedure = "/twinstep.ledger.PeerService/DescribeFleet"
+	// PeerServiceGetFleetProcedure is the fully-qualified name of the PeerService's GetFleet RPC.
+	PeerServiceGetFleetProcedure = "/twinstep.ledger.PeerService/GetFleet"
 	// PeerServiceListWaitsProcedure is the fully-qualified name of the PeerService's ListWaits RPC.
 	PeerServiceListWaitsProcedure = "/twinstep.ledger.PeerService/ListWaits"
 	// PeerServiceListRunningProcedure is the fully-qualified name of the PeerService's ListRunning RPC.
@@ -53,7 +52,7 @@ const (
 type PeerServiceClient interface {
 	Relay(context.Context, *ledger.RelayRequest) (*ledger.RelayResponse, error)
 	ListPresent(context.Context, *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error)
-	DescribeFleet(context.Context, *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error)
+	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 	ListRunning(context.Context, *ledger.ListRunningRequest) (*ledger.ListRunningResponse, error)
 	// Peek is for the node that the worker is connected to. The others are for the leader.
@@ -83,10 +82,10 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListPresent")),
 			connect.WithClientOptions(opts...),
 		),
-		describeFleet: connect.NewClient[v1.DescribeFleetRequest, v1.DescribeFleetResponse](
+		getFleet: connect.NewClient[v1.GetFleetRequest, v1.GetFleetResponse](
 			httpClient,
-			baseURL+PeerServiceDescribeFleetProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("DescribeFleet")),
+			baseURL+PeerServiceGetFleetProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("GetFleet")),
 			connect.WithClientOptions(opts...),
 		),
 		listWaits: connect.NewClient[v1.ListWaitsRequest, v1.ListWaitsResponse](
@@ -112,12 +111,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	relay         *connect.Client[ledger.RelayRequest, ledger.RelayResponse]
-	listPresent   *connect.Client[ledger.ListPresentRequest, ledger.ListPresentResponse]
-	describeFleet *connect.Client[v1.DescribeFleetRequest, v1.DescribeFleetResponse]
-	listWaits     *connect.Client[v1.ListWaitsRequest, v1.ListWaitsResponse]
-	listRunning   *connect.Client[ledger.ListRunningRequest, ledger.ListRunningResponse]
-	peek          *connect.Client[ledger.PeekRequest, ledger.PeekResponse]
+	relay       *connect.Client[ledger.RelayRequest, ledger.RelayResponse]
+	listPresent *connect.Client[ledger.ListPresentRequest, ledger.ListPresentResponse]
+	getFleet    *connect.Client[v1.GetFleetRequest, v1.GetFleetResponse]
+	listWaits   *connect.Client[v1.ListWaitsRequest, v1.ListWaitsResponse]
+	listRunning *connect.Client[ledger.ListRunningRequest, ledger.ListRunningResponse]
+	peek        *connect.Client[ledger.PeekRequest, ledger.PeekResponse]
 }
 
 // Relay calls twinstep.ledger.PeerService.Relay.
@@ -138,9 +137,9 @@ func (c *peerServiceClient) ListPresent(ctx context.Context, req *ledger.ListPre
 	return nil, err
 }
 
-// DescribeFleet calls twinstep.ledger.PeerService.DescribeFleet.
-func (c *peerServiceClient) DescribeFleet(ctx context.Context, req *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error) {
-	response, err := c.describeFleet.CallUnary(ctx, connect.NewRequest(req))
+// GetFleet calls twinstep.ledger.PeerService.GetFleet.
+func (c *peerServiceClient) GetFleet(ctx context.Context, req *v1.GetFleetRequest) (*v1.GetFleetResponse, error) {
+	response, err := c.getFleet.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -178,7 +177,7 @@ func (c *peerServiceClient) Peek(ctx context.Context, req *ledger.PeekRequest) (
 type PeerServiceHandler interface {
 	Relay(context.Context, *ledger.RelayRequest) (*ledger.RelayResponse, error)
 	ListPresent(context.Context, *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error)
-	DescribeFleet(context.Context, *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error)
+	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 	ListRunning(context.Context, *ledger.ListRunningRequest) (*ledger.ListRunningResponse, error)
 	// Peek is for the node that the worker is connected to. The others are for the leader.
@@ -204,10 +203,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ListPresent")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceDescribeFleetHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceDescribeFleetProcedure,
-		svc.DescribeFleet,
-		connect.WithSchema(peerServiceMethods.ByName("DescribeFleet")),
+	peerServiceGetFleetHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceGetFleetProcedure,
+		svc.GetFleet,
+		connect.WithSchema(peerServiceMethods.ByName("GetFleet")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceListWaitsHandler := connect.NewUnaryHandlerSimple(
@@ -234,8 +233,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceRelayHandler.ServeHTTP(w, r)
 		case PeerServiceListPresentProcedure:
 			peerServiceListPresentHandler.ServeHTTP(w, r)
-		case PeerServiceDescribeFleetProcedure:
-			peerServiceDescribeFleetHandler.ServeHTTP(w, r)
+		case PeerServiceGetFleetProcedure:
+			peerServiceGetFleetHandler.ServeHTTP(w, r)
 		case PeerServiceListWaitsProcedure:
 			peerServiceListWaitsHandler.ServeHTTP(w, r)
 		case PeerServiceListRunningProcedure:
@@ -259,8 +258,8 @@ func (UnimplementedPeerServiceHandler) ListPresent(context.Context, *ledger.List
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.ListPresent is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) DescribeFleet(context.Context, *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.DescribeFleet is not implemented"))
+func (UnimplementedPeerServiceHandler) GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.GetFleet is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error) {

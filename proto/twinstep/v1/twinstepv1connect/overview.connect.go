@@ -36,9 +36,9 @@ const (
 	// OverviewServiceListWaitsProcedure is the fully-qualified name of the OverviewService's ListWaits
 	// RPC.
 	OverviewServiceListWaitsProcedure = "/twinstep.v1.OverviewService/ListWaits"
-	// OverviewServiceDescribeFleetProcedure is the fully-qualified name of the OverviewService's
-	// DescribeFleet RPC.
-	OverviewServiceDescribeFleetProcedure = "/twinstep.v1.OverviewService/DescribeFleet"
+	// OverviewServiceGetFleetProcedure is the fully-qualified name of the OverviewService's GetFleet
+	// RPC.
+	OverviewServiceGetFleetProcedure = "/twinstep.v1.OverviewService/GetFleet"
 	// OverviewServiceFindBatchesProcedure is the fully-qualified name of the OverviewService's
 	// FindBatches RPC.
 	OverviewServiceFindBatchesProcedure = "/twinstep.v1.OverviewService/FindBatches"
@@ -57,8 +57,8 @@ const (
 type OverviewServiceClient interface {
 	// ListWaits says how long running batches have left, and why they are held up.
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
-	// DescribeFleet says what the fleet's slots have been doing, and which machines need seeing to.
-	DescribeFleet(context.Context, *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error)
+	// GetFleet says what the fleet's slots have been doing, and which machines need seeing to.
+	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
 	// FindBatches lists batches, newest first, with their throughput.
 	FindBatches(context.Context, *v1.FindBatchesRequest) (*v1.FindBatchesResponse, error)
 	FindJobs(context.Context, *v1.FindJobsRequest) (*v1.FindJobsResponse, error)
@@ -84,10 +84,10 @@ func NewOverviewServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(overviewServiceMethods.ByName("ListWaits")),
 			connect.WithClientOptions(opts...),
 		),
-		describeFleet: connect.NewClient[v1.DescribeFleetRequest, v1.DescribeFleetResponse](
+		getFleet: connect.NewClient[v1.GetFleetRequest, v1.GetFleetResponse](
 			httpClient,
-			baseURL+OverviewServiceDescribeFleetProcedure,
-			connect.WithSchema(overviewServiceMethods.ByName("DescribeFleet")),
+			baseURL+OverviewServiceGetFleetProcedure,
+			connect.WithSchema(overviewServiceMethods.ByName("GetFleet")),
 			connect.WithClientOptions(opts...),
 		),
 		findBatches: connect.NewClient[v1.FindBatchesRequest, v1.FindBatchesResponse](
@@ -119,12 +119,12 @@ func NewOverviewServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // overviewServiceClient implements OverviewServiceClient.
 type overviewServiceClient struct {
-	listWaits     *connect.Client[v1.ListWaitsRequest, v1.ListWaitsResponse]
-	describeFleet *connect.Client[v1.DescribeFleetRequest, v1.DescribeFleetResponse]
-	findBatches   *connect.Client[v1.FindBatchesRequest, v1.FindBatchesResponse]
-	findJobs      *connect.Client[v1.FindJobsRequest, v1.FindJobsResponse]
-	findVerdicts  *connect.Client[v1.FindVerdictsRequest, v1.FindVerdictsResponse]
-	findAlarms    *connect.Client[v1.FindAlarmsRequest, v1.FindAlarmsResponse]
+	listWaits    *connect.Client[v1.ListWaitsRequest, v1.ListWaitsResponse]
+	getFleet     *connect.Client[v1.GetFleetRequest, v1.GetFleetResponse]
+	findBatches  *connect.Client[v1.FindBatchesRequest, v1.FindBatchesResponse]
+	findJobs     *connect.Client[v1.FindJobsRequest, v1.FindJobsResponse]
+	findVerdicts *connect.Client[v1.FindVerdictsRequest, v1.FindVerdictsResponse]
+	findAlarms   *connect.Client[v1.FindAlarmsRequest, v1.FindAlarmsResponse]
 }
 
 // ListWaits calls twinstep.v1.OverviewService.ListWaits.
@@ -136,9 +136,9 @@ func (c *overviewServiceClient) ListWaits(ctx context.Context, req *v1.ListWaits
 	return nil, err
 }
 
-// DescribeFleet calls twinstep.v1.OverviewService.DescribeFleet.
-func (c *overviewServiceClient) DescribeFleet(ctx context.Context, req *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error) {
-	response, err := c.describeFleet.CallUnary(ctx, connect.NewRequest(req))
+// GetFleet calls twinstep.v1.OverviewService.GetFleet.
+func (c *overviewServiceClient) GetFleet(ctx context.Context, req *v1.GetFleetRequest) (*v1.GetFleetResponse, error) {
+	response, err := c.getFleet.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -185,8 +185,8 @@ func (c *overviewServiceClient) FindAlarms(ctx context.Context, req *v1.FindAlar
 type OverviewServiceHandler interface {
 	// ListWaits says how long running batches have left, and why they are held up.
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
-	// DescribeFleet says what the fleet's slots have been doing, and which machines need seeing to.
-	DescribeFleet(context.Context, *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error)
+	// GetFleet says what the fleet's slots have been doing, and which machines need seeing to.
+	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
 	// FindBatches lists batches, newest first, with their throughput.
 	FindBatches(context.Context, *v1.FindBatchesRequest) (*v1.FindBatchesResponse, error)
 	FindJobs(context.Context, *v1.FindJobsRequest) (*v1.FindJobsResponse, error)
@@ -208,10 +208,10 @@ func NewOverviewServiceHandler(svc OverviewServiceHandler, opts ...connect.Handl
 		connect.WithSchema(overviewServiceMethods.ByName("ListWaits")),
 		connect.WithHandlerOptions(opts...),
 	)
-	overviewServiceDescribeFleetHandler := connect.NewUnaryHandlerSimple(
-		OverviewServiceDescribeFleetProcedure,
-		svc.DescribeFleet,
-		connect.WithSchema(overviewServiceMethods.ByName("DescribeFleet")),
+	overviewServiceGetFleetHandler := connect.NewUnaryHandlerSimple(
+		OverviewServiceGetFleetProcedure,
+		svc.GetFleet,
+		connect.WithSchema(overviewServiceMethods.ByName("GetFleet")),
 		connect.WithHandlerOptions(opts...),
 	)
 	overviewServiceFindBatchesHandler := connect.NewUnaryHandlerSimple(
@@ -242,8 +242,8 @@ func NewOverviewServiceHandler(svc OverviewServiceHandler, opts ...connect.Handl
 		switch r.URL.Path {
 		case OverviewServiceListWaitsProcedure:
 			overviewServiceListWaitsHandler.ServeHTTP(w, r)
-		case OverviewServiceDescribeFleetProcedure:
-			overviewServiceDescribeFleetHandler.ServeHTTP(w, r)
+		case OverviewServiceGetFleetProcedure:
+			overviewServiceGetFleetHandler.ServeHTTP(w, r)
 		case OverviewServiceFindBatchesProcedure:
 			overviewServiceFindBatchesHandler.ServeHTTP(w, r)
 		case OverviewServiceFindJobsProcedure:
@@ -265,8 +265,8 @@ func (UnimplementedOverviewServiceHandler) ListWaits(context.Context, *v1.ListWa
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OverviewService.ListWaits is not implemented"))
 }
 
-func (UnimplementedOverviewServiceHandler) DescribeFleet(context.Context, *v1.DescribeFleetRequest) (*v1.DescribeFleetResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OverviewService.DescribeFleet is not implemented"))
+func (UnimplementedOverviewServiceHandler) GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OverviewService.GetFleet is not implemented"))
 }
 
 func (UnimplementedOverviewServiceHandler) FindBatches(context.Context, *v1.FindBatchesRequest) (*v1.FindBatchesResponse, error) {
