@@ -164,13 +164,14 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	}
 	log.Info("coordinator started", "node", cfg.Node, "address", cfg.Nodes[cfg.Node-1])
 
+	apiTLS.GetConfigForClient = n.fleet.AwaitHandshake
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.serve(ctx, listener, apiTLS) })
 	group.Go(func() error { return n.blobSync.Run(ctx) })
 	group.Go(func() error { return n.fleet.RunReplays(ctx, filepath.Join(dataDir, replaysDir), n.blobSync) })
 	group.Go(func() error { return n.watch(ctx) })
 	for _, loop := range []func(context.Context){
-		n.fleet.DrainOutbox, n.fleet.GiveTurns, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.TendPins, n.blobSync.ProbeBucket,
+		n.fleet.DrainOutbox, n.fleet.GiveTurns, n.fleet.PaceHandshakes, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.TendPins, n.blobSync.ProbeBucket,
 		n.blobSync.Gate().Run,
 		n.leader.PruneDropped, n.leader.KeepChronicle, n.blobSync.ReportLosses, n.blobSync.Settle, n.monitor.LogEvents, n.monitor.TellReadiness,
 		func(ctx context.Context) { n.openToUsers(ctx, noLedger != nil) },
@@ -204,8 +205,9 @@ func (n *node) watch(ctx context.Context) error {
 	const blobTimeout = time.Minute
 	// An election, or a moment on a slow disk, is no reason to move ten thousand workers.
 	const outOfTouchTimeout = 2 * time.Second
+	const interval = 100 * time.Millisecond
 	missing, fetchedAt, touchedAt := 0, time.Now(), time.Now()
-	for notify.Sleep(ctx, notify.UntilBeat(100*time.Millisecond)) {
+	for notify.Sleep(ctx, notify.UntilBeat(interval)) {
 		if err := cmp.Or(n.record.replica.Err(), n.judge.Err()); err != nil {
 			return err
 		}
@@ -213,8 +215,9 @@ func (n *node) watch(ctx context.Context) error {
 		if status.InTouch {
 			touchedAt = time.Now()
 		}
-		if n.record.adrift.Store(time.Since(touchedAt) > outOfTouchTimeout); n.record.adrift.Load() {
-			n.fleet.DismissAll()
+		n.record.adrift.Store(time.Since(touchedAt) > outOfTouchTimeout)
+		if time.Since(touchedAt) > outOfTouchTimeout+n.fleet.Pace() {
+			n.fleet.Evacuate(interval)
 		}
 		if n.record.Ready() {
 			continue

@@ -74,7 +74,7 @@ type feeder struct {
 	run, keep           []uint64
 }
 
-func (f *feeder) Dial(context.Context) (worker.Link, error) { return f, nil }
+func (f *feeder) Dial(context.Context, bool) (worker.Link, error) { return f, nil }
 func (f *feeder) Close() error                              { return nil }
 
 func (f *feeder) Send(r *pb.Report) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
@@ -33,6 +34,8 @@ const (
 	blobIdleTimeout = 30 * time.Second
 )
 
+var errTurnedAway = errors.New("the node broke off the handshake, as it does when too many are connecting")
+
 // A dialer is the [Uplink] of a worker with a token. One goroutine dials and
 // receives, and it alone touches the fields that are not atomic.
 type dialer struct {
@@ -40,6 +43,8 @@ type dialer struct {
 	credentials *credentials
 
 	mark *keptMark
+	tls  *tls.Config   // with the certificate, and its latest session; nil until it is needed
+	pace time.Duration // as a node last gave it
 
 	*addressBook
 	dials     int
@@ -64,11 +69,11 @@ func newDialer(cfg Config, credentials *credentials) *dialer {
 	return &dialer{cfg: cfg, shortcuts: shortcuts, credentials: credentials, mark: loadMark(cfg.Dir), addressBook: loadAddressBook(cfg)}
 }
 
-func (d *dialer) Dial(ctx context.Context) (Link, error) {
+func (d *dialer) Dial(ctx context.Context, urgent bool) (Link, error) {
 	node := d.nodes[d.dials%len(d.nodes)]
 	d.dials++
 	d.enrolled = d.enrolled || d.credentials.certificate != nil
-	link, err := d.dial(ctx, node)
+	link, err := d.dial(ctx, node, urgent)
 
 	if d.strangers++; !errors.Is(err, identity.ErrWrongCluster) || errors.Is(err, identity.ErrIntercepted) {
 		d.strangers = 0
@@ -79,20 +84,22 @@ func (d *dialer) Dial(ctx context.Context) (Link, error) {
 		return link, nil
 	case d.strangers >= len(d.nodes) && !d.enrolled:
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, errTurnedAway):
 		d.timeouts++
 	}
 	return nil, fmt.Errorf("%s: %w", node, err)
 }
 
-func (d *dialer) dial(ctx context.Context, node string) (Link, error) {
+func (d *dialer) dial(ctx context.Context, node string, urgent bool) (Link, error) {
 	if d.credentials.certificate == nil {
-		if err := d.enrol(ctx, node); err != nil {
+		if err := d.enrol(ctx, node, urgent); err != nil {
 			return nil, err
 		}
 	}
-	transport := d.transport(d.credentials.forTLS())
-	conn, err := d.connect(ctx, transport, node)
+	if d.tls == nil {
+		d.tls = identity.WorkerTLS(d.cfg.Token.Pin, d.credentials.forTLS())
+	}
+	conn, err := d.connect(ctx, d.tls, node, urgent)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +109,7 @@ func (d *dialer) dial(ctx context.Context, node string) (Link, error) {
 	}
 	d.close()
 	const lanes = 4 // a node allows a worker 16 connections
-	d.blobs.Store(&blobRoute{"https://" + node, &http.Client{Transport: transfer.WithLanes(transport, lanes)}})
+	d.blobs.Store(&blobRoute{"https://" + node, &http.Client{Transport: transfer.WithLanes(newTransport(d.tls), lanes)}})
 
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set(identity.VersionHeader, identity.Version())
@@ -137,8 +144,8 @@ func (d *dialer) checkNode(ctx context.Context, conn http.RoundTripper, node str
 	return nil
 }
 
-func (d *dialer) enrol(ctx context.Context, node string) error {
-	conn, err := d.connect(ctx, d.transport(nil), node)
+func (d *dialer) enrol(ctx context.Context, node string, urgent bool) error {
+	conn, err := d.connect(ctx, identity.ClientTLS(d.cfg.Token.Pin, nil), node, urgent)
 	if err != nil {
 		return err
 	}
@@ -158,7 +165,7 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 		}
 		return err
 	}
-	d.credentials.certificate = response.Certificate
+	d.credentials.certificate, d.tls = response.Certificate, nil
 	d.cfg.Log.Info("enrolled", "name", d.credentials.name, "owner", response.Owner)
 	if response.Invited {
 		d.keepOwnToken()
@@ -178,12 +185,12 @@ func (d *dialer) keepOwnToken() {
 	d.cfg.Log.Info("you have joined as a volunteer; keep a copy of your own token, which reads your account and adds machines to it", "file", path)
 }
 
-func (d *dialer) transport(certificate *tls.Certificate) *http.Transport {
+func newTransport(config *tls.Config) *http.Transport {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
 	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		TLSClientConfig:     identity.ClientTLS(d.cfg.Token.Pin, certificate),
+		TLSClientConfig:     config.Clone(),
 		TLSHandshakeTimeout: maxDialTimeout,
 		Protocols:           protocols,
 		DisableCompression:  true,
@@ -193,10 +200,20 @@ func (d *dialer) transport(certificate *tls.Certificate) *http.Transport {
 	}
 }
 
-func (d *dialer) connect(ctx context.Context, transport *http.Transport, node string) (*http.ClientConn, error) {
+// connect waits for the worker's turn at a node.
+func (d *dialer) connect(ctx context.Context, config *tls.Config, node string, urgent bool) (*http.ClientConn, error) {
+	transport := newTransport(config)
+	transport.TLSClientConfig.NextProtos = []string{identity.ProtoIdleWorker}
+	if urgent {
+		transport.TLSClientConfig.NextProtos[0] = identity.ProtoBusyWorker
+	}
 	ctx, cancel := context.WithTimeout(ctx, d.timeout())
 	defer cancel()
-	return transport.NewClientConn(ctx, "https", node)
+	conn, err := transport.NewClientConn(ctx, "https", node)
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		return nil, fmt.Errorf("%w (%w)", errTurnedAway, err)
+	}
+	return conn, err
 }
 
 func fleetAt(node string, conn http.RoundTripper) twinstepv1connect.FleetServiceClient {
@@ -207,7 +224,7 @@ func fleetAt(node string, conn http.RoundTripper) twinstepv1connect.FleetService
 }
 
 func (d *dialer) timeout() time.Duration {
-	return min(firstDialTimeout<<min(d.timeouts/len(d.nodes), 8), maxDialTimeout)
+	return min(firstDialTimeout<<min(d.timeouts/len(d.nodes), 8)+d.pace, maxDialTimeout)
 }
 
 func (d *dialer) close() {
@@ -250,6 +267,9 @@ func (l *nodeLink) Receive() (*pb.Orders, error) {
 	if err == nil {
 		l.dialer.learn(l.stream.ResponseHeader().Get(identity.NodesHeader))
 		l.dialer.mark.learn(orders.Mark)
+		if orders.Seq > 0 {
+			l.dialer.pace = time.Duration(orders.PaceMs) * time.Millisecond
+		}
 		return orders, nil
 	}
 	l.dialer.mark.save()

@@ -46,7 +46,11 @@ func (w *worker) stayConnected() error {
 			return err
 		}
 		var pause time.Duration
-		w.tell(func(now time.Time) { w.stream, w.heard, w.outage, pause = nil, nil, err, w.planner.Disconnected(now) })
+		disconnected := w.planner.Disconnected
+		if errors.Is(err, errTurnedAway) {
+			disconnected = w.planner.TurnedAway
+		}
+		w.tell(func(now time.Time) { w.stream, w.heard, w.outage, pause = nil, nil, err, disconnected(now) })
 		d.lost(err)
 		notify.Sleep(w.ctx, pause)
 	}
@@ -56,7 +60,9 @@ func (w *worker) stayConnected() error {
 func (w *worker) attend(heard func(*pb.Orders)) error {
 	ctx, end := context.WithCancelCause(w.ctx)
 	defer end(nil)
-	link, err := w.up.Dial(ctx)
+	var urgent bool
+	w.tell(func(time.Time) { urgent = w.planner.HoldsWork() })
+	link, err := w.up.Dial(ctx, urgent)
 	if err != nil {
 		return err
 	}

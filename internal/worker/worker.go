@@ -99,8 +99,8 @@ type Link interface {
 // An Uplink is a worker's way to the cluster. The worker retries after any error
 // but an [ErrRefused] from a dial or a link.
 type Uplink interface {
-	// Dial opens a stream to the next node. ctx lasts as long as the stream.
-	Dial(ctx context.Context) (Link, error)
+	// Dial opens a stream to the next node. ctx lasts as long as the stream. A crowded node takes the urgent ones first.
+	Dial(ctx context.Context, urgent bool) (Link, error)
 	// Upload gives a blob to the node that was dialled last.
 	Upload(ctx context.Context, c *pb.Content, data io.ReaderAt) error
 	// Deliver is Upload for an output, which may go straight to the bucket.

@@ -89,7 +89,7 @@ func (a *attendee) withMilestone(orders *pb.Orders) *pb.Orders {
 }
 
 // attend carries one worker's stream until either side ends it.
-func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, stream link) error {
+func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, bare link) error {
 	if !f.ledger.Ready() || !f.ledger.Status().InTouch {
 		return apierror.Unavailable("node %d is not in touch with the log", f.cfg.Node)
 	}
@@ -123,6 +123,8 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 		}
 	}()
 
+	stream := &sharedLink{link: bare}
+	defer stream.close()
 	reports, caughtUp := a.receive(ctx, stream), make(chan struct{})
 	examinations.Go(func() { f.catchUp(ctx, caughtUp) })
 	alarm, heardAt := time.NewTimer(quietFor), time.Now()
@@ -224,11 +226,8 @@ func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
 				return
 			}
 			a.account.charge(proto.Size(report) / bytesPerReport)
-			select {
-			case reports <- report:
-				limit.Digested(ctx)
-			case <-ctx.Done():
-			}
+			handOver(ctx, report, reports, stream)
+			limit.Digested(ctx)
 		}
 	}()
 	return reports
@@ -237,7 +236,7 @@ func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
 // hear passes a report's news on, and returns the answers and the hints in it.
 func (a *attendee) hear(report *pb.Report) ([]nodeside.Answer, []*ledgerpb.AddHint) {
 	var news nodeside.News
-	a.conversation.CommitGap = a.fleet.ledger.CommitGap()
+	a.conversation.CommitGap, a.conversation.Pace = a.fleet.ledger.CommitGap(), a.fleet.Pace()
 	a.sharedRead(func(l *ledger.Ledger) {
 		if enrolled(l, l.Worker(a.worker), a.peer.Key) {
 			news = a.conversation.Hear(l, report, time.Now())

@@ -5,6 +5,7 @@
 // through the outbox, its answers go to the referee first, and its signs of life go to the leader as heartbeats.
 // Its orders are read from the ledger whenever an entry may have changed them. limits.go and blobs.go bound what it
 // can cost, read and write, and heldup.go keeps it from timing out when the cluster itself is at fault.
+// pace.go and busy.go keep an overload from feeding itself.
 //
 // The node's own pool for trusted replays is one more worker (replay.go).
 package fleet
@@ -12,6 +13,7 @@ package fleet
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
@@ -61,6 +63,8 @@ type Fleet struct {
 	heartbeats *heartbeats
 	waves      nodeside.Waves
 	newBatch   notify.Notifier
+	cores      int
+	handshakes *limit.Pacer
 
 	// What workers have in hand: see limits.go.
 	streams  limit.Quota[uint32]
@@ -69,7 +73,11 @@ type Fleet struct {
 
 // New returns a fleet that no worker has dialled yet.
 func New(cfg *config.Config, l Ledger, referee Referee, outages *outage.Tracker, log *slog.Logger) *Fleet {
-	return &Fleet{cfg: cfg, ledger: l, referee: referee, outages: outages, log: log, outbox: newOutbox(), heartbeats: newHeartbeats(), newBatch: notify.New()}
+	cores := runtime.GOMAXPROCS(0)
+	return &Fleet{
+		cfg: cfg, ledger: l, referee: referee, outages: outages, log: log, outbox: newOutbox(), heartbeats: newHeartbeats(), newBatch: notify.New(),
+		cores: cores, handshakes: limit.NewPacer(handshakesPerCore * cores),
+	}
 }
 
 // Size counts the workers that are connected to this node, without its own pool.
@@ -89,21 +97,5 @@ func (f *Fleet) CallWitnesses() {
 	f.attendees.some(witnesses, func(a *attendee) {
 		a.witness.Store(true)
 		a.wake()
-	})
-}
-
-// DismissAll ends every stream. The workers carry on working, and dial again.
-func (f *Fleet) DismissAll() { f.attendees.each(func(a *attendee) { a.dismiss() }) }
-
-// Shed dismisses some workers, and spares those whose answers this node is busy with.
-func (f *Fleet) Shed(count int) {
-	if count == 0 {
-		return
-	}
-	f.attendees.each(func(a *attendee) {
-		if count > 0 && len(a.heartbeat.Load().GetAnswering()) == 0 {
-			a.dismiss()
-			count--
-		}
 	})
 }

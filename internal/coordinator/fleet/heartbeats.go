@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -66,7 +67,13 @@ func (p *heartbeats) take() []*ledgerpb.Heartbeat {
 }
 
 // TakeHeartbeats returns the signs of life since the last call.
-func (f *Fleet) TakeHeartbeats() []*ledgerpb.Heartbeat { return f.heartbeats.take() }
+//
+// It waits for the ledger, as reports do. So a node that cannot hear its workers falls silent, and the leader
+// excuses them as those of a node that is down. Otherwise they would be timed out for waiting on a busy node.
+func (f *Fleet) TakeHeartbeats() []*ledgerpb.Heartbeat {
+	f.ledger.View(func(*ledger.Ledger, ledger.Reader) {})
+	return f.heartbeats.take()
+}
 
 // RepeatHeartbeats has every worker's latest taken again, for a leader that may lack it.
 func (f *Fleet) RepeatHeartbeats() { f.attendees.each((*attendee).repeatHeartbeat) }

@@ -63,7 +63,7 @@ func (o *outbox) take() ([]*ledgerpb.Command, time.Time) {
 // DrainOutbox logs the workers' news until ctx ends.
 func (f *Fleet) DrainOutbox(ctx context.Context) {
 	propose := func(commands []*ledgerpb.Command) error { return f.ledger.Propose(ctx, commands...) }
-	f.outbox.drain(ctx, propose, f.ledger.CommitGap, f.DismissAll)
+	f.outbox.drain(ctx, propose, f.ledger.CommitGap, f.dismissAll)
 }
 
 // drain keeps one proposal in flight at a time, so the slower the leader commits, the more news each proposal

@@ -86,7 +86,7 @@ type inProcess struct {
 	streams sync.WaitGroup
 }
 
-func (u *inProcess) Dial(ctx context.Context) (worker.Link, error) {
+func (u *inProcess) Dial(ctx context.Context, _ bool) (worker.Link, error) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	reports, orders := make(chan *pb.Report, 16), make(chan *pb.Orders, 16)
 	u.streams.Go(func() {

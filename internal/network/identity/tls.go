@@ -63,7 +63,7 @@ func (ca *CA) NodeTLS(node int, hosts ...string) (api, peerServer, peerClient *t
 		ClientAuth:   tls.RequestClientCert,
 		ClientCAs:    issuers,
 		VerifyConnection: func(cs tls.ConnectionState) error {
-			if len(cs.PeerCertificates) == 0 {
+			if len(cs.PeerCertificates) == 0 || cs.DidResume { // no ticket is issued before this check has passed
 				return nil
 			}
 			_, err := certified(ca.cert, cs.PeerCertificates[0])
@@ -78,7 +78,7 @@ func (ca *CA) NodeTLS(node int, hosts ...string) (api, peerServer, peerClient *t
 			return checkNode(ca.cert, cs.PeerCertificates[0])
 		},
 	}
-	return api, peerServer, ClientTLS(ca.Pin(), cert), nil
+	return api, peerServer, ClientTLS(ca.Pin(), cert), ca.shareTickets(api)
 }
 
 func (ca *CA) certifyNode(node int, hosts []string) (*tls.Certificate, error) {
@@ -125,6 +125,9 @@ func ClientTLS(pin Pin, cert *tls.Certificate) *tls.Config {
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // replaced by VerifyConnection
 		VerifyConnection: func(cs tls.ConnectionState) error {
+			if cs.DidResume {
+				return nil // no session is kept before this check has passed
+			}
 			chain := cs.PeerCertificates
 			if issuer := chain[0].Issuer; !strings.HasPrefix(issuer.CommonName, caNamePrefix) {
 				return fmt.Errorf("%w (its certificate is from %q)", ErrIntercepted, issuer)

@@ -914,6 +914,11 @@ type Orders struct {
 	// The cluster's milestone, when it has changed. It may come alone, without a seq. The worker
 	// sends the latest back in Twinstep-Mark when it next connects.
 	Mark string `protobuf:"bytes,320,opt,name=mark,proto3" json:"mark,omitempty"`
+	// How long the node needs to hear from each of its workers. The worker spaces its routine
+	// reports, its repeats and its next dial by that, and waits that much longer for a reply.
+	PaceMs uint32 `protobuf:"varint,660,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
+	// The node is alive, and will get to the worker's reports. Such orders have nothing else, and acknowledge nothing.
+	Busy bool `protobuf:"varint,661,opt,name=busy,proto3" json:"busy,omitempty"`
 	// A person wants to see what this attempt has printed. Such orders have nothing
 	// else, not even a seq. Nothing follows if the worker does not reply.
 	Peek          uint64 `protobuf:"varint,200,opt,name=peek,proto3" json:"peek,omitempty"`
@@ -1061,6 +1066,20 @@ func (x *Orders) GetMark() string {
 		return x.Mark
 	}
 	return ""
+}
+
+func (x *Orders) GetPaceMs() uint32 {
+	if x != nil {
+		return x.PaceMs
+	}
+	return 0
+}
+
+func (x *Orders) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 func (x *Orders) GetPeek() uint64 {
@@ -1257,7 +1276,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"1\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xf8\x03\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xa7\x04\n" +
 	"\x06Orders\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12#\n" +
@@ -1275,7 +1294,9 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	" \x01(\tR\x06notice\x12\x13\n" +
 	"\x04idle\x18\xdc\x01 \x01(\tR\x04idle\x12\x17\n" +
 	"\x06needed\x18\xdd\x01 \x01(\bR\x06needed\x12\x13\n" +
-	"\x04mark\x18\xc0\x02 \x01(\tR\x04mark\x12\x13\n" +
+	"\x04mark\x18\xc0\x02 \x01(\tR\x04mark\x12\x18\n" +
+	"\apace_ms\x18\x94\x05 \x01(\rR\x06paceMs\x12\x13\n" +
+	"\x04busy\x18\x95\x05 \x01(\bR\x04busy\x12\x13\n" +
 	"\x04peek\x18\xc8\x01 \x01(\x04R\x04peek\"y\n" +
 	"\aPrinted\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12)\n" +

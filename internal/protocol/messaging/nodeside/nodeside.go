@@ -38,6 +38,8 @@ const (
 type Conversation struct {
 	// CommitGap is how long news may wait before it is logged. The caller keeps it up to date.
 	CommitGap time.Duration
+	// Pace is how long the node needs to hear from each of its workers. The caller keeps that up to date too.
+	Pace time.Duration
 	// Current is set by the caller once the ledger has all that was logged before the stream began.
 	Current bool
 	// Waves is set by the caller, to the same for all of a node's conversations.

@@ -68,7 +68,7 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 		return nil, earliest(d.sendAt, testAt)
 	}
 
-	orders.Seq, orders.Heard = d.sent.Seq+1, d.heard
+	orders.Seq, orders.Heard, orders.PaceMs = d.sent.Seq+1, d.heard, uint32(d.Pace.Milliseconds())
 	d.sent, d.sendAt = orders, time.Time{}
 	if pressing {
 		d.unheard = orders.Seq
@@ -77,7 +77,7 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 	}
 	if d.unheard != 0 {
 		orders.WantsReceipt = true
-		d.sendAt = now.Add(resendAfter + resendAfter*time.Duration(d.resends*d.resends)/32)
+		d.sendAt = now.Add(max(resendAfter, d.Pace/2) + resendAfter*time.Duration(d.resends*d.resends)/32)
 	}
 	return orders, earliest(d.sendAt, testAt)
 }

@@ -18,6 +18,10 @@ const (
 	maxSilence = 30 * time.Second
 	// It gets at least this long if blobs are moving meanwhile, since reports may be queued behind them.
 	crowdedSilence = 12 * time.Second
+	// One that keeps saying that it is busy gets this long. The leader waits 10 s at least for a sign of progress.
+	busySilence = 7 * time.Second
+	// A node's pace counts for at most this much.
+	maxPace = maxBeat
 
 	// A stream that is still acknowledged at these ages ends an outage, and
 	// shows that moving helped.
@@ -26,6 +30,8 @@ const (
 
 	minRedial = 20 * time.Millisecond
 	maxRedial = 2 * time.Second
+	// Workers that a node has turned away come back over at least and at most this long.
+	minReturn, maxReturn = 2 * time.Second, 16 * time.Second
 
 	// Being woken this late means that the worker was paused.
 	overslept = 500 * time.Millisecond
@@ -37,6 +43,7 @@ type link struct {
 	roundTrip, deviation time.Duration // smoothed as TCP does; zero until measured
 	moves                int           // nodes given up on since a stream last settled
 	downSince            time.Time     // zero outside an outage
+	pace                 time.Duration // as a node last gave it
 }
 
 // stream is the part of that which starts afresh with each node.
@@ -52,6 +59,7 @@ type stream struct {
 	changed     bool      // the node should hear of something other than news
 	full        bool      // the latest report left news behind
 	silentSince time.Time // while waiting
+	busyAt      time.Time // when the node last said that it was busy
 	lastAt      time.Time // of report awaited
 	repeatAt    time.Time
 	beatSkew    time.Duration
@@ -85,14 +93,35 @@ func (a *Planner) Connected(now time.Time) {
 // Disconnected says that a stream has ended or a dial has failed, and returns
 // how long to wait before dialling the next node. The wait is a share of the
 // outage so far: a short one costs little more, and a long one few dials.
-func (a *Planner) Disconnected(now time.Time) time.Duration {
+func (a *Planner) Disconnected(now time.Time) (pause time.Duration) {
 	l := &a.link
 	if l.downSince.IsZero() || l.acked > 0 && now.Sub(l.since) >= workingAge {
-		l.downSince = now
+		l.downSince, pause = now, a.placeWithin(l.pace) // the node's other workers may have lost it too
 	}
 	l.stream = stream{}
-	return a.jitter(min(minRedial+now.Sub(l.downSince)/5, maxRedial))
+	return pause + a.jitter(min(minRedial+now.Sub(l.downSince)/5, maxRedial))
 }
+
+// TurnedAway is [Planner.Disconnected] for a dial that a node had no time for.
+func (a *Planner) TurnedAway(now time.Time) time.Duration {
+	a.Disconnected(now)
+	return minRedial + a.placeWithin(min(max(minReturn, now.Sub(a.link.downSince)), maxReturn))
+}
+
+// placeWithin draws the worker's moment in a span that a crowd shares. Those that hold work take the first half.
+func (a *Planner) placeWithin(span time.Duration) time.Duration {
+	if span == 0 {
+		return 0
+	}
+	place := time.Duration(a.random.Uint64() % uint64(span/2))
+	if !a.HoldsWork() {
+		place += span / 2
+	}
+	return place
+}
+
+// HoldsWork reports whether some job may be waiting for this worker.
+func (a *Planner) HoldsWork() bool { return len(a.attempts) > 0 }
 
 // waiting reports whether the node owes an acknowledgement.
 func (l *link) waiting() bool { return l.awaited > l.acked }
@@ -110,7 +139,7 @@ func (a *Planner) allowForPause(now time.Time) {
 func (a *Planner) hear(now time.Time, o *pb.Orders) {
 	a.allowForPause(now)
 	l := &a.link
-	l.heard = o.Seq
+	l.heard, l.pace = o.Seq, min(time.Duration(o.PaceMs)*time.Millisecond, maxPace)
 	if o.WantsReceipt && l.receiptAt.IsZero() {
 		l.receiptAt = now.Add(receiptDelay)
 	}
@@ -129,7 +158,7 @@ func (a *Planner) hear(now time.Time, o *pb.Orders) {
 		l.moves = 0
 	}
 	for n := range a.allNews {
-		n.acknowledge(now, l.acked)
+		n.acknowledge(l.acked, now.Add(remindAfter+l.pace))
 	}
 }
 
@@ -149,7 +178,7 @@ func (a *Planner) await(now time.Time) {
 		l.silentSince = now
 	}
 	// Counting time, not reports, keeps a busy worker from backing off sooner.
-	wait := l.timeout() + now.Sub(l.silentSince)/8
+	wait := max(l.timeout(), l.pace/4) + now.Sub(l.silentSince)/8
 	if len(a.questions) > 0 {
 		wait = min(wait, minBeat) // the referee's timeout must hold many tries
 	}
@@ -170,13 +199,16 @@ func (l *link) timeout() time.Duration {
 // silenceLimit grows when moving has not helped twice over: then the trouble is
 // probably load, and handshakes would add to it.
 func (l *link) silenceLimit() time.Duration {
-	return min(max(minSilence, 6*l.timeout())<<min(l.moves/2, 4), maxSilence)
+	return min(max(minSilence, 6*l.timeout())<<min(l.moves/2, 4)+l.pace, maxSilence)
 }
 
 // planMove gives up on a silent node, and reports whether it did.
 func (a *Planner) planMove(now time.Time) bool {
 	l := &a.link
 	limit := l.silenceLimit()
+	if l.busyAt.After(l.silentSince) {
+		limit = max(limit, min(l.busyAt.Sub(l.silentSince)+limit, busySilence))
+	}
 	if a.traffic.movedAt.After(l.silentSince.Add(minSilence / 2)) {
 		limit = max(limit, crowdedSilence)
 	}

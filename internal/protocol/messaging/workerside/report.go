@@ -36,9 +36,9 @@ type news struct {
 	remindAt time.Time // when to send it, if not riding
 }
 
-func (n *news) acknowledge(now time.Time, acked uint64) {
+func (n *news) acknowledge(acked uint64, remindAt time.Time) {
 	if n.riding && n.since <= acked {
-		*n = news{remindAt: now.Add(remindAfter)}
+		*n = news{remindAt: remindAt}
 	}
 }
 
@@ -108,16 +108,19 @@ func (a *Planner) reportDue(now time.Time) bool {
 // the sooner the leader needs a sign of progress, and an open question has less
 // time still. The node sizes its waves by how fast staging goes.
 func (a *Planner) beat() time.Duration {
-	if len(a.questions) > 0 || a.count(fetching)+a.count(staging) > 0 {
+	if a.count(fetching)+a.count(staging) > 0 {
 		return minBeat
 	}
 	beat := maxBeat
+	if len(a.questions) > 0 {
+		beat = minBeat
+	}
 	for _, t := range a.wanted {
 		if t.run != None {
 			beat = min(beat, max(minBeat, a.link.lastAt.Sub(t.startedAt)/8))
 		}
 	}
-	return beat
+	return max(beat, a.link.pace)
 }
 
 func (a *Planner) report(now time.Time) {

@@ -90,6 +90,9 @@ func (a *Planner) Next(now time.Time) (actions []Action, wake time.Time) {
 // Ordered takes in orders from the current stream, and reports whether they
 // were newer than any before.
 func (a *Planner) Ordered(now time.Time, o *pb.Orders) bool {
+	if o.Busy {
+		a.link.busyAt = now
+	}
 	if !a.link.up || o.Seq <= a.link.heard {
 		return false
 	}
