@@ -22,6 +22,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/fleet"
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
+	"github.com/twinstep/twinstep/internal/network/duplex"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/network/transfer"
@@ -180,8 +181,9 @@ func (n *node) authorizeBlob(r *http.Request, d blob.Digest, upload bool, size i
 
 func (n *node) serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	var requests inFlight
+	handler := duplex.Handler(twinstepv1connect.FleetServiceAttendProcedure, limit.Buffered(slowest.Responses(n.routes())))
 	server := &http.Server{
-		Handler: requests.track(limit.Buffered(slowest.Responses(n.routes()))), TLSConfig: tlsConfig,
+		Handler: requests.track(handler), TLSConfig: tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 64, MaxReadFrameSize: 16 << 10,

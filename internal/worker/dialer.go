@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/twinstep/twinstep/internal/network/duplex"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -116,7 +117,7 @@ func (d *dialer) dial(ctx context.Context, node string, urgent bool) (Link, erro
 	call.RequestHeader().Set(identity.CommitmentHeader, format.Rules.Version)
 	call.RequestHeader().Set(identity.KnownNodesHeader, d.told)
 	call.RequestHeader().Set(identity.MarkHeader, d.mark.latest)
-	stream, err := fleetAt(node, wholeMessages{conn}).Attend(ctx)
+	stream, err := fleetAt(node, duplex.Client{RoundTripper: conn}).Attend(ctx)
 	if err != nil {
 		conn.Close()
 		return nil, err
@@ -203,7 +204,9 @@ func newTransport(config *tls.Config) *http.Transport {
 // connect waits for the worker's turn at a node.
 func (d *dialer) connect(ctx context.Context, config *tls.Config, node string, urgent bool) (*http.ClientConn, error) {
 	transport := newTransport(config)
-	transport.TLSClientConfig.NextProtos = []string{identity.ProtoIdleWorker}
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	transport.TLSClientConfig.NextProtos = []string{identity.ProtoIdleWorker, "http/1.1"}
 	if urgent {
 		transport.TLSClientConfig.NextProtos[0] = identity.ProtoBusyWorker
 	}

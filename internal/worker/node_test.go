@@ -17,6 +17,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/twinstep/twinstep/internal/network/duplex"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -78,6 +79,7 @@ func newCluster(t testing.TB, nodes int) *cluster {
 			maps.Copy(w.Header(), c.header)
 			mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), requestKey{}, r)))
 		})
+		server.Handler = duplex.Handler(twinstepv1connect.FleetServiceAttendProcedure, server.Handler)
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		go server.ServeTLS(listener, "", "")
 		t.Cleanup(func() { server.Close() })

@@ -1,23 +1,13 @@
-package worker
+package duplex
 
 import (
 	"encoding/binary"
 	"io"
-	"net/http"
 )
 
 // Connect writes a streamed message in two parts: a flag and a length, and then
-// its bytes. HTTP/2 would send each in a packet of its own, and wake the node twice.
+// its bytes. net/http would send each in a packet of its own, and wake the node twice.
 const envelopeBytes = 5
-
-// wholeMessages sends each message of a request's stream with its envelope.
-type wholeMessages struct{ http.RoundTripper }
-
-func (w wholeMessages) RoundTrip(r *http.Request) (*http.Response, error) {
-	joined := *r
-	joined.Body = &joiner{ReadCloser: r.Body}
-	return w.RoundTripper.RoundTrip(&joined)
-}
 
 // A joiner's reads never end between an envelope and its message, if p has the room.
 type joiner struct {
