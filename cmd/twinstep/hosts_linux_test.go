@@ -2,13 +2,16 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
@@ -43,4 +46,17 @@ func TestAWorkerSaysWhatItsHostDoesToIt(t *testing.T) {
 	}
 	token.Nodes = []string{firewall.Listener.Addr().String()}
 	s.startUntil("proxy or firewall", "twinstep", "worker", "--data", "office", "--token", token.String())
+}
+
+func TestACloudsNoticeEndsAWorkerAsSIGTERMDoes(t *testing.T) {
+	s := newSite(t, 1)
+	var preempted atomic.Bool
+	cloud := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, strings.ToUpper(fmt.Sprint(preempted.Load())))
+	}))
+	t.Cleanup(cloud.Close)
+	cmd := s.startUntil("connected to the cluster", "twinstep", "worker", "--wasm-only", "--data", "east", "--token", s.joinToken("east"), "--spot", "gcp="+cloud.URL)
+	preempted.Store(true)
+	defer time.AfterFunc(time.Minute, func() { cmd.Process.Kill() }).Stop()
+	s.must(cmd.Wait())
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/machine/spot"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/format"
@@ -36,6 +37,7 @@ func workerCommand(a *cli.App) *cobra.Command {
 		misbehave string
 		nice      int
 		timeLimit time.Duration
+		cloud     spot.Service
 	)
 	command := &cobra.Command{
 		Use:   "worker",
@@ -84,6 +86,9 @@ check one.`,
 	// machine costs by the hour. The gain was not measured. See journal/bugs/liveness-2-idle-exit.md.
 	flags.DurationVar(&config.IdleExit, "idle-exit", 0, "exit after this long without work")
 	flags.DurationVar(&config.Grace, "grace", defaultGrace, "exit this long after SIGTERM at the latest; 0 to finish every run in hand")
+	// Gives a spot machine the whole of its notice to save its runs. It is off because no other machine should ask a metadata service.
+	// Turn it on for spot machines. The gain was not measured. See journal/notices.md.
+	flags.Var(&cloud, "spot", "leave as on SIGTERM when the cloud (aws, gcp or azure) gives notice at its metadata service's URL")
 	// Saves the work of a machine that is lost. It is off because only the machines of an interchangeable owner can use each other's checkpoints.
 	// Turn it on for a rented fleet that has a network file system. See journal/snapshots.md.
 	flags.StringVar(&config.SharedDir, "shared", "", "leave checkpoints in `DIR`, which all machines of an interchangeable owner share")
@@ -141,6 +146,7 @@ check one.`,
 		config.Log = logs.Logger()
 		config.Programs.Report(config.Log)
 		leaveRoom(&config, flags)
+		config.Evicted = cloud.Watch(cmd.Context(), config.Log)
 		if nice > 0 {
 			if err := lowerPriority(nice); err != nil {
 				config.Log.Warn("cannot lower the worker's priority", "error", err)

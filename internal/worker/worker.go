@@ -78,6 +78,8 @@ type Config struct {
 	// stay a little for questions, and return. It does so within Grace, unless that is zero.
 	Drain <-chan struct{}
 	Grace time.Duration
+	// Evicted is like Drain, and brings the time that the machine has left.
+	Evicted <-chan time.Duration
 	// SharedDir, if set, is where the machines of its owner leave checkpoints for each other (shared.go).
 	SharedDir string
 	// Controls are nil unless a person looks after this worker through its directory.
@@ -246,7 +248,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) (e
 		trace.SignCommitment(key, t.Task, t.Commitment) // the key may be new
 		w.traces[w.planner.Found(t.Task, t.Commitment)] = t
 	}
-	if cfg.Drain != nil {
+	if cfg.Drain != nil || cfg.Evicted != nil {
 		w.goroutines.Go(w.awaitDrain)
 	}
 	if noJail != nil {
@@ -291,16 +293,24 @@ func (w *worker) awaitJail() {
 	}
 }
 
+// awaitDrain may hear both a notice and a signal. The earlier deadline holds.
 func (w *worker) awaitDrain() {
-	select {
-	case <-w.cfg.Drain:
-		w.cfg.Log.Info("draining: finishing the runs in hand if there is time, and taking no more", "grace", w.cfg.Grace)
+	for drain := w.cfg.Drain; ; {
+		grace := w.cfg.Grace
+		select {
+		case <-drain:
+			drain = nil
+		case grace = <-w.cfg.Evicted:
+			w.cfg.Log.Info("the cloud is taking this machine back")
+		case <-w.ctx.Done():
+			return
+		}
+		w.cfg.Log.Info("draining: finishing the runs in hand if there is time, and taking no more", "grace", grace)
 		w.tell(func(now time.Time) {
-			if w.planner.Drain(); w.cfg.Grace > 0 {
-				w.planner.LeaveBy(now.Add(w.cfg.Grace))
+			if w.planner.Drain(); grace > 0 {
+				w.planner.LeaveBy(now.Add(grace))
 			}
 		})
-	case <-w.ctx.Done():
 	}
 }
 
