@@ -23,7 +23,7 @@ work() {
 	local end=$1 token=$2 limit=0 status=0 told=0 data
 	local memory_mb=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
 	shift 2
-	((memory_mb > 0)) || memory_mb=$(awk '/^MemTotal:/ { print int($2 * 0.9 / 1024) }' /proc/meminfo)
+	((memory_mb > 0)) || memory_mb=$(sinfo --noheader --Node --nodes "$SLURMD_NODENAME" --format %m | head -n 1) # it has the whole node
 	data=$(mktemp -d -t twinstep.XXXXXX) || return
 	# Slurm signals the worker too. This shell stays to clean up after it.
 	trap told=1 TERM

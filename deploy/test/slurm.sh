@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs a batch on workers that a real Slurm starts, on loopback, and cancels one of them
-# in mid-run. It needs root, and Debian's slurmctld, slurmd, slurm-client, munge and jq.
+# in mid-run. Then it rents a trusted worker for a second batch.
+# It needs root, and Debian's slurmctld, slurmd, slurm-client, munge and jq.
 # shellcheck source=common.sh
 . "$(dirname "$0")/common.sh"
 
@@ -24,7 +25,7 @@ ProctrackType=proctrack/linuxproc
 SlurmdParameters=config_overrides
 SchedulerParameters=batch_sched_delay=0
 ReturnToService=2
-KillWait=1
+KillWait=10
 NodeName=n[1-4] NodeHostname=$(hostname -s) NodeAddr=127.0.0.1 Port=[$((port + 21))-$((port + 24))] CPUs=1 RealMemory=2000
 PartitionName=all Nodes=n[1-4] Default=YES
 END
@@ -43,7 +44,7 @@ allocate() { sbatch --parsable --output "job-%j.log" --time 10 "$1" "$repository
 north=$(allocate --nodelist=n1,n2 north.token --idle-exit 10s)
 south=$(allocate --nodelist=n3 south.token --idle-exit 10s)
 # This one is so slow that it is sure to be in mid-run when it is cancelled.
-doomed=$(allocate --nodelist=n4 south.token --misbehave slow:factor=200)
+doomed=$(allocate --nodelist=n4 south.token --misbehave slow:factor=200 --grace 2s)
 eventually holds 'map(select(.state == "active" and .slots == 1)) | length == 4' twinstep workers
 
 twinstep sweep ocean 'nx=16 ny=16 seed={1..24} wind=100' --steps 200000 >night.jsonl
@@ -51,8 +52,18 @@ twinstep submit night.jsonl --batch night
 eventually holds 'any(.name == "n4" and .running > 0)' twinstep workers
 sleep 1
 scancel "$doomed"
+
+# The node's own pool is drained, so these replays can end only on a worker that trusted.sh rents.
+twinstep workers drain referee/node-1
+(umask 077 && twinstep owner add replayers --slots 0 >replayers.token)
+TRUSTED_WITHIN=1 TRUSTED_MAX_NODES=2 TRUSTED_EVERY=1 TRUSTED_LINGER=1 \
+	"$repository/deploy/slurm/trusted.sh" replayers replayers.token --nodelist=n4 --output 'trusted-%j.log' >trusted.log 2>&1 &
+twinstep sweep ocean 'nx=16 ny=16 seed={31..35} wind=100' --steps 200000 >replayed.jsonl
+twinstep submit replayed.jsonl --batch replayed --trusted-share 1
+check_outputs replayed replayed.jsonl
 check_outputs night night.jsonl
 holds 'any(.name == "n4" and .state != "active" and .vouched == 0)' twinstep workers || fail "n4 was not cancelled in mid-run"
+grep -q 'the worker stops.*told to stop' "job-$doomed.log" || fail "n4 was not given its grace"
 
 # The others give their nodes back by themselves.
 eventually queue_is_empty
@@ -63,3 +74,6 @@ for job in "$north" "$south"; do
 done
 north_is_gone() { twinstep workers remove --owner north && holds 'all(.owner != "north")' twinstep workers; }
 eventually north_is_gone
+grep -q 'replayers/trusted-.* is drained' trusted.log || fail "the trusted worker was not ended"
+eventually holds 'all(.owner != "replayers")' twinstep workers
+[ -z "$(ls tmp)" ] || fail "the workers left files behind: $(ls tmp)"
