@@ -3,12 +3,14 @@ package coordinator_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +19,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/network/duplex"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
@@ -127,4 +131,22 @@ func TestAnotherTokenCannotTakeOverAWorker(t *testing.T) {
 		t.Errorf("got %v", errors.Join(withItsOwnKey, withTheVictimsKey, withAWeakKey))
 	}
 	must(victim.say(&pb.Report{}))
+}
+
+func TestARevokedWorkerGainsNothingByResumingItsSession(t *testing.T) {
+	r := newRig(t, 1)
+	p := r.puppet("north")
+	certificate := must(must(config.Load(r.dir + "/node-1.conf")).CA.CertifyWorker("north", "north", p.key.Public().(ed25519.PublicKey)))
+	session := identity.WorkerTLS(r.admin.Pin, &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: p.key})
+	var resumed atomic.Bool
+	session.VerifyConnection = func(state tls.ConnectionState) error { resumed.Store(state.DidResume); return nil }
+	p.web = &http.Client{Transport: duplex.Client{RoundTripper: &http.Transport{TLSClientConfig: session}}}
+	p.dial()
+	must(p.say(&pb.Report{}))
+
+	must(0, r.RevokeOwnerTokens(r.ctx, "north"))
+	p.dial()
+	if _, err := p.say(&pb.Report{}); connect.CodeOf(err) != connect.CodeUnauthenticated || !resumed.Load() {
+		t.Errorf("got %v, want a refusal; resumed: %v", err, resumed.Load())
+	}
 }

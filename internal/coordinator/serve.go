@@ -195,6 +195,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, tlsConfig *tls.
 	defer requests.wait() // the replica must outlive them
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	limiter := &limit.ConnLimiter{Listener: listener, MaxStrangers: maxStrangers, StrangerStay: strangerStay, MaxBytes: cmp.Or(n.cfg.CallerBytes, config.CallerMemoryBytes())}
+	limiter.MaxConnections = n.fleet.MaxConnections()
 	if err := server.ServeTLS(limiter, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		server.Close()
 		return err

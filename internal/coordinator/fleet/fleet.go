@@ -16,8 +16,11 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
+	"github.com/twinstep/twinstep/internal/machine"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/notify"
@@ -57,14 +60,16 @@ type Fleet struct {
 	outages *outage.Tracker
 	log     *slog.Logger
 
-	attendees  attendance
-	lanes      [lanes]lane
-	outbox     *outbox
-	heartbeats *heartbeats
-	waves      nodeside.Waves
-	newBatch   notify.Notifier
-	cores      int
-	handshakes *limit.Pacer
+	attendees   attendance
+	lanes       [lanes]lane
+	outbox      *outbox
+	heartbeats  *heartbeats
+	waves       nodeside.Waves
+	newBatch    notify.Notifier
+	cores       int
+	handshakes  *limit.Pacer
+	maxFiles    int
+	warnOfFiles rate.Sometimes
 
 	// What workers have in hand: see limits.go.
 	streams  limit.Quota[uint32]
@@ -76,7 +81,7 @@ func New(cfg *config.Config, l Ledger, referee Referee, outages *outage.Tracker,
 	cores := runtime.GOMAXPROCS(0)
 	return &Fleet{
 		cfg: cfg, ledger: l, referee: referee, outages: outages, log: log, outbox: newOutbox(), heartbeats: newHeartbeats(), newBatch: notify.New(),
-		cores: cores, handshakes: limit.NewPacer(handshakesPerCore * cores),
+		cores: cores, handshakes: limit.NewPacer(handshakesPerCore * cores), maxFiles: machine.MaxFiles(), warnOfFiles: rate.Sometimes{Interval: time.Minute},
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/limit"
 )
 
 // A large fleet can overload a node, and whatever it then does in a hurry adds to the load. So a node tells its workers
@@ -35,8 +36,19 @@ func (f *Fleet) AwaitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 	if !busy && !slices.Contains(hello.SupportedProtos, identity.ProtoIdleWorker) {
 		return nil, nil
 	}
+	if f.Size() >= f.MaxConnections()-f.spareFiles() { // the rest is for labs, nodes and blobs
+		f.warnOfFiles.Do(func() {
+			f.log.Warn("turning workers away: raise this node's limit on open files (LimitNOFILE, or ulimit -Hn)", "limit", f.maxFiles, "workers", f.Size())
+		})
+		return nil, limit.ErrCrowded
+	}
 	return nil, f.handshakes.Await(busy)
 }
+
+// MaxConnections is how many the node can have in all. It would stop if its ledger could not open a file.
+func (f *Fleet) MaxConnections() int { return f.maxFiles - f.spareFiles() }
+
+func (f *Fleet) spareFiles() int { return min(f.maxFiles/4, 1500) }
 
 // PaceHandshakes gives those turns until ctx ends.
 func (f *Fleet) PaceHandshakes(ctx context.Context) { f.handshakes.Run(ctx) }

@@ -22,11 +22,14 @@ type ConnLimiter struct {
 	MaxStrangers int
 	StrangerStay time.Duration
 	MaxBytes     int64
+	// Beyond MaxConnections in all, the oldest stranger goes too. Zero means no bound.
+	MaxConnections int
 
 	arrived atomic.Int64 // bytes, since memory was last added up
 
 	mu   sync.Mutex
 	held map[string]*list.List // oldest first, by holder
+	open int
 }
 
 // A Holder is who a connection belongs to.
@@ -77,7 +80,7 @@ func (d *ConnLimiter) seat(v *visit, holder Holder) {
 	seats := d.held[holder.Name]
 	v.holder, v.place = holder, seats.PushBack(v)
 	v.exempt.Store(holder.Exempt)
-	if seats.Len() > holder.Connections {
+	if d.open++; seats.Len() > holder.Connections || d.MaxConnections > 0 && d.open > d.MaxConnections {
 		oldest := seats.Front().Value.(*visit)
 		d.unseat(oldest)
 		oldest.Conn.Close()
@@ -89,6 +92,7 @@ func (d *ConnLimiter) unseat(v *visit) {
 		return
 	}
 	v.evict.Stop()
+	d.open--
 	seats := d.held[v.holder.Name]
 	if seats.Remove(v.place); seats.Len() == 0 {
 		delete(d.held, v.holder.Name)

@@ -10,7 +10,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -133,6 +132,9 @@ func (h Herd) play(ctx context.Context, r *rehearsal) error {
 	if err := r.witness.Collect(ctx, r.client, b); err != nil {
 		return err
 	}
+	if h.KillLeader && w.killedAt.IsZero() {
+		return errors.New("the batch ended before its peak, so no leader was killed: try more workers")
+	}
 	stories, err := r.stories(ctx, b)
 	if err != nil {
 		return err
@@ -221,7 +223,8 @@ func (h Herd) follow(ctx context.Context, w *herdWatch, b *promise.Batch, bell c
 	if err != nil {
 		return err
 	}
-	shares := []int{1, 50, 90, 99}
+	// Most jobs are checked in the second round, since a checker is drawn only once the first run has ended.
+	shares, peak, endedBefore := []int{10, 50, 90, 99}, bell.After(bell.First), 0
 	return w.until(ctx, "the batch to end", func() (int, error) {
 		now, err := w.client.Batch(ctx, b.Name)
 		if err != nil {
@@ -234,10 +237,12 @@ func (h Herd) follow(ctx context.Context, w *herdWatch, b *promise.Batch, bell c
 		}
 		switch {
 		case !h.KillLeader || !w.killedAt.IsZero():
-		case !slices.Contains(shares, 1):
+		case time.Now().Before(peak):
+			if endedBefore = ended; time.Until(peak) < time.Second { // at the peak, asking would take too long
+				leader, err = w.cluster.Leader(ctx)
+			}
+		case 100*(ended-endedBefore) >= h.Workers:
 			err = w.kill(ctx, leader, b)
-		case time.Until(bell.After(time.Now())) < time.Second: // at the peak, asking would take too long
-			leader, err = w.cluster.Leader(ctx)
 		}
 		return h.Workers - ended, errors.Join(err, w.crashes())
 	})
