@@ -136,7 +136,7 @@ func TestAnotherTokenCannotTakeOverAWorker(t *testing.T) {
 func TestARevokedWorkerGainsNothingByResumingItsSession(t *testing.T) {
 	r := newRig(t, 1)
 	p := r.puppet("north")
-	certificate := must(must(config.Load(r.dir + "/node-1.conf")).CA.CertifyWorker("north", "north", p.key.Public().(ed25519.PublicKey)))
+	certificate := must(must(config.Load(r.dir+"/node-1.conf")).CA.CertifyWorker("north", "north", p.key.Public().(ed25519.PublicKey)))
 	session := identity.WorkerTLS(r.admin.Pin, &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: p.key})
 	var resumed atomic.Bool
 	session.VerifyConnection = func(state tls.ConnectionState) error { resumed.Store(state.DidResume); return nil }

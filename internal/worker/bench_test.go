@@ -75,7 +75,7 @@ type feeder struct {
 }
 
 func (f *feeder) Dial(context.Context, bool) (worker.Link, error) { return f, nil }
-func (f *feeder) Close() error                              { return nil }
+func (f *feeder) Close() error                                    { return nil }
 
 func (f *feeder) Send(r *pb.Report) error {
 	const queued, kept = 32, 4

@@ -6,12 +6,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/testbed/crowd"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
@@ -96,8 +101,31 @@ func (w *herdWatch) spend(ctx context.Context, what string, part func() error) e
 		}
 		w.Say("  Node %d used %.1f s of processor time, and saw %d elections. It %s, with %d workers in %d MB.",
 			n.Number, float64(is.CpuMs-was.CpuMs)/1000, is.Term-was.Term, role, is.Workers, is.MemoryBytes/1e6)
+		w.Say("    Its longest holds of the ledger's lock, in seconds: %s", w.longestHolds(ctx, i))
 	}
 	return err
+}
+
+var longestHold = regexp.MustCompile(`(?m)^twinstep_ledger_lock_longest_seconds\{holder="(.*)"\} (.*)$`)
+
+// longestHolds reads a node's metrics.
+func (w *herdWatch) longestHolds(ctx context.Context, node int) string {
+	token, _ := identity.ParseToken(w.Token) // the client has parsed it
+	transport := &http.Transport{TLSClientConfig: identity.ClientTLS(token.Pin, nil), DisableKeepAlives: true}
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+token.Nodes[node]+"/metrics", nil)
+	request.Header.Set("Authorization", "Bearer "+w.Token)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body) // what is cut off is not shown
+	var holds []string
+	for _, match := range longestHold.FindAllStringSubmatch(string(text), -1) {
+		seconds, _ := strconv.ParseFloat(match[2], 64)
+		holds = append(holds, fmt.Sprintf("%s %.3f", match[1], seconds))
+	}
+	return strings.Join(holds, ", ")
 }
 
 // kill ends the leader for good, and times the gap in results. The first answer after that may
