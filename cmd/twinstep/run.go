@@ -187,7 +187,7 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 		return err
 	}
 	defer release()
-	digest, err := walk(ctx, a, runner, trace.Job{Task: &pb.Task{Spec: spec}, Input: input, Disk: disk}, out)
+	digest, err := walk(ctx, a, runner, trace.Job{Task: &pb.Task{Spec: spec}, Input: input, Disk: disk, Cores: int(spec.Bundle.GetCores())}, out)
 	const hint = "Run `twinstep program check` on this machine, and then `twinstep audit` to have the cluster replay it."
 	switch {
 	case err == nil && content.Failed(found.Job.Result) && spec.Steps >= found.Job.Result.GetFailedStep():

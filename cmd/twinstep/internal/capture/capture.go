@@ -377,6 +377,7 @@ func (c *Check) CaptureOnce(ctx context.Context, patience time.Duration) (*whole
 	defer disk.Close()
 	roomy := bundle.Bundle{Limits: bundle.Limits{MemoryBytes: max(trialMemoryBytes, uint64(c.Limits.memoryMiB)<<20), DiskBytes: trialDiskBytes}}
 	job.Task.Spec.Bundle, job.Task.Spec.Steps = roomy.Describe(0), trace.DefaultBound
+	job.Cores = bundle.MaxCores // its ranks are not known yet
 	newJob := func() (program.Job, error) {
 		job, err := job.WithChunks(job.Scratch())
 		return job.ForProgram(), err

@@ -73,7 +73,7 @@ func (c *Check) Comparison(say func(format string, args ...any)) *Comparison {
 	q.hasRanks = slices.ContainsFunc(build.Home.Sent(), mpi.IsLauncher)
 	// The lab's own environment and cores show whatever depends on those. Threads that spin could take minutes on a busy machine.
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, cli.TokenVariable+"=") })
-	q.native = outside.Job{Home: build.Home, Root: c.Recorder.Root, HasMPI: c.Recorder.ReplacedMPI, Args: c.Arguments, Unconfined: c.unconfined}
+	q.native = outside.Job{Home: build.Home, Root: c.Recorder.Root, HasMPI: c.Recorder.ReplacedMPI, Cores: int(c.Limits.cores), Args: c.Arguments, Unconfined: c.unconfined}
 	q.native.Env = slices.Concat([]string{"OMP_WAIT_POLICY=passive"}, env, []string{"PYTHONDONTWRITEBYTECODE=1"}, build.Home.Variables)
 	return q
 }
@@ -212,6 +212,11 @@ func (q *Comparison) failedOutside(err error) error {
 func (q *Comparison) judge(ctx context.Context) error {
 	if cpu.X86.HasAVX512F && !q.native.OneCore && slices.ContainsFunc(q.native.Home.Sent(), numericalLibrary.MatchString) {
 		q.say("Warning: the last digits of its results may differ from those at home, even if this job's do not. Its numerical library may use AVX-512 here, and never does in the jail.")
+	}
+	if moved, err := q.renumber(q.folder(bare)); err != nil {
+		return err
+	} else if moved > 0 {
+		q.say("Its ranks number their directories in another order in the jail. So %s had to be found by name.", terminal.Count(moved, "file"))
 	}
 	files, differences, err := outside.Compare([2]string{q.folder(jailed), q.folder(bare)}, q.native.Home.Keep)
 	if err != nil {

@@ -48,6 +48,8 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 	}
 	if err := second.Wait(); err != nil {
 		return q.failedOutside(err)
+	} else if _, err := q.renumber(again); err != nil {
+		return err
 	}
 	harmless := []outside.Experiment{{q.folder(bare), again}}
 	if names, err := q.namesOfDiffering(harmless[0]); err != nil {
@@ -66,11 +68,11 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 	compared := [2]string{q.folder(jailed), q.folder(bare)}
 	left, err := q.remaining(compared, differences, harmless)
 	if err == nil && len(left) > 0 && q.hasRanks && !q.inJailsOrder {
-		if isCause, err := q.tryJailsOrder(ctx, harmless); isCause || err != nil {
+		if isCause, err := q.tryJailsOrder(ctx, left, harmless); isCause || err != nil {
 			return err
 		}
 	}
-	if err == nil && len(left) > 0 && q.hasThreads && !q.native.OneCore && q.native.Home.JobsSession().UsableCores > 1 {
+	if err == nil && len(left) > 0 && q.hasThreads && q.native.Home.JobsSession().UsableCores > 1 {
 		return q.onOneCore(ctx)
 	}
 	if err == nil && len(left) > 0 {
@@ -78,12 +80,12 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 		// the comparison starts again from this run.
 		onHost := q.inOtherJail(ctx, image.HostProcessor)
 		compared[0] = onHost[1]
-		if err = q.blameProcessor(ctx, onHost); err == nil {
+		if err = q.blameProcessor(ctx, onHost, harmless[1:]); err == nil {
 			_, differences, err = outside.Compare(compared, q.native.Home.Keep)
 		}
 		if err == nil {
 			differences = slices.DeleteFunc(differences, func(d outside.Difference) bool {
-				return !slices.ContainsFunc(left, func(l outside.Difference) bool { return l.Name == d.Name }) // workers get that file right
+				return !isAmong(d, left) // workers get that file right
 			})
 			left, err = q.remaining(compared, differences, harmless)
 		}
@@ -161,8 +163,11 @@ func (q *Comparison) onOneCore(ctx context.Context) error {
 	one, build, tree, session := *q, *q.trial.Limits.Captured, *q.native.Home, q.native.Home.JobsSession()
 	session.UsableCores, session.Variables = 1, slices.DeleteFunc(slices.Clone(session.Variables), isCount)
 	tree.Session, build.Home, one.trial.Limits.Captured = &session, &tree, &build
-	one.native.Home, one.native.OneCore = &tree, true
-	one.native.Env = append(slices.DeleteFunc(slices.Clone(q.native.Env), isCount), tree.Variables...)
+	one.hasThreads, one.native.Home, one.native.OneCore = false, &tree, !q.hasRanks
+	if one.native.Env = slices.DeleteFunc(slices.Clone(q.native.Env), isCount); q.hasRanks { // which spin, and so cannot share a core
+		one.native.Env = append(one.native.Env, "OMP_NUM_THREADS=1")
+	}
+	one.native.Env = append(one.native.Env, tree.Variables...)
 	one.dir = q.folder("one-core")
 	if err := os.Mkdir(one.dir, 0o777); err != nil {
 		return err
@@ -176,8 +181,9 @@ func (q *Comparison) onOneCore(ctx context.Context) error {
 	return nil
 }
 
-func (q *Comparison) blameProcessor(ctx context.Context, onHost outside.Experiment) error {
-	names, err := q.namesOfDiffering(onHost)
+// blameProcessor passes over what depends on the clock, because that follows the steps, and an experiment has other ones.
+func (q *Comparison) blameProcessor(ctx context.Context, onHost outside.Experiment, byClock []outside.Experiment) error {
+	names, err := q.namesOfDiffering(onHost, byClock...)
 	if names == "" {
 		return err
 	}
@@ -188,7 +194,7 @@ func (q *Comparison) blameProcessor(ctx context.Context, onHost outside.Experime
 	}
 	// If no replaced instruction has run, rewriting can have changed a result only by mistake.
 	if q.tried.Replaced == nil {
-		if harmed, err := q.namesOfDiffering(q.inOtherJail(ctx, image.LeastRewriting)); err != nil {
+		if harmed, err := q.namesOfDiffering(q.inOtherJail(ctx, image.LeastRewriting), byClock...); err != nil {
 			return err
 		} else if harmed != "" {
 			return cli.Exit(difference{errors.New("the jail gives it wrong results, because it takes some constants for instructions and rewrites them")}, cli.ExitFailed,
@@ -228,7 +234,15 @@ func (q *Comparison) nameCause(ctx context.Context, compared [2]string, left []o
 		hint += " Ranks that take messages as they come, with MPI_ANY_SOURCE or MPI_Waitany, get another order in the jail."
 	}
 	return cli.Exit(difference{errors.New("the jail gives it other results than it gets outside, " + cause)}, cli.ExitFailed,
-		fmt.Sprintf("%s If the difference does no harm, give `--may-differ %s`.", hint, show.ShellWord(left[0].Name)))
+		fmt.Sprintf("%s If the difference does no harm, give `--may-differ %s`.", hint, show.ShellWord(firstOf(left))))
+}
+
+// firstOf returns the name of the first file, or a pattern if it is one of several with numbers, such as the logs of ranks.
+func firstOf(differences []outside.Difference) string {
+	if pattern := outside.Pattern(differences[0].Name); len(differences) > 1 && pattern == outside.Pattern(differences[1].Name) && strings.Trim(pattern, "*./") != "" {
+		return pattern
+	}
+	return differences[0].Name
 }
 
 // choosesProcessor is true of a variable that tells a library which processor it has. To the run outside, that is part of this machine's.
@@ -279,11 +293,24 @@ func (t *Trial) runPlainly(ctx context.Context, leastSteps, steps uint64, out st
 	return SaveEnding(end, job.Disk, out)
 }
 
-func (q *Comparison) namesOfDiffering(e outside.Experiment) (string, error) {
+// differing returns what an experiment changes, beyond what the harmless ones do.
+func (q *Comparison) differing(e outside.Experiment, harmless ...outside.Experiment) ([]outside.Difference, error) {
 	_, differences, err := outside.Compare(e, q.native.Home.Keep)
+	if err != nil || len(harmless) == 0 {
+		return differences, err
+	}
+	return outside.Remaining(e, differences, harmless...)
+}
+
+func (q *Comparison) namesOfDiffering(e outside.Experiment, harmless ...outside.Experiment) (string, error) {
+	differences, err := q.differing(e, harmless...)
 	var names []string
 	for _, d := range differences {
 		names = append(names, d.Name)
 	}
 	return strings.Join(names, ", "), err
+}
+
+func isAmong(d outside.Difference, differences []outside.Difference) bool {
+	return slices.ContainsFunc(differences, func(other outside.Difference) bool { return other.Name == d.Name })
 }

@@ -64,7 +64,7 @@ func (q *Comparison) withoutOrderOfLines(compared [2]string, differences []outsi
 
 // tryJailsOrder has the lab's own MPI combine the values of a reduction in the jail's order. If that changes the
 // results, it may change every number, and to ignore those would hide any other cause. So the comparison begins again from that run.
-func (q *Comparison) tryJailsOrder(ctx context.Context, harmless []outside.Experiment) (isCause bool, err error) {
+func (q *Comparison) tryJailsOrder(ctx context.Context, left []outside.Difference, harmless []outside.Experiment) (isCause bool, err error) {
 	ordered := *q
 	ordered.dir, ordered.inJailsOrder = q.folder("jails-order"), true
 	library := ordered.folder("order.so")
@@ -76,12 +76,7 @@ func (q *Comparison) tryJailsOrder(ctx context.Context, harmless []outside.Exper
 		q.say("Warning: to see what depends on the order in which its ranks add up, it was run outside in the jail's order, but failed: %v.", err)
 		return false, ctx.Err()
 	}
-	experiment := outside.Experiment{q.folder(bare), ordered.folder(bare)}
-	_, changed, err := outside.Compare(experiment, q.native.Home.Keep)
-	if err == nil {
-		changed, err = outside.Remaining(experiment, changed, harmless...)
-	}
-	if err != nil || len(changed) == 0 {
+	if isCause, err := q.orderMatters(ordered.folder(bare), left, harmless); !isCause || err != nil {
 		return false, err
 	}
 	q.say("The order in which its ranks add up may be the cause, so the run outside is repeated with your MPI in the jail's order.")
@@ -93,4 +88,23 @@ func (q *Comparison) tryJailsOrder(ctx context.Context, harmless []outside.Exper
 	q.say("Warning: your MPI adds up the values of ranks in another order than the jail's does. " +
 		"This can change the last digits of what it computes, and a chaotic model makes such a change grow.")
 	return true, nil
+}
+
+// orderMatters reports whether the run in the jail's order has removed one of these differences, or has changed a file that chance does not.
+func (q *Comparison) orderMatters(ordered string, left []outside.Difference, harmless []outside.Experiment) (bool, error) {
+	_, err := q.renumber(ordered)
+	stillLeft, leftErr := q.differing(outside.Experiment{q.folder(jailed), ordered}, harmless...)
+	byOrder, orderErr := q.differing(outside.Experiment{q.folder(bare), ordered})
+	byChance, chanceErr := q.differing(harmless[0])
+	return slices.ContainsFunc(left, func(d outside.Difference) bool {
+		return isAmong(d, byOrder) && !(isAmong(d, stillLeft) && isAmong(d, byChance))
+	}), errors.Join(err, leftErr, orderErr, chanceErr)
+}
+
+// renumber follows a run outside.
+func (q *Comparison) renumber(dir string) (moved int, err error) {
+	if !q.hasRanks {
+		return 0, nil
+	}
+	return outside.Renumber([2]string{q.folder(jailed), dir})
 }

@@ -84,3 +84,17 @@ func TestTheOrderOfLinesAccountsForNothingWithinThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileIsRenumberedOnlyIfItsNameTellsWhichItIs(t *testing.T) {
+	dirs := [2]string{t.TempDir(), t.TempDir()}
+	for i, names := range [2]string{"out_1/tile1 out_2/tile2 day1/map day2/map east/wind", "out_2/tile1 out_1/tile2 day3/map day4/map west/wind"} {
+		for name := range strings.FieldsSeq(names) {
+			os.MkdirAll(filepath.Join(dirs[i], filepath.Dir(name)), 0o700)
+			os.WriteFile(filepath.Join(dirs[i], name), []byte(filepath.Base(name)), 0o600)
+		}
+	}
+	moved, err := Renumber(dirs)
+	if _, left, _ := Compare(dirs, nil); moved != 2 || err != nil || len(left) != 6 {
+		t.Errorf("it moved %d, with the error %v, and left %v", moved, err, left)
+	}
+}

@@ -35,6 +35,7 @@ type kept struct {
 	Args, Writable  []string
 	OneCore, HasMPI bool
 	Timeout         time.Duration
+	Cores           int
 }
 
 // An outcome is what it writes to its fourth descriptor.
@@ -49,9 +50,9 @@ const outcomeDescriptor = 3
 func (o outcome) Error() string { return o.Failure }
 func (o outcome) Unwrap() error { return o.Errno }
 
-// runKept returns how long a command would take on one core. It keeps what it makes at paths that begin with prefix.
+// runKept returns how long a command would take on a worker's cores. It keeps what it makes at paths that begin with prefix.
 func (j Job) runKept(cmd *exec.Cmd, writable []string, prefix string) (time.Duration, error) {
-	run := kept{j.Root, cmd.Dir, j.Home.Folder, prefix + "view", cmd.Path, nil, writable, j.OneCore, j.HasMPI, j.Timeout}
+	run := kept{j.Root, cmd.Dir, j.Home.Folder, prefix + "view", cmd.Path, nil, writable, j.OneCore, j.HasMPI, j.Timeout, max(j.Cores, 1)}
 	run.Root.Bound = append(slices.Clip(run.Root.Bound), "/proc", "/sys", path.Dir(prefix))
 	text, _ := json.Marshal(run)
 	said, err := os.Create(prefix + "outcome")
@@ -123,7 +124,7 @@ func (run kept) toItsEnd() (time.Duration, error) {
 	err := Job{OneCore: run.OneCore, HasMPI: run.HasMPI, Timeout: run.Timeout, afterFirst: reapOrphans}.runConfined(cmd, run.Writable)
 	var used unix.Rusage
 	unix.Getrusage(unix.RUSAGE_CHILDREN, &used)
-	return max(time.Since(began), time.Duration(used.Utime.Nano()+used.Stime.Nano())), err
+	return max(time.Since(began), time.Duration(used.Utime.Nano()+used.Stime.Nano())/time.Duration(run.Cores)), err
 }
 
 // reapOrphans follows the end of the job's first process.

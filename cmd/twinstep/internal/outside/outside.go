@@ -34,6 +34,8 @@ type Job struct {
 	Inputs    []Input
 	// Timeout is zero for a job that may take any time.
 	Timeout time.Duration
+	// Cores is how many a worker would give it. That only changes the time that [Job.Run] reports.
+	Cores int
 	// OneCore shows the job one core, in place of all that we have.
 	OneCore bool
 	// HasMPI lets the job reach this machine's own ports, as the lab's MPI library does when it starts.
@@ -57,7 +59,7 @@ const sharedMemory = "/dev/shm"
 // untouched is the modification time that an input's copy is given after the run, to tell it from the outputs.
 var untouched = time.Unix(1e9, 0)
 
-// Run runs the job in dir, which it creates with some files beside it, and returns how long that would take on one core. The job gets
+// Run runs the job in dir, which it creates with some files beside it, and returns how long that would take on a worker's cores. The job gets
 // copies of its inputs, so it cannot change them. As in the jail, what it prints becomes
 // the files "stdout" and "stderr".
 func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {

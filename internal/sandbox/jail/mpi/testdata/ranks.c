@@ -11,6 +11,12 @@ static int from[N], to[N], rank, size;
 static MPI_Comm comm;
 static FILE *out;
 
+#ifdef OPEN_MPI
+enum { IS_OPEN_MPI = 1 };
+#else
+enum { IS_OPEN_MPI = 0 };
+#endif
+
 #define EACH(count) for (int i = 0; i < count; i++)
 #define IGNORED MPI_STATUS_IGNORE
 
@@ -70,8 +76,8 @@ static void collective(void) {
 	case 5: EITHER(Allgather, allgather, all_from, n * ints, MPI_INT, TO, n, type); break;
 	case 6: EITHER(Allgatherv, allgatherv, all_from, counts[rank], type, TO, counts, at, type); break;
 	case 7: EITHER(Alltoall, alltoall, all_from, n, type, TO, n * ints, MPI_INT); break;
-	case 8: EITHER(Alltoallv, alltoallv, all_from, pairs, at, type, TO, pair_ints, plain_at, MPI_INT); break;
-	case 9: EITHER(Alltoallw, alltoallw, FROM, pair_ints, plain_bytes_at, plain_types, TO, pairs, bytes_at, types); break;
+	case 8: EITHER(Alltoallv, alltoallv, n ? all_from : FROM, pairs, at, type, TO, pair_ints, plain_at, MPI_INT); break; /* Open MPI 4.1 hangs later if an empty one is in place */
+	case 9: MPI_Alltoallw(FROM, pair_ints, plain_bytes_at, plain_types, TO, pairs, bytes_at, types, comm), show("alltoallw"); break; /* Open MPI 4.1 crashes in the other form */
 	case 10: EITHER(Bcast, bcast, rank == root ? from : to, N, MPI_INT, root);
 	}
 }
@@ -94,7 +100,7 @@ static void reduction(void) {
 	switch (pick(13)) {
 	case 0: FILL(int, MPI_INT, ops[pick(10)], v[i] = SMALL - 1)
 	case 1: FILL(long, MPI_LONG, ops[pick(10)], v[i] = SMALL - 1)
-	case 2: FILL(unsigned, MPI_UNSIGNED, ops[pick(10)], v[i] = SMALL - 1)
+	case 2: FILL(unsigned, MPI_UNSIGNED, ops[pick(10)], v[i] = SMALL - IS_OPEN_MPI) /* MPICH 4.0 compares them as signed */
 	case 3: FILL(short, MPI_SHORT, ops[pick(10)], v[i] = SMALL - 1)
 	case 4: FILL(unsigned char, MPI_UNSIGNED_CHAR, ops[pick(10)], v[i] = SMALL)
 	case 5: FILL(double, MPI_DOUBLE, ops[pick(4)], v[i] = SMALL - 1.5)
@@ -109,7 +115,9 @@ static void reduction(void) {
 	if (way == 0 && (rank != root || root != 0)) in_place = 0; /* MPICH 4.0 crashes if a long one is in place at another root */
 	if (way >= 3) in_place = 0; /* that leaves some of the buffer undefined */
 	void *given = in_place ? memcpy(to, values, sizeof to), MPI_IN_PLACE : values;
-	fprintf(out, "%d elements, in place %d\n", n, in_place);
+	char name[MPI_MAX_OBJECT_NAME];
+	MPI_Type_get_name(t, name, &(int){0}), fprintf(out, "%d of %s, in place %d\n", n, name, in_place);
+	EACH(10) if (op == ops[i]) fprintf(out, "operation %d\n", i);
 	switch (way) {
 	case 0: EITHER(Reduce, reduce, given, to, n, t, op, root); break;
 	case 1: EITHER(Allreduce, allreduce, given, to, n, t, op); break;
@@ -243,7 +251,9 @@ static void files(void) {
 	MPI_Comm_rank(MPI_COMM_WORLD, &first), MPI_Bcast(&first, 1, MPI_INT, 0, comm), sprintf(name, "field-%d", first);
 	MPI_Error_class(MPI_File_open(comm, name, MPI_MODE_RDONLY, MPI_INFO_NULL, &f), to + N - 1);
 	MPI_File_open(comm, name, MPI_MODE_CREATE | MPI_MODE_EXCL | MPI_MODE_RDWR, MPI_INFO_NULL, &f);
-	MPI_File_write_ordered(f, FROM, rank + 1, type, &s), MPI_Get_count(&s, MPI_INT, to + N - 2), MPI_Barrier(comm), MPI_File_get_position_shared(f, offsets), MPI_Barrier(comm);
+	if (IS_OPEN_MPI) MPI_File_write_ordered(f, FROM, rank + 1, type, &s);
+	else MPI_File_write_ordered(f, FROM, (rank + 1) * ints, MPI_INT, &s); /* MPICH 4.0 writes rubbish from some resized datatypes */
+	MPI_Get_count(&s, MPI_INT, to + N - 2), MPI_Barrier(comm), MPI_File_get_position_shared(f, offsets), MPI_Barrier(comm);
 	MPI_Type_size(view, &count), count /= sizeof(int);
 	MPI_File_set_view(f, head, MPI_INT, view, "native", MPI_INFO_NULL);
 	MPI_File_write_all(f, from, count, MPI_INT, IGNORED), MPI_File_get_position(f, offsets + 1), MPI_File_get_byte_offset(f, count + 1, offsets + 2);
