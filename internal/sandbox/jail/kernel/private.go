@@ -100,7 +100,7 @@ func readExchange(mm *addressSpace, world *mail.World, rank int, r *jail.Registe
 		return nil, failure("it asked for an exchange of messages that makes no sense: look for a rank that does not exist, or a stray pointer")
 	}
 	for i, t := range x.Transfers {
-		if x.movedBytes += min(t.Moved, t.Size); t.Flags&mail.Done != 0 || t.Flags&(mail.Send|mail.Peek) == mail.Peek {
+		if x.movedBytes += min(t.Moved, t.Size); t.Flags&mail.Done != 0 {
 			continue
 		} else if x.Buffers[i], ok = mm.usable(t.Addr, t.Size, t.Flags&mail.Send == 0); !ok {
 			return nil, failure("it gave MPI a buffer that it may not use itself: look for a stray pointer, or a count that is too large")

@@ -7,7 +7,7 @@ const (
 	Send = 1 << iota
 	// Awaited is for a receive that the exchange waits for.
 	Awaited
-	// Peek is for a receive that only learns of a message, and leaves it.
+	// Peek is for a receive that gets only the first fragment of a message, and leaves the message.
 	Peek
 	Done
 )
@@ -149,11 +149,11 @@ func (x *Exchange) receiveFor(f Fragment) int {
 func (x *Exchange) deliver(f Fragment, index int) bool {
 	t, buffer := &x.Transfers[index], x.Buffers[index]
 	t.Peer, t.Tag, t.Mask, x.Latest = int32(f.From), f.Tag, ^uint64(0), max(x.Latest, f.time)
+	copy(buffer[min(f.Offset, uint64(len(buffer))):], f.bytes())
 	if t.Flags&Peek != 0 {
 		t.Moved, t.Flags = f.Total, t.Flags|Done
 		return false
 	}
-	copy(buffer[min(f.Offset, uint64(len(buffer))):], f.bytes())
 	if t.Moved += f.Size; t.Moved >= f.Total {
 		t.Flags |= Done
 	}

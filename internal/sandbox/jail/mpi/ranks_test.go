@@ -120,6 +120,9 @@ func TestOurMpirunStartsAndEndsRanksAsTheRealOnesDo(t *testing.T) {
 		}[mpi], 0)
 		p.compare("-n 2 PROGRAM abort", 7)
 		p.compare("-n 2 PROGRAM fail", 5)
+		if mpi == "openmpi" { // MPICH may give the status of a rank that it has killed
+			p.compare("-n 2 PROGRAM leave 3", 3)
+		}
 		for arguments, reason := range map[string]string{
 			"-n 2 PROGRAM leave": "without calling MPI_Finalize", "-n 2 PROGRAM window": "MPI_Win_create for several ranks",
 			"-n 2 --tag-output PROGRAM one": "the flag --tag-output", "PROGRAM one": "with -np N", "-n 65 PROGRAM one": "up to 64",

@@ -15,8 +15,11 @@ enum {
 /* An exchange returns when all the awaited receives have finished, when one has, or at the latest when no rank can move. */
 enum until { ALL_FINISHED, ONE_FINISHED, STANDSTILL };
 
-/* An exchange also returns, at a standstill, if any of its receives has got a message with this bit in its tag. */
+/* An exchange also returns, at a standstill, if any of its receives has finished with this bit in its tag. */
 #define WAKES_RECEIVER (1UL << 63)
+
+/* A receive that peeks leaves its message in the queue, and copies no more than this. */
+enum { PEEK_BYTES = 32 << 10 };
 
 enum { SENDS = 1, AWAITED = 2, PEEKS = 4, FINISHED = 8 };
 enum { ANY_PEER = -1 };
@@ -36,5 +39,6 @@ struct transfer {
 #define LAUNCHER_ID "TWINSTEP_MPI_LAUNCHER_ID"
 #define COMMAND_NUMBER "TWINSTEP_MPI_COMMAND"
 
-/* A rank sends this to the launcher, to have all ranks killed. */
+/* A rank sends this to the launcher, to have all ranks killed. It has first written the status for the launcher to a file, which has the launcher's ID in its name. */
+#define ABORT_FILE "/tmp/twinstep-mpi-abort-%d"
 #define ABORT_SIGNAL SIGUSR1

@@ -139,6 +139,15 @@ static void kill_ranks(int cause) {
 		if (ranks[i]) kill(-ranks[i], SIGKILL), kill(ranks[i], SIGKILL);
 }
 
+/* Returns 0 if no rank has left one. */
+static int status_of_abort(void) {
+	char path[64];
+	unsigned char status = 0;
+	snprintf(path, sizeof path, ABORT_FILE, getpid());
+	read(open(path, O_RDONLY), &status, 1), unlink(path);
+	return status;
+}
+
 /* Returns the status of the first rank that fails by itself. */
 static int wait_for_ranks(void) {
 	int result = 0, status;
@@ -151,7 +160,7 @@ static int wait_for_ranks(void) {
 			if (WIFSIGNALED(status)) kill_ranks(0);
 		}
 	}
-	return result ? result : aborted;
+	return aborted ? status_of_abort() ?: result ?: 1 : result;
 }
 
 int main(int count, char **words) {

@@ -11,7 +11,7 @@
 
 enum {
 	MAX_SENDS = 1024,
-	MAX_RECEIVES = MAX_TRANSFERS - MAX_SENDS - 1,
+	MAX_RECEIVES = MAX_TRANSFERS - MAX_SENDS - TRANSFERS_AHEAD - 1,
 	/* The real libraries copy a short message at once, and some programs rely on that by mistake. */
 	EAGER_BYTES = 8192,
 };
@@ -138,7 +138,7 @@ static void call_kernel(enum until until, bool awaits, struct transfer *peek) {
 	}
 	EACH_LINK(sends) *t++ = (*link)->transfer;
 	if (peek) *t++ = *peek;
-	syscall(EXCHANGE_CALL, transfers, t - transfers, (long)until);
+	exchange_transfers(transfers, t - transfers, until);
 	if (peek) *peek = t[-1];
 
 	/* Finishing a receive may send a receipt, so the lists are put in order first. */

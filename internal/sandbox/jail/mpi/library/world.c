@@ -1,5 +1,6 @@
 /* The start and the end, clocks and errors. */
 #include "library.h"
+#include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
@@ -12,10 +13,18 @@ static pthread_t main_thread;
 static pid_t rank_process; /* a child that it forks is no rank */
 
 /* The other ranks would wait for this one for ever. */
-static void end_other_ranks(void) {
+static void end_all_ranks(unsigned char status) {
 	fflush(NULL);
-	if (world_size > 1) kill(atoi(getenv(LAUNCHER_ID)), ABORT_SIGNAL);
+	if (world_size == 1) return;
+	char path[64];
+	int launcher = atoi(getenv(LAUNCHER_ID));
+	snprintf(path, sizeof path, ABORT_FILE, launcher);
+	write(open(path, O_WRONLY | O_CREAT | O_APPEND, 0600), &status, 1);
+	kill(launcher, ABORT_SIGNAL);
 }
+
+static unsigned char exit_status;
+static void note_status(int status, void *unused) { exit_status = status; }
 
 /* mpirun fails a program that exits between MPI_Init and MPI_Finalize, even with the status 0, as after Fortran's STOP.
  * This runs after the destructors of the program, and of each library that uses MPI, since those may call MPI_Finalize. */
@@ -23,8 +32,8 @@ __attribute__((destructor)) static void check_as_launcher(void) {
 	if (!started || ended || aborted || !getenv(HAS_LAUNCHER) || getpid() != rank_process) return;
 	fflush(NULL);
 	dprintf(2, "twinstep's MPI: the program exited without calling MPI_Finalize, which mpirun takes for a failure\n");
-	end_other_ranks();
-	_exit(1);
+	end_all_ranks(exit_status ?: 1);
+	_exit(exit_status ?: 1);
 }
 
 /* _exit runs no destructor, so the jail is told too. Linux knows no such operation, and refuses it. */
@@ -36,7 +45,7 @@ static void forbid_exit(long forbidden) {
 /* Nothing here takes a lock, so threads may call it only one at a time. */
 CALL(Init_thread, (int *argc, char ***argv, int wanted, int *given),
 	started = true;
-	forbid_exit(true);
+	forbid_exit(true), on_exit(note_status, NULL);
 	main_thread = pthread_self(), rank_process = getpid();
 	join_world(), make_first_communicators();
 	/* The ranks write straight to one stream, where mpirun would pass on whole lines. */
@@ -49,7 +58,7 @@ CALL(Query_thread, (int *level), *level = thread_level)
 CALL(Is_thread_main, (int *is), *is = pthread_self() == main_thread)
 CALL(Finalize, (void), delete_attributes(MPI_COMM_SELF); delete_attributes(MPI_COMM_WORLD); MPI_Barrier(MPI_COMM_WORLD); ended = true; forbid_exit(false))
 CALL(Finalized, (int *is), *is = ended)
-CALL(Abort, (MPI_Comm comm, int status), dprintf(2, "MPI_Abort was called with the code %d\n", status); aborted = true; end_other_ranks(); exit(status))
+CALL(Abort, (MPI_Comm comm, int status), dprintf(2, "MPI_Abort was called with the code %d\n", status); aborted = true; end_all_ranks(status); exit(status))
 CALL(Pcontrol, (int level, ...), )
 CALL(Get_version, (int *version, int *subversion), *version = MPI_VERSION; *subversion = MPI_SUBVERSION)
 CALL(Get_library_version, (char *version, int *length), put_text(version, length, "twinstep's MPI"))

@@ -26,7 +26,7 @@ int main(int argc, char **argv) {
 	char name[32], line[32] = "";
 	MPI_Init(&argc, &argv), MPI_Comm_rank(W, &rank), MPI_Comm_size(W, &size), MPI_Comm_get_attr(W, MPI_APPNUM, &command, &found);
 	if (rank == 1 && !strcmp(argv[1], "abort")) MPI_Abort(W, 7);
-	if (rank == 1 && !strcmp(argv[1], "leave")) exit(0);
+	if (rank == 1 && !strcmp(argv[1], "leave")) exit(argc > 2 ? atoi(argv[2]) : 0);
 	if (!strcmp(argv[1], "window")) MPI_Win_create(line, 1, 1, MPI_INFO_NULL, W, &(MPI_Win){0});
 	sprintf(name, "rank-%d", rank);
 	FILE *out = fopen(name, "w");

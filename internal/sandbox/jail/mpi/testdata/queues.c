@@ -1,4 +1,5 @@
-/* Preloaded, this answers the calls of library/jail.h with no jail. Messages pass through shared memory in the order in which they come. */
+/* Preloaded, this answers the calls of library/jail.h with no jail. Messages pass through shared memory in the order in which they come.
+ * It knows no standstill, and takes a wait of 10 ms for one. */
 #define _GNU_SOURCE
 #include "../library/jail.h"
 #include <dlfcn.h>
@@ -49,17 +50,26 @@ static bool offer(struct message *m, struct transfer *t, struct transfer *end) {
 	return !(t->flags & PEEKS);
 }
 
+static bool waits_in_vain(void) {
+	struct timespec now;
+	clock_gettime(CLOCK_REALTIME, &now);
+	long end = now.tv_nsec + 10000000;
+	return pthread_cond_timedwait(&world->news, &world->lock, &(struct timespec){now.tv_sec + end / 1000000000, end % 1000000000}) != 0;
+}
+
 static long exchange(struct transfer *all, long count, enum until until) {
 	pthread_mutex_lock(&world->lock);
 	for (struct transfer *t = all; t < all + count; t++)
 		if (t->flags & SENDS) send(t), pthread_cond_broadcast(&world->news);
-	for (bool woken = false;; pthread_cond_wait(&world->news, &world->lock)) {
+	for (bool is_still = false;; is_still = waits_in_vain()) {
 		for (struct message **link = &world->queues[rank()]; *link;)
-			if (offer(*link, all, all + count)) woken |= ((*link)->tag & WAKES_RECEIVER) != 0, *link = (*link)->next;
+			if (offer(*link, all, all + count)) *link = (*link)->next;
 			else link = &(*link)->next;
-		int awaited = 0, finished = 0;
-		for (struct transfer *t = all; t < all + count; t++)
+		int awaited = 0, finished = 0, woken = false;
+		for (struct transfer *t = all; t < all + count; t++) {
 			if (t->flags & AWAITED) awaited++, finished += (t->flags & FINISHED) != 0;
+			woken |= is_still && (t->flags & (SENDS | FINISHED)) == FINISHED && t->tag & WAKES_RECEIVER;
+		}
 		if (woken || until == STANDSTILL || finished == awaited || (until == ONE_FINISHED && finished > 0)) return pthread_mutex_unlock(&world->lock);
 	}
 }

@@ -175,6 +175,26 @@ static void messages(void) {
 	show_status(s, type), show("messages %d", way), MPI_Barrier(comm);
 }
 
+/* Exchanges halos as MITgcm does, until the library reads ahead. Now and then it breaks the habit. */
+static void halos(void) {
+	int next = (rank + 1) % size, last = (rank + size - 1) % size, second_tag = pick(2), n = pick(4) ? 9 : 9000;
+	for (int round = 0; round < 12; round++) {
+		int change = pick(20), length = n - pick(3), *halo = to + round % 4 * 3 * n;
+		MPI_Request r[3] = {[2] = MPI_REQUEST_NULL};
+		MPI_Status s[3];
+		MPI_Isend(from + round, length, MPI_INT, next, 2, comm, r), MPI_Isend(from + 20 + round, length, MPI_INT, last, 0, comm, r + 1);
+		if (change != 0) (change == 1 ? MPI_Issend : MPI_Isend)(from + 40 + round, length, MPI_INT, last, second_tag, comm, r + 2);
+		MPI_Recv(halo, n, MPI_INT, last, 2, comm, IGNORED);
+		if (change == 2) MPI_Barrier(comm);
+		MPI_Recv(halo + n, n, MPI_INT, next, change == 3 ? MPI_ANY_TAG : 0, comm, s), show_status(s, MPI_INT);
+		if (change == 0) MPI_Isend(from + 60 + round, length, MPI_INT, last, second_tag, comm, r + 2);
+		for (int found = change != 4; !found;) MPI_Iprobe(next, MPI_ANY_TAG, comm, &found, s);
+		MPI_Recv(halo + 2 * n, n, MPI_INT, next, change == 4 ? s->MPI_TAG : second_tag, comm, IGNORED), MPI_Waitall(3, r, s);
+		fprintf(out, "%d %d %d\n", halo[0], halo[n], halo[2 * n]);
+	}
+	show("halos");
+}
+
 static void show_group(MPI_Group g) {
 	MPI_Group world;
 	int ranks[MOST];
@@ -282,6 +302,7 @@ int main(int argc, char **argv) {
 		MPI_Comm_rank(comm, &rank), MPI_Comm_size(comm, &size), MPI_Comm_compare(comm, MPI_COMM_WORLD, to + N - 1), MPI_Comm_group(comm, &group), show_group(group);
 		pick_type(), collective(), reduction(), messages();
 		if (i % 4 == 0) files();
+		if (i % 4 == 1) halos();
 		MPI_Comm_free(&comm);
 	}
 	return MPI_Finalize();

@@ -67,8 +67,10 @@ static void rules(void) {
 
 	send(rank ^ 1, 2, "first", 6), send(rank ^ 1, 3, "third", 6), send(rank ^ 1, 2, "second", 7);
 	char a[8], b[8], c[4] = "...";
-	transfer peek = {AWAITED | PEEK, rank ^ 1, 3, -1};
+	char copy[] = "....";
+	transfer peek = {AWAITED | PEEK, rank ^ 1, 3, -1, copy, 3};
 	exchange(&peek, 1, ALL);
+	check(!strcmp(copy, "thi."));
 	check(peek.moved == 6 && receive(rank ^ 1, 3, c, 2).moved == 6 && !strcmp(c, "th."));
 	transfer two[] = {{0, -1, 2, -1, a, 8}, {AWAITED, rank ^ 1, 2, -1, b, 8}}; // the earlier receive gets the earlier message
 	exchange(two, 2, ALL);
