@@ -311,7 +311,8 @@ func (c *Check) Capture(ctx context.Context, patience time.Duration) (err error)
 	if err := c.packSoftware(); err != nil {
 		return Refused(err)
 	}
-	if c.setCores(); c.TakesAdvice {
+	c.Limits.ranks = max(c.Limits.ranks, c.Seen.Ranks)
+	if c.TakesAdvice {
 		c.setLimits()
 	}
 	c.Limits.Captured = &whole.Build{Home: c.Recorder.Tree}

@@ -33,6 +33,7 @@ type programLimits struct {
 	Captured      *whole.Build
 	software      *spool.Input // or nil
 	expectedSteps uint64
+	ranks         int // the most in any trial
 	// stepIsMeasured says that the trial has set the limit on a step too.
 	stepIsMeasured bool
 	// Temporary is for the program of one `exec`.
@@ -82,8 +83,8 @@ func (l *programLimits) addFlags(command *cobra.Command) {
 // bundle reads the builds in these files.
 func (l *programLimits) bundle(files []string) (*bundle.Bundle, error) {
 	b := &bundle.Bundle{Limits: bundle.Limits{MemoryBytes: uint64(l.memoryMiB) << 20, StepMs: l.step.Milliseconds()}, Builds: map[string][]byte{}}
-	if l.cores > 1 {
-		b.Cores = l.cores
+	if l.jobsCores() > 1 {
+		b.Cores = l.jobsCores()
 	}
 	if l.Captured != nil {
 		b.DiskBytes = uint64(l.diskMiB) << 20

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -14,21 +15,17 @@ import (
 
 // This file has what is different for a command with ranks of MPI. See journal/mpi-library.md.
 
-// setCores never lowers what an earlier trial has set.
-func (c *Check) setCores() {
-	if !c.Given("cores") {
-		c.Limits.cores = max(c.Limits.cores, uint32(c.Seen.Ranks))
-	}
-}
+// jobsCores returns how many a job asks for.
+func (l *programLimits) jobsCores() uint32 { return cmp.Or(l.cores, uint32(l.ranks), 1) }
 
 func (c *Check) announceRanks() {
 	if c.Recorder.ReplacedMPI {
 		c.Say("Its MPI is replaced by twinstep's, which needs no network.")
 	}
 	if c.Seen.Ranks > 1 {
-		c.Say("It has %d ranks, and a job asks for %s (--cores).", c.Seen.Ranks, terminal.Count(max(c.Limits.cores, 1), "core"))
+		c.Say("It has %d ranks, and a job asks for %s (--cores).", c.Seen.Ranks, terminal.Count(c.Limits.jobsCores(), "core"))
 	}
-	if c.Given("cores") && c.Seen.Exited && int(c.Limits.cores) > max(c.Seen.Ranks, 1) {
+	if c.Seen.Exited && int(c.Limits.cores) > max(c.Seen.Ranks, 1) {
 		c.Say("Warning: its trial could not use --cores %d. Only ranks of MPI run side by side. Threads and other processes take turns.", c.Limits.cores)
 	}
 }

@@ -48,7 +48,7 @@ func (t *Trial) AddFlags(command *cobra.Command) {
 // job returns the job with its input and files, and the disk that has those.
 func (t *Trial) job() (job trace.Job, disk *spool.Spool, err error) {
 	spec, disk := &pb.Spec{Steps: t.Steps, Args: t.Arguments}, spool.New("", nil)
-	job = trace.Job{Task: &pb.Task{Spec: spec}, Disk: disk, Cores: int(t.Limits.cores)}
+	job = trace.Job{Task: &pb.Task{Spec: spec}, Disk: disk, Cores: int(t.Limits.jobsCores())}
 	if job.Input, err = t.ReadInput(); err != nil {
 		return job, nil, err
 	}
