@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -25,29 +26,31 @@ func staticBuild(executable string) []byte {
 
 // With this argument, the model runs an rcpps in its third step.
 func TestAnUnmodifiedExecutableConvictsOnEveryStep(t *testing.T) {
-	convictOnEveryStep(t, "approximate")
+	convictModel(t, "approximate")
 }
 
 // With this one, it leaves the rest of its run to a child.
-func TestALiarInsideAChildIsNamedAtItsStep(t *testing.T) { convictOnEveryStep(t, "child") }
+func TestALiarInsideAChildIsNamedAtItsStep(t *testing.T) { convictModel(t, "child") }
 
-func convictOnEveryStep(t *testing.T, argument string) {
+func convictModel(t *testing.T, argument string) {
 	jailtest.Require(t, jail.Probe())
 	limits := bundle.Limits{MemoryBytes: 16 << 20, StepMs: 10_000, DiskBytes: 1 << 20}
-	path := jailtest.Compile(t, "jail/whole/testdata/model.c", "-static", "-lm")
-	code := staticBuild(path)
+	convictOnEveryStep(t, staticBuild(jailtest.Compile(t, "jail/whole/testdata/model.c", "-static", "-lm")), limits, argument, 10)
+}
+
+func convictOnEveryStep(t *testing.T, code []byte, limits bundle.Limits, argument string, bound uint64) {
 	l := labOf(t, &bundle.Bundle{Limits: limits, Builds: map[string][]byte{bundle.Native: code}})
 	judge := l.machine()
-	spec := &pb.Spec{Program: l.spec.Program, Bundle: l.spec.Bundle, Steps: 10, Args: []string{argument}, Input: content.Of(nil)}
+	spec := &pb.Spec{Program: l.spec.Program, Bundle: l.spec.Bundle, Steps: bound, Args: []string{argument}, Input: content.Of(nil)}
 	job := must(NewJob(t.Context(), judge, trace.Job{Task: &pb.Task{Spec: spec}, Disk: pack.MemoryDisk{}}, spec.Steps))
-	job.Task.Attempt = 1
-	honest := l.run(judge, job)
+	job.Task.Attempt, job.Cores = 1, int(limits.Cores)
+	honest, last := l.run(judge, job), must(judge.(*guest).Walk(t.Context(), Walk{Job: job})).Step
 	for misdeed, want := range map[string]*pb.Ruling{
-		"lie:step=1":  {Kind: fault, Step: 1},
-		"lie:step=3":  {Kind: fault, Step: 3},
-		"lie:step=10": {Kind: fault, Step: 10},
-		"flip:step=6": {Kind: fault, Step: 6},
-		"lazy:step=8": {Kind: fault, Step: 8},
+		"lie:step=1":                  {Kind: fault, Step: 1},
+		"lie:step=3":                  {Kind: fault, Step: 3},
+		fmt.Sprint("lie:step=", last): {Kind: fault, Step: last},
+		"flip:step=6":                 {Kind: fault, Step: 6},
+		"lazy:step=8":                 {Kind: fault, Step: 8},
 	} {
 		onHonest, onCheat := dispute(judge, honest, l.run(l.machine(misdeed), job))
 		if onHonest != nil || onCheat.GetKind() != want.Kind || onCheat.GetStep() != want.Step {
@@ -181,4 +184,12 @@ func TestAConfinedRunResumesFromACheckpointThatItWroteOverAnother(t *testing.T) 
 	if !slices.Equal(again, root) || len(reported) == 0 || reported[0] < 3 {
 		t.Errorf("it reported the steps %v, and came to the root %x in place of %x", reported, again, root)
 	}
+}
+
+// The workers run its ranks in parallel, and the referee in turns.
+func TestALiarInsideARankIsNamedAtItsStep(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	executable := must(os.ReadFile(jailtest.Compile(t, "jail/whole/testdata/ranks.c", "-static", "-w")))
+	code := (&whole.Build{Files: image.Files{Executable: executable}, Pace: whole.Pace{Step: 20 * time.Microsecond}}).Pack()
+	convictOnEveryStep(t, code, bundle.Limits{MemoryBytes: 128 << 20, StepMs: 600_000, DiskBytes: 1 << 20, Cores: 4}, "pry", 1000)
 }

@@ -145,7 +145,9 @@ func (a *attempt) answer(q *pb.Question) referee.Case {
 	ask := &pb.Ask{Attempt: 1, Serial: 1, Root: a.root, Question: q}
 	answer, states, err := a.by.Reply(a.t.Context(), a.job, ask, a.traceFile)
 	must(0, err)
-	return referee.Case{Job: a.job, Ask: ask, Answer: answer, Load: func(c *pb.Content) ([]byte, error) {
+	job := a.job
+	job.Cores = 0 // as on a node
+	return referee.Case{Job: job, Ask: ask, Answer: answer, Load: func(c *pb.Content) ([]byte, error) {
 		for _, state := range states {
 			if content.Names(c, state) {
 				return state, nil

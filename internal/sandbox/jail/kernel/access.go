@@ -12,10 +12,19 @@ import (
 // writable returns n bytes of the program's memory, to be changed.
 func (mm *addressSpace) writable(addr, n uint64) ([]byte, error) {
 	mm.growStackTo(addr)
-	if view, ok := mm.memory.Memory(addr, n); ok || n == 0 {
+	if view, ok := mm.memory.Memory(addr, n); ok && mm.isGiven(addr) || n == 0 {
 		return view, nil
 	}
 	return nil, badAddress
+}
+
+// isGiven is false for free heap. The job's limit does not count that, so no call may fill it.
+func (mm *addressSpace) isGiven(addr uint64) bool {
+	if !mm.image.Heap.Holds(addr, 1) || addr < image.RoundUp(mm.Break) {
+		return true
+	}
+	i := sort.Search(len(mm.Mapped), func(i int) bool { return mm.Mapped[i].End() > addr })
+	return i < len(mm.Mapped) && mm.Mapped[i].Addr <= addr
 }
 
 // readable returns n bytes of the program's memory or of its constants.

@@ -280,11 +280,17 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		p.paths.Umask = a[0] & 0o777
 		return old, nil
 	case "getrlimit":
-		return 0, p.prlimit(uint32(a[0]), 0, a[1])
+		return 0, p.prlimit(p, uint32(a[0]), 0, a[1])
 	case "setrlimit":
-		return 0, p.prlimit(uint32(a[0]), a[1], 0)
+		return 0, p.prlimit(p, uint32(a[0]), a[1], 0)
 	case "prlimit64":
-		return 0, p.prlimit(uint32(a[1]), a[2], a[3])
+		of, err := p.target(a[0])
+		if p.group.hasThread(uint32(a[0])) {
+			of = p
+		} else if err != nil {
+			return 0, err
+		}
+		return 0, p.prlimit(of, uint32(a[1]), a[2], a[3])
 
 	// Ranks.
 	case "launch":

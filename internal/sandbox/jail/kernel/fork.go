@@ -128,11 +128,14 @@ func (p *Process) copyMemory(l *Lane) (*addressSpace, error) {
 
 // leaveMemory is for an exec or an exit. Memory that vfork has lent goes back to the parent.
 func (p *Process) leaveMemory() error {
-	p.lane.publish()
+	if running := p.lane.clock.mm; running == p.mm {
+		p.lane.chargeCopy(running.publish())
+	} else { // one call may end hundreds, and must not copy to all for each
+		running.publishTo(p.mm, running.image.Heap)
+	}
 	for _, t := range p.group.Threads {
 		p.group.abandonLocks(t)
 	}
-	p.mm.publish()
 	if loan := p.Loan; loan != nil {
 		p.job.process(p.Parent).hasLent, p.Loan = false, nil
 		*p.mm.memory.Registers() = loan.Registers

@@ -35,8 +35,8 @@ func (p *Process) limitOn(resource uint32) limit {
 }
 
 // prlimit lets it raise a hard limit, because the lab's may be higher than ours.
-func (p *Process) prlimit(resource uint32, from, oldTo uint64) error {
-	old, next := p.limitOn(resource), limit{}
+func (p *Process) prlimit(of *Process, resource uint32, from, oldTo uint64) error {
+	old, next := of.limitOn(resource), limit{}
 	switch {
 	case resource >= limitKinds:
 		return invalid
@@ -45,10 +45,10 @@ func (p *Process) prlimit(resource uint32, from, oldTo uint64) error {
 		return badAddress
 	case next.Soft > next.Hard:
 		return invalid
-	case p.limits.Set == nil:
-		p.limits.Set = map[uint32]limit{resource: next}
+	case of.limits.Set == nil:
+		of.limits.Set = map[uint32]limit{resource: next}
 	default:
-		p.limits.Set[resource] = next
+		of.limits.Set[resource] = next
 	}
 	return p.mm.putIfAsked(oldTo, old)
 }
@@ -70,6 +70,6 @@ func (p *Process) checkLimits() error {
 }
 
 // boundMemory reports whether the process has set itself a limit on that.
-func (l *limits) boundMemory() bool {
-	return l.within(dataLimit, never-1) != nil || l.within(memoryLimit, never-1) != nil
+func (ls *limits) boundMemory() bool {
+	return ls.within(dataLimit, never-1) != nil || ls.within(memoryLimit, never-1) != nil
 }

@@ -40,14 +40,11 @@ func (mm *addressSpace) shareAnonymous() error {
 	return nil
 }
 
-// publish brings all copies up to date with those of the running process.
-func (l *Lane) publish() { l.clock.mm.publish() }
-
-// publish does that in every lane.
+// publish brings all copies up to date with those of the running process, in every lane.
 func (fs *fileSystem) publish() {
 	for p := range fs.processes {
 		if p == p.lane.processes[0] {
-			p.lane.publish()
+			p.lane.clock.mm.publish()
 		}
 	}
 }
@@ -78,27 +75,39 @@ func (p *Process) share(m mapping) error {
 }
 
 // publish returns how many bytes it has compared.
-func (mm *addressSpace) publish() (compared uint64) {
+func (mm *addressSpace) publish() (compared uint64) { return mm.publishPart(mm.image.Heap) }
+
+func (mm *addressSpace) publishPart(part image.Span) (compared uint64) {
+	if !slices.ContainsFunc(mm.Shared, func(m mapping) bool { return m.MayWrite }) {
+		return 0
+	}
+	for p := range mm.fs.processes {
+		compared += mm.publishTo(p.mm, part)
+	}
+	return compared
+}
+
+// publishTo counts each pair of mappings that it looks at as some bytes.
+func (mm *addressSpace) publishTo(other *addressSpace, part image.Span) (compared uint64) {
+	const pairBytes = 32
 	for _, m := range mm.Shared {
-		if !m.MayWrite {
+		if m = m.part(part.Addr, part.End()); !m.MayWrite || m.Size == 0 || other == mm {
 			continue
 		}
-		for p := range mm.fs.processes {
-			for _, theirs := range p.mm.Shared {
-				from, to := max(m.Offset, theirs.Offset), min(m.Offset+m.Size, theirs.Offset+theirs.Size)
-				if p.mm == mm || theirs.Object != m.Object || theirs.Private || from >= to {
-					continue
-				}
-				source, _ := mm.memory.Memory(m.Addr+from-m.Offset, to-from)
-				target, _ := p.mm.memory.Memory(theirs.Addr+from-theirs.Offset, to-from)
-				for page := range slices.Chunk(source, image.PageBytes) {
-					if !bytes.Equal(page, target[:len(page)]) {
-						copy(target, page)
-					}
-					target = target[len(page):]
-				}
-				compared += to - from
+		for _, theirs := range other.Shared {
+			from, to := max(m.Offset, theirs.Offset), min(m.Offset+m.Size, theirs.Offset+theirs.Size)
+			if compared += pairBytes; theirs.Object != m.Object || theirs.Private || from >= to {
+				continue
 			}
+			source, _ := mm.memory.Memory(m.Addr+from-m.Offset, to-from)
+			target, _ := other.memory.Memory(theirs.Addr+from-theirs.Offset, to-from)
+			for page := range slices.Chunk(source, image.PageBytes) {
+				if !bytes.Equal(page, target[:len(page)]) {
+					copy(target, page)
+				}
+				target = target[len(page):]
+			}
+			compared += to - from
 		}
 	}
 	return compared

@@ -202,6 +202,7 @@ func (tg *threadGroup) abandonLocks(t *thread) {
 		var word uint32
 		if addr := entry&^1 + head.WordOffset; tg.mm.get(addr, &word) == nil && word&maxThreadID == t.ID {
 			tg.mm.put(addr, word&hasWaiters|ownerDied)
+			tg.mm.publishPart(image.Span{Addr: addr, Size: 4})
 			tg.wake(addr, 1, anyBits)
 		}
 	}

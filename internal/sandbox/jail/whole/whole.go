@@ -130,7 +130,14 @@ func (m *instance) beginChecking() {
 func (m *instance) reboot() error {
 	job := m.job
 	tree := m.build.Home.ForJob(job.Variables, job.Chunks)
-	m.find = func(path string) (executable, error) { return m.executable(tree, path, job.NotesChunks) }
+	isNoted := map[string]bool{}
+	m.find = func(path string) (executable, error) {
+		e, err := m.executable(tree, path, job.NotesChunks && !isNoted[path])
+		if err == nil {
+			isNoted[path] = true
+		}
+		return e, err
+	}
 	m.close()
 	m.add()
 	first, err := m.startIn(m.laneWith(0), m.image)

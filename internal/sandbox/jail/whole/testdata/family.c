@@ -18,6 +18,7 @@
 #include <sys/random.h>
 #include <sys/socket.h>
 #include <sys/time.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -118,6 +119,15 @@ int main(int argc, char **argv) {
 	char *wiped = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 	*wiped = !madvise(wiped, 4096, MADV_WIPEONFORK);
 	SAY(status(CHILD(_exit(*wiped))));
+	munmap(wiped, 4096);
+	SAY(getrlimit(RLIMIT_NOFILE, (void *)wiped));
+	struct rlimit limit;
+	child = CHILD(pause());
+	SAY(prlimit(child, RLIMIT_NOFILE, &(struct rlimit){50, 60}, 0));
+	SAY(prlimit(child, RLIMIT_NOFILE, 0, &limit) + limit.rlim_max);
+	SAY(getrlimit(RLIMIT_NOFILE, &limit) + (limit.rlim_max == 60));
+	kill(child, SIGKILL), status(child);
+	SAY(prlimit(child, RLIMIT_NOFILE, 0, &limit));
 
 	sem_t *semaphores = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
 	sem_init(semaphores, 1, 0), sem_init(semaphores + 1, 1, 0);
@@ -137,6 +147,14 @@ int main(int argc, char **argv) {
 	child = CHILD(sem_wait(semaphores); getrandom((void *)words, 8, 0); sem_post(semaphores + 1); while (!words[1]) sched_yield());
 	getrandom((void *)&own, 8, 0), sem_post(semaphores), pthread_join(thread, 0), words[1] = 1;
 	SAY(status(child) + (words[0] && words[0] != own));
+
+	pthread_mutex_t *mutex = (void *)(words + 8);
+	pthread_mutexattr_t robust;
+	pthread_mutexattr_init(&robust), pthread_mutexattr_setpshared(&robust, 1), pthread_mutexattr_setrobust(&robust, 1), pthread_mutex_init(mutex, &robust);
+	child = CHILD(pthread_mutex_lock(mutex); words[3] = 1; pause());
+	while (!words[3]) sched_yield();
+	words[3] = 2, kill(child, SIGKILL), status(child);
+	SAY(pthread_mutex_trylock(mutex) * 10 + words[3]);
 
 	status(CHILD(words[2] = 5; munmap(semaphores, 4096)));
 	SAY(words[2]);
