@@ -25,6 +25,8 @@ type Log struct {
 	Verified bool
 	// Final says that there is no use in asking again.
 	Final bool
+	// InLegs says that the job runs in legs and has not ended. Each worker's text then goes on from the last one's.
+	InLegs bool
 	// The streams are as they came. Show them only through [Printable]. They are nil if there is nothing to show.
 	Stdout, Stderr *pb.Tail
 }
@@ -41,7 +43,7 @@ func (c *Client) Log(ctx context.Context, batch, name string) (*Log, error) {
 	case job.Alarm:
 		return &Log{Origin: "Its output has an alarm, so it is not shown.", Final: true}, nil
 	case job.Result.GetFiles() != nil:
-		return c.verifiedLog(ctx, batch, name)
+		return c.verifiedLog(ctx, batch, name, 0)
 	case job.Result != nil:
 		return &Log{Origin: fmt.Sprintf("It has ended with no output: %s.", job.Result.Reason), Final: true}, nil
 	}
@@ -55,7 +57,7 @@ func (c *Client) Log(ctx context.Context, batch, name string) (*Log, error) {
 		return &Log{Origin: r.Worker + " is running it, but has not replied."}, nil
 	}
 	log := &Log{Origin: "This is the word of " + r.Worker + ", which is running it. Nobody has checked it.", Stdout: r.Printed.Stdout, Stderr: r.Printed.Stderr}
-	if len(log.Stdout.GetData())+len(log.Stderr.GetData()) == 0 {
+	if log.InLegs = story.Job.Leg != nil; len(log.Stdout.GetData())+len(log.Stderr.GetData()) == 0 {
 		log.Origin = r.Worker + " is running it, and says that it has printed nothing yet. Most programs hold back what they print to a file. " +
 			"Next time give --env GFORTRAN_UNBUFFERED_PRECONNECTED=y for Fortran, call fflush in C, or use python3 -u."
 	}
@@ -68,9 +70,9 @@ func (c *Client) Printed(ctx context.Context, batch, name string) (*pb.Printed, 
 	return r.GetPrinted(), err
 }
 
-func (c *Client) verifiedLog(ctx context.Context, batch, name string) (*Log, error) {
+func (c *Client) verifiedLog(ctx context.Context, batch, name string, leg uint32) (*Log, error) {
 	log := &Log{Verified: true, Final: true, Stdout: new(pb.Tail), Stderr: new(pb.Tail)}
-	return log, c.readOutput(ctx, batch, name, func(r *pb.Result, output io.Reader) error {
+	return log, c.readOutput(ctx, batch, name, leg, func(r *pb.Result, output io.Reader) error {
 		log.Origin = fmt.Sprintf("This is from its output, on which %s agree.", strings.Join(r.Owners, " and "))
 		if content.Failed(r) {
 			log.Origin += " It has no result: " + r.Reason + "."

@@ -25,14 +25,14 @@ func (c *Client) Results(ctx context.Context, batch string) iter.Seq2[*pb.JobRes
 // an executable is a tar archive. If the executable failed, it has the files that were
 // written until then. WriteOutput refuses an output that has an alarm.
 func (c *Client) WriteOutput(ctx context.Context, w io.Writer, batch, job string) error {
-	return c.readOutput(ctx, batch, job, func(_ *pb.Result, output io.Reader) error {
+	return c.readOutput(ctx, batch, job, 0, func(_ *pb.Result, output io.Reader) error {
 		_, err := io.Copy(w, output)
 		return err
 	})
 }
 
-func (c *Client) readOutput(ctx context.Context, batch, job string, use func(*pb.Result, io.Reader) error) error {
-	r, err := read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Output: true})
+func (c *Client) readOutput(ctx context.Context, batch, job string, leg uint32, use func(*pb.Result, io.Reader) error) error {
+	r, err := read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Leg: leg, Output: true})
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,12 @@ func (c *Client) readOutput(ctx context.Context, batch, job string, use func(*pb
 // A state replaces a file at the path. An executable's files need a path that is new, or an empty folder.
 // If the output that it has saved is recalled, it returns an [*IncompleteError].
 func (c *Client) SaveOutput(ctx context.Context, batch, job, path string) error {
-	r, err := read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Output: true})
+	return c.SaveLeg(ctx, batch, job, 0, path)
+}
+
+// SaveLeg is [Client.SaveOutput] for what a job had at the end of an accepted leg. That of the last is always kept, and most others are not.
+func (c *Client) SaveLeg(ctx context.Context, batch, job string, leg uint32, path string) error {
+	r, err := read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Leg: leg, Output: true})
 	if err == nil {
 		err = c.maySave(ctx)
 	}

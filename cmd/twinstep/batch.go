@@ -104,6 +104,7 @@ func warnOfKeptOptions(b *pb.Batch, asked *pb.BatchOptions) (warned bool) {
 	differ("--trusted-share", b.Options.GetTrustedShare(), asked.TrustedShare)
 	differ("--draw-share", cmp.Or(b.Options.GetDrawShare(), draw.DefaultShare), cmp.Or(asked.DrawShare, draw.DefaultShare))
 	differ("--both-at-once", b.Options.GetBothAtOnce(), asked.BothAtOnce)
+	differ("--leg", cmp.Or(cli.LegIn(b.Options).String(), "unset"), cmp.Or(cli.LegIn(asked).String(), "unset"))
 	if warned {
 		terminal.Note("For the options that you asked for, choose another name with --batch.")
 	}
@@ -142,6 +143,13 @@ func submitFile(ctx context.Context, c *client.Client, path, name string, option
 	lines, err := batchfile.Read(file, path)
 	if err != nil {
 		return nil, err
+	}
+	if cli.LegIn(options) == (batchfile.Leg{}) {
+		leg, err := batchfile.LegOf(lines, path)
+		if err != nil {
+			return nil, err
+		}
+		cli.SetLeg(options, leg)
 	}
 	jobs := make([]client.Job, len(lines))
 	for i, l := range lines {
@@ -392,6 +400,7 @@ So the command waits between them. If it is interrupted, the same command carrie
 			asked := b.Options
 			if made = append(made, b); b.RetryOf == ended.Id || labs.Short(b.Name) == labs.Short(cmp.Or(name, args[0]+"-retry")) {
 				asked = &pb.BatchOptions{Priority: ended.Options.GetPriority(), TrustedShare: ended.Options.GetTrustedShare(), DrawShare: ended.Options.GetDrawShare()}
+				cli.SetLeg(asked, cli.LegIn(ended.Options))
 			}
 			if endedBadly && !wait {
 				spent = cli.Exit(fmt.Errorf("%s has ended already, and some of its jobs have no sound output; nothing was run again", b.Name),

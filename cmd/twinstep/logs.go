@@ -37,6 +37,11 @@ Once the job has ended or failed, they come from its verified output: the last 4
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "go on through both of the job's runs, and end with its verified output")
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		shown := show.Logs{Out: a.Out, Following: follow}
+		if earlier, err := c.LogSoFar(ctx, args[0], args[1]); err != nil {
+			return withJobHint(err)
+		} else if earlier != nil {
+			shown.Print(earlier) // if the output is closed, the next one fails too
+		}
 		for {
 			log, err := c.Log(ctx, args[0], args[1])
 			if err != nil {

@@ -155,29 +155,41 @@ func warnOfOtherFiles(dir, batch string, ours map[string]bool) {
 
 func jobCommand(a *cli.App) *cobra.Command {
 	var out string
+	var leg uint32
 	command := &cobra.Command{
 		Use:   "job BATCH JOB",
 		Short: "Tell one job's story: who ran it, who disagreed, and how it ended",
 		Long: `Tells one job's story. With --out it also saves the job's output. If an executable
 has failed, that is the folder of the files that it wrote until then. It exits 3 if the
-output that it saved is recalled, and so may yet prove wrong.`,
+output that it saved is recalled, and so may yet prove wrong.
+
+If the job runs in legs and has no output yet, --out saves its files as of the last
+accepted leg, and exits 3, since they are not final.`,
 		Example: `  twinstep job mon m00417
   twinstep job mon m00418 --out crashed`,
 		Args: cli.Arguments("BATCH", "JOB"),
 	}
 	command.Flags().StringVar(&out, "out", "", "save the job's output, or the files of a job that failed, at `PATH`")
+	command.Flags().Uint32Var(&leg, "leg", 0, "tell of leg `N` of a job that runs in legs (default the latest)")
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		if err := outputs.CheckUnused(out); err != nil {
 			return err
 		}
-		r, err := c.Job(ctx, args[0], args[1])
+		r, err := c.Leg(ctx, args[0], args[1], leg)
 		if err != nil {
 			return withJobHint(err)
 		}
 		if err := show.Story(a.Out, args[0], r); err != nil || out == "" {
 			return err
 		}
-		err = c.SaveOutput(ctx, args[0], args[1], hostpath.Clean(out))
+		soFar := leg == 0 && r.Job.Result.GetOutput() == nil && len(r.EarlierLegs) > 0
+		if soFar {
+			leg = uint32(len(r.EarlierLegs))
+		}
+		if err = c.SaveLeg(ctx, args[0], args[1], leg, hostpath.Clean(out)); err == nil && soFar {
+			return cli.Exit(fmt.Errorf("%s has no output yet, so %s is what it had after leg %d, at step %d", args[1], out, leg, r.Job.Leg.After), cli.ExitNotAccepted,
+				fmt.Sprintf("`twinstep wait %s` waits for the end.", args[0]))
+		}
 		if _, inDoubt := errors.AsType[*client.IncompleteError](err); inDoubt {
 			return cli.Exit(err, cli.ExitNotAccepted, fmt.Sprintf("`twinstep wait %s` says whether it can be used.", args[0]))
 		}

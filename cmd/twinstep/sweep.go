@@ -29,6 +29,7 @@ func sweepCommand(a *cli.App) *cobra.Command {
 		Args    []string         `json:"args,omitempty"`
 		Files   []batchfile.File `json:"files,omitempty"`
 		RunTime string           `json:"run_time,omitempty"`
+		Leg     batchfile.Leg    `json:"leg,omitzero"`
 	}
 	var (
 		arguments, paths, taken           []string
@@ -154,6 +155,7 @@ ended or are not in that batch, and names each on standard error.`,
 		return write(args, nil)
 	}
 	command.Flags().Uint64Var(&job.Steps, "steps", 0, "run each job for `N` steps; an executable runs to its exit, and for it this is an optional upper bound")
+	command.Flags().Var(&job.Leg, "leg", cli.LegUsage) // it is off for the reasons that cli.AddBatchFlags gives
 	capture.AddFileFlags(command, &arguments, &paths)
 	command.Flags().StringVar(&tablePath, "table", "", "make a job for each row of this `FILE` of CSV or TSV")
 	command.Flags().StringVar(&runTime, "run-time", "", "say how long each run takes, as a `duration` such as '{hours}h'; the longest start first")

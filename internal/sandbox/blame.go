@@ -63,6 +63,7 @@ func (b *build) checkOnce(ctx context.Context, job trace.Job) (*Flaw, error) {
 	if b.checked {
 		return b.flaw, nil
 	}
+	job.Task = &pb.Task{Spec: trace.WholeRun(job.Task.Spec)} // the accused's accomplices may have made the start of a leg
 	err := briefly(ctx, func(ctx context.Context) error {
 		return Check(ctx, map[string]Runner{b.Platform: b}, job, min(searchSteps, trace.ExpectedSteps(job.Task.Spec)))
 	})

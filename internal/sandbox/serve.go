@@ -152,6 +152,9 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 		job.Checking = numberIn(more[1]) != 0
 		again, recorded, err := trace.Repeat(ctx, s.local.program, job, traceFile, numberIn(more[0]))
 		return [][]byte{append(again.Marks[:], again.Last[:]...), append(recorded.Marks[:], recorded.Last[:]...)}, err
+	case stepLengthsOp:
+		lengths, err := json.Marshal(s.executable.StepLengths())
+		return [][]byte{lengths}, err
 	case tryOp:
 		trial, err := s.try(job, time.Duration(numberIn(more[0])))
 		return [][]byte{trial}, err

@@ -33,6 +33,7 @@ const (
 	tryOp
 	listOp
 	checkSoftwareOp
+	stepLengthsOp
 
 	// Of the child's requests, only the first four are answered, with a field. If
 	// the parent cannot grant one, it ends the child.

@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	blobpiece "github.com/twinstep/twinstep/internal/storage/piece"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
@@ -248,8 +249,8 @@ func (d *dialer) Upload(ctx context.Context, c *pb.Content, data io.ReaderAt) er
 	return d.remote(c).Upload(ctx, int64(c.Size), nil, data)
 }
 
-func (d *dialer) Deliver(ctx context.Context, c *pb.Content, data io.ReaderAt) error {
-	return d.remote(c).Deposit(ctx, int64(c.Size), nil, data)
+func (d *dialer) Deliver(ctx context.Context, c *pb.Content, list blobpiece.List, data io.ReaderAt) error {
+	return d.remote(c).Deposit(ctx, int64(c.Size), list, data)
 }
 
 func (d *dialer) Find(ctx context.Context, c *pb.Content) (transfer.Fetch, error) {

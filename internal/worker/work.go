@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	blobpiece "github.com/twinstep/twinstep/internal/storage/piece"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -126,7 +128,7 @@ func (w *worker) upload(ctx context.Context, a workerside.Upload, disk *spool.Sp
 	}
 	for _, c := range a.Packs {
 		if err == nil {
-			err = w.uploadPack(ctx, c, disk, c == a.Output)
+			err = w.uploadPack(ctx, c, disk, a)
 		}
 	}
 	if err != nil && ctx.Err() == nil {
@@ -135,7 +137,7 @@ func (w *worker) upload(ctx context.Context, a workerside.Upload, disk *spool.Sp
 	return func(now time.Time) { w.planner.Uploaded(now, a.ID, err == nil) }
 }
 
-func (w *worker) uploadPack(ctx context.Context, c *pb.Content, disk *spool.Spool, isOutput bool) error {
+func (w *worker) uploadPack(ctx context.Context, c *pb.Content, disk *spool.Spool, a workerside.Upload) error {
 	if disk == nil {
 		return errors.New("its trace is gone")
 	}
@@ -143,10 +145,16 @@ func (w *worker) uploadPack(ctx context.Context, c *pb.Content, disk *spool.Spoo
 	if err != nil {
 		return err
 	}
-	if isOutput {
-		return w.up.Deliver(ctx, c, metered{data, w})
+	if c != a.Output {
+		return w.up.Upload(ctx, c, metered{data, w})
 	}
-	return w.up.Upload(ctx, c, metered{data, w})
+	cutter := blobpiece.ByContent()
+	if a.EndsLeg {
+		if _, err := io.Copy(cutter, io.NewSectionReader(data, 0, int64(c.Size))); err != nil {
+			return err
+		}
+	}
+	return w.up.Deliver(ctx, c, cutter.List(), metered{data, w})
 }
 
 // prepare finds a task's program and its input.

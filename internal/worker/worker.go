@@ -41,6 +41,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
+	blobpiece "github.com/twinstep/twinstep/internal/storage/piece"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/worker/cache"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
@@ -105,8 +106,8 @@ type Uplink interface {
 	Dial(ctx context.Context, urgent bool) (Link, error)
 	// Upload gives a blob to the node that was dialled last.
 	Upload(ctx context.Context, c *pb.Content, data io.ReaderAt) error
-	// Deliver is Upload for an output, which may go straight to the bucket.
-	Deliver(ctx context.Context, c *pb.Content, data io.ReaderAt) error
+	// Deliver is Upload for an output, which may go straight to the bucket. With a list, it leaves out the pieces that the node has.
+	Deliver(ctx context.Context, c *pb.Content, list blobpiece.List, data io.ReaderAt) error
 	// Find says where a blob's pieces are to be had.
 	Find(ctx context.Context, c *pb.Content) (transfer.Fetch, error)
 }

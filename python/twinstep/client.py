@@ -67,7 +67,7 @@ class Client:
     # journal/blind-pairing.md.
     def submit(
         self, batch: str, jobs: Iterable[Job], *, priority: int = 0, deadline_s: float | None = None, trusted_share: float = 0,
-        both_at_once: bool = False, draw_share: float = 0, run_s: float = 0,
+        both_at_once: bool = False, draw_share: float = 0, run_s: float = 0, leg_s: float = 0, leg_steps: int = 0,
     ) -> Batch:
         """Durably stores all of the jobs, or none.
 
@@ -77,12 +77,13 @@ class Client:
         both_at_once is twice as fast for a small batch, but lets colluders tell when they hold both attempts.
         draw_share is the share of the declared slots among which each checker is drawn; 0 means one half.
         run_s is the least that a run is expected to take.
+        leg_s, or leg_steps, cuts runs of days into legs. A lost machine then costs at most a leg, but every leg's pair needs an honest worker.
         """
         if deadline_s is not None and deadline_s < 0.001:
             raise Invalid("deadline_s must be at least 0.001")
         options = {
             "priority": priority, "deadline_after_ms": round(1000 * (deadline_s or 0)), "trusted_share": trusted_share, "both_at_once": both_at_once,
-            "draw_share": draw_share, "run_ms": round(1000 * run_s),
+            "draw_share": draw_share, "run_ms": round(1000 * run_s), "leg_ms": round(1000 * leg_s), "leg_steps": leg_steps,
         }
         with tempfile.TemporaryDirectory(prefix="twinstep-") as scratch:
             [stored] = self._call("submit", batch, Jobs=describe(jobs, Path(scratch)), Options=options)

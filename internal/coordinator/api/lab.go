@@ -13,6 +13,8 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
@@ -42,6 +44,7 @@ type Lab struct {
 	}
 	Referee interface {
 		StateSizer(context.Context, *pb.Spec) (func(ctx context.Context, inputs ...[]byte) ([]uint64, error), error)
+		StepLengths(context.Context, labs.Lab, *pb.Spec) (sandbox.StepLengths, error)
 		CheckBuilds(context.Context, *bundle.Bundle) error
 		List(ctx context.Context, c *pb.Content, root []byte, shared bool) ([]sandbox.File, error)
 	}
@@ -137,8 +140,8 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 				Name: job.Name, Result: job.Result, Alarm: job.Alarm,
 				Recalled: hold != report.Free, RecallBlocked: hold == report.Blocked, Lost: recalls.Lost[job.Index],
 			}
-			if len(job.Attempts) > 0 {
-				result.StartedMs = job.Attempts[0].GrantedMs
+			if first := ledger.ReadFirstLeg(r, job); len(first.Attempts) > 0 {
+				result.StartedMs = first.Attempts[0].GrantedMs
 			}
 			resp.Results = append(resp.Results, result)
 			return len(job.Name) + proto.Size(job.Result)
@@ -171,20 +174,33 @@ func (s Lab) GetJob(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobRespo
 func (s Lab) storyOf(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {
 	resp := pb.GetJobResponse{Workers: map[uint32]string{}}
 	return &resp, browseJob(ctx, s.Ledger, req.Batch, req.Job, func(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job) error {
-		switch {
+		legs := ledger.ReadLegs(r, job)
+		if req.Leg > uint32(len(legs)) {
+			return apierror.NotFound("%s has no leg %d: its latest is leg %d", job.Name, req.Leg, len(legs))
+		} else if req.Leg > 0 {
+			legs = legs[:req.Leg]
+		}
+		alarm := job.Alarm
+		switch job = legs[len(legs)-1]; {
 		case !req.Output:
-		case job.Result.GetOutput() == nil || job.Alarm:
+		case job.Result.GetOutput() == nil || alarm:
 			return apierror.Precondition("%s has no output, or its output has an alarm", job.Name)
 		case b.DroppedMs != 0:
 			return errDropped("outputs", b)
+		case ledger.IsEarlierLeg(job) && content.IsBlob(job.Result.Output) && ledger.ReadBlob(r, job.Result.Output.Sha256) == nil:
+			return apierror.Precondition("the output of leg %d of %s is no longer kept; that of its last accepted leg is", req.Leg, job.Name)
 		default:
 			job.Result.Output.Inline = ledger.ReadOutput(r, job)
 		}
-		resp.Job = publicJob(job)
-		for _, a := range slices.Concat(job.EarlierAttempts, job.Attempts) {
-			resp.Workers[a.Worker] = ledger.ReadWorker(r, a.Worker).Name
-			if a.Verdict != 0 {
-				resp.Verdicts = append(resp.Verdicts, ledger.ReadVerdict(r, job, a))
+		for _, leg := range legs {
+			if resp.Job = publicJob(leg); leg != job {
+				resp.Job.Spec, resp.EarlierLegs = nil, append(resp.EarlierLegs, resp.Job)
+			}
+			for _, a := range slices.Concat(leg.EarlierAttempts, leg.Attempts) {
+				resp.Workers[a.Worker] = ledger.ReadWorker(r, a.Worker).Name
+				if a.Verdict != 0 {
+					resp.Verdicts = append(resp.Verdicts, ledger.ReadVerdict(r, leg, a))
+				}
 			}
 		}
 		return nil

@@ -19,7 +19,7 @@ func publicBatch(b *ledgerpb.Batch) *pb.Batch {
 		Id: b.Id, Name: b.Name, Options: b.Options, Jobs: b.Jobs, Started: b.Started, Accepted: b.Accepted,
 		BothWrong: b.BothWrong, Unresolved: b.Unresolved, OpenDisputes: b.OpenDisputes, Failed: b.Failed, Paused: b.Paused,
 		SubmittedMs: b.SubmittedMs, EndedMs: b.EndedMs, Stopped: b.Stopped, DroppedMs: b.DroppedMs,
-		Alarms: b.Alarms, OpenRecalls: b.OpenRecalls, Recalls: b.Recalls, Odds: b.Odds, RetryOf: b.RetryOf,
+		Alarms: b.Alarms, OpenRecalls: b.OpenRecalls, Recalls: b.Recalls, Odds: b.Odds, RetryOf: b.RetryOf, Legs: b.Legs,
 	}
 }
 
@@ -51,10 +51,10 @@ func publicJob(job *ledgerpb.Job) *pb.Job {
 			awaited = append(awaited, d.Party)
 		}
 	}
-	return &pb.Job{
+	return inWholeRun(&pb.Job{
 		Batch: job.Batch, Index: job.Index, Name: job.Name, Spec: job.Spec, Attempts: attempts, Disputes: slices.Concat(job.EarlierDisputes, job.Disputes),
 		Drawn: job.NeedsReplay || job.AllMarked, Result: job.Result, Recall: job.Recall, Alarm: job.Alarm, AwaitedParties: awaited, Cancelled: job.Cancelled,
-	}
+	})
 }
 
 func publicAttempt(spec *pb.Spec, a *ledgerpb.Attempt) *pb.Attempt {

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -62,6 +63,7 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 	}
 	options := &pb.BatchOptions{
 		Priority: old.Options.GetPriority(), TrustedShare: old.Options.GetTrustedShare(), DrawShare: old.Options.GetDrawShare(), RunMs: old.Options.GetRunMs(),
+		LegMs: old.Options.GetLegMs(), LegSteps: old.Options.GetLegSteps(),
 	}
 	header := describe(&pb.SubmitRequest{Batch: name, Options: options}, plan.jobs)
 	header.RetryOf, header.Temporary = old.Id, old.Temporary
@@ -145,7 +147,7 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 			m.OutputOf, m.Pack = batch.Name+"/"+source.Name, nil
 			plan.redirected = append(plan.redirected, m)
 		}
-		plan.jobs = append(plan.jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec, RunMs: job.RunMs, Copied: copied})
+		plan.jobs = append(plan.jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: trace.WholeRun(job.Spec), RunMs: job.RunMs, LegPlan: job.LegPlan, Copied: copied})
 	}
 	for _, id := range slices.Sorted(maps.Keys(heirs)) {
 		// A submission that was never finished leaves its jobs among the users.
@@ -176,7 +178,8 @@ func readUnrepeated(r ledger.Reader) unrepeated {
 	jobs, walk := unrepeated{}, ledger.Walk{}
 	var queue []ledger.JobID
 	for id, recall := range ledger.ReadPendingRecalls(r, 0) {
-		if jobs[id] = recall.Unrepeated; recall.Unrepeated && recall.Checking {
+		id = id.Or(recall.LegOf)
+		if jobs[id] = jobs[id] || recall.Unrepeated; recall.Unrepeated && recall.Checking {
 			queue = append(queue, walk.Users(r, id)...)
 		}
 	}

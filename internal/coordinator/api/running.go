@@ -21,7 +21,9 @@ func addRunning(ctx context.Context, leader Leader, jobs ...*pb.Job) (nodes map[
 	heard := leader.Running(ctx, granted)
 	for _, job := range jobs {
 		for _, a := range job.GetAttempts() {
-			a.Running = heard.GetRunning()[a.Id]
+			if a.Running = heard.GetRunning()[a.Id]; a.Running != nil {
+				a.Running.Step += job.Leg.GetAfter()
+			}
 		}
 	}
 	return heard.GetNodes()

@@ -43,7 +43,7 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 	if req.Batch, err = newName(ctx, "batch", req.Batch); err != nil {
 		return nil, err
 	}
-	if err := checkBatch(req); err != nil {
+	if err := cmp.Or(checkBatch(req), checkLegs(req.Options)); err != nil {
 		return nil, apierror.Invalid("%w", err)
 	}
 	programs := programsNamed{labs.Of(req.Batch), map[string]*pinned{}}
@@ -108,6 +108,8 @@ func protectionLacking(kept, asked *pb.BatchOptions) string {
 		return fmt.Sprintf("a trusted share of %v", kept.GetTrustedShare())
 	case kept.GetTrustedShare() == 1: // no draw matters
 		return ""
+	case ledger.HasLegs(kept) && !ledger.HasLegs(asked):
+		return "legs"
 	case kept.GetBothAtOnce() && !asked.GetBothAtOnce():
 		return "both attempts at once"
 	case !asked.GetBothAtOnce() && drawShare(kept) < drawShare(asked):
@@ -374,6 +376,9 @@ func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.
 	}
 	release, err := s.spreadInputs(ctx, batch.Temporary, jobs)
 	defer release()
+	if err == nil {
+		err = s.planLegs(ctx, batch, jobs)
+	}
 	if err != nil {
 		return err
 	}

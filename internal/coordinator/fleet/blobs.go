@@ -103,7 +103,15 @@ func (f *Fleet) Uploading(uploader string, _ blob.Digest, _ int64) {
 // MustSend reports whether an uploader is a worker that has yet to show that it has a blob's bytes.
 func (f *Fleet) MustSend(uploader string, d blob.Digest) bool {
 	id, isWorker := workerOf(uploader)
-	return isWorker && !f.account(id).hasSent(d)
+	return isWorker && !f.account(id).hasSent(d) && !f.startsFrom(id, d)
+}
+
+// startsFrom reports whether a blob is the start of a leg that a worker holds. It may read that, so it need not send the pieces that the leg has left alone.
+func (f *Fleet) startsFrom(worker uint32, d blob.Digest) (starts bool) {
+	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		starts = slices.ContainsFunc(l.Worker(worker).Held, func(h ledger.Held) bool { return bytes.Equal(h.Job.Spec.Leg.GetStart().GetSha256(), d[:]) })
+	})
+	return starts
 }
 
 // HasSent notes that an upload is complete.

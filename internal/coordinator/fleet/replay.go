@@ -16,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/piece"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	"github.com/twinstep/twinstep/internal/worker"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -99,7 +100,7 @@ func (u *inProcess) Upload(_ context.Context, c *pb.Content, data io.ReaderAt) e
 	return u.blobs.Write(c, io.NewSectionReader(data, 0, int64(c.Size)))
 }
 
-func (u *inProcess) Deliver(ctx context.Context, c *pb.Content, data io.ReaderAt) error {
+func (u *inProcess) Deliver(ctx context.Context, c *pb.Content, _ piece.List, data io.ReaderAt) error {
 	return u.Upload(ctx, c, data)
 }
 

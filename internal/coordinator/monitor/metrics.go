@@ -86,7 +86,7 @@ func (g gauges) collectBatches(s series) {
 			running, left = running+oneIf(ledger.Starting(b)), left+float64(b.Jobs-b.Accepted-b.BothWrong-b.Unresolved)
 		}
 		for _, recall := range ledger.ReadPendingRecalls(r, 0) {
-			blocked += oneIf(recall.Blocked)
+			blocked += oneIf(recall.Blocked && !recall.AwaitsStart)
 		}
 		lost = float64(len(ledger.ReadLost(r)))
 		return nil

@@ -31,8 +31,8 @@ func Accounts(r ledger.Reader, lab labs.Lab, req *pb.ListAccountsRequest) (accou
 		if !lab.Reaches(b.Name) || b.AccountedMs < req.SinceMs || req.UntilMs != 0 && b.FirstAccountedMs >= req.UntilMs {
 			continue
 		}
-		read += b.Jobs
-		for _, job := range ledger.ReadJobs(r, b, nil) {
+		read += b.Jobs + b.Legs
+		for _, job := range ledger.ReadRecords(r, b, nil) {
 			for _, a := range job.Attempts {
 				confirmedMs, reversedMs := ledger.Earned(job, a)
 				if !within(confirmedMs) && !within(reversedMs) {
@@ -59,7 +59,7 @@ func Accounts(r ledger.Reader, lab labs.Lab, req *pb.ListAccountsRequest) (accou
 // stepsTaken stops at a failure. The states after it only repeat the last one.
 func stepsTaken(job *ledgerpb.Job, a *ledgerpb.Attempt) uint64 {
 	if job.Result.FailedStep != nil && bytes.Equal(a.Root, job.Result.Root) {
-		return min(*job.Result.FailedStep, game.Steps(job, a))
+		return min(*job.Result.FailedStep-job.Spec.Leg.GetAfter(), game.Steps(job, a))
 	}
 	return game.Steps(job, a)
 }

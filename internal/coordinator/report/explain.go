@@ -293,6 +293,10 @@ func (e explainer) exposure() (lines []Line) {
 	if e.Finished > 0 {
 		lines = append(lines, Line{Text: fmt.Sprintf("In %s a worker was lost, and a trusted worker took the steps that it had not signed for.", count(e.Finished, "job", "jobs"))})
 	}
+	if e.InLegs > 0 {
+		lines = append(lines, Line{Text: fmt.Sprintf("%s ran in legs, %s in all, and each leg had its own pair. "+
+			"One honest worker was not enough there: every pair needed one. Each such job counts here as its weakest leg does.", count(e.InLegs, "job", "jobs"), number(e.Legs))})
+	}
 	if e.TakenOver > 0 {
 		lines = append(lines, Line{Text: fmt.Sprintf("In %s a machine of an interchangeable owner (%.200s) took over a run that another had lost. "+
 			"One honest worker was not enough there: its whole owner had to be honest.", count(e.TakenOver, "job", "jobs"), strings.Join(e.Interchangeable, ", "))})

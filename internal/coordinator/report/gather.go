@@ -53,12 +53,18 @@ func Gather(r ledger.Reader, b *ledgerpb.Batch) *pb.BatchReport {
 	}
 	var sound []uint32 // results with no alarm, and no doubtful ancestor among those that were read
 	for _, job := range ledger.ReadJobs(r, b, nil) {
-		g.noteWrongRuns(job)
-		g.noteRecall(job)
+		legs := ledger.ReadLegs(r, job)
+		for _, leg := range legs {
+			g.noteWrongRuns(leg)
+		}
+		g.noteRecall(legs)
 		if job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED {
-			g.noteAccepted(job)
+			g.noteAccepted(legs...)
 			g.noteUnread(job)
-			g.noteLostRuns(job)
+			g.noteLostRuns(legs)
+			if len(legs) > 1 {
+				g.InLegs, g.Legs = g.InLegs+1, g.Legs+uint32(len(legs))
+			}
 			switch doubtful := earlier.builtOnDoubtful(job, max(1, maxAncestors/b.Jobs)); {
 			case job.Alarm:
 			case doubtful:
@@ -121,7 +127,7 @@ func (a ancestry) builtOnDoubtful(job *ledgerpb.Job, generations uint32) (found 
 			a.MoreAncestors = true
 		default:
 			_, source := ledger.ReadSource(a.store, m)
-			own := a.noteAccepted(source)
+			own := a.noteAccepted(ledger.ReadLegs(a.store, source)...)
 			if own {
 				a.sources[source.Batch] = true
 			}
@@ -149,7 +155,7 @@ func doubtfulSources(r ledger.Reader, last *ledgerpb.Batch) map[ledger.JobID]uin
 			if job.Batch >= last.Id || !g.noteAccepted(job) {
 				continue
 			}
-			for queue := walk.Users(r, ledger.IDOf(job)); len(queue) > 0; queue = queue[1:] {
+			for queue := walk.Users(r, ledger.RunOf(job)); len(queue) > 0; queue = queue[1:] {
 				if _, seen := sources[queue[0]]; !seen && queue[0].Batch <= last.Id {
 					sources[queue[0]] = job.Batch
 					queue = append(queue, walk.Users(r, queue[0])...)
@@ -215,11 +221,17 @@ func (g gatherer) noteUnread(job *ledgerpb.Job) {
 	}
 }
 
-func (g gatherer) noteLostRuns(job *ledgerpb.Job) {
-	if slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.FinishedBy != 0 }) {
+func (g gatherer) noteLostRuns(legs []*ledgerpb.Job) {
+	var finished bool
+	var owners []string
+	for _, leg := range legs {
+		finished = finished || slices.ContainsFunc(leg.Attempts, func(a *ledgerpb.Attempt) bool { return a.FinishedBy != 0 })
+		owners = append(owners, leg.Result.Interchangeable...)
+	}
+	if finished {
 		g.Finished++
 	}
-	if owners := job.Result.Interchangeable; len(owners) > 0 {
+	if len(owners) > 0 {
 		g.TakenOver++
 		g.Interchangeable = slices.Compact(slices.Sorted(slices.Values(append(g.Interchangeable, owners...))))
 	}
@@ -249,47 +261,64 @@ func (g gatherer) noteWrongRuns(job *ledgerpb.Job) {
 	}
 }
 
-func (g gatherer) noteRecall(job *ledgerpb.Job) {
+func (g gatherer) noteRecall(legs []*ledgerpb.Job) {
+	var confirmed, refuted, alarm bool
+	for _, leg := range legs {
+		confirmed, refuted = confirmed || leg.Recall == pb.Recall_RECALL_CONFIRMED, refuted || leg.Recall == pb.Recall_RECALL_REFUTED
+		alarm = alarm || leg.Recall == pb.Recall_RECALL_REFUTED && leg.Alarm
+	}
 	switch {
-	case job.Recall == pb.Recall_RECALL_CONFIRMED:
-		g.RecallsConfirmed++
-	case job.Recall == pb.Recall_RECALL_REFUTED && job.Alarm:
+	case alarm:
 		g.RecallsWithAlarm++
-	case job.Recall == pb.Recall_RECALL_REFUTED:
+	case refuted:
 		g.RecallsWithWrongTrace++
+	case confirmed:
+		g.RecallsConfirmed++
 	}
 }
 
-// noteAccepted counts what a result rests on, and reports whether there is a reason to
+// noteAccepted counts what a result rests on, which is what its weakest leg does. It reports whether there is a reason to
 // check it that no recall has taken up.
-func (g gatherer) noteAccepted(job *ledgerpb.Job) (doubtful bool) {
-	var vouchers []*pb.WorkerReport
-	var believed []string // parties
-	for _, id := range trust.Vouchers(job) {
-		w := g.worker(id)
-		w.Vouched++
-		if vouchers = append(vouchers, w); g.believes(id, job) && !g.unchecked[id] && !slices.Contains(believed, g.voices[id]) {
-			believed = append(believed, g.voices[id])
-		}
-	}
-	owners := job.Result.Owners
-	switch {
-	case job.Alarm:
-	case Replayed(g.store, job):
-		g.OnTrustedReplay++
-	case g.confirmed(job), len(believed) > 2:
-		g.OnThreeOwners++
-	default:
-		g.OnTwoOwners++
-		if len(owners) == 2 {
-			g.pairs[[2]string(owners)]++
-		}
-		if doubtful = len(believed) < 2 && !job.Doubted && !job.Audited; doubtful {
-			g.Doubtful++
-			for _, w := range vouchers {
-				w.Doubtful++
+func (g gatherer) noteAccepted(legs ...*ledgerpb.Job) (doubtful bool) {
+	alarm, restsOn := legs[len(legs)-1].Alarm, &g.OnTrustedReplay
+	vouchers, pairs := map[*pb.WorkerReport]bool{}, map[[2]string]bool{} // a worker's value says that it had a doubtful leg
+	for _, job := range legs {
+		var believed []string // parties
+		for _, id := range trust.Vouchers(job) {
+			if g.believes(id, job) && !g.unchecked[id] && !slices.Contains(believed, g.voices[id]) {
+				believed = append(believed, g.voices[id])
 			}
 		}
+		weak := false
+		switch {
+		case alarm, Replayed(g.store, job):
+		case g.confirmed(job), len(believed) > 2:
+			if restsOn != &g.OnTwoOwners {
+				restsOn = &g.OnThreeOwners
+			}
+		default:
+			restsOn, weak = &g.OnTwoOwners, len(believed) < 2 && !job.Doubted && !job.Audited
+			if owners := job.Result.Owners; len(owners) == 2 {
+				pairs[[2]string(owners)] = true
+			}
+		}
+		for _, id := range trust.Vouchers(job) {
+			vouchers[g.worker(id)] = vouchers[g.worker(id)] || weak
+		}
+	}
+	for w, weak := range vouchers {
+		if w.Vouched++; weak {
+			w.Doubtful, doubtful = w.Doubtful+1, true
+		}
+	}
+	for pair := range pairs {
+		g.pairs[pair]++
+	}
+	if !alarm {
+		*restsOn++
+	}
+	if doubtful {
+		g.Doubtful++
 	}
 	return doubtful
 }

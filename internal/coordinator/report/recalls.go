@@ -72,6 +72,7 @@ func (x *Recalls) In(b *ledgerpb.Batch) BatchRecalls {
 		in.sources = x.inherited()[b.Id].sources
 	}
 	for id, recall := range ledger.ReadPendingRecalls(x.store, b.Id) {
+		id = id.Or(recall.LegOf)
 		in.Holds[id.Index] = max(in.Holds[id.Index], holdOf(recall))
 	}
 	if b.Unresolved > 0 { // a check that outlives its job may yet recall other jobs' results
@@ -121,7 +122,7 @@ func inheritedHolds(r ledger.Reader) map[uint32]BatchRecalls {
 			continue
 		}
 		walk := walks[holdOf(recall)]
-		for queue := walk.Users(r, source); len(queue) > 0; queue = queue[1:] {
+		for queue := walk.Users(r, source.Or(recall.LegOf)); len(queue) > 0; queue = queue[1:] {
 			id := queue[0]
 			if batches[id.Batch].Holds == nil {
 				batches[id.Batch] = BatchRecalls{Holds: map[uint32]Hold{}, sources: map[uint32]bool{}}
@@ -139,7 +140,7 @@ func lostOutputs(r ledger.Reader) map[uint32]map[uint32]bool {
 	batches := map[uint32]map[uint32]bool{}
 	for _, digest := range ledger.ReadLost(r) {
 		for _, id := range ledger.ReadProducers(r, digest) {
-			if ledger.Alarmed(r, id) {
+			if ledger.Alarmed(r, id) || ledger.IsEarlierLeg(ledger.ReadJob(r, id)) {
 				continue
 			}
 			if batches[id.Batch] == nil {

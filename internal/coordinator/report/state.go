@@ -38,9 +38,20 @@ func State(b *pb.Batch) string {
 func Holdup(b *pb.Batch, heard *pb.ListWaitsResponse) string {
 	reason := cmp.Or(b.Stopped, b.Paused, Waiting(b.Name, heard), Unsettled(b))
 	if hours := heard.GetTrustedHoursOwed()[b.Name]; hours >= 0.1 {
-		return strings.TrimPrefix(fmt.Sprintf("%s; %.1f hours of trusted work are owed", reason, hours), "; ")
+		reason += fmt.Sprintf("; %.1f hours of trusted work are owed", hours)
 	}
-	return reason
+	if advice := Advice(b, heard); advice != "" {
+		reason += "; " + advice
+	}
+	return strings.TrimPrefix(reason, "; ")
+}
+
+// Advice says how a batch had better be submitted, or is empty.
+func Advice(b *pb.Batch, heard *pb.ListWaitsResponse) string {
+	if hours := heard.GetWouldGainByLegs()[b.Name]; hours > 0 {
+		return fmt.Sprintf("its runs take %.0f hours, and trusted workers must finish each that loses its machine: submit such runs with --leg 90m", hours)
+	}
+	return ""
 }
 
 // Unsettled says which recalls and lost outputs keep a batch from being whole, or is empty.

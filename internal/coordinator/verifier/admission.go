@@ -180,7 +180,7 @@ func (b *Verifier) sampleJobs(r *rand.Rand) map[string]*sample {
 			// Nearly always the first job read will do.
 			for i, from := uint32(0), r.Uint32N(batch.Jobs); ledger.Working(batch.Batch) && i < batch.Jobs && slices.ContainsFunc(batch.Programs, lacking); i++ {
 				job := ledger.ReadJob(store, ledger.JobID{Batch: batch.Id, Index: (from + i) % batch.Jobs})
-				spec, program := job.Spec, string(job.Spec.Program)
+				spec, program := trace.WholeRun(job.Spec), string(job.Spec.Program)
 				if l.Parked(spec) || !ledger.InputsKept(batch.Batch, job) {
 					break // the next draw may do better, and a search could read the whole batch
 				}

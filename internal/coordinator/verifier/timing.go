@@ -14,6 +14,9 @@ import (
 
 // Time estimates how long a whole run of a job would take on this node.
 func (b *Verifier) Time(ctx context.Context, lab labs.Lab, spec *pb.Spec) (run time.Duration, err error) {
+	if spec.Leg.GetStart() != nil { // which may be gigabytes, or gone
+		spec = trace.FirstLeg(trace.WholeRun(spec), spec.Steps)
+	}
 	if b.hasFarInput(spec) {
 		run, end, err := b.far.awaitTiming(ctx, spec)
 		if end == nil {

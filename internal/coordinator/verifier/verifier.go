@@ -175,7 +175,7 @@ func (b *Verifier) judgeByRunning(ctx context.Context, answer nodeside.Answer, c
 	defer func() { s.leave() }()
 	c.Job = s.job(answer.Task)
 	finding, output, err := examine(ctx, s.program.Examine, c, answer.Held)
-	if finding.GetUnavailable() && !answer.Unavailable && (len(answer.Task.Spec.Files) > 0 || answer.Task.Spec.Bundle.GetSoftware() != nil) {
+	if finding.GetUnavailable() && !answer.Unavailable && (len(answer.Task.Spec.Files) > 0 || answer.Task.Spec.Bundle.GetSoftware() != nil || answer.Task.Spec.Leg != nil) {
 		// A chunk may be missing because this node's copy of an input has rotted.
 		if err := b.mendInputs(ctx, answer.Task.Spec); err != nil {
 			return nil, err

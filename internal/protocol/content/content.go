@@ -83,7 +83,7 @@ func InputBlobs(spec *pb.Spec) (blobs []*pb.Content) {
 	return blobs
 }
 
-// Packs yields those in which a job finds chunks: that of its program's software, and those of its files.
+// Packs yields those in which a job finds chunks: that of its program's software, those of its files, and the start of its leg.
 func Packs(spec *pb.Spec) iter.Seq[*pb.Content] {
 	return func(yield func(*pb.Content) bool) {
 		if software := spec.GetBundle().GetSoftware(); software != nil && !yield(software) {
@@ -93,6 +93,9 @@ func Packs(spec *pb.Spec) iter.Seq[*pb.Content] {
 			if !yield(m.Pack) {
 				return
 			}
+		}
+		if start := spec.GetLeg().GetStart(); start != nil {
+			yield(start)
 		}
 	}
 }

@@ -91,8 +91,14 @@ func Steps(job *Job, a *Attempt) uint64 {
 }
 
 // Delivered returns the result that a job has if it is accepted with a's delivery.
-func Delivered(a *Attempt, f *pb.Finding) *pb.Result {
-	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: f.Files, FailedStep: f.FailedStep, Root: a.Root, Steps: a.Steps}
+func Delivered(job *Job, a *Attempt, f *pb.Finding) *pb.Result {
+	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: f.Files, Root: a.Root, PausedState: f.PausedState}
+	if a.Steps > 0 {
+		result.Steps = trace.InWholeRun(job.Spec, a.Steps)
+	}
+	if f.FailedStep != nil {
+		result.FailedStep = new(trace.InWholeRun(job.Spec, *f.FailedStep))
+	}
 	if f.Output != nil {
 		result.Output = &pb.Content{Sha256: f.Output.Sha256, Size: f.Output.Size}
 	}

@@ -38,8 +38,9 @@ func (t *tx) condemn(job *ledgerpb.Job, reason string) {
 	for _, id := range trust.Vouchers(job) {
 		alarm.Workers = append(alarm.Workers, t.Worker(id).Owner+"/"+t.Worker(id).Name)
 	}
-	t.store.Set(notAccepted.key().job(IDOf(job)), nil)
-	t.raiseAlarm(IDOf(job), alarm)
+	t.alarmLaterLegs(job, alarm)
+	t.store.Set(notAccepted.key().job(RunOf(job)), nil)
+	t.raiseAlarm(RunOf(job), alarm)
 }
 
 // raiseAlarm gives a job its alarm, unless it has one, and passes that on to the
@@ -64,6 +65,9 @@ func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
 		put(t.store, alarms.key().job(id), alarm)
 		job.AlarmStatement = t.log(statement.OfAlarm(job.Spec, alarm))
 		put(t.store, jobs.key().job(id), job)
+		if t.jobs[id] != nil && legDeadEnd(job) != "" {
+			t.reconsider(job)
+		}
 
 		source := b.Name + "/" + job.Name
 		for _, user := range walk.Users(t.store, id) {

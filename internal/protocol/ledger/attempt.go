@@ -170,6 +170,7 @@ func (t *tx) close(job *ledgerpb.Job) {
 	t.dirtyBatches.add(b)
 	delete(t.jobs, IDOf(job))
 	t.store.Delete(openJobs.key().job(IDOf(job)))
+	t.freeStart(job)
 }
 
 // Spent reports whether an attempt's trace can no longer help its job to a result.

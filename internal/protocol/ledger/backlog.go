@@ -189,7 +189,7 @@ func ReadBacklog(r Reader, batch *ledgerpb.Batch) (reaches, blocked bool) {
 	reaches = batch.Accepted > 0 && slices.ContainsFunc(get[ledgerpb.Counters](r, counters.key()).GetBacklogs(), func(b *ledgerpb.Backlog) bool {
 		return batch.BuiltOnOthers || batch.Id <= newestBatch(b.Next)
 	})
-	return reaches, reaches && manyRecalls(r, (*ledgerpb.PendingRecall).GetBlocked)
+	return reaches, reaches && manyRecalls(r, func(p *ledgerpb.PendingRecall) bool { return p.Blocked && !p.AwaitsStart })
 }
 
 // InBacklog returns a test for the jobs of a batch that [ReadBacklog] reaches. It holds of a result that
@@ -199,10 +199,11 @@ func InBacklog(r Reader) func(*ledgerpb.Job) bool {
 	ofABacklog := func(a *ledgerpb.Attempt) bool {
 		return slices.ContainsFunc(backlogs, func(b *ledgerpb.Backlog) bool { return b.Worker == a.Worker })
 	}
+	hadAPart := func(leg *ledgerpb.Job) bool { return slices.ContainsFunc(leg.Attempts, ofABacklog) }
 	isOutput := func(m *pb.Mount) bool { return m.OutputOf != "" }
 	return func(job *ledgerpb.Job) bool {
 		return game.Agreed(job) && !job.Alarm &&
-			(slices.ContainsFunc(job.Attempts, ofABacklog) || slices.ContainsFunc(slices.Concat(job.Spec.GetFiles(), job.Copied), isOutput))
+			(slices.ContainsFunc(ReadLegs(r, job), hadAPart) || slices.ContainsFunc(slices.Concat(job.Spec.GetFiles(), job.Copied), isOutput))
 	}
 }
 

@@ -79,6 +79,7 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 	}
 	for _, staged := range c.Jobs {
 		job := &ledgerpb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, RunMs: staged.RunMs, Copied: staged.Copied, BuiltOnUnread: t.unreadAncestor(staged)}
+		cutIntoLegs(job, staged.LegPlan)
 		put(t.store, jobs.key().job(IDOf(job)), job)
 		t.store.Set(jobNames.key().u32(b.Id).name(job.Name), encodeID(job.Index))
 		for _, c := range content.InputBlobs(job.Spec) {

@@ -7,6 +7,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -180,7 +181,7 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 	if game.BothWrong(h.Job, left.Attempt, right.Attempt) {
 		t.end(h.Job, &pb.Result{
 			Outcome: pb.Outcome_OUTCOME_BOTH_WRONG,
-			Reason:  fmt.Sprintf("both workers were wrong at step %d", onLeft.Step),
+			Reason:  fmt.Sprintf("both workers were wrong at step %d", trace.InWholeRun(h.Job.Spec, onLeft.Step)),
 		})
 	}
 }
@@ -227,7 +228,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 		Id: h.Verdict, Batch: t.batches[h.Job.Batch].Name, Job: h.Job.Name, Attempt: h.Id,
 		Worker: w.Name, Owner: w.Owner, Rounds: uint32(rounds), IssuedMs: t.nowMs,
 		Ruling: &pb.Ruling{
-			Kind: ruling.Kind, Step: ruling.Step, Before: ruling.Before, Claimed: ruling.Claimed, Correct: ruling.Correct, Place: ruling.Place,
+			Kind: ruling.Kind, Step: trace.InWholeRun(h.Job.Spec, ruling.Step), Before: ruling.Before, Claimed: ruling.Claimed, Correct: ruling.Correct, Place: ruling.Place,
 			InAbsence: ruling.InAbsence,
 		},
 	})

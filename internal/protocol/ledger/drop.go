@@ -19,7 +19,7 @@ const prunedPerEntry = 256
 
 // InputsKept reports whether a job of b can still be run.
 func InputsKept(b *ledgerpb.Batch, job *ledgerpb.Job) bool {
-	return job.Index >= b.PrunedInputs || len(content.InputBlobs(job.Spec))+len(b.Temporary) == 0
+	return RunOf(job).Index >= b.PrunedInputs || len(content.InputBlobs(job.Spec))+len(b.Temporary) == 0
 }
 
 // NextDrop returns a dropped batch that has more blobs to give up now, or zero.
@@ -53,10 +53,11 @@ func checksFrom(r Reader, ms int64) bool {
 	for _, batch := range live {
 		for index := range scanIndex(r, openJobs.key().u32(batch), nil) {
 			job := ReadJob(r, JobID{batch, decodeID(index)})
-			if len(job.GetAttempts()) > 0 && job.Attempts[0].GrantedMs > ms {
-				break // jobs start in order
+			later := len(job.GetAttempts()) > 0 && job.Attempts[0].GrantedMs > ms
+			if later && job.Spec.Leg == nil {
+				break // jobs start in order, though their legs do not
 			}
-			if job != nil && !game.Agreed(job) && Commitments(job) > 0 && !game.Idle(job) {
+			if job != nil && !later && !game.Agreed(job) && Commitments(job) > 0 && !game.Idle(job) {
 				return true
 			}
 		}
@@ -87,7 +88,7 @@ func (t *tx) drop(c *ledgerpb.Drop) {
 		t.prune(b, &b.PrunedOutputs, func(job *ledgerpb.Job) []*pb.Content { return []*pb.Content{job.Result.GetOutput()} })
 	case b.PrunedInputs < b.Jobs && beyondRecall(t.store, b, t.nowMs):
 		first := b.PrunedInputs
-		t.prune(b, &b.PrunedInputs, unneededInputs)
+		t.prune(b, &b.PrunedInputs, t.unneededInputs)
 		if t.pruneOutlines(b, first); b.PrunedInputs == b.Jobs {
 			t.store.Delete(dropping.key().u32(b.Id))
 			t.store.DeleteRange(claims.key().u32(b.Id), claims.key().u32(b.Id).end())
@@ -99,7 +100,7 @@ func (t *tx) drop(c *ledgerpb.Drop) {
 // prune releases some blobs of each of the next few jobs of b, and advances next past them.
 func (t *tx) prune(b *ledgerpb.Batch, next *uint32, blobsOf func(*ledgerpb.Job) []*pb.Content) {
 	first := *next
-	*next = min(first+prunedPerEntry, b.Jobs)
+	*next = min(first+max(prunedPerEntry/(1+b.Legs/b.Jobs), 1), b.Jobs)
 	// This comes first, because releasing a lost blob may bring the batch back from the store.
 	put(t.store, batches.key().u32(b.Id), b)
 	for index := first; index < *next; index++ {
@@ -113,9 +114,9 @@ func (t *tx) prune(b *ledgerpb.Batch, next *uint32, blobsOf func(*ledgerpb.Job) 
 // outlines. Without them, the referee could not tell a wrong result from a wrong replay.
 func (t *tx) pruneOutlines(b *ledgerpb.Batch, first uint32) {
 	for index := first; index < b.PrunedInputs; index++ {
-		if job := t.findJob(JobID{b.Id, index}); !InputsKept(b, job) {
+		for _, job := range t.legsUpTo(t.findJob(JobID{b.Id, index})) {
 			for _, a := range job.Attempts {
-				if game.Committed(a) {
+				if game.Committed(a) && !InputsKept(b, job) {
 					t.store.Delete(outlineKey(job, game.CommitmentOf(a)))
 				}
 			}
@@ -123,11 +124,17 @@ func (t *tx) pruneOutlines(b *ledgerpb.Batch, first uint32) {
 	}
 }
 
-func unneededInputs(job *ledgerpb.Job) (inputs []*pb.Content) {
+func (t *tx) unneededInputs(job *ledgerpb.Job) (inputs []*pb.Content) {
 	for _, m := range job.Spec.Files {
 		inputs = append(inputs, m.Pack)
 	}
-	if !slices.ContainsFunc(job.Attempts, game.AtFault) { // or its evidence needs the input
+	faulted := false
+	for _, leg := range t.legsUpTo(job) {
+		if faulted = faulted || slices.ContainsFunc(leg.Attempts, game.AtFault); !leg.StartFreed {
+			inputs = append(inputs, leg.Spec.Leg.GetStart())
+		}
+	}
+	if !faulted { // or its evidence needs the input
 		inputs = append(inputs, job.Spec.Input)
 	}
 	return inputs

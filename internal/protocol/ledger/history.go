@@ -55,8 +55,8 @@ func ReadJobNamed(r Reader, b *ledgerpb.Batch, name string) *ledgerpb.Job {
 // ReadJobs lists the jobs of b, in the order in which they start.
 func ReadJobs(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
 	return func(yield func([]byte, *ledgerpb.Job) bool) {
-		for at, job := range scan[ledgerpb.Job](r, jobs.key().u32(b.Id), page) {
-			if !yield(at, withResult(b, job)) {
+		for at, job := range ReadRecords(r, b, page) {
+			if IsEarlierLeg(job) || !yield(at, job) {
 				return
 			}
 		}

@@ -29,7 +29,7 @@ func (t *tx) indexOutcome(b *ledgerpb.Batch, job *ledgerpb.Job) {
 	}
 }
 
-func (t *tx) indexDispute(job *ledgerpb.Job) { t.store.Set(disputed.key().job(IDOf(job)), nil) }
+func (t *tx) indexDispute(job *ledgerpb.Job) { t.store.Set(disputed.key().job(RunOf(job)), nil) }
 
 // indexVerdict lists a verdict under its batch, under its worker, and among all.
 // Its id is inverted, so that the newest comes first.
@@ -110,7 +110,7 @@ func FindJobs(r Reader, b *ledgerpb.Batch, filter pb.JobFilter, page []byte) ite
 	}
 	return func(yield func([]byte, *ledgerpb.Job) bool) {
 		for at := range scanIndex(r, index.key().u32(b.Id), page) {
-			if !yield(at, ReadJob(r, JobID{b.Id, decodeID(at)})) {
+			if decodeID(at) < b.Jobs && !yield(at, ReadJob(r, JobID{b.Id, decodeID(at)})) { // the rest are earlier legs
 				return
 			}
 		}

@@ -141,7 +141,7 @@ func (l *Ledger) MayYetNeed(w *Worker, canRun func(program []byte) bool) bool {
 // hasFreePlace reports whether w may be given a job although its party was not drawn.
 func (l *Ledger) hasFreePlace(job *ledgerpb.Job, w *Worker) bool {
 	switch {
-	case !Undecided(job) && len(l.stillChecked(job)) == 0, l.Parked(job.Spec), l.Barred(job, w.Party()):
+	case !Undecided(job) && len(l.stillChecked(job)) == 0, l.lacksInput(job), l.Barred(job, w.Party()):
 		return false
 	case w.Trusted:
 		return trust.With(w.Worker, job.Spec)

@@ -82,7 +82,7 @@ func (t *tx) settleOlder(job *ledgerpb.Job) {
 func (t *tx) settleOlderRecall(job *ledgerpb.Job) {
 	job.Doubted = job.Doubted && !t.believedAgain(job)
 	job.Unrepeated = job.Unrepeated || !game.MayReplay(job) || game.Exhausted(job) && game.Idle(job)
-	helps := t.olderLacks(job) != Need{} || !game.Idle(job) && !job.Unrepeated && !t.Parked(job.Spec)
+	helps := t.recallLacks(job) != Need{} || !game.Idle(job) && !job.Unrepeated && !t.Parked(job.Spec)
 	if job.AuditUnasked && !helps {
 		job.Audited, job.AuditUnasked = false, false
 	}
@@ -108,7 +108,7 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 		t.voidReplayOfOlder(h, failed)
 		return
 	}
-	again := game.Delivered(h.Attempt, f)
+	again := game.Delivered(job, h.Attempt, f)
 	if !sameAcrossRules(again, job.Result) {
 		// The accepted output may be a lie, so cancelling an audit must not make it pass for a good one.
 		job.Doubted, job.Unrepeated, job.AuditUnasked = true, true, false
@@ -131,7 +131,7 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 	t.confirm(job, []*ledgerpb.Attempt{h.Attempt})
 	t.noteVoucher(job, h.Attempt)
 	if bytes.Equal(again.Output.GetSha256(), job.Result.Output.GetSha256()) {
-		t.setLost(again.Output.GetSha256(), false)
+		t.outputFound(job)
 	}
 	job.Unrepeated = t.outputLost(job) // the same files, in a pack with other bytes
 }
@@ -140,7 +140,7 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 func sameAcrossRules(a, b *pb.Result) bool {
 	first, _ := content.OfResult(a)
 	second, _ := content.OfResult(b)
-	return bytes.Equal(first, second) && content.Failed(a) == content.Failed(b)
+	return bytes.Equal(first, second) && content.Failed(a) == content.Failed(b) && bytes.Equal(a.GetPausedState(), b.GetPausedState())
 }
 
 // voidReplayOfOlder takes a root out of an older job, where it would pass for a challenge to the accepted one.

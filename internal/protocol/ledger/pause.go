@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -60,7 +61,7 @@ func (t *tx) pause(b *Batch, reason string) {
 	}
 	left := b.Started < b.Jobs
 	for _, id := range t.OpenJobs() {
-		if job := t.jobs[id]; id.Batch == b.Id && untouched(job) {
+		if job := t.jobs[id]; id.Batch == b.Id && (untouched(job) || job.Result == nil && trace.MayGoOn(job.Spec)) {
 			left = true
 			t.reconsider(job)
 		}

@@ -164,10 +164,12 @@ func (t *tx) setRecall(job *ledgerpb.Job, state pb.Recall) {
 		put(t.store, k, &ledgerpb.PendingRecall{
 			Blocked: !Recalled(job), Checking: job.Doubted || job.Audited, Replay: t.recallLacks(job).Replay, OnlyAudited: job.Audited && !job.Doubted,
 			InputsGone: job.InputsGone, GivenUp: job.GivenUp, Unrepeated: job.Unrepeated, Yields: t.Yields(job),
+			LegOf: job.LegOf, AwaitsStart: t.awaitsStart(job),
 		})
 	} else {
 		t.store.Delete(k)
 	}
+	t.askForStart(job)
 }
 
 // cancelAudits gives up the checks of a batch's results that were only asked for. Nobody can give
@@ -190,7 +192,7 @@ func (t *tx) reviewRecalls() {
 	var stale []*ledgerpb.Job // the store cannot be written while it is scanned
 	for id, was := range ReadPendingRecalls(t.store, 0) {
 		job := t.findJob(id)
-		if lacks := t.recallLacks(job); was.Blocked != (lacks == Need{}) || was.Replay != lacks.Replay || t.believedAgain(job) {
+		if lacks := t.recallLacks(job); was.Blocked != (lacks == Need{}) || was.Replay != lacks.Replay || was.AwaitsStart != t.awaitsStart(job) || t.believedAgain(job) {
 			stale = append(stale, job)
 		}
 	}

@@ -108,14 +108,29 @@ func latestStatement(r Reader, b *ledgerpb.Batch, job *ledgerpb.Job) (*statement
 	case job.AlarmStatement != nil:
 		return statement.OfAlarm(job.Spec, get[pb.Alarm](r, alarms.key().job(IDOf(job)))), *job.AlarmStatement
 	case job.OutcomeStatement != nil:
-		return outcomeStatement(b, job, func(id uint32) *ledgerpb.Worker { return ReadWorker(r, id) }), *job.OutcomeStatement
+		legs := func(job *ledgerpb.Job) []*ledgerpb.Job { return ReadLegs(r, job) }
+		return outcomeStatement(b, job, legs, func(id uint32) *ledgerpb.Worker { return ReadWorker(r, id) }), *job.OutcomeStatement
 	case b.UnstartedStatement != nil:
 		return unstartedStatement(b, b.EndedMs), *b.UnstartedStatement
 	}
 	return nil, 0
 }
 
-func outcomeStatement(b *ledgerpb.Batch, job *ledgerpb.Job, worker func(id uint32) *ledgerpb.Worker) *statement.Statement {
+func outcomeStatement(b *ledgerpb.Batch, job *ledgerpb.Job, legsOf func(*ledgerpb.Job) []*ledgerpb.Job, worker func(id uint32) *ledgerpb.Worker) *statement.Statement {
+	s := ownStatement(b, job, worker)
+	if IsEarlierLeg(job) {
+		s.Kind = statement.LegAccepted
+	} else if s.Kind == statement.Accepted && job.Spec.Leg != nil {
+		legs := legsOf(job)
+		for _, leg := range legs[:len(legs)-1] {
+			s.AddLeg(ownStatement(b, leg, worker), leg.Result)
+		}
+	}
+	return s
+}
+
+// ownStatement leaves out any earlier legs.
+func ownStatement(b *ledgerpb.Batch, job *ledgerpb.Job, worker func(id uint32) *ledgerpb.Worker) *statement.Statement {
 	s := statement.OfResult(b.Name, job.Name, job.Spec, job.Result)
 	s.OutputPath, s.LastState, s.Jail = job.OutputPath, job.LastState, signedJail(job)
 	signer := func(a *ledgerpb.Attempt) statement.Signer {

@@ -54,6 +54,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 	if job.Result == nil {
 		if reason := t.deadEnd(job); reason != "" {
 			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: reason})
+			t.doubtStart(job)
 			return
 		}
 		if vouchers := t.believedAgreement(job); vouchers != nil && !t.judgeOverruled(job, vouchers) {
@@ -92,6 +93,9 @@ func (l *Ledger) deadEnd(job *ledgerpb.Job) string {
 	if job.Cancelled {
 		return "the job was cancelled"
 	}
+	if reason := legDeadEnd(job); reason != "" {
+		return reason
+	}
 	if job.GivenUp {
 		return "a worker that was given the job has not been heard, and no trusted worker could run it instead"
 	}
@@ -125,13 +129,16 @@ func (l *Ledger) HasOtherHolder(h Held) bool {
 
 // delivered ends a job with a's output or failure, if a is still among those who agree.
 func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
-	result := game.Delivered(a, f)
+	result := game.Delivered(job, a, f)
 	if Recalled(job) {
 		t.redelivered(job, a, result)
 	}
 	vouchers := t.gameOf(job).Agreement()
 	if job.Result != nil || !slices.Contains(vouchers, a) || t.fleet().MayErrAlike(job, vouchers) || t.fleet().AllMarked(job, vouchers) || t.judgeOverruled(job, vouchers) {
 		return
+	}
+	if goesOn(job, f) {
+		t.beginNextLeg(job, f)
 	}
 	if len(f.Output.GetInline()) > 0 {
 		t.store.Set(outputs.key().job(IDOf(job)), f.Output.Inline)
@@ -149,7 +156,7 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
 	}
 	result.Interchangeable = ownersOf(game.Leavers(job, vouchers...))
 	if result.Owners = ownersOf(vouchers); f.FailedStep != nil {
-		result.Outcome, result.Reason = pb.Outcome_OUTCOME_UNRESOLVED, reasonForFailure(*f.FailedStep, vouchers)
+		result.Outcome, result.Reason = pb.Outcome_OUTCOME_UNRESOLVED, reasonForFailure(*result.FailedStep, vouchers)
 	}
 	t.end(job, result)
 	t.confirm(job, vouchers)
@@ -164,7 +171,11 @@ func (t *tx) end(job *ledgerpb.Job, result *pb.Result) {
 	job.Result, result.EndedMs = result, t.nowMs
 	t.callOff(job)
 	b := t.batches[job.Batch]
-	job.OutcomeStatement = t.log(outcomeStatement(b.Batch, job, t.workerRecord))
+	job.OutcomeStatement = t.log(outcomeStatement(b.Batch, job, t.legsUpTo, t.workerRecord))
+	if IsEarlierLeg(job) {
+		t.dirtyBatches.add(b)
+		return
+	}
 	if result.FailedStep != nil || game.Unfinishable(job) != nil {
 		t.countFailure(b, job)
 	}

@@ -206,7 +206,7 @@ func (s *search) checkPosition(p *position) {
 			s.fail(p, "%s is suspended, and has committed nothing wrong", a.Owner)
 		}
 	}
-	if b := ledger.ReadBatchByID(p.store, 1); (b.OpenRecalls == 1) != ledger.Recalled(p.job) || (b.EndedMs != 0) != (result != nil) ||
+	if b := ledger.ReadBatchByID(p.store, 1); (b.OpenRecalls == 1) != ledger.Recalled(p.job) || (b.EndedMs != 0) != (result != nil && (!ledger.IsEarlierLeg(p.job) || p.job.Alarm)) ||
 		(b.Alarms == 1) != p.job.Alarm || !p.open() && b.OpenDisputes != 0 {
 		s.fail(p, "promise 4: its batch says {%v}", b)
 	}
@@ -246,7 +246,7 @@ func (s *search) checkNotStuck(p *position) {
 func (s *search) checkRepeats(p *position) {
 	var stale []proto.Message
 	for i, a := range p.job.Attempts {
-		stale = append(stale, &ledgerpb.Grant{Batch: 1, After: uint32(i), Worker: 1})
+		stale = append(stale, &ledgerpb.Grant{Batch: 1, Index: p.job.Index, After: uint32(i), Worker: 1})
 		if a.State != ledger.Granted {
 			r := s.runs['B']
 			stale = append(stale, &ledgerpb.Commit{Attempt: a.Id, Root: r.root, Outline: r.outline}, TimeOut(a.Id), &ledgerpb.Miss{Attempt: a.Id}, GiveBack(a.Id))
@@ -259,11 +259,11 @@ func (s *search) checkRepeats(p *position) {
 			&ledgerpb.Silence{Attempt: a.Id, Serial: serial}, &ledgerpb.Bypass{Attempt: a.Id, Serial: serial})
 	}
 	if game.Opener(p.job, game.Finishable(p.job)) == nil {
-		stale = append(stale, &ledgerpb.Open{Batch: 1})
+		stale = append(stale, &ledgerpb.Open{Batch: 1, Index: p.job.Index})
 	}
 	for i, d := range p.job.Draws {
-		stale = append(stale, &ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: 1, Draw: uint32(i)},
-			&ledgerpb.HoldDraws{Ranking: []string{"bystander"}, Jobs: []*ledgerpb.DrawFor{{Batch: 1, After: uint32(i), Checks: d.Checks}}})
+		stale = append(stale, &ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: 1, Index: p.job.Index, Draw: uint32(i)},
+			&ledgerpb.HoldDraws{Ranking: []string{"bystander"}, Jobs: []*ledgerpb.DrawFor{{Batch: 1, Index: p.job.Index, After: uint32(i), Checks: d.Checks}}})
 	}
 	before := maps.Clone(p.store)
 	if p.do(stale...); !p.store.Equal(before) {

@@ -55,6 +55,8 @@ type scope struct {
 	early bool
 	// The job is an executable's, and its first attempt may give a hint at any time.
 	hints bool
+	// The job is the first leg of a longer run, so its record moves when it is accepted.
+	leg bool
 }
 
 // "quick" and "closings" take half a minute of one core each, "three" nine minutes, and "four" many hours.
@@ -90,6 +92,11 @@ var scopes = map[string][]scope{
 		{attempts: 4, only: "ATAT", briefDisputes: true, strangers: true, prefixes: 2, meek: true, bothAtOnce: true},
 		{attempts: 4, only: "TADD", briefDisputes: true, meek: true, interchangeable: true},
 	},
+	"legs": {
+		{attempts: 2, traces: "TAD", leg: true},
+		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, leg: true},
+		{attempts: 3, only: "AAT", briefDisputes: true, strangers: true, prefixes: 1, meek: true, leg: true},
+	},
 	"four": {
 		{attempts: 4, traces: "TA", briefDisputes: true, strangers: true, misses: 1},
 		{attempts: 3, traces: "TABD", misses: 2, idleDraws: 1},
@@ -97,7 +104,7 @@ var scopes = map[string][]scope{
 	},
 }
 
-var searchScope = flag.String("search", "quick", "how far the exhaustive search goes: quick, closings, three or four")
+var searchScope = flag.String("search", "quick", "how far the exhaustive search goes: quick, closings, legs, three or four")
 
 // The search plays one job on the real ledger, and tries every move in every position
 // that it reaches. The moves are in this file, and what must hold after each of them is
@@ -252,7 +259,11 @@ func (s *search) start() *position {
 		p.do(&ledgerpb.SetOwner{Name: "ada", Party: new("ada"), Interchangeable: new(true)})
 	}
 	// With so small a share the best-ranked party always wins, so the search can choose the winner.
-	p.do(Stage("job", &pb.BatchOptions{BothAtOnce: s.bothAtOnce, DrawShare: 1e-9}, s.spec()), &ledgerpb.Grant{Batch: 1})
+	options, spec := &pb.BatchOptions{BothAtOnce: s.bothAtOnce, DrawShare: 1e-9}, s.spec()
+	if s.leg {
+		options.LegSteps, spec.Steps = spec.Steps, 2*spec.Steps
+	}
+	p.do(Stage("job", options, spec), &ledgerpb.Grant{Batch: 1})
 	return p
 }
 
@@ -268,7 +279,7 @@ func (p *position) do(commands ...proto.Message) {
 		proposal.Commands = append(proposal.Commands, Command(c))
 	}
 	for _, job := range p.Apply(p.store, ledger.Entry{NowMs: 1, Proposal: proposal}).Jobs {
-		if ledger.IDOf(job) == theJob {
+		if ledger.RunOf(job) == theJob && job.Spec.Leg.GetStart() == nil {
 			p.job = job
 		}
 	}
@@ -280,7 +291,7 @@ func (p *position) enrol(owner string) uint32 {
 	return id
 }
 
-func (p *position) open() bool { return p.Job(theJob) != nil }
+func (p *position) open() bool { return p.Job(ledger.IDOf(p.job)) != nil }
 
 func (s *search) visit(p *position) {
 	key := p.key()
@@ -345,7 +356,7 @@ func (s *search) movesFrom(p *position) (moves []move) {
 	for _, a := range p.job.Attempts {
 		if s.reruns && a.Root == nil && a.State != ledger.Granted && a.Owner != ledger.Referee && len(p.job.Attempts) < len(s.lineup) {
 			moves = append(moves, move{name: fmt.Sprintf("grant to the worker of #%d again", a.Id), play: func(p *position) {
-				p.do(&ledgerpb.Grant{Batch: 1, After: uint32(len(p.job.Attempts)), Worker: a.Worker})
+				p.do(&ledgerpb.Grant{Batch: 1, Index: p.job.Index, After: uint32(len(p.job.Attempts)), Worker: a.Worker})
 			}})
 		}
 	}
@@ -374,7 +385,7 @@ func (s *search) movesFrom(p *position) (moves []move) {
 // drawn for a recall or to check any one of the attempts. The ledger refuses most.
 func grants(p *position, owner string) []move {
 	grant := func(p *position, worker uint32) {
-		c := &ledgerpb.Grant{Batch: 1, After: uint32(len(p.job.Attempts)), Worker: worker, DeliverEarly: p.search.early}
+		c := &ledgerpb.Grant{Batch: 1, Index: p.job.Index, After: uint32(len(p.job.Attempts)), Worker: worker, DeliverEarly: p.search.early}
 		if p.search.hints {
 			c.HintEvery = 2
 		}
@@ -407,7 +418,7 @@ func drawsWithNoRun(p *position) (moves []move) {
 			moves = append(moves, move{name: fmt.Sprintf("draw %s to check place %d, and no run", party, i+1), play: func(p *position) {
 				p.idleDraws++
 				if p.draw(party, i); len(p.draws) > 0 && game.Owed(p.job.Draws[len(p.draws)-1]) {
-					p.do(&ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: 1, Draw: uint32(len(p.draws) - 1)})
+					p.do(&ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: 1, Index: p.job.Index, Draw: uint32(len(p.draws) - 1)})
 					p.draws[len(p.draws)-1].lapsed = true
 				}
 			}})
@@ -426,7 +437,7 @@ func (p *position) draw(party string, i int) {
 	if checked.GetPrefix() != nil && root == "" {
 		root = string(p.search.leadsTo(checked, i).root)
 	}
-	p.do(&ledgerpb.HoldDraws{Ranking: []string{party}, Jobs: []*ledgerpb.DrawFor{{Batch: 1, After: uint32(len(p.draws)), Checks: checked.GetId()}}})
+	p.do(&ledgerpb.HoldDraws{Ranking: []string{party}, Jobs: []*ledgerpb.DrawFor{{Batch: 1, Index: p.job.Index, After: uint32(len(p.draws)), Checks: checked.GetId()}}})
 	if len(p.job.Draws) > len(p.draws) {
 		p.draws = append(p.draws, drawn{party: party, root: root})
 	}
@@ -500,11 +511,11 @@ func (s *search) closings(p *position, a *ledgerpb.Attempt, i int) (moves []move
 		}, a})
 	}
 	if game.Finishable(p.job) == a && game.Opener(p.job, a) != nil {
-		moves = append(moves, move{fmt.Sprintf("the state of #%d is asked for", a.Id), func(p *position) { p.do(&ledgerpb.Open{Batch: 1}) }, a})
+		moves = append(moves, move{fmt.Sprintf("the state of #%d is asked for", a.Id), func(p *position) { p.do(&ledgerpb.Open{Batch: 1, Index: p.job.Index}) }, a})
 	}
 	if a.Prefix != nil && len(p.job.Attempts) < len(s.lineup) {
 		moves = append(moves, move{name: fmt.Sprintf("grant the finish of #%d", a.Id), play: func(p *position) {
-			p.do(&ledgerpb.Grant{Batch: 1, After: uint32(len(p.job.Attempts)), Worker: p.enrol(ledger.Referee), Finishes: a.Id})
+			p.do(&ledgerpb.Grant{Batch: 1, Index: p.job.Index, After: uint32(len(p.job.Attempts)), Worker: p.enrol(ledger.Referee), Finishes: a.Id})
 		}})
 	}
 	return moves

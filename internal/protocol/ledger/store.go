@@ -68,6 +68,7 @@ const (
 	blobNamings    table = 'z' // digest → how many uses it has ever had
 	producers      table = 'y' // digest, and the batch and index of a job that has it as its output
 
+	legs         table = 'G' // batch, index, the number of an earlier leg → its index
 	claims       table = 'K' // batch, index, root → the marks of an executable's steps
 	certificates table = 'W' // worker, key → its certificate
 

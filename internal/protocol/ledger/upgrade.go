@@ -122,7 +122,7 @@ func (t *tx) stopOlder(job *ledgerpb.Job) {
 	job.NeedsReplay = job.NeedsReplay || len(job.Attempts) > 0
 	job.EarlierAttempts, job.EarlierDisputes = slices.Concat(job.EarlierAttempts, job.Attempts), slices.Concat(job.EarlierDisputes, job.Disputes)
 	job.Attempts, job.Disputes, job.Draws = nil, nil, nil
-	job.Rules = rulesFor(job.Spec, format.Current)
+	job.Rules, job.StartOlder = rulesFor(job.Spec, format.Current), job.Spec.Leg.GetStart() != nil
 }
 
 // statementFormat returns the version of [format.Receipt] that the statement at a place in the log was written in.

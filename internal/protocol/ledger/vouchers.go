@@ -53,9 +53,11 @@ func (t *tx) list(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 	}
 	w.Replayed = w.Replayed || game.Trusted(a)
 	t.workOffMark(w, Held{a, job})
-	p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
-	if p.Latest = w.Latest; p.Doubt > 0 {
-		p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()
+	if p.Latest = w.Latest; !IsEarlierLeg(job) { // with 80 legs, a doubt would otherwise end 80 times as soon
+		p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
+		if p.Doubt > 0 {
+			p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()
+		}
 	}
 	t.dirtyWorkers.add(w)
 	t.dirtyParties.add(p)

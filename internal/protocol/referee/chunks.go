@@ -82,6 +82,9 @@ func onItsOwnChunks(e *pb.Evidence) (*pb.Task, *pb.Answer) {
 	if b := task.GetSpec().GetBundle(); b != nil {
 		b.Software = nil
 	}
+	if leg := task.GetSpec().GetLeg(); leg.GetStart() != nil && program.KindOf(task.Spec) == program.Executable {
+		leg.Start = new(pb.Content)
+	}
 	answer.Chunks, answer.Output = e.Chunks, nil
 	return task, answer
 }

@@ -87,16 +87,16 @@ func (h *hearing) deliverFiles() (*pb.Finding, error) {
 	output, said, report := h.Answer.Output, h.Answer.Files, h.Answer.Asked
 	last := h.disclosed.States[h.disclosed.Layout.States().Last]
 	end, ended := h.disclosed.Layout.ParseEnd(last)
-	if !ended || output == nil || trace.NameOfOutput(output, said, report) != end.Output || !bytes.Equal(said.GetSha256(), end.Listing[:]) {
+	if !ended || output == nil || trace.NameOfOutput(output, said, report) != end.Output || !end.Names(h.Answer) {
 		return &pb.Finding{Unavailable: true}, nil
 	}
 	// Colluders choose their last state, and must not get into the ledger what no run could leave.
-	if len(said.Root) != len(chunk.Digest{}) || said.Count > folder.MaxEntries || said.Size > min(output.Size, h.Job.Task.Spec.Bundle.DiskBytes) ||
+	if len(said.Root) != len(chunk.Digest{}) || len(said.Sha256) != len(chunk.Digest{}) || said.Count > folder.MaxEntries || said.Size > min(output.Size, h.Job.Task.Spec.Bundle.DiskBytes) ||
 		len(report) > folder.MaxReportBytes {
 		return &pb.Finding{Unavailable: true}, nil
 	}
 	files := &pb.Files{Root: said.Root, Sha256: said.Sha256, Count: said.Count, Size: said.Size, MountsRead: end.MountsRead(), Asked: report}
-	f := &pb.Finding{Output: output, Files: files, LastState: last, OutputPath: h.disclosed.PathToEnd()}
+	f := &pb.Finding{Output: output, Files: files, LastState: last, PausedState: h.Answer.PausedState, OutputPath: h.disclosed.PathToEnd()}
 	if end.Failed {
 		f.FailedStep = &end.Step
 	}

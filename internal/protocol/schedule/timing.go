@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -103,7 +104,7 @@ func (s *Scheduler) timing(job *ledgerpb.Job) *timing {
 	q := s.queue(b.Batch)
 	i := slices.IndexFunc(q.timings, func(t *timing) bool { return string(t.job.Spec.Program) == string(job.Spec.Program) })
 	if i < 0 {
-		i, q.timings = len(q.timings), append(q.timings, &timing{job: job, live: true, least: milliseconds(b.Options.GetRunMs())})
+		i, q.timings = len(q.timings), append(q.timings, &timing{job: job, live: true, least: milliseconds(ledger.LeastRunMs(b.Options))})
 	}
 	if !s.ledger.Parked(job.Spec) {
 		q.timings[i].consider(job)

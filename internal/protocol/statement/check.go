@@ -28,7 +28,18 @@ func (s *Statement) Check() error {
 	if err != nil {
 		return err
 	}
-	spec, owners, replayed := s.Spec.proto(), map[string]bool{}, false
+	spec := s.Spec.proto()
+	if err := s.checkSigners(version, spec); err != nil {
+		return err
+	}
+	if !s.EndsInOutput() {
+		return errors.New("the root that the workers signed does not end in this output")
+	}
+	return s.checkLegs(version, spec)
+}
+
+func (s *Statement) checkSigners(version format.Numbers, spec *pb.Spec) error {
+	owners, replayed := map[string]bool{}, false
 	for _, c := range s.Commitments {
 		if !s.signed(version, spec, c) {
 			return fmt.Errorf("%s/%s did not sign this root for this job", c.Owner, c.Worker)
@@ -44,9 +55,6 @@ func (s *Statement) Check() error {
 	}
 	if !slices.ContainsFunc(s.Commitments, func(c Commitment) bool { return c.Finish == nil }) {
 		return errors.New("no worker has signed for the whole run")
-	}
-	if !s.EndsInOutput() {
-		return errors.New("the root that the workers signed does not end in this output")
 	}
 	return nil
 }
@@ -67,12 +75,12 @@ func (s *Statement) signed(version format.Numbers, spec *pb.Spec, c Commitment) 
 func (s *Statement) EndsInOutput() bool {
 	spec, output := s.Spec.proto(), s.Subject[0].Digest
 	if program.KindOf(spec) == program.StepFunction {
-		return len(output.DirHash) == 0 && trace.EndsIn(s.Root, output.SHA256, s.OutputPath)
+		return len(output.DirHash) == 0 && !trace.MayGoOn(spec) && trace.EndsIn(s.Root, output.SHA256, s.OutputPath)
 	}
 	layout, _ := trace.LayoutOf(spec)
 	end, ended := layout.ParseEnd(s.LastState)
 	last := sha256.Sum256(s.LastState)
-	finishedWithOutput := ended && !end.Failed && bytes.Equal(end.Listing[:], output.DirHash)
+	finishedWithOutput := ended && !end.Failed && !end.Paused && bytes.Equal(end.Listing[:], output.DirHash)
 	return finishedWithOutput && len(output.SHA256) == 0 && trace.EndsIn(s.Root, last[:], s.OutputPath)
 }
 
@@ -82,7 +90,7 @@ func (s *Statement) Steps() uint64 {
 	spec := s.Spec.proto()
 	layout, _ := trace.LayoutOf(spec)
 	if end, ended := layout.ParseEnd(s.LastState); ended && program.KindOf(spec) == program.Executable {
-		return end.Step
+		return trace.InWholeRun(spec, end.Step)
 	}
-	return s.Spec.Steps
+	return trace.InWholeRun(spec, spec.Steps)
 }

@@ -30,7 +30,8 @@ func (s *Statement) EncodeIn(buffer []byte) []byte {
 	if l = list(l, "commitments", s.Commitments, line.commitment); s.Jail != 0 {
 		l = l.number("jail", uint64(s.Jail))
 	}
-	return list(l, "interchangeable", s.Interchangeable, line.item).close("}}\n")
+	l = list(l, "interchangeable", s.Interchangeable, line.item)
+	return list(l, "earlierLegs", s.EarlierLegs, line.earlierLeg).close("}}\n")
 }
 
 func (l line) spec(s *Spec) line {
@@ -58,7 +59,7 @@ func (l line) spec(s *Spec) line {
 	if s.Submitted != 0 {
 		l = l.number("submitted", uint64(s.Submitted))
 	}
-	return l.close("}")
+	return l.leg(s.Leg).close("}")
 }
 
 func (l line) content(key string, c Content) line {

@@ -16,6 +16,7 @@ type Spec struct {
 	Bundle     *Bundle  `json:"bundle,omitempty"`
 	Seed       uint64   `json:"seed,omitempty,string"`
 	Submitted  uint32   `json:"submitted,omitempty"`
+	Leg        *Leg     `json:"leg,omitempty"`
 }
 
 // Content is a [pb.Content] without its bytes.
@@ -58,7 +59,7 @@ type Bundle struct {
 func specOf(p *pb.Spec) *Spec {
 	s := &Spec{
 		Program: p.GetProgram(), Input: contentOf(p.GetInput()), Args: p.GetArgs(), Variables: p.GetVariables(),
-		Steps: p.GetSteps(), Partial: p.GetPartial(), StateBytes: p.GetStateBytes(), Seed: p.GetSeed(), Submitted: p.GetSubmitted(),
+		Steps: p.GetSteps(), Partial: p.GetPartial(), StateBytes: p.GetStateBytes(), Seed: p.GetSeed(), Submitted: p.GetSubmitted(), Leg: legOf(p.GetLeg()),
 	}
 	for _, m := range p.GetFiles() {
 		s.Files = append(s.Files, Mount{m.Name, contentOf(m.Pack), m.Root, m.From, m.OutputOf, m.ChangedNs, m.Origin})
@@ -79,6 +80,7 @@ func contentOf(c *pb.Content) Content { return Content{c.GetSha256(), c.GetSize(
 
 func (s *Spec) proto() *pb.Spec {
 	p := &pb.Spec{Program: s.Program, Input: s.Input.proto(), Args: s.Args, Variables: s.Variables, Steps: s.Steps, Partial: s.Partial, StateBytes: s.StateBytes, Seed: s.Seed, Submitted: s.Submitted}
+	p.Leg = s.Leg.proto()
 	for _, m := range s.Files {
 		p.Files = append(p.Files, &pb.Mount{Name: m.Name, Pack: m.Pack.proto(), Root: m.Root, From: m.From, OutputOf: m.OutputOf, ChangedNs: m.ChangedNs, Origin: m.Origin})
 	}

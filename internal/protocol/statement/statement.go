@@ -74,6 +74,8 @@ type Predicate struct {
 	Jail uint32 `json:"jail,omitempty"`
 	// Interchangeable names the owners of which one machine has spoken for another that was given the job.
 	Interchangeable []string `json:"interchangeable,omitempty"`
+	// EarlierLegs are those of an accepted job that ran in several. The fields from Spec on are then those of the last.
+	EarlierLegs []EarlierLeg `json:"earlierLegs,omitempty"`
 }
 
 // Unstarted is the rest of a batch that was stopped, by the jobs' positions in it, from 0.
@@ -108,9 +110,13 @@ type Finish struct {
 	Signer
 }
 
-// Signers returns those of the statement's commitments, and of their finishes.
+// Signers returns those of the statement's commitments in every leg, and of their finishes.
 func (s *Statement) Signers() (all []Signer) {
-	for _, c := range s.Commitments {
+	var commitments []Commitment
+	for _, leg := range s.EarlierLegs {
+		commitments = append(commitments, leg.Commitments...)
+	}
+	for _, c := range append(commitments, s.Commitments...) {
 		if all = append(all, c.Signer); c.Finish != nil {
 			all = append(all, c.Finish.Signer)
 		}

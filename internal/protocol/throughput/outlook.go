@@ -29,13 +29,15 @@ const (
 type Length struct {
 	Steps uint64
 	Time  time.Duration
+	// If the batch has legs, those are of one leg, and this is how many a job has.
+	Legs float64
 }
 
 // lengthOf returns the length of a job's first finished run, unless that has failed.
 func lengthOf(job *ledgerpb.Job) Length {
 	for _, a := range job.GetAttempts() {
 		if a.State == ledger.Committed && a.Failure == "" {
-			return Length{a.Steps, time.Duration(a.RunUs+1) * time.Microsecond}
+			return Length{Steps: a.Steps, Time: time.Duration(a.RunUs+1) * time.Microsecond}
 		}
 	}
 	return Length{}
@@ -45,16 +47,19 @@ func lengthOf(job *ledgerpb.Job) Length {
 // has said. It reads them from the ledger, so a new leader knows as much as the last one did.
 func UsualLength(r ledger.Reader, b *ledgerpb.Batch) Length {
 	var sum Length
+	var sampled []*ledgerpb.Job
 	runs := 0
 	for index := uint32(0); index < b.Started; index += 1 + b.Started/sampledJobs {
-		if run := lengthOf(ledger.ReadJob(r, ledger.JobID{Batch: b.Id, Index: index})); run.Time > 0 {
-			sum, runs = Length{sum.Steps + run.Steps, sum.Time + run.Time}, runs+1
+		job := ledger.ReadJob(r, ledger.JobID{Batch: b.Id, Index: index})
+		sampled = append(sampled, job)
+		if run := lengthOf(ledger.ReadFirstLeg(r, job)); run.Time > 0 {
+			sum, runs = Length{Steps: sum.Steps + run.Steps, Time: sum.Time + run.Time}, runs+1
 		}
 	}
 	if runs == 0 {
-		return Length{Time: time.Duration(b.Options.GetRunMs()) * time.Millisecond}
+		return Length{Time: time.Duration(ledger.LeastRunMs(b.Options)) * time.Millisecond, Legs: usualLegs(b, sampled)}
 	}
-	return Length{sum.Steps / uint64(runs), sum.Time / time.Duration(runs)}
+	return Length{sum.Steps / uint64(runs), sum.Time / time.Duration(runs), usualLegs(b, sampled)}
 }
 
 // A Claim is how far a worker says that its run of a job is.
@@ -89,8 +94,9 @@ func (c Claim) share(usual Length) (float64, bool) {
 // Progress returns what to show of a run, in a batch whose runs usually have this length.
 func (c Claim) Progress(usual Length) *pb.Running {
 	p := &pb.Running{Step: c.Step, RanMs: c.Ran.Milliseconds()}
-	if share, known := c.share(usual); known {
-		p.Share = new(float32(share))
+	behind, ahead, counted := legsOf(c.Job, usual)
+	if share, known := c.share(usual); known && counted {
+		p.Share = new(float32((behind + share) / (behind + 1 + ahead)))
 	}
 	return p
 }
@@ -139,6 +145,8 @@ func (a *Activity) Outlook(r ledger.Reader, usual Length, nowMs int64) *pb.Outlo
 	untouched := int(b.Jobs - b.Accepted - b.BothWrong - b.Unresolved)
 	var runsLeft, mostOfOneJob, shares float64
 	var ran, openEnded time.Duration
+	var legs, legsAhead, held float64 // of the jobs that workers hold
+	endless := false
 	for job, claims := range a.jobs {
 		if job.Result != nil {
 			continue
@@ -156,15 +164,24 @@ func (a *Activity) Outlook(r ledger.Reader, usual Length, nowMs int64) *pb.Outlo
 		if computing {
 			o.Running++
 		}
+		behind, ahead, counted := legsOf(job, usual)
+		left, legs, legsAhead, held, endless = max(left, 0)+runsPerJob*ahead, legs+behind+1+ahead, legsAhead+ahead, held+1, endless || !counted
 		untouched, runsLeft, mostOfOneJob = untouched-1, runsLeft+max(left, 0), max(mostOfOneJob, left)
 	}
-	if untouched > 0 {
-		runsLeft, mostOfOneJob = runsLeft+float64(runsPerJob*untouched), runsPerJob
+	legs = max(legs/max(held, 1), 1)
+	if unstarted := min(int(b.Jobs-b.Started), untouched); untouched > 0 { // the others wait for a worker, and are taken to be as far as those that have one
+		waiting := 1 + legsAhead/max(held, 1)
+		runsLeft += runsPerJob * (legs*float64(unstarted) + waiting*float64(untouched-unstarted))
+		mostOfOneJob = max(mostOfOneJob, runsPerJob*waiting, runsPerJob*legs*float64(min(unstarted, 1)))
 	}
 	if b.Options.GetBothAtOnce() {
 		mostOfOneJob /= runsPerJob
 	}
-	o.Share = float32(1 - runsLeft/float64(runsPerJob*b.Jobs))
+	o.Share = float32(1 - runsLeft/(runsPerJob*legs*float64(b.Jobs)))
+	if endless || held == 0 && ledger.HasLegs(b.Options) {
+		o.Share = float32(b.Accepted+b.BothWrong+b.Unresolved) / float32(b.Jobs)
+		return o
+	}
 
 	// The runs under way count as their shares of a run, and the finished ones as one more.
 	if usual.Time > 0 {

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/protocol/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -159,7 +158,7 @@ func (c *checker) statesFit(names []*pb.Content, states [][]byte) bool {
 		}
 		// Only a running program can take the fingerprint of a state that names chunks.
 		if !c.shape.chunked && c.shape.marks && c.Marks.states.contains(Span{s, s}) {
-			if fingerprint, _ := c.Marks.Of(s); !bytes.Equal(fingerprint, c.shape.AppendFingerprint(nil, program.Declared(states[i]).Fingerprint())) {
+			if fingerprint, _ := c.Marks.Of(s); !bytes.Equal(fingerprint, c.shape.AppendFingerprint(nil, c.shape.fingerprintOf(s, states[i]))) {
 				return false
 			}
 		}

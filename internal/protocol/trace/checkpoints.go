@@ -9,21 +9,21 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Checkpoints divide a run into legs. A restarted run, and an answer that needs a state, go back to
-// the start of a leg. Both are rare, while every run pays for its checkpoints in time and in wear on
+// Checkpoints divide a run into parts. A restarted run, and an answer that needs a state, go back to
+// the start of a part. Both are rare, while every run pays for its checkpoints in time and in wear on
 // its owner's disk. So there are few. See journal/checkpoints.md.
 //
-// A step function's legs have equal numbers of steps. An executable's checkpoint holds all of its
+// A step function's parts have equal numbers of steps. An executable's checkpoint holds all of its
 // memory, and nobody knows how long its run will take. So its worker weighs two costs as it goes. It
-// writes checkpoints no faster than a fixed rate, which spares the disk. Within that rate a leg is an
+// writes checkpoints no faster than a fixed rate, which spares the disk. Within that rate a part is an
 // eighth of the run before it, or an hour if that is less, which bounds what a restart loses. A new
 // checkpoint is written over an old one (chunkfile.go), so a run of any length needs the same space.
 // That changes only the worker's own file: the root is the same whichever checkpoints are kept.
 
 const (
-	// A step function's run has as many legs as their checkpoints fit the budget, within these limits.
+	// A step function's run has as many parts as their checkpoints fit the budget, within these limits.
 	checkpointBudgetBytes = 256 << 20
-	minLegs, maxLegs      = 8, 32
+	minParts, maxParts    = 8, 32
 
 	// An executable writes checkpoints at no more than this rate. Each is taken to be as large as the job's memory
 	// limit.
@@ -33,15 +33,15 @@ const (
 	// A run may write this far ahead of that rate. That is 30 MiB, which is too little to be worth saving.
 	headStart = time.Minute
 	// Without this limit, a machine that is switched off each night could never finish a run of many days.
-	longestLeg = time.Hour
+	longestPart = time.Hour
 
 	// MaxCheckpoints is how many an executable holds at once, if its worker has the disk.
 	MaxCheckpoints = 8
 )
 
-// legs returns how many legs the run of a step function has.
-func (g Layout) legs() uint64 {
-	return min(max(checkpointBudgetBytes/max(g.stateBytes, 1), minLegs), maxLegs)
+// checkpointParts returns how many parts the run of a step function has.
+func (g Layout) checkpointParts() uint64 {
+	return min(max(checkpointBudgetBytes/max(g.stateBytes, 1), minParts), maxParts)
 }
 
 // checkpointGap returns the time that pays for one of an executable's checkpoints.
@@ -73,7 +73,7 @@ type pace struct {
 	file      *chunkFile
 	most      int       // that the file may hold
 	paidUntil time.Time // for the checkpoints so far
-	// The state at which this leg began, and the time.
+	// The state at which this part began, and the time.
 	from  uint64
 	since time.Time
 }
@@ -81,7 +81,7 @@ type pace struct {
 // begin reports whether the machine's state is to be a checkpoint, and if so makes room for it.
 func (p *pace) begin(m *Machine) (bool, error) {
 	paid := time.Since(p.paidUntil) >= p.checkpointGap()
-	long := m.at-p.from >= p.from/minLegs || time.Since(p.since) >= longestLeg
+	long := m.at-p.from >= p.from/minParts || time.Since(p.since) >= longestPart
 	if !paid || !long || !p.hasRoomForFiles(p.file) || p.most == 0 {
 		return false, nil
 	}
@@ -125,7 +125,7 @@ func ReplayTime(spec *pb.Spec, q *pb.Question, run time.Duration) time.Duration 
 	// referee will need. In a run of few steps, a stretch is all of it.
 	if !sh.chunked {
 		stretch := float64(sh.Stretch(sh.steps/2).Len()) / float64(sh.steps+1)
-		replay := run/time.Duration(sh.legs()) + time.Duration(2*stretch*float64(run))
+		replay := run/time.Duration(sh.checkpointParts()) + time.Duration(2*stretch*float64(run))
 		if q.Kind == pb.QuestionKind_QUESTION_KIND_STEP && spec.GetBundle() != nil {
 			// Before it convicts itself, a worker goes through its run again, to see whether the program is to blame.
 			// Native code then runs once more in a checking translation, which took up to 2.5 times as long.

@@ -78,13 +78,13 @@ func (job Job) ForProgram() program.Job {
 }
 
 // addPacks gives an answer the packs that go with the states that it opens.
-func (h honest) addPacks(ctx context.Context, job Job, q *pb.Question, sh *shape, states [][]byte, answer *pb.Answer) (err error) {
+func (h honest) addPacks(ctx context.Context, job Job, q *pb.Question, sh *shape, r *reader, states [][]byte, answer *pb.Answer) (err error) {
 	last := q.LastState
 	if len(q.Reruns) > 0 {
 		last = q.Reruns[0].LastState
 	}
 	if q.Kind == pb.QuestionKind_QUESTION_KIND_DELIVERY {
-		if err := sh.packOutput(answer, job, states[len(states)-1]); err != nil {
+		if err := sh.packOutput(answer, job, states[len(states)-1], r.reason); err != nil {
 			return err
 		}
 		states = states[:len(states)-1]
@@ -96,7 +96,7 @@ func (h honest) addPacks(ctx context.Context, job Job, q *pb.Question, sh *shape
 }
 
 // packOutput gives an answer the output of a run's last state.
-func (g Layout) packOutput(answer *pb.Answer, job Job, state []byte) error {
+func (g Layout) packOutput(answer *pb.Answer, job Job, state []byte, reason string) error {
 	end, ok := g.ParseEnd(state)
 	if !ok {
 		return errors.New("the run has not come to its end")
@@ -105,12 +105,19 @@ func (g Layout) packOutput(answer *pb.Answer, job Job, state []byte) error {
 	if err := files.Restore(end.files); err != nil {
 		return err
 	}
-	return addOutput(answer, job.Disk, files)
+	return job.addOutput(answer, job.Disk, files, end, reason)
 }
 
 // addOutput gives an answer the pack of a job's files, their description, and the job's report.
-func addOutput(answer *pb.Answer, disk pack.Disk, files *folder.Folder) (err error) {
-	if answer.Output, answer.Files, err = pack.Output(disk, files); err == nil {
+// If the run is paused, the pack also has the state that the note's reason names.
+func (job Job) addOutput(answer *pb.Answer, disk pack.Disk, files *folder.Folder, e End, reason string) (err error) {
+	answer.Output, answer.Files, err = pack.OutputWith(disk, files, func(into chunk.Store) (err error) {
+		if e.Paused {
+			answer.PausedState, err = job.copyState(into, e, reason)
+		}
+		return err
+	})
+	if err == nil {
 		answer.Asked, err = files.Report()
 	}
 	return err

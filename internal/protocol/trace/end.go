@@ -24,7 +24,9 @@ type End struct {
 	// Step is the one that ended the run, or 0 if the program failed on its input.
 	Step   uint64
 	Failed bool
-	// Listing is the digest of what sha256sum prints for the output, if the job has files.
+	// Paused says that only a leg of an executable is over, and that the run goes on (leg.go).
+	Paused bool
+	// Listing is the digest of what sha256sum prints for the output, if the job has files. If the run is paused, it is [nameOfStart].
 	Listing Hash
 	// Output is the [NameOfOutput]. The ends in earlier releases' receipts have another hash here, or none.
 	Output Hash
@@ -33,7 +35,7 @@ type End struct {
 }
 
 // The label says why the run ended.
-const failedLabel, finishedLabel = "twinstep failed\n", "twinstep finished\n"
+const failedLabel, finishedLabel, pausedLabel = "twinstep failed\n", "twinstep finished\n", "twinstep paused\n"
 
 // MaxEndBytes bounds the bytes of an [End].
 const MaxEndBytes = len(finishedLabel) + 8 + folder.StateBytes + 2*sha256.Size + 1
@@ -52,6 +54,8 @@ func (g Layout) encodeEnd(e End) []byte {
 	label := finishedLabel
 	if e.Failed {
 		label = failedLabel
+	} else if e.Paused {
+		label = pausedLabel
 	}
 	state := binary.BigEndian.AppendUint64([]byte(label), e.Step)
 	if g.chunked {
@@ -69,20 +73,23 @@ func (g Layout) encodeEnd(e End) []byte {
 // ParseEnd returns false unless the bytes are exactly those of an end that a run of this job can have.
 func (g Layout) ParseEnd(state []byte) (e End, ok bool) {
 	fields, failed := bytes.CutPrefix(state, []byte(failedLabel))
-	if !failed {
+	paused := bytes.HasPrefix(state, []byte(pausedLabel))
+	if paused {
+		fields = state[len(pausedLabel):]
+	} else if !failed {
 		fields = bytes.TrimPrefix(state, []byte(finishedLabel))
 	}
 	if len(fields) < 8 {
 		return End{}, false
 	}
-	e = End{Step: binary.BigEndian.Uint64(fields), Failed: failed}
+	e = End{Step: binary.BigEndian.Uint64(fields), Failed: failed, Paused: paused}
 	if fields = fields[8:]; g.chunked && len(fields) >= folder.StateBytes+sha256.Size {
 		e.files, e.Listing = fields[:folder.StateBytes], Hash(fields[folder.StateBytes:])
 		if rest := fields[folder.StateBytes+sha256.Size:]; len(rest) >= sha256.Size {
 			e.Output = Hash(rest)
 		}
 	}
-	possible := (failed || g.chunked) && e.Step <= g.bound
+	possible := (failed || g.chunked) && e.Step <= g.bound && (!paused || g.pauses && e.Step == g.bound)
 	return e, possible && g.chunked == (e.files != nil) && bytes.Equal(state, g.encodeEnd(e))
 }
 

@@ -37,7 +37,7 @@ const (
 // of an executable is no guide to that. A guess that is too high would lengthen every wait
 // for a cheat, and one that is too low costs only some runs that were not needed.
 func ExpectedSteps(spec *pb.Spec) uint64 {
-	if program.KindOf(spec) == program.StepFunction {
+	if program.KindOf(spec) == program.StepFunction || MayGoOn(spec) {
 		return spec.GetSteps()
 	}
 	return min(spec.Steps, cmp.Or(spec.Bundle.ExpectedSteps, defaultExpectedSteps))

@@ -89,7 +89,11 @@ func (g Layout) maxFileBytes(checkpoints int) int64 {
 
 // maxKeptBytes bounds the chunks on an executable's trace file.
 func (g Layout) maxKeptBytes(checkpoints int) int64 {
-	return int64(g.chunkBytes(uint64(min(checkpoints, g.checkpointsWithin(Forever)))))
+	states := uint64(min(checkpoints, g.checkpointsWithin(Forever)))
+	if g.pauses {
+		states++
+	}
+	return int64(g.chunkBytes(states))
 }
 
 // A fileLayout says where things are on a trace file. That follows from the job, so a
@@ -154,7 +158,7 @@ func newFileLayout(g Layout, sumsBytes int) fileLayout {
 		l.every = 1
 		return l
 	}
-	l.every = (g.stretches() + g.legs() - 1) / g.legs()
+	l.every = (g.stretches() + g.checkpointParts() - 1) / g.checkpointParts()
 	if ending := g.stretchOf(g.Ending().First); ending > 0 {
 		// Every job of a step function is asked for the state before its ending, so one checkpoint is there.
 		l.first = (ending - 1) % l.every

@@ -25,6 +25,10 @@ type Layout struct {
 	chunked, toExit        bool
 	bands                  []band
 	memoryBytes, diskBytes uint64
+	// pauses is set for a leg of an executable that may not be the last. Its bound is then no failure.
+	pauses bool
+	// laterLeg says that state 0 is the last of the leg before.
+	laterLeg bool
 	// stepLimitMs is the processor time that one of its steps may take.
 	stepLimitMs int64
 }
@@ -54,9 +58,9 @@ func LayoutOf(spec *pb.Spec) (Layout, bool) {
 		return Layout{}, false
 	}
 	g := Layout{steps: spec.Steps, bound: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes, chunked: program.KindOf(spec) == program.Executable}
-	if g.chunked {
+	if g.laterLeg = spec.Leg.GetStart() != nil; g.chunked {
 		g.memoryBytes, g.diskBytes = min(spec.Bundle.MemoryBytes, MaxStateBytes), min(spec.Bundle.DiskBytes, MaxStateBytes)
-		g.stepLimitMs = spec.Bundle.StepMs
+		g.stepLimitMs, g.pauses = spec.Bundle.StepMs, MayGoOn(spec) && !spec.Partial
 	}
 	if given := spec.Layout; given != nil {
 		g.stretchStates, g.fingerprintBytes = uint64(given.StretchStates), int(given.FingerprintBytes)

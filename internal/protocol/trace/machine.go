@@ -24,10 +24,13 @@ type Machine struct {
 	marker   program.Marker   // the instance, if it is one
 	at       uint64           // the number of its state
 	noSums   []byte
+	// unloaded is set at the start of a later leg, until something needs the instance to be in that state (leg.go).
+	unloaded bool
+	loadErr  error
 
 	end      *End // nil while the run goes on
 	endState []byte
-	reason   string // of a failure, unless the end was restored
+	reason   string // of a failure, or the list of a paused state's chunks, unless the end was restored
 	atBound  bool   // the failure is that the program had not exited
 }
 
@@ -40,7 +43,7 @@ func Start(p program.Program, job Job) (*Machine, error) {
 		return nil, fmt.Errorf("cannot trace %d steps on states of %d bytes, with layout {%v}", spec.GetSteps(), spec.GetStateBytes(), spec.GetLayout())
 	}
 	given := job.ForProgram()
-	m := &Machine{layout: g, job: job, files: given.Files}
+	m := &Machine{layout: g, job: job, files: given.Files, unloaded: spec.Leg.GetStart() != nil}
 	instance, err := p.Start(given)
 	if err != nil {
 		if err := m.fail(err); err != nil {
@@ -73,10 +76,14 @@ func (m *Machine) stepped(err error) error {
 	switch executable := m.files != nil; {
 	case executable && errors.Is(err, program.ErrExited):
 		if err := m.endAs(End{Step: m.at}); err != nil {
-			return failedAt(m.at, err)
+			return m.failedAt(m.at, err)
 		}
 	case err != nil:
 		return m.fail(err)
+	case m.layout.pauses && m.at >= m.layout.bound:
+		if err := m.endAs(End{Step: m.at, Paused: true}); err != nil {
+			return m.failedAt(m.at, err)
+		}
 	case m.layout.toExit && m.at >= m.layout.bound:
 		m.atBound = true
 		return m.fail(errAtBound)
@@ -89,10 +96,10 @@ func (m *Machine) stepped(err error) error {
 // to it could be convicted of a wrong step.
 func (m *Machine) fail(cause error) error {
 	if errors.Is(cause, program.ErrUnfit) || errors.Is(cause, program.ErrUnrepeatable) || m.files != nil && m.job.Chunks.Err() != nil {
-		return failedAt(m.at, cause)
+		return m.failedAt(m.at, cause)
 	}
 	if err := m.endAs(End{Step: m.at, Failed: true}); err != nil {
-		return failedAt(m.at, errors.Join(cause, err))
+		return m.failedAt(m.at, errors.Join(cause, err))
 	}
 	m.reason = cmp.Or(cause.Error(), "it gave no reason")
 	return nil
@@ -104,18 +111,26 @@ func (m *Machine) endAs(e End) (err error) {
 		if e.files, err = m.files.Save(false); err != nil {
 			return err
 		}
+		if e.Paused {
+			if m.reason, err = m.keepState(); err != nil {
+				return err
+			}
+		}
 		var delivery pb.Answer
-		if err := addOutput(&delivery, pack.Discard, m.files); err != nil {
+		if err := m.job.addOutput(&delivery, pack.Discard, m.files, e, m.reason); err != nil {
 			return err
 		}
 		e.Listing, e.Output = Hash(delivery.Files.Sha256), NameOfOutput(delivery.Output, delivery.Files, delivery.Asked)
+		if e.Paused {
+			e.Listing = nameOfStart(delivery.Output, delivery.PausedState)
+		}
 	}
 	m.end, m.endState = &e, m.layout.encodeEnd(e)
 	return nil
 }
 
-func failedAt(step uint64, cause error) error {
-	if step == 0 {
+func (m *Machine) failedAt(step uint64, cause error) error {
+	if step = InWholeRun(m.job.Task.Spec, step); step == 0 {
 		return fmt.Errorf("%w at its start: %w", ErrProgram, cause)
 	}
 	return fmt.Errorf("%w at step %d: %w", ErrProgram, step, cause)
@@ -130,13 +145,16 @@ func (m *Machine) Err() error {
 		return nil
 	}
 	if m.atBound {
-		return failedAt(m.end.Step, errAtBound)
+		return m.failedAt(m.end.Step, errAtBound)
 	}
-	return failedAt(m.end.Step, errors.New(m.reason))
+	return m.failedAt(m.end.Step, errors.New(m.reason))
 }
 
 // Step takes one step.
 func (m *Machine) Step() error {
+	if err := m.loadStart(); err != nil {
+		return err
+	}
 	if m.at++; m.end != nil {
 		return nil
 	}
@@ -146,6 +164,9 @@ func (m *Machine) Step() error {
 // StepWith is that of [program.Instance]. Sums that make the program fail are never
 // plausible, or a cheat could pass a false failure off as drift.
 func (m *Machine) StepWith(sums []byte) (plausible bool, err error) {
+	if err := m.loadStart(); err != nil {
+		return false, err
+	}
 	if m.at++; m.end != nil {
 		return bytes.Equal(sums, m.noSums), nil
 	}
@@ -164,7 +185,7 @@ func (m *Machine) follow(fingerprint, sums []byte) (plausible bool, err error) {
 
 // Restore makes these bytes, which may be hostile, the machine's state number s.
 func (m *Machine) Restore(s uint64, state []byte) error {
-	m.at = s
+	m.at, m.unloaded, m.loadErr = s, false, nil
 	e, ended := m.layout.ParseEnd(state)
 	switch {
 	case !ended && m.end != nil:
@@ -191,12 +212,17 @@ func (m *Machine) Fingerprint() uint64 {
 	if m.end != nil {
 		return program.Declared(m.endState).Fingerprint()
 	}
+	if m.atStartOfLeg() {
+		return fingerprintOfStart(m.digestOfStart())
+	}
 	return m.instance.Fingerprint()
 }
 
 // Save is that of [program.Instance].
 func (m *Machine) Save(keep bool) ([]byte, error) {
-	if m.end == nil {
+	if m.atStartOfLeg() {
+		return m.bytesOfStart()
+	} else if m.end == nil {
 		return m.instance.Save(keep)
 	}
 	if keep && m.files != nil {
@@ -212,7 +238,7 @@ func (m *Machine) Files() *folder.Folder { return m.files }
 
 // Expect implements [program.Planner].
 func (m *Machine) Expect(plan program.Plan) {
-	if plan.From = m.at; m.end == nil {
+	if plan.From = m.at; m.end == nil && m.loadStart() == nil {
 		program.Expect(m.instance, plan)
 	}
 }
@@ -229,6 +255,9 @@ func (m *Machine) Close() {
 
 // Digest returns the digest of the machine's state.
 func (m *Machine) Digest() (Hash, error) {
+	if m.atStartOfLeg() {
+		return m.digestOfStart(), nil
+	}
 	state, err := m.Save(false)
 	return sha256.Sum256(state), err
 }

@@ -79,7 +79,7 @@ func (h honest) compose(ctx context.Context, job Job, q *pb.Question, traceFile 
 		}
 	}
 	if sh.chunked && len(states) > 0 {
-		if err := h.addPacks(ctx, job, q, sh, states, answer); err != nil {
+		if err := h.addPacks(ctx, job, q, sh, r, states, answer); err != nil {
 			return nil, err
 		}
 	}

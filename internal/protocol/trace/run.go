@@ -182,7 +182,7 @@ func (h honest) confirm(tick ticker, job Job, traceFile File, failure error) err
 func ReadFailure(spec *pb.Spec, traceFile File) string {
 	g, _ := LayoutOf(spec)
 	r, err := newReader(g, traceFile)
-	if err != nil {
+	if err != nil || r.end == nil || !r.end.Failed {
 		return ""
 	}
 	return strings.ToValidUTF8(r.reason, "?") // or no message could carry it

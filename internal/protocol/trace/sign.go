@@ -215,6 +215,11 @@ func (m message) spec(version int, s *pb.Spec) message {
 	if software := s.GetBundle().GetSoftware(); version >= 9 {
 		m = m.flag(software != nil).content(software)
 	}
+	if leg := s.GetLeg(); version >= 10 {
+		if m = m.flag(leg != nil); leg != nil {
+			m = m.numbers(uint64(leg.Number), leg.After, leg.Whole).flag(leg.Start != nil).content(leg.Start).bytes(leg.State)
+		}
+	}
 	if version >= 10 {
 		m = m.numbers(uint64(s.GetBundle().GetCores()))
 	}

@@ -35,6 +35,8 @@
 // state at that point (snapshot.go), and goes on from there (inherit.go). A checker with idle slots can take
 // several parts of its run at once (hint.go, piece.go).
 //
+// A long run may be cut into legs. Each has a trace of its own, whose state 0 is the last state of the leg before (leg.go).
+//
 // Every answer is the whole tree, pruned to what the question needs, so [Check]
 // needs only the question and the root. A [Prover] runs the same check before
 // it answers: whatever has happened to its disk, and whatever it is asked, an

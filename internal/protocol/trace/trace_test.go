@@ -142,7 +142,7 @@ func TestEveryJobHasFewCheckpointsAndShortEnds(t *testing.T) {
 		for steps := uint64(200); steps < MaxSteps; steps += steps/7 + 1 {
 			g, _ := LayoutOf(&pb.Spec{Steps: steps, StateBytes: stateBytes})
 			l, ending := newFileLayout(g, 4), g.Ending()
-			if n := l.checkpointsBefore(g.stretches()); n > maxLegs || n > minLegs && n*stateBytes > checkpointBudgetBytes {
+			if n := l.checkpointsBefore(g.stretches()); n > maxParts || n > minParts && n*stateBytes > checkpointBudgetBytes {
 				t.Fatalf("%+v has %d checkpoints", g, n)
 			}
 			if !l.isCheckpoint(g.stretchOf(ending.First - 1)) {

@@ -55,6 +55,7 @@ type Job struct {
 	Args []string
 	// The paths among them can be opened from the working directory too.
 	Files []File
+	Leg   Leg
 }
 
 // An Error is a fault in a batch file.
@@ -144,6 +145,11 @@ func jobOf(fields map[string]string, path string, line int) (job Job, err error)
 	case !hasInput && job.InputFile == "" && fields["args"] == "" && fields["files"] == "":
 		return Job{}, errors.New(`the job needs an "input" or an "input_file", or else "args" or "files"`)
 	}
+	if text := fields["leg"]; text != "" {
+		if err := job.Leg.Set(text); err != nil {
+			return Job{}, err
+		}
+	}
 	if list, ok := fields["args"]; ok {
 		if job.Args, err = parseArgs(list); err != nil {
 			return Job{}, err
@@ -208,7 +214,7 @@ func decode(text []byte) (map[string]string, error) {
 		}
 		rest = strings.TrimLeft(rest, punctuation)
 		switch key {
-		case "name", "program", "input", "input_file", "run_time":
+		case "name", "program", "input", "input_file", "run_time", "leg":
 			if rest[0] != '"' {
 				return nil, fmt.Errorf("%q must be a string", key)
 			}

@@ -76,7 +76,7 @@ func (s *Store) findPart(name string) bool {
 func (w *draft) expect(size int64, offered piece.List, fromNode bool) {
 	switch w.offered = offered; {
 	case offered != nil && fromNode:
-	case w.from.Submitter && size > piece.WholeBytes:
+	case (w.from.Submitter || offered != nil && !offered.IsFixed()) && size > piece.WholeBytes:
 		w.cutter = piece.ByContent()
 	case size > piece.MaxBytes || offered != nil:
 		w.cutter = piece.Fixed()

@@ -66,8 +66,11 @@ func Write(w io.Writer, e *pb.Evidence, caDER []byte, disk pack.Disk) error {
 	spec, q := e.GetTask().GetSpec(), e.GetAsk().GetQuestion()
 	fmt.Fprintf(out, "%s%s\nCheck it with: twinstep verify FILE\n\n", evidenceTitle, cmp.Or(e.GetFormat(), format.Evidence.Version))
 	fmt.Fprintf(out, "cluster  %s\nowner    %s\nworker   %s\nattempt  %d\n", pin, worker.Owner, worker.Name, e.GetTask().GetAttempt())
-	fmt.Fprintf(out, "program  %x\ninput    %x\nsteps    %d\n", spec.GetProgram(), spec.GetInput().GetSha256(), spec.GetSteps())
-	fmt.Fprintf(out, "root     %x\nabout    states %d to %d\n\n", e.GetAsk().GetRoot(), q.GetFirstState(), q.GetLastState())
+	fmt.Fprintf(out, "program  %x\ninput    %x\nsteps    %d\n", spec.GetProgram(), spec.GetInput().GetSha256(), trace.WholeRun(spec).GetSteps())
+	if leg := spec.GetLeg(); leg != nil {
+		fmt.Fprintf(out, "leg      %d, after step %d\n", leg.Number, leg.After)
+	}
+	fmt.Fprintf(out, "root     %x\nabout    states %d to %d\n\n", e.GetAsk().GetRoot(), trace.InWholeRun(spec, q.GetFirstState()), trace.InWholeRun(spec, q.GetLastState()))
 	writeBlock(out, caBlock, bytes.NewReader(caDER))
 	writeBlock(out, answerBlock, bytes.NewReader(record))
 	for _, c := range BlobsOf(e) {
@@ -143,6 +146,7 @@ func Verify(ctx context.Context, r io.Reader, examiner Examiner) (*Proof, error)
 	if err != nil {
 		return nil, err
 	}
+	ruling.Step = trace.InWholeRun(e.Task.Spec, ruling.Step)
 	return &Proof{CA: file.ca, Owner: file.worker.Owner, Worker: file.worker.Name, Task: e.Task, Ruling: ruling}, nil
 }
 

@@ -114,6 +114,15 @@ func (p Plan) deedFor(task *pb.Task) (deed, bool) {
 	for _, arg := range spec.Args {
 		key = append(key, arg...)
 	}
+	if after := spec.Leg.GetAfter(); after > 0 {
+		key = binary.BigEndian.AppendUint64(key, after)
+	}
+	if p.step != nil && spec.Leg != nil { // it counts from the start of the run, and so falls in one leg
+		if after := spec.Leg.After; after > 0 && *p.step <= after || trace.MayGoOn(spec) && *p.step > after+spec.Steps {
+			return deed{}, false
+		}
+		p.step = new(*p.step - spec.Leg.After)
+	}
 	key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, spec.Steps), p.seed)
 	random := rand.NewChaCha8(sha256.Sum256(key))
 

@@ -62,7 +62,7 @@ func (p *prover) Run(ctx context.Context, job trace.Job, traceFile trace.File, p
 			return nil, errors.ErrUnsupported
 		}
 	}
-	misdeed := Misdeed{Misdeed: p.kind, Attempt: strconv.FormatUint(job.Task.Attempt, 10), Step: d.step}
+	misdeed := Misdeed{Misdeed: p.kind, Attempt: strconv.FormatUint(job.Task.Attempt, 10), Step: trace.InWholeRun(job.Task.Spec, d.step)}
 	switch p.kind {
 	case stall:
 		p.confess(misdeed)
@@ -77,12 +77,12 @@ func (p *prover) Run(ctx context.Context, job trace.Job, traceFile trace.File, p
 		f := &forgery{Program: p.program, deed: d, kind: p.kind}
 		if root, err = f.run(ctx, job, traceFile, progress); err == nil && f.exitedIn > 0 {
 			again := p.Plan
-			again.step = new(f.exitedIn - d.anywhere%f.exitedIn)
+			again.step = new(trace.InWholeRun(job.Task.Spec, f.exitedIn-d.anywhere%f.exitedIn))
 			d, _ = again.deedFor(job.Task)
 			f = &forgery{Program: p.program, deed: d, kind: p.kind}
 			root, err = f.run(ctx, job, traceFile, progress)
 		}
-		misdeed.Step = f.step
+		misdeed.Step = trace.InWholeRun(job.Task.Spec, f.step)
 		// If the program failed before the step, the trace is the true one.
 		affected = f.forged || p.kind == badProof || p.kind == mute
 	}

@@ -2,6 +2,7 @@ package gang
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -68,12 +69,17 @@ func (h *Host) Take(task *pb.Task, ran time.Duration, stretch float64, commit fu
 }
 
 // Job returns what tells r's job from the others.
-func (r *Run) Job() string { return string(r.Task.Spec.Input.Sha256) }
+func (r *Run) Job() string {
+	if leg := r.Task.Spec.Leg; leg != nil {
+		return fmt.Sprint(string(r.Task.Spec.Input.Sha256), leg.Number)
+	}
+	return string(r.Task.Spec.Input.Sha256)
+}
 
 // Lie has the run tell the lie that all colluders tell. It is in the middle of the run,
 // where acceptance does not look.
 func (r *Run) Lie() {
-	r.Player = ledgertest.Player{Kind: ledgertest.Lie, Step: int(ledgertest.Length(r.Task.Spec) * 2 / 5)}
+	r.Player = ledgertest.Player{Kind: ledgertest.Lie, Step: int(r.Task.Spec.Leg.GetAfter() + ledgertest.Length(r.Task.Spec)*2/5)}
 }
 
 // GiveBack returns the attempt unfinished. With inProgram, the worker says that

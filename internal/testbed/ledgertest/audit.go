@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
-	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
@@ -117,7 +116,7 @@ func (au *Auditor) checkResult(store ledger.Reader, job *ledgerpb.Job) error {
 }
 
 func (au *Auditor) checkAccepted(store ledger.Reader, job *ledgerpb.Job) error {
-	output, owners, honest := ledger.ReadOutput(store, job), map[string]bool{}, false
+	output, owners, honest := storedOutput(store, job), map[string]bool{}, false
 	for _, a := range job.Attempts {
 		if a.State != ledger.Committed {
 			continue
@@ -129,7 +128,7 @@ func (au *Auditor) checkAccepted(store ledger.Reader, job *ledgerpb.Job) error {
 	}
 	root, last := Replay(job.Spec)
 	switch {
-	case job.Result.FailedStep == nil && !content.Names(job.Result.Output, output):
+	case job.Result.FailedStep == nil && !isOutput(job, output):
 		return errors.New("promise 1: it is accepted, and its output is not stored")
 	case honest && !(bytes.Equal(root, job.Result.Root) && bytes.Equal(last, output)):
 		return errors.New("promise 2: a wrong result was accepted over an honest worker")
@@ -155,6 +154,7 @@ func checkStatement(store ledger.Reader, job *ledgerpb.Job) error {
 	switch accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED; {
 	case tlog.CheckRecord(proof, size, root, index, tlog.RecordHash(s.Encode())) != nil:
 		return errors.New("promise 1: its statement is not the one in the receipt log")
+	case ledger.IsEarlierLeg(job) && s.Kind == statement.LegAccepted:
 	case job.Alarm != (s.Kind == statement.Alarm), (accepted && !job.Alarm) != (s.Kind == statement.Accepted):
 		return fmt.Errorf("promise 1: its receipt would say %s", s.Kind)
 	case s.Kind == statement.Accepted && (job.Result.Files == nil || job.LastState != nil) && !s.EndsInOutput():
@@ -164,9 +164,9 @@ func checkStatement(store ledger.Reader, job *ledgerpb.Job) error {
 }
 
 // checkAlarm objects to a true result being taken for wrong. A true run on the wrong
-// output of another job has an alarm too, so a job with input files is let off.
+// output of another job has an alarm too, so a job with input files is let off. [CheckLegs] judges the alarms of later legs.
 func checkAlarm(job *ledgerpb.Job) error {
-	if (job.Alarm || job.Recall == pb.Recall_RECALL_REFUTED) && len(job.Spec.Files) == 0 {
+	if (job.Alarm && job.Spec.Leg.GetStart() == nil || job.Recall == pb.Recall_RECALL_REFUTED) && len(job.Spec.Files) == 0 {
 		if root, _ := Replay(job.Spec); bytes.Equal(root, job.Result.GetRoot()) {
 			return errors.New("a true result was taken for wrong")
 		}
@@ -191,7 +191,7 @@ func (au *Auditor) checkRecall(l *ledger.Ledger, job *ledgerpb.Job) error {
 	switch root, output := Replay(job.Spec); {
 	case job.Recall == pb.Recall_RECALL_CONFIRMED && !bytes.Equal(root, job.Result.Root):
 		return errors.New("promise 2: a wrong result was confirmed over an honest worker")
-	case output == nil && job.Result.FailedStep == nil, output != nil && !content.Names(job.Result.Output, output):
+	case output == nil && job.Result.FailedStep == nil, output != nil && !isOutput(job, output):
 		return errors.New("promise 2: a wrong output was refuted, and has no alarm")
 	}
 	return nil
@@ -257,7 +257,7 @@ func (au *Auditor) stepToName(job *ledgerpb.Job, attempt uint64) uint64 {
 		}
 		pair := []Deed{au.Deed(d.Left), au.Deed(d.Right)}
 		if slices.Contains(pair, Deed{Lazy, ours.Step}) && slices.Contains(pair, Deed{Unending, ours.Step}) {
-			return min(max(trace.ExpectedSteps(job.Spec), ours.Step+1), job.Spec.Steps)
+			return trace.InWholeRun(job.Spec, min(max(trace.ExpectedSteps(job.Spec), ours.Step+1-job.Spec.Leg.GetAfter()), job.Spec.Steps))
 		}
 		break
 	}
@@ -268,8 +268,8 @@ func (au *Auditor) checkVerdict(store ledger.Reader, job *ledgerpb.Job, v *pb.Ve
 	spec, deed, ruling := job.Spec, au.Deed(v.GetAttempt()), v.GetRuling()
 	deed.Step = au.stepToName(job, v.GetAttempt())
 	// Only its fingerprint pins a flip to its step. With none, an executable's first shows in the files that it leaves.
-	if deed.Kind == Flip && program.KindOf(spec) == program.Executable && spec.Layout != nil && spec.Layout.FingerprintBytes == 0 && ruling.GetStep() == Length(spec) {
-		deed.Step = Length(spec)
+	if deed.Kind == Flip && program.KindOf(spec) == program.Executable && spec.Layout != nil && spec.Layout.FingerprintBytes == 0 && ruling.GetStep() == trace.InWholeRun(spec, Length(spec)) {
+		deed.Step = ruling.Step
 	}
 	// These tell a lie too, and then give no answer or a bad one.
 	if ruling.GetInAbsence() && program.KindOf(spec) == program.Executable && (deed.Kind == Mute || deed.Kind == BadProof) {
@@ -288,7 +288,7 @@ func (au *Auditor) checkVerdict(store ledger.Reader, job *ledgerpb.Job, v *pb.Ve
 		return errors.New("there is no evidence against it")
 	}
 	again, err := referee.By(Toy{}).Reexamine(context.Background(), e, pack.MemoryDisk{})
-	if err != nil || again.Kind != ruling.Kind || again.Step != ruling.Step {
+	if err != nil || again.Kind != ruling.Kind || trace.InWholeRun(spec, again.Step) != ruling.Step {
 		return errors.New("its evidence does not bear the verdict out")
 	}
 	return nil
@@ -329,14 +329,19 @@ func (au *Auditor) Close(l *ledger.Ledger, store ledger.Reader) error {
 	wrong := map[string]uint32{} // by owner, the accepted roots that it held and that are wrong
 	for _, b := range ledger.ReadBatches(store, nil) {
 		ended := map[pb.Outcome]uint32{}
-		for _, job := range ledger.ReadJobs(store, b, nil) {
+		for _, job := range ledger.ReadRecords(store, b, nil) {
 			if seen := au.results[ledger.IDOf(job)]; job.Result == nil || seen != nil && !proto.Equal(seen, job.Result) {
 				return fmt.Errorf("promise 4: job %s has no result, or another than before", job.Name)
 			}
 			if err := checkStatement(store, job); err != nil {
 				return fmt.Errorf("%w, in %s", err, Describe(job))
 			}
-			ended[job.Result.Outcome]++
+			if !ledger.IsEarlierLeg(job) {
+				if err := CheckLegs(store, job); err != nil {
+					return fmt.Errorf("%w, in %s", err, Describe(job))
+				}
+				ended[job.Result.Outcome]++
+			}
 			for _, a := range job.Attempts {
 				if a.State == ledger.Committed && bytes.Equal(a.Root, job.Result.Root) && !au.Deed(a.Id).Honest() {
 					wrong[l.Worker(a.Worker).Owner]++
@@ -388,6 +393,7 @@ func Replay(spec *pb.Spec) (root, output []byte) {
 		return root, answer.GetOutput().GetInline()
 	}
 	m, _ := Toy{}.Start(program.Job{Input: spec.Input.Inline})
+	copy(m.Memory(), spec.Leg.GetStart().GetInline())
 	for range spec.Steps {
 		if m.Step() != nil {
 			return root, nil

@@ -120,7 +120,7 @@ func (e extra) Run(ctx context.Context, job trace.Job, traceFile trace.File, pro
 	if deed.Kind == Drift {
 		toy.driftsAt = deed.Step
 	}
-	e.confess(job.Task.Attempt, deed)
+	e.confess(job.Task.Attempt, Deed{deed.Kind, trace.InWholeRun(job.Task.Spec, deed.Step)})
 	return trace.Honest(toy).Run(ctx, job, traceFile, progress)
 }
 
@@ -145,5 +145,5 @@ func JobOf(task *pb.Task) trace.Job {
 		task = proto.CloneOf(task)
 		task.Spec.Files = nil
 	}
-	return trace.Job{Task: task, Input: task.Spec.Input.Inline, Disk: pack.MemoryDisk{}} // its packs are small enough to travel inline
+	return trace.Job{Task: unweighed(task), Input: task.Spec.Input.Inline, Disk: pack.MemoryDisk{}} // its packs are small enough to travel inline
 }

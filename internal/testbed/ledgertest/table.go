@@ -33,6 +33,8 @@ type Table struct {
 	Program program.Program
 	// Keyed gives each player that is seated a key, which it needs to sign a prefix.
 	Keyed bool
+	// StartBytes is the size that the start of a leg stands for: see [Weigh].
+	StartBytes uint64
 
 	broken     func(error)
 	entries    uint64
@@ -216,6 +218,7 @@ func (t *Table) Answer(h ledger.Held) *ledgerpb.Command {
 	if err != nil {
 		return Command(&ledgerpb.Silence{Attempt: h.Id, Serial: h.Serial})
 	}
+	Weigh(h.Job.Spec, finding, t.StartBytes)
 	return Command(&ledgerpb.Answered{Attempt: h.Id, Serial: h.Serial, Finding: finding})
 }
 
@@ -231,6 +234,9 @@ func Stage(name string, options *pb.BatchOptions, specs ...*pb.Spec) *ledgerpb.S
 	}}
 	for i, spec := range specs {
 		stage.Jobs = append(stage.Jobs, &ledgerpb.StagedJob{Name: fmt.Sprint(name, i), Spec: spec})
+		if options.LegSteps > 0 {
+			stage.Jobs[i].LegPlan = &ledgerpb.LegPlan{Steps: options.LegSteps}
+		}
 	}
 	return stage
 }

@@ -55,7 +55,11 @@ func Length(spec *pb.Spec) uint64 {
 	if program.KindOf(spec) == program.StepFunction {
 		return spec.Steps
 	}
-	return min(uint64(binary.BigEndian.Uint32(spec.Input.Inline[leftAt:])), spec.Steps)
+	whole := uint64(binary.BigEndian.Uint32(spec.Input.Inline[leftAt:]))
+	if after := spec.Leg.GetAfter(); after < whole || after == 0 {
+		return min(whole-after, spec.Steps)
+	}
+	return spec.Steps // a lie has taken it past its exit
 }
 
 // Toy is a program whose steps take nanoseconds. Each declares one byte of sums,

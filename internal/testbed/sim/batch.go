@@ -128,8 +128,14 @@ func (n *Night) Submit(b Batch) uint32 {
 	return s.id
 }
 
-// RunTime returns how long a job takes at speed 1.
-func (n *Night) RunTime(spec *pb.Spec) time.Duration { return n.runTimes[string(spec.Input.Sha256)] }
+// RunTime returns how long a job or a leg takes at speed 1.
+func (n *Night) RunTime(spec *pb.Spec) time.Duration {
+	whole := n.runTimes[string(spec.Input.Sha256)]
+	if spec.Leg == nil {
+		return whole
+	}
+	return whole / time.Duration(ledgertest.Length(trace.WholeRun(spec))) * time.Duration(ledgertest.Length(spec))
+}
 
 // Started returns the share of the live batches' jobs that have started.
 func (n *Night) Started() float64 {

@@ -122,9 +122,10 @@ type draft struct {
 	*Night
 	stepTime      time.Duration // at speed 1
 	leastStepTime time.Duration
-	unsubmitted   int  // batches
-	toExit        bool // its jobs are those of an executable
-	inLabs        bool // they are those of labs' native step functions
+	unsubmitted   int    // batches
+	toExit        bool   // its jobs are those of an executable
+	inLabs        bool   // they are those of labs' native step functions
+	mostLegs      uint64 // they run in legs, unless this is 0
 	// The night must end within these.
 	grace      time.Duration
 	maxEntries int
@@ -304,6 +305,9 @@ func (n *draft) order(name string, jobs int) {
 }
 
 func (n *draft) submitSoon(whole *ledgerpb.Stage) {
+	if n.mostLegs > 0 {
+		n.cutIntoLegs(whole)
+	}
 	for _, j := range whole.Jobs {
 		n.runTimes[string(j.Spec.Input.Sha256)] = n.stepTime * time.Duration(ledgertest.Length(j.Spec))
 	}

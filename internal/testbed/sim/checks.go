@@ -100,7 +100,7 @@ func (n *Night) checkEnd() {
 		n.tally[v.Ruling.Kind.String()]++
 	}
 	for _, b := range ledger.ReadBatches(store, nil) {
-		for _, job := range ledger.ReadJobs(store, b, nil) {
+		for _, job := range ledger.ReadRecords(store, b, nil) {
 			n.checkJob(b, job)
 		}
 	}
@@ -109,7 +109,7 @@ func (n *Night) checkEnd() {
 // checkJob objects to a job being given up without need, and counts what it saw.
 func (n *Night) checkJob(b *ledgerpb.Batch, job *ledgerpb.Job) {
 	root, _ := ledgertest.Replay(job.Spec)
-	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED && !game.Agreed(job) && b.Stopped == "" && root != nil {
+	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED && !game.Agreed(job) && b.Stopped == "" && root != nil && (job.Spec.Leg == nil || !job.Alarm) {
 		n.fail(fmt.Errorf("job %s was given up: %s", job.Name, job.Result.Reason))
 	}
 	// An honest run that was late must be heard.
@@ -118,6 +118,12 @@ func (n *Night) checkJob(b *ledgerpb.Batch, job *ledgerpb.Job) {
 		n.fail(fmt.Errorf("promise 2: a late honest root was not heard, in %s", ledgertest.Describe(job)))
 	}
 	n.tally[job.Result.Outcome.String()]++
+	if job.StartFreed && job.Recall != pb.Recall_RECALL_UNSPECIFIED {
+		n.tally["legs recalled whose starts are freed"]++
+	}
+	if ledger.IsEarlierLeg(job) && job.Alarm {
+		n.tally["earlier legs with an alarm"]++
+	}
 	for _, d := range job.Disputes {
 		n.tally[d.State.String()]++
 	}

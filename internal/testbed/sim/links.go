@@ -199,7 +199,7 @@ func (n *Night) spread(bytes, judgedBytes int64, done func()) {
 func (n *Night) download(changes ledger.Changes) {
 	for _, job := range changes.Jobs {
 		id := ledger.JobID{Batch: job.Batch, Index: job.Index}
-		if n.network.downloaded == nil || job.Result.GetRoot() == nil || n.network.downloaded[id] {
+		if n.network.downloaded == nil || job.Result.GetRoot() == nil || ledger.IsEarlierLeg(job) || n.network.downloaded[id] {
 			continue
 		}
 		n.network.downloaded[id] = true

@@ -204,7 +204,7 @@ var beyondTheSearch = []string{"skip the fence on leaders", "free a trace early,
 
 // The tests that plant the bugs are slow, so this one notices sooner when the code has moved on.
 func TestEveryBugCanStillBePlanted(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, subtleBugs, closingBugs) {
+	for _, bug := range slices.Concat(plantedBugs, subtleBugs, legBugs, closingBugs) {
 		t.Run(bug.name, func(t *testing.T) { overlay(t, bug.file, bug.right, bug.wrong) })
 	}
 }
@@ -214,7 +214,7 @@ func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
 		t.Skip("it compiles the search once for each bug; set TWINSTEP_THOROUGH=1")
 	}
 	finding := regexp.MustCompile(`(?:broken|panic: ledger): (.*)`)
-	for _, bug := range slices.Concat(plantedBugs, subtleBugs, closingBugs) {
+	for _, bug := range slices.Concat(plantedBugs, subtleBugs, legBugs, closingBugs) {
 		if slices.Contains(beyondTheSearch, bug.name) {
 			continue
 		}
@@ -224,6 +224,9 @@ func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
 			scopes := []string{"quick", "three"}
 			if slices.Contains(closingBugs, bug) {
 				scopes = []string{"closings"}
+			}
+			if slices.Contains(legBugs, bug) {
+				scopes = []string{"legs"}
 			}
 			for _, scope := range scopes {
 				out, _ = exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-vet=off",

@@ -87,13 +87,13 @@ func (w *Worker) timeToMove(r *run, mbit float64) time.Duration {
 	if mbit == 0 {
 		return 0
 	}
-	return time.Duration(float64(w.sizesOf[r.Job()].stateBytes) / (mbit * bytesPerMbit) * float64(time.Second))
+	return time.Duration(float64(w.sizesOf[string(r.Task.Spec.Input.Sha256)].stateBytes) / (mbit * bytesPerMbit) * float64(time.Second))
 }
 
 // skipAhead has a finish, or an heir that finds a checkpoint, start part of the way through its run. It first has to load the state.
 func (w *Worker) skipAhead(r *run) {
 	from := trace.Prefix(r.Task.Finish.GetPrefix())
-	loading := time.Duration(float64(time.Duration(w.sizesOf[r.Job()].stateBytes)*workPerByte) / w.Speed)
+	loading := time.Duration(float64(time.Duration(w.sizesOf[string(r.Task.Spec.Input.Sha256)].stateBytes)*workPerByte) / w.Speed)
 	for _, l := range w.legacies[w.Owner+r.Job()] {
 		// A cheat counts its steps from 0.
 		if w.Shares && !w.Hostile() && l.storedAt <= w.now && trace.Prefix(r.Task.Inherits.GetPrefix()).Extends(l.prefix) {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
@@ -29,6 +30,9 @@ func (n *Night) examine(task *pb.Task, ask *pb.Ask, answer *pb.Answer, accused *
 		Job: ledgertest.JobOf(task), Ask: ask, Answer: answer, Accused: accused,
 	})
 	size := n.sizesOf[string(task.Spec.Input.Sha256)]
+	if ledgertest.Weigh(task.Spec, finding, uint64(size.stateBytes+size.outputBytes)); content.IsBlob(finding.GetOutput()) {
+		size.outputBytes += size.stateBytes
+	}
 	if n.executables[string(task.Spec.Input.Sha256)] && !answer.Unavailable {
 		if program.KindOf(task.Spec) == program.Executable && ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_DELIVERY {
 			return finding, deliveryBill(task, ask.Question, n.RunTime(task.Spec), speed, size), err

@@ -174,19 +174,21 @@ func (n *Night) Report() Report {
 			alarmed[alarm.Job] = true
 		}
 		for _, job := range ledger.ReadJobs(n.Store, record, nil) {
-			f, at := n.count(&r, job, alarmed[job.Name], caught)
-			part := &r.Parts[at/(n.now/time.Duration(len(r.Parts))+1)]
-			if *part = part.Plus(f); n.RunTime(job.Spec) > 2*b.work/time.Duration(b.Jobs) {
-				r.Long = r.Long.Plus(f)
-			}
+			n.countLegs(&r, job, alarmed[job.Name], caught, func(f Fortunes, at time.Duration) {
+				part := &r.Parts[at/(n.now/time.Duration(len(r.Parts))+1)]
+				if *part = part.Plus(f); n.RunTime(job.Spec) > 2*b.work/time.Duration(b.Jobs) {
+					r.Long = r.Long.Plus(f)
+				}
+			})
 		}
+		r.ExtraRuns -= 2 * int(record.Legs)
 	}
 	if len(n.batches) > 0 {
 		r.Ideal = n.meter.ideal(n.batches[0].at, work)
 		r.ReplayShare, r.CheckShare = float64(n.meter.replayed)/work, float64(n.meter.checked)/work
 		r.OwedShare = float64(n.meter.owed) / work
 		r.Idle = max(0, 1-float64(n.meter.ideal(n.batches[0].at, float64(n.meter.worked)))/float64(r.Took))
-		r.ExtraRuns = int(n.Ledger().Horizon()) - 1 - 2*r.Jobs
+		r.ExtraRuns += int(n.Ledger().Horizon()) - 1 - 2*r.Jobs
 	}
 	for _, w := range n.Fleet {
 		if !w.cheats() && w.life == 0 && w.Record().SuspicionMilli > 0 {

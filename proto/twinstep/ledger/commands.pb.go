@@ -1003,8 +1003,10 @@ type StagedJob struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Spec  *v1.Spec               `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	// As in a NewJob.
-	Copied        []*v1.Mount `protobuf:"bytes,3,rep,name=copied,proto3" json:"copied,omitempty"`
-	RunMs         int64       `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	Copied []*v1.Mount `protobuf:"bytes,3,rep,name=copied,proto3" json:"copied,omitempty"`
+	RunMs  int64       `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	// Set if it is to run in legs. The spec is that of the whole run.
+	LegPlan       *LegPlan `protobuf:"bytes,600,opt,name=leg_plan,json=legPlan,proto3" json:"leg_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1067,13 @@ func (x *StagedJob) GetRunMs() int64 {
 		return x.RunMs
 	}
 	return 0
+}
+
+func (x *StagedJob) GetLegPlan() *LegPlan {
+	if x != nil {
+		return x.LegPlan
+	}
+	return nil
 }
 
 // Stop ends a batch's remaining jobs as unresolved.
@@ -3735,12 +3744,13 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05Stage\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.twinstep.ledger.BatchR\x05batch\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12.\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"\x8a\x01\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"\xc0\x01\n" +
 	"\tStagedJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12*\n" +
 	"\x06copied\x18\x03 \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12\x16\n" +
-	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\"N\n" +
+	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\x124\n" +
+	"\bleg_plan\x18\xd8\x04 \x01(\v2\x18.twinstep.ledger.LegPlanR\alegPlan\"N\n" +
 	"\x04Stop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -4010,11 +4020,12 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Batch)(nil),           // 51: twinstep.ledger.Batch
 	(*v1.Spec)(nil),         // 52: twinstep.v1.Spec
 	(*v1.Mount)(nil),        // 53: twinstep.v1.Mount
-	(v1.Action)(0),          // 54: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 55: twinstep.v1.Finding
-	(*v1.Hint)(nil),         // 56: twinstep.v1.Hint
-	(*v1.Prefix)(nil),       // 57: twinstep.v1.Prefix
-	(*Backlog)(nil),         // 58: twinstep.ledger.Backlog
+	(*LegPlan)(nil),         // 54: twinstep.ledger.LegPlan
+	(v1.Action)(0),          // 55: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 56: twinstep.v1.Finding
+	(*v1.Hint)(nil),         // 57: twinstep.v1.Hint
+	(*v1.Prefix)(nil),       // 58: twinstep.v1.Prefix
+	(*Backlog)(nil),         // 59: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
@@ -4064,20 +4075,21 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	5,  // 44: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
 	52, // 45: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
 	53, // 46: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	54, // 47: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	55, // 48: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	56, // 49: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
-	34, // 50: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	0,  // 51: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
-	57, // 52: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
-	58, // 53: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	45, // 54: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
-	50, // 55: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	54, // 47: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
+	55, // 48: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	56, // 49: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	57, // 50: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
+	34, // 51: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	0,  // 52: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
+	58, // 53: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
+	59, // 54: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	45, // 55: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
+	50, // 56: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }

@@ -160,8 +160,10 @@ type Batch struct {
 	// If it was stopped: the place in the receipt log of the jobs that never started.
 	UnstartedStatement *int64   `protobuf:"varint,80,opt,name=unstarted_statement,json=unstartedStatement,proto3,oneof" json:"unstarted_statement,omitempty"`
 	Odds               *v1.Odds `protobuf:"bytes,100,opt,name=odds,proto3" json:"odds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The accepted legs after which their jobs went on. Their records have the indexes after those of the jobs.
+	Legs          uint32 `protobuf:"varint,600,opt,name=legs,proto3" json:"legs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -453,6 +455,13 @@ func (x *Batch) GetOdds() *v1.Odds {
 	return nil
 }
 
+func (x *Batch) GetLegs() uint32 {
+	if x != nil {
+		return x.Legs
+	}
+	return 0
+}
+
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -520,6 +529,16 @@ type Job struct {
 	RunMs int64 `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
 	// An ancestor that never read what it was given from an earlier job, as BATCH/JOB, if it has one.
 	BuiltOnUnread string `protobuf:"bytes,140,opt,name=built_on_unread,json=builtOnUnread,proto3" json:"built_on_unread,omitempty"`
+	// Set if it runs in legs.
+	LegPlan *LegPlan `protobuf:"bytes,600,opt,name=leg_plan,json=legPlan,proto3" json:"leg_plan,omitempty"`
+	// If it is an accepted leg after which its job went on: the index of that job.
+	LegOf *uint32 `protobuf:"varint,601,opt,name=leg_of,json=legOf,proto3,oneof" json:"leg_of,omitempty"`
+	// The store has let go of the state that this leg starts from.
+	StartFreed bool `protobuf:"varint,602,opt,name=start_freed,json=startFreed,proto3" json:"start_freed,omitempty"`
+	// The recall of the next leg waits for this one's output, which was let go.
+	OutputWanted bool `protobuf:"varint,603,opt,name=output_wanted,json=outputWanted,proto3" json:"output_wanted,omitempty"`
+	// An upgrade has changed the jail since the leg before was run.
+	StartOlder    bool `protobuf:"varint,604,opt,name=start_older,json=startOlder,proto3" json:"start_older,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +839,113 @@ func (x *Job) GetBuiltOnUnread() string {
 	return ""
 }
 
+func (x *Job) GetLegPlan() *LegPlan {
+	if x != nil {
+		return x.LegPlan
+	}
+	return nil
+}
+
+func (x *Job) GetLegOf() uint32 {
+	if x != nil && x.LegOf != nil {
+		return *x.LegOf
+	}
+	return 0
+}
+
+func (x *Job) GetStartFreed() bool {
+	if x != nil {
+		return x.StartFreed
+	}
+	return false
+}
+
+func (x *Job) GetOutputWanted() bool {
+	if x != nil {
+		return x.OutputWanted
+	}
+	return false
+}
+
+func (x *Job) GetStartOlder() bool {
+	if x != nil {
+		return x.StartOlder
+	}
+	return false
+}
+
+// LegPlan fixes where the legs of a run end.
+type LegPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The steps of a leg, if they all have their full length.
+	Steps uint64 `protobuf:"varint,1,opt,name=steps,proto3" json:"steps,omitempty"`
+	// If a run's steps grow: the one after s others has (first_length + s) / full_length of the full length, until that is 1.
+	FirstLength uint64 `protobuf:"varint,2,opt,name=first_length,json=firstLength,proto3" json:"first_length,omitempty"`
+	FullLength  uint64 `protobuf:"varint,3,opt,name=full_length,json=fullLength,proto3" json:"full_length,omitempty"`
+	// How long such a leg should take, if that is known.
+	RunMs         int64 `protobuf:"varint,4,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegPlan) Reset() {
+	*x = LegPlan{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegPlan) ProtoMessage() {}
+
+func (x *LegPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegPlan.ProtoReflect.Descriptor instead.
+func (*LegPlan) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LegPlan) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *LegPlan) GetFirstLength() uint64 {
+	if x != nil {
+		return x.FirstLength
+	}
+	return 0
+}
+
+func (x *LegPlan) GetFullLength() uint64 {
+	if x != nil {
+		return x.FullLength
+	}
+	return 0
+}
+
+func (x *LegPlan) GetRunMs() int64 {
+	if x != nil {
+		return x.RunMs
+	}
+	return 0
+}
+
 // Rules are the versions of all that decides a job's roots, as package format numbers them.
 type Rules struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -832,7 +958,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +970,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +983,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Rules) GetCommitment() uint32 {
@@ -891,14 +1017,18 @@ type PendingRecall struct {
 	// Its wait for a trusted worker was given up.
 	GivenUp bool `protobuf:"varint,6,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// As in its Job.
-	Unrepeated    bool `protobuf:"varint,460,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
+	Unrepeated bool `protobuf:"varint,460,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
+	// As in its Job.
+	LegOf *uint32 `protobuf:"varint,600,opt,name=leg_of,json=legOf,proto3,oneof" json:"leg_of,omitempty"`
+	// It is blocked only until the leg before has been computed again.
+	AwaitsStart   bool `protobuf:"varint,601,opt,name=awaits_start,json=awaitsStart,proto3" json:"awaits_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingRecall) Reset() {
 	*x = PendingRecall{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1040,7 @@ func (x *PendingRecall) String() string {
 func (*PendingRecall) ProtoMessage() {}
 
 func (x *PendingRecall) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1053,7 @@ func (x *PendingRecall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRecall.ProtoReflect.Descriptor instead.
 func (*PendingRecall) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PendingRecall) GetYields() bool {
@@ -982,6 +1112,20 @@ func (x *PendingRecall) GetUnrepeated() bool {
 	return false
 }
 
+func (x *PendingRecall) GetLegOf() uint32 {
+	if x != nil && x.LegOf != nil {
+		return *x.LegOf
+	}
+	return 0
+}
+
+func (x *PendingRecall) GetAwaitsStart() bool {
+	if x != nil {
+		return x.AwaitsStart
+	}
+	return false
+}
+
 // Draw binds a job to a party, which owes one run of it.
 type Draw struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1007,7 +1151,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1163,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1176,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Draw) GetParty() string {
@@ -1207,7 +1351,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1363,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1376,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attempt) GetId() uint64 {
@@ -1709,7 +1853,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1865,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1878,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Worker) GetId() uint32 {
@@ -1974,7 +2118,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2130,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2143,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Watch) GetProgram() []byte {
@@ -2049,7 +2193,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2205,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2218,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Owner) GetName() string {
@@ -2201,7 +2345,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2357,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2370,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Party) GetName() string {
@@ -2308,7 +2452,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2464,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2477,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Voucher) GetBatch() uint32 {
@@ -2398,7 +2542,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2554,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2567,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Backlog) GetWorker() uint32 {
@@ -2481,7 +2625,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2637,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2650,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Moment) GetStatements() int64 {
@@ -2534,7 +2678,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2690,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2703,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Milestone) GetAtMs() int64 {
@@ -2580,7 +2724,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xe6\t\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xfb\t\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2623,8 +2767,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x12-\n" +
 	"\x12first_accounted_ms\x18\x84\x02 \x01(\x03R\x10firstAccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
-	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\xc1\v\n" +
+	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x13\n" +
+	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsB\x16\n" +
+	"\x14_unstarted_statement\"\x89\r\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2669,14 +2814,28 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12*\n" +
 	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12\x16\n" +
 	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\x12'\n" +
-	"\x0fbuilt_on_unread\x18\x8c\x01 \x01(\tR\rbuiltOnUnreadB\x14\n" +
+	"\x0fbuilt_on_unread\x18\x8c\x01 \x01(\tR\rbuiltOnUnread\x124\n" +
+	"\bleg_plan\x18\xd8\x04 \x01(\v2\x18.twinstep.ledger.LegPlanR\alegPlan\x12\x1b\n" +
+	"\x06leg_of\x18\xd9\x04 \x01(\rH\x02R\x05legOf\x88\x01\x01\x12 \n" +
+	"\vstart_freed\x18\xda\x04 \x01(\bR\n" +
+	"startFreed\x12$\n" +
+	"\routput_wanted\x18\xdb\x04 \x01(\bR\foutputWanted\x12 \n" +
+	"\vstart_older\x18\xdc\x04 \x01(\bR\n" +
+	"startOlderB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
-	"\x10_alarm_statement\";\n" +
+	"\x10_alarm_statementB\t\n" +
+	"\a_leg_of\"z\n" +
+	"\aLegPlan\x12\x14\n" +
+	"\x05steps\x18\x01 \x01(\x04R\x05steps\x12!\n" +
+	"\ffirst_length\x18\x02 \x01(\x04R\vfirstLength\x12\x1f\n" +
+	"\vfull_length\x18\x03 \x01(\x04R\n" +
+	"fullLength\x12\x15\n" +
+	"\x06run_ms\x18\x04 \x01(\x03R\x05runMs\";\n" +
 	"\x05Rules\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\rR\n" +
 	"commitment\x12\x12\n" +
-	"\x04jail\x18\x02 \x01(\rR\x04jail\"\xf6\x01\n" +
+	"\x04jail\x18\x02 \x01(\rR\x04jail\"\xc2\x02\n" +
 	"\rPendingRecall\x12\x17\n" +
 	"\x06yields\x18\x88\x04 \x01(\bR\x06yields\x12\x18\n" +
 	"\ablocked\x18\x01 \x01(\bR\ablocked\x12\x1a\n" +
@@ -2688,7 +2847,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\x12\x1f\n" +
 	"\n" +
 	"unrepeated\x18\xcc\x03 \x01(\bR\n" +
-	"unrepeated\"\xd4\x01\n" +
+	"unrepeated\x12\x1b\n" +
+	"\x06leg_of\x18\xd8\x04 \x01(\rH\x00R\x05legOf\x88\x01\x01\x12\"\n" +
+	"\fawaits_start\x18\xd9\x04 \x01(\bR\vawaitsStartB\t\n" +
+	"\a_leg_of\"\xd4\x01\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
 	"\x06checks\x18\x02 \x01(\x04R\x06checks\x12\x18\n" +
@@ -2887,85 +3049,87 @@ func file_twinstep_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_twinstep_ledger_state_proto_goTypes = []any{
 	(Purpose)(0),            // 0: twinstep.ledger.Purpose
 	(*Batch)(nil),           // 1: twinstep.ledger.Batch
 	(*Job)(nil),             // 2: twinstep.ledger.Job
-	(*Rules)(nil),           // 3: twinstep.ledger.Rules
-	(*PendingRecall)(nil),   // 4: twinstep.ledger.PendingRecall
-	(*Draw)(nil),            // 5: twinstep.ledger.Draw
-	(*Attempt)(nil),         // 6: twinstep.ledger.Attempt
-	(*Worker)(nil),          // 7: twinstep.ledger.Worker
-	(*Watch)(nil),           // 8: twinstep.ledger.Watch
-	(*Owner)(nil),           // 9: twinstep.ledger.Owner
-	(*Party)(nil),           // 10: twinstep.ledger.Party
-	(*Voucher)(nil),         // 11: twinstep.ledger.Voucher
-	(*Backlog)(nil),         // 12: twinstep.ledger.Backlog
-	(*Moment)(nil),          // 13: twinstep.ledger.Moment
-	(*Milestone)(nil),       // 14: twinstep.ledger.Milestone
-	(*v1.BatchOptions)(nil), // 15: twinstep.v1.BatchOptions
-	(*v1.Program)(nil),      // 16: twinstep.v1.Program
-	(*v1.Spec)(nil),         // 17: twinstep.v1.Spec
-	(*v1.Odds)(nil),         // 18: twinstep.v1.Odds
-	(*v1.Dispute)(nil),      // 19: twinstep.v1.Dispute
-	(*v1.Hint)(nil),         // 20: twinstep.v1.Hint
-	(*v1.Result)(nil),       // 21: twinstep.v1.Result
-	(v1.Recall)(0),          // 22: twinstep.v1.Recall
-	(*v1.Mount)(nil),        // 23: twinstep.v1.Mount
-	(v1.AttemptState)(0),    // 24: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 25: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 26: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 27: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 28: twinstep.v1.VerdictKind
-	(*v1.Prefix)(nil),       // 29: twinstep.v1.Prefix
-	(*v1.Opened)(nil),       // 30: twinstep.v1.Opened
-	(v1.Hold)(0),            // 31: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 32: twinstep.v1.Admission
+	(*LegPlan)(nil),         // 3: twinstep.ledger.LegPlan
+	(*Rules)(nil),           // 4: twinstep.ledger.Rules
+	(*PendingRecall)(nil),   // 5: twinstep.ledger.PendingRecall
+	(*Draw)(nil),            // 6: twinstep.ledger.Draw
+	(*Attempt)(nil),         // 7: twinstep.ledger.Attempt
+	(*Worker)(nil),          // 8: twinstep.ledger.Worker
+	(*Watch)(nil),           // 9: twinstep.ledger.Watch
+	(*Owner)(nil),           // 10: twinstep.ledger.Owner
+	(*Party)(nil),           // 11: twinstep.ledger.Party
+	(*Voucher)(nil),         // 12: twinstep.ledger.Voucher
+	(*Backlog)(nil),         // 13: twinstep.ledger.Backlog
+	(*Moment)(nil),          // 14: twinstep.ledger.Moment
+	(*Milestone)(nil),       // 15: twinstep.ledger.Milestone
+	(*v1.BatchOptions)(nil), // 16: twinstep.v1.BatchOptions
+	(*v1.Program)(nil),      // 17: twinstep.v1.Program
+	(*v1.Spec)(nil),         // 18: twinstep.v1.Spec
+	(*v1.Odds)(nil),         // 19: twinstep.v1.Odds
+	(*v1.Dispute)(nil),      // 20: twinstep.v1.Dispute
+	(*v1.Hint)(nil),         // 21: twinstep.v1.Hint
+	(*v1.Result)(nil),       // 22: twinstep.v1.Result
+	(v1.Recall)(0),          // 23: twinstep.v1.Recall
+	(*v1.Mount)(nil),        // 24: twinstep.v1.Mount
+	(v1.AttemptState)(0),    // 25: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 26: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 27: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 28: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 29: twinstep.v1.VerdictKind
+	(*v1.Prefix)(nil),       // 30: twinstep.v1.Prefix
+	(*v1.Opened)(nil),       // 31: twinstep.v1.Opened
+	(v1.Hold)(0),            // 32: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 33: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
-	15, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	16, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
-	17, // 2: twinstep.ledger.Batch.shared:type_name -> twinstep.v1.Spec
-	18, // 3: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
-	17, // 4: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
-	3,  // 5: twinstep.ledger.Job.rules:type_name -> twinstep.ledger.Rules
-	6,  // 6: twinstep.ledger.Job.earlier_attempts:type_name -> twinstep.ledger.Attempt
-	19, // 7: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
-	6,  // 8: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	19, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
-	5,  // 10: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	20, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
-	21, // 12: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	22, // 13: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
-	23, // 14: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
-	24, // 15: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	25, // 16: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
-	0,  // 17: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	26, // 18: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	25, // 19: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	26, // 20: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
-	27, // 21: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	28, // 22: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	11, // 23: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	11, // 24: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	13, // 25: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	29, // 26: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
-	30, // 27: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
-	31, // 28: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	8,  // 29: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
-	11, // 30: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	32, // 31: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	11, // 32: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	11, // 33: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	11, // 34: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	13, // 35: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	11, // 36: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	16, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
+	17, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
+	18, // 2: twinstep.ledger.Batch.shared:type_name -> twinstep.v1.Spec
+	19, // 3: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
+	18, // 4: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	4,  // 5: twinstep.ledger.Job.rules:type_name -> twinstep.ledger.Rules
+	7,  // 6: twinstep.ledger.Job.earlier_attempts:type_name -> twinstep.ledger.Attempt
+	20, // 7: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
+	7,  // 8: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
+	20, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	6,  // 10: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
+	21, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
+	22, // 12: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	23, // 13: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	24, // 14: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
+	3,  // 15: twinstep.ledger.Job.leg_plan:type_name -> twinstep.ledger.LegPlan
+	25, // 16: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	26, // 17: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	0,  // 18: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
+	27, // 19: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	26, // 20: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	27, // 21: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
+	28, // 22: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	29, // 23: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	12, // 24: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	12, // 25: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	14, // 26: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
+	30, // 27: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
+	31, // 28: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
+	32, // 29: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	9,  // 30: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
+	12, // 31: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	33, // 32: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	12, // 33: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	12, // 34: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	12, // 35: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	14, // 36: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	12, // 37: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }
@@ -2975,15 +3139,16 @@ func file_twinstep_ledger_state_proto_init() {
 	}
 	file_twinstep_ledger_state_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinstep_ledger_state_proto_msgTypes[1].OneofWrappers = []any{}
-	file_twinstep_ledger_state_proto_msgTypes[5].OneofWrappers = []any{}
-	file_twinstep_ledger_state_proto_msgTypes[8].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[4].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[6].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_state_proto_rawDesc), len(file_twinstep_ledger_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

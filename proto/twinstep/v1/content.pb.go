@@ -111,7 +111,9 @@ type Spec struct {
 	// is last. The clock of the batch's n-th job begins n seconds later. The coordinator sets it, and a retry keeps it.
 	Submitted uint32 `protobuf:"varint,12,opt,name=submitted,proto3" json:"submitted,omitempty"`
 	// For an executable: variables of this job alone, as NAME=VALUE. They overrule those of its program.
-	Variables     []string `protobuf:"bytes,240,rep,name=variables,proto3" json:"variables,omitempty"`
+	Variables []string `protobuf:"bytes,240,rep,name=variables,proto3" json:"variables,omitempty"`
+	// Set if this is one leg of a run. The steps above are then the leg's own, and its trace counts them from 0.
+	Leg           *Leg `protobuf:"bytes,600,opt,name=leg,proto3" json:"leg,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,96 @@ func (x *Spec) GetVariables() []string {
 	return nil
 }
 
+func (x *Spec) GetLeg() *Leg {
+	if x != nil {
+		return x.Leg
+	}
+	return nil
+}
+
+// Leg places a part of a run, which has a pair of its own, in the whole run.
+type Leg struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1.
+	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The steps of the legs before it.
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The steps of the whole run's Spec.
+	Whole uint64 `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The accepted output of the leg before, if there is one. That of a step function is its state. That of an
+	// executable is a pack of its files so far, which also has every chunk that its state names.
+	Start *Content `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	// For an executable: that state.
+	State         []byte `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leg) Reset() {
+	*x = Leg{}
+	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leg) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leg) ProtoMessage() {}
+
+func (x *Leg) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leg.ProtoReflect.Descriptor instead.
+func (*Leg) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Leg) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Leg) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Leg) GetWhole() uint64 {
+	if x != nil {
+		return x.Whole
+	}
+	return 0
+}
+
+func (x *Leg) GetStart() *Content {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Leg) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 // Mount gives a job a file or a directory out of a pack. A pack holds files as
 // chunks. It is made by a client from the lab's files, or by the referee from an
 // accepted job's output.
@@ -258,7 +350,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	mi := &file_twinstep_v1_content_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +362,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	mi := &file_twinstep_v1_content_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +375,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mount) GetName() string {
@@ -356,7 +448,7 @@ type Files struct {
 
 func (x *Files) Reset() {
 	*x = Files{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[3]
+	mi := &file_twinstep_v1_content_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +460,7 @@ func (x *Files) String() string {
 func (*Files) ProtoMessage() {}
 
 func (x *Files) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[3]
+	mi := &file_twinstep_v1_content_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +473,7 @@ func (x *Files) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Files.ProtoReflect.Descriptor instead.
 func (*Files) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Files) GetRoot() []byte {
@@ -441,7 +533,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[4]
+	mi := &file_twinstep_v1_content_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +545,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[4]
+	mi := &file_twinstep_v1_content_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +558,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Layout) GetStretchStates() uint32 {
@@ -505,7 +597,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[5]
+	mi := &file_twinstep_v1_content_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +609,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[5]
+	mi := &file_twinstep_v1_content_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +622,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Task) GetAttempt() uint64 {
@@ -587,7 +679,7 @@ type Prefix struct {
 
 func (x *Prefix) Reset() {
 	*x = Prefix{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[6]
+	mi := &file_twinstep_v1_content_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +691,7 @@ func (x *Prefix) String() string {
 func (*Prefix) ProtoMessage() {}
 
 func (x *Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[6]
+	mi := &file_twinstep_v1_content_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +704,7 @@ func (x *Prefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
 func (*Prefix) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Prefix) GetOutline() []byte {
@@ -640,7 +732,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[7]
+	mi := &file_twinstep_v1_content_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +744,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[7]
+	mi := &file_twinstep_v1_content_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +757,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Opened) GetSnapshot() *Content {
@@ -688,7 +780,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[8]
+	mi := &file_twinstep_v1_content_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +792,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[8]
+	mi := &file_twinstep_v1_content_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +805,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Finish) GetPrefix() []byte {
@@ -742,7 +834,7 @@ type Inheritance struct {
 
 func (x *Inheritance) Reset() {
 	*x = Inheritance{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[9]
+	mi := &file_twinstep_v1_content_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +846,7 @@ func (x *Inheritance) String() string {
 func (*Inheritance) ProtoMessage() {}
 
 func (x *Inheritance) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[9]
+	mi := &file_twinstep_v1_content_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +859,7 @@ func (x *Inheritance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inheritance.ProtoReflect.Descriptor instead.
 func (*Inheritance) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Inheritance) GetAttempt() uint64 {
@@ -813,7 +905,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[10]
+	mi := &file_twinstep_v1_content_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +917,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[10]
+	mi := &file_twinstep_v1_content_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +930,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Bundle) GetSize() uint64 {
@@ -905,7 +997,7 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\aContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06inline\x18\x03 \x01(\fR\x06inline\"\x86\x03\n" +
+	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xab\x03\n" +
 	"\x04Spec\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12*\n" +
 	"\x05input\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x05input\x12\x14\n" +
@@ -920,7 +1012,14 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\x12\x12\n" +
 	"\x04seed\x18\v \x01(\x04R\x04seed\x12\x1c\n" +
 	"\tsubmitted\x18\f \x01(\rR\tsubmitted\x12\x1d\n" +
-	"\tvariables\x18\xf0\x01 \x03(\tR\tvariables\"\xc3\x01\n" +
+	"\tvariables\x18\xf0\x01 \x03(\tR\tvariables\x12#\n" +
+	"\x03leg\x18\xd8\x04 \x01(\v2\x10.twinstep.v1.LegR\x03leg\"\x8b\x01\n" +
+	"\x03Leg\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\x04R\x05whole\x12*\n" +
+	"\x05start\x18\x04 \x01(\v2\x14.twinstep.v1.ContentR\x05start\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\fR\x05state\"\xc3\x01\n" +
 	"\x05Mount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04pack\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x04pack\x12\x12\n" +
@@ -982,37 +1081,40 @@ func file_twinstep_v1_content_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_content_proto_rawDescData
 }
 
-var file_twinstep_v1_content_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_twinstep_v1_content_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_twinstep_v1_content_proto_goTypes = []any{
 	(*Content)(nil),     // 0: twinstep.v1.Content
 	(*Spec)(nil),        // 1: twinstep.v1.Spec
-	(*Mount)(nil),       // 2: twinstep.v1.Mount
-	(*Files)(nil),       // 3: twinstep.v1.Files
-	(*Layout)(nil),      // 4: twinstep.v1.Layout
-	(*Task)(nil),        // 5: twinstep.v1.Task
-	(*Prefix)(nil),      // 6: twinstep.v1.Prefix
-	(*Opened)(nil),      // 7: twinstep.v1.Opened
-	(*Finish)(nil),      // 8: twinstep.v1.Finish
-	(*Inheritance)(nil), // 9: twinstep.v1.Inheritance
-	(*Bundle)(nil),      // 10: twinstep.v1.Bundle
+	(*Leg)(nil),         // 2: twinstep.v1.Leg
+	(*Mount)(nil),       // 3: twinstep.v1.Mount
+	(*Files)(nil),       // 4: twinstep.v1.Files
+	(*Layout)(nil),      // 5: twinstep.v1.Layout
+	(*Task)(nil),        // 6: twinstep.v1.Task
+	(*Prefix)(nil),      // 7: twinstep.v1.Prefix
+	(*Opened)(nil),      // 8: twinstep.v1.Opened
+	(*Finish)(nil),      // 9: twinstep.v1.Finish
+	(*Inheritance)(nil), // 10: twinstep.v1.Inheritance
+	(*Bundle)(nil),      // 11: twinstep.v1.Bundle
 }
 var file_twinstep_v1_content_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.Spec.input:type_name -> twinstep.v1.Content
-	4,  // 1: twinstep.v1.Spec.layout:type_name -> twinstep.v1.Layout
-	2,  // 2: twinstep.v1.Spec.files:type_name -> twinstep.v1.Mount
-	10, // 3: twinstep.v1.Spec.bundle:type_name -> twinstep.v1.Bundle
-	0,  // 4: twinstep.v1.Mount.pack:type_name -> twinstep.v1.Content
-	1,  // 5: twinstep.v1.Task.spec:type_name -> twinstep.v1.Spec
-	8,  // 6: twinstep.v1.Task.finish:type_name -> twinstep.v1.Finish
-	9,  // 7: twinstep.v1.Task.inherits:type_name -> twinstep.v1.Inheritance
-	0,  // 8: twinstep.v1.Opened.snapshot:type_name -> twinstep.v1.Content
-	7,  // 9: twinstep.v1.Finish.opened:type_name -> twinstep.v1.Opened
-	0,  // 10: twinstep.v1.Bundle.software:type_name -> twinstep.v1.Content
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 1: twinstep.v1.Spec.layout:type_name -> twinstep.v1.Layout
+	3,  // 2: twinstep.v1.Spec.files:type_name -> twinstep.v1.Mount
+	11, // 3: twinstep.v1.Spec.bundle:type_name -> twinstep.v1.Bundle
+	2,  // 4: twinstep.v1.Spec.leg:type_name -> twinstep.v1.Leg
+	0,  // 5: twinstep.v1.Leg.start:type_name -> twinstep.v1.Content
+	0,  // 6: twinstep.v1.Mount.pack:type_name -> twinstep.v1.Content
+	1,  // 7: twinstep.v1.Task.spec:type_name -> twinstep.v1.Spec
+	9,  // 8: twinstep.v1.Task.finish:type_name -> twinstep.v1.Finish
+	10, // 9: twinstep.v1.Task.inherits:type_name -> twinstep.v1.Inheritance
+	0,  // 10: twinstep.v1.Opened.snapshot:type_name -> twinstep.v1.Content
+	8,  // 11: twinstep.v1.Finish.opened:type_name -> twinstep.v1.Opened
+	0,  // 12: twinstep.v1.Bundle.software:type_name -> twinstep.v1.Content
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_content_proto_init() }
@@ -1026,7 +1128,7 @@ func file_twinstep_v1_content_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_content_proto_rawDesc), len(file_twinstep_v1_content_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

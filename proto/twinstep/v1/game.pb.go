@@ -490,7 +490,9 @@ type Answer struct {
 	Files *Files `protobuf:"bytes,330,opt,name=files,proto3" json:"files,omitempty"`
 	// With unavailable: the program failed while the worker was making the answer, and this
 	// is why. It is not signed, and is only the worker's word.
-	Excuse        string `protobuf:"bytes,170,opt,name=excuse,proto3" json:"excuse,omitempty"`
+	Excuse string `protobuf:"bytes,170,opt,name=excuse,proto3" json:"excuse,omitempty"`
+	// With an output, if the run goes on in another leg: the state that it goes on from. It is checked against the last state.
+	PausedState   []byte `protobuf:"bytes,600,opt,name=paused_state,json=pausedState,proto3" json:"paused_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +602,13 @@ func (x *Answer) GetExcuse() string {
 		return x.Excuse
 	}
 	return ""
+}
+
+func (x *Answer) GetPausedState() []byte {
+	if x != nil {
+		return x.PausedState
+	}
+	return nil
 }
 
 // Statement is a trace's tree, pruned to what one question needs. The question
@@ -762,7 +771,9 @@ type Finding struct {
 	// Why the steps that the referee re-ran may have more than one right result. To differ from them is then no ground for blame.
 	Unsure string `protobuf:"bytes,230,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// The whole state that was asked for. It is proved against the question's prefix.
-	Opened        *Opened `protobuf:"bytes,500,opt,name=opened,proto3" json:"opened,omitempty"`
+	Opened *Opened `protobuf:"bytes,500,opt,name=opened,proto3" json:"opened,omitempty"`
+	// As in the Answer.
+	PausedState   []byte `protobuf:"bytes,600,opt,name=paused_state,json=pausedState,proto3" json:"paused_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +895,13 @@ func (x *Finding) GetUnsure() string {
 func (x *Finding) GetOpened() *Opened {
 	if x != nil {
 		return x.Opened
+	}
+	return nil
+}
+
+func (x *Finding) GetPausedState() []byte {
+	if x != nil {
+		return x.PausedState
 	}
 	return nil
 }
@@ -1191,7 +1209,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x121\n" +
-	"\bquestion\x18\x04 \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\"\xfe\x02\n" +
+	"\bquestion\x18\x04 \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\"\xa2\x03\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12 \n" +
@@ -1203,7 +1221,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x06output\x18\xb4\x01 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12\x15\n" +
 	"\x05asked\x18\xf0\x01 \x01(\fR\x05asked\x12)\n" +
 	"\x05files\x18\xca\x02 \x01(\v2\x12.twinstep.v1.FilesR\x05files\x12\x17\n" +
-	"\x06excuse\x18\xaa\x01 \x01(\tR\x06excuse\"~\n" +
+	"\x06excuse\x18\xaa\x01 \x01(\tR\x06excuse\x12\"\n" +
+	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedState\"~\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12)\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x11.twinstep.v1.LeafR\x06leaves\x12\x14\n" +
@@ -1212,7 +1231,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +
-	"lastDigest\"\xf3\x03\n" +
+	"lastDigest\"\x97\x04\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
@@ -1229,7 +1248,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\vfailed_step\x18\x8c\x01 \x01(\x04H\x00R\n" +
 	"failedStep\x88\x01\x01\x12\x17\n" +
 	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12,\n" +
-	"\x06opened\x18\xf4\x03 \x01(\v2\x13.twinstep.v1.OpenedR\x06openedB\x0e\n" +
+	"\x06opened\x18\xf4\x03 \x01(\v2\x13.twinstep.v1.OpenedR\x06opened\x12\"\n" +
+	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedStateB\x0e\n" +
 	"\f_failed_step\"1\n" +
 	"\x05Steps\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +

@@ -1210,7 +1210,10 @@ type GetJobRequest struct {
 	Job   string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
 	// Include its output, if that is small enough to be inline. It is a "failed_precondition"
 	// if the job has none, if it has an alarm, or if it has been dropped.
-	Output        bool `protobuf:"varint,3,opt,name=output,proto3" json:"output,omitempty"`
+	Output bool `protobuf:"varint,3,opt,name=output,proto3" json:"output,omitempty"`
+	// If the job runs in legs: the one to show, from 1. Zero is the latest. The output of an earlier one has the job's files
+	// until then. That of the last accepted leg is always kept, and most others are not.
+	Leg           uint32 `protobuf:"varint,600,opt,name=leg,proto3" json:"leg,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,12 +1269,21 @@ func (x *GetJobRequest) GetOutput() bool {
 	return false
 }
 
+func (x *GetJobRequest) GetLeg() uint32 {
+	if x != nil {
+		return x.Leg
+	}
+	return 0
+}
+
 type GetJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// The names of the workers of its attempts, by id.
-	Workers       map[uint32]string `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Verdicts      []*Verdict        `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Workers  map[uint32]string `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Verdicts []*Verdict        `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The legs before that one, without their specs. The verdicts and workers above include theirs.
+	EarlierLegs   []*Job `protobuf:"bytes,600,rep,name=earlier_legs,json=earlierLegs,proto3" json:"earlier_legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1335,13 @@ func (x *GetJobResponse) GetWorkers() map[uint32]string {
 func (x *GetJobResponse) GetVerdicts() []*Verdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *GetJobResponse) GetEarlierLegs() []*Job {
+	if x != nil {
+		return x.EarlierLegs
 	}
 	return nil
 }
@@ -2664,15 +2683,17 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x05kinds\x18\x03 \x03(\x0e2\x18.twinstep.v1.VerdictKindR\x05kinds\"e\n" +
 	"\x14ListVerdictsResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.twinstep.v1.VerdictR\bverdicts\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"O\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"b\n" +
 	"\rGetJobRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x16\n" +
-	"\x06output\x18\x03 \x01(\bR\x06output\"\xe6\x01\n" +
+	"\x06output\x18\x03 \x01(\bR\x06output\x12\x11\n" +
+	"\x03leg\x18\xd8\x04 \x01(\rR\x03leg\"\x9c\x02\n" +
 	"\x0eGetJobResponse\x12\"\n" +
 	"\x03job\x18\x01 \x01(\v2\x10.twinstep.v1.JobR\x03job\x12B\n" +
 	"\aworkers\x18\x02 \x03(\v2(.twinstep.v1.GetJobResponse.WorkersEntryR\aworkers\x120\n" +
-	"\bverdicts\x18\x03 \x03(\v2\x14.twinstep.v1.VerdictR\bverdicts\x1a:\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x14.twinstep.v1.VerdictR\bverdicts\x124\n" +
+	"\fearlier_legs\x18\xd8\x04 \x03(\v2\x10.twinstep.v1.JobR\vearlierLegs\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\";\n" +
@@ -2875,60 +2896,61 @@ var file_twinstep_v1_lab_proto_depIdxs = []int32{
 	48, // 15: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
 	43, // 16: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
 	51, // 17: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
-	52, // 18: twinstep.v1.GetPrintedResponse.printed:type_name -> twinstep.v1.Printed
-	53, // 19: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	54, // 20: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	45, // 21: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
-	55, // 22: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
-	55, // 23: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
-	56, // 24: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
-	57, // 25: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
-	58, // 26: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
-	0,  // 27: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
-	4,  // 28: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 29: twinstep.v1.LabService.CancelJob:input_type -> twinstep.v1.CancelJobRequest
-	8,  // 30: twinstep.v1.LabService.Pause:input_type -> twinstep.v1.PauseRequest
-	10, // 31: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
-	12, // 32: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	14, // 33: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	17, // 34: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	19, // 35: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	21, // 36: twinstep.v1.LabService.GetPrinted:input_type -> twinstep.v1.GetPrintedRequest
-	23, // 37: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	25, // 38: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
-	27, // 39: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
-	29, // 40: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	31, // 41: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	33, // 42: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
-	35, // 43: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
-	39, // 44: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
-	41, // 45: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
-	37, // 46: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
-	3,  // 47: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 48: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 49: twinstep.v1.LabService.CancelJob:output_type -> twinstep.v1.CancelJobResponse
-	9,  // 50: twinstep.v1.LabService.Pause:output_type -> twinstep.v1.PauseResponse
-	11, // 51: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
-	13, // 52: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	15, // 53: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	18, // 54: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	20, // 55: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	22, // 56: twinstep.v1.LabService.GetPrinted:output_type -> twinstep.v1.GetPrintedResponse
-	24, // 57: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	26, // 58: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
-	28, // 59: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
-	30, // 60: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	32, // 61: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	34, // 62: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
-	36, // 63: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
-	40, // 64: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
-	42, // 65: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
-	38, // 66: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
-	47, // [47:67] is the sub-list for method output_type
-	27, // [27:47] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	48, // 18: twinstep.v1.GetJobResponse.earlier_legs:type_name -> twinstep.v1.Job
+	52, // 19: twinstep.v1.GetPrintedResponse.printed:type_name -> twinstep.v1.Printed
+	53, // 20: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	54, // 21: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	45, // 22: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	55, // 23: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	55, // 24: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	56, // 25: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
+	57, // 26: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
+	58, // 27: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
+	0,  // 28: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
+	4,  // 29: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
+	6,  // 30: twinstep.v1.LabService.CancelJob:input_type -> twinstep.v1.CancelJobRequest
+	8,  // 31: twinstep.v1.LabService.Pause:input_type -> twinstep.v1.PauseRequest
+	10, // 32: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
+	12, // 33: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	14, // 34: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	17, // 35: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	19, // 36: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	21, // 37: twinstep.v1.LabService.GetPrinted:input_type -> twinstep.v1.GetPrintedRequest
+	23, // 38: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	25, // 39: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
+	27, // 40: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
+	29, // 41: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	31, // 42: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	33, // 43: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	35, // 44: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	39, // 45: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
+	41, // 46: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
+	37, // 47: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
+	3,  // 48: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 49: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 50: twinstep.v1.LabService.CancelJob:output_type -> twinstep.v1.CancelJobResponse
+	9,  // 51: twinstep.v1.LabService.Pause:output_type -> twinstep.v1.PauseResponse
+	11, // 52: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
+	13, // 53: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	15, // 54: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	18, // 55: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	20, // 56: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	22, // 57: twinstep.v1.LabService.GetPrinted:output_type -> twinstep.v1.GetPrintedResponse
+	24, // 58: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	26, // 59: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
+	28, // 60: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
+	30, // 61: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	32, // 62: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	34, // 63: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	36, // 64: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	40, // 65: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
+	42, // 66: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
+	38, // 67: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
+	48, // [48:68] is the sub-list for method output_type
+	28, // [28:48] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_lab_proto_init() }

@@ -475,7 +475,9 @@ type Batch struct {
 	// Absent until a checker has been drawn.
 	Odds *Odds `protobuf:"bytes,100,opt,name=odds,proto3" json:"odds,omitempty"`
 	// The id of the batch that it is a retry of, or zero.
-	RetryOf       uint32 `protobuf:"varint,113,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	RetryOf uint32 `protobuf:"varint,113,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	// The accepted legs after which their jobs went on.
+	Legs          uint32 `protobuf:"varint,600,opt,name=legs,proto3" json:"legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +673,13 @@ func (x *Batch) GetRetryOf() uint32 {
 	return 0
 }
 
+func (x *Batch) GetLegs() uint32 {
+	if x != nil {
+		return x.Legs
+	}
+	return 0
+}
+
 type BatchOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A batch gets work only when those of higher priority can use no more.
@@ -691,7 +700,11 @@ type BatchOptions struct {
 	RunMs int64 `protobuf:"varint,101,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
 	// The clocks of an executable's jobs begin after this second since 1970, even if the submission is earlier.
 	// It keeps a batch out of the seconds of an earlier one, whose models may seed themselves from the clock.
-	ClockAfter    uint32 `protobuf:"varint,240,opt,name=clock_after,json=clockAfter,proto3" json:"clock_after,omitempty"`
+	ClockAfter uint32 `protobuf:"varint,240,opt,name=clock_after,json=clockAfter,proto3" json:"clock_after,omitempty"`
+	// Cut each run into legs that take about this long, or else that have this many steps. Each leg has its own pair,
+	// so a lost machine costs at most a leg. The result is then right if every leg's pair has an honest worker.
+	LegMs         int64  `protobuf:"varint,600,opt,name=leg_ms,json=legMs,proto3" json:"leg_ms,omitempty"`
+	LegSteps      uint64 `protobuf:"varint,601,opt,name=leg_steps,json=legSteps,proto3" json:"leg_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +784,20 @@ func (x *BatchOptions) GetRunMs() int64 {
 func (x *BatchOptions) GetClockAfter() uint32 {
 	if x != nil {
 		return x.ClockAfter
+	}
+	return 0
+}
+
+func (x *BatchOptions) GetLegMs() int64 {
+	if x != nil {
+		return x.LegMs
+	}
+	return 0
+}
+
+func (x *BatchOptions) GetLegSteps() uint64 {
+	if x != nil {
+		return x.LegSteps
 	}
 	return 0
 }
@@ -861,8 +888,10 @@ type Result struct {
 	Steps uint64 `protobuf:"varint,190,opt,name=steps,proto3" json:"steps,omitempty"`
 	// The interchangeable owners of which one machine has spoken for another that was given the job.
 	Interchangeable []string `protobuf:"bytes,500,rep,name=interchangeable,proto3" json:"interchangeable,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a leg of an executable that is not the last: the state that the next goes on from.
+	PausedState   []byte `protobuf:"bytes,600,opt,name=paused_state,json=pausedState,proto3" json:"paused_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -965,6 +994,13 @@ func (x *Result) GetInterchangeable() []string {
 	return nil
 }
 
+func (x *Result) GetPausedState() []byte {
+	if x != nil {
+		return x.PausedState
+	}
+	return nil
+}
+
 type Job struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Batch    uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -984,7 +1020,10 @@ type Job struct {
 	// The parties that were drawn to run it, and have yet to start.
 	AwaitedParties []string `protobuf:"bytes,100,rep,name=awaited_parties,json=awaitedParties,proto3" json:"awaited_parties,omitempty"`
 	// It was cancelled by itself. If it has no result yet, that comes when its turn does.
-	Cancelled     bool `protobuf:"varint,200,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Cancelled bool `protobuf:"varint,200,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// If it runs in legs: the one that the attempts, disputes, result and recall are of. All steps count from the start of the run.
+	Leg           *Leg   `protobuf:"bytes,600,opt,name=leg,proto3" json:"leg,omitempty"`
+	LegSteps      uint64 `protobuf:"varint,601,opt,name=leg_steps,json=legSteps,proto3" json:"leg_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,6 +1140,20 @@ func (x *Job) GetCancelled() bool {
 		return x.Cancelled
 	}
 	return false
+}
+
+func (x *Job) GetLeg() *Leg {
+	if x != nil {
+		return x.Leg
+	}
+	return nil
+}
+
+func (x *Job) GetLegSteps() uint64 {
+	if x != nil {
+		return x.LegSteps
+	}
+	return 0
 }
 
 // Alarm says that an accepted output is wrong. The accepted result stays as it is,
@@ -2444,7 +2497,7 @@ var File_twinstep_v1_records_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xf5\x05\n" +
+	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\x8a\x06\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x123\n" +
@@ -2473,7 +2526,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\flost_outputs\x18p \x01(\rR\vlostOutputs\x12\x18\n" +
 	"\arecalls\x18> \x01(\rR\arecalls\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x19\n" +
-	"\bretry_of\x18q \x01(\rR\aretryOfJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18J\x04\b<\x10=R\x05auditR\bleft_outR\fwrong_traces\"\xf5\x01\n" +
+	"\bretry_of\x18q \x01(\rR\aretryOf\x12\x13\n" +
+	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18J\x04\b<\x10=R\x05auditR\bleft_outR\fwrong_traces\"\xab\x02\n" +
 	"\fBatchOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x05R\bpriority\x12*\n" +
 	"\x11deadline_after_ms\x18\x02 \x01(\x03R\x0fdeadlineAfterMs\x12#\n" +
@@ -2484,11 +2538,13 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"draw_share\x18d \x01(\x01R\tdrawShare\x12\x15\n" +
 	"\x06run_ms\x18e \x01(\x03R\x05runMs\x12 \n" +
 	"\vclock_after\x18\xf0\x01 \x01(\rR\n" +
-	"clockAfter\"b\n" +
+	"clockAfter\x12\x16\n" +
+	"\x06leg_ms\x18\xd8\x04 \x01(\x03R\x05legMs\x12\x1c\n" +
+	"\tleg_steps\x18\xd9\x04 \x01(\x04R\blegSteps\"b\n" +
 	"\x04Odds\x12\x14\n" +
 	"\x05draws\x18\x01 \x01(\rR\x05draws\x12!\n" +
 	"\fsecond_draws\x18\x02 \x01(\rR\vsecondDraws\x12!\n" +
-	"\fleast_weight\x18\x03 \x01(\x04R\vleastWeight\"\xe8\x02\n" +
+	"\fleast_weight\x18\x03 \x01(\x04R\vleastWeight\"\x8c\x03\n" +
 	"\x06Result\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.twinstep.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
@@ -2500,8 +2556,9 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\vfailed_step\x18\x8c\x01 \x01(\x04H\x00R\n" +
 	"failedStep\x88\x01\x01\x12\x15\n" +
 	"\x05steps\x18\xbe\x01 \x01(\x04R\x05steps\x12)\n" +
-	"\x0finterchangeable\x18\xf4\x03 \x03(\tR\x0finterchangeableB\x0e\n" +
-	"\f_failed_step\"\x9e\x03\n" +
+	"\x0finterchangeable\x18\xf4\x03 \x03(\tR\x0finterchangeable\x12\"\n" +
+	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedStateB\x0e\n" +
+	"\f_failed_step\"\xe1\x03\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2514,7 +2571,9 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x14\n" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\x12'\n" +
 	"\x0fawaited_parties\x18d \x03(\tR\x0eawaitedParties\x12\x1d\n" +
-	"\tcancelled\x18\xc8\x01 \x01(\bR\tcancelled\"\xf8\x01\n" +
+	"\tcancelled\x18\xc8\x01 \x01(\bR\tcancelled\x12#\n" +
+	"\x03leg\x18\xd8\x04 \x01(\v2\x10.twinstep.v1.LegR\x03leg\x12\x1c\n" +
+	"\tleg_steps\x18\xd9\x04 \x01(\x04R\blegSteps\"\xf8\x01\n" +
 	"\x05Alarm\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12/\n" +
@@ -2737,10 +2796,11 @@ var file_twinstep_v1_records_proto_goTypes = []any{
 	(*Content)(nil),      // 24: twinstep.v1.Content
 	(*Files)(nil),        // 25: twinstep.v1.Files
 	(*Spec)(nil),         // 26: twinstep.v1.Spec
-	(*Steps)(nil),        // 27: twinstep.v1.Steps
-	(VerdictKind)(0),     // 28: twinstep.v1.VerdictKind
-	(*Ruling)(nil),       // 29: twinstep.v1.Ruling
-	(*Bundle)(nil),       // 30: twinstep.v1.Bundle
+	(*Leg)(nil),          // 27: twinstep.v1.Leg
+	(*Steps)(nil),        // 28: twinstep.v1.Steps
+	(VerdictKind)(0),     // 29: twinstep.v1.VerdictKind
+	(*Ruling)(nil),       // 30: twinstep.v1.Ruling
+	(*Bundle)(nil),       // 31: twinstep.v1.Bundle
 }
 var file_twinstep_v1_records_proto_depIdxs = []int32{
 	8,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
@@ -2753,23 +2813,24 @@ var file_twinstep_v1_records_proto_depIdxs = []int32{
 	15, // 7: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
 	10, // 8: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
 	1,  // 9: twinstep.v1.Job.recall:type_name -> twinstep.v1.Recall
-	10, // 10: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
-	2,  // 11: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
-	27, // 12: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
-	28, // 13: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	14, // 14: twinstep.v1.Attempt.running:type_name -> twinstep.v1.Running
-	3,  // 15: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
-	16, // 16: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
-	29, // 17: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
-	4,  // 18: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
-	19, // 19: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
-	6,  // 20: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
-	30, // 21: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	27, // 10: twinstep.v1.Job.leg:type_name -> twinstep.v1.Leg
+	10, // 11: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
+	2,  // 12: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
+	28, // 13: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
+	29, // 14: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	14, // 15: twinstep.v1.Attempt.running:type_name -> twinstep.v1.Running
+	3,  // 16: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
+	16, // 17: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
+	30, // 18: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
+	4,  // 19: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
+	19, // 20: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
+	6,  // 21: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
+	31, // 22: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_records_proto_init() }

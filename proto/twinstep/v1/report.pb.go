@@ -72,8 +72,11 @@ type BatchReport struct {
 	// Those in which one machine of an interchangeable owner spoke for another, and those owners.
 	TakenOver       uint32   `protobuf:"varint,501,opt,name=taken_over,json=takenOver,proto3" json:"taken_over,omitempty"`
 	Interchangeable []string `protobuf:"bytes,502,rep,name=interchangeable,proto3" json:"interchangeable,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The accepted jobs that ran in several legs, and the legs that they had. Each job counts above as its weakest leg does.
+	InLegs        uint32 `protobuf:"varint,600,opt,name=in_legs,json=inLegs,proto3" json:"in_legs,omitempty"`
+	Legs          uint32 `protobuf:"varint,601,opt,name=legs,proto3" json:"legs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchReport) Reset() {
@@ -279,6 +282,20 @@ func (x *BatchReport) GetInterchangeable() []string {
 		return x.Interchangeable
 	}
 	return nil
+}
+
+func (x *BatchReport) GetInLegs() uint32 {
+	if x != nil {
+		return x.InLegs
+	}
+	return 0
+}
+
+func (x *BatchReport) GetLegs() uint32 {
+	if x != nil {
+		return x.Legs
+	}
+	return 0
 }
 
 type WorkerReport struct {
@@ -602,7 +619,7 @@ var File_twinstep_v1_report_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinstep/v1/report.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\xc0\b\n" +
+	"\x18twinstep/v1/report.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\xef\b\n" +
 	"\vBatchReport\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.twinstep.v1.WorkerReportR\aworkers\x12*\n" +
@@ -632,7 +649,9 @@ const file_twinstep_v1_report_proto_rawDesc = "" +
 	"\bfinished\x18\xf4\x03 \x01(\rR\bfinished\x12\x1e\n" +
 	"\n" +
 	"taken_over\x18\xf5\x03 \x01(\rR\ttakenOver\x12)\n" +
-	"\x0finterchangeable\x18\xf6\x03 \x03(\tR\x0finterchangeable\"\xd4\x01\n" +
+	"\x0finterchangeable\x18\xf6\x03 \x03(\tR\x0finterchangeable\x12\x18\n" +
+	"\ain_legs\x18\xd8\x04 \x01(\rR\x06inLegs\x12\x13\n" +
+	"\x04legs\x18\xd9\x04 \x01(\rR\x04legs\"\xd4\x01\n" +
 	"\fWorkerReport\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +

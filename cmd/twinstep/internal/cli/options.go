@@ -17,6 +17,7 @@ func AddBatchFlags(flags *pflag.FlagSet) func() (*pb.BatchOptions, error) {
 	var (
 		deadline time.Duration
 		options  pb.BatchOptions
+		leg      batchfile.Leg
 	)
 	// Gains a batch that ends in time, even if a program never exits. It is off because it gives up jobs that would have been accepted. Turn
 	// it on if late results are of no use. The gain was not measured. See journal/batch-deadlines.md.
@@ -34,6 +35,9 @@ func AddBatchFlags(flags *pflag.FlagSet) func() (*pb.BatchOptions, error) {
 	// colluders can then tell when they hold both attempts, and lie only then. Turn it on if you wait for a few long jobs, and trust their
 	// owners not to collude. See journal/blind-pairing.md.
 	flags.BoolVar(&options.BothAtOnce, "both-at-once", false, "run each job's two attempts together: twice as fast for a small batch, but colluders can tell when they hold both")
+	// Gains runs of days on machines that leave: a lost machine costs at most a leg. It is off because the result is then right only if
+	// every leg's pair has an honest worker, and each leg moves the whole state. Turn it on if a run outlasts a night. See journal/legs.md.
+	flags.Var(&leg, "leg", LegUsage)
 	return func() (*pb.BatchOptions, error) {
 		switch share := options.TrustedShare; {
 		case deadline < time.Millisecond && flags.Changed("deadline"):
@@ -48,6 +52,7 @@ func AddBatchFlags(flags *pflag.FlagSet) func() (*pb.BatchOptions, error) {
 			}
 			options.RunMs = length.Milliseconds()
 		}
+		SetLeg(&options, leg)
 		return proto.CloneOf(&options), nil
 	}
 }
@@ -58,4 +63,17 @@ func RunTimePattern(flags *pflag.FlagSet) string {
 		return text
 	}
 	return ""
+}
+
+// LegUsage is the help of --leg.
+const LegUsage = "cut runs of days into legs of this `LENGTH`, such as 90m, or of so many steps: a lost machine costs at most a leg, but every leg's pair needs an honest worker"
+
+// SetLeg gives a batch's options a length of leg.
+func SetLeg(o *pb.BatchOptions, leg batchfile.Leg) {
+	o.LegMs, o.LegSteps = leg.Time.Milliseconds(), leg.Steps
+}
+
+// LegIn is the reverse.
+func LegIn(o *pb.BatchOptions) batchfile.Leg {
+	return batchfile.Leg{Time: time.Duration(o.GetLegMs()) * time.Millisecond, Steps: o.GetLegSteps()}
 }

@@ -31,7 +31,7 @@ func (l *Logs) Print(log *client.Log) error {
 		l.said = log.Origin
 		terminal.Note("%s", log.Origin)
 	}
-	if log.Origin != l.origin && len(log.Stdout.GetData())+len(log.Stderr.GetData()) > 0 {
+	if log.Origin != l.origin && (!log.InLegs || l.shown == nil) && len(log.Stdout.GetData())+len(log.Stderr.GetData()) > 0 {
 		l.origin, l.shown = log.Origin, map[string]uint64{}
 	}
 	l.stream(l.Out, "stdout", log.Stdout, log.Verified)

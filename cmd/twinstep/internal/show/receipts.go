@@ -19,6 +19,7 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 		only = r.Entries[0]
 	}
 	unchecked := slices.Clone(gaps.Unchecked)
+	inLegs, legs := legsIn(r)
 	if out.JSON {
 		return terminal.WriteJSON(out, struct {
 			Statement       *statement.Statement `json:"statement,omitempty"`
@@ -35,9 +36,10 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 			Missed          []string             `json:"missed,omitempty"`
 			Variables       []string             `json:"variables,omitempty"`
 			Interchangeable []string             `json:"interchangeable,omitempty"`
+			Legs            int                  `json:"legs,omitempty"`
 			CAChecked       bool                 `json:"ca_checked"`
 			checkpoint
-		}{only.Statement, only.Index, r.Batch, r.Jobs, len(acceptedIn(r)), r.Recalled, r.Issued, matches, r.Commands, r.Sessions, unchecked, gaps.Missed, r.Variables(), interchangeableIn(r), pinned, checkpointOf(r.Checkpoint)})
+		}{only.Statement, only.Index, r.Batch, r.Jobs, len(acceptedIn(r)), r.Recalled, r.Issued, matches, r.Commands, r.Sessions, unchecked, gaps.Missed, r.Variables(), interchangeableIn(r), legs, pinned, checkpointOf(r.Checkpoint)})
 	}
 	for _, m := range matches {
 		out.Line("Verified: %s is %s.", m.Path, m.Is)
@@ -58,8 +60,16 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 			for _, c := range e.Commitments {
 				owners[c.Owner] = true
 			}
+			for _, leg := range e.EarlierLegs {
+				for _, c := range leg.Commitments {
+					owners[c.Owner] = true
+				}
+			}
 		}
 		out.Line("  signed by  workers of %s: %.200s", terminal.Count(len(owners), "owner"), strings.Join(slices.Sorted(maps.Keys(owners)), ", "))
+	}
+	if inLegs > 0 {
+		out.Line("  legs       %s ran in %d legs, each signed by a pair of its own: the output is right if every pair had an honest worker", terminal.Count(inLegs, "job"), legs)
 	}
 	if owners := interchangeableIn(r); owners != nil {
 		out.Line("  heirs      machines of %.200s took over each other's lost runs, since the operator calls them interchangeable", strings.Join(owners, " and of "))
@@ -112,6 +122,9 @@ func jobOfReceipt(out *terminal.Output, e receipt.Entry) {
 		if f := c.Finish; f != nil {
 			how = fmt.Sprintf(", for the first part of the run, and by the trusted worker %s/%s for the rest", f.Owner, f.Worker)
 		}
+		if len(e.EarlierLegs) > 0 {
+			how += " (the last leg; --json has the others)"
+		}
 		out.Line("  signed by  %s/%s%s", c.Owner, c.Worker, how)
 	}
 }
@@ -119,6 +132,9 @@ func jobOfReceipt(out *terminal.Output, e receipt.Entry) {
 func interchangeableIn(r *receipt.Receipt) (owners []string) {
 	for _, e := range r.Entries {
 		owners = append(owners, e.Interchangeable...)
+		for _, leg := range e.EarlierLegs {
+			owners = append(owners, leg.Interchangeable...)
+		}
 	}
 	slices.Sort(owners)
 	return slices.Compact(owners)

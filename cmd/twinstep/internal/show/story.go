@@ -82,7 +82,7 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 		out.Line("Outcome  %s at %s: %s", outcome(result), terminal.Clock(result.EndedMs), result.Reason)
 	case job.GetCancelled():
 		out.Line("Outcome  none yet: it is cancelled, and ends as unresolved when its turn comes")
-	case len(job.GetAttempts()) == 0:
+	case len(job.GetAttempts()) == 0 && len(r.EarlierLegs) == 0:
 		out.Line("Outcome  none yet: it is waiting for its first worker")
 	case len(job.AwaitedParties) > 0:
 		out.Line("Outcome  none yet: it is waiting for a worker of %s, which was drawn to run it", strings.Join(job.AwaitedParties, " and of "))
@@ -100,6 +100,7 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 		out.Line("ALARM    %s; `twinstep retry %s` runs the job again", wrong, batch)
 	}
 
+	tellLegs(out, r)
 	attempts := terminal.Table{Headers: []string{"ATTEMPT", "WORKER", "OWNER", "GRANTED", "TOOK", "STATE", "ROOT", "NOTE"}}
 	for _, at := range job.GetAttempts() {
 		took := ""
@@ -186,6 +187,7 @@ type storyLine struct {
 	Attempts []attemptLine `json:"attempts"`
 	Disputes []disputeLine `json:"disputes"`
 	Verdicts []any         `json:"verdicts"`
+	Legs     []legLine     `json:"legs,omitempty"`
 }
 
 type attemptLine struct {
@@ -216,13 +218,7 @@ func newStoryLine(batch string, r *pb.GetJobResponse) storyLine {
 	job := r.Job
 	s := storyLine{
 		batch, newResultLine(job.GetName(), job.GetResult(), job.GetAlarm()), recallState(job), programName(job.GetSpec().GetProgram()), job.GetSpec().GetSteps(),
-		[]attemptLine{}, []disputeLine{}, []any{},
-	}
-	for _, at := range job.GetAttempts() {
-		s.Attempts = append(s.Attempts, attemptLine{
-			at.Id, r.Workers[at.Worker], at.Owner, attemptState(at), at.GrantedMs, at.EndedMs, hex.EncodeToString(at.Root), attemptNote(at).Text,
-			stepRange(at.Refuted), at.SignedSteps, at.FinishedBy, at.Finishes, at.Inherits,
-		})
+		attemptLines(job, r.Workers), []disputeLine{}, []any{}, legLines(r),
 	}
 	for _, d := range job.GetDisputes() {
 		line := disputeLine{d.Left, d.Right, disputeState(d), [][2]uint64{}}
@@ -242,4 +238,15 @@ func stepRange(steps *pb.Steps) []uint64 {
 		return nil
 	}
 	return []uint64{steps.First, steps.Last}
+}
+
+func attemptLines(job *pb.Job, workers map[uint32]string) []attemptLine {
+	lines := []attemptLine{}
+	for _, at := range job.GetAttempts() {
+		lines = append(lines, attemptLine{
+			at.Id, workers[at.Worker], at.Owner, attemptState(at), at.GrantedMs, at.EndedMs, hex.EncodeToString(at.Root), attemptNote(at).Text,
+			stepRange(at.Refuted), at.SignedSteps, at.FinishedBy, at.Finishes, at.Inherits,
+		})
+	}
+	return lines
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -61,7 +62,7 @@ func sentence(worker, owner string, r *pb.Ruling) string {
 
 // Proof shows what a file of evidence has proved.
 func Proof(out *terminal.Output, p *evidence.Proof) error {
-	spec, r := p.Task.Spec, p.Ruling
+	spec, r := trace.WholeRun(p.Task.Spec), p.Ruling
 	if out.JSON {
 		return terminal.WriteJSON(out, struct {
 			Attempt uint64 `json:"attempt,string"`

@@ -134,12 +134,15 @@ func EachFile(disk Disk, c *pb.Content, root []byte, visit folder.Visitor) error
 
 // Output makes a pack of the files that a job has written. It is also a plain tar
 // archive, so anything can unpack it, and a later job can mount it as it is.
-func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) {
+func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) { return OutputWith(disk, f) }
+
+// OutputWith is [Output] with more chunks, which follow the archive.
+func OutputWith(disk Disk, f *folder.Folder, more ...func(into chunk.Store) error) (*pb.Content, *pb.Files, error) {
 	ranks, err := f.Ranks()
 	if err != nil {
 		return nil, nil, err
 	}
-	c, files, err := archive(disk, f.EachOutput, ranks)
+	c, files, err := archive(disk, f.EachOutput, ranks, more...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -148,7 +151,7 @@ func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) {
 }
 
 // archive packs the files that each visits, which must come in the order of their names.
-func archive(disk Disk, each func(folder.Visitor) error, ranks map[string]int64) (*pb.Content, *pb.Files, error) {
+func archive(disk Disk, each func(folder.Visitor) error, ranks map[string]int64, more ...func(into chunk.Store) error) (*pb.Content, *pb.Files, error) {
 	w, catalogue, listed := NewWriter(disk), NewCatalogue(), newListing()
 	out := tar.NewWriter(w)
 	err := each(func(name string, size uint64, contents io.Reader) error {
@@ -168,6 +171,12 @@ func archive(disk Disk, each func(folder.Visitor) error, ranks map[string]int64)
 	}
 	if err := out.Close(); err != nil {
 		return nil, nil, err
+	}
+	w.places = catalogue.places // so it leaves out the chunks of the files
+	for _, put := range more {
+		if err := put(w); err != nil {
+			return nil, nil, err
+		}
 	}
 	tail, root, err := catalogue.Tail(uint64(w.size))
 	if err != nil {

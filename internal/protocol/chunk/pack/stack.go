@@ -104,6 +104,8 @@ type Stack struct {
 		data   []byte
 	}
 	err error
+	// OnPut, unless it is nil, is told of each chunk that is put.
+	OnPut func(chunk.Digest)
 }
 
 // NewStack returns a stack that looks for a chunk in the order given.
@@ -129,6 +131,9 @@ func (s *Stack) Get(d chunk.Digest) ([]byte, error) {
 
 // Put implements [chunk.Store].
 func (s *Stack) Put(d chunk.Digest, data []byte) error {
+	if s.OnPut != nil {
+		s.OnPut(d)
+	}
 	err := s.top.Put(d, data)
 	s.err = cmp.Or(s.err, err)
 	return err

@@ -60,7 +60,9 @@ type Upload struct {
 	Bytes  [][]byte
 	Packs  []*pb.Content
 	Output *pb.Content // the one among them that is the job's output, if any
-	Trace  ID
+	// EndsLeg says that the output is a whole state, and so has much in common with the one that its leg started from.
+	EndsLeg bool
+	Trace   ID
 }
 
 // Stop cuts work short. The work still has to end: with [Planner.Stopped], or

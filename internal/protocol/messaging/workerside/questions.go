@@ -171,6 +171,6 @@ func (a *Planner) traceFor(ask *pb.Ask) ID {
 func (a *Planner) planUpload(now time.Time, q *question) {
 	if q.hasBlobs && !q.uploaded && q.upload == None && a.link.up && a.count(uploading) < maxUploads && a.due(now, q.retryAt) {
 		q.upload = a.begin(uploading, None)
-		a.do(Upload{q.upload, q.answer.States, q.states, content.PackBlobs(q.answer), q.answer.Output, a.traceFor(q.ask)})
+		a.do(Upload{q.upload, q.answer.States, q.states, content.PackBlobs(q.answer), q.answer.Output, len(q.answer.PausedState) > 0, a.traceFor(q.ask)})
 	}
 }

@@ -43,6 +43,8 @@ type Pace struct {
 	Speed uint32 `json:"speed,omitempty"`
 	// ZeroBytes are those of the trial's memory that were in use and zero. They are no part of a state, but it takes time to see that.
 	ZeroBytes uint32 `json:"zero_bytes,omitempty"`
+	// StateMiB is about the size of the trial's largest state, if that makes steps longer. It only serves to predict their length.
+	StateMiB uint64 `json:"state_mib,omitempty"`
 	// Step is the length of the shortest steps, at that speed. Every other time below is in proportion to it.
 	Step time.Duration `json:"step_ns,omitempty"`
 }

@@ -129,6 +129,11 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 	if mean := zeros / float64(total); mean > bytesPerStep {
 		t.Pace.ZeroBytes = powerOfTwo(mean)
 	}
+	if t.MemoryBytes > 2*bytesPerStep {
+		const precision = 4 // a few pages more must seldom make another build
+		unit := uint64(powerOfTwo(float64(t.MemoryBytes>>20) / precision))
+		t.Pace.StateMiB = (t.MemoryBytes>>20 + unit/2) / unit * unit
+	}
 	t.Limit, t.Observed = m.enoughMemory(), m.observed()
 	return windows, nil
 }

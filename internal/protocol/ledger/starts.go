@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"math/bits"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// The output of an earlier leg is kept as an input of the next: its start. A run keeps the start of its latest leg, those
+// of the legs that are open, and a few more that are evenly spaced. The others are freed.
+//
+// The recall of a leg whose start is freed waits, while the leg before is recalled as if its output were lost. So the run
+// is computed again from the last start that is kept, one leg at a time. Anybody may do that, since each output must have
+// its accepted digest. If a leg's root comes out otherwise, that leg is judged, and the later ones are not run at all.
+
+// maxSpacedStarts bounds those few. A run of 80 legs keeps one start in eight.
+const maxSpacedStarts = 10
+
+// spacing returns how far apart they are once a run has reached a leg. It is a power of two, so it only ever frees more.
+func spacing(latest uint32) uint32 {
+	return 1 << bits.Len32((latest-1)/(maxSpacedStarts+1))
+}
+
+// freeStart is for a leg that has closed.
+func (t *tx) freeStart(leg *ledgerpb.Job) {
+	if !IsEarlierLeg(leg) || leg.StartFreed || !content.IsBlob(leg.Spec.Leg.Start) || !InputsKept(t.batchRecord(leg.Batch), leg) {
+		return
+	}
+	if (leg.Spec.Leg.Number-1)%spacing(t.findJob(RunOf(leg)).Spec.Leg.Number) != 0 {
+		leg.StartFreed = true
+		t.releaseBlob(leg.Spec.Leg.Start)
+	}
+}
+
+// thinStarts follows the beginning of a leg. If the spacing has doubled, each leg that no longer keeps its start closes again.
+func (t *tx) thinStarts(latest *ledgerpb.Job) {
+	number := latest.Spec.Leg.Number
+	if was := spacing(number - 1); spacing(number) != was {
+		for earlier := 1 + was; earlier < number; earlier += 2 * was {
+			t.reopen(t.findLeg(latest, earlier))
+		}
+	}
+}
+
+// lacksInput reports whether a job cannot be run at present, for want of a blob.
+func (l *Ledger) lacksInput(job *ledgerpb.Job) bool { return job.StartFreed || l.Parked(job.Spec) }
+
+// awaitsStart reports whether a leg's recall lacks nothing but its start.
+func (l *Ledger) awaitsStart(leg *ledgerpb.Job) bool {
+	return leg.StartFreed && recallPending(leg) && l.recallLacksOnceStarted(leg) != Need{}
+}
+
+// askForStart follows a change in a leg's recall. The leg before is recalled for just as long as this one awaits it.
+func (t *tx) askForStart(leg *ledgerpb.Job) {
+	if !leg.StartFreed {
+		return
+	}
+	before := t.findLeg(leg, leg.Spec.Leg.Number-1)
+	if wanted := t.awaitsStart(leg); before.OutputWanted != wanted {
+		if before.OutputWanted = wanted; wanted {
+			countAfresh(before)
+		}
+		t.reviewRecall(before, wanted)
+	}
+}
+
+// restoreStart is for a leg whose accepted output has been delivered again.
+func (t *tx) restoreStart(before *ledgerpb.Job) {
+	if !before.OutputWanted {
+		return
+	}
+	leg := t.findLeg(before, before.Spec.Leg.Number+1)
+	before.OutputWanted, leg.StartFreed = false, false
+	t.useBlob(leg.Spec.Leg.Start, t.batches[leg.Batch].Name)
+	t.reviewRecall(leg, false)
+}
+
+// reviewRecall settles a leg that has changed. It opens its recall if that is pending, or has a new reason.
+func (t *tx) reviewRecall(leg *ledgerpb.Job, newReason bool) {
+	if t.reopen(leg); newReason || recallPending(leg) {
+		t.openRecall(leg)
+	}
+}
+
+// ReadRebuilding reports whether a run is being computed again toward the start of this leg.
+func ReadRebuilding(r Reader, leg *ledgerpb.Job) bool {
+	for leg.StartFreed {
+		if leg = ReadJob(r, legID(r, RunOf(leg), leg.Spec.Leg.Number-1)); !leg.OutputWanted {
+			return false
+		}
+	}
+	return Recalled(leg)
+}
