@@ -199,7 +199,7 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 	if s.unwanted(q, w) {
 		return false
 	}
-	job := s.take(&q.untried, w)
+	job := s.takeUntried(store, q, w)
 	if job == nil && s.ledger.MayStart(w.Party()) && !w.awaitsChecks(q) {
 		// Anybody can bring a machine that fits no job, and it must not have a whole batch brought into memory.
 		crowded := len(q.untried.entries) > maxSearch*max(s.slots, 1)

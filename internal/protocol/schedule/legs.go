@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
 const (
@@ -12,6 +13,32 @@ const (
 	// A run of this length is lost so often, at 1% an hour, that nobody should wait for that to happen.
 	runThatNeedsLegs = 12 * time.Hour
 )
+
+// A batch with legs has this many runs under way for each slot. So a slot finds a leg while others wait for their uploads and checks.
+const openRunsPerSlot = 2
+
+// takeUntried is take for the jobs that need no draw. Of runs in legs it picks one that has the furthest to go, so that
+// all end together. A run's legs come one after the other, so one that fell behind would keep the fleet idle for days.
+func (s *Scheduler) takeUntried(store ledger.Reader, q *queue, w *worker) (job *ledgerpb.Job) {
+	if !ledger.HasLegs(q.batch.Options) {
+		return s.take(&q.untried, w)
+	}
+	b := q.batch
+	open := int(b.Started+q.starting) - int(b.Accepted+b.BothWrong+b.Unresolved)
+	if min(open, q.unstarted()) < openRunsPerSlot*s.slots && s.ledger.MayStart(w.Party()) && !w.awaitsChecks(q) {
+		if job = s.start(store, q, w); job != nil {
+			return job
+		}
+	}
+	stepsLeft := func(job *ledgerpb.Job) uint64 { return job.Spec.Leg.GetWhole() - job.Spec.Leg.GetAfter() }
+	for i := range min(len(q.untried.entries), maxSearch) {
+		if e := q.untried.shuffleTo(s.rand, i); (job == nil || stepsLeft(e.job) > stepsLeft(job)) && s.mayTake(w, e) {
+			job = e.job
+		}
+	}
+	q.untried.set(job, false, 0)
+	return job
+}
 
 // WouldGainByLegs returns the hours of a run in each batch that should have been submitted with legs, by its name.
 func (s *Scheduler) WouldGainByLegs() map[string]float64 {
