@@ -157,6 +157,9 @@ func (s *Scheduler) fileNeeds(job *ledgerpb.Job, need ledger.Need) {
 	// who give jobs back, and so are always idle, could use up all of a job's attempts.
 	free := len(job.Attempts) == 0 || len(job.Attempts) == 1 && q.batch.Options.GetBothAtOnce()
 	s.workForAll = s.workForAll || need.Runs > 0 && free && !q.untried.has(job)
+	if need.Runs > 0 && len(job.Attempts) == 0 && job.Spec.Leg.GetStart() != nil && !q.untried.has(job) {
+		q.grantedAt, q.anyWorkerUntil = s.now, 0 // the wait for a good worker begins only now, or a staller could have every leg
+	}
 	q.untried.set(job, need.Runs > 0 && free, s.now)
 	q.passed.set(job, need.Runs > 0 && len(job.Attempts) == 0, s.now)
 	q.undrawn.set(job, need.Runs > 0 && !free && !s.awaitsHeir(job) && !held, s.now)

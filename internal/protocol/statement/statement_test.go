@@ -58,6 +58,7 @@ func TestAStatementHasEveryFieldOfASpec(t *testing.T) {
 	spec.Files[0].Origin = 1<<31 + 1
 	spec.Submitted = 1<<31 + 2
 	spec.Variables = []string{"ID=7"}
+	spec.Leg = &pb.Leg{Number: 29, After: 30, Whole: 31, Start: &pb.Content{Sha256: []byte{32}, Size: 33}, State: []byte{34}}
 	spec.Bundle.Software = &pb.Content{Sha256: []byte{27}, Size: 28}
 	spec.Bundle.Cores = 4
 	if s, err := Decode(OfResult("mon", "a", spec, &pb.Result{Outcome: pb.Outcome_OUTCOME_BOTH_WRONG}).Encode()); err != nil || !proto.Equal(s.Predicate.Spec.proto().Bundle, spec.Bundle) {
@@ -72,7 +73,7 @@ func TestAStatementHasEveryFieldOfASpec(t *testing.T) {
 	if back := specOf(spec).proto(); !proto.Equal(back, spec) {
 		t.Errorf("%v came back as %v", spec, back)
 	}
-	for _, part := range []proto.Message{spec, spec.Layout, spec.Files[0], spec.Bundle} {
+	for _, part := range []proto.Message{spec, spec.Layout, spec.Files[0], spec.Bundle, spec.Leg} {
 		m, set := part.ProtoReflect(), 0
 		m.Range(func(protoreflect.FieldDescriptor, protoreflect.Value) bool { set++; return true })
 		if set != m.Descriptor().Fields().Len() {

@@ -101,6 +101,9 @@ func answerMessage(version int, task *pb.Task, ask *pb.Ask, a *pb.Answer) messag
 	if a.GetFiles() != nil { // nor that
 		m = m.files(a.Files)
 	}
+	if len(a.GetPausedState()) > 0 { // nor that
+		m = m.bytes(a.PausedState)
+	}
 	return m
 }
 

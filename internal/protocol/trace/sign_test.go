@@ -99,6 +99,7 @@ func alterWhatIsSigned(t *testing.T, layout *pb.Layout, bundle *pb.Bundle) {
 	task.Spec.Layout, task.Spec.Bundle, answer.Chunks, answer.Output = layout, bundle, &pb.Content{}, &pb.Content{}
 	if bundle != nil {
 		task.Spec.Args, task.Spec.Files = []string{"-v"}, []*pb.Mount{{Pack: &pb.Content{}}}
+		task.Spec.Leg = &pb.Leg{Start: &pb.Content{}}
 	}
 	task.Finish = &pb.Finish{}
 	SignAnswer(key, task, ask, answer)
