@@ -23,14 +23,16 @@ func (s *Scheduler) takeUntried(store ledger.Reader, q *queue, w *worker) (job *
 	if !ledger.HasLegs(q.batch.Options) {
 		return s.take(&q.untried, w)
 	}
-	b := q.batch
-	open := int(b.Started+q.starting) - int(b.Accepted+b.BothWrong+b.Unresolved)
-	if min(open, q.unstarted()) < openRunsPerSlot*s.slots && s.ledger.MayStart(w.Party()) && !w.awaitsChecks(q) {
+	defer func() {
+		if job != nil {
+			q.legsAhead = int(min((stepsLeft(job)-1)/job.Spec.Steps, ledger.MaxLegs))
+		}
+	}()
+	if min(q.runsUnderWay(), q.unstarted()) < openRunsPerSlot*s.slots && s.ledger.MayStart(w.Party()) && !w.awaitsChecks(q) {
 		if job = s.start(store, q, w); job != nil {
 			return job
 		}
 	}
-	stepsLeft := func(job *ledgerpb.Job) uint64 { return job.Spec.Leg.GetWhole() - job.Spec.Leg.GetAfter() }
 	for i := range min(len(q.untried.entries), maxSearch) {
 		if e := q.untried.shuffleTo(s.rand, i); (job == nil || stepsLeft(e.job) > stepsLeft(job)) && s.mayTake(w, e) {
 			job = e.job
@@ -38,6 +40,25 @@ func (s *Scheduler) takeUntried(store ledger.Reader, q *queue, w *worker) (job *
 	}
 	q.untried.set(job, false, 0)
 	return job
+}
+
+func stepsLeft(job *ledgerpb.Job) uint64 { return job.Spec.Leg.GetWhole() - job.Spec.Leg.GetAfter() }
+
+func (q *queue) runsUnderWay() int {
+	return int(q.batch.Started+q.starting) - int(q.batch.Accepted+q.batch.BothWrong+q.batch.Unresolved)
+}
+
+// legsToCome counts the later legs of the runs that have no slot now. While there are such runs, a slow machine delays nobody.
+func (s *Scheduler) legsToCome(q *queue) int {
+	if q.legsAhead == 0 {
+		return 0
+	}
+	return q.legsAhead * max(0, q.runsUnderWay()+q.unstarted()-s.places(q))
+}
+
+// stallsLegs reports whether others should not leave the first runs to a party. They would wait for it again in every leg.
+func (s *Scheduler) stallsLegs(q *queue, party string) bool {
+	return ledger.HasLegs(q.batch.Options) && s.party(party).failing()
 }
 
 // WouldGainByLegs returns the hours of a run in each batch that should have been submitted with legs, by its name.

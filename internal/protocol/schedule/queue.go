@@ -22,6 +22,8 @@ type queue struct {
 
 	// The time of its latest grant, and the typical run time of that job.
 	grantedAt, run time.Duration
+	// legsAhead is how many legs follow the latest one granted.
+	legsAhead int
 	anyWorkerUntil time.Duration // may start its jobs, however slow
 	// The grants that this leader has planned, and the slots that they take.
 	grants, grantedSlots int
@@ -157,9 +159,6 @@ func (s *Scheduler) fileNeeds(job *ledgerpb.Job, need ledger.Need) {
 	// who give jobs back, and so are always idle, could use up all of a job's attempts.
 	free := len(job.Attempts) == 0 || len(job.Attempts) == 1 && q.batch.Options.GetBothAtOnce()
 	s.workForAll = s.workForAll || need.Runs > 0 && free && !q.untried.has(job)
-	if need.Runs > 0 && len(job.Attempts) == 0 && job.Spec.Leg.GetStart() != nil && !q.untried.has(job) {
-		q.grantedAt, q.anyWorkerUntil = s.now, 0 // the wait for a good worker begins only now, or a staller could have every leg
-	}
 	q.untried.set(job, need.Runs > 0 && free, s.now)
 	q.passed.set(job, need.Runs > 0 && len(job.Attempts) == 0, s.now)
 	q.undrawn.set(job, need.Runs > 0 && !free && !s.awaitsHeir(job) && !held, s.now)
@@ -269,7 +268,7 @@ func (q *queue) hasWork() bool { return q.mayStart() || q.waiting() > 0 }
 
 // backlog returns how long the whole fleet would need for the runs that a batch has yet to grant.
 func (s *Scheduler) backlog(q *queue) time.Duration {
-	return scale(q.run, float64(2*q.unstarted()+q.waiting())/float64(max(s.places(q), 1)))
+	return scale(q.run, float64(2*(q.unstarted()+s.legsToCome(q))+q.waiting())/float64(max(s.places(q), 1)))
 }
 
 // startsFirst reports whether a batch is down to its last jobs, which start before any more checks do.

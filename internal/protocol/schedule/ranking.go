@@ -118,7 +118,7 @@ func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
 		}
 	}
 	for _, c := range r.parties {
-		if c.canStart && s.ledger.MayStart(c.Name) && r.canCheck(q, c.Party) {
+		if c.canStart && s.ledger.MayStart(c.Name) && r.canCheck(q, c.Party) && !s.stallsLegs(q, c.Name) {
 			if r.checkable += uint64(c.Weight()); !c.InDoubt() {
 				r.beyondDoubt += uint64(c.Weight())
 			}
