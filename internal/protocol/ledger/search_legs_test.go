@@ -105,20 +105,25 @@ func (c *relay) give(id ledger.JobID, workers ...uint32) bool {
 	horizon := c.Horizon()
 	for _, w := range workers {
 		c.Do(c.Grant(id, w))
-		for moved := true; moved; {
-			moved = false
-			for _, w := range c.Workers() {
-				if i := slices.IndexFunc(w.Held, func(h ledger.Held) bool { return h.State == ledger.Granted || h.Ask() != nil }); i >= 0 {
-					if moved = true; w.Held[i].Ask() != nil {
-						c.Do(c.Answer(w.Held[i]))
-					} else {
-						c.Do(c.Run(w.Held[i]))
-					}
+		c.settle()
+	}
+	return c.Horizon() > horizon
+}
+
+// settle has everybody run and answer all that they hold.
+func (c *relay) settle() {
+	for moved := true; moved; {
+		moved = false
+		for _, w := range c.Workers() {
+			if i := slices.IndexFunc(w.Held, func(h ledger.Held) bool { return h.State == ledger.Granted || h.Ask() != nil }); i >= 0 {
+				if moved = true; w.Held[i].Ask() != nil {
+					c.Do(c.Answer(w.Held[i]))
+				} else {
+					c.Do(c.Run(w.Held[i]))
 				}
 			}
 		}
 	}
-	return c.Horizon() > horizon
 }
 
 // advance gives a leg the run that it needs, by the first worker that may make it.
@@ -195,6 +200,7 @@ func (c *relay) visit(eventsLeft int) {
 		next := *c
 		next.Table, *c.path = c.Fork(), append(*c.path, name)
 		play(&next)
+		next.settle()
 		next.visit(eventsLeft)
 		*c.path = (*c.path)[:len(*c.path)-1]
 	}
