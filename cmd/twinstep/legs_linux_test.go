@@ -13,6 +13,9 @@ import (
 // Two parties run every leg, so the losses and the lie fall where they are meant to. The liar's conviction
 // then recalls all its earlier legs, and some of those must first have their starts computed again.
 func TestARunInLegsOutlastsLostMachinesAndALiar(t *testing.T) {
+	if thorough, _ := condition("thorough"); !thorough {
+		t.Skip("it takes most of a minute; set TWINSTEP_THOROUGH=1")
+	}
 	const legs, lyingLeg = 20, 14
 	l := newLoss(t, 1, true)
 	north, trial := l.add(local.Worker{Name: "north-0", Owner: "north"}), l.add(local.Worker{Name: "sound", Owner: "liar"})

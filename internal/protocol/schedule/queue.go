@@ -23,7 +23,7 @@ type queue struct {
 	// The time of its latest grant, and the typical run time of that job.
 	grantedAt, run time.Duration
 	// legsAhead is how many legs follow the latest one granted.
-	legsAhead int
+	legsAhead      int
 	anyWorkerUntil time.Duration // may start its jobs, however slow
 	// The grants that this leader has planned, and the slots that they take.
 	grants, grantedSlots int

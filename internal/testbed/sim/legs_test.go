@@ -63,7 +63,7 @@ func TestRunsOfDaysMeetTheirTarget(t *testing.T) {
 }
 
 // Each leg is a gamble of its own, and must be no better a one than a job is.
-func TestEveryAttackByATenthOnRunsInLegs(t *testing.T) {
+func TestEveryAttackOnRunsInLegs(t *testing.T) {
 	const legs = 4
 	against(t, gang.Attacks, func(n *Night, attack gang.Attack) {
 		if n.AddLabFleet(smallSlots * 9 / 10); attack.Plot != nil {
