@@ -2,10 +2,13 @@ package worker
 
 import (
 	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -40,11 +43,22 @@ func (cfg *Config) diskForCache() int64 {
 
 // makeRoom returns the last large job's memory before the next takes its own.
 // Left alone, the collector lets garbage grow to the size of what is in use.
+//
+// An executable's memory is in another process. A short job leaves next to no garbage here, and a collection would
+// cost more than its run. So for those it waits until enough has been allocated.
 func makeRoom(spec *pb.Spec) {
-	if resources.DataBytes(spec) >= largeJobBytes {
+	if resources.DataBytes(spec) < largeJobBytes {
+		return
+	}
+	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(allocated)
+	if now := allocated[0].Value.Uint64(); program.KindOf(spec) != program.Executable || now >= allocatedWhenFreed.Load()+largeJobBytes {
+		allocatedWhenFreed.Store(now)
 		debug.FreeOSMemory()
 	}
 }
+
+var allocatedWhenFreed atomic.Uint64
 
 func describeLimit(bytes uint64) string {
 	if bytes == 0 {
