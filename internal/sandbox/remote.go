@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
@@ -75,6 +77,9 @@ func (b *remote) spawn(ctx context.Context) (*child, error) {
 }
 
 func (b *remote) StateSizes(ctx context.Context, inputs ...[]byte) ([]uint64, error) {
+	if bundle.IsExecutable(b.code) { // it takes any input, and to load it can take seconds
+		return slices.Repeat([]uint64{uint64(chunk.RefBytes)}, len(inputs)), nil
+	}
 	results, err := b.call(ctx, sizeOp, trace.Job{Input: inputs[0]}, services{}, inputs[1:]...)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package jail
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 
 	"golang.org/x/sys/unix"
 
@@ -50,11 +51,27 @@ func mayReadCounter(code []byte) bool {
 	}
 }
 
+// nextSuspect steps over bytes of which [mayReadCounter] is false, eight at a time.
+func nextSuspect(code []byte, at int) int {
+	const each, margin = 0x0101010101010101, 16
+	zeros := func(x uint64) uint64 { return (x - each) &^ x } // sets the top bit of the first byte that is zero, and of none before it
+	for ; at+margin <= len(code); at += 8 {
+		window := (*[margin]byte)(code[at:])
+		first, second := binary.LittleEndian.Uint64(window[:]), binary.LittleEndian.Uint64(window[1:])
+		notEscape := first ^ 0x0f*each
+		found := zeros(notEscape|(second&(0xcf*each)^0x01*each)) | zeros(notEscape|(second^0xae*each)) | zeros(first^0xd5*each)
+		if found &= 0x80 * each; found != 0 {
+			return at + bits.TrailingZeros64(found)/8
+		}
+	}
+	return at
+}
+
 // fastSpans yields the runs of a segment's pages that the fast twin may execute.
 func fastSpans(s image.Segment) iter.Seq[image.Span] {
 	return func(yield func(image.Span) bool) {
 		from := s.Addr
-		for i := range s.Data {
+		for i := nextSuspect(s.Data, 0); i < len(s.Data); i = nextSuspect(s.Data, i+1) {
 			if !mayReadCounter(s.Data[i:]) {
 				continue
 			}

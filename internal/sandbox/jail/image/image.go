@@ -108,6 +108,7 @@ type Image struct {
 	// Vacated is where that usually is, in an image that is [Image.ForChecking].
 	Vacated Span
 
+	objects    []*Object         // in order of address
 	sites      []site            // in order of address
 	taken      []Span            // by objects and stubs, in order of address
 	pinStubs   []Segment         // in order of address, without their data
@@ -144,7 +145,7 @@ func Load(files Files, memoryBytes uint64, edits ...func(*Image) error) (*Image,
 			return nil, errors.New("the program's files take too many addresses")
 		}
 		img.stretches, img.taken = append(img.stretches, o.stretches()...), append(img.taken, o.Span)
-		img.Code = append(img.Code, o.code...)
+		img.objects, img.Code = append(img.objects, o), append(img.Code, o.code...)
 		img.Writable = append(img.Writable, o.Writable...)
 		return o, nil
 	}
@@ -228,10 +229,9 @@ func (img *Image) Symbol(name string) (addr uint64, ok bool) {
 }
 
 func (img *Image) objectAt(addr uint64) *Object {
-	for _, o := range append(slices.Collect(maps.Values(img.Libraries)), img.Executable) {
-		if o.Holds(addr, 1) {
-			return o
-		}
+	i := sort.Search(len(img.objects), func(i int) bool { return img.objects[i].End() > addr })
+	if i == len(img.objects) || !img.objects[i].Holds(addr, 1) {
+		return nil
 	}
-	return nil
+	return img.objects[i]
 }

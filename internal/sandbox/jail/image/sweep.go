@@ -88,7 +88,7 @@ func (s stretch) sweep(sites []site) []site {
 	const near, mostNonsenseInCode = 128, 3
 	tableEnd, first, settled, nonsense := 0, len(sites), len(sites), 0
 	usesFutex, setsCodes := false, false
-	for at := 0; at < s.size && len(sites) < maxSites; {
+	for at := s.skipOrdinary(0); at < s.size && len(sites) < maxSites; {
 		code, addr := s.code[at:s.size], s.addr+uint64(at)
 		d := decodeAt(code, 0)
 		if s.isFunction && isNonsense(d) {
@@ -104,9 +104,9 @@ func (s stretch) sweep(sites []site) []site {
 			}
 			tableEnd = at + near
 		case d.length == 0:
-		case d.table == 1 && d.opcode == 0x1f: // a long nop
+		case isLongNop(d):
 			tableEnd = 0
-		case d.table == 0 && (d.opcode == 0xc3 || d.opcode == 0xe9 || d.opcode == 0xeb):
+		case leaves(d):
 			settled = len(sites)
 		case at >= tableEnd:
 			if r := remedyFor(d, code); r != nil {
@@ -122,12 +122,19 @@ func (s stretch) sweep(sites []site) []site {
 				sites = append(sites, site{addr: addr, remedy: r})
 			}
 		}
-		at += max(d.length, 1)
+		at = s.skipOrdinary(at + max(d.length, 1))
 	}
 	if setsCodes {
 		return sites[:first+len(slices.DeleteFunc(sites[first:], func(s site) bool { return s.remedy == x87Status }))]
 	}
 	return sites
+}
+
+func isLongNop(d decoded) bool { return d.table == 1 && d.opcode == 0x1f }
+
+// leaves is true of a return, and of a direct jump with no condition.
+func leaves(d decoded) bool {
+	return d.table == 0 && (d.opcode == 0xc3 || d.opcode == 0xe9 || d.opcode == shortJump)
 }
 
 // isNonsense is true of bytes that are no instruction, and of two that are common in tables and not in programs.
