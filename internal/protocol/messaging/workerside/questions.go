@@ -123,9 +123,11 @@ func (a *Planner) planReplies(now time.Time) {
 	huge := map[bool]int{} // by whether they are quick
 	count := func(q *question) {
 		answers++
-		if n := q.largeStateBytes(); n > maxLargeStateBytes {
+		switch n := q.largeStateBytes(); {
+		case q.sendable() && q.quick(): // it holds no state, so the next need not wait for the log
+		case n > maxLargeStateBytes:
 			huge[q.quick()]++
-		} else {
+		default:
 			largeBytes += n
 		}
 	}

@@ -94,6 +94,20 @@ func TestAnExecutablesOutputDoesNotWaitForAReplay(t *testing.T) {
 	s.expect("excuse 1.1, excuse 3.1")
 }
 
+func TestAnExecutablesOutputDoesNotWaitUntilTheLogHasTheLast(t *testing.T) {
+	s := connected(t, 1)
+	o := ask(9, 1, 1, 2, 3)
+	for i, task := range o.Tasks {
+		task.Spec.Steps, task.Spec.Bundle = 1000, &pb.Bundle{MemoryBytes: 128 << 20, DiskBytes: 1 << 20}
+		o.Asks[i].Question = referee.Delivery(task.Spec, task.Spec.Steps, false, 5)
+	}
+	s.orders(o)
+	s.expect("excuse 1.1")
+	s.Replied(s.ids["excuse 1.1"], &pb.Answer{}, nil)
+	s.next()
+	s.expect("excuse 2.1")
+}
+
 func TestAFloodOfQuestionsIsAnsweredWithinBounds(t *testing.T) {
 	s, open := withTraces(t, 300)
 	statement := make([]byte, 60<<10)
