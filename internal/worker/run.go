@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -49,7 +50,7 @@ func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore
 		return nil, 0, err
 	}
 	ran := traceFile.ran()
-	c.RunUs = uint64(ran.Microseconds())
+	c.RunUs, c.TraceMib = uint64(ran.Microseconds()), resources.TraceMiB(a.Task.Spec, traceFile.Size())
 	trace.SignCommitment(w.key, a.Task, c)
 	w.tell(func(time.Time) { w.planner.Computed(a.ID) })
 	t, err := traceFile.Seal(a.Task, c)

@@ -99,7 +99,7 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 		// No stop may call that replay off, if other jobs are accepted without one. It could expose their liars.
 		h.Job.NeedsReplay, h.Job.StoodIn = true, h.Job.StoodIn || b.Options.GetTrustedShare() < 1
 	}
-	h.EndedMs, h.CommittedAt = t.nowMs, t.moment()
+	h.EndedMs, h.CommittedAt, h.TraceMib = t.nowMs, t.moment(), c.TraceMib
 	h.RunUs = min(c.RunUs, uint64(h.HeldMs()+1)*1000*sideBySide(h.Attempt)) // no claim can stretch a timeout
 	t.told.add(h.Worker)
 	t.reconsider(h.Job)

@@ -64,6 +64,25 @@ func ToKeep(spec *pb.Spec, c *pb.Capacity, run time.Duration) Usage {
 	return r
 }
 
+// AfterRun is [ToKeep] for a run whose trace file has the size that [TraceMiB] gave. A short run seldom comes near its job's limits.
+// If it kept all that was reserved, a few dozen that wait for their checks would fill a disk on paper, and leave the slots idle.
+func AfterRun(spec *pb.Spec, c *pb.Capacity, run time.Duration, traceMiB uint32) Usage {
+	const copies = 4 // an answer packs the output again, and the rest is to spare
+	r := ToKeep(spec, c, run)
+	if traceMiB > 0 && trace.CheckpointsWithin(spec, run) == 0 {
+		r.DiskBytes = min(r.DiskBytes, ToStage(spec).DiskBytes+copies*uint64(traceMiB)<<20)
+	}
+	return r
+}
+
+// TraceMiB rounds up the size of an executable's trace file. It is zero for a step function, whose size follows from the job.
+func TraceMiB(spec *pb.Spec, fileBytes int64) uint32 {
+	if program.KindOf(spec) != program.Executable {
+		return 0
+	}
+	return uint32(fileBytes>>20) + 1
+}
+
 // ToStage returns what a job's program and inputs take.
 func ToStage(spec *pb.Spec) Usage {
 	r := Usage{DiskBytes: bundleBytes(spec), of: spec}

@@ -244,7 +244,7 @@ func (s *Scheduler) refresh(w *worker) {
 			w.charge(charge{unconfirmed: load})
 		}
 		if resources.Limited(w.capacity) {
-			w.used.Add(resources.ToKeep(a.Job.Spec, w.capacity, time.Duration(a.RunUs)*time.Microsecond))
+			w.used.Add(resources.AfterRun(a.Job.Spec, w.capacity, time.Duration(a.RunUs)*time.Microsecond, a.TraceMib))
 		}
 	}
 	rank := func(a *attempt) int {

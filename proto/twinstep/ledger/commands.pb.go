@@ -2366,10 +2366,11 @@ func (x *Tested) GetUnfinished() bool {
 }
 
 type Commit struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Root    []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	RunUs   uint64                 `protobuf:"varint,3,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Attempt  uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Root     []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	RunUs    uint64                 `protobuf:"varint,3,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	TraceMib uint32                 `protobuf:"varint,700,opt,name=trace_mib,json=traceMib,proto3" json:"trace_mib,omitempty"`
 	// Checked against the root. It is left out if the job has this root already.
 	Outline []byte `protobuf:"bytes,10,opt,name=outline,proto3" json:"outline,omitempty"`
 	// Likewise.
@@ -2431,6 +2432,13 @@ func (x *Commit) GetRoot() []byte {
 func (x *Commit) GetRunUs() uint64 {
 	if x != nil {
 		return x.RunUs
+	}
+	return 0
+}
+
+func (x *Commit) GetTraceMib() uint32 {
+	if x != nil {
+		return x.TraceMib
 	}
 	return 0
 }
@@ -3845,11 +3853,12 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bafter_ms\x18\x04 \x01(\x03R\aafterMs\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\x05 \x01(\bR\n" +
-	"unfinished\"\xee\x01\n" +
+	"unfinished\"\x8c\x02\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x15\n" +
-	"\x06run_us\x18\x03 \x01(\x04R\x05runUs\x12\x18\n" +
+	"\x06run_us\x18\x03 \x01(\x04R\x05runUs\x12\x1c\n" +
+	"\ttrace_mib\x18\xbc\x05 \x01(\rR\btraceMib\x12\x18\n" +
 	"\aoutline\x18\n" +
 	" \x01(\fR\aoutline\x12\x17\n" +
 	"\x06claims\x18\x88\x04 \x01(\fR\x06claims\x12!\n" +

@@ -1284,6 +1284,8 @@ type Attempt struct {
 	VerdictKind v1.VerdictKind `protobuf:"varint,17,opt,name=verdict_kind,json=verdictKind,proto3,enum=twinstep.v1.VerdictKind" json:"verdict_kind,omitempty"`
 	// How long the run took, by the worker's word.
 	RunUs uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	// The size of an executable's trace file, by the worker's word, or zero.
+	TraceMib uint32 `protobuf:"varint,700,opt,name=trace_mib,json=traceMib,proto3" json:"trace_mib,omitempty"`
 	// The build that it was granted.
 	Platform string `protobuf:"bytes,40,opt,name=platform,proto3" json:"platform,omitempty"`
 	// The cluster's clock at its grant or, once it has committed, at its latest question.
@@ -1564,6 +1566,13 @@ func (x *Attempt) GetVerdictKind() v1.VerdictKind {
 func (x *Attempt) GetRunUs() uint64 {
 	if x != nil {
 		return x.RunUs
+	}
+	return 0
+}
+
+func (x *Attempt) GetTraceMib() uint32 {
+	if x != nil {
+		return x.TraceMib
 	}
 	return 0
 }
@@ -2860,7 +2869,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xe7\x0f\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\x85\x10\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2891,7 +2900,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x0eonly_overruled\x18\x84\x02 \x01(\bR\ronlyOverruled\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
-	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x1a\n" +
+	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x1c\n" +
+	"\ttrace_mib\x18\xbc\x05 \x01(\rR\btraceMib\x12\x1a\n" +
 	"\bplatform\x18( \x01(\tR\bplatform\x12\x19\n" +
 	"\bsince_ms\x18d \x01(\x03R\asinceMs\x12\x1d\n" +
 	"\n" +

@@ -158,6 +158,8 @@ type Commitment struct {
 	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// How long the run took. Not signed: it only informs scheduling.
 	RunUs uint64 `protobuf:"varint,4,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	// For an executable: the size of its trace file, rounded up. Not signed: it only says how much disk is free again.
+	TraceMib uint32 `protobuf:"varint,700,opt,name=trace_mib,json=traceMib,proto3" json:"trace_mib,omitempty"`
 	// The SHA-256 hashes of the trace's sections, end to end. They must give the
 	// root, so they need no signature. With them the referee can refute the root
 	// even if the worker never answers. An executable's stop where its run ended, and
@@ -227,6 +229,13 @@ func (x *Commitment) GetSignature() []byte {
 func (x *Commitment) GetRunUs() uint64 {
 	if x != nil {
 		return x.RunUs
+	}
+	return 0
+}
+
+func (x *Commitment) GetTraceMib() uint32 {
+	if x != nil {
+		return x.TraceMib
 	}
 	return 0
 }
@@ -1180,13 +1189,14 @@ var File_twinstep_v1_game_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\n" +
-	"\x16twinstep/v1/game.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\"\xbd\x01\n" +
+	"\x16twinstep/v1/game.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\"\xdb\x01\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x15\n" +
-	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\x12\x18\n" +
+	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\x12\x1c\n" +
+	"\ttrace_mib\x18\xbc\x05 \x01(\rR\btraceMib\x12\x18\n" +
 	"\aoutline\x18\n" +
 	" \x01(\fR\aoutline\x12\x17\n" +
 	"\x06claims\x18\x88\x04 \x01(\fR\x06claims\x12\x19\n" +

@@ -231,7 +231,7 @@ func (d *Conversation) Check(news News) (commands []*ledgerpb.Command, answers [
 			delete(d.inHand, item{attempt: c.Attempt})
 			continue
 		}
-		commit := &ledgerpb.Commit{Attempt: c.Attempt, Root: c.Root, RunUs: c.RunUs, Signature: c.Signature, Key: d.key, Failure: printable(c.Failure)}
+		commit := &ledgerpb.Commit{Attempt: c.Attempt, Root: c.Root, RunUs: c.RunUs, TraceMib: c.TraceMib, Signature: c.Signature, Key: d.key, Failure: printable(c.Failure)}
 		if !c.known {
 			commit.Outline, commit.Claims = c.Outline, c.Claims
 		}

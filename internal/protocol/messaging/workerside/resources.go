@@ -33,11 +33,10 @@ func (a *Planner) hasRoom(t *attempt) bool {
 }
 
 func (t *attempt) toKeep(limits *pb.Capacity) resources.Usage {
-	ran := trace.Forever
-	if t.commitment != nil {
-		ran = time.Duration(t.commitment.RunUs) * time.Microsecond
+	if c := t.commitment; c != nil {
+		return resources.AfterRun(t.task.Spec, limits, time.Duration(c.RunUs)*time.Microsecond, c.TraceMib)
 	}
-	return resources.ToKeep(t.task.Spec, limits, ran)
+	return resources.ToKeep(t.task.Spec, limits, trace.Forever)
 }
 
 // hasMemory reports whether a run can start beside those in the slots. If not,
