@@ -93,7 +93,7 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 				err = c.maySave(ctx)
 			}
 			if err == nil {
-				err = to.save(ctx, jobs, from)
+				err = c.auditMisfit(ctx, batch, to.save(ctx, jobs, from))
 			}
 			if err == nil {
 				ended, err = missing.note(jobs, to)
@@ -127,6 +127,26 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 			yield(nil, &missing)
 		}
 	})
+}
+
+type outputError struct {
+	job string
+	error
+}
+
+func (e *outputError) Error() string { return fmt.Sprintf("the output of %s: %v", e.job, e.error) }
+func (e *outputError) Unwrap() error { return e.error }
+
+// auditMisfit has a job replayed if its output has failed as only that of two colluders can. The replay raises the alarm.
+func (c *Client) auditMisfit(ctx context.Context, batch string, err error) error {
+	failed, ok := errors.AsType[*outputError](err)
+	if !ok || !errors.Is(err, errMisfit) {
+		return err
+	}
+	if _, refusal := write(ctx, c, (*node).Audit, &pb.AuditRequest{Batch: batch, Job: failed.job}); refusal != nil {
+		return fmt.Errorf("%w, so its workers may have colluded: have somebody audit that job, since %v", err, refusal)
+	}
+	return fmt.Errorf("%w, so its workers may have colluded, and it is now being audited: wait for the batch", err)
 }
 
 // A recall is what was known against an output when it was handed over.
@@ -267,7 +287,7 @@ func saveAll(ctx context.Context, results []*pb.JobResult, dir string, save func
 				if err := save(ctx, r); errors.Is(err, ErrLost) {
 					r.Lost = true // this download is the first to find that out
 				} else if err != nil {
-					return fmt.Errorf("the output of %s: %w", r.Name, err)
+					return &outputError{r.Name, err}
 				}
 			}
 			return ctx.Err()

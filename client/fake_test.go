@@ -44,6 +44,7 @@ type fake struct {
 	results  []*pb.JobResult
 	batch    *pb.Batch
 	pageSize int
+	audited  []string
 	blobs    http.Handler
 }
 
@@ -216,4 +217,11 @@ func (f *fake) accept(t testing.TB, name string, output []byte) {
 		}
 	}
 	f.results = append(f.results, &pb.JobResult{Name: name, Result: &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Output: c}})
+}
+
+func (f *fake) Audit(_ context.Context, r *pb.AuditRequest) (*pb.AuditResponse, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.audited = append(f.audited, r.Job)
+	return &pb.AuditResponse{}, nil
 }

@@ -102,6 +102,9 @@ func SaveFiles(output io.Reader, files *pb.Files, dir string) error {
 	return unpack(output, files, dir, new(saver).draftFor(dir), func() error { return removeIfEmpty(dir) })
 }
 
+// errMisfit means that an output's bytes are those that were accepted, but do not hold the files that were. No other node would do better.
+var errMisfit = &failure{ErrDamaged, pack.ErrOtherFiles.Error()}
+
 func unpack(output io.Reader, files *pb.Files, dir, fresh string, makeRoom func() error) error {
 	if err := os.MkdirAll(fresh, 0o777); err != nil {
 		return err
@@ -114,7 +117,7 @@ func unpack(output io.Reader, files *pb.Files, dir, fresh string, makeRoom func(
 		err = cmp.Or(whole, err)
 	}
 	if errors.Is(err, pack.ErrOtherFiles) {
-		return ErrDamaged
+		return errMisfit
 	} else if err != nil {
 		return err
 	}

@@ -154,6 +154,20 @@ func TestDamagedBytesAreNeverSaved(t *testing.T) {
 	}
 }
 
+func TestAnOutputThatLacksItsAcceptedFilesIsAudited(t *testing.T) {
+	for name, output := range map[string][]byte{"inline": []byte("small"), "blob": large(1)} {
+		c, nodes := fakeCluster(t, 1)
+		nodes[0].accept(t, "a", output)
+		nodes[0].results[0].Result.Files = &pb.Files{Sha256: []byte("of other files")}
+		files, err := download(t, c, t.TempDir())
+		nodes[0].mu.Lock()
+		if !errors.Is(err, ErrDamaged) || len(files) != 0 || len(nodes[0].audited) != 1 || nodes[0].audited[0] != "a" {
+			t.Errorf("%s: got %v and %d files, and audited %v", name, err, len(files), nodes[0].audited)
+		}
+		nodes[0].mu.Unlock()
+	}
+}
+
 func serving(data []byte) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))

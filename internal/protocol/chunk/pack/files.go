@@ -222,7 +222,7 @@ func UnpackWithRanks(output io.Reader, files *pb.Files, ranks map[string]int64, 
 		switch {
 		case err == io.EOF && string(listed.hash.Sum(nil)) == string(files.GetSha256()):
 			return nil
-		case err == io.EOF || errors.Is(err, tar.ErrHeader):
+		case err == io.EOF || err == io.ErrUnexpectedEOF || errors.Is(err, tar.ErrHeader):
 			return ErrOtherFiles
 		case err != nil:
 			return err
