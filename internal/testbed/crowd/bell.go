@@ -26,12 +26,15 @@ func (b Bell) After(t time.Time) time.Time {
 }
 
 // Prover is an honest one that spreads each run's steps over the time until the bell.
-func (b Bell) Prover(p program.Program) trace.Prover { return belled{trace.Honest(p), p, b} }
+func (b Bell) Prover(p program.Program, tell func(Event)) trace.Prover {
+	return belled{trace.Honest(p), p, b, tell}
+}
 
 type belled struct {
 	trace.Prover
 	program program.Program
 	bell    Bell
+	tell    func(Event)
 }
 
 func (p belled) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) ([]byte, error) {
@@ -39,26 +42,34 @@ func (p belled) Run(ctx context.Context, job trace.Job, traceFile trace.File, pr
 		return p.Prover.Run(ctx, job, traceFile, progress)
 	}
 	step := time.Until(p.bell.After(time.Now())) / time.Duration(job.Task.Spec.Steps)
-	return trace.Honest(&sleeper{Program: p.program, ctx: ctx, step: step}).Run(ctx, job, traceFile, progress)
+	root, err := trace.Honest(&sleeper{Program: p.program, ctx: ctx, step: step}).Run(ctx, job, traceFile, progress)
+	if err == nil {
+		p.tell(Event{What: Finished})
+	}
+	return root, err
 }
 
-// A StreamEvent is the first orders on a worker's stream, or the end of a stream that has had some.
-type StreamEvent struct {
-	Worker string
-	At     time.Time
-	Ended  string `json:",omitempty"` // why
+// An Event is what a worker tells of a stream, or that it has [Finished] a run. Whoever is told adds the worker and the time.
+type Event struct {
+	Worker    string
+	At        time.Time
+	What, Why string
 }
+
+// The events of a stream.
+const (
+	Attended = "attended" // it has had its first orders
+	Dropped  = "dropped"  // it has ended, after that
+)
 
 // WatchStreams returns a [Member.Wrap] that tells of a worker's streams.
-func WatchStreams(name string, tell func(StreamEvent)) func(worker.Link) worker.Link {
-	return func(link worker.Link) worker.Link {
-		return &watchedLink{Link: link, tell: func(ended string) { tell(StreamEvent{name, time.Now(), ended}) }}
-	}
+func WatchStreams(tell func(Event)) func(worker.Link) worker.Link {
+	return func(link worker.Link) worker.Link { return &watchedLink{Link: link, tell: tell} }
 }
 
 type watchedLink struct {
 	worker.Link
-	tell func(ended string)
+	tell func(Event)
 
 	mu           sync.Mutex
 	began, ended bool
@@ -74,7 +85,7 @@ func (l *watchedLink) Receive() (*pb.Orders, error) {
 	defer l.mu.Unlock()
 	if orders.Seq > 0 && !l.began && !l.ended {
 		l.began = true
-		l.tell("")
+		l.tell(Event{What: Attended})
 	}
 	return orders, nil
 }
@@ -88,7 +99,7 @@ func (l *watchedLink) end(why string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.began && !l.ended {
-		l.tell(why)
+		l.tell(Event{What: Dropped, Why: why})
 	}
 	l.ended = true
 }

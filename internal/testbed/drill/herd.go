@@ -51,7 +51,7 @@ type herdHost struct {
 	BellFile string
 }
 
-// HostHerd runs the workers that a [Herd] has described in a file, and writes their [crowd.StreamEvent]s to events.
+// HostHerd runs the workers that a [Herd] has described in a file, and writes their [crowd.Event]s to events.
 func HostHerd(ctx context.Context, file, dir string, events io.Writer, log *slog.Logger) error {
 	var host herdHost
 	if err := readJSON(file, &host); err != nil {
@@ -67,10 +67,14 @@ func HostHerd(ctx context.Context, file, dir string, events io.Writer, log *slog
 	})
 	workers := crowd.Crowd{Dir: dir, Arrival: host.Arrival, Log: log}
 	for name, token := range host.Tokens {
+		tell := func(e crowd.Event) {
+			e.Worker, e.At = name, time.Now()
+			json.NewEncoder(events).Encode(e)
+		}
 		workers.Members = append(workers.Members, crowd.Member{
 			Name: name, Owner: token, Token: token,
-			Wrap:   crowd.WatchStreams(name, func(e crowd.StreamEvent) { json.NewEncoder(events).Encode(e) }),
-			Prover: func(p program.Program) trace.Prover { return bell().Prover(p) },
+			Wrap:   crowd.WatchStreams(tell),
+			Prover: func(p program.Program) trace.Prover { return bell().Prover(p, tell) },
 		})
 	}
 	return errors.Join(workers.Run(ctx, nil), context.Cause(ctx))
@@ -120,12 +124,17 @@ func (h Herd) play(ctx context.Context, r *rehearsal) error {
 	if err := writeJSON(bellFile, bell); err != nil {
 		return err
 	}
-	b, err := r.witness.Submit(ctx, r.client, "herd", newJobs(h.Workers, allOfSize(herdSide, herdSteps)))
+	jobs := newJobs(h.Workers, allOfSize(herdSide, herdSteps))
+	for i := range jobs {
+		jobs[i].RunTime = h.Run
+	}
+	b, err := r.witness.Submit(ctx, r.client, "herd", jobs)
 	if err != nil {
 		return err
 	}
 	err = w.spend(ctx, "The batch", func() error { return h.follow(ctx, w, b, bell) })
 	dropped := w.checkStreams(began, time.Now())
+	r.Say("Runs that ended together, in each round: %v.", w.runsByRound(bell))
 	if err != nil {
 		return errors.Join(err, dropped)
 	}

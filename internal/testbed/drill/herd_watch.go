@@ -29,7 +29,7 @@ type herdWatch struct {
 	workers int
 	hosts   []*local.Process
 
-	events    []crowd.StreamEvent // each worker's are in order
+	events    []crowd.Event // each worker's are in order
 	readBytes map[*local.Process]int
 
 	attending []int // each node's workers, when the fleet had settled
@@ -54,7 +54,7 @@ func (w *herdWatch) readEvents() error {
 			return err
 		}
 		for line := range bytes.Lines(text[w.readBytes[host]:]) {
-			var e crowd.StreamEvent
+			var e crowd.Event
 			if err := json.Unmarshal(line, &e); err != nil {
 				return err
 			}
@@ -72,9 +72,7 @@ func (w *herdWatch) awaitSettled(ctx context.Context) error {
 		before, left := len(w.events), w.workers
 		err := errors.Join(sleep(ctx, calm), w.readEvents())
 		for _, e := range w.events {
-			if left--; e.Ended != "" {
-				left += 2
-			}
+			left += map[string]int{crowd.Attended: -1, crowd.Dropped: 1}[e.What]
 		}
 		return max(left, len(w.events)-before), err
 	})
@@ -150,6 +148,17 @@ func (w *herdWatch) kill(ctx context.Context, leader *local.Process, b *promise.
 	return err
 }
 
+func (w *herdWatch) runsByRound(bell crowd.Bell) (runs []int) {
+	for _, e := range w.events {
+		if e.What == crowd.Finished {
+			round := max(int(e.At.Sub(bell.First).Round(bell.Period)/bell.Period), 0)
+			runs = append(runs, make([]int, max(round+1-len(runs), 0))...)
+			runs[round]++
+		}
+	}
+	return runs
+}
+
 var addresses = regexp.MustCompile(`127\.[0-9.]+:[0-9]+`)
 
 // checkStreams tells of the streams that ended in a span of time, and fails if there were more than the killed node had.
@@ -162,11 +171,11 @@ func (w *herdWatch) checkStreams(from, to time.Time) error {
 	for _, e := range w.events {
 		switch _, lost := backAt[e.Worker]; {
 		case e.At.Before(from) || e.At.After(to):
-		case e.Ended != "":
+		case e.What == crowd.Dropped:
 			ended++
-			reasons[addresses.ReplaceAllString(e.Ended, "ADDRESS")]++
+			reasons[addresses.ReplaceAllString(e.Why, "ADDRESS")]++
 			backAt[e.Worker] = to
-		case lost:
+		case e.What == crowd.Attended && lost:
 			backAt[e.Worker] = e.At
 		}
 	}

@@ -6,6 +6,8 @@
 package promise
 
 import (
+	"time"
+
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 )
@@ -56,6 +58,8 @@ type Job struct {
 	Name  string `json:"name"`
 	Input string `json:"input"`
 	Steps uint64 `json:"steps"`
+	// RunTime is what the lab declares, if anything.
+	RunTime time.Duration `json:"run_time,omitempty"`
 
 	Executable *Executable `json:"executable,omitempty"`
 }

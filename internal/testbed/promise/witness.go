@@ -75,7 +75,7 @@ func (w *Witness) Confessed(worker string, attempt uint64) bool {
 func (w *Witness) Submit(ctx context.Context, c *client.Client, name string, jobs []Job) (*Batch, error) {
 	sent := make([]client.Job, len(jobs))
 	for i, job := range jobs {
-		sent[i] = client.Job{Name: job.Name, Program: "ocean", Steps: job.Steps, Input: []byte(job.Input)}
+		sent[i] = client.Job{Name: job.Name, Program: "ocean", Steps: job.Steps, Input: []byte(job.Input), RunTime: job.RunTime}
 		if e := job.Executable; e != nil {
 			sent[i].Program, sent[i].Args, sent[i].Files = e.Program, e.Args, e.Files
 		}
