@@ -43,4 +43,9 @@ func (s *latestSession) Get(string) (*tls.ClientSessionState, bool) {
 	return state, state != nil
 }
 
-func (s *latestSession) Put(_ string, state *tls.ClientSessionState) { s.state.Store(state) }
+// Put keeps the session when a handshake fails. A crowded node turns workers away, and that is when they most need it.
+func (s *latestSession) Put(_ string, state *tls.ClientSessionState) {
+	if state != nil {
+		s.state.Store(state)
+	}
+}

@@ -24,8 +24,11 @@ func TestAWorkerResumesWithAnyNodeOfItsClusterAndNoOtherServer(t *testing.T) {
 	if _, err := handshake(t, peerServer, worker); err == nil {
 		t.Error("a worker's ticket opened the port for nodes")
 	}
-	if _, err := handshake(t, c.api, worker); err != nil { // a failure drops the ticket
-		t.Fatal(err)
+	crowded := c.api.Clone()
+	crowded.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, errors.New("later") }
+	handshake(t, crowded, worker)
+	if state, err := handshake(t, c.api, worker); err != nil || !state.DidResume {
+		t.Fatalf("after it was turned away: %v, resumed: %v", err, state.DidResume)
 	}
 	other.api.VerifyConnection = nil // it would take anybody
 	for range 2 {
