@@ -14,13 +14,19 @@ command -v systemctl >/dev/null || fail "this machine has no systemd; run \`twin
 token=$(cat "$1")
 case $token in twinstep1_*) ;; *) fail "$1 holds no token; ask the operator for the output of \`twinstep owner add\`" ;; esac
 shift
+for flag; do
+	case $flag in '' | *[[:space:]\\\"\']*) fail "systemd would not pass on '$flag' as it is; use no space, quote or backslash, and write an empty value as --flag=" ;; esac
+done
+"$here/twinstep" worker "$@" --help >/dev/null || fail "nothing was installed"
 
 install -m 755 "$here/twinstep" /usr/local/bin/twinstep
 install -m 644 "$here/systemd/twinstep-worker.service" /etc/systemd/system/
 umask 077
 mkdir -p /etc/twinstep
 echo "$token" >/etc/twinstep/join.token
-echo "FLAGS=$*" >/etc/twinstep/worker.env
+touch /etc/twinstep/worker.env # other lines, such as HTTPS_PROXY, stay
+sed -i '/^FLAGS=/d; /^$/d' /etc/twinstep/worker.env
+printf '\nFLAGS=%s\n' "$*" >>/etc/twinstep/worker.env
 
 systemctl daemon-reload
 systemctl enable twinstep-worker

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -40,12 +41,20 @@ func TestAWorkerSaysWhatItsHostDoesToIt(t *testing.T) {
 	token, err := identity.ParseToken(s.joinToken("east"))
 	s.must(err)
 	s.startUntil("--memory is more than this machine", "twinstep", "worker", "--data", "small", "--token", token.String(), "--memory", "1000TB")
+	s.startUntil("no machine will use the checkpoints", "twinstep", "worker", "--wasm-only", "--data", "lone", "--token", token.String(), "--shared", t.TempDir())
 	if exec.Command("strace", "-D", "-o", os.DevNull, "true").Run() == nil {
 		s.startUntil("connected to the cluster", "strace", "-D", "-f", "--seccomp-bpf", "-o", os.DevNull, "-e", "trace=flock", "-e", "inject=flock:error=ENOSYS",
 			"twinstep", "worker", "--wasm-only", "--data", "lustre", "--token", token.String())
 	}
-	token.Nodes = []string{firewall.Listener.Addr().String()}
-	s.startUntil("proxy or firewall", "twinstep", "worker", "--data", "office", "--token", token.String())
+	portal, old := httptest.NewServer(nil), httptest.NewUnstartedServer(nil)
+	t.Cleanup(portal.Close)
+	old.TLS = &tls.Config{MaxVersion: tls.VersionTLS12}
+	old.StartTLS()
+	t.Cleanup(old.Close)
+	for i, middlebox := range []*httptest.Server{firewall, portal, old} {
+		token.Nodes = []string{middlebox.Listener.Addr().String()}
+		s.startUntil("proxy or firewall", "twinstep", "worker", "--data", fmt.Sprint("office-", i), "--token", token.String())
+	}
 }
 
 func TestACloudsNoticeEndsAWorkerAsSIGTERMDoes(t *testing.T) {

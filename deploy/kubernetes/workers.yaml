@@ -7,6 +7,8 @@ metadata:
 spec:
   parallelism: 20
   completions: 20
+  # A pod that crashes is replaced. By default, the seventh crash among them would end them all.
+  backoffLimit: 200
   ttlSecondsAfterFinished: 86400
   podFailurePolicy:
     rules:

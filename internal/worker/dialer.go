@@ -36,7 +36,10 @@ const (
 	blobIdleTimeout = 30 * time.Second
 )
 
-var errTurnedAway = errors.New("the node broke off the handshake, as it does when too many are connecting")
+var (
+	errTurnedAway = errors.New("the node broke off the handshake, as it does when too many are connecting")
+	errInTheWay   = errors.New("if that goes on, a proxy or firewall may be in the way: have it pass this address through")
+)
 
 // A dialer is the [Uplink] of a worker with a token. One goroutine dials and
 // receives, and it alone touches the fields that are not atomic.
@@ -103,6 +106,9 @@ func (d *dialer) dial(ctx context.Context, node string, urgent bool) (Link, erro
 	}
 	conn, err := d.connect(ctx, d.tls, node, urgent)
 	if err != nil {
+		if errors.Is(err, errInTheWay) {
+			d.tls = nil // or else a flipped bit has spoilt the session
+		}
 		return nil, err
 	}
 	if err := d.checkNode(ctx, conn, node); err != nil {
@@ -214,10 +220,21 @@ func (d *dialer) connect(ctx context.Context, config *tls.Config, node string, u
 	ctx, cancel := context.WithTimeout(ctx, d.timeout())
 	defer cancel()
 	conn, err := transport.NewClientConn(ctx, "https", node)
-	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
-		return nil, fmt.Errorf("%w (%w)", errTurnedAway, err)
+	return conn, explainHandshake(err)
+}
+
+// explainHandshake says who is likely to have broken a handshake off.
+func explainHandshake(err error) error {
+	const internalError = tls.AlertError(80) // crypto/tls has no exported type for an alert that it has received
+	op, _ := errors.AsType[*net.OpError](err)
+	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
+	switch alert := op != nil && op.Op == "remote error"; {
+	case alert && op.Err.Error() == internalError.Error():
+		return fmt.Errorf("%w (%w)", errTurnedAway, err)
+	case alert || notTLS || errors.Is(err, io.EOF) || op != nil && op.Op == "read":
+		return fmt.Errorf("%w; %w", err, errInTheWay)
 	}
-	return conn, err
+	return err
 }
 
 func fleetAt(node string, conn http.RoundTripper) twinstepv1connect.FleetServiceClient {

@@ -125,6 +125,9 @@ func (d *diary) heard(orders *pb.Orders) {
 	if !d.connected {
 		d.connected = true
 		d.cfg.Log.Info("connected to the cluster")
+		if d.cfg.SharedDir != "" && !orders.Interchangeable {
+			d.cfg.Log.Warn("no machine will use the checkpoints in --shared until the operator runs `twinstep owner add --interchangeable` for this owner")
+		}
 	}
 	switch {
 	case orders.Notice == d.notice:

@@ -919,6 +919,8 @@ type Orders struct {
 	PaceMs uint32 `protobuf:"varint,660,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
 	// The node is alive, and will get to the worker's reports. Such orders have nothing else, and acknowledge nothing.
 	Busy bool `protobuf:"varint,661,opt,name=busy,proto3" json:"busy,omitempty"`
+	// The worker's owner is interchangeable, so another of its machines may take a run over.
+	Interchangeable bool `protobuf:"varint,662,opt,name=interchangeable,proto3" json:"interchangeable,omitempty"`
 	// A person wants to see what this attempt has printed. Such orders have nothing
 	// else, not even a seq. Nothing follows if the worker does not reply.
 	Peek          uint64 `protobuf:"varint,200,opt,name=peek,proto3" json:"peek,omitempty"`
@@ -1078,6 +1080,13 @@ func (x *Orders) GetPaceMs() uint32 {
 func (x *Orders) GetBusy() bool {
 	if x != nil {
 		return x.Busy
+	}
+	return false
+}
+
+func (x *Orders) GetInterchangeable() bool {
+	if x != nil {
+		return x.Interchangeable
 	}
 	return false
 }
@@ -1276,7 +1285,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"1\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xa7\x04\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xd2\x04\n" +
 	"\x06Orders\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12#\n" +
@@ -1296,7 +1305,8 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x06needed\x18\xdd\x01 \x01(\bR\x06needed\x12\x13\n" +
 	"\x04mark\x18\xc0\x02 \x01(\tR\x04mark\x12\x18\n" +
 	"\apace_ms\x18\x94\x05 \x01(\rR\x06paceMs\x12\x13\n" +
-	"\x04busy\x18\x95\x05 \x01(\bR\x04busy\x12\x13\n" +
+	"\x04busy\x18\x95\x05 \x01(\bR\x04busy\x12)\n" +
+	"\x0finterchangeable\x18\x96\x05 \x01(\bR\x0finterchangeable\x12\x13\n" +
 	"\x04peek\x18\xc8\x01 \x01(\x04R\x04peek\"y\n" +
 	"\aPrinted\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12)\n" +

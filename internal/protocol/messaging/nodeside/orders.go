@@ -83,7 +83,7 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 }
 
 func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
-	orders := &pb.Orders{Horizon: l.Horizon(), Current: d.Current, Notice: notices[w.Standing().Reason]}
+	orders := &pb.Orders{Horizon: l.Horizon(), Current: d.Current, Notice: notices[w.Standing().Reason], Interchangeable: l.Owner(w.Owner).GetInterchangeable()}
 	room := maxTaskBytes
 	addTask := func(h ledger.Held) {
 		orders.Tasks = append(orders.Tasks, h.Task())
