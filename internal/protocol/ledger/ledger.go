@@ -285,6 +285,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.counters.ClockMs = max(t.counters.ClockMs, c.Tick.ClockMs)
 	case *ledgerpb.Command_HoldDraws:
 		t.holdDraws(c.HoldDraws)
+	case *ledgerpb.Command_Deal:
+		t.deal(c.Deal)
 	case *ledgerpb.Command_Hasten:
 		t.hasten(c.Hasten)
 	case *ledgerpb.Command_FreeTrace:

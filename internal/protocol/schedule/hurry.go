@@ -16,7 +16,7 @@ import (
 // piecesPerRun is how many a check is cut into. More would be shorter, but each costs a transfer of the whole state. See journal/hints.md.
 const piecesPerRun = 4
 
-// A run waits for an idler machine for no more than this part of its length.
+// A run waits for an idler machine for this part of its length, or for the seconds that an admission test takes.
 const waitsPerRun = 32
 
 // hurry adds to a grant what shortens its job's wait.
@@ -73,7 +73,7 @@ func (s *Scheduler) leavesToIdler(q *queue, w *worker, others []*worker, sinceMs
 	}
 	t, patience := q.timings[0], lead
 	if t.known() {
-		patience = t.run(t.job) / waitsPerRun
+		patience = max(min(lead, t.run(t.job)/piecesPerRun), t.run(t.job)/waitsPerRun)
 	}
 	from := s.rand.IntN(len(others))
 	for i := 0; i < min(len(others), maxSearch) && s.now-s.at(sinceMs) < patience; i++ {

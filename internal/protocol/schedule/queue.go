@@ -39,11 +39,12 @@ type queue struct {
 	looked, passUntil uint32
 	lookAt            time.Duration
 
-	untried pool // jobs that may go to any party, since no root of theirs needs checking
-	undrawn pool
-	drawAt  time.Duration    // no draw is asked for before this
-	owed    map[string]*owed // by party
-	filed   map[*ledgerpb.Draw]bool
+	untried   pool // jobs that may go to any party, since no root of theirs needs checking
+	undrawn   pool
+	drawAt    time.Duration    // no draw is asked for before this
+	allBusyAt time.Duration    // when a deal was last put off with no slot idle
+	owed      map[string]*owed // by party
+	filed     map[*ledgerpb.Draw]bool
 
 	offered bool // it had jobs left to start when the workers last dozed off
 
@@ -273,5 +274,5 @@ func (s *Scheduler) backlog(q *queue) time.Duration {
 
 // startsFirst reports whether a batch is down to its last jobs, which start before any more checks do.
 func (s *Scheduler) startsFirst(q *queue) bool {
-	return q.unstarted() <= lastJobsPerSlot*s.places(q) && !q.batch.Options.GetBothAtOnce()
+	return s.mayDeal(q) || q.unstarted() <= lastJobsPerSlot*s.places(q) && !q.batch.Options.GetBothAtOnce()
 }

@@ -52,6 +52,8 @@ type contender struct {
 	unstaged bool
 	// How often the party had changed by then.
 	changes uint64
+	// Its slots, if the batch's checks may be dealt.
+	free slots
 }
 
 // ranked returns a recent ranking that holds for a job. A plan that has spent long enough on
@@ -161,6 +163,9 @@ func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*wo
 	}
 	c.finish = free[0].finish + owedElsewhere/time.Duration(len(free))
 	c.run, c.wait, c.owing = free[0].run, c.finish-free[0].run, c.finish-unburdened
+	if s.mayDeal(q) {
+		c.free = slices.Clone(free)
+	}
 	c.finish += s.timeLostToSharing(q, c.run, runs, len(free))
 	lapsed := s.party(p.Name).lapsed
 	c.finish += scale(s.usualAllowance(r.job, c.quickest), lapsed/(lapsed+float64(max(p.Weight(), 1))))
@@ -262,14 +267,14 @@ func (s *Scheduler) requestDraws(q *queue) {
 	if s.spreads(q) { // each check then takes several slots
 		most = max(1, most/piecesPerRun)
 	}
-	parties := len(s.ledger.Parties())
-	for tries := 0; tries < min(most+maxSearch, len(q.undrawn.entries)) && requested() < min(most, maxCommands); tries++ {
+	parties, dealt := len(s.ledger.Parties()), s.deal(q, r)
+	for tries := 0; tries < min(most+maxSearch+len(dealt), len(q.undrawn.entries)) && requested() < min(most, maxCommands); tries++ {
 		if s.pause(); len(s.ledger.Parties()) != parties {
 			break // they have new places
 		}
 		e := q.undrawn.shuffleTo(s.rand, tries)
 		// A party that was wrong about this job goes last, but a new leader has yet to hear from the others.
-		if !r.holdsFor(e.job) || s.now < rollCall && slices.ContainsFunc(e.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Verdict != 0 }) {
+		if !r.holdsFor(e.job) || slices.Contains(dealt, e.job) || s.now < rollCall && slices.ContainsFunc(e.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Verdict != 0 }) {
 			continue
 		}
 		candidates := s.ledger.Checkable(e.job)
@@ -328,20 +333,25 @@ func (s *Scheduler) requestDraw(c draws, q *queue, r *ranking, job *ledgerpb.Job
 	if !ok && !c.StandIn {
 		return false
 	}
-	last, t := &contender{}, s.timing(job)
+	last := &contender{}
 	if list.Last() != draw.StandIn {
 		last = r.byParty[s.ledger.Parties()[list.Last()].Name]
 	}
 	if last.owing > maxAllowedWaitRuns*s.meanRun/2 {
 		return true
 	}
-	wait := min(last.wait, maxAllowedWaitRuns*s.meanRun)
+	c.Jobs = append(c.Jobs, s.drawFor(q, r, job, checked, last))
+	return true
+}
+
+// drawFor returns the request for a job's next draw, with a deadline that the last party to be drawn could meet.
+func (s *Scheduler) drawFor(q *queue, r *ranking, job *ledgerpb.Job, checked *ledgerpb.Attempt, last *contender) *ledgerpb.DrawFor {
+	t, wait := s.timing(job), min(last.wait, maxAllowedWaitRuns*s.meanRun)
 	if s.startsFirst(q) {
 		wait += scale(q.run, float64(q.unstarted())/float64(max(s.places(q), 1)))
 	}
 	finish := wait + t.allowedRun(job, float64(last.run)/float64(max(t.run(r.job), 1)))
-	c.Jobs = append(c.Jobs, &ledgerpb.DrawFor{
+	return &ledgerpb.DrawFor{
 		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Draws)), Checks: checked.GetId(), AllowedMs: s.allowed(q, job, finish).Milliseconds(),
-	})
-	return true
+	}
 }

@@ -84,7 +84,7 @@ func (x Close_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Close_Reason.Descriptor instead.
 func (Close_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37, 0}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Proposal is a group of commands, applied in order and atomically.
@@ -273,6 +273,7 @@ type Command struct {
 	//	*Command_RecallMore
 	//	*Command_Tick
 	//	*Command_HoldDraws
+	//	*Command_Deal
 	//	*Command_Miss
 	//	*Command_Hasten
 	//	*Command_GiveUp
@@ -650,6 +651,15 @@ func (x *Command) GetHoldDraws() *HoldDraws {
 	return nil
 }
 
+func (x *Command) GetDeal() *Deal {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Deal); ok {
+			return x.Deal
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMiss() *Miss {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Miss); ok {
@@ -840,6 +850,10 @@ type Command_HoldDraws struct {
 	HoldDraws *HoldDraws `protobuf:"bytes,101,opt,name=hold_draws,json=holdDraws,proto3,oneof"`
 }
 
+type Command_Deal struct {
+	Deal *Deal `protobuf:"bytes,621,opt,name=deal,proto3,oneof"`
+}
+
 type Command_Miss struct {
 	Miss *Miss `protobuf:"bytes,102,opt,name=miss,proto3,oneof"`
 }
@@ -927,6 +941,8 @@ func (*Command_RecallMore) isCommand_Kind() {}
 func (*Command_Tick) isCommand_Kind() {}
 
 func (*Command_HoldDraws) isCommand_Kind() {}
+
+func (*Command_Deal) isCommand_Kind() {}
 
 func (*Command_Miss) isCommand_Kind() {}
 
@@ -2829,6 +2845,61 @@ func (x *HoldDraws) GetStandIn() bool {
 	return false
 }
 
+// Deal has the ledger shuffle some parties over as many jobs of one batch, in place of each job's first draw.
+// It does nothing unless that keeps the odds of a draw.
+type Deal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A party is named once for each check that it is to get.
+	Tickets       []string   `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	Jobs          []*DrawFor `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deal) Reset() {
+	*x = Deal{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deal) ProtoMessage() {}
+
+func (x *Deal) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deal.ProtoReflect.Descriptor instead.
+func (*Deal) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Deal) GetTickets() []string {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+func (x *Deal) GetJobs() []*DrawFor {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 type DrawFor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -2844,7 +2915,7 @@ type DrawFor struct {
 
 func (x *DrawFor) Reset() {
 	*x = DrawFor{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2927,7 @@ func (x *DrawFor) String() string {
 func (*DrawFor) ProtoMessage() {}
 
 func (x *DrawFor) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2940,7 @@ func (x *DrawFor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawFor.ProtoReflect.Descriptor instead.
 func (*DrawFor) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DrawFor) GetBatch() uint32 {
@@ -2917,7 +2988,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3000,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3013,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Miss) GetAttempt() uint64 {
@@ -2962,7 +3033,7 @@ type Hasten struct {
 
 func (x *Hasten) Reset() {
 	*x = Hasten{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3045,7 @@ func (x *Hasten) String() string {
 func (*Hasten) ProtoMessage() {}
 
 func (x *Hasten) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3058,7 @@ func (x *Hasten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hasten.ProtoReflect.Descriptor instead.
 func (*Hasten) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Hasten) GetAttempt() uint64 {
@@ -3007,7 +3078,7 @@ type FreeTrace struct {
 
 func (x *FreeTrace) Reset() {
 	*x = FreeTrace{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3090,7 @@ func (x *FreeTrace) String() string {
 func (*FreeTrace) ProtoMessage() {}
 
 func (x *FreeTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3103,7 @@ func (x *FreeTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeTrace.ProtoReflect.Descriptor instead.
 func (*FreeTrace) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FreeTrace) GetAttempt() uint64 {
@@ -3061,7 +3132,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3144,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3157,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Close) GetReason() Close_Reason {
@@ -3149,7 +3220,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3232,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3245,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Open) GetBatch() uint32 {
@@ -3204,7 +3275,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3287,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3300,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -3262,7 +3333,7 @@ type RecallMore struct {
 
 func (x *RecallMore) Reset() {
 	*x = RecallMore{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3345,7 @@ func (x *RecallMore) String() string {
 func (*RecallMore) ProtoMessage() {}
 
 func (x *RecallMore) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3358,7 @@ func (x *RecallMore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMore.ProtoReflect.Descriptor instead.
 func (*RecallMore) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
 }
 
 // Fade lowers all suspicion, because time has passed.
@@ -3301,7 +3372,7 @@ type Fade struct {
 
 func (x *Fade) Reset() {
 	*x = Fade{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3384,7 @@ func (x *Fade) String() string {
 func (*Fade) ProtoMessage() {}
 
 func (x *Fade) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3397,7 @@ func (x *Fade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fade.ProtoReflect.Descriptor instead.
 func (*Fade) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Fade) GetAfter() uint64 {
@@ -3347,7 +3418,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3430,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3443,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -3415,7 +3486,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3498,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3511,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -3533,7 +3604,7 @@ type Statements struct {
 
 func (x *Statements) Reset() {
 	*x = Statements{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3616,7 @@ func (x *Statements) String() string {
 func (*Statements) ProtoMessage() {}
 
 func (x *Statements) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3629,7 @@ func (x *Statements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statements.ProtoReflect.Descriptor instead.
 func (*Statements) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Statements) GetBefore() int64 {
@@ -3588,7 +3659,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3671,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3684,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -3647,7 +3718,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3730,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3743,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{46}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -3696,7 +3767,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\fR\x03try\x12\x1a\n" +
-	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xb8\x11\n" +
+	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xe6\x11\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
@@ -3742,7 +3813,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"recallMore\x12+\n" +
 	"\x04tick\x18d \x01(\v2\x15.twinstep.ledger.TickH\x00R\x04tick\x12;\n" +
 	"\n" +
-	"hold_draws\x18e \x01(\v2\x1a.twinstep.ledger.HoldDrawsH\x00R\tholdDraws\x12+\n" +
+	"hold_draws\x18e \x01(\v2\x1a.twinstep.ledger.HoldDrawsH\x00R\tholdDraws\x12,\n" +
+	"\x04deal\x18\xed\x04 \x01(\v2\x15.twinstep.ledger.DealH\x00R\x04deal\x12+\n" +
 	"\x04miss\x18f \x01(\v2\x15.twinstep.ledger.MissH\x00R\x04miss\x122\n" +
 	"\x06hasten\x18\xa0\x01 \x01(\v2\x17.twinstep.ledger.HastenH\x00R\x06hasten\x123\n" +
 	"\agive_up\x18\x96\x01 \x01(\v2\x17.twinstep.ledger.GiveUpH\x00R\x06giveUp\x12<\n" +
@@ -3891,7 +3963,10 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\tHoldDraws\x12\x18\n" +
 	"\aranking\x18\x01 \x03(\tR\aranking\x12,\n" +
 	"\x04jobs\x18\x02 \x03(\v2\x18.twinstep.ledger.DrawForR\x04jobs\x12\x19\n" +
-	"\bstand_in\x18\x03 \x01(\bR\astandIn\"\x82\x01\n" +
+	"\bstand_in\x18\x03 \x01(\bR\astandIn\"N\n" +
+	"\x04Deal\x12\x18\n" +
+	"\atickets\x18\x01 \x03(\tR\atickets\x12,\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x18.twinstep.ledger.DrawForR\x04jobs\"\x82\x01\n" +
 	"\aDrawFor\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -3973,7 +4048,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(Close_Reason)(0),       // 0: twinstep.ledger.Close.Reason
 	(*Proposal)(nil),        // 1: twinstep.ledger.Proposal
@@ -4009,43 +4084,44 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Grant)(nil),           // 31: twinstep.ledger.Grant
 	(*Tick)(nil),            // 32: twinstep.ledger.Tick
 	(*HoldDraws)(nil),       // 33: twinstep.ledger.HoldDraws
-	(*DrawFor)(nil),         // 34: twinstep.ledger.DrawFor
-	(*Miss)(nil),            // 35: twinstep.ledger.Miss
-	(*Hasten)(nil),          // 36: twinstep.ledger.Hasten
-	(*FreeTrace)(nil),       // 37: twinstep.ledger.FreeTrace
-	(*Close)(nil),           // 38: twinstep.ledger.Close
-	(*Open)(nil),            // 39: twinstep.ledger.Open
-	(*Silence)(nil),         // 40: twinstep.ledger.Silence
-	(*RecallMore)(nil),      // 41: twinstep.ledger.RecallMore
-	(*Fade)(nil),            // 42: twinstep.ledger.Fade
-	(*Bypass)(nil),          // 43: twinstep.ledger.Bypass
-	(*Counters)(nil),        // 44: twinstep.ledger.Counters
-	(*Statements)(nil),      // 45: twinstep.ledger.Statements
-	(*BlobUse)(nil),         // 46: twinstep.ledger.BlobUse
-	(*Versions)(nil),        // 47: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 48: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 49: twinstep.v1.Token
-	(*v1.Program)(nil),      // 50: twinstep.v1.Program
-	(*Batch)(nil),           // 51: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 52: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 53: twinstep.v1.Mount
-	(*LegPlan)(nil),         // 54: twinstep.ledger.LegPlan
-	(v1.Action)(0),          // 55: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 56: twinstep.v1.Finding
-	(*v1.Hint)(nil),         // 57: twinstep.v1.Hint
-	(*v1.Prefix)(nil),       // 58: twinstep.v1.Prefix
-	(*Backlog)(nil),         // 59: twinstep.ledger.Backlog
+	(*Deal)(nil),            // 34: twinstep.ledger.Deal
+	(*DrawFor)(nil),         // 35: twinstep.ledger.DrawFor
+	(*Miss)(nil),            // 36: twinstep.ledger.Miss
+	(*Hasten)(nil),          // 37: twinstep.ledger.Hasten
+	(*FreeTrace)(nil),       // 38: twinstep.ledger.FreeTrace
+	(*Close)(nil),           // 39: twinstep.ledger.Close
+	(*Open)(nil),            // 40: twinstep.ledger.Open
+	(*Silence)(nil),         // 41: twinstep.ledger.Silence
+	(*RecallMore)(nil),      // 42: twinstep.ledger.RecallMore
+	(*Fade)(nil),            // 43: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 44: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 45: twinstep.ledger.Counters
+	(*Statements)(nil),      // 46: twinstep.ledger.Statements
+	(*BlobUse)(nil),         // 47: twinstep.ledger.BlobUse
+	(*Versions)(nil),        // 48: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 49: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 50: twinstep.v1.Token
+	(*v1.Program)(nil),      // 51: twinstep.v1.Program
+	(*Batch)(nil),           // 52: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 53: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 54: twinstep.v1.Mount
+	(*LegPlan)(nil),         // 55: twinstep.ledger.LegPlan
+	(v1.Action)(0),          // 56: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 57: twinstep.v1.Finding
+	(*v1.Hint)(nil),         // 58: twinstep.v1.Hint
+	(*v1.Prefix)(nil),       // 59: twinstep.v1.Prefix
+	(*Backlog)(nil),         // 60: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Proposal.call:type_name -> twinstep.ledger.Call
-	48, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	49, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	4,  // 3: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	6,  // 4: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	7,  // 5: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
 	10, // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
 	8,  // 7: twinstep.ledger.Command.close_accounts:type_name -> twinstep.ledger.CloseAccounts
-	49, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	50, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	17, // 9: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	18, // 10: twinstep.ledger.Command.end_tokens:type_name -> twinstep.ledger.EndTokens
 	19, // 11: twinstep.ledger.Command.readmit:type_name -> twinstep.ledger.Readmit
@@ -4055,7 +4131,7 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	11, // 15: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
 	12, // 16: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
 	13, // 17: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	50, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	51, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
 	26, // 19: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
 	23, // 20: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
 	24, // 21: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
@@ -4066,39 +4142,41 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	30, // 26: twinstep.ledger.Command.add_hint:type_name -> twinstep.ledger.AddHint
 	14, // 27: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
 	31, // 28: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	38, // 29: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
-	39, // 30: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
-	40, // 31: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	39, // 29: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
+	40, // 30: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
+	41, // 31: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
 	16, // 32: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
 	15, // 33: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	43, // 34: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	42, // 35: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	41, // 36: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
+	44, // 34: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	43, // 35: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	42, // 36: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
 	32, // 37: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
 	33, // 38: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
-	35, // 39: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
-	36, // 40: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
-	9,  // 41: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
-	37, // 42: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
-	51, // 43: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	5,  // 44: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	52, // 45: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	53, // 46: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	54, // 47: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
-	55, // 48: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	56, // 49: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	57, // 50: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
-	34, // 51: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	0,  // 52: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
-	58, // 53: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
-	59, // 54: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	45, // 55: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
-	50, // 56: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	34, // 39: twinstep.ledger.Command.deal:type_name -> twinstep.ledger.Deal
+	36, // 40: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
+	37, // 41: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
+	9,  // 42: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
+	38, // 43: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
+	52, // 44: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	5,  // 45: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	53, // 46: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	54, // 47: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	55, // 48: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
+	56, // 49: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	57, // 50: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	58, // 51: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
+	35, // 52: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	35, // 53: twinstep.ledger.Deal.jobs:type_name -> twinstep.ledger.DrawFor
+	0,  // 54: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
+	59, // 55: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
+	60, // 56: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	46, // 57: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
+	51, // 58: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -4144,6 +4222,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_RecallMore)(nil),
 		(*Command_Tick)(nil),
 		(*Command_HoldDraws)(nil),
+		(*Command_Deal)(nil),
 		(*Command_Miss)(nil),
 		(*Command_Hasten)(nil),
 		(*Command_GiveUp)(nil),
@@ -4157,7 +4236,7 @@ func file_twinstep_ledger_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
