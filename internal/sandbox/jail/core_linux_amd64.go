@@ -1,6 +1,7 @@
 package jail
 
 import (
+	"sync"
 	"time"
 	"unsafe"
 
@@ -21,6 +22,7 @@ const (
 type Stay struct {
 	// all is the thread's own set of cores, and only is the one that it keeps to. That is empty between stays.
 	all, only unix.CPUSet
+	core      int // the one in only
 	since     time.Time
 	stops     int
 }
@@ -31,19 +33,44 @@ func (s *Stay) consider(wasLong bool) {
 	case wasLong || s.stops > stopsBeforeStay && time.Since(s.since) > stayFor:
 		s.leave()
 	case s.stops == stopsBeforeStay:
-		var core uint32
-		var only unix.CPUSet
-		_, _, errno := unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0)
-		only.Set(int(core))
-		if s.since = time.Now(); errno == 0 && unix.SchedGetaffinity(0, &s.all) == nil && s.all != only && unix.SchedSetaffinity(0, &only) == nil {
-			s.only = only
+		s.since = time.Now()
+		s.begin()
+	}
+}
+
+// taken has the cores to which threads of this process keep. Two ranks that met on one would both wait while another core was idle.
+var taken struct {
+	sync.Mutex
+	unix.CPUSet
+}
+
+// begin takes the core on which the thread is, or else the next that is free.
+func (s *Stay) begin() {
+	var own uint32
+	if _, _, errno := unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&own)), 0, 0); errno != 0 || unix.SchedGetaffinity(0, &s.all) != nil || s.all.Count() == 1 {
+		return
+	}
+	const cores = 8 * int(unsafe.Sizeof(s.all))
+	taken.Lock()
+	for i := range cores {
+		if s.core = (int(own) + i) % cores; s.all.IsSet(s.core) && !taken.IsSet(s.core) {
+			taken.Set(s.core)
+			s.only.Set(s.core)
+			break
 		}
+	}
+	taken.Unlock()
+	if s.only != (unix.CPUSet{}) && unix.SchedSetaffinity(0, &s.only) != nil {
+		s.leave()
 	}
 }
 
 func (s *Stay) leave() {
 	if s.only != (unix.CPUSet{}) {
 		unix.SchedSetaffinity(0, &s.all)
+		taken.Lock()
+		taken.Clear(s.core)
+		taken.Unlock()
 	}
 	s.only, s.stops = unix.CPUSet{}, 0
 }

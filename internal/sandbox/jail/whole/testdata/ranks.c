@@ -128,7 +128,7 @@ static void pry(void) {
 			if (from == rank) big[0] = seen, t[n++] = (transfer){SEND, to, round, 0, overlaps ? other : big, bytes};
 			if (to == rank) t[n++] = (transfer){draw(&own, 2) * AWAITED, round % 4 ? from : -1, round, -1, other + at, bytes}, at += overlaps ? 0 : bytes;
 		}
-		t[n] = (transfer){PEEK, draw(&own, size + 1) - 1};
+		t[n] = (transfer){PEEK, draw(&own, size + 1) - 1, 0, 0, draw(&own, 4) ? other + (2 << 20) - 8191 - 256 : other, 40000};
 		exchange(t, n + 1, draw(&own, 2) ? ALL : draw(&own, 3));
 		for (int i = 0; i <= n; i++) note(t[i].flags), note(t[i].moved), note(t[i].peer), note(t[i].tag), t[i].flags |= AWAITED;
 		for (int i = 0; i < 2 << 20; i += 8191) note(other[i]);
