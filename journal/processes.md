@@ -50,13 +50,14 @@ It came after the code was written, and found no way to the host and no differen
 - Sleeping processes kept freed pages: eight held 241 to 302 MiB under a limit of 64. They now hold 48 to 61. By argument, the peak can still be three times the limit.
 - `MADV_WIPEONFORK` did nothing in silence, and `sigsuspend` could block `SIGKILL`.
 
-These are open. None was seen in a run.
+Its other findings had not been seen in a run. They were settled later:
 
-| finding | a fix |
+| finding | what was done |
 | --- | --- |
-| Calls can fill heap that was never given. In a build that names a function, only the step's time bounds that. | `put` refuses free heap. |
-| `Restore` lays out up to 256 executables before it checks the total, and the cache closes none. | Sum as they are added. |
-| `kill(-1)` with many shared mappings can take minutes, uncharged. | Bound the job's shared mappings, and charge in `publish`. |
-| A run that notes chunks reads the code again at each `exec`, on the step's time. | Read each path once. |
-| A ready process gets its handler one call late. | Deliver in `goOn`. |
-| `prlimit64` ignores its pid, and `MADV_DONTFORK` does nothing. | Refuse both. |
+| Calls could fill heap that was never given. | A buffer that begins in free heap gets `EFAULT`, as in Linux. |
+| `Restore` laid out up to 256 executables before it checked the total. | It checks after each. The cache still leaves those that it forgets to the garbage collector, since another job may be using them. |
+| `kill(-1)` with many shared mappings could take minutes, uncharged. | A process that another ends gets one copy, and passes on only the locks that it abandons. A turn is also charged for each pair of mappings. |
+| A run that notes chunks read the code again at each `exec`. | It reads each path once. |
+| `prlimit64` ignored its pid. | It acts on that process. |
+| A ready process gets its handler one call late. | Left. Linux does not promise that a running process is interrupted before its next call either. |
+| `MADV_DONTFORK` does nothing. | Left. Only a child that would crash at home can tell, and a refusal would fail programs that are right. |

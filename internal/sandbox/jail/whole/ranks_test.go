@@ -131,6 +131,21 @@ func TestRanksThatPryLearnNothingOfTheSchedule(t *testing.T) {
 	}
 }
 
+func TestARankThatLeavesItsMetersSendsAllBack(t *testing.T) {
+	t.Parallel()
+	f, p := captureRanks(t)
+	f.args = []string{"wanders"}
+	timed, counted := startOn(t, p, f.job(), 4, 0), startOn(t, p, f.job(), 1, 0)
+	for counted.translateFor = math.MaxInt; !timed.Exited; {
+		if err := errors.Join(step(timed), step(counted)); err != nil || timed.Fingerprint() != counted.Fingerprint() {
+			t.Fatalf("state %d differs: %v", timed.Steps, err)
+		} else if timed.lane.running.Counted && timed.caution > 0 {
+			return
+		}
+	}
+	t.Error("it never went back")
+}
+
 func TestWhatNoRankMayDoFailsTheJobAlikeOnAnyCores(t *testing.T) {
 	t.Parallel()
 	f, _ := captureRanks(t)

@@ -113,6 +113,17 @@ static uint64_t draw(uint64_t *state, uint64_t n) { return ((*state = compute(*s
 static void note(uint64_t x) { seen = compute(seen + x, 1); }
 __attribute__((noinline)) static void deep(int n) { volatile char room[1 << 16]; room[0] = n; if (n) deep(n - 1); note(room[0]); }
 
+// Both neighbours send at once, and it tries to see which was first: by one buffer for both, by a receive from any, or by waiting for either.
+static void race(int how) {
+	int a = (rank + 1) % size, b = (rank + size - 1) % size;
+	uint64_t own = rank, got[3] = {0};
+	transfer t[] = {{how == 1 ? 0 : DONE, -1, 99, -1, got + 2, 8}, {AWAITED, a, 99, -1, got, 8}, {AWAITED, b, 99, -1, got + (how > 0), 8}};
+	for (int i = 0; i <= (how == 1); i++) send(a, 99, &own, 8), send(b, 99, &own, 8);
+	exchange(t, 3, how == 2 ? ANY : ALL);
+	note(got[0]), note(got[1]), note(got[2]), exchange(t, 3, ALL);
+	if (how == 1) receive(-1, 99, 0, 0);
+}
+
 // It tries every way to learn of the schedule, and prints a digest of all that it has seen.
 static void pry(void) {
 	uint64_t common = seed, own = seed + rank + 1;
@@ -144,6 +155,7 @@ static void pry(void) {
 		default: { void *volatile p = malloc(draw(&own, 4 << 20)); note((uintptr_t)p), free(p); }
 		}
 		exchange(t, n, ALL);
+		race(round % 3);
 	}
 	dprintf(1, "%d saw %lx\n", rank, seen);
 }
@@ -154,6 +166,7 @@ static void act(const char *what) {
 	if (!strcmp(what, "ring")) ring();
 	else if (!strcmp(what, "rules")) rules();
 	else if (!strcmp(what, "pry")) pry();
+	else if (!strcmp(what, "wanders")) { for (long i = 0; rank == 2 && i < 60000000; i++) flag = i; ring(); }
 	else if (!strcmp(what, "maps")) ftruncate(open("m", O_RDWR | O_CREAT, 0600), 4096), mmap(0, 4096, PROT_READ, MAP_SHARED, 3, 0), receive(0, 0, 0, 0);
 	else if (!strcmp(what, "heaps")) for (int i = 0; i < 100 || (receive(0, 0, 0, 0), 0); i++) flag = (long)mmap(0, 1 << 20, 3, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 	else if (rank == 0 && !strcmp(what, "aborts")) for (;;) flag = compute(flag, 1000);
