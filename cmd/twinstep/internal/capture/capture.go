@@ -115,7 +115,9 @@ func (c *Check) Begin(command []string) ([]string, error) {
 		return nil, cli.BadInput(errors.New("a command needs no --arg: its arguments follow it"))
 	}
 	words := len(command)
-	command = mpi.WithoutLauncher(command)
+	if command = mpi.WithoutLauncher(command); c.Limits.Function != "" && mpi.IsLauncher(command[0]) {
+		return nil, cli.BadInput(errors.New("--function counts the calls of one process, and not those of several ranks: leave it out"))
+	}
 	variables, err := c.namedVariables()
 	if err != nil {
 		return nil, cli.BadInput(err)

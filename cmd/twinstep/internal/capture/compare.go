@@ -213,10 +213,8 @@ func (q *Comparison) judge(ctx context.Context) error {
 	if cpu.X86.HasAVX512F && !q.native.OneCore && slices.ContainsFunc(q.native.Home.Sent(), numericalLibrary.MatchString) {
 		q.say("Warning: the last digits of its results may differ from those at home, even if this job's do not. Its numerical library may use AVX-512 here, and never does in the jail.")
 	}
-	if moved, err := q.renumber(q.folder(bare)); err != nil {
+	if err := q.tidy(q.folder(bare)); err != nil {
 		return err
-	} else if moved > 0 {
-		q.say("Its ranks number their directories in another order in the jail. So %s had to be found by name.", terminal.Count(moved, "file"))
 	}
 	files, differences, err := outside.Compare([2]string{q.folder(jailed), q.folder(bare)}, q.native.Home.Keep)
 	if err != nil {

@@ -48,7 +48,7 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 	}
 	if err := second.Wait(); err != nil {
 		return q.failedOutside(err)
-	} else if _, err := q.renumber(again); err != nil {
+	} else if err := q.tidy(again); err != nil {
 		return err
 	}
 	harmless := []outside.Experiment{{q.folder(bare), again}}
@@ -218,19 +218,20 @@ func (q *Comparison) nameCause(ctx context.Context, compared [2]string, left []o
 	}
 	withJailsVariables, plain := q.native, q.folder("environment")
 	withJailsVariables.Env = kernel.Variables(q.native.Home)
+	const unknown = "and twinstep cannot tell why"
 	var cause string
 	hint := "Give it all that it needs with --file and --env. docs/port-your-model.md lists what is different in the jail."
 	if accountsForAll(q.inOtherJail(ctx, image.OtherMachine)) {
 		cause = "because it uses the machine's name or the size of its memory, which the jail makes up"
 	} else if _, err := withJailsVariables.Run(ctx, plain); err == nil && accountsForAll(outside.Experiment{q.folder(bare), plain}) {
 		cause = "because it uses a variable of your environment, which the jail does not pass on"
-	} else if cause = "and twinstep cannot tell why"; !q.native.Unconfined {
+	} else if cause = unknown; !q.native.Unconfined {
 		hint += " " + confinedHint
 	}
 	if q.hasThreads {
 		hint += " If its threads share out their work by how fast they run, have it use only one."
 	}
-	if q.hasRanks {
+	if q.hasRanks && cause == unknown {
 		hint += " Ranks that take messages as they come, with MPI_ANY_SOURCE or MPI_Waitany, get another order in the jail."
 	}
 	return cli.Exit(difference{errors.New("the jail gives it other results than it gets outside, " + cause)}, cli.ExitFailed,

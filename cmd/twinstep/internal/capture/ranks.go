@@ -89,7 +89,7 @@ func (q *Comparison) tryJailsOrder(ctx context.Context, left []outside.Differenc
 
 // orderMatters reports whether the run in the jail's order has removed one of these differences, or has changed a file that chance does not.
 func (q *Comparison) orderMatters(ordered string, left []outside.Difference, harmless []outside.Experiment) (bool, error) {
-	_, err := q.renumber(ordered)
+	err := q.tidy(ordered)
 	stillLeft, leftErr := q.differing(outside.Experiment{q.folder(jailed), ordered}, harmless...)
 	byOrder, orderErr := q.differing(outside.Experiment{q.folder(bare), ordered})
 	byChance, chanceErr := q.differing(harmless[0])
@@ -98,10 +98,17 @@ func (q *Comparison) orderMatters(ordered string, left []outside.Difference, har
 	}), errors.Join(err, leftErr, orderErr, chanceErr)
 }
 
-// renumber follows a run outside.
-func (q *Comparison) renumber(dir string) (moved int, err error) {
+// tidy follows a run outside.
+func (q *Comparison) tidy(dir string) error {
 	if !q.hasRanks {
-		return 0, nil
+		return nil
 	}
-	return outside.Renumber([2]string{q.folder(jailed), dir})
+	moved, changed, err := outside.Tidy([2]string{q.folder(jailed), dir})
+	if moved > 0 && dir == q.folder(bare) {
+		q.say("Its ranks number their directories in another order in the jail. So %s had to be found by name.", terminal.Count(moved, "file"))
+	}
+	if changed > 0 && dir == q.folder(bare) {
+		q.say("The warnings that your MPI prints outside the jail are not compared.")
+	}
+	return err
 }

@@ -93,8 +93,28 @@ func TestAFileIsRenumberedOnlyIfItsNameTellsWhichItIs(t *testing.T) {
 			os.WriteFile(filepath.Join(dirs[i], name), []byte(filepath.Base(name)), 0o600)
 		}
 	}
-	moved, err := Renumber(dirs)
+	moved, _, err := Tidy(dirs)
 	if _, left, _ := Compare(dirs, nil); moved != 2 || err != nil || len(left) != 6 {
 		t.Errorf("it moved %d, with the error %v, and left %v", moved, err, left)
+	}
+}
+
+func TestOnlyTheWarningsOfTheRealMPIAreDropped(t *testing.T) {
+	box := func(text string) string {
+		return strings.Repeat("-", 74) + "\n" + text + "\n" + strings.Repeat("-", 74) + "\n"
+	}
+	for _, c := range []struct {
+		jail, outside string
+		remains       bool
+	}{
+		{"heat 5\n", box("No port\nwas found.") + "heat 5\n" + box("Again.") + "[node-1:04711] 3 more\n[WARNING] yaksa: 2 leaked handle pool objects\n", false},
+		{"heat 5\n", "heat 5\n[WARNING] it melts\n", true},
+		{box("heat 5"), box("heat 6"), true},
+	} {
+		dirs := [2]string{holding(t, c.jail), holding(t, c.outside)}
+		_, _, err := Tidy(dirs)
+		if _, left, _ := Compare(dirs, nil); err != nil || (len(left) > 0) != c.remains {
+			t.Errorf("of %q against %q, there remains %v, %v", c.jail, c.outside, left, err)
+		}
 	}
 }

@@ -39,11 +39,17 @@ var mpiLibraries = []mpiLibrary{
 	{regexp.MustCompile(`^libmpi\.so\.40$`), "ompi_mpi_comm_world", "openmpi.so", "libc.so.6"},
 	{regexp.MustCompile(`^libmpi_mpifh\.so\.40$`), "ompi_init_f", "openmpi-fortran.so", "libmpi.so.40"},
 	{regexp.MustCompile(`^libmpi(ch)?\.so\.12$`), "MPI_Init", "mpich.so", "libc.so.6"},
+	// Those that are kept may be linked to UCX, which they never call. It rewrites the C library's code when it is loaded.
+	{regexp.MustCompile(`^libucs\.so\.0$`), "ucs_status_string", "empty.so", "libc.so.6"},
+	{regexp.MustCompile(`^libucm\.so\.0$`), "ucm_set_event_handler", "empty.so", "libc.so.6"},
+	{regexp.MustCompile(`^libuct\.so\.0$`), "uct_md_open", "empty.so", "libc.so.6"},
+	{regexp.MustCompile(`^libucp\.so\.0$`), "ucp_init_version", "empty.so", "libc.so.6"},
+	{regexp.MustCompile(`^libucc\.so\.1$`), "ucc_init_version", "empty.so", "libc.so.6"},
 }
 
 // MayReplace reports whether a file is worth giving to [Replace].
 func MayReplace(path string) bool {
-	return strings.Contains(filepath.Base(path), "mpi") || IsLauncher(path)
+	return strings.Contains(filepath.Base(path), "mpi") || strings.HasPrefix(filepath.Base(path), "libuc") || IsLauncher(path)
 }
 
 // Replace returns what takes the place of a shared library or a launcher, if that is Open MPI's or MPICH's.

@@ -96,6 +96,10 @@ func TestFortranAmongRanksGivesWhatTheRealLibrariesGive(t *testing.T) {
 	forEachMPI(t, "testdata/ranks.f90", func(p pair, _ string) { p.compare("-np 3 PROGRAM", 0) })
 }
 
+func TestWideCountsGiveWhatTheRealLibrariesGive(t *testing.T) {
+	forEachMPI(t, "testdata/wide.c", func(p pair, _ string) { p.compare("-np 3 PROGRAM", 0) })
+}
+
 func TestARealMPIGivesOurSumsOnlyInOurOrder(t *testing.T) {
 	forEachMPI(t, "testdata/launched.c", func(p pair, _ string) {
 		const arguments = "-np 5 PROGRAM sums"

@@ -63,7 +63,6 @@ int MPI_Cart_sub(MPI_Comm comm, const int kept[], MPI_Comm *to) {
 		if (kept[i]) part.sizes[part.dimensions] = whole->sizes[i], part.periodic[part.dimensions++] = whole->periodic[i];
 		else colour = colour * whole->sizes[i] + coordinates[i];
 	}
-	if (!IS_OPEN_MPI && part.dimensions == 0 && colour > 0) colour = MPI_UNDEFINED; /* MPICH gives a grid of no dimensions only to the first rank */
 	MPI_Comm_split(comm, colour, 0, to);
 	if (*to != MPI_COMM_NULL) communicator(*to)->grid = part;
 	return MPI_SUCCESS;

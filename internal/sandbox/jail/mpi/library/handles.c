@@ -56,4 +56,13 @@ CONVERT(Request, MPI_REQUEST_NULL)
 CONVERT(Win, MPI_WIN_NULL)
 CONVERT(Op, MPI_OP_NULL, MPI_MAX, MPI_MIN, MPI_SUM, MPI_PROD, MPI_LAND, MPI_BAND, MPI_LOR, MPI_BOR, MPI_LXOR, MPI_BXOR, MPI_MAXLOC, MPI_MINLOC, MPI_REPLACE, MPI_NO_OP)
 CONVERT(Message, MPI_MESSAGE_NULL, MPI_MESSAGE_NO_PROC)
+#else
+/* These are macros in MPICH 4.0, and functions later. */
+#define SAME(Kind) \
+	int (MPI_##Kind##_f2c)(MPI_Fint n) { return n; } \
+	MPI_Fint (MPI_##Kind##_c2f)(int handle) { return handle; }
+SAME(Comm) SAME(Group) SAME(Info) SAME(Errhandler) SAME(Request) SAME(Win) SAME(Op) SAME(Message) SAME(Type)
 #endif
+
+CALL(Status_c2f, (const MPI_Status *status, MPI_Fint *in_fortran), memcpy(in_fortran, status, sizeof *status))
+CALL(Status_f2c, (const MPI_Fint *in_fortran, MPI_Status *status), memcpy(status, in_fortran, sizeof *status))

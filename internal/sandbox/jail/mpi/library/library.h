@@ -150,7 +150,13 @@ void exchange_transfers(struct transfer[], int count, enum until);
 struct request *begin_collective(MPI_Comm, uint64_t *label);
 
 /* A predefined operation has no function. */
-struct operation { MPI_Op handle; MPI_User_function *function; bool commutes, is_fortrans; };
+struct operation {
+	MPI_Op handle;
+	void (*function)();
+	bool commutes;
+	enum { IN_C, IN_FORTRAN, WITH_STATE } form;
+	void *state;
+};
 struct operation operation_of(MPI_Op);
 void apply(const struct operation *, const void *left, void *right, int count, MPI_Datatype); /* right = left + right */
 

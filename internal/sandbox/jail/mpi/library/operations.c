@@ -13,9 +13,19 @@ CALL(Op_commutative, (MPI_Op op, int *commutes), *commutes = operation_of(op).co
 
 MPI_Fint twinstep_fortran_operation(MPI_User_function *function, int commutes) {
 	MPI_Op op;
-	add_operation((struct operation){MPI_OP_NULL, function, commutes, true}, &op);
+	add_operation((struct operation){MPI_OP_NULL, function, commutes, IN_FORTRAN}, &op);
 	return MPI_Op_c2f(op);
 }
+
+#ifndef OPEN_MPI
+/* The Fortran binding of MPICH 5 uses these. The state is never freed, since a reduction may outlive its operation. */
+int MPIR_fortran_false = 0, MPIR_fortran_true = 1;
+
+int MPIX_Op_create_x(void (*function)(), void (*free_state)(void *), int commutes, void *state, MPI_Op *op) {
+	add_operation((struct operation){MPI_OP_NULL, function, commutes, WITH_STATE, state}, op);
+	return MPI_SUCCESS;
+}
+#endif
 
 /* Each of these returns if it is the operation. */
 #define ON(name, result) \
@@ -51,8 +61,9 @@ static bool apply_predefined(MPI_Op op, const void *left, void *right, int count
 
 void apply(const struct operation *o, const void *left, void *right, int count, MPI_Datatype type) {
 	if (count == 0) return;
-	if (o->is_fortrans) return o->function((void *)left, right, &count, (MPI_Datatype *)&(MPI_Fint){MPI_Type_c2f(type)});
-	if (o->function) return o->function((void *)left, right, &count, &type);
+	if (o->form == IN_FORTRAN) return o->function(left, right, &count, &(MPI_Fint){MPI_Type_c2f(type)});
+	if (o->form == WITH_STATE) return o->function(left, right, (MPI_Count)count, type, o->state);
+	if (o->function) return o->function(left, right, &count, &type);
 	const struct type *t = type_of(type);
 	while (t->combiner == MPI_COMBINER_DUP) t = type_of(t->types[0]);
 	if (!apply_predefined(o->handle, left, right, count, t->arithmetic))

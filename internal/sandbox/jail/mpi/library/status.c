@@ -30,3 +30,9 @@ CALL(Get_elements, (const MPI_Status *status, MPI_Datatype type, int *count), *c
 CALL(Get_elements_x, (const MPI_Status *status, MPI_Datatype type, MPI_Count *count), *count = how_many(bytes_in(status), element_bytes(type)))
 CALL(Status_set_elements, (MPI_Status *status, MPI_Datatype type, int count), set_status(status, status->MPI_SOURCE, status->MPI_TAG, count * element_bytes(type)))
 CALL(Test_cancelled, (const MPI_Status *status, int *is), *is = CANCELLED(status) & 1)
+CALL(Status_set_cancelled, (MPI_Status *status, int is), CANCELLED(status) = (CANCELLED(status) & ~1) | (is != 0))
+
+#define FIELD(name, NAME) \
+	CALL(Status_get_##name, (const MPI_Status *status, int *value), *value = status->MPI_##NAME) \
+	CALL(Status_set_##name, (MPI_Status *status, int value), status->MPI_##NAME = value)
+FIELD(source, SOURCE) FIELD(tag, TAG) FIELD(error, ERROR)

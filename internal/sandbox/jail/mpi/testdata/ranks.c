@@ -228,6 +228,7 @@ static MPI_Comm some_grid(void) {
 	MPI_Cart_get(grid, dimensions, to, to + 3, to + 6);
 	EACH(dimensions) MPI_Cart_shift(grid, i, distance, to + 10 + 2 * i, to + 11 + 2 * i), to[6 + i] += periodic[i] * distance;
 	MPI_Cart_rank(grid, to + 6, to + 9), MPI_Cart_coords(grid, to[9], dimensions, to + 20), show("grid");
+	kept[pick(dimensions)] |= !IS_OPEN_MPI; /* MPICH 4.0 gives a grid of no dimensions only to the first rank */
 	MPI_Cart_sub(grid, kept, &part), MPI_Comm_free(&grid);
 	return part;
 }
