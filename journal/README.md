@@ -87,6 +87,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Processes take turns, and stay on one core while they make calls](processes.md) | 300 processes take 1.0 s, against 2.1 s when free to move. |
 | [Ranks run in parallel, and meet at standstills](lanes.md) | The same states on any number of cores. |
 | [Our own MPI of one rank, under the real names](one-rank-of-mpi.md) | 64 system calls, against 14,900 with 105 sockets. |
+| [An MPI of many ranks, with few system calls](mpi-library.md) | Three calls in place of six for each iteration of MITgcm's solver. |
 | [The trial runs in the jail, and captures what is opened](capture.md) | NumPy had needed 17 flags, and now needs none. |
 | [A job is told only facts about the lab's machine](only-facts.md) | One guess about old outputs had caused three of six known wrong answers. |
 | [Compare the jail with a run outside](comparing-outside.md) | No dispute can find a fault that every machine shares. |

@@ -1,4 +1,4 @@
-/* MPI-IO, as PnetCDF and HDF5 use it. Each rank moves its own data, and a collective call then waits for the others. */
+/* MPI-IO, as PnetCDF and HDF5 use it. views.c moves the data. */
 #include "library.h"
 #include <errno.h>
 #include <fcntl.h>
@@ -10,7 +10,7 @@ struct file {
 	MPI_Info hints;
 	MPI_Comm comm;
 	MPI_Status split; /* that of a collective call between its two halves */
-	/* The view: from the displacement on, the file is tiled with the layout, and shows only the layout's runs. */
+	/* The view. */
 	MPI_Offset displacement;
 	MPI_Datatype unit, layout;
 	MPI_Offset position, shared_position; /* in units */
@@ -100,14 +100,11 @@ CALL(File_get_view, (MPI_File handle, MPI_Offset *displacement, MPI_Datatype *un
 	struct file *f = file(handle);
 	*displacement = f->displacement, *unit = keep_type(f->unit), *layout = keep_type(f->layout), strcpy(representation, "native"))
 
-CALL(File_get_byte_offset, (MPI_File handle, MPI_Offset position, MPI_Offset *offset),
-	struct file *f = file(handle);
-	const struct type *layout = type_of(f->layout);
-	if (layout->size == 0) lacks("MPI_File_get_byte_offset for an empty view");
-	MPI_Offset skipped = position * type_of(f->unit)->size, tile = skipped / layout->size;
-	const struct run *r = layout->runs;
-	for (skipped %= layout->size; skipped >= r->bytes; r++) skipped -= r->bytes;
-	*offset = f->displacement + tile * extent_of(layout) + r->offset + skipped)
+static struct access access_at(const struct file *f, MPI_Offset position, char *data, MPI_Aint bytes) {
+	return (struct access){f->descriptor, f->displacement, type_of(f->layout), position * type_of(f->unit)->size, data, bytes};
+}
+
+CALL(File_get_byte_offset, (MPI_File handle, MPI_Offset position, MPI_Offset *offset), *offset = offset_in_file(access_at(file(handle), position, NULL, 1)))
 
 static void seek(struct file *f, MPI_Offset *position, MPI_Offset offset, int whence) {
 	if (whence == MPI_SEEK_END && !is_dense(type_of(f->layout))) lacks("MPI_File_seek to the end of a view with gaps");
@@ -121,46 +118,20 @@ CALL(File_seek_shared, (MPI_File handle, MPI_Offset offset, int whence),
 	MPI_Barrier(f->comm), seek(f, &f->shared_position, offset, whence), MPI_Barrier(f->comm))
 CALL(File_get_position_shared, (MPI_File handle, MPI_Offset *position), *position = file(handle)->shared_position)
 
-/* Returns how many bytes it moved, which is fewer at the end of the file, or -1. */
-static MPI_Aint move_run(struct file *f, bool writes, char *data, MPI_Aint bytes, MPI_Offset at) {
-	MPI_Aint done = 0, n = 1;
-	for (; done < bytes && n > 0; done += n)
-		if ((n = writes ? pwrite(f->descriptor, data + done, bytes - done, at + done) : pread(f->descriptor, data + done, bytes - done, at + done)) < 0) return -1;
-	return done;
-}
-
-/* The same through the view, after skipping some of its bytes. */
-static MPI_Aint move_in_view(struct file *f, bool writes, char *data, MPI_Aint bytes, MPI_Offset skipped) {
-	const struct type *layout = type_of(f->layout);
-	if (bytes == 0 || layout->size == 0) return 0;
-	if (is_dense(layout)) return move_run(f, writes, data, bytes, f->displacement + layout->runs[0].offset + skipped);
-	MPI_Offset tile = f->displacement + skipped / layout->size * extent_of(layout);
-	skipped %= layout->size;
-	for (MPI_Aint done = 0;; tile += extent_of(layout))
-		for (const struct run *r = layout->runs; r < layout->runs + layout->run_count; r++) {
-			if (skipped >= r->bytes) {
-				skipped -= r->bytes;
-				continue;
-			}
-			MPI_Aint wanted = r->bytes - skipped < bytes - done ? r->bytes - skipped : bytes - done;
-			MPI_Aint n = move_run(f, writes, data + done, wanted, tile + r->offset + skipped);
-			if (n < 0) return n;
-			if ((done += n) == bytes || n < wanted) return done;
-			skipped = 0;
-		}
-}
+enum manner { WITHOUT_WAITING, BY_ITSELF, WITH_ALL };
 
 /* Reads or writes at a position, and moves that on by all that was asked for. Only MPICH's own position stops at the end of the file, in a call that waits or is collective. */
-static int move(struct file *f, bool writes, bool waits, MPI_Offset *position, struct data data, MPI_Status *status) {
+static int move(struct file *f, bool writes, enum manner manner, MPI_Offset *position, struct data data, MPI_Status *status) {
 	const struct type *t = type_of(data.type);
 	MPI_Aint bytes = data.count * t->size, unit_bytes = type_of(f->unit)->size;
 	char *packed = is_dense(t) ? NULL : allocate(bytes);
 	if (packed && writes) pack(data.buffer, data.type, packed, bytes);
-	MPI_Aint done = move_in_view(f, writes, packed ? packed : (char *)data.buffer + t->runs[0].offset, bytes, *position * unit_bytes);
+	struct access a = access_at(f, *position, packed ?: (char *)data.buffer + t->runs[0].offset, bytes);
+	MPI_Aint done = !writes ? read_view(a) : manner == WITH_ALL ? write_views_together(a, f->comm) : write_view(a);
 	int result = outcome(done);
 	if (packed && !writes) unpack(packed, done, data.buffer, data.type);
 	free(packed);
-	if (done >= 0 && bytes > 0) *position += (!IS_OPEN_MPI && waits && position == &f->position ? done : bytes) / unit_bytes;
+	if (done >= 0 && bytes > 0) *position += (!IS_OPEN_MPI && manner != WITHOUT_WAITING && position == &f->position ? done : bytes) / unit_bytes;
 	set_status(status, 0, 0, done > 0 ? done : 0);
 	return result;
 }
@@ -173,7 +144,7 @@ static int move_in_order(struct file *f, bool writes, struct data data, MPI_Stat
 	MPI_Allgather(MPI_IN_PLACE, 0, MPI_OFFSET, units, 1, MPI_OFFSET, f->comm);
 	EACH(c->rank) at += units[i];
 	EACH(c->group.size) f->shared_position += units[i];
-	return move(f, writes, true, &at, data, status);
+	return move(f, writes, BY_ITSELF, &at, data, status);
 }
 
 static MPI_Offset *shared_position(MPI_File handle, const char *call) {
@@ -188,12 +159,12 @@ static int together(MPI_File handle, int result) {
 
 #define GIVEN ((struct data){(void *)buffer, count, type})
 #define ALONE(name, writes, position, ...) \
-	int MPI_File_##name(MPI_File handle, __VA_ARGS__, MPI_Status *status) { return move(file(handle), writes, true, position, GIVEN, status); } \
-	AT_ONCE(name, writes, false, position, __VA_ARGS__)
-#define AT_ONCE(name, writes, waits, position, ...) \
+	int MPI_File_##name(MPI_File handle, __VA_ARGS__, MPI_Status *status) { return move(file(handle), writes, BY_ITSELF, position, GIVEN, status); } \
+	AT_ONCE(name, writes, WITHOUT_WAITING, position, __VA_ARGS__)
+#define AT_ONCE(name, writes, manner, position, ...) \
 	int MPI_File_i##name(MPI_File handle, __VA_ARGS__, MPI_Request *request) { \
 		MPI_Status status = {0}; \
-		int result = move(file(handle), writes, waits, position, GIVEN, &status); \
+		int result = move(file(handle), writes, manner, position, GIVEN, &status); \
 		finished_request(request, &status); \
 		return result; \
 	}
@@ -206,8 +177,8 @@ static int together(MPI_File handle, int result) {
 	CALL(File_##name##_end, (MPI_File handle, access void *buffer, MPI_Status *status), if (status != MPI_STATUS_IGNORE) *status = file(handle)->split)
 #define ALONE_OR_TOGETHER(name, writes, access, position, ...) \
 	ALONE(name, writes, position, __VA_ARGS__) \
-	AT_ONCE(name##_all, writes, true, position, __VA_ARGS__) \
-	TOGETHER(name##_all, access, move(file(handle), writes, true, position, GIVEN, status), __VA_ARGS__)
+	AT_ONCE(name##_all, writes, BY_ITSELF, position, __VA_ARGS__) \
+	TOGETHER(name##_all, access, move(file(handle), writes, WITH_ALL, position, GIVEN, status), __VA_ARGS__)
 #define DATA(access) access void *buffer, int count, MPI_Datatype type
 #define EVERY_FORM(verb, writes, access) \
 	ALONE_OR_TOGETHER(verb, writes, access, &file(handle)->position, DATA(access)) \

@@ -160,6 +160,14 @@ struct operation {
 struct operation operation_of(MPI_Op);
 void apply(const struct operation *, const void *left, void *right, int count, MPI_Datatype); /* right = left + right */
 
+/* Some bytes of a file. From the displacement on, it is tiled with the layout, and only the layout's runs count. */
+struct access { int descriptor; MPI_Offset displacement; const struct type *layout; MPI_Offset skipped; char *data; MPI_Aint bytes; };
+MPI_Offset offset_in_file(struct access);
+/* These return how many bytes they have moved, which is fewer at the end of the file, or -1. */
+MPI_Aint read_view(struct access);
+MPI_Aint write_view(struct access);
+MPI_Aint write_views_together(struct access, MPI_Comm);
+
 /* COLLECTIVE defines a call and its form that does not block, from an expression that begins a request. */
 #define BARE(...) __VA_ARGS__
 #define LATER(name, parameters, begun) CALL(I##name, (BARE parameters MPI_Comm comm, MPI_Request *request), hand_over(begun, request))

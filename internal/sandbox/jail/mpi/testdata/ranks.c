@@ -251,7 +251,7 @@ static MPI_Comm some_communicator(void) {
 
 /* Every view tiles the file with no gaps, since what those hold is undefined. */
 static MPI_Datatype some_view(void) {
-	int grid[2] = {0}, order = pick(2) ? MPI_ORDER_C : MPI_ORDER_FORTRAN, parts[] = {1 + pick(4), 1 + pick(4)};
+	int grid[2] = {0}, order = pick(2) ? MPI_ORDER_C : MPI_ORDER_FORTRAN, parts[] = {1 + pick(24), 1 + pick(24)};
 	MPI_Dims_create(size, 2, grid);
 	int sizes[] = {grid[0] * parts[0], grid[1] * parts[1]}, starts[] = {rank / grid[1] * parts[0], rank % grid[1] * parts[1]};
 	int ways[] = {MPI_DISTRIBUTE_BLOCK, MPI_DISTRIBUTE_CYCLIC}, blocks[] = {MPI_DISTRIBUTE_DFLT_DARG, 1 + pick(parts[1])};
@@ -285,6 +285,23 @@ static void files(void) {
 	MPI_Barrier(comm), MPI_File_set_size(f, 5), MPI_Barrier(comm), MPI_File_get_size(f, offsets + 4), MPI_File_close(&f), show("file");
 }
 
+/* The ranks write short runs over several megabytes, and leave gaps in which the old contents must stay. The read passes the end of the file. */
+static void large_file(void) {
+	enum { RUN = 111, RUNS = 1000 };
+	MPI_File f;
+	MPI_Datatype view;
+	int stride = 9 * RUN;
+	MPI_Comm_size(MPI_COMM_WORLD, &size), MPI_Type_vector(RUNS + 9, RUN, stride, MPI_INT, &view), MPI_Type_commit(&view);
+	MPI_File_open(MPI_COMM_WORLD, "large", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &f);
+	if (rank == 0) EACH(RUNS) MPI_File_write(f, from + i, stride, MPI_INT, IGNORED);
+	MPI_File_sync(f), MPI_Barrier(MPI_COMM_WORLD), MPI_File_set_view(f, rank * RUN * sizeof(int), MPI_INT, view, "native", MPI_INFO_NULL);
+	MPI_File_write_at_all(f, 5, from, rank == 1 ? 0 : RUN * RUNS - 9, MPI_INT, IGNORED), MPI_File_sync(f), MPI_Barrier(MPI_COMM_WORLD);
+	MPI_File_read_at(f, 3, to, RUN * (RUNS + 2), MPI_INT, IGNORED), memset(to + RUN * RUNS - 3, 0, 3 * RUN * sizeof(int)), show("own runs");
+	MPI_File_set_view(f, 0, MPI_INT, MPI_INT, "native", MPI_INFO_NULL);
+	for (int part = 0; part < 9; part++) MPI_File_read(f, to, RUN * RUNS, MPI_INT, IGNORED), show("large file");
+	MPI_File_close(&f);
+}
+
 int main(int argc, char **argv) {
 	char name[32];
 	MPI_Init(&argc, &argv), MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -295,6 +312,7 @@ int main(int argc, char **argv) {
 			int sizes[5] = {0, dimensions > 3 && ranks % 6 == 0 ? 2 : 0};
 			MPI_Dims_create(ranks, dimensions, sizes), fprintf(out, "%d is %d %d %d %d %d\n", ranks, sizes[0], sizes[1], sizes[2], sizes[3], sizes[4]);
 		}
+	large_file();
 	EACH(atoi(argv[2])) {
 		MPI_Group group;
 		seed = 100000 * atoi(argv[1]) + i, comm = MPI_COMM_WORLD;
