@@ -34,6 +34,7 @@ var (
 	errEnrolAgain = connect.NewError(connect.CodeUnauthenticated, errors.New("this key is not enrolled; enrol again"))
 	errReplaced   = connect.NewError(connect.CodeAlreadyExists, errors.New("another key has enrolled under this name"))
 	errLapsed     = apierror.Unavailable("%w", auth.ErrLapsed)
+	errShed       = errors.New("another node can serve this worker better")
 	errTwin       = errors.New("another connection has this worker's key; does a copy of its directory run elsewhere?")
 )
 
@@ -158,8 +159,8 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 			}
 		case <-alarm.C:
 		case <-ctx.Done():
-			if context.Cause(ctx) == errTwin {
-				return apierror.Unavailable("%w", errTwin)
+			if why := context.Cause(ctx); why == errTwin || why == errShed {
+				return apierror.Unavailable("%w", why)
 			}
 			return apierror.Unavailable("node %d has ended the stream", f.cfg.Node)
 		}

@@ -56,7 +56,7 @@ func (f *Fleet) PaceHandshakes(ctx context.Context) { f.handshakes.Run(ctx) }
 // dismissAll ends every stream within the node's pace. The workers carry on working, and dial again.
 func (f *Fleet) dismissAll() {
 	pace := f.Pace()
-	f.attendees.each(func(a *attendee) { a.dismissWithin(pace) })
+	f.attendees.each(func(a *attendee) { a.dismissWithin(pace, nil) })
 }
 
 // Evacuate dismisses so many workers that all are gone within the longest pace, if it is called again after each
@@ -80,11 +80,13 @@ func (f *Fleet) Shed(count int) {
 		}
 		f.attendees.each(func(a *attendee) {
 			if beat := a.heartbeat.Load(); count > 0 && len(beat.GetAnswering()) == 0 && len(beat.GetProgress()) > 0 == running {
-				a.dismissWithin(pace)
+				a.dismissWithin(pace, errShed)
 				count--
 			}
 		})
 	}
 }
 
-func (a *attendee) dismissWithin(pace time.Duration) { time.AfterFunc(rand.N(pace+1), a.dismiss) }
+func (a *attendee) dismissWithin(pace time.Duration, why error) {
+	time.AfterFunc(rand.N(pace+1), func() { a.end(why) })
+}

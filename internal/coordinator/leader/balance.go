@@ -40,12 +40,28 @@ func (s *shares) note(node uint32, workers *uint32, now time.Time) uint32 {
 	return sum / max(nodes, 1)
 }
 
-// surplus returns how many workers a node should let go at one relay: few, since
+// Surplus returns how many workers a node should let go at one relay: few, since
 // each costs a handshake, and none in a fleet too small for it to matter.
-func surplus(workers, fairShare int) int {
+func Surplus(workers, fairShare int) int {
 	const tolerated, mostAtOnce = 100, 50
 	if fairShare == 0 {
 		return 0 // the leader has no count yet
 	}
 	return max(0, min((workers-fairShare-fairShare/8-tolerated)/8, mostAtOnce))
+}
+
+// After a failover, one node may take its new workers sooner than another. To send those on would add to the rush.
+const lastingSurplus = time.Minute
+
+// A balancer lets a node's workers go only once its surplus has lasted.
+type balancer struct{ since time.Time }
+
+func (b *balancer) leaving(surplus int, now time.Time) int {
+	if surplus == 0 || b.since.IsZero() {
+		b.since = now
+	}
+	if now.Sub(b.since) < lastingSurplus {
+		return 0
+	}
+	return surplus
 }

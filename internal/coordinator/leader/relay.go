@@ -45,6 +45,7 @@ func (l *Leadership) RelayHeartbeats(ctx context.Context) {
 	workers := l.workers
 	var toldTerm uint64 // whose leader knows of all this node's workers
 	var toldAt time.Time
+	var balance balancer
 	var triedTerm uint64
 	var heardAt time.Time // of that term's leader, or when we first tried
 	for notify.Sleep(ctx, notify.UntilBeat(max(relayGap, l.ledger.CommitGap()))) {
@@ -79,7 +80,7 @@ func (l *Leadership) RelayHeartbeats(ctx context.Context) {
 		if status.Leader != l.cfg.Node {
 			l.ledger.SetCommitGap(time.Duration(response.CommitGapMs) * time.Millisecond)
 		}
-		workers.Shed(surplus(workers.Size(), int(response.FairShare)))
+		workers.Shed(balance.leaving(Surplus(workers.Size(), int(response.FairShare)), time.Now()))
 	}
 }
 

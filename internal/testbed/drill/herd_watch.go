@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/coordinator/leader"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/testbed/crowd"
 	"github.com/twinstep/twinstep/internal/testbed/local"
@@ -68,18 +69,21 @@ func (w *herdWatch) readEvents() error {
 // awaitSettled waits until every worker has a stream, and the nodes have stopped evening out their shares.
 func (w *herdWatch) awaitSettled(ctx context.Context) error {
 	const calm = 2 * time.Second
-	err := w.until(ctx, "workers to connect", func() (int, error) {
+	return w.until(ctx, "workers to connect", func() (int, error) {
 		before, left := len(w.events), w.workers
 		err := errors.Join(sleep(ctx, calm), w.readEvents())
 		for _, e := range w.events {
 			left += map[string]int{crowd.Attended: -1, crowd.Dropped: 1}[e.What]
 		}
+		w.attending = nil
+		for _, n := range w.client.Nodes(ctx) {
+			w.attending = append(w.attending, int(n.Status.GetWorkers()))
+		}
+		if most := slices.Max(w.attending); left == 0 && leader.Surplus(most, w.workers/w.Nodes) > 0 {
+			return most, err
+		}
 		return max(left, len(w.events)-before), err
 	})
-	for _, n := range w.client.Nodes(ctx) {
-		w.attending = append(w.attending, int(n.Status.GetWorkers()))
-	}
-	return err
 }
 
 // spend says what the nodes used for one part of the drill.
