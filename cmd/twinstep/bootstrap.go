@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -80,6 +81,7 @@ const ballastBytes = 48 << 20
 
 func coordinatorCommand() *cobra.Command {
 	var (
+		rehearsedRun        time.Duration
 		configFile, dataDir string
 		lost, noMachine     []int
 		programs            sandbox.Config
@@ -118,6 +120,7 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 					return cli.BadInput(fmt.Errorf("--no-machine: node %d must also be in --lost", node))
 				}
 			}
+			cfg.RehearsedRun = rehearsedRun
 			cfg.Lost, cfg.NoMachine, cfg.Programs, cfg.NoteFolders = lost, noMachine, programs, noteFolders(configFile, dataDir)
 			if path := cli.StateFile(cfg.CA.Pin(), ""); path != "" {
 				cfg.StateFolder = filepath.Dir(path)
@@ -161,6 +164,10 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 	// Lets a cluster whose disks are all old go on without one of its machines. It is off because that machine's disk may be the newest.
 	// Turn it on beside --lost, when the nodes ask for it. See journal/bugs/break-storage3-3-advice-for-five-nodes.md.
 	command.Flags().IntSliceVar(&noMachine, "no-machine", nil, "with --lost: do not wait for `NODE,...`, which can never start")
+	// Lets a drill's sleeping runs be scheduled as long ones. It is off because it falsifies the referee's timing. Turn it on only in
+	// a rehearsal. Without it, a quarter of 30,000 workers got work. See journal/herd.md.
+	command.Flags().DurationVar(&rehearsedRun, "rehearsed-run", 0, "rehearse: take every run to last at least this long")
+	command.Flags().MarkHidden("rehearsed-run")
 	command.MarkFlagRequired("config")
 	command.MarkFlagRequired("data")
 	cli.AddSandboxFlags(command, &programs)

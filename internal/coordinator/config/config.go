@@ -89,6 +89,8 @@ type Config struct {
 
 	// CallerBytes, if set, takes the place of [CallerMemoryBytes].
 	CallerBytes int64 `json:"-"`
+	// RehearsedRun is the least that the referee times any run at. It is for drills whose workers sleep through their runs.
+	RehearsedRun time.Duration `json:"-"`
 
 	// Programs says whether this node referees native builds. It comes from flags.
 	Programs sandbox.Config `json:"-"`

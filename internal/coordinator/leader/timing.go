@@ -47,7 +47,7 @@ func (l *Leadership) TimeBatches(ctx context.Context, timer Timer) {
 				defer inHand.Delete(job)
 				run, err := timer(ctx, lab, job.Spec)
 				if err == nil {
-					l.leading(func(s *schedule.Scheduler, _ ledger.Reader) { s.Timed(job, run) })
+					l.leading(func(s *schedule.Scheduler, _ ledger.Reader) { s.Timed(job, max(run, l.cfg.RehearsedRun)) })
 				} else if ctx.Err() == nil {
 					l.log.Warn("cannot time a batch, so none of its runs can time out yet", "job", job.Name, "error", err)
 					notify.Sleep(ctx, 5*time.Second)

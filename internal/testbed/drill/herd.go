@@ -157,18 +157,16 @@ func (h Herd) play(ctx context.Context, r *rehearsal) error {
 	return dropped
 }
 
-// shareCores restarts the nodes on their own cores, and returns the rest, or nil for any.
+// shareCores restarts the nodes on their own cores, and tells them how long a run takes. It returns the other cores.
 func (h Herd) shareCores(ctx context.Context, r *rehearsal) ([]int, error) {
-	if h.NodeCores == 0 {
-		return nil, nil
-	}
 	cores := local.Cores()
-	if len(cores) <= h.NodeCores*r.Nodes {
+	if h.NodeCores > 0 && len(cores) <= h.NodeCores*r.Nodes {
 		return nil, fmt.Errorf("--node-cores %d takes Linux, and more than %d cores", h.NodeCores, h.NodeCores*r.Nodes)
 	}
 	for _, node := range r.cluster.Coordinators {
 		node.Cores, cores = cores[:h.NodeCores], cores[h.NodeCores:]
-		if err := node.Restart(); err != nil {
+		node.Kill()
+		if err := node.Start("--rehearsed-run", h.Run.String()); err != nil {
 			return nil, err
 		}
 		if _, err := r.cluster.Healthy(ctx); err != nil {
