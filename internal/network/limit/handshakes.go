@@ -22,8 +22,8 @@ const (
 	handshakeBurst = 256
 	// Of so many turns, one is kept for those that are not urgent, since anybody can claim to be.
 	turnsPerRound = 4
-	// This many handshakes keep a core busy for about 10 ms.
-	turnsPerYield = 16
+	// These many handshakes keep a core busy for about 10 and 100 ms. Jobs wait for urgent callers, so those may delay others more.
+	turnsPerYield, urgentTurnsPerYield = 16, 128
 )
 
 // A Pacer spaces out handshakes, so that a crowd of new connections leaves time for the old ones.
@@ -65,8 +65,10 @@ func (p *Pacer) Await(urgent bool) error {
 // Run gives turns to those that wait, until ctx ends.
 func (p *Pacer) Run(ctx context.Context) {
 	for turn := 1; p.turns.Wait(ctx) == nil; turn++ {
-		if turn%turnsPerYield == 0 {
-			yield(ctx)
+		if p.urgent.waiting.Load() == 0 && turn%turnsPerYield == 0 {
+			notify.Sleep(ctx, min(yield(), longestInLine))
+		} else if turn%urgentTurnsPerYield == 0 {
+			yield()
 		}
 		first := p.urgent.next
 		if turn%turnsPerRound == 0 {
@@ -85,10 +87,10 @@ func (p *Pacer) Run(ctx context.Context) {
 	}
 }
 
-// yield waits until every goroutine that is ready has had a core, and then for as long again. No fixed
+// yield waits until every goroutine that is ready has had a core, and returns how long that took. No fixed
 // rate suits every load and machine, and a long queue for the cores would hold up Raft's heartbeats too.
-func yield(ctx context.Context) {
+func yield() time.Duration {
 	began := time.Now()
 	runtime.Gosched()
-	notify.Sleep(ctx, min(time.Since(began), longestInLine))
+	return time.Since(began)
 }
