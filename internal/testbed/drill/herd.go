@@ -144,6 +144,7 @@ func (h Herd) play(ctx context.Context, r *rehearsal) error {
 	if h.KillLeader && w.killedAt.IsZero() {
 		return errors.New("the batch ended before its peak, so no leader was killed: try more workers")
 	}
+	w.tellOfPause(b.Last().Results)
 	stories, err := r.stories(ctx, b)
 	if err != nil {
 		return err

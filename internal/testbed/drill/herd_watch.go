@@ -33,9 +33,9 @@ type herdWatch struct {
 	events    []crowd.Event // each worker's are in order
 	readBytes map[*local.Process]int
 
-	attending []int // each node's workers, when the fleet had settled
-	killedAt  time.Time
-	orphans   int // the workers of the node that was killed
+	attending        []int // each node's workers, when the fleet had settled
+	killedAt, goneAt time.Time
+	orphans          int // the workers of the node that was killed
 }
 
 func (w *herdWatch) crashes() (err error) {
@@ -135,6 +135,7 @@ func (w *herdWatch) longestHolds(ctx context.Context, node int) string {
 func (w *herdWatch) kill(ctx context.Context, leader *local.Process, b *promise.Batch) error {
 	w.killedAt, w.orphans = time.Now(), w.attending[slices.Index(w.cluster.Coordinators, leader)]
 	leader.Kill()
+	w.goneAt = time.Now()
 	first := -1
 	err := w.until(ctx, "results to come again", func() (int, error) {
 		now, err := w.client.Batch(ctx, b.Name)
@@ -150,6 +151,19 @@ func (w *herdWatch) kill(ctx context.Context, leader *local.Process, b *promise.
 		w.Say("The leader was killed with %d workers, when at most %d jobs had ended. The lab saw more results %.1f s later.", w.orphans, first, time.Since(w.killedAt).Seconds())
 	}
 	return err
+}
+
+// tellOfPause goes by the times in the ledger, which a slow answer to the lab does not change.
+func (w *herdWatch) tellOfPause(results []promise.Result) {
+	var afterMs []int64
+	for _, r := range results {
+		if !w.killedAt.IsZero() && r.EndedMs > w.goneAt.UnixMilli() {
+			afterMs = append(afterMs, r.EndedMs-w.killedAt.UnixMilli())
+		}
+	}
+	if len(afterMs) > 0 {
+		w.Say("The new leader's first result is dated %.1f s after the kill.", float64(slices.Min(afterMs))/1000)
+	}
 }
 
 func (w *herdWatch) runsByRound(bell crowd.Bell) (runs []int) {
