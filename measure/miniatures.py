@@ -78,13 +78,16 @@ def large_night(rng: Random, cores: int = CORES, attacked: bool = False) -> Row:
     """100,000 runs of 1.5 hours on 40,000 slots, most of them rented. Of the machines, 10% are replaced each hour."""
     hour_s, slots = 12, fleet_slots(cores)
     share, gb = slots / 40_000, 1e9 * hour_s / 3600
-    jobs = []
+    jobs: list[Row] = []
     for i in range(round(100_000 * share)):
         run_s = hour_s * min(4, rng.lognormvariate(math.log(1.5) - 0.125, 0.5))
         cells, saved = round(rng.uniform(2, 6) * gb / 16), round(rng.uniform(0.1, 0.3) * gb / 8)
         steps = round(run_s / COAST_CELL_S / cells)
         jobs.append({"name": f"m{i:05}", "program": "coast", "steps": steps, "run_s": run_s, "output_bytes": 8 * saved,
                      "files": ["models/forcing.bin"], "args": [str(n) for n in (rng.getrandbits(31), steps, cells, saved)]})
+    guess = Random(jobs[0]["args"][0])
+    for job in jobs:
+        job["declared_s"] = job["run_s"] * guess.uniform(0.8, 1.2)
     hostile, volunteers = math.ceil(slots * (0.1 if attacked else 0.02)), round(slots * 0.08)
     honest: list[Row] = [{"owner": f"home-{i}", **VOLUNTEER} for i in range(volunteers)]
     while (left := slots - hostile - sum(m.get("slots", 1) for m in honest)) > 0:

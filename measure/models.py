@@ -85,4 +85,4 @@ def add(rig: Rig, folder: Path, load: Row, programs: set[str], own_builds: list[
 
 def line(job: Row) -> Row:
     """A job as its batch file has it. An executable's `steps` are its own time steps, and twinstep chooses others."""
-    return {key: job[key] for key in job if key not in ("run_s", "output_bytes") and (key != "steps" or "args" not in job)}
+    return {key: job[key] for key in job if key not in ("run_s", "declared_s", "output_bytes") and (key != "steps" or "args" not in job)}

@@ -35,7 +35,8 @@ def describe(load: Row, machines: list[Machine], runs_s: list[float], stretch: f
     return {
         **(EXECUTABLE if "args" in jobs[0] else STEP_FUNCTION), "Loss": load["loss"], "SharedBytes": load.get("shared_bytes", 0),
         "NodeMbit": load["links"]["node_mbit"] / stretch, "LabMbit": load["links"]["lab_mbit"] / stretch, "Bucket": bool(load.get("bucket")),
-        "Jobs": [{"Seconds": run_s, "OutputBytes": job["output_bytes"], "StateBytes": load.get("state_bytes", job["output_bytes"])}
+        "Jobs": [{"Seconds": run_s, "Declared": job.get("declared_s", 0) * stretch,
+                  "OutputBytes": job["output_bytes"], "StateBytes": load.get("state_bytes", job["output_bytes"])}
                  for job, run_s in zip(jobs, runs_s)],
         "Machines": [{"Owner": m.owner, "Slots": m.slots, "Declared": declared[m.owner], "Speed": m.speed, "Trusted": m.trusted,
                       "Interchangeable": m.interchangeable,

@@ -10,14 +10,8 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const (
-	// A run that is younger than this signs nothing: it is cheaper to repeat than to finish.
-	signAfter = 500 * time.Millisecond
-
-	// Between two shared checkpoints a run grows by an eighth, or by an hour if that is less. They also take no more
-	// than a fiftieth of its time, so a folder that is overloaded gets fewer.
-	sharesPerAge, longestShareGap, runPerShare = 8, time.Hour, 50
-)
+// A run that is younger than this signs nothing: it is cheaper to repeat than to finish.
+const signAfter = 500 * time.Millisecond
 
 // A keeper is the [trace.Keeper] of one run.
 type keeper struct {
@@ -96,7 +90,7 @@ func (k *keeper) share(d *draft) {
 		if err := k.estate.add(prefix, age, d.File); err != nil && !k.disk.closed.Load() {
 			k.w.cfg.Log.Warn("cannot write a checkpoint to the shared folder", "attempt", k.run.Task.Attempt, "error", err)
 		}
-		k.shareAt.Store(int64(age + max(min(age/sharesPerAge, longestShareGap), runPerShare*time.Since(d.began))))
+		k.shareAt.Store(int64(age + trace.ShareGap(age, time.Since(d.began))))
 		k.w.tell(func(time.Time) { k.w.planner.Shared(k.run.ID) })
 	}()
 }

@@ -86,7 +86,11 @@ func mayBeConvicted(job *Job, a *Attempt) bool {
 
 // AllHeard reports whether these attempts may decide a job, as far as other workers' roots go. A root that is still
 // owed may be the one honest worker's, so only a trusted replay can do without it.
+// A replay that was only begun to save time still waits for the runs that are on time. It may share a fault with the first run.
 func AllHeard(job *Job, deciders []*Attempt) bool {
+	if job.Result == nil && has(job, (*Attempt).GetHurried) && has(job, func(a *Attempt) bool { return UnderWay(a) && !Trusted(a) }) {
+		return false
+	}
 	return ExpectedRuns(job) == 0 && len(Debts(job)) == 0 || slices.ContainsFunc(deciders, Trusted)
 }
 

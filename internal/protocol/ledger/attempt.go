@@ -52,7 +52,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	}
 	t.counters.Attempt++
 	a := t.attemptBy(w)
-	a.Id, a.Urgent, a.Platform, a.Finishes = t.counters.Attempt, c.Urgent, c.Platform, c.Finishes
+	a.Id, a.Urgent, a.Platform, a.Finishes, a.Hurried = t.counters.Attempt, c.Urgent, c.Platform, c.Finishes, c.Hurried
 	a.GrantedMs, a.SinceMs, a.AllowedMs = t.nowMs, t.ClockMs(), c.AllowedMs
 	if w.awaitsVerdict() {
 		t.raise(w, &w.ConfirmsFrom, t.Horizon())

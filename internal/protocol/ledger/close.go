@@ -80,6 +80,9 @@ func (t *tx) opened(h Held, state *pb.Opened) {
 	game.OpenedFor(h.Job, h.Attempt).Opened = state
 	t.useBlob(state.Snapshot, t.batches[h.Job.Batch].Name)
 	t.withdraw(h.Attempt)
+	if h.Interchangeable { // such machines come and go, and no other has the output
+		t.askEarly(h.Job)
+	}
 }
 
 // dropStates lets go of those that no finish needs any more.
@@ -90,6 +93,12 @@ func (t *tx) dropStates(job *ledgerpb.Job) {
 			a.Opened = nil
 		}
 	}
+}
+
+// ReadContradicts reports whether a running attempt's prefix differs from a root of its job.
+func ReadContradicts(r Reader, job *ledgerpb.Job, committed *ledgerpb.Attempt, signed trace.Prefix) bool {
+	outline, ok := r.Get(outlineKey(job, game.CommitmentOf(committed)))
+	return ok && !trace.Prefix(outline).Extends(signed)
 }
 
 func mayFinish(job *ledgerpb.Job, w *Worker, c *ledgerpb.Grant) bool {

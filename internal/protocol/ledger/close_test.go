@@ -150,3 +150,20 @@ func TestAGambleThatIsLostAsAnHeirRecallsWhatItsMachineHasWon(t *testing.T) {
 		t.Errorf("%s, after %s", Describe(won), Describe(job))
 	}
 }
+
+// The trusted worker shares the first one's fault, so only the check can save the job.
+func TestAHurriedReplayDoesNotTakeThePlaceOfACheckThatIsOnTime(t *testing.T) {
+	faulty := Player{Kind: Lie, Step: 200}
+	l := newLoss(t, faulty, &pb.BatchOptions{})
+	alike := l.seat("depot", faulty)
+	l.measure(alike, pb.Action_ACTION_TRUST)
+	l.do(&ledgerpb.Grant{Batch: 1, After: 2, Worker: alike.Id, Hurried: true})
+	l.Do(l.Run(alike.Held[0]))
+	if l.answerAll(l.job); l.job.Result != nil || !game.UnderWay(l.checker.Attempt) {
+		t.Fatal(Describe(l.job))
+	}
+	l.Do(l.Run(l.checker))
+	if l.answerAll(l.job); game.Agreed(l.job) || !game.Refuted(l.job.Attempts[0]) {
+		t.Error(Describe(l.job))
+	}
+}

@@ -99,10 +99,31 @@ func TestAnEarlyDeliveryThatNeverComesCostsItsWorkerNothing(t *testing.T) {
 	}
 }
 
+func TestAnEarlyOutputOutlastsALostCheckAndEndsNothingWithoutIt(t *testing.T) {
+	for _, replayed := range []bool{false, true} {
+		y := unaudited(t)
+		first, checker := y.checking()
+		answer, tooLate, next := y.Answer(first), y.Run(checker), y.Worker(checker.Worker)
+		answer.GetAnswered().Finding.Output = blobNamed("out")
+		y.Do(answer)
+		y.do(TimeOut(checker.Id))
+		if y.Do(tooLate); !y.names("out") || game.Agreed(first.Job) || checker.Purpose == game.Delivering {
+			t.Fatal(Describe(first.Job))
+		}
+		if replayed { // which delivers for itself
+			next = y.Worker(y.Seat("lab", "w", truthful))
+			y.measure(next, pb.Action_ACTION_TRUST)
+		}
+		y.do(&ledgerpb.Grant{Batch: 1, After: 2, Worker: next.Id})
+		if y.Do(y.Run(next.Held[0])); game.Agreed(first.Job) == replayed || y.names("out") == replayed {
+			t.Error(Describe(first.Job))
+		}
+	}
+}
+
 func TestAnEarlyOutputIsKeptUntilTheCheckEndsAndIsAskedForAgainIfItIsLost(t *testing.T) {
 	for name, mishap := range map[string]func(checker ledger.Held) proto.Message{
 		"lost":      func(ledger.Held) proto.Message { return &ledgerpb.SetLost{Digest: blobNamed("out").Sha256, Lost: true} },
-		"timed out": func(checker ledger.Held) proto.Message { return TimeOut(checker.Id) },
 		"cancelled": func(ledger.Held) proto.Message { return &ledgerpb.CancelJob{Batch: 1} },
 	} {
 		y := unaudited(t)

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/game"
@@ -29,6 +30,7 @@ func (s *search) checkHurry(p *position) {
 	if named := ledger.ReadBlob(p.store, hintChunks.Sha256) != nil; named != (len(p.job.Hints) > 0) || named && !p.open() {
 		s.fail(p, "the chunks of a hint are not kept for just as long as the hint")
 	}
+	replay := func(a *ledgerpb.Attempt) bool { return game.Trusted(a) && a.Finishes == 0 }
 	for i, a := range p.job.Attempts {
 		given := ledger.Held{Attempt: a, Job: p.job}.Hints().GetGiven()
 		switch {
@@ -36,8 +38,10 @@ func (s *search) checkHurry(p *position) {
 			s.fail(p, "attempt %d has hints, and is not the drawn check of a root", a.Id)
 		case a.HintEvery > 0 && i > 0:
 			s.fail(p, "attempt %d gives hints, and is not the first", a.Id)
-		case (a.Delivered != nil || a.Purpose == game.DeliveringEarly) && (p.job.Result != nil || len(p.job.Attempts) != 2 || !game.Granted(p.job.Attempts[1])):
+		case (a.Delivered != nil || a.Purpose == game.DeliveringEarly) && (p.job.Result != nil || ledger.Commitments(p.job) != 1 || !game.Stands(p.job, a) || slices.ContainsFunc(p.job.Attempts, replay)):
 			s.fail(p, "the early delivery of attempt %d has outlived the check", a.Id)
+		case a.Purpose == game.DeliveringEarly && !slices.ContainsFunc(p.job.Attempts, func(b *ledgerpb.Attempt) bool { return game.Granted(b) || b.Opened != nil }):
+			s.fail(p, "attempt %d is kept from opening a state", a.Id)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (s *Scheduler) checkAnswers(w *worker) {
 		}
 		if a.serial != a.Serial || a.heldUp {
 			a.serial, a.congestion, a.began, a.since = a.Serial, 0, s.now, s.now
-			a.behind, a.backlog, a.uploads = 0, 0, 0
+			a.behind, a.backlog, a.uploads, a.askedEarly = 0, 0, 0, a.askedEarly || a.Purpose == game.DeliveringEarly
 			if a.hasLargeStates() {
 				a.behind = w.longestReplay(a)
 			}
@@ -187,7 +187,7 @@ func (s *Scheduler) bypassIfLate(w *worker, a *attempt, making, uploading time.D
 		return // no other witness would be quicker, and in a recall only a second replay could take its place
 	}
 	q := s.queues[a.Job.Batch]
-	if q == nil || !q.allStarted() && !s.outlastsSlowLink(a) || game.Is(a.Attempt, game.Bypassed) || s.full() || !holdsUpJob(a) {
+	if q == nil || !s.nearsEnd(a.Job) && !s.hasLeft(w, a) && !s.outlastsSlowLink(a) || game.Is(a.Attempt, game.Bypassed) || s.full() || !holdsUpJob(a) {
 		return
 	}
 	late := s.now - a.since - s.timeouts.delay()
@@ -210,15 +210,25 @@ func (s *Scheduler) bypassIfLate(w *worker, a *attempt, making, uploading time.D
 		// A worker can keep an answer on its way for ever, by sending what the referee must drop.
 		late = max(late, s.now-a.began-s.timeouts.Answer-2*making-max(uploading, s.waitForOutput(w, a))-2*s.lag)
 		late -= s.timeouts.delay() + time.Duration(q.batch.OpenDisputes)*timePerDispute
-		if opening := a.Purpose == game.Opening && w.present; opening && (a.Late || !a.timing.knowsLength()) {
+		if opening := a.Purpose == game.Opening && w.present; opening && a.Late || (opening || a.Job.Sampled && a.Purpose == game.Delivering && w.present) && !a.timing.knowsLength() {
 			late -= scale(a.believedRun(), aboutAsFast) // no estimate says how long its state takes to rebuild
-		} else if opening || a.Purpose == game.Delivering {
+		} else if opening || a.Purpose == game.Delivering && !s.hasLeft(w, a) {
 			late -= a.usualRun() / 2
 		}
 	}
 	if late >= 0 {
 		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Bypass{Bypass: &ledgerpb.Bypass{Attempt: a.Id, Serial: a.Serial}}})
 	}
+}
+
+// hasLeft reports whether a worker has been away for so long that its job should look elsewhere for the answer. Its timeout allows
+// for rebuilding a state, which can be hours, and the job's other machines may leave meanwhile.
+func (s *Scheduler) hasLeft(w *worker, a *attempt) bool {
+	wait := 2*absentAfter + s.crowding(w)
+	if w.present || s.now < w.excusedUntil || s.now-w.heardAt <= wait {
+		return false
+	}
+	return a.Interchangeable || s.now-w.heardAt > wait+a.usualRun()/progressPerRun || s.ledger.HasOtherHolder(a.Held)
 }
 
 func holdsUpJob(a *attempt) bool {
@@ -233,7 +243,7 @@ func (s *Scheduler) learnLag(a *attempt) {
 	}
 	switch step := max(scale(s.lag, lagStep), briefRun); {
 	case a.Serial == 0 || len(a.Job.Disputes) > 0: // in a dispute, a side may be stalling
-	case a.Attempt == a.Job.Attempts[0]: // it may have delivered early, long ago
+	case a.Attempt == a.Job.Attempts[0] || a.askedEarly: // it may have delivered early, long ago
 	case s.now-a.began-handling(a.Job.Spec)-shortCommitInterval > s.lag: // few deliveries replay anything
 		s.lag += step
 	default:

@@ -19,6 +19,7 @@ type budget struct {
 	slots float64
 	// In slots. unconfirmed includes open, and open includes late.
 	open, unconfirmed, late float64
+	signed                  float64 // the part of unconfirmed that has signed a section, and is not late or refuted
 	// Unconfirmed roots that are stranded, by batch. They count only against that batch.
 	stranded map[uint32]float64
 	// Recent attempts that gave no result. It decays with time.
@@ -66,8 +67,12 @@ type owner struct {
 	metAt time.Duration
 	// The jobs that it owes a root, and that any of its machines may take.
 	legacies pool
+	leaver   *worker // the last that hung up
 	// Its recent results that were confirmed, in typical runs. They fade as its losses do.
 	confirmed float64
+	// How many jobs it has started while it was failing, and when the last.
+	tries   int
+	triedAt time.Duration
 
 	// From the last sweep, over its untrusted workers that may be given work.
 	offered int  // slots
@@ -100,6 +105,8 @@ type party struct {
 	downloadingAt time.Duration
 	crowded       time.Duration // see noteCrowding
 	owners        []*owner      // of those
+	// Whether all of those are interchangeable, and whether the party seems to make none of its runs.
+	hasHeirs, doubtful bool
 	// Volunteers choose their own names, so those that have yet to prove themselves also
 	// share this one budget. Otherwise fresh names could take all of the party's slots.
 	newcomers budget
@@ -140,13 +147,13 @@ func (s *Scheduler) party(name string) *party {
 }
 
 // A charge is what some attempts take up in a budget.
-type charge struct{ open, unconfirmed, late float64 }
+type charge struct{ open, unconfirmed, late, signed float64 }
 
 // charge adds to what w's attempts take up in each of its budgets.
 func (w *worker) charge(c charge) {
-	w.charged = charge{w.charged.open + c.open, w.charged.unconfirmed + c.unconfirmed, w.charged.late + c.late}
+	w.charged = charge{w.charged.open + c.open, w.charged.unconfirmed + c.unconfirmed, w.charged.late + c.late, w.charged.signed + c.signed}
 	for _, b := range w.budgets {
-		b.open, b.unconfirmed, b.late = b.open+c.open, b.unconfirmed+c.unconfirmed, b.late+c.late
+		b.open, b.unconfirmed, b.late, b.signed = b.open+c.open, b.unconfirmed+c.unconfirmed, b.late+c.late, b.signed+c.signed
 	}
 }
 
@@ -169,7 +176,7 @@ func addTo(loads *map[uint32]float64, batch uint32, load float64) {
 
 // resetCharges takes w's attempts out of its budgets, and looks up which those are now.
 func (s *Scheduler) resetCharges(w *worker) {
-	w.charge(charge{-w.charged.open, -w.charged.unconfirmed, -w.charged.late})
+	w.charge(charge{-w.charged.open, -w.charged.unconfirmed, -w.charged.late, -w.charged.signed})
 	for batch, load := range w.stranded {
 		w.chargeInBatch(batch, -load)
 	}
@@ -233,12 +240,16 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 			o.offered, o.known = o.offered+w.slots, o.known || w.Vouched > 0 && !w.Suspect()
 		}
 	}
-	s.slots, s.weight, s.usualRisk = 0, 0, 0
+	s.slots, s.weight, s.withHeirs, s.usualRisk = 0, 0, 0, 0
 	var online float64
 	var weightBySlots [MaxSlots + 1]float64
 	for record := range each(s, slices.Clone(s.ledger.Parties())) {
 		p, weight := s.party(record.Name), float64(record.Weight())
 		s.weight += int(record.Weight())
+		p.doubtful = p.failing() || p.showsNothing()
+		if p.hasHeirs = len(p.owners) > 0 && !slices.ContainsFunc(p.owners, func(o *owner) bool { return !o.Interchangeable }); p.hasHeirs {
+			s.withHeirs += int(record.Weight())
+		}
 		slots := 0
 		if record.Invited {
 			p.shareAmongVolunteers(weight)

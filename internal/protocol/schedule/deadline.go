@@ -31,7 +31,7 @@ import (
 func (s *Scheduler) allowed(q *queue, job *ledgerpb.Job, finish time.Duration) time.Duration {
 	usual := scale(s.usualAllowance(job, finish), doubling(job))
 	// Nobody waits for a run while its batch has much else to do, and a miss would waste one.
-	left := scale(s.backlog(q), float64(max(s.slots, 1))/float64(max(s.slots, s.weight, 1)))
+	left := s.backlogOfAll(q)
 	return max(usual, min(scale(left, relaxedShare), scale(usual, maxRelaxed)), s.outlasting(job))
 }
 
@@ -153,7 +153,7 @@ func (s *Scheduler) hearProgress(w *worker, p *pb.Progress) {
 		return
 	}
 	if len(p.Prefix.GetOutline()) > len(a.prefix.GetOutline()) {
-		a.prefix = p.Prefix
+		a.prefix, a.signedTo = p.Prefix, trace.Prefix(p.Prefix.Outline).LastState(a.Job.Spec)
 	}
 	step := min(p.Step, a.Job.Spec.Steps)
 	// A restarted run goes back to its last checkpoint, which may be its start, and what it redoes
@@ -165,7 +165,7 @@ func (s *Scheduler) hearProgress(w *worker, p *pb.Progress) {
 	if step > a.step || restarted || !a.started {
 		if !a.started {
 			s.allowForEarlierDownload(w, a, p)
-			a.queuedFor = min(s.now-a.began, a.queuedFor)
+			a.startedAt, a.queuedFor = s.now, min(s.now-a.began, a.queuedFor)
 		}
 		a.started, a.step, a.ran = true, step, duration(float64(p.RunUs)*float64(time.Microsecond))
 		if a.ran = max(a.ran, s.seenRunning(a)); a.Finishes != 0 { // the estimates are of whole runs
@@ -208,7 +208,10 @@ func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
 			s.close(a, ledgerpb.Close_REASON_SILENT)
 		case s.abandoned(w, a), s.overrun(a):
 			s.close(a, ledgerpb.Close_REASON_LATE)
-		case !a.Late && (taken > allowed+a.earned()+crowding && s.now >= rollCall || s.deserted(w, a) || s.crawls(a)):
+		case !a.Late && (taken > allowed+a.earned()+crowding && s.now >= rollCall || s.deserted(w, a) || s.crawls(a) || s.stalls(w, a)):
+			if w.present {
+				s.noteHurry(a.Job)
+			}
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Miss{Miss: &ledgerpb.Miss{Attempt: a.Id}}})
 		}
 	}
@@ -243,8 +246,11 @@ func (s *Scheduler) outranked(a *attempt) bool {
 // else left to do. The deadline is not waited for then.
 func (s *Scheduler) deserted(w *worker, a *attempt) bool {
 	q := s.queues[a.Job.Batch]
-	return !w.present && !s.findingUs(w) && (a.started || !s.receiving(w)) && q != nil && q.allStarted() && s.now-w.heardAt > s.graceForAbsence(q)+s.crowding(w) && !s.mayBeRestarting(w, a)
+	return !w.present && !s.findingUs(w) && (a.started || !s.receiving(w)) && (s.nearsEnd(a.Job) || q != nil && slices.ContainsFunc(a.Job.Attempts, mayLeaveSoon)) && s.now-w.heardAt > s.graceForAbsence(q)+s.crowding(w) && !s.mayBeRestarting(w, a)
 }
+
+// mayLeaveSoon reports whether a root is on a rented machine. A lost run can be finished only while that is there to open its state.
+func mayLeaveSoon(a *ledgerpb.Attempt) bool { return a.Interchangeable && game.Committed(a) }
 
 // mayBeRestarting reports whether a worker has gone so lately that it may come back, and resume a run that is well under way.
 func (s *Scheduler) mayBeRestarting(w *worker, a *attempt) bool {

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ func (s *Scheduler) feed(store ledger.Reader, queues []*queue) {
 func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly bool) (served int) {
 	swap := func(i, j int) { s.hungry[i], s.hungry[j] = s.hungry[j], s.hungry[i] }
 	for i := 0; i < n; {
-		if s.full() || len(s.replays.entries)+len(s.audits.entries)+len(s.unheard.entries) == 0 && !slices.ContainsFunc(queues, (*queue).hasWork) {
+		if s.full() || len(s.replays.entries)+len(s.audits.entries)+len(s.hurried.entries)+len(s.unheard.entries) == 0 && !slices.ContainsFunc(queues, (*queue).hasWork) {
 			return 0
 		}
 		s.pause()
@@ -76,6 +77,9 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 	}
 	if len(s.unheard.entries) > 0 && s.wants(w, false) && s.grantToHeir(w) {
 		return true
+	}
+	if s.keepsSlotsForHeirs(w.owner) {
+		return false
 	}
 	// If many of its peers find nothing, so will w. The next plan tries again, in another order.
 	peers := s.peersOf(w)
@@ -132,19 +136,26 @@ func (s *Scheduler) peersOf(w *worker) peers {
 // grantFrom plans one of a batch's runs for w, and reports whether it did. Checks come
 // before new jobs, so that results are confirmed early, except among the batch's last jobs.
 func (s *Scheduler) grantFrom(store ledger.Reader, q *queue, w *worker) bool {
-	if s.startsFirst(q) {
+	if o := q.owed[w.Party()]; s.startsFirst(q) && !(o != nil && len(o.debts) > 0 && s.isBehind(o.debts[0].job)) {
 		return s.grantFirst(store, q, w) || s.grantOwed(q, w, false)
 	}
 	return s.grantOwed(q, w, false) || s.grantFirst(store, q, w)
 }
 
-// pressing reports whether the oldest of some owed runs must start now, to meet its deadline.
+// pressing reports whether the oldest of some owed runs must start now, to meet its deadline. It is then the next.
 func (s *Scheduler) pressing(o *owed) bool {
-	if len(o.debts) == 0 {
-		return false
+	i := slices.IndexFunc(o.debts, func(d debt) bool { return !d.ahead })
+	if i < 0 {
+		if i = len(o.debts) - 1; i < 0 {
+			return false
+		}
 	}
-	d := o.debts[0]
-	return s.timeUntil(d) < s.usualAllowance(d.job, s.timing(d.job).expected(d.job))
+	d := o.debts[i]
+	due := s.timeUntil(d) < s.usualAllowance(d.job, s.timing(d.job).expected(d.job))
+	if due {
+		o.debts[0], o.debts[i] = d, o.debts[0]
+	}
+	return due
 }
 
 func (s *Scheduler) timeUntil(d debt) time.Duration { return s.at(d.SinceMs+d.AllowedMs) - s.now }
@@ -156,11 +167,16 @@ func (s *Scheduler) serveTrusted(w *worker) bool {
 		job = s.take(&s.replays, w)
 	}
 	if job == nil {
+		job = s.takeHurried(w)
+	}
+	if job == nil {
 		job, urgent = s.take(&s.audits, w), false
 	}
 	if job != nil {
 		s.chargeForReplay(job)
 		s.unheard.set(job, false, 0)
+		s.hurried.set(job, false, 0)
+		s.replays.set(job, false, 0)
 		s.grant(s.queues[job.Batch], job, w, urgent, longest)
 	}
 	return job != nil
@@ -224,7 +240,7 @@ func (s *Scheduler) keepsPlace(q *queue, w *worker) bool {
 
 // unwanted reports whether a batch had better wait for another worker. A first attempt has to leave the time for a second.
 func (s *Scheduler) unwanted(q *queue, w *worker) bool {
-	return s.now >= q.anyWorkerUntil && (s.costsReplays(w.owner) || s.resting(w, q) || len(q.timings) > 0 && !s.inTime(w, q.timings[0].job, s.backlog(q)-q.run))
+	return s.now >= q.anyWorkerUntil && (s.costsReplays(w.owner) || s.resting(w, q) || len(q.timings) > 0 && !s.inTime(w, cmp.Or(q.next, q.timings[0].job), s.backlog(q)-q.run))
 }
 
 // resting reports whether w is suspect, and was given a job too lately to have another.
@@ -244,7 +260,8 @@ func (s *Scheduler) grantOwed(q *queue, w *worker, urgent bool) bool {
 		o.debts = o.debts[1:]
 	}
 	i := slices.IndexFunc(o.debts[:min(len(o.debts), maxSearch)], func(d debt) bool {
-		return game.Owed(d.Draw) && len(game.RecentAttempts(d.job)) < game.MaxAttempts && s.fits(w, d.job)
+		return game.Owed(d.Draw) && len(game.RecentAttempts(d.job)) < game.MaxAttempts && s.fits(w, d.job) &&
+			!s.poorPlace(w, d.job, s.now-s.at(d.SinceMs), len(s.party(d.Party).workers))
 	})
 	if i < 0 {
 		return false
@@ -257,7 +274,12 @@ func (s *Scheduler) grantOwed(q *queue, w *worker, urgent bool) bool {
 	if s.leavesToStaged(q, w, standing, o) || s.leavesToIdler(q, w, s.party(w.Party()).workers, d.SinceMs) {
 		return false
 	}
-	if standing != nil && s.prospect(w, d.job) > max(scale(standing.quickest, aboutAsFast), standing.wait+standing.run) {
+	// A party's quickest worker may be one that only stalls, and would use up the job's attempts.
+	timeouts := func(by func(*ledgerpb.Attempt) bool) int {
+		return game.Count(d.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.State == ledger.TimedOut && by(a) })
+	}
+	relieves := timeouts(func(a *ledgerpb.Attempt) bool { return a.Party == d.Party }) > 2*timeouts(func(a *ledgerpb.Attempt) bool { return a.Worker == w.Id })+1
+	if standing != nil && !relieves && s.prospect(w, d.job) > max(scale(standing.quickest, aboutAsFast), standing.wait+standing.run) {
 		allowed := max(s.timeUntil(d), s.usualAllowance(d.job, scale(s.timing(d.job).allowedRun(d.job, w.slowness), w.turns(d.job))))
 		if w.Suspect() || !s.inTime(w, d.job, max(s.backlog(q), standing.wait)) || scale(s.prospect(w, d.job), aboutAsFast) > allowed {
 			return false
@@ -282,11 +304,11 @@ func (s *Scheduler) start(store ledger.Reader, q *queue, w *worker) *ledgerpb.Jo
 	if job == nil || w.capacity.GetSecondsLeft() > 0 && !s.timing(job).known() { // a snapshot may have replaced the store in a pause
 		return nil
 	}
-	fits := s.fits(w, job)
-	if fits && !s.mayBegin(q, job, w) || !fits && w.queued > 0 && s.canStart(w, job) {
+	fits, poor := s.fits(w, job), s.poorPlace(w, job, 0, len(s.active))
+	if poor && len(q.passed.entries) > s.places(q)/placesPerPassedJob || !poor && (fits && !s.mayBegin(q, job, w) || !fits && w.queued > 0 && s.canStart(w, job)) {
 		return nil
 	}
-	if q.starting++; !fits {
+	if q.starting++; !fits || poor {
 		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{Batch: job.Batch, Index: job.Index}}})
 		return nil
 	}
@@ -313,7 +335,14 @@ func (s *Scheduler) lookAhead(store ledger.Reader, q *queue, w *worker) {
 // mayBegin reports whether w may take a job out of a pool. That depends on its party and its budgets only
 // if the job has had no attempt yet.
 func (s *Scheduler) mayBegin(q *queue, job *ledgerpb.Job, w *worker) bool {
-	return w.Trusted || len(job.Attempts) > 0 || !w.awaitsChecks(q) && s.mayGoFirst(q, s.ranked(q, job), w.Party()) && !s.wouldStrandDisk(q, job, w) && !s.tooSmall(q, w, job)
+	if w.Trusted || len(job.Attempts) > 0 {
+		return true
+	}
+	if w.awaitsChecks(q) || s.onProbation(q, w, job) {
+		return false
+	}
+	r := s.ranked(q, job)
+	return s.mayGoFirst(q, r, w.Party()) && !s.leavesToSurer(q, r, w.Party(), job) && !s.wouldStrandDisk(q, job, w) && !s.tooSmall(q, w, job)
 }
 
 // wouldStrandDisk reports whether a batch that cannot be checked at present must leave the rest of w's disk to others.
@@ -342,6 +371,9 @@ func (s *Scheduler) prospect(w *worker, job *ledgerpb.Job) time.Duration {
 // started it at the end of the backlog.
 func (s *Scheduler) inTime(w *worker, job *ledgerpb.Job, backlog time.Duration) bool {
 	run := s.usualRun(job)
+	if q := s.queues[job.Batch]; q != nil && q.outlook.end > 0 { // a long job may have less time to spare than the others
+		backlog = min(backlog, q.outlook.end-s.now-scale(run, float64(2-min(ledger.Commitments(job), 1))))
+	}
 	return scale(s.prospect(w, job)-scale(run, aboutAsFast), deadlineFactor) <= max(backlog, 0)+s.timeouts.delay()
 }
 
@@ -355,7 +387,7 @@ func (s *Scheduler) take(p *pool, w *worker) *ledgerpb.Job {
 func (s *Scheduler) mayTake(w *worker, e waiting) bool {
 	// A worker that has had the job leaves it to others for a while.
 	had := slices.ContainsFunc(e.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Worker == w.Id })
-	return !(had && s.now-e.since < lead) && !s.ledger.Barred(e.job, w.Party()) && s.fits(w, e.job) && s.mayBegin(s.queues[e.job.Batch], e.job, w)
+	return !(had && s.now-e.since < lead) && !s.ledger.Barred(e.job, w.Party()) && s.fits(w, e.job) && !s.poorPlace(w, e.job, s.now-e.since, len(s.active)) && s.mayBegin(s.queues[e.job.Batch], e.job, w)
 }
 
 // grant plans an attempt that has at most so long until its deadline. The job and the
@@ -367,7 +399,7 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 		Platform: platform.Choose(w.capacity.GetPlatforms(), job.Spec),
 	}
 	if w.Trusted {
-		grant.Finishes = s.toFinish(job).GetId()
+		grant.Finishes, grant.Hurried = s.toFinish(job).GetId(), !s.ledger.Needs(job).Replay
 	} else {
 		s.hurry(q, job, grant)
 	}
@@ -385,7 +417,9 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 	}
 	s.markStale(w)
 	s.stir(s.partyOf(w))
-	s.noteTrial(w, job)
+	if s.noteTrial(w, job); len(job.Attempts) == 0 {
+		s.noteTry(w.owner)
+	}
 	s.noteGrantInStaging(q, job, w)
 	if w.queued < w.slots && !w.Suspect() && !w.Trusted {
 		s.rush(q.run) // a slot is idle until this is logged

@@ -81,7 +81,9 @@ func (s *Scheduler) abandoned(w *worker, a *attempt) bool {
 	if w.present || w.Trusted {
 		return false
 	}
-	if a.Interchangeable && s.now-w.heardAt > 2*absentAfter && s.now >= w.excusedUntil {
+	// One that has only lost its connection dials again at once.
+	hungUp := w.leftAt >= w.heardAt && w.leftAt > 0 && s.now-w.leftAt > max(lead+s.timeouts.delay(), s.usualRun(a.Job)/gracesPerRun)+s.crowding(w)
+	if a.Interchangeable && (hungUp || s.now-w.heardAt > 2*absentAfter) && s.now >= w.excusedUntil {
 		return true
 	}
 	return s.deserted(w, a) && (a.Interchangeable || s.worthFinishing(a.Job, a.prefix))

@@ -63,7 +63,8 @@ func (s *Scheduler) worthInheriting(q *queue, job *ledgerpb.Job, w *worker) bool
 		return false
 	}
 	if w.owner.Interchangeable && w.slowness <= maxAllowedSlowness {
-		return true // the loss says nothing of this machine
+		// The loss says nothing of this machine.
+		return !s.poorPlace(w, job, 2*(s.now-s.at(job.Attempts[len(job.Attempts)-1].SinceMs)), len(s.party(w.Party()).workers))
 	}
 	// Close to the end, another party's check is a surer run than that of a worker which has just lost this one.
 	return s.inTime(w, job, s.backlog(q)) || ledger.Commitments(job) > 0 && s.replaysAreBehind()
@@ -95,7 +96,14 @@ func outOfHeirs(job *ledgerpb.Job, w *worker) bool {
 // awaitsHeir reports whether an interchangeable owner is expected to take up a run. Nobody is drawn meanwhile, since a
 // draw for the leaver's prefix would not count for the heir's root.
 func (s *Scheduler) awaitsHeir(job *ledgerpb.Job) bool {
-	return s.unheard.has(job) && slices.ContainsFunc(game.Unheard(job), movable) && !s.outOfPatience(job)
+	return s.unheard.has(job) && slices.ContainsFunc(game.Unheard(job), func(d game.Debt) bool { return movable(d) && !s.outOfPatienceWith(job, d) })
+}
+
+// keepsSlotsForHeirs reports whether a small owner is about to need heirs. A machine's replacement would otherwise
+// fill up with new runs just before, and the heirs would wait for those to end.
+func (s *Scheduler) keepsSlotsForHeirs(o *owner) bool {
+	w := o.leaver
+	return o.Interchangeable && w != nil && !w.present && len(w.queue)*placesPerPassedJob > o.offered && s.now-w.leftAt < absentAfter && s.usualRun(w.queue[0].Job) >= longRun
 }
 
 func movable(d game.Debt) bool {
@@ -124,6 +132,10 @@ func (s *Scheduler) longestRun(job *ledgerpb.Job) time.Duration {
 // outOfPatience reports whether one of a job's debts should be left to a trusted replay. It may still be paid
 // for as long as the job waits for that.
 func (s *Scheduler) outOfPatience(job *ledgerpb.Job) bool {
+	return s.outOfPatienceWith(job, game.Unheard(job)...)
+}
+
+func (s *Scheduler) outOfPatienceWith(job *ledgerpb.Job, debts ...game.Debt) bool {
 	q := s.queues[job.Batch]
 	if q == nil || s.now < rollCall {
 		return false
@@ -132,7 +144,7 @@ func (s *Scheduler) outOfPatience(job *ledgerpb.Job) bool {
 	// A debtor that is there gets the time to free a slot, if the batch can spare that.
 	grace := s.graceForAbsence(q)
 	ample := max(grace, min(absentAfter+run, s.backlog(q)/2))
-	return slices.ContainsFunc(game.Unheard(job), func(d game.Debt) bool {
+	return slices.ContainsFunc(debts, func(d game.Debt) bool {
 		a := d.Attempt
 		switch {
 		case d.Draw != nil && len(s.party(d.Party).workers) == 0:
@@ -158,7 +170,7 @@ func (s *Scheduler) outOfPatience(job *ledgerpb.Job) bool {
 		case outOfHeirs(job, w):
 			return true
 		case a.Interchangeable: // its owner may have to start a new machine
-			return waited > max(ample, run/4)
+			return waited > max(ample, run/4, min(run, replacedWithin))
 		case a.Opener != 0 || a.Late && a.State != ledger.TimedOut && game.Partial(a): // it has been waited for already
 			return true
 		case a.KeyChanges != w.KeyChanges || !s.ledger.MayWork(w.Worker):

@@ -1,8 +1,11 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -23,9 +26,9 @@ const waitsPerRun = 32
 func (s *Scheduler) hurry(q *queue, job *ledgerpb.Job, grant *ledgerpb.Grant) {
 	switch {
 	case q.batch.Options.GetBothAtOnce():
-	case len(job.Attempts) == 1:
-		first := job.Attempts[0]
-		grant.DeliverEarly = q.allStarted() && s.backlog(q) <= q.run && first.RunUs >= uint64(lead.Microseconds()) && s.worker(first.Worker).present
+	case ledger.Commitments(job) == 1:
+		first := job.Attempts[slices.IndexFunc(job.Attempts, game.Committed)]
+		grant.DeliverEarly = (q.allStarted() && s.backlog(q) <= q.run || s.critical(job, runsAfterMishap+1)) && first.RunUs >= uint64(lead.Microseconds()) && s.worker(first.Worker).present
 	case len(job.Attempts) == 0 && s.hasSlotsForPieces(q, job):
 		grant.HintEvery = max(trace.ExpectedSteps(job.Spec)/piecesPerRun, 1)
 	}

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
@@ -12,7 +13,7 @@ import (
 
 // steps returns how many a run has taken. Its worker is believed only up to the section after those that it has signed.
 func (a *attempt) steps() uint64 {
-	return min(a.step, 2*trace.Prefix(a.prefix.GetOutline()).LastState(a.Job.Spec)+unsignedSteps)
+	return min(a.step, 2*a.signedTo+unsignedSteps)
 }
 
 // earned returns how far a run of unknown length has put off its deadline, by the steps that it has taken.
@@ -38,10 +39,22 @@ func (s *Scheduler) onlyLong(a *attempt, run time.Duration) bool {
 // It is then late at once. Promise 2 leaves only one way round it, which is a trusted worker.
 func (s *Scheduler) crawls(a *attempt) bool {
 	run, ran := a.timing.expected(a.Job), min(a.ran, s.seenRunning(a))
-	if ran < max(absentAfter, s.timeouts.Progress+run/2) || game.Trusted(a.Attempt) {
+	if a.timing.step > 0 {
+		ran = min(ran, s.now-a.startedAt)
+	}
+	if ran < max(absentAfter, s.timeouts.Progress+min(run/2, longestStall)) || game.Trusted(a.Attempt) {
 		return false
 	}
-	share, q := float64(a.step+1)/float64(max(likelySteps(a.Job), 1)), s.queues[a.Job.Batch]
+	share := float64(a.step+1) / float64(max(likelySteps(a.Job), 1))
+	if a.timing.step > 0 {
+		share = float64(a.steps()+1) * float64(a.timing.step) / float64(run)
+	}
 	due := scale(s.longestRun(a.Job), share*crawlingSlowness*a.turns()) + handling(a.Job.Spec)
-	return share < 0.5 && ran > due && q != nil && q.allStarted() && s.canReplay(a.Job)
+	return share < 0.5 && ran > due && s.mayGiveUpEarly(a.Job)
+}
+
+// stalls reports whether a long run has not started, though nothing keeps it, and its job cannot wait for the timeout.
+func (s *Scheduler) stalls(w *worker, a *attempt) bool {
+	return !a.started && !w.Trusted && s.now-a.since > longestStall+handling(a.Job.Spec)+s.crowding(w) && !s.receiving(w) &&
+		!slices.ContainsFunc(w.queue, func(b *attempt) bool { return b.started }) && s.mayGiveUpEarly(a.Job)
 }

@@ -29,6 +29,7 @@ type queue struct {
 	grants, grantedSlots int
 
 	staging staging
+	outlook outlook
 
 	heldUntil time.Duration // the end of its one wait for its sample, once that has begun
 
@@ -62,7 +63,8 @@ type owed struct {
 
 type debt struct {
 	*ledgerpb.Draw
-	job *ledgerpb.Job
+	job   *ledgerpb.Job
+	ahead bool // it was put in front of older ones
 }
 
 // openQueues returns a queue for each batch that may need workers, and ends overdue batches.
@@ -144,6 +146,8 @@ func (s *Scheduler) file(job *ledgerpb.Job) {
 		need = s.ledger.Needs(job)
 	}
 	s.fileDebts(job, open && !game.Exhausted(job))
+	s.mishaps.set(job, open && hadMishap(job), s.now)
+	s.hurried.set(job, false, 0)
 	s.accused.set(job, open && ledger.SeeksOpponent(job), s.now)
 	s.fileNeeds(job, need)
 }
@@ -171,7 +175,12 @@ func (s *Scheduler) fileNeeds(job *ledgerpb.Job, need ledger.Need) {
 				q.owed[d.Party] = &owed{ableAt: s.now}
 			}
 			s.stir(s.party(d.Party))
-			q.owed[d.Party].debts = append(q.owed[d.Party].debts, debt{d, job})
+			o := q.owed[d.Party]
+			if s.isBehind(job) {
+				o.debts = slices.Insert(o.debts, 0, debt{d, job, true})
+			} else {
+				o.debts = append(o.debts, debt{d, job, false})
+			}
 		}
 	}
 }
@@ -269,10 +278,15 @@ func (q *queue) hasWork() bool { return q.mayStart() || q.waiting() > 0 }
 
 // backlog returns how long the whole fleet would need for the runs that a batch has yet to grant.
 func (s *Scheduler) backlog(q *queue) time.Duration {
-	return scale(q.run, float64(2*(q.unstarted()+s.legsToCome(q))+q.waiting())/float64(max(s.places(q), 1)))
+	work := float64(2*q.unstarted())*float64(cmp.Or(q.outlook.meanRun, q.run)) + float64(2*s.legsToCome(q)+q.waiting())*float64(q.run)
+	return duration(work / float64(max(s.places(q), 1)))
 }
 
 // startsFirst reports whether a batch is down to its last jobs, which start before any more checks do.
 func (s *Scheduler) startsFirst(q *queue) bool {
-	return s.mayDeal(q) || q.unstarted() <= lastJobsPerSlot*s.places(q) && !q.batch.Options.GetBothAtOnce()
+	jobs := float64(q.unstarted())
+	if o := q.outlook; o.lastRun > 0 { // the checks of longer jobs cannot wait for as many
+		jobs *= float64(o.meanRun) / float64(o.lastRun)
+	}
+	return s.mayDeal(q) || jobs <= float64(lastJobsPerSlot*s.places(q)) && !q.batch.Options.GetBothAtOnce()
 }

@@ -32,6 +32,8 @@ type ranking struct {
 	total, totalInvited, listed, listedInvited uint64
 	// The weight of the listed parties whose roots can be checked, and of those among them that are not in doubt.
 	checkable, beyondDoubt uint64
+	// The weight of the listed parties that could start the job, and whose machines are interchangeable.
+	withHeirs uint64
 }
 
 // A contender is one party's place in a ranking.
@@ -120,6 +122,9 @@ func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
 		}
 	}
 	for _, c := range r.parties {
+		if c.canStart && s.party(c.Name).hasHeirs {
+			r.withHeirs += uint64(c.Weight())
+		}
 		if c.canStart && s.ledger.MayStart(c.Name) && r.canCheck(q, c.Party) && !s.stallsLegs(q, c.Name) {
 			if r.checkable += uint64(c.Weight()); !c.InDoubt() {
 				r.beyondDoubt += uint64(c.Weight())
@@ -251,7 +256,7 @@ func (s *Scheduler) requestDraws(q *queue) {
 	if len(q.undrawn.entries) == 0 || s.now < q.drawAt || s.full() || s.visits >= maxVisits {
 		return
 	}
-	q.drawAt = s.now + max(s.rankInterval(), negligible(q.run)/2)
+	q.drawAt = s.now + max(s.rankInterval(), negligible(q.run)/2, s.unhurried/2)
 	r := s.rank(q, q.undrawn.pick(s.rand, func(waiting) bool { return true }))
 	// The ledger ranks a party last once it has failed this job, even a large party that has lost only one machine.
 	// Parties that fail every job are worse than that, so a second draw leaves them out if it can.
@@ -259,9 +264,9 @@ func (s *Scheduler) requestDraws(q *queue) {
 	// A draw that fell on a busy party would only lapse. To put a draw off does not change its odds.
 	checks := s.newDraws(r, func(c *contender) bool { return !c.busy })
 	starts := s.newDraws(r, func(c *contender) bool { return !c.busy && s.mayGoFirst(q, r, c.Name) })
-	short := s.newShortfall(q, r, checks)
+	short, sure := s.newShortfall(q, r, checks), &sureDraws{}
 	requested := func() int {
-		return len(again.Jobs) + len(checks.Jobs) + len(starts.Jobs) + len(short.standIns.Jobs) + len(short.online.Jobs)
+		return sure.jobs + len(again.Jobs) + len(checks.Jobs) + len(starts.Jobs) + len(short.standIns.Jobs) + len(short.online.Jobs)
 	}
 	most := int(max(1, drawsPerSlot*float64(s.slots)*max(1, float64(lead)/float64(max(q.run, 1)))))
 	if s.spreads(q) { // each check then takes several slots
@@ -288,18 +293,19 @@ func (s *Scheduler) requestDraws(q *queue) {
 			if len(game.RecentAttempts(e.job)) >= game.MaxAttempts/4 && s.requestDraw(short.online, q, r, e.job, a) {
 				return true
 			}
-			return len(e.job.Draws) > 0 && s.requestDraw(again, q, r, e.job, a) || s.requestDraw(checks, q, r, e.job, a)
+			return s.requestSureDraw(sure, q, r, e.job, a) || len(e.job.Draws) > 0 && s.requestDraw(again, q, r, e.job, a) || s.requestDraw(checks, q, r, e.job, a)
 		}):
 		case q.batch.Options.GetBothAtOnce() && e.job.Result == nil:
 			s.requestDraw(checks, q, r, e.job, nil)
+		case len(candidates) == 0 && s.requestSureDraw(sure, q, r, e.job, nil):
 		case len(candidates) == 0:
 			s.requestDraw(starts, q, r, e.job, nil)
 		default:
 			s.makeUpFor(short, starts, e, candidates)
 		}
 	}
-	for _, c := range []draws{again, checks, starts, short.standIns, short.online} {
-		for jobs := range slices.Chunk(c.Jobs, ledger.JobsPerEntry) {
+	for _, c := range append(sure.lists[:], again, checks, starts, short.standIns, short.online) {
+		for jobs := range slices.Chunk(c.GetJobs(), ledger.JobsPerEntry) {
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: &ledgerpb.HoldDraws{Ranking: c.Ranking, StandIn: c.StandIn, Jobs: jobs}}})
 		}
 	}
@@ -347,6 +353,9 @@ func (s *Scheduler) requestDraw(c draws, q *queue, r *ranking, job *ledgerpb.Job
 // drawFor returns the request for a job's next draw, with a deadline that the last party to be drawn could meet.
 func (s *Scheduler) drawFor(q *queue, r *ranking, job *ledgerpb.Job, checked *ledgerpb.Attempt, last *contender) *ledgerpb.DrawFor {
 	t, wait := s.timing(job), min(last.wait, maxAllowedWaitRuns*s.meanRun)
+	if q.outlook.uneven && last.wait > 0 { // the ranking takes the runs ahead of this one to be no longer
+		wait = max(wait, min(wait+s.meanRun, maxAllowedWaitRuns*s.meanRun))
+	}
 	if s.startsFirst(q) {
 		wait += scale(q.run, float64(q.unstarted())/float64(max(s.places(q), 1)))
 	}

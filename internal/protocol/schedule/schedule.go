@@ -63,6 +63,7 @@ type Scheduler struct {
 	held       int           // attempts that workers hold
 	slots      int           // of untrusted workers, as far as their owners' budgets allow
 	weight     int           // of all parties
+	withHeirs  int           // the part of that which is online and interchangeable
 	usualSlots int           // of one worker
 	meanRun    time.Duration // of the attempts that are running, and at least the lead
 	usualRisk  float64       // the mean over the fleet, by weight
@@ -80,6 +81,8 @@ type Scheduler struct {
 	audits  pool              // those that wait for one with nothing else to do
 	accused pool              // those that are audited only so that a liar can be named
 	unheard pool              // those that are owed a root which is late or lost
+	mishaps pool              // those that have lost a run, or had a dispute
+	hurried pool              // those of them that an idle trusted slot would end sooner
 	old     oldRecalls        // those that wait for idle slots
 	virtual time.Duration     // the clock of fair queueing
 	young   bool              // a young batch has runs to give, in this plan
@@ -137,6 +140,7 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 
 	s.unhurried = longestSweepInterval * time.Duration(min(len(queues), 1))
 	for _, q := range queues {
+		s.lookOut(store, q)
 		s.unhurried = min(s.unhurried, min(q.run, s.now-q.openedAt)/negligibleDelaysPerRun)
 	}
 	if s.now-s.sweptAt >= s.sweepInterval() {
@@ -217,6 +221,7 @@ func (s *Scheduler) sweep(queues []*queue) {
 	s.checkStaging(queues, elapsed)
 	s.noteCrowding(elapsed)
 	s.checkDebts()
+	s.checkMishaps()
 	s.checkAccused()
 	for w := range each(s, s.active) {
 		s.allowForDownloads(w)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -36,7 +37,7 @@ type staging struct {
 
 // hasStaged reports whether w says that it has what a batch's jobs share, or need not have it.
 func (s *Scheduler) hasStaged(w *worker, batch uint32) bool {
-	return !s.ledger.Batch(batch).NeedsStaging() || slices.Contains(w.capacity.GetStaged(), batch)
+	return w.Owner == ledger.Referee || !s.ledger.Batch(batch).NeedsStaging() || slices.Contains(w.capacity.GetStaged(), batch)
 }
 
 // awaitsStaging reports whether w may not start a batch's jobs yet. Staging is only there for speed, so a batch
@@ -91,6 +92,10 @@ func (s *Scheduler) leavesToStaged(q *queue, w *worker, standing *contender, o *
 func (s *Scheduler) slotTime(w *worker, a *attempt) time.Duration {
 	if !a.started && !s.hasStaged(w, a.Job.Batch) {
 		return 0
+	}
+	// Nobody knows to within the lead when a long executable will exit. A run that was queued behind it could wait for an hour.
+	if program.KindOf(a.Job.Spec) == program.Executable && a.timing.run(a.Job) > negligibleDelaysPerRun*time.Second {
+		return lead
 	}
 	return s.timeLeft(w, a)
 }

@@ -20,6 +20,8 @@ type timing struct {
 	samples []*sample
 	// The median and the slowest of the samples that ran without failing.
 	referee, slowest float64
+	// The slowest sample's time for a step, if the jobs are an executable's and declare their lengths.
+	step time.Duration
 	// The fleet's median, by weight. A party that has not run the batch counts as
 	// agreeing with the referee, so no minority can move it.
 	typical float64
@@ -153,7 +155,8 @@ func (s *Scheduler) Untimed() (jobs []*ledgerpb.Job) {
 func (s *Scheduler) Timed(job *ledgerpb.Job, run time.Duration) {
 	t := s.timing(job)
 	if run > 0 && job.RunMs > 0 && program.KindOf(job.Spec) == program.Executable {
-		run = milliseconds(job.RunMs) // the referee can only tell how long the program's trial would take
+		t.step = max(t.step, scale(run, 1/cores(job)/float64(trace.ExpectedSteps(job.Spec))))
+		run = scale(milliseconds(job.RunMs), cores(job)) // the referee can only tell how long the program's trial would take
 	}
 	var paces []float64
 	for _, sample := range t.samples {

@@ -151,6 +151,34 @@ const (
 	farMore, shareToReport = 1.5, 0.1
 )
 
+// Critical jobs.
+const (
+	// Only runs of this length are worth the care. A mishap of a shorter one costs a batch little.
+	longRun = 5 * time.Second
+	// From this length on, a run is kept from owners that have shown nothing.
+	costlyRun = 5 * time.Minute
+	// A batch's lengths are judged by this many of its jobs, and this often in a run.
+	profileJobs, outlooksPerRun = 32, 64
+	// After a mishap, a job may need this many run times: a check, the rebuilding of states, and a finish or another check.
+	runsAfterMishap = 3
+	// The runs that are made only to end sooner stay within this share of a batch's work.
+	hurriedShare = 0.01
+	// Critical runs are kept for interchangeable owners if those have this share of the weight.
+	surerShare = 0.75
+	// An owner on probation starts one run for each this many of its slots, and this many more for each that has signed a section.
+	slotsPerFirstRun, runsPerSigned = 64, 8
+	// One whose runs all come to nothing rests this many times as long after each further try.
+	restPerTry = 4
+	// A root is too quick to be true if it took this share of its job's declared time.
+	tooQuickShare = 1.0 / 16
+	// Among at least this many workers, a wide job waits for a good place. It takes one that costs this many times its wait so far.
+	workersToChooseFrom, delayPerWait = 4, 2
+	// A batch goes on to its later jobs until one such is waiting for each this many places.
+	placesPerPassedJob = 32
+	// However long a run is, a job that nears its batch's end waits only this long for it to get going.
+	longestStall = 5 * time.Minute
+)
+
 // Timing.
 const (
 	// The referee times this many jobs of a batch, and tries at most this many if some fail.
@@ -222,6 +250,8 @@ const (
 	// A worker that is not heard from for this long is offline. It is also how long a
 	// worker gets to find another node, when its own or the leader has gone.
 	absentAfter = 20 * time.Second
+	// A rented machine is replaced, and has staged, within this time.
+	replacedWithin = 15 * time.Minute
 	// A worker that is stopped and started again is back within this time.
 	usualRestart = 15 * time.Second
 	// Most workers find another node within this time.

@@ -72,10 +72,15 @@ type attempt struct {
 	step     uint64
 	ran      time.Duration
 	prefix   *pb.Prefix // the longest. Only the ledger checks it.
-	restarts int        // how often its step has gone down
+	signedTo uint64     // its last state
+	// Up to which state that has been compared with the root that it checks, and whether it differs.
+	comparedTo  uint64
+	contradicts bool
+	restarts    int // how often its step has gone down
 
 	// When it was granted or asked its question, and when it last advanced.
 	began, since time.Duration
+	startedAt    time.Duration
 	queuedFor    time.Duration // the most that it can have waited for a slot
 	serial       uint32        // of that question
 	congestion   time.Duration // the most that it has been allowed for a slow fleet
@@ -83,6 +88,7 @@ type attempt struct {
 	backlog      time.Duration // the most that its worker's answers up to this one were expected to take
 	unsentAt     time.Duration // when its question was last behind too many others to be sent
 	neededFrom   time.Duration // until then its worker was away, and its job waited for another answer anyway
+	askedEarly   bool          // for its output
 	unjudged     bool          // its answer came, and the node was not fit to judge it
 	uploads      time.Duration // the most that its worker's answers up to this one may need on the slowest link
 	download     download
@@ -128,7 +134,7 @@ func (s *Scheduler) Hear(node uint32, heartbeats []*ledgerpb.Heartbeat) {
 		w := s.worker(beat.Worker)
 		if beat.Gone {
 			if w.present && w.node == node { // it may have moved already
-				w.present, w.leftAt = false, s.now
+				w.present, w.leftAt, w.owner.leaver = false, s.now, w
 			}
 			continue
 		}
@@ -224,6 +230,9 @@ func (s *Scheduler) refresh(w *worker) {
 	w.used.Reset()
 	for _, a := range w.attempts {
 		load := w.load(a.timing, a.Job)
+		if a.prefix != nil && !a.Late && !game.Refuted(a.Attempt) {
+			w.charge(charge{signed: load})
+		}
 		switch {
 		case a.State == ledger.Granted:
 			w.queue = append(w.queue, a)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"math/bits"
+	"sync"
 
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -85,8 +86,17 @@ func (g Layout) bandedStatesBefore(stretch uint64) uint64 {
 const sectionsPerDoubling = 32
 
 // exitSections is [Layout.sections] for a run to the exit. The last leaf is a section by itself.
-func (g Layout) exitSections() (sections []Span) {
-	last := g.stretches() - 1
+// The result is shared, since a leader and its workers need it for every report.
+func (g Layout) exitSections() []Span { return exitSectionsByHeight[bits.Len64(g.stretches()-1)-1]() }
+
+var exitSectionsByHeight = func() (all [64]func() []Span) {
+	for height := range all {
+		all[height] = sync.OnceValue(func() []Span { return sectionsUpTo(1 << height) })
+	}
+	return all
+}()
+
+func sectionsUpTo(last uint64) (sections []Span) {
 	for first := uint64(0); first < last; {
 		size := max(uint64(1)<<bits.Len64(first/sectionsPerDoubling)/2, 1)
 		sections, first = append(sections, Span{first, first + size - 1}), first+size

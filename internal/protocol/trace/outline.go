@@ -35,7 +35,7 @@ func (g Layout) sections() (sections []Span) {
 
 // Sections returns the states of each section, in order.
 func (g Layout) Sections() []Span {
-	sections := g.sections()
+	sections := slices.Clone(g.sections())
 	for i, leaves := range sections {
 		sections[i] = g.statesOf(leaves)
 	}
@@ -163,7 +163,9 @@ func (o Outline) Shared(other Outline) (n int) {
 	return n
 }
 
-func (g Layout) isSection(states Span) bool { return slices.Contains(g.Sections(), states) }
+func (g Layout) isSection(states Span) bool {
+	return states.Last <= g.steps && slices.Contains(g.sections(), g.leavesOf(states)) && g.statesOf(g.leavesOf(states)) == states
+}
 
 // RerunSection takes m through one section, from the state before it or from state
 // 0, and returns the hash that a run would have for it.

@@ -49,7 +49,8 @@ func (p Prefix) LastState(spec *pb.Spec) uint64 {
 
 // endsPrefix reports whether a prefix can end in state s.
 func (g Layout) endsPrefix(s uint64) bool {
-	return s < g.bound && slices.ContainsFunc(g.Sections(), func(section Span) bool { return section.Last == s })
+	leaf := g.stretchOf(s)
+	return s < g.bound && g.states(leaf).Last == s && slices.ContainsFunc(g.sections(), func(leaves Span) bool { return leaves.Last == leaf })
 }
 
 // A growth is a tree in the making, with the prefix that its leaves have completed.

@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -26,6 +27,8 @@ type Batch struct {
 	RunOf func(index int) time.Duration
 	// CoresOf, if set, says how many cores each job asks for. Its time is that with all of them.
 	CoresOf func(index int) int
+	// DeclaredOf, if set, is how long the lab says that each job takes. A node then puts them in order.
+	DeclaredOf func(index int) time.Duration
 	// Crashes, if set, says in which jobs the program fails, once their time is up.
 	Crashes func(index int) bool
 	// Steps is 1,023 unless set. Progress is reported in whole steps.
@@ -102,6 +105,9 @@ func (n *Night) Submit(b Batch) uint32 {
 		if n.sizesOf[string(spec.Input.Sha256)] = sizes; b.Trial > 0 && b.SizesOf != nil {
 			spec.Bundle.DiskBytes = max(spec.Bundle.DiskBytes, uint64(sizes.outputBytes))
 		}
+		if b.Trial > 0 && b.DeclaredOf != nil {
+			spec.Bundle.MemoryBytes = max(spec.Bundle.MemoryBytes, uint64(sizes.stateBytes))
+		}
 		if b.CoresOf != nil && b.CoresOf(i) > 1 {
 			spec.Bundle = cmp.Or(spec.Bundle, &pb.Bundle{Platforms: []string{ledgertest.Platform}})
 			spec.Bundle.Cores = uint32(b.CoresOf(i))
@@ -110,7 +116,14 @@ func (n *Night) Submit(b Batch) uint32 {
 	}
 	n.setTest(specs[0])
 	n.Until(time.Hour, func() bool { return n.log.leader != nil })
-	n.Do(ledgertest.Stage(b.Name, cmp.Or(b.Options, &pb.BatchOptions{}), specs...))
+	stage := ledgertest.Stage(b.Name, cmp.Or(b.Options, &pb.BatchOptions{}), specs...)
+	if b.DeclaredOf != nil {
+		for i, job := range stage.Jobs {
+			job.RunMs = b.DeclaredOf(i).Milliseconds()
+		}
+		schedule.PutInOrder(stage.Jobs, specs[0].Input.Sha256)
+	}
+	n.Do(stage)
 	s.id = ledger.ReadBatch(n.Store, b.Name).Id
 	if b.SharedBytes > 0 { // so that workers stage before they sit it
 		n.tests[len(n.tests)-1].Batch = s.id

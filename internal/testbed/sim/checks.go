@@ -110,7 +110,7 @@ func (n *Night) checkEnd() {
 func (n *Night) checkJob(b *ledgerpb.Batch, job *ledgerpb.Job) {
 	root, _ := ledgertest.Replay(job.Spec)
 	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED && !game.Agreed(job) && b.Stopped == "" && root != nil && (job.Spec.Leg == nil || !job.Alarm) {
-		n.fail(fmt.Errorf("job %s was given up: %s", job.Name, job.Result.Reason))
+		n.fail(fmt.Errorf("job %s was given up: %s", job.Name, ledgertest.Describe(job)))
 	}
 	// An honest run that was late must be heard.
 	if wrong := job.Result.Root != nil && !bytes.Equal(root, job.Result.Root); wrong && b.Stopped == "" && !job.Alarm && job.Recall != pb.Recall_RECALL_REFUTED &&

@@ -38,7 +38,7 @@ type bill struct {
 }
 
 // executableBill returns the cost of an answer about a run that takes this long at speed 1, on a worker of this speed.
-func executableBill(ask *pb.Ask, run time.Duration, speed float64, of sizes) (b bill) {
+func executableBill(spec *pb.Spec, ask *pb.Ask, run time.Duration, speed float64, of sizes) (b bill) {
 	stateBytes, outputBytes, packingWork := of.stateBytes, of.outputBytes, time.Duration(of.outputBytes)*packingPerByte
 	layout, _ := trace.LayoutOf(labExecutable)
 	middle := layout.Stretch(labExecutable.Steps / 2)
@@ -47,6 +47,9 @@ func executableBill(ask *pb.Ask, run time.Duration, speed float64, of sizes) (b 
 	// On average the last checkpoint is half as far back as it can be.
 	longestReplay := trace.ReplayTime(labExecutable, referee.Section(middle), time.Duration(float64(run)/speed))
 	replay := time.Duration(float64(longestReplay)*speed/2) + stretch
+	if program.KindOf(spec) == program.Executable { // the question is then a real one, and so is the time that it is allowed
+		replay = min(replay, trace.ReplayTime(spec, ask.Question, run))
+	}
 
 	switch ask.Question.Kind {
 	case pb.QuestionKind_QUESTION_KIND_DELIVERY:

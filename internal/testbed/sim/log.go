@@ -118,6 +118,7 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 	if l.weather.lasts > 0 {
 		l.resumeOwners(changes)
 	}
+	l.meter.account.notice(changes)
 	l.download(changes)
 	l.noteEnds()
 	l.idle = len(l.ledger.Batches()) == 0

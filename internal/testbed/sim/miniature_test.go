@@ -26,7 +26,7 @@ type miniature struct {
 	Executable                bool
 	TrialSeconds, StepSeconds float64 // of an executable
 	Jobs                      []struct {
-		Seconds                 float64
+		Seconds, Declared       float64
 		StateBytes, OutputBytes int64
 	}
 	Machines []miniatureMachine
@@ -87,11 +87,14 @@ func (m miniature) play(t *testing.T, seed uint64) Report {
 	n.Submit(Batch{
 		Name: "night", Jobs: len(m.Jobs), Jail: m.Jail, StartUp: atSpeedOne(m.StartUp), SharedBytes: m.SharedBytes,
 		Executable: m.Executable, Trial: atSpeedOne(m.TrialSeconds), StepTime: atSpeedOne(cmp.Or(m.StepSeconds, 1)),
-		RunOf:   func(i int) time.Duration { return atSpeedOne(m.Jobs[i].Seconds) },
-		StepsOf: func(i int) uint64 { return uint64(m.Jobs[i].Seconds * stepsPerSecond) },
-		SizesOf: func(i int) (int64, int64) { return m.Jobs[i].StateBytes, m.Jobs[i].OutputBytes },
+		RunOf:      func(i int) time.Duration { return atSpeedOne(m.Jobs[i].Seconds) },
+		DeclaredOf: func(i int) time.Duration { return seconds(m.Jobs[i].Declared) },
+		StepsOf:    func(i int) uint64 { return uint64(m.Jobs[i].Seconds * stepsPerSecond) },
+		SizesOf:    func(i int) (int64, int64) { return m.Jobs[i].StateBytes, m.Jobs[i].OutputBytes },
 	})
+	account := n.KeepAccount(time.Second)
 	r := finish(t, n, time.Hour)
+	t.Log(account)
 	wantRight(t, r)
 	return r
 }

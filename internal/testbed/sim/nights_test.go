@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -77,9 +75,9 @@ func labsNight(n *Night, replaced bool) {
 }
 
 // largeNight has 100,000 runs of 1.5 hours on 10,000 machines of 1,000 owners, with 40,000 slots. A tenth of the machines
-// are replaced each hour, and once a fifth together. A hundred owners rent nine slots in ten.
+// are replaced each hour, and once a fifth together. A hundred owners rent nine slots in ten. One job in 50 has four ranks.
 func largeNight(n *Night, attacked bool) {
-	const leavePerHour, meanRun, longestRun, meanSteps = 0.1, 90 * time.Minute, 4 * time.Hour, 255
+	const leavePerHour, meanRun, longestRun = 0.1, 90 * time.Minute, 4 * time.Hour
 	slots, share := 40_000 / *shrink, 1/float64(*shrink)
 	// The bucket is given no more than the three nodes have together.
 	n.Connect(Network{NodeMbit: 10_000 * share, LabMbit: 10_000 * share, Bucket: true, BucketMbit: 30_000 * share})
@@ -115,24 +113,29 @@ func largeNight(n *Night, attacked bool) {
 		addClassics(n, hostile)
 	}
 	n.DeclareAll()
-	type member struct {
-		run   time.Duration
-		steps uint64
+	coresOf := func(i int) int {
+		if i%50 == 49 {
+			return 4
+		}
+		return 1
 	}
-	members := make([]member, 100_000 / *shrink)
-	for i := range members {
+	runs := make([]float64, 100_000 / *shrink)
+	for i := range runs {
 		const sigma = 0.5
-		run := min(longestRun, time.Duration(float64(meanRun)*math.Exp(sigma*n.Rand.NormFloat64()-sigma*sigma/2)))
-		members[i] = member{run, uint64(meanSteps * float64(run) / float64(meanRun) * between(n, 0.8, 1.2))}
+		runs[i] = min(float64(longestRun), float64(meanRun)*math.Exp(sigma*n.Rand.NormFloat64()-sigma*sigma/2))
 	}
-	// A node puts a batch in this order when it is submitted.
-	slices.SortStableFunc(members[ledger.SampleJobs:], func(a, b member) int { return cmp.Compare(b.steps, a.steps) })
 	n.Submit(Batch{
-		Name: "night", Jobs: len(members), Executable: true, Jail: jailShare, SharedBytes: 1000 * megabyte,
-		RunOf:   func(i int) time.Duration { return time.Duration(meanSpeed * float64(members[i].run)) },
-		StepsOf: func(i int) uint64 { return members[i].steps },
-		SizesOf: func(int) (int64, int64) {
-			return int64(between(n, 2000, 6000) * megabyte), int64(between(n, 100, 300) * megabyte)
+		Name: "night", Jobs: len(runs), Executable: true, Jail: jailShare, SharedBytes: 1000 * megabyte,
+		Trial: meanSpeed * 60 * time.Second, StepTime: meanSpeed * 10 * time.Second,
+		RunOf:      func(i int) time.Duration { return time.Duration(meanSpeed * runs[i]) },
+		DeclaredOf: func(i int) time.Duration { return time.Duration(runs[i] * between(n, 0.8, 1.2)) },
+		CoresOf:    coresOf,
+		SizesOf: func(i int) (int64, int64) {
+			stateMB := between(n, 2000, 6000)
+			if coresOf(i) > 1 {
+				stateMB = 20_000
+			}
+			return int64(stateMB * megabyte), int64(between(n, 100, 300) * megabyte)
 		},
 	})
 }
@@ -179,13 +182,15 @@ func TestTargets(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			n := New(*seed)
-			n.weather.loss = 0.05
+			n.weather.loss, n.RoutineReports = 0.05, 15*time.Second
 			c.prepare(n)
 			n.Every(time.Hour, func() {
 				if b := ledger.ReadBatch(n.Store, "night"); testing.Verbose() {
 					t.Logf("after %v, %d of %d jobs have started and %d are open", n.Now(), b.Started, b.Jobs, len(n.Ledger().OpenJobs()))
 				}
 			})
+			account := n.KeepAccount(time.Minute)
+			defer func() { t.Log(account) }()
 			r := finish(t, n, 72*time.Hour)
 			if wantRight(t, r); r.Ratio() > c.ratio {
 				t.Errorf("MISSED: the ratio is %.3f, and the target %.2f", r.Ratio(), c.ratio)

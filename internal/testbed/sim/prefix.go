@@ -13,14 +13,9 @@ import (
 )
 
 // Prefixes, snapshots and the runs that start from them are the real ones. Only their times are modelled, as package worker has them.
-const (
-	// A younger run signs nothing.
-	signAfter = 500 * time.Millisecond
-	// Between two shared checkpoints a run grows by an eighth, and goes on for 50 times as long as one takes to store.
-	sharesPerAge, runPerShare = 8, 50
-	// sharingCosts is the share by which those checkpoints lengthen a run. It stands still for half of the time that they may take.
-	sharingCosts = 0.5 / runPerShare
-)
+
+// A younger run signs nothing.
+const signAfter = 500 * time.Millisecond
 
 // A foresight is the trace that a run will have made by its end.
 type foresight struct {
@@ -76,8 +71,10 @@ type legacy struct {
 // share leaves a checkpoint at the end of a run's prefix, if one is due.
 func (w *Worker) share(r *run) {
 	if w.Shares && r.Ran() >= r.shareAt {
-		storing := w.timeToMove(r, cmp.Or(w.UpMbit, usualUpMbit))
-		r.shareAt = r.Ran() + max(r.Ran()/sharesPerAge, runPerShare*storing)
+		w.uplinkFreeAt = max(w.uplinkFreeAt, w.now) + w.timeToMove(r, cmp.Or(w.UpMbit, usualUpMbit))
+		storing := w.uplinkFreeAt - w.now
+		r.shareAt = r.Ran() + trace.ShareGap(r.Ran(), storing)
+		r.Skip(0, w.timeToMove(r, cmp.Or(w.UpMbit, usualUpMbit))/2) // it stands still while the state is packed
 		kept := w.legacies[w.Owner+r.Job()]
 		w.legacies[w.Owner+r.Job()] = append(kept[max(0, len(kept)-1):], legacy{r, r.prefix.Outline, w.now + storing})
 	}

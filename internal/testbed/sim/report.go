@@ -115,6 +115,7 @@ type meter struct {
 	replayed, checked time.Duration // by the trusted side
 	owed              time.Duration // of what was replayed
 	worked            time.Duration // by honest workers
+	account           *Account      // or nil
 }
 
 // capacity is the honest slots online from some time on, each times its speed.
@@ -135,7 +136,11 @@ func (m *meter) changeCapacity(w *Worker, sign int) {
 }
 
 func (m *meter) spend(w *Worker, attempt uint64, d time.Duration) {
-	switch work := time.Duration(float64(d) * w.Speed); {
+	work := time.Duration(float64(d) * w.Speed)
+	if m.account != nil && !w.cheats() {
+		m.account.spent[attempt] += work
+	}
+	switch {
 	case w.home != nil || w.trusted:
 		if m.replayed += work; w.log.owedReplays[attempt] {
 			m.owed += work

@@ -58,9 +58,6 @@ func (w *Worker) run(a workerside.Run) {
 	}
 	w.runs = append(w.runs, r)
 	stretch := 1 + w.weather.unevenness*w.rand.Float64()
-	if w.Shares {
-		stretch += sharingCosts
-	}
 	r.Run = w.host.Take(a.Task, r.ranBefore(), stretch*float64(resources.Turns(a.Task.Spec, w.Slots)), func() {
 		w.ending(0, func() { w.finish(r) })
 	})

@@ -47,6 +47,9 @@ const Forever = gang.Forever
 type Night struct {
 	// TrustedSlots, if set, replaces the 24 that AddLabFleet adds.
 	TrustedSlots int
+	// RoutineReports, if set, is the time between the reports of a worker with no news, in place of four seconds. A large
+	// night is then played much faster, and the leader knows less. See journal/critical-jobs.md.
+	RoutineReports time.Duration
 
 	// Rand is for the script. Nothing else draws from it, so two nights of one
 	// seed can have the same fleet whatever happens in them.

@@ -276,8 +276,16 @@ func (w *Worker) act() {
 		}
 	}
 	if !wake.IsZero() {
-		w.ringBy(&w.alarm, wake.Sub(w.clock()), w.act)
+		w.ringBy(&w.alarm, w.thinned(wake.Sub(w.clock())), w.act)
 	}
+}
+
+// thinned puts off a wake-up that is so far away that it can only be for a routine report.
+func (w *Worker) thinned(wait time.Duration) time.Duration {
+	if wait > 3*time.Second {
+		return max(wait, w.RoutineReports)
+	}
+	return wait
 }
 
 // ending tells the planner, after d, how some work went.

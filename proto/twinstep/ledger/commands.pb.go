@@ -2628,6 +2628,7 @@ type Grant struct {
 	// As in Attempt.
 	AllowedMs int64  `protobuf:"varint,100,opt,name=allowed_ms,json=allowedMs,proto3" json:"allowed_ms,omitempty"`
 	Finishes  uint64 `protobuf:"varint,500,opt,name=finishes,proto3" json:"finishes,omitempty"`
+	Hurried   bool   `protobuf:"varint,641,opt,name=hurried,proto3" json:"hurried,omitempty"`
 	// For a job's first attempt: it is to give hints, about so many steps apart.
 	HintEvery uint64 `protobuf:"varint,620,opt,name=hint_every,json=hintEvery,proto3" json:"hint_every,omitempty"`
 	// For its second: the first is to deliver meanwhile.
@@ -2720,6 +2721,13 @@ func (x *Grant) GetFinishes() uint64 {
 		return x.Finishes
 	}
 	return 0
+}
+
+func (x *Grant) GetHurried() bool {
+	if x != nil {
+		return x.Hurried
+	}
+	return false
 }
 
 func (x *Grant) GetHintEvery() uint64 {
@@ -3944,7 +3952,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"J\n" +
 	"\aAddHint\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
-	"\x04hint\x18\x02 \x01(\v2\x11.twinstep.v1.HintR\x04hint\"\x97\x02\n" +
+	"\x04hint\x18\x02 \x01(\v2\x11.twinstep.v1.HintR\x04hint\"\xb2\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -3954,7 +3962,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bplatform\x18\x1e \x01(\tR\bplatform\x12\x1d\n" +
 	"\n" +
 	"allowed_ms\x18d \x01(\x03R\tallowedMs\x12\x1b\n" +
-	"\bfinishes\x18\xf4\x03 \x01(\x04R\bfinishes\x12\x1e\n" +
+	"\bfinishes\x18\xf4\x03 \x01(\x04R\bfinishes\x12\x19\n" +
+	"\ahurried\x18\x81\x05 \x01(\bR\ahurried\x12\x1e\n" +
 	"\n" +
 	"hint_every\x18\xec\x04 \x01(\x04R\thintEvery\x12$\n" +
 	"\rdeliver_early\x18\xed\x04 \x01(\bR\fdeliverEarly\"!\n" +

@@ -1344,6 +1344,8 @@ type Attempt struct {
 	FinishedBy uint64 `protobuf:"varint,506,opt,name=finished_by,json=finishedBy,proto3" json:"finished_by,omitempty"`
 	// The closed attempt whose remaining steps it takes. It never has a root itself.
 	Finishes uint64 `protobuf:"varint,507,opt,name=finishes,proto3" json:"finishes,omitempty"`
+	// It is a replay that was begun before its job needed one. It takes the place of no run that is on time.
+	Hurried bool `protobuf:"varint,641,opt,name=hurried,proto3" json:"hurried,omitempty"`
 	// The attempts that have been called to name its wrong step, and the latest that it was called against.
 	Witnesses     []uint64 `protobuf:"varint,520,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Accuses       uint64   `protobuf:"varint,521,opt,name=accuses,proto3" json:"accuses,omitempty"`
@@ -1785,6 +1787,13 @@ func (x *Attempt) GetFinishes() uint64 {
 		return x.Finishes
 	}
 	return 0
+}
+
+func (x *Attempt) GetHurried() bool {
+	if x != nil {
+		return x.Hurried
+	}
+	return false
 }
 
 func (x *Attempt) GetWitnesses() []uint64 {
@@ -2869,7 +2878,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\x85\x10\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xa0\x10\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2936,7 +2945,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06opened\x18\xf9\x03 \x01(\v2\x13.twinstep.v1.OpenedR\x06opened\x12 \n" +
 	"\vfinished_by\x18\xfa\x03 \x01(\x04R\n" +
 	"finishedBy\x12\x1b\n" +
-	"\bfinishes\x18\xfb\x03 \x01(\x04R\bfinishes\x12\x1d\n" +
+	"\bfinishes\x18\xfb\x03 \x01(\x04R\bfinishes\x12\x19\n" +
+	"\ahurried\x18\x81\x05 \x01(\bR\ahurried\x12\x1d\n" +
 	"\twitnesses\x18\x88\x04 \x03(\x04R\twitnesses\x12\x19\n" +
 	"\aaccuses\x18\x89\x04 \x01(\x04R\aaccusesB\x0f\n" +
 	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xad\b\n" +

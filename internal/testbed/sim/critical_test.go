@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/gang"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+)
+
+// declared returns a batch of an executable whose jobs say how long they take.
+func declared(jobs int, runOf func(int) time.Duration) Batch {
+	return Batch{Name: "a", Jobs: jobs, Executable: true, Trial: 20 * time.Second, StepTime: 2 * time.Second, RunOf: runOf, DeclaredOf: runOf}
+}
+
+func always(run time.Duration) func(int) time.Duration { return func(int) time.Duration { return run } }
+
+func addClouds(n *Night, clouds, machines, slots int) {
+	for i := range clouds {
+		for _, w := range n.AddMany(machines, Machine{Owner: fmt.Sprint("cloud", i), Slots: slots}) {
+			w.Shares, w.Link = true, rentedLink
+		}
+		n.Interchange(fmt.Sprint("cloud", i))
+	}
+}
+
+func TestAJobThatDeclaresItsLengthIsRunOnlyTwice(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	n.AddMany(4, Machine{})
+	n.DeclareAll()
+	n.Submit(declared(12, func(i int) time.Duration { return []time.Duration{time.Minute, time.Hour}[i/11] }))
+	if r := finish(t, n, 3*time.Hour); r.ExtraRuns > 0 || r.Took > 2*time.Hour+time.Minute {
+		t.Error("want the long job to start first, and to be waited for")
+	}
+}
+
+func TestAnOwnerThatMakesNoRunsIsGivenFewLongOnes(t *testing.T) {
+	for _, attack := range []string{"silence", "creeping", "preparing"} {
+		t.Run(attack, func(t *testing.T) {
+			n := New(1)
+			n.AddTrusted(4)
+			n.AddMany(4, Machine{Slots: 16})
+			n.Add(Machine{Slots: 16, Behaviour: gang.Named(attack).Plot()})
+			n.DeclareAll()
+			n.Submit(declared(100, always(time.Hour)))
+			if n.Pass(3 * time.Minute); len(n.Fleet[0].runs) != 16 || len(n.Fleet[4].Record().Held) != 1 {
+				t.Fatalf("an honest owner has %d runs, and the other %d", len(n.Fleet[0].runs), len(n.Fleet[4].Record().Held))
+			}
+			if stalled := n.Fleet[4].Record().Held[0]; !n.Until(10*time.Minute, stalled.GetLate) {
+				t.Error("the job that it stalls has no time to lose:", ledgertest.Describe(stalled.Job))
+			}
+		})
+	}
+}
+
+func TestTheLongestRunsGoToOwnersWithHeirs(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	homes := n.AddMany(10, Machine{})
+	addClouds(n, 4, 2, 4)
+	n.DeclareAll()
+	n.Pass(time.Second)
+	n.Submit(declared(90, func(i int) time.Duration { return []time.Duration{4 * time.Minute, 30 * time.Second}[min(i/20, 1)] }))
+	finish(t, n, time.Hour)
+	for _, job := range ledger.ReadJobs(n.Store, ledger.ReadBatch(n.Store, "a"), nil) {
+		for _, a := range job.Attempts {
+			if job.RunMs > 60_000 && slices.Contains(homes, n.worker(a.Worker)) {
+				t.Error(ledgertest.Describe(job))
+			}
+		}
+	}
+	if homes[0].Finished == 0 {
+		t.Error("the others got no short runs")
+	}
+}
+
+func TestTheHeirOfAMachineThatHungUpStartsWithinSeconds(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	addClouds(n, 3, 2, 2)
+	n.DeclareAll()
+	n.Submit(Batch{Name: "a", Jobs: 200, Run: time.Minute})
+	n.Pass(20 * time.Second)
+	lost := n.Fleet[0].Record().Held[0]
+	n.Fleet[0].HangUp()
+	n.Add(n.Fleet[0].Machine)
+	if n.Pass(8 * time.Second); len(lost.Job.Attempts) != 2 || lost.Job.Attempts[1].Owner != lost.Owner {
+		t.Error(ledgertest.Describe(lost.Job))
+	}
+}
+
+func TestAnOutputIsNotAwaitedForHoursFromAMachineThatHasLeft(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	n.AddMany(2, Machine{})
+	n.Submit(Batch{Name: "a", Jobs: 50, Run: time.Hour, Executable: true})
+	n.Until(4*time.Hour, func() bool { return n.Fleet[0].Finished == 2 })
+	job := n.Fleet[0].Record().Queue()[0].Job
+	n.Pass(time.Second)
+	n.Fleet[0].Down()
+	if n.Pass(2 * time.Minute); ledger.Commitments(job) != 2 || job.Result == nil {
+		t.Error(ledgertest.Describe(job))
+	}
+}
+
+func TestNoRunIsQueuedBehindALongExecutable(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	n.AddMany(2, Machine{})
+	b := declared(8, always(12*time.Minute))
+	b.DeclaredOf = always(10 * time.Minute)
+	n.Submit(b)
+	if n.Until(time.Hour, func() bool { return len(n.Fleet[0].Record().Queue()) > 1 }) {
+		t.Error("one was at", n.Now())
+	}
+}
+
+func TestAWideJobWaitsForAMachineThatHasItsSlotsFree(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	addClouds(n, 2, 8, 4)
+	n.DeclareAll()
+	b := declared(300, func(i int) time.Duration { return time.Duration(20+i*37%100) * time.Second })
+	b.CoresOf = func(i int) int { return []int{4, 1}[min(i%10, 1)] }
+	n.Submit(b)
+	wantUnharmed(t, finish(t, n, time.Hour), 1.1)
+}
+
+func TestANodeTakesNoMoreReplaysThanItCanStart(t *testing.T) {
+	n := New(1)
+	pool := n.AddTrusted(1)
+	n.AddMany(4, Machine{Slots: 4})
+	n.DeclareAll()
+	b := Batch{Name: "a", Jobs: 16, Run: time.Minute, SharedBytes: 2 * megabyte, Options: drawOptions()}
+	b.Options.TrustedShare = 1
+	n.Submit(b)
+	if n.Pass(150 * time.Second); len(pool.Record().Queue()) != 1 {
+		t.Errorf("it has %d", len(pool.Record().Queue()))
+	}
+}
+
+func TestADriftInTheLastCheckIsReplayedBesideIt(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(2)
+	n.AddMany(5, Machine{Slots: 32})
+	n.DeclareAll()
+	n.Submit(Batch{Name: "a", Jobs: 100, Run: 4 * time.Minute})
+	n.Pass(4*time.Minute + 5*time.Second)
+	check := n.Fleet[0].runs[0]
+	check.Player = ledgertest.Player{Kind: ledgertest.Drift, Step: 1}
+	held, _ := n.Ledger().Attempt(check.Task.Attempt)
+	job := held.Job
+	n.Until(time.Hour, func() bool { return ledger.Commitments(job) == 2 })
+	if n.Pass(time.Minute); !game.Agreed(job) || !game.Refuted(held.Attempt) {
+		t.Error(ledgertest.Describe(job), n.err)
+	}
+}
+
+func TestOneStallerDoesNotTakeAllOfItsPartysTurnsAtAJob(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	for _, owner := range []string{"ada", "bob"} {
+		n.Add(Machine{Owner: owner, Speed: 0.02})
+		n.Add(Machine{Owner: owner, Slots: 4, Behaviour: gang.Named("stalling").Plot()})
+	}
+	n.Submit(Batch{Name: "a", Jobs: 12, Run: 2 * time.Second})
+	if r := finish(t, n, 10*time.Hour); r.Unresolved > 0 {
+		t.Error("a job was given up")
+	}
+}
