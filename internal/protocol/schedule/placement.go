@@ -35,7 +35,7 @@ func (s *Scheduler) standsStill(q *queue, job *ledgerpb.Job) bool {
 	return s.now-q.grantedAt > s.usualRun(job)/gracesPerRun
 }
 
-// sureDraws are the commands that leave out doubtful parties. Each is begun when it is first needed.
+// sureDraws are the commands in which doubtful parties rank last. Each is begun when it is first needed.
 type sureDraws struct {
 	lists [4]draws // by whether they are only for parties with heirs, and only for those that may go first
 	jobs  int
@@ -55,10 +55,18 @@ func (s *Scheduler) requestSureDraw(sure *sureDraws, q *queue, r *ranking, job *
 	}
 	list := &sure.lists[i]
 	if list.HoldDraws == nil {
-		*list = s.newDraws(r, func(c *contender) bool {
-			p := s.party(c.Name)
-			return !c.busy && !p.doubtful && (p.hasHeirs || !onlyHeirs) && (!first || s.mayGoFirst(q, r, c.Name))
-		})
+		var names, doubtful []string
+		for _, c := range r.parties {
+			switch p := s.party(c.Name); {
+			case c.busy || onlyHeirs && !p.hasHeirs || first && (p.doubtful || !s.mayGoFirst(q, r, c.Name)):
+			case p.doubtful:
+				doubtful = append(doubtful, c.Name)
+			default:
+				names, list.lastSure = append(names, c.Name), c
+			}
+		}
+		list.HoldDraws = &ledgerpb.HoldDraws{Ranking: append(names, doubtful...)}
+		list.ranks = s.ledger.Ranks(list.Ranking)
 	}
 	before := len(list.Jobs)
 	held := s.requestDraw(*list, q, r, job, checked)

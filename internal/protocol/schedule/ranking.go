@@ -318,6 +318,8 @@ func (s *Scheduler) requestDraws(q *queue) {
 type draws struct {
 	*ledgerpb.HoldDraws
 	ranks *ledger.Ranking
+	// If doubtful parties were moved to the end, the party before them. It may be slower than they seem.
+	lastSure *contender
 }
 
 // newDraws begins a command whose ranking has only the parties that pass a test.
@@ -328,7 +330,7 @@ func (s *Scheduler) newDraws(r *ranking, listed func(*contender) bool) draws {
 			command.Ranking = append(command.Ranking, c.Name)
 		}
 	}
-	return draws{command, s.ledger.Ranks(command.Ranking)}
+	return draws{HoldDraws: command, ranks: s.ledger.Ranks(command.Ranking)}
 }
 
 // requestDraw adds a job to a command, and reports false if the ledger would hold no draw
@@ -342,6 +344,9 @@ func (s *Scheduler) requestDraw(c draws, q *queue, r *ranking, job *ledgerpb.Job
 	last := &contender{}
 	if list.Last() != draw.StandIn {
 		last = r.byParty[s.ledger.Parties()[list.Last()].Name]
+	}
+	if c.lastSure != nil && s.party(last.Name).doubtful && c.lastSure.finish > last.finish {
+		last = c.lastSure
 	}
 	if last.owing > maxAllowedWaitRuns*s.meanRun/2 {
 		return true

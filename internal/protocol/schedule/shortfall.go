@@ -27,7 +27,7 @@ type shortfall struct {
 func (s *Scheduler) newShortfall(q *queue, r *ranking, ready draws) *shortfall {
 	return &shortfall{
 		q: q, r: r, online: s.newDraws(r, func(c *contender) bool { return !c.full }),
-		standIns: draws{&ledgerpb.HoldDraws{Ranking: ready.Ranking, StandIn: true}, ready.ranks},
+		standIns: draws{HoldDraws: &ledgerpb.HoldDraws{Ranking: ready.Ranking, StandIn: true}, ranks: ready.ranks},
 	}
 }
 

@@ -95,8 +95,28 @@ func (s *Scheduler) awaitedReplays(q *queue) string {
 		reason += ", which no trusted worker that is online can make: one that has drifted replays only executables"
 	} else if !possible && failedTest {
 		reason += ", which no trusted worker that is online can make: one that has failed an admission test of the program does not replay it"
+	} else if jobs > s.trustedSlots {
+		reason += s.deadWeight(q)
 	}
 	return reason
+}
+
+// deadWeight is for a batch whose draws can hardly avoid the parties that make no runs. Each that falls on one costs a replay.
+func (s *Scheduler) deadWeight(q *queue) string {
+	var dead uint32
+	var largest *ledger.Party
+	for _, p := range s.ledger.Parties() {
+		if seen := s.party(p.Name); len(seen.workers) == 0 || seen.failing() {
+			if dead += p.Weight(); largest == nil || p.Weight() > largest.Weight() {
+				largest = p
+			}
+		}
+	}
+	if float64(dead) <= max(1-ledger.DrawShare(q.batch)-shareToReport, 0)*float64(s.weight) {
+		return ""
+	}
+	return fmt.Sprintf(". Parties that are away or lose all their runs count for %d of the %d slots in the draws. The largest is %s. If it has left or is broken, run `%s`",
+		dead, s.weight, largest.Name, s.commandToDeclare(largest, 0))
 }
 
 // whyNothingRuns is for a batch that has long had no run, and has no other obstacle. It returns "" if only answers are awaited.
