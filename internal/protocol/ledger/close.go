@@ -17,7 +17,7 @@ import (
 // closeRun is final. If a first attempt could add to its prefix, it would wait to see who checks it, and only then lie.
 func (t *tx) closeRun(c *ledgerpb.Close) {
 	if c.Reason == ledgerpb.Close_REASON_NOT_STARTED {
-		if job := t.jobs[JobID{c.Batch, c.Index}]; int(c.Draw) < len(job.GetDraws()) && game.Owed(job.Draws[c.Draw]) {
+		if job := t.jobs[JobID{c.Batch, c.Index}]; int(c.Draw) < len(job.GetDraws()) && game.Owed(job.Draws[c.Draw]) && job.Spec.Leg.GetNumber() == c.Leg {
 			job.Draws[c.Draw].Lapsed = true
 			t.reconsider(job)
 		}

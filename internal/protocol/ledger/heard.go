@@ -73,7 +73,7 @@ func (t *tx) giveUp(c *ledgerpb.GiveUp) {
 		return
 	}
 	job := t.jobs[JobID{c.Batch, c.Index}]
-	if job == nil || len(job.Attempts) != int(c.After) {
+	if job == nil || len(job.Attempts) != int(c.After) || job.Spec.Leg.GetNumber() != c.Leg {
 		return
 	}
 	if SeeksOpponent(job) {

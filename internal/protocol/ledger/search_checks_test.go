@@ -262,8 +262,11 @@ func (s *search) checkRepeats(p *position) {
 		stale = append(stale, &ledgerpb.Open{Batch: 1, Index: p.job.Index})
 	}
 	for i, d := range p.job.Draws {
-		stale = append(stale, &ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: 1, Index: p.job.Index, Draw: uint32(i)},
+		stale = append(stale, &ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: 1, Index: p.job.Index, Leg: p.job.Spec.Leg.GetNumber(), Draw: uint32(i)},
 			&ledgerpb.HoldDraws{Ranking: []string{"bystander"}, Jobs: []*ledgerpb.DrawFor{{Batch: 1, Index: p.job.Index, After: uint32(i), Checks: d.Checks}}})
+	}
+	if leg := p.job.Spec.Leg.GetNumber(); leg > 1 {
+		stale = append(stale, &ledgerpb.GiveUp{Batch: 1, Index: p.job.Index, Leg: leg - 1, After: uint32(len(p.job.Attempts))})
 	}
 	before := maps.Clone(p.store)
 	if p.do(stale...); !p.store.Equal(before) {

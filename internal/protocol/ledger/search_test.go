@@ -418,7 +418,7 @@ func drawsWithNoRun(p *position) (moves []move) {
 			moves = append(moves, move{name: fmt.Sprintf("draw %s to check place %d, and no run", party, i+1), play: func(p *position) {
 				p.idleDraws++
 				if p.draw(party, i); len(p.draws) > 0 && game.Owed(p.job.Draws[len(p.draws)-1]) {
-					p.do(&ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: 1, Index: p.job.Index, Draw: uint32(len(p.draws) - 1)})
+					p.do(&ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: 1, Index: p.job.Index, Leg: p.job.Spec.Leg.GetNumber(), Draw: uint32(len(p.draws) - 1)})
 					p.draws[len(p.draws)-1].lapsed = true
 				}
 			}})

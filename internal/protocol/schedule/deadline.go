@@ -286,7 +286,7 @@ func (s *Scheduler) checkDraws(q *queue) {
 		for _, d := range owed.debts {
 			if (gone || s.isLapsing(q, d) && s.now >= rollCall) && !s.full() {
 				s.party(record.Name).lapsed += s.timing(d.job).load(d.job)
-				lapse := &ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: d.job.Batch, Index: d.job.Index, Draw: uint32(slices.Index(d.job.Draws, d.Draw))}
+				lapse := &ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: d.job.Batch, Index: d.job.Index, Leg: d.job.Spec.Leg.GetNumber(), Draw: uint32(slices.Index(d.job.Draws, d.Draw))}
 				s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Close{Close: lapse}})
 			}
 		}

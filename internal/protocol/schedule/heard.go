@@ -221,7 +221,7 @@ func (s *Scheduler) checkDebts() {
 			s.unheard.entries[i].since = s.now
 		} else if s.now-e.since > s.boundOnDebt(e.job) && !s.full() {
 			s.unheard.entries[i].since = s.now
-			giveUp := &ledgerpb.GiveUp{Batch: e.job.Batch, Index: e.job.Index, After: uint32(len(e.job.Attempts))}
+			giveUp := &ledgerpb.GiveUp{Batch: e.job.Batch, Index: e.job.Index, Leg: e.job.Spec.Leg.GetNumber(), After: uint32(len(e.job.Attempts))}
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_GiveUp{GiveUp: giveUp}})
 		}
 	}
@@ -235,7 +235,7 @@ func (s *Scheduler) checkAccused() {
 			wait = absentAfter // or any liar could hold up its batch by keeping silent
 		}
 		if s.now-e.since > wait && s.audits.has(e.job) && !s.full() {
-			giveUp := &ledgerpb.GiveUp{Batch: e.job.Batch, Index: e.job.Index, After: uint32(len(e.job.Attempts))}
+			giveUp := &ledgerpb.GiveUp{Batch: e.job.Batch, Index: e.job.Index, Leg: e.job.Spec.Leg.GetNumber(), After: uint32(len(e.job.Attempts))}
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_GiveUp{GiveUp: giveUp}})
 		}
 	}

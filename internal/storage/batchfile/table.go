@@ -146,7 +146,7 @@ func (t *Table) names() ([]string, error) {
 // jobs takes each column for a field of a batch file.
 func (t *Table) jobs() ([]Job, error) {
 	for heading := range t.columns {
-		if !slices.Contains([]string{"name", "program", "steps", "input", "input_file", "args", "files", "run_time"}, heading) {
+		if !slices.Contains([]string{"name", "program", "steps", "input", "input_file", "args", "files", "run_time", "leg"}, heading) {
 			return nil, &Error{t.Path, 0, fmt.Errorf("unknown column %.40q: a job has name, program, steps, input or input_file, args, files and run_time. For a table of parameters, give --table to exec or sweep", heading)}
 		}
 	}

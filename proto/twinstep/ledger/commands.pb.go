@@ -1260,7 +1260,9 @@ type GiveUp struct {
 	// How many attempts the job has had.
 	After uint32 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	// One can now, so a recall that was given up is to go on.
-	TakeBack      bool `protobuf:"varint,4,opt,name=take_back,json=takeBack,proto3" json:"take_back,omitempty"`
+	TakeBack bool `protobuf:"varint,4,opt,name=take_back,json=takeBack,proto3" json:"take_back,omitempty"`
+	// The number of the job's leg, if it has any. Each counts its attempts and draws anew.
+	Leg           uint32 `protobuf:"varint,600,opt,name=leg,proto3" json:"leg,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1323,13 @@ func (x *GiveUp) GetTakeBack() bool {
 		return x.TakeBack
 	}
 	return false
+}
+
+func (x *GiveUp) GetLeg() uint32 {
+	if x != nil {
+		return x.Leg
+	}
+	return 0
 }
 
 // Pause keeps a batch from starting more jobs. With no reason, it resumes the batch.
@@ -3131,9 +3140,11 @@ type Close struct {
 	// What the worker has said.
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// A run that has not started has no attempt. It is named by its job, and by its draw's place in that.
-	Batch         uint32 `protobuf:"varint,5,opt,name=batch,proto3" json:"batch,omitempty"`
-	Index         uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	Draw          uint32 `protobuf:"varint,7,opt,name=draw,proto3" json:"draw,omitempty"`
+	Batch uint32 `protobuf:"varint,5,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Draw  uint32 `protobuf:"varint,7,opt,name=draw,proto3" json:"draw,omitempty"`
+	// The number of the job's leg, if it has any. Each counts its attempts and draws anew.
+	Leg           uint32 `protobuf:"varint,600,opt,name=leg,proto3" json:"leg,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3213,6 +3224,13 @@ func (x *Close) GetIndex() uint32 {
 func (x *Close) GetDraw() uint32 {
 	if x != nil {
 		return x.Draw
+	}
+	return 0
+}
+
+func (x *Close) GetLeg() uint32 {
+	if x != nil {
+		return x.Leg
 	}
 	return 0
 }
@@ -3847,12 +3865,13 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"*\n" +
 	"\rCloseAccounts\x12\x19\n" +
-	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\"g\n" +
+	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\"z\n" +
 	"\x06GiveUp\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x1b\n" +
-	"\ttake_back\x18\x04 \x01(\bR\btakeBack\"d\n" +
+	"\ttake_back\x18\x04 \x01(\bR\btakeBack\x12\x11\n" +
+	"\x03leg\x18\xd8\x04 \x01(\rR\x03leg\"d\n" +
 	"\x05Pause\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12 \n" +
@@ -3988,7 +4007,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06Hasten\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\"%\n" +
 	"\tFreeTrace\x12\x18\n" +
-	"\aattempt\x18\x01 \x01(\x04R\aattempt\"\xe4\x02\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\"\xf7\x02\n" +
 	"\x05Close\x125\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1d.twinstep.ledger.Close.ReasonR\x06reason\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12+\n" +
@@ -3996,7 +4015,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x14\n" +
 	"\x05batch\x18\x05 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\rR\x05index\x12\x12\n" +
-	"\x04draw\x18\a \x01(\rR\x04draw\"\x86\x01\n" +
+	"\x04draw\x18\a \x01(\rR\x04draw\x12\x11\n" +
+	"\x03leg\x18\xd8\x04 \x01(\rR\x03leg\"\x86\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_SILENT\x10\x01\x12\x0f\n" +
