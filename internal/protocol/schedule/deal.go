@@ -31,7 +31,7 @@ const (
 // mayDeal reports whether a batch is near enough to its end, and small enough. On a fleet that is half idle, draws do as well.
 func (s *Scheduler) mayDeal(q *queue) bool {
 	jobs, places := int(q.batch.Jobs), s.places(q)
-	return q.unstarted() <= dealtWaves*places && q.run >= leastDealtRun && !q.outlook.uneven && !q.batch.Options.GetBothAtOnce() &&
+	return q.unstarted() <= dealtWaves*places && q.run >= leastDealtRun && !q.outlook.uneven && !q.batch.Options.GetBothAtOnce() && !ledger.HasLegs(q.batch.Options) &&
 		len(s.ledger.Parties()) >= leastDealtParties && places/2 < jobs && jobs <= maxDealtJobsPerSlot*places && places <= ledger.JobsPerEntry
 }
 

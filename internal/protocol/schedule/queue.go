@@ -284,7 +284,7 @@ func (s *Scheduler) backlog(q *queue) time.Duration {
 
 // startsFirst reports whether a batch is down to its last jobs, which start before any more checks do.
 func (s *Scheduler) startsFirst(q *queue) bool {
-	jobs := float64(q.unstarted())
+	jobs := float64(q.unstarted() + s.legsToCome(q))
 	if o := q.outlook; o.lastRun > 0 { // the checks of longer jobs cannot wait for as many
 		jobs *= float64(o.meanRun) / float64(o.lastRun)
 	}
