@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -77,8 +78,11 @@ func (c *Client) AddProgram(ctx context.Context, name string, p Program) (*pb.Pr
 	if err != nil {
 		return nil, &failure{ErrInvalid, err.Error()}
 	}
-	request := &pb.AddProgramRequest{Name: name, Bundle: content.Of(file), Temporary: p.Temporary}
+	request := &pb.AddProgramRequest{Name: name, Temporary: p.Temporary}
+	var hashing sync.WaitGroup
+	hashing.Go(func() { request.Bundle = content.Of(file) })
 	pieces, size := piecesOf(file), uint64(len(file))
+	hashing.Wait()
 	if p.Software != nil {
 		size += p.Software.Content.Size
 	}

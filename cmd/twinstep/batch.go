@@ -162,6 +162,7 @@ func submitFile(ctx context.Context, c *client.Client, path, name string, option
 			jobs[i].Files = append(jobs[i].Files, file)
 		}
 	}
+	defer terminal.Waiting("submitting " + terminal.Count(len(jobs), "job"))()
 	b, err := c.Submit(ctx, name, jobs, options)
 	if refused, ok := errors.AsType[*client.JobError](err); ok {
 		return nil, &batchfile.Error{File: path, Line: lines[refused.Index].Line, Err: errors.New(refused.Reason)}

@@ -107,8 +107,12 @@ func (b *Bundle) Pack() ([]byte, error) {
 	if err := b.Check(); err != nil {
 		return nil, err
 	}
-	var file bytes.Buffer
-	archive := tar.NewWriter(&file)
+	size := 2*content.MaxInlineBytes + 16<<10 // for all but the builds, so that those are copied only once
+	for _, code := range b.Builds {
+		size += len(code)
+	}
+	file := bytes.NewBuffer(make([]byte, 0, size))
+	archive := tar.NewWriter(file)
 	add := func(name string, data []byte) error {
 		if err := archive.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(data)), Format: tar.FormatUSTAR}); err != nil {
 			return err

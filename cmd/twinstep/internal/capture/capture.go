@@ -78,7 +78,7 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&c.losable, "may-lose", nil, "go on though what the command writes at or below `PATH`, outside its folder, is lost (repeatable)")
 	// Shows every file that owners can read. It is off because installed software makes the list long. Turn it on to check what leaves the
 	// lab. The gain was not measured. See journal/capture.md.
-	command.Flags().BoolVar(&c.listAll, "all", false, "name each file that is sent, also those of installed software")
+	command.Flags().BoolVar(&c.listAll, "all", false, "name each file that is sent, also those of installed software, and give all details of the trial")
 }
 
 // CommandIn returns the command to try, and the names that come before it. If there is no command, those include files.
@@ -139,7 +139,7 @@ func (c *Check) Begin(command []string) ([]string, error) {
 		return nil, Refused(cli.BadInput(err))
 	}
 	c.Recorder.Inherited, c.Recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
-	c.Recorder.MayCopyVariables, c.Recorder.Keep = c.CleanEnv, c.kept
+	c.Recorder.MayCopyVariables, c.Recorder.Keep, c.Recorder.HasSettled = c.CleanEnv, c.kept, c.hasSettledBefore
 	if err := c.Recorder.Keep.Check(); err != nil {
 		return nil, cli.BadInput(fmt.Errorf("--keep: %w", err))
 	}
@@ -298,6 +298,9 @@ func (c *Check) Capture(ctx context.Context, patience time.Duration) (err error)
 	} else if err != nil {
 		return Refused(err)
 	}
+	if c.isPostponed = false; c.fittings.path != "" {
+		c.fittings.read = c.digestOfFiles()
+	}
 	for _, path := range c.included {
 		absolute, _ := hostpath.Abs(path)
 		if err := c.Recorder.Include(absolute); err != nil {
@@ -385,7 +388,7 @@ func (c *Check) CaptureOnce(ctx context.Context, patience time.Duration) (*whole
 		job, err := job.WithChunks(job.Scratch())
 		return job.ForProgram(), err
 	}
-	defer terminal.EraseProgress()
+	defer terminal.Waiting("trial")()
 	tick := func(ran time.Duration) {
 		if terminal.Animated() {
 			terminal.DrawProgress(uint32(ran.Seconds()), uint32(min(patience, time.Hour).Seconds()), "trial: "+terminal.Brief(ran))
@@ -460,11 +463,14 @@ func (c *Check) Announce() {
 		c.Say("These stay here, and workers learn only their names, sizes and times: %.500s.", strings.Join(old, ", "))
 	}
 	session := tree.JobsSession()
-	c.Say("A job gets your user's name, your %s and this session: %s.", terminal.Count(session.UsableCores, "core"), strings.Join(session.Variables, " "))
-	if c.Seen.Threads > 1 {
-		c.Say("It starts %d threads, which take turns on one core of a worker. Each has its own stack. For OpenMP, `--env OMP_NUM_THREADS=1` saves that memory.", c.Seen.Threads)
+	if c.isBrief() {
+		c.Say("They will also learn your user's name, your home's path and your PATH. --all says more.")
 	}
-	c.Say("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.Limits.memoryMiB, c.Limits.diskMiB)
+	c.detail("A job gets your user's name, your %s and this session: %s.", terminal.Count(session.UsableCores, "core"), strings.Join(session.Variables, " "))
+	if c.Seen.Threads > 1 {
+		c.detail("It starts %d threads, which take turns on one core of a worker. Each has its own stack. For OpenMP, `--env OMP_NUM_THREADS=1` saves that memory.", c.Seen.Threads)
+	}
+	c.detail("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.Limits.memoryMiB, c.Limits.diskMiB)
 	if c.Seen.Doubt != nil {
 		c.Say("Warning: %s.", tree.Explain(c.Seen.Doubt, "so a job runs twice, with either as the newer, and fails if its outputs differ"))
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/mpi"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -45,7 +46,9 @@ type Comparison struct {
 	hasThreads bool
 	// hasRanks says that it may run mpirun, even if its trial did not get so far. With inJailsOrder, the run outside reduces as the jail does.
 	hasRanks, inJailsOrder bool
-	say                    func(format string, args ...any)
+	// isPostponed and isRecalled are as in [Check].
+	isPostponed, isRecalled bool
+	*account
 	// dir holds the folder of each run.
 	dir string
 }
@@ -66,7 +69,8 @@ func (c *Check) Compared() bool { return c.compared }
 
 // Comparison returns that of the job which was tried last. It may run while the check submits jobs, but not during another trial.
 func (c *Check) Comparison(say func(format string, args ...any)) *Comparison {
-	q, build := &Comparison{MaxSteps: trace.DefaultBound, trial: c.Trial, tried: c.tried, mayDiffer: c.mayDiffer, say: say}, *c.Limits.Captured
+	q, build := &Comparison{MaxSteps: trace.DefaultBound, trial: c.Trial, tried: c.tried, mayDiffer: c.mayDiffer}, *c.Limits.Captured
+	q.account, q.isPostponed, q.isRecalled = &account{to: say, isBrief: c.isBrief()}, c.isPostponed, c.isRecalled
 	build.Home = c.Recorder.AsSent()
 	q.trial.Limits.Captured, q.uncopied = &build, c.Recorder.CopiedVariables()
 	q.hasThreads = c.Seen.Threads > 1 || slices.ContainsFunc(build.Home.Sent(), threadedLibrary.MatchString)
@@ -92,9 +96,16 @@ func (c *Check) CanCompare() error {
 	return nil
 }
 
-// compare is for a short job. It also rehearses what a worker and the referee will do, and says what that costs.
+// compare is for a short job.
 func (c *Check) compare(ctx context.Context, runner sandbox.Runner, job trace.Job) error {
-	q := c.Comparison(c.Say)
+	err := c.Comparison(c.Say).rehearse(ctx, runner, job, c.jailOnly)
+	c.compared = err == nil && !c.jailOnly
+	return err
+}
+
+// rehearse takes the jail's files from what a worker and the referee will do, and says what that costs.
+func (q *Comparison) rehearse(ctx context.Context, runner sandbox.Runner, job trace.Job, jailOnly bool) (err error) {
+	defer func() { q.end(err) }()
 	release, err := q.prepare()
 	if err != nil {
 		return err
@@ -107,8 +118,8 @@ func (c *Check) compare(ctx context.Context, runner sandbox.Runner, job trace.Jo
 	if err != nil {
 		return err
 	}
-	c.Say("A worker's whole run takes %v, and the referee's check of it gave the same states.", rounded(inJail))
-	if c.jailOnly {
+	q.detail("A worker's whole run takes %v, and the referee's check of it gave the same states.", rounded(inJail))
+	if jailOnly {
 		return nil
 	}
 	q.announce()
@@ -117,17 +128,26 @@ func (c *Check) compare(ctx context.Context, runner sandbox.Runner, job trace.Jo
 	if err != nil {
 		return q.failedOutside(err)
 	}
-	c.Say("Outside it takes %v. So a worker's run, with the jail, commitment and checkpoints, takes %.2f times as long.", rounded(took), inJail.Seconds()/took.Seconds())
+	q.detail("Outside it takes %v. So a worker's run, with the jail, commitment and checkpoints, takes %.2f times as long.", rounded(took), inJail.Seconds()/took.Seconds())
 	if took < time.Second {
-		c.Say("For a job this short, much of that is the cost of starting.")
+		q.detail("For a job this short, much of that is the cost of starting.")
 	}
-	err = q.judge(ctx)
-	c.compared = err == nil
-	return err
+	return q.judge(ctx)
 }
 
-// Run is for a job that has outlasted its trial. The two runs go side by side, and have no limit on their time until the jail's has ended.
-func (q *Comparison) Run(ctx context.Context) error {
+// Run makes a comparison that [Check.Examine] has left. For a job that has outlasted its trial, the two
+// runs go side by side, and have no limit on their time until the jail's has ended.
+func (q *Comparison) Run(ctx context.Context) (err error) {
+	if q.isPostponed {
+		job, builds, release, err := q.trial.Load(ctx, nil)
+		if err != nil {
+			return err
+		}
+		defer release()
+		job.Task.Spec.Steps = trace.DefaultBound
+		return q.rehearse(ctx, builds[bundle.Native], job, false)
+	}
+	defer func() { q.end(err) }()
 	release, err := q.prepare()
 	if err != nil {
 		return err
@@ -166,6 +186,8 @@ func (q *Comparison) announce() {
 	limit := "It can write only in a temporary folder"
 	if q.native.Unconfined {
 		limit = "It is unconfined, and has your rights"
+	} else if q.isBrief {
+		return
 	}
 	terminal.Note("Next, %s will run on this machine outside the jail, on copies of its files. %s. --jail-only leaves that out.", q.native.Home.Args[0], limit)
 }
@@ -211,7 +233,7 @@ func (q *Comparison) failedOutside(err error) error {
 // judge follows the first two runs.
 func (q *Comparison) judge(ctx context.Context) error {
 	if cpu.X86.HasAVX512F && !q.native.OneCore && slices.ContainsFunc(q.native.Home.Sent(), numericalLibrary.MatchString) {
-		q.say("Warning: the last digits of its results may differ from those at home, even if this job's do not. Its numerical library may use AVX-512 here, and never does in the jail.")
+		q.detail("Warning: the last digits of its results may differ from those at home, even if this job's do not. Its numerical library may use AVX-512 here, and never does in the jail.")
 	}
 	if err := q.tidy(q.folder(bare)); err != nil {
 		return err
@@ -223,7 +245,7 @@ func (q *Comparison) judge(ctx context.Context) error {
 	if len(differences) == 0 {
 		q.say("Its %s are the same in the jail and outside, byte for byte.", terminal.Count(files, "file"))
 		if q.tried.Replaced != nil {
-			q.say("Warning: the last digits of other jobs may differ. %s", aboutReplaced(q.tried.Replaced))
+			q.detail("Warning: the last digits of other jobs may differ. %s", aboutReplaced(q.tried.Replaced))
 		}
 		return nil
 	}
@@ -233,10 +255,11 @@ func (q *Comparison) judge(ctx context.Context) error {
 		q.say("Apart from that, its %s are the same in the jail and outside.", terminal.Count(files, "file"))
 		return nil
 	}
-	q.say("Warning: the runs in the jail and outside differ in %d of their %s.", len(differences), terminal.Count(files, "file"))
+	q.detail("Warning: the runs in the jail and outside differ in %d of their %s.", len(differences), terminal.Count(files, "file"))
 	q.show(differences)
+	names := namesOf(differences)
 	if differences = slices.DeleteFunc(differences, q.isAllowed); len(differences) == 0 {
-		q.say("--may-differ allows that.")
+		q.say("Outside the jail it writes another %.500s. --may-differ allows that.", names)
 		return nil
 	}
 	return q.explain(ctx, differences)
@@ -253,11 +276,11 @@ func (q *Comparison) show(differences []outside.Difference) {
 	const mostShown = 20
 	for _, d := range differences[:min(len(differences), mostShown)] {
 		for _, line := range d.Describe([2]string{"in the jail", "outside"}) {
-			q.say("  %s", line)
+			q.detail("  %s", line)
 		}
 	}
 	if len(differences) > mostShown {
-		q.say("  Those are the first %d.", mostShown)
+		q.detail("  Those are the first %d.", mostShown)
 	}
 }
 
@@ -280,7 +303,7 @@ func rehearseJob(ctx context.Context, runner sandbox.Runner, job trace.Job, dir 
 	root, err := runner.Run(ctx, job, traceFile, nil)
 	took := time.Since(began)
 	if err != nil {
-		return 0, failedInJail(err)
+		return 0, JailFailure{failedInJail(err)}
 	}
 	// The referee re-runs the last stretch, as it may for a job in its sample.
 	spec := job.Task.Spec

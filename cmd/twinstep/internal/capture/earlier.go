@@ -15,6 +15,7 @@ func (c *Check) IsJailOnly() bool { return c.jailOnly }
 // RunAgainst is [Comparison.Run], which then also compares the jail's files with those that the same job wrote in an earlier jail.
 // It returns the name of a file in which those differ by more than the clock and chance, or "".
 func (q *Comparison) RunAgainst(ctx context.Context, earlier string) (differing string, err error) {
+	defer func() { q.end(err) }()
 	release, err := q.prepare()
 	if err != nil {
 		return "", err

@@ -72,22 +72,26 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 			return err
 		}
 	}
-	if err == nil && len(left) > 0 && q.hasThreads && q.native.Home.JobsSession().UsableCores > 1 {
-		return q.onOneCore(ctx)
-	}
 	if err == nil && len(left) > 0 {
+		// To rule threads out takes four more runs. A short job has the one for the processor first, which is the usual cause in NumPy.
+		mayBeThreads := q.hasThreads && q.native.Home.JobsSession().UsableCores > 1
+		if mayBeThreads && !q.isPostponed {
+			return q.onOneCore(ctx)
+		}
 		// A different processor can change every number. Ignoring all those numbers would hide any other cause, so
 		// the comparison starts again from this run.
 		onHost := q.inOtherJail(ctx, image.HostProcessor)
 		compared[0] = onHost[1]
-		if err = q.blameProcessor(ctx, onHost, harmless[1:]); err == nil {
-			_, differences, err = outside.Compare(compared, q.native.Home.Keep)
-		}
-		if err == nil {
+		if _, differences, err = outside.Compare(compared, q.native.Home.Keep); err == nil {
 			differences = slices.DeleteFunc(differences, func(d outside.Difference) bool {
 				return !isAmong(d, left) // workers get that file right
 			})
 			left, err = q.remaining(compared, differences, harmless)
+		}
+		if err == nil && len(left) > 0 && mayBeThreads {
+			return q.onOneCore(ctx)
+		} else if err == nil {
+			err = q.blameProcessor(ctx, onHost, harmless[1:])
 		}
 	}
 	if err != nil {
@@ -158,7 +162,7 @@ func (q *Comparison) measureToItsEnd(ctx context.Context) (err error) {
 // order in each run outside, so no second run shows all the digits that can change. The jail has the lab's number of threads,
 // except in OpenBLAS. So if the runs agree on one core, only that order or OpenBLAS is left to explain the first difference.
 func (q *Comparison) onOneCore(ctx context.Context) error {
-	q.say("Its threads may be the cause, so both runs are repeated with one core.")
+	q.detail("Its threads may be the cause, so both runs are repeated with one core.")
 	isCount := func(variable string) bool { return strings.Contains(variable, "_NUM_THREADS=") }
 	one, build, tree, session := *q, *q.trial.Limits.Captured, *q.native.Home, q.native.Home.JobsSession()
 	session.UsableCores, session.Variables = 1, slices.DeleteFunc(slices.Clone(session.Variables), isCount)
@@ -187,27 +191,31 @@ func (q *Comparison) blameProcessor(ctx context.Context, onHost outside.Experime
 	if names == "" {
 		return err
 	}
-	if q.tried.Replaced == nil {
-		if err := q.measureToItsEnd(ctx); err != nil {
-			return err
-		}
+	if err := q.checkRewriting(ctx, byClock); err != nil {
+		return err
 	}
-	// If no replaced instruction has run, rewriting can have changed a result only by mistake.
-	if q.tried.Replaced == nil {
-		if harmed, err := q.namesOfDiffering(q.inOtherJail(ctx, image.LeastRewriting), byClock...); err != nil {
-			return err
-		} else if harmed != "" {
-			return cli.Exit(difference{errors.New("the jail gives it wrong results, because it takes some constants for instructions and rewrites them")}, cli.ExitFailed,
-				"Look for hand-written assembly that keeps a table among its code, and move the table to .rodata.")
-		}
-	}
-	q.say("This machine's processor gives it other results than the jail's, in: %.500s.", names)
+	q.say("This machine's processor gives it other results than the jail's, in: %.500s. A chaotic model makes such a change grow.", names)
 	if q.tried.Replaced != nil {
-		q.say("%s", aboutReplaced(q.tried.Replaced))
+		q.detail("%s", aboutReplaced(q.tried.Replaced))
 	} else {
-		q.say("The jail has x86-64-v3 on every machine. Outside, a library such as that of Fortran's matmul chooses its code by the processor. This can change the last digits of what it computes, and a chaotic model makes such a change grow.")
+		q.detail("The jail has x86-64-v3 on every machine. Outside, a library such as that of Fortran's matmul chooses its code by the processor. This can change the last digits of what it computes.")
 	}
 	return nil
+}
+
+// checkRewriting fails if that changes a result though no replaced instruction has run, which it can do only by mistake.
+func (q *Comparison) checkRewriting(ctx context.Context, byClock []outside.Experiment) error {
+	if q.tried.Replaced != nil && !q.isRecalled {
+		return nil
+	}
+	harmed, err := q.namesOfDiffering(q.inOtherJail(ctx, image.LeastRewriting), byClock...)
+	if err != nil || harmed == "" {
+		return err
+	} else if err := q.measureToItsEnd(ctx); err != nil || q.tried.Replaced != nil {
+		return err
+	}
+	return cli.Exit(difference{errors.New("the jail gives it wrong results, because it takes some constants for instructions and rewrites them")}, cli.ExitFailed,
+		"Look for hand-written assembly that keeps a table among its code, and move the table to .rodata.")
 }
 
 // nameCause returns the error for differences that the lab should look into.
@@ -305,11 +313,15 @@ func (q *Comparison) differing(e outside.Experiment, harmless ...outside.Experim
 
 func (q *Comparison) namesOfDiffering(e outside.Experiment, harmless ...outside.Experiment) (string, error) {
 	differences, err := q.differing(e, harmless...)
+	return namesOf(differences), err
+}
+
+func namesOf(differences []outside.Difference) string {
 	var names []string
 	for _, d := range differences {
 		names = append(names, d.Name)
 	}
-	return strings.Join(names, ", "), err
+	return strings.Join(names, ", ")
 }
 
 func isAmong(d outside.Difference, differences []outside.Difference) bool {

@@ -20,7 +20,7 @@ func (l *programLimits) jobsCores() uint32 { return cmp.Or(l.cores, uint32(l.ran
 
 func (c *Check) announceRanks() {
 	if c.Recorder.ReplacedMPI {
-		c.Say("Its MPI is replaced by twinstep's, which needs no network.")
+		c.detail("Its MPI is replaced by twinstep's, which needs no network.")
 	}
 	if c.Seen.Ranks > 1 {
 		c.Say("It has %d ranks, and a job asks for %s (--cores).", c.Seen.Ranks, terminal.Count(c.Limits.jobsCores(), "core"))
@@ -76,7 +76,7 @@ func (q *Comparison) tryJailsOrder(ctx context.Context, left []outside.Differenc
 	if isCause, err := q.orderMatters(ordered.folder(bare), left, harmless); !isCause || err != nil {
 		return false, err
 	}
-	q.say("The order in which its ranks add up may be the cause, so the run outside is repeated with your MPI in the jail's order.")
+	q.detail("The order in which its ranks add up may be the cause, so the run outside is repeated with your MPI in the jail's order.")
 	if err := os.Rename(q.folder(jailed), ordered.folder(jailed)); err != nil {
 		return true, err
 	} else if err := ordered.judge(ctx); err != nil {

@@ -31,13 +31,19 @@ type Check struct {
 	// Given reports whether the lab has set a flag. With takesAdvice, the check chooses the other settings itself.
 	Given       func(flag string) bool
 	TakesAdvice bool
+	// ForBatch says that jobs wait for the check. It then says little, and leaves a slow comparison to run beside them.
+	ForBatch bool
 	// mayDiffer are the patterns of outputs that the lab knows to differ outside the jail.
 	mayDiffer []string
 	// compared says that a run outside the jail has given the same files, or others for harmless causes.
 	compared bool
-	// tried is what the last fitting has measured.
-	tried *whole.Trial
-	Say   func(format string, args ...any)
+	// isPostponed says that the job is short, but that its rehearsal and comparison were too slow to wait for.
+	isPostponed bool
+	// tried is what the last fitting has measured. If that isRecalled, it may have been on another member.
+	tried      *whole.Trial
+	isRecalled bool
+	fittings   fittings
+	Say        func(format string, args ...any)
 }
 
 const UsualPatience = 30 * time.Second
@@ -119,6 +125,10 @@ func (c *Check) Examine(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.isPostponed = c.ForBatch && c.Seen.Exited && c.Limits.Function == "" && c.isSlow(); c.isPostponed {
+		return nil
+	}
+	defer c.waiting("checking the program")()
 	job, builds, release, err := c.Load(ctx, nil)
 	if err != nil {
 		return err
@@ -140,11 +150,26 @@ func (c *Check) Examine(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	c.Say("Every state was the same, over %s: run twice, and restored.", terminal.Count(steps, "step"))
+	c.detail("Every state was the same, over %s: run twice, and restored.", terminal.Count(steps, "step"))
 	return nil
 }
 
+// isSlow reports whether the runs of a comparison would take many seconds. Each loads the program again.
+func (c *Check) isSlow() bool {
+	const slow, bytesPerMillisecond = 2 * time.Second, 32 << 10
+	var size uint64
+	for _, path := range c.Recorder.Sent() {
+		size += c.Recorder.Entries[path].Size
+	}
+	return c.Seen.Took+time.Duration(size/bytesPerMillisecond)*time.Millisecond > slow
+}
+
 func (c *Check) measure(ctx context.Context) (*whole.Trial, error) {
+	tried := c.recallFitting()
+	if c.isRecalled = tried != nil; c.isRecalled {
+		return tried, nil
+	}
+	defer terminal.Waiting("fitting the program's steps")()
 	patience := c.Patience
 	if !c.Seen.Exited {
 		patience = c.Seen.Took / 2 // so that it stays within what has been captured
@@ -153,7 +178,11 @@ func (c *Check) measure(ctx context.Context) (*whole.Trial, error) {
 		const enoughForMeters = 10 * time.Second
 		patience = min(patience, enoughForMeters)
 	}
-	return c.measureFor(ctx, patience)
+	tried, err := c.measureFor(ctx, patience)
+	if err == nil {
+		c.keepFitting(tried)
+	}
+	return tried, err
 }
 
 func (t Trial) measureFor(ctx context.Context, patience time.Duration) (*whole.Trial, error) {
@@ -206,10 +235,10 @@ func (c *Check) warn(t *whole.Trial) {
 
 func (c *Check) warnOfChance(t *whole.Trial) {
 	if t.ReadClock {
-		c.Say("Warning: it reads a clock, or one of its libraries does. The clock of a batch's n-th job begins n seconds after the submission, so a large batch runs into later hours. It does not follow real time, so the times that it writes are not real, and it is slow to reach a limit on time that it sets itself.")
+		c.detail("Warning: it reads a clock, or one of its libraries does. The clock of a batch's n-th job begins n seconds after the submission, so a large batch runs into later hours. It does not follow real time, so the times that it writes are not real, and it is slow to reach a limit on time that it sets itself.")
 	}
 	if t.AskedForRandomness {
-		c.Say("Warning: it asks for random numbers, or one of its libraries does. Each job gets its own, which follow from the name of its batch and its place there, so they are not those of a run outside the jail.")
+		c.detail("Warning: it asks for random numbers, or one of its libraries does. Each job gets its own, which follow from the name of its batch and its place there, so they are not those of a run outside the jail.")
 	}
 }
 

@@ -29,6 +29,7 @@ import (
 func (e *execution) submit(ctx context.Context, c *client.Client) error {
 	members := slices.DeleteFunc(e.unassigned(), func(m Member) bool { return !e.due[m.Name] })
 	clear(e.due)
+	defer terminal.Waiting("submitting " + terminal.Count(len(members), "job"))()
 	usable, err := e.checkOrigins(ctx, c, false)
 	if err != nil {
 		return err
@@ -165,6 +166,8 @@ func (e *execution) settle(ctx context.Context, c *client.Client) error {
 
 // isSaved reports whether all the members of a batch have their outputs, here and in no doubt.
 func (e *execution) isSaved(ctx context.Context, c *client.Client, b *pb.Batch) (bool, error) {
+	done := terminal.Waiting("checking the saved outputs")
+	defer done()
 	name := labs.Short(b.Name)
 	var results []*pb.JobResult
 	for r, err := range c.Results(ctx, name) {
@@ -182,6 +185,7 @@ func (e *execution) isSaved(ctx context.Context, c *client.Client, b *pb.Batch) 
 	} else if e.shown[name] {
 		return true, nil
 	}
+	done()
 	return true, e.show(name, results)
 }
 
@@ -325,6 +329,8 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 	name, missing := labs.Short(b.Name), new(client.IncompleteError)
 	to := &client.Folder{Path: e.dir, Skip: func(r *pb.JobResult) bool { return e.memo.Batches[r.Name] != name || e.has(r) }}
 	defer outputs.NoteMoved(to)
+	done := func() {}
+	defer func() { done() }()
 	ready := func(ctx context.Context) error {
 		if err := wait(ctx); err != nil {
 			return err
@@ -337,7 +343,8 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 		} else if err := cli.BeforeSaving(ctx, c); err != nil {
 			return err
 		}
-		e.memo.Saving = true
+		done()
+		e.memo.Saving, done = true, terminal.Waiting("saving the outputs")
 		return cmp.Or(e.remember(), e.retire(to))
 	}
 	outputs := c.DownloadTo(ctx, name, to, ready)

@@ -47,7 +47,9 @@ func (e *execution) compareBeside(ctx context.Context) error {
 	if err := e.prepare(ctx); err != nil || !e.NeedsComparison() {
 		return err
 	}
-	terminal.Note("To compare its files, one member runs to its end here too, in the jail and outside, while the workers run the batch.")
+	if !e.Seen.Exited {
+		terminal.Note("To compare its files, one member runs to its end here too, in the jail and outside, while the workers run the batch.")
+	}
 	ctx, stop := context.WithCancel(ctx)
 	c := &comparison{stop: stop, ended: make(chan struct{})}
 	e.comparison = c

@@ -131,7 +131,7 @@ A job is sent only what the trial has read, the installed tools that your script
 argument, which may be a directory. If the trial reads a file that looks like one member's own, it stops, and prints the flag to add.
 
 The trial runs in the jail, and changes none of your files. The first member is also run OUTSIDE the
-jail, in a temporary folder, and the outputs are compared. If it outlasts --trial-time, that happens
+jail, in a temporary folder, and the outputs are compared. If that takes more than a few seconds, it happens
 while the batch runs. A difference that does not come from the clock, the processor, the order of
 threads or chance stops the command, unless --may-differ names the file.
 If jobs fail for want of a file, memory or disk that the trial did not need, some of them are
@@ -154,7 +154,7 @@ what is in the way, and the members of earlier commands, move into a hidden fold
 			return nil
 		},
 	}
-	e.Say, e.TakesAdvice, e.MaxInputBytes = terminal.Note, true, maxFolderInputBytes
+	e.Say, e.TakesAdvice, e.ForBatch, e.MaxInputBytes = terminal.Note, true, true, maxFolderInputBytes
 	e.Limits.Temporary = true
 	e.AddFlags(e.cobra)
 	flags := e.cobra.Flags()
@@ -174,7 +174,10 @@ what is in the way, and the members of earlier commands, move into a hidden fold
 	e.cobra.MarkFlagsMutuallyExclusive("table", "literal")
 	flags.MarkHidden("arg")
 	e.cobra.MarkFlagRequired("out")
-	a.Listing(e.cobra, func(ctx context.Context, c *client.Client, _ []string) error { return e.run(ctx, c) })
+	a.Listing(e.cobra, func(ctx context.Context, c *client.Client, _ []string) error {
+		e.RememberIn(cli.StateFile(c.Pin(), ".fittings"))
+		return e.run(ctx, c)
+	})
 	withCluster := e.cobra.RunE
 	e.cobra.RunE = func(cmd *cobra.Command, args []string) error {
 		defer func() {
@@ -237,6 +240,7 @@ func (e *execution) plan(command []string) (err error) {
 	} else if err := e.takeLineup(); err != nil {
 		return err
 	}
+	defer terminal.Waiting("looking for what has changed")()
 	return e.recall()
 }
 

@@ -80,6 +80,7 @@ func (e *execution) sharedVariables() []string {
 
 // declare checks and lists what all the members will be sent.
 func (e *execution) declare() error {
+	defer terminal.Waiting("reading the members' files")()
 	defer func(args, paths []string) { e.Arguments, e.Paths = args, paths }(e.Arguments, e.Paths)
 	e.Arguments, e.Paths = nil, nil
 	for _, m := range e.members {

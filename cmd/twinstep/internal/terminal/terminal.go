@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"golang.org/x/term"
@@ -77,6 +78,7 @@ func PrintableLines(s string) string {
 
 // Note tells the person at the terminal something that is not data.
 func Note(format string, args ...any) {
+	lastShown.Store(time.Now().UnixNano())
 	EraseProgress()
 	fmt.Fprintln(os.Stderr, Printable(fmt.Sprintf(format, args...)))
 }
@@ -100,7 +102,12 @@ func DrawProgress(done, total uint32, text string) {
 	}
 	// A line that wraps cannot be redrawn.
 	text = text[:min(len(text), columns-1)]
-	fmt.Fprint(os.Stderr, clearLine, bar(done, total, min(columns-2-len(text), maxBarColumns)), text)
+	drawLine(bar(done, total, min(columns-2-len(text), maxBarColumns)), text)
+}
+
+func drawLine(bar, text string) {
+	lastShown.Store(time.Now().UnixNano())
+	fmt.Fprint(os.Stderr, clearLine, bar, text)
 }
 
 func bar(done, total uint32, columns int) string {

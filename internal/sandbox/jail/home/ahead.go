@@ -17,7 +17,7 @@ import (
 // programs, and to nothing else. It returns nil unless the command is installed software, or travels already.
 func (r *Recorder) Ahead(command string) *Recorder {
 	ahead, tree := *r, *r.Tree
-	ahead.Tree, tree.recorder, ahead.isAhead = &tree, &ahead, true
+	ahead.Tree, tree.recorder, ahead.isAhead, ahead.HasSettled = &tree, &ahead, true, nil
 	ahead.OldOutputs, ahead.opened, ahead.hooked = map[string]bool{}, map[string]bool{}, map[string]Hook{}
 	tree.Linker, tree.Script, tree.Withheld, tree.Refused, tree.Variables = "", "", nil, nil, slices.Clip(tree.Variables)
 	if !strings.Contains(command, "/") {

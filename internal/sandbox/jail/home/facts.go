@@ -27,7 +27,7 @@ func (e *Entry) Fact() Fact {
 		return Fact{Kind: e.Kind, ReadOnly: e.ReadOnly, Target: e.Target}
 	}
 	f := Fact{Kind: File, Size: e.Size, Time: e.Time, Executable: e.Executable, Mode: e.Mode, ReadOnly: e.ReadOnly}
-	if e.Stored != nil {
+	if e.Stored != nil || e.Sent && e.sha256 != nil {
 		f.SHA256 = fmt.Sprintf("%x", e.sha256)
 	} else if e.Sent {
 		f.SHA256 = fmt.Sprintf("%x", sha256.Sum256(e.Data))

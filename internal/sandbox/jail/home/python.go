@@ -179,9 +179,9 @@ func (r *Recorder) endPassOfPython() {
 	isWhole := !r.Changed
 	for executable, hook := range r.hooked {
 		if hook == hookRuns && !r.isHooked(executable) && r.Programs[executable].Hook == 0 { // it was Python that read them all, unless the next pass does so too
-			r.Programs[executable].Hook, r.Changed, r.touched = hook, true, nil
+			r.Programs[executable].Hook, r.Changed, r.onlyLoaded, r.touched = hook, true, false, nil
 		} else if hook == hookFails && isWhole {
-			r.Programs[executable].Hook, r.Changed = hook, true
+			r.Programs[executable].Hook, r.Changed, r.onlyLoaded = hook, true, false
 		}
 	}
 	clear(r.hooked)

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"debug/elf"
@@ -32,6 +33,8 @@ type Recorder struct {
 
 	// Changed is set when a run that began now would be told something else than this one was.
 	Changed bool
+	// HasSettled, if set, reports whether the files so far are known to be all that a pass with its libraries in place would read.
+	HasSettled func() bool
 	// OldOutputs are the files that the trial has replaced, and their likes. Their entries travel, and their contents only if they are read.
 	OldOutputs map[string]bool
 	// PlainFiles are the paths of those among [Tree.Unsent].
@@ -47,7 +50,9 @@ type Recorder struct {
 	touched []string        // the withheld variables that this pass has read
 	hooked  map[string]Hook // by executable, what this pass has shown
 	isEmpty func(variable string) bool
-	isAhead bool // see ahead.go
+	// onlyLoaded says that the last pass has changed nothing but the libraries.
+	onlyLoaded bool
+	isAhead    bool // see ahead.go
 	// assumesPython is for a recorder that has had no trial.
 	assumesPython bool
 	opened        map[string]bool
@@ -61,6 +66,11 @@ func (r *Recorder) AsSent() *Tree {
 	sent := *r.Tree
 	sent.recorder = nil
 	return &sent
+}
+
+// NeedsNoOtherPass is for one that has reached its end, and has changed something.
+func (r *Recorder) NeedsNoOtherPass() bool {
+	return r.onlyLoaded && r.HasSettled != nil && r.HasSettled()
 }
 
 // Options say what may be sent.
@@ -204,7 +214,9 @@ func (r *Recorder) send(name string) error {
 	case isReplaced:
 		e.Data, r.ReplacedMPI = ours, true
 	case r.sentBytes+e.Size <= room:
-		e.Data, err = io.ReadAll(file)
+		data := bytes.NewBuffer(make([]byte, 0, e.Size+bytes.MinRead))
+		_, err = data.ReadFrom(file)
+		e.Data = data.Bytes()
 	default:
 		whole := sha256.New()
 		contents := refOf(io.TeeReader(file, whole))
@@ -212,7 +224,8 @@ func (r *Recorder) send(name string) error {
 		return nil
 	}
 	if e.Sent = err == nil; e.Sent {
-		e.Size, r.sentBytes = uint64(len(e.Data)), r.sentBytes+uint64(len(e.Data))
+		digest := sha256.Sum256(e.Data)
+		e.Size, e.sha256, r.sentBytes = uint64(len(e.Data)), digest[:], r.sentBytes+uint64(len(e.Data))
 	}
 	return err
 }

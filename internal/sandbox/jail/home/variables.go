@@ -66,12 +66,13 @@ func (t *Tree) HidesWithheld() bool { return t.MayCopyVariables && t.recorder ==
 
 // EndPass follows each run of the trial.
 func (r *Recorder) EndPass() {
+	r.onlyLoaded = len(r.touched) == 0
 	r.endPassOfPython()
 	readsAll := slices.Contains(r.touched, decoy)
 	r.Withheld = slices.DeleteFunc(r.Withheld, func(name string) bool {
 		travels := r.isEmpty(name) && (readsAll || r.PythonReadsAll || slices.Contains(r.touched, name))
 		if travels {
-			r.Variables, r.Changed = append(r.Variables, name+"="), true
+			r.Variables, r.Changed, r.onlyLoaded = append(r.Variables, name+"="), true, false
 			r.touched = slices.DeleteFunc(r.touched, func(read string) bool { return read == name })
 		}
 		return travels

@@ -73,12 +73,18 @@ func (s stretch) skipOrdinary(at int) int {
 func rarerForm(code *[decodeBytes]byte, n uint8) (opcodeAt uint8, _ form) {
 	const hasModRM = 0xff
 	switch first, second := code[n], code[n+1]; {
+	case first == 0xe8 && !spellsRdtsc(code[n+1:]): // a call
+		return n, form{5, 0}
+	case first == 0x0f && second&0xf0 == 0x80 && !spellsRdtsc(code[n+2:]): // a long jump on a condition
+		return n + 1, form{5, 0}
 	case first == 0x0f:
 		return n + 1, twoByteForms[second]
 	case first&0xf0 == 0x70 && second < 0x80: // a jump forwards closes no loop
 		return n, form{2, 0}
 	case first == 0xc7 && second != 0xf8: // it is not xbegin
 		return n, form{5, hasModRM}
+	case first == 0xff && second>>3&7 != 7:
+		return n, form{1, hasModRM}
 	case n > 0:
 	case first&0xf8 == 0xb8 && second != futexNumber && code[5] != syscall[0]:
 		return 0, form{5, 0}
@@ -93,4 +99,8 @@ func rarerForm(code *[decodeBytes]byte, n uint8) (opcodeAt uint8, _ form) {
 		return 3, twoByteForms[code[3]]
 	}
 	return 0, form{}
+}
+
+func spellsRdtsc(distance []byte) bool {
+	return string(distance[0:2]) == rdtscBytes || string(distance[1:3]) == rdtscBytes || string(distance[2:4]) == rdtscBytes
 }

@@ -50,7 +50,7 @@ func Capture(ctx context.Context, r *home.Recorder, newJob func() (program.Job, 
 		_, refused := errors.AsType[*home.Refusal](err)
 		// A long job that has reached its end has asked for all that it needs, and is not worth running twice.
 		const long = time.Minute
-		if !r.Changed || refused || ctx.Err() != nil || err == nil && c.Exited && c.Took > long {
+		if !r.Changed || refused || ctx.Err() != nil || err == nil && c.Exited && (c.Took > long || r.NeedsNoOtherPass()) {
 			return c, err
 		}
 	}

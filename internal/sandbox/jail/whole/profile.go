@@ -39,7 +39,7 @@ func (p *Program) findPace(start func(program.Program) (program.Instance, error)
 			t.Pace.Others[path] = fit(seen.image, seen.windows)
 		}
 	}
-	b.Pace = t.Pace
+	b.Pace, b.Sweeps = t.Pace, p.others.sweeps
 	metered, err := Load(&b, p.image.MemoryBytes, p.stepLimit)
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func Load(b *Build, memoryBytes uint64, stepLimit time.Duration) (*Program, erro
 
 // LoadExperiment is [Load] with one thing about the jail changed.
 func LoadExperiment(b *Build, memoryBytes uint64, stepLimit time.Duration, e image.Experiment) (*Program, error) {
-	p := &Program{others: newExecutables(new(image.Sweeps)), build: b, stepLimit: stepLimit, memoryBytes: memoryBytes, experiment: e}
+	p := &Program{others: newExecutables(cmp.Or(b.Sweeps, new(image.Sweeps))), build: b, stepLimit: stepLimit, memoryBytes: memoryBytes, experiment: e}
 	if b.hasStoredCode() && len(b.Executable) == 0 {
 		return p, nil
 	}
@@ -59,7 +59,9 @@ func LoadExperiment(b *Build, memoryBytes uint64, stepLimit time.Duration, e ima
 }
 
 func (p *Program) layOut() (err error) {
-	if p.image, p.boundary, err = p.build.layOut(p.memoryBytes, p.experiment); err == nil {
+	b := *p.build
+	b.Sweeps = p.others.sweeps
+	if p.image, p.boundary, err = b.layOut(p.memoryBytes, p.experiment); err == nil {
 		p.jail, err = jail.New(p.image)
 	}
 	return err
