@@ -75,8 +75,9 @@ type owner struct {
 	triedAt time.Duration
 
 	// From the last sweep, over its untrusted workers that may be given work.
-	offered int  // slots
-	known   bool // one of them has vouched for a result, and is not suspect
+	offered  int  // slots
+	favoured bool // see markFavoured
+	known    bool // one of them has vouched for a result, and is not suspect
 }
 
 // shownSlots returns how many slots of the typical speed the owner's recently confirmed work would have needed.
@@ -90,6 +91,18 @@ func (s *Scheduler) yields(w *worker) bool {
 	o := w.owner
 	isNew := s.now-o.metAt < min(newForRuns*s.meanRun, o.metAt) // a new leader counts none as new
 	return (isNew || o.shownSlots() > float64(o.offered)) && s.ledger.Invited(o.Party)
+}
+
+// markFavoured finds the volunteers that have had more runs for each slot than the others. Workers are served in random order,
+// so many small ones would crowd out a large one. The mean is over the work that was confirmed, so idle names cannot lower it.
+func (p *party) markFavoured() {
+	var shown, uses float64
+	for _, o := range p.owners {
+		shown, uses = shown+o.shownSlots(), uses+o.shownSlots()*o.shownSlots()/float64(o.offered)
+	}
+	for _, o := range p.owners {
+		o.favoured = o.shownSlots()/float64(o.offered)*shown > uses
+	}
 }
 
 // A party is what the leader has seen of one's workers, at the last sweep.
@@ -229,7 +242,7 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 	}
 	for _, o := range s.owners {
 		o.replayed *= remembered
-		o.offered, o.known, o.lost, o.confirmed = 0, false, o.lost*kept, o.confirmed*kept
+		o.offered, o.known, o.favoured, o.lost, o.confirmed = 0, false, false, o.lost*kept, o.confirmed*kept
 	}
 	for w := range each(s, s.active) {
 		if o := w.owner; s.working(w) && !w.Trusted {
@@ -241,6 +254,7 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 		}
 	}
 	s.slots, s.weight, s.withHeirs, s.usualRisk = 0, 0, 0, 0
+	s.hasVolunteers = false
 	var online float64
 	var weightBySlots [MaxSlots + 1]float64
 	for record := range each(s, slices.Clone(s.ledger.Parties())) {
@@ -253,6 +267,8 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 		slots := 0
 		if record.Invited {
 			p.shareAmongVolunteers(weight)
+			p.markFavoured()
+			s.hasVolunteers = s.hasVolunteers || len(p.owners) > 1
 		}
 		for _, o := range p.owners {
 			if !record.Invited {

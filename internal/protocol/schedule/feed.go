@@ -15,9 +15,14 @@ import (
 
 // feed grants attempts to the workers that want them, in random order and idle slots first.
 func (s *Scheduler) feed(store ledger.Reader, queues []*queue) {
-	for _, idleOnly := range []bool{true, false} {
+	idle := func(w *worker) bool { return w.queued < w.slots && !s.yields(w) }
+	rounds := []func(*worker) bool{func(w *worker) bool { return !w.owner.favoured && idle(w) }, idle, func(*worker) bool { return true }}
+	if !s.hasVolunteers {
+		rounds = rounds[1:]
+	}
+	for _, due := range rounds {
 		for n := len(s.hungry); n > 0; {
-			n = s.turn(store, queues, n, idleOnly)
+			n = s.turn(store, queues, n, due)
 		}
 	}
 	for _, q := range queues {
@@ -27,10 +32,10 @@ func (s *Scheduler) feed(store ledger.Reader, queues []*queue) {
 	clear(s.refused)
 }
 
-// turn offers work to each of the first n hungry workers. It moves those
+// turn offers work to those of the first n hungry workers that are due. It moves those
 // that got some to the front, and returns how many they are. It shuffles as it
 // goes, so that it costs little when the work runs out before the workers do.
-func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly bool) (served int) {
+func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, due func(*worker) bool) (served int) {
 	swap := func(i, j int) { s.hungry[i], s.hungry[j] = s.hungry[j], s.hungry[i] }
 	for i := 0; i < n; {
 		if s.full() || len(s.replays.entries)+len(s.audits.entries)+len(s.hurried.entries)+len(s.unheard.entries) == 0 && !slices.ContainsFunc(queues, (*queue).hasWork) {
@@ -40,7 +45,7 @@ func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly b
 		swap(i, i+s.rand.IntN(n-i))
 		w := s.hungry[i]
 		wants := s.wants(w, s.young)
-		offered := wants && (!idleOnly || w.queued < w.slots && !s.yields(w))
+		offered := wants && due(w)
 		if offered && s.serveSeveral(store, queues, w) {
 			swap(i, served)
 			served++

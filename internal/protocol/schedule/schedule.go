@@ -57,17 +57,18 @@ type Scheduler struct {
 	queued    int                      // attempts granted and not committed
 
 	// From the last sweep.
-	active     []*worker     // online, or holding attempts
-	receivers  []*worker     // those that are fetching blobs
-	crowded    time.Duration // see noteCrowding
-	held       int           // attempts that workers hold
-	slots      int           // of untrusted workers, as far as their owners' budgets allow
-	weight     int           // of all parties
-	withHeirs  int           // the part of that which is online and interchangeable
-	usualSlots int           // of one worker
-	meanRun    time.Duration // of the attempts that are running, and at least the lead
-	usualRisk  float64       // the mean over the fleet, by weight
-	lag        time.Duration // how long the fleet usually takes to answer
+	active        []*worker     // online, or holding attempts
+	receivers     []*worker     // those that are fetching blobs
+	crowded       time.Duration // see noteCrowding
+	held          int           // attempts that workers hold
+	slots         int           // of untrusted workers, as far as their owners' budgets allow
+	weight        int           // of all parties
+	withHeirs     int           // the part of that which is online and interchangeable
+	hasVolunteers bool          // that compete for their party's runs
+	usualSlots    int           // of one worker
+	meanRun       time.Duration // of the attempts that are running, and at least the lead
+	usualRisk     float64       // the mean over the fleet, by weight
+	lag           time.Duration // how long the fleet usually takes to answer
 
 	machinesBySlots map[int]int // the untrusted ones that have several
 	unended         int         // jobs of all batches, in this plan
