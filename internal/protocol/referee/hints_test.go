@@ -169,3 +169,14 @@ func TestARunHasNoRootIfItsDiskHasDamagedAPiece(t *testing.T) {
 		}
 	}
 }
+
+func TestALegThatIsCheckedInPiecesLeadsToTheSameNextLeg(t *testing.T) {
+	job := bookLeg(exitingBook(), 130, 2)
+	first, given := giveHints(trace.Honest(book), job)
+	var steps uint64
+	check := commit(counted(book, &steps), withPieces(t, trace.Honest(book), job, given, allPieces, trace.NoState))
+	q := Delivery(job.Task.Spec, 0, false, 0)
+	if f := examineWith(book, check.answer(q)); steps >= 130 || f.PausedState == nil || !proto.Equal(f, examineWith(book, first.answer(q))) {
+		t.Errorf("after %d steps of its own, the run delivered %v", steps, f)
+	}
+}
