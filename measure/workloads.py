@@ -113,7 +113,9 @@ def small_batches(rng: Random) -> Row:
 
 def idle_fleet(rng: Random) -> Row:
     """100 jobs on 100 machines with 8 slots. So that every slot has a core when it wants one, each sleeps for most of its time."""
-    return {**on_idle_machines(rng, 100, 500, f"slow:factor={1280 // CORES}"), "add_flags": ["--function", "time_step"]}
+    factor = 640 // CORES
+    return {**on_idle_machines(rng, 100, 4000, f"slow:factor={factor}"),
+            "add_flags": ["--function", "time_step", "--every", "4"], "submit_flags": ["--run-time", f"{4 * factor}s"]}
 
 
 def idle_cores(rng: Random) -> Row:
