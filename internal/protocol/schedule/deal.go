@@ -107,8 +107,12 @@ func (s *Scheduler) awaitsRoots(q *queue, parties []*contender, soon bool) bool 
 }
 
 // tickets gives each of so many runs to the party that would finish it first. turns[i] has the longest wait and run up to ticket i.
-// It uses up the parties' free slots.
-func tickets(parties []*contender, count int) (names []string, turns []contender) {
+func tickets(ranked []*contender, count int) (names []string, turns []contender) {
+	parties := make([]*contender, len(ranked))
+	for i, c := range ranked { // the next ranking may use them again
+		parties[i] = new(*c)
+		parties[i].free = slices.Clone(c.free)
+	}
 	next := func(c *contender) time.Duration { return c.free[0].finish + c.finish - c.wait - c.run } // with its penalty
 	const tieBreak = 64                                                                              // so that like parties take turns, each ticket counts this part of a run more
 	var worst contender

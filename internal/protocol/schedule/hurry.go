@@ -88,11 +88,13 @@ func (s *Scheduler) leavesToIdler(q *queue, w *worker, others []*worker, sinceMs
 	return false
 }
 
-// timeLostToSharing returns how much longer a check takes at a party whose runs leave too few slots for all their pieces.
-// It grows a little before then too, so that the emptiest parties rank first.
-func (s *Scheduler) timeLostToSharing(q *queue, run time.Duration, runs, slots int) time.Duration {
+// timeLostToSharing returns what to add to a party's place in a ranking, for the pieces that it has too few slots for.
+// It has so many runs on so many slots, and its widest machine has room for so many. A ranking counts a whole run for a
+// check that takes only one piece's time, so this is on the same scale. Otherwise a slightly quicker machine would get them all.
+func (s *Scheduler) timeLostToSharing(q *queue, run time.Duration, runs, slots, widest int) time.Duration {
 	if !s.spreads(q) {
 		return 0
 	}
-	return scale(run, min(1, float64(runs)/float64(slots)))
+	turns := (piecesPerRun + widest - 1) / widest
+	return scale(run, float64(turns-1)+piecesPerRun*min(1, float64(runs)/float64(slots)))
 }

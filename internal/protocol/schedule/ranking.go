@@ -141,7 +141,7 @@ func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
 // cannot run it. The runs that it owes already take its slots in turn as they come free.
 func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*worker, owedElsewhere time.Duration) *contender {
 	c, free := &contender{Party: p, quickest: longest, full: true}, s.freeSlots[:0]
-	counted, runs := map[*owner]int{}, q.owedBy(p.Name)
+	counted, runs, widest := map[*owner]int{}, q.owedBy(p.Name), 1
 	for w := range each(s, workers) {
 		if !s.working(w) || !s.canRun(w, r.job) {
 			continue
@@ -151,7 +151,7 @@ func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*wo
 		c.quickest, c.canStart = min(c.quickest, run), c.canStart || s.canStart(w, r.job)
 		slots := max(0, min(w.usableSlots(), int(openPerSlot*w.owner.slots)-counted[w.owner]))
 		counted[w.owner] += slots
-		runs += w.queued
+		runs, widest = runs+w.queued, max(widest, w.usableSlots()/resources.Cores(r.job.Spec))
 		untilRoom := s.timeUntilRoom(w, r.job)
 		c.full = c.full && untilRoom == longest
 		free = s.appendSlots(free, w, r.job, slots, untilRoom, run, q.urgent)
@@ -171,7 +171,7 @@ func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*wo
 	if s.mayDeal(q) {
 		c.free = slices.Clone(free)
 	}
-	c.finish += s.timeLostToSharing(q, c.run, runs, len(free))
+	c.finish += s.timeLostToSharing(q, c.run, runs, len(free), widest)
 	lapsed := s.party(p.Name).lapsed
 	c.finish += scale(s.usualAllowance(r.job, c.quickest), lapsed/(lapsed+float64(max(p.Weight(), 1))))
 	// Volunteers can leave their debts behind with their names, so their whole party waits for the trusted workers.

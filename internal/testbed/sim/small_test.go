@@ -66,3 +66,21 @@ func TestFalseHintsCostTheirCheckersOnlyTime(t *testing.T) {
 func TestThePromisesHoldThroughASiegeOfExecutables(t *testing.T) {
 	runSeeds(t, "SiegeOfExecutables", SiegeOfExecutables, *sieges/3)
 }
+
+func TestTheChecksOfASmallBatchDoNotCrowdOntoTheQuickestMachines(t *testing.T) {
+	const run = 100 * time.Second
+	for i := range uint64(5) {
+		n := New(*seed + i)
+		n.AddTrusted(4)
+		for j := range 16 {
+			n.Add(Machine{Slots: 8, Speed: 1 + float64(j)/100})
+			n.Add(Machine{Slots: 1, Speed: 1.5})
+		}
+		n.DeclareAll()
+		n.Pass(5 * time.Second)
+		n.Submit(Batch{Name: "a", Jobs: 16, Run: run, Trial: run, StepTime: run / 1000})
+		if r := finish(t, n, time.Hour); r.Took > run*13/10 {
+			t.Errorf("it took %v", r.Took)
+		}
+	}
+}
