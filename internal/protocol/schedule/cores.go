@@ -9,7 +9,7 @@ import (
 )
 
 // A wide job is one that asks for several cores. It takes as many slots, or all that its worker has, and then takes
-// longer. So every party can run it, and no weight is missing from its draw. It is granted as soon as one slot is
+// longer. So every party can run it, and no weight is missing from its draw. Unless it waits for a better place (placement.go), it is granted as soon as one slot is
 // free, and its worker keeps each further slot for it as that comes free. See journal/cores.md.
 
 // width returns how many of w's slots a job takes.

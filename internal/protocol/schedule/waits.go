@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -309,10 +310,22 @@ func (s *Scheduler) missingWeight(q *queue, job *ledgerpb.Job, able map[string]b
 		}
 		if missing != nil {
 			reason = fmt.Sprintf("too few parties can check its jobs: a draw needs %d of their %d declared slots, and only %d are online and fit to run it. "+
-				"The largest that is missing is %s, with %d. Start its workers or, if it has left, run `%s`. Until then, the coordinators make the missing checks themselves, which is slow", needed, total, ready, missing.Name, most, s.commandToDeclare(missing, 0))
+				"The largest that is missing is %s, with %d. %s run `%s`. Until then, the coordinators make the missing checks themselves, which is slow", needed, total, ready, missing.Name, most, s.cureFor(missing), s.commandToDeclare(missing, 0))
 		}
 	}
 	return reason
+}
+
+// cureFor begins the advice about a party that is missing from the draws. It keeps its weight while any of its machines may be
+// sound, since the colluders' share would otherwise grow with each flipped bit.
+func (s *Scheduler) cureFor(p *ledger.Party) string {
+	switch {
+	case len(s.party(p.Name).workers) > 0:
+		return "Its workers are online, but too small for the job or not admitted for its program. If that will stay so,"
+	case s.ledger.AnyMember(p, (*roster.Member).Barred):
+		return "Its machines are barred or away, as `twinstep workers` shows. If no sound one will come,"
+	}
+	return "Start its workers or, if it has left,"
 }
 
 func (s *Scheduler) commandToDeclare(p *ledger.Party, slots int) string {

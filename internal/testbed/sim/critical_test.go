@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // declared returns a batch of an executable whose jobs say how long they take.
@@ -165,11 +168,37 @@ func TestOneStallerDoesNotTakeAllOfItsPartysTurnsAtAJob(t *testing.T) {
 	n := New(1)
 	n.AddTrusted(1)
 	for _, owner := range []string{"ada", "bob"} {
-		n.Add(Machine{Owner: owner, Speed: 0.02})
-		n.Add(Machine{Owner: owner, Slots: 4, Behaviour: gang.Named("stalling").Plot()})
+		n.Add(Machine{Owner: owner, Speed: 0.001})
 	}
-	n.Submit(Batch{Name: "a", Jobs: 12, Run: 2 * time.Second})
-	if r := finish(t, n, 10*time.Hour); r.Unresolved > 0 {
-		t.Error("a job was given up")
+	n.Submit(Batch{Name: "while they are slow", Jobs: 8, Run: time.Second / 2})
+	n.Pass(time.Second)
+	usual := n.AddMany(3, Machine{})
+	finish(t, n, 10*time.Hour)
+	for _, w := range usual {
+		w.HangUp()
+		n.Declare(w.Owner, 0)
+	}
+	for _, w := range n.Fleet[:2] {
+		w.Speed, w.host.Speed = 1, 1
+		n.Add(Machine{Owner: w.Owner, Slots: 4, Behaviour: gang.Named("stalling").Plot()})
+	}
+	n.Pass(time.Minute)
+	n.Submit(Batch{Name: "a", Jobs: 1, Run: time.Second / 2})
+	if r := finish(t, n, 10*time.Hour); r.Unresolved > 0 || r.ExtraRuns > 24 {
+		t.Error("a job nearly ran out of attempts")
+	}
+}
+
+func TestStatusDoesNotAskForABarredMachineToBeStarted(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	n.AddMany(2, Machine{})
+	firm := n.AddMany(2, Machine{Owner: "firm", Slots: 8})
+	n.DeclareAll()
+	firm[0].Down()
+	n.Do(&ledgerpb.TakeAction{Worker: firm[1].Record().Id, Action: pb.Action_ACTION_QUARANTINE})
+	n.Submit(Batch{Name: "a", Jobs: 20, Run: time.Minute})
+	if n.Pass(30 * time.Second); !strings.Contains(fmt.Sprint(n.waits()), "are barred or away") || !strings.Contains(fmt.Sprint(n.waits()), "owner add firm --slots 0") {
+		t.Errorf("the operator is told %q", n.waits())
 	}
 }
