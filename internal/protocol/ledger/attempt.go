@@ -61,7 +61,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 		d.Attempt = a.Id
 	}
 	game.Inherit(job, a)
-	job.Attempts = append(job.Attempts, a)
+	job.Attempts, w.jobs = append(job.Attempts, a), append(w.jobs, job)
 	t.hold(Held{a, job})
 	if grantHints(Held{a, job}, c); c.DeliverEarly {
 		t.askEarly(job)
@@ -147,7 +147,8 @@ func (l *Ledger) open(job *ledgerpb.Job) {
 	l.jobs[IDOf(job)] = job
 	l.batches[job.Batch].openJobs++
 	for _, a := range job.Attempts {
-		if game.Held(a) {
+		w := l.Worker(a.Worker)
+		if w.jobs = append(w.jobs, job); game.Held(a) {
 			l.hold(Held{a, job})
 		}
 	}
@@ -160,6 +161,8 @@ func (t *tx) close(job *ledgerpb.Job) {
 			t.release(Held{a, job})
 		}
 		game.Release(a)
+		w := t.Worker(a.Worker)
+		w.jobs = slices.DeleteFunc(w.jobs, func(j *ledgerpb.Job) bool { return j == job })
 	}
 	if t.closed == nil {
 		t.closed = map[JobID]*ledgerpb.Job{}

@@ -20,6 +20,8 @@ type Worker struct {
 	*roster.Member
 	// Held is in the order granted.
 	Held []Held
+	// The open jobs in which it has an attempt, held or not, once for each and in no order.
+	jobs []*ledgerpb.Job
 }
 
 // speaksFor returns the owner that the worker's attempts and results name.

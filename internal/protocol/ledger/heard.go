@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
@@ -21,8 +22,12 @@ func (l *Ledger) MayInherit(job *ledgerpb.Job, w *Worker) bool {
 func (t *tx) excuse(w *Worker) {
 	p := t.PartyOf(w.Owner)
 	alone := p != nil && !t.AnyMember(p, func(m *roster.Member) bool { return m.Hold != pb.Hold_HOLD_CONVICTED })
+	concerned := slices.Values(w.jobs)
+	if alone {
+		concerned = maps.Values(t.jobs)
+	}
 	var changed []*ledgerpb.Job
-	for _, job := range t.jobs {
+	for job := range concerned {
 		owed := false
 		for _, a := range job.Attempts {
 			if a.Worker == w.Id && a.KeyChanges == w.KeyChanges {
@@ -41,7 +46,7 @@ func (t *tx) excuse(w *Worker) {
 	slices.SortFunc(changed, func(a, b *ledgerpb.Job) int {
 		return cmp.Or(cmp.Compare(a.Batch, b.Batch), cmp.Compare(a.Index, b.Index))
 	})
-	for _, job := range changed {
+	for _, job := range slices.Compact(changed) {
 		t.reconsider(job)
 	}
 }

@@ -63,8 +63,9 @@ type place struct {
 	party         string
 	turn, done    bool
 	heardAt       time.Time
-	receivedBytes uint64 // by its latest report
-	countedBytes  uint64 // toward the rate
+	receivedBytes uint64  // by its latest report
+	countedBytes  uint64  // toward the rate
+	due           float64 // its party's turns before it, for each unit of weight
 }
 
 func (v *Waves) batches() []uint32 {
@@ -168,17 +169,17 @@ func (q *wave) line(l *ledger.Ledger) (line []*place) {
 		return nil
 	}
 	slices.SortFunc(line, func(a, b *place) int { return cmp.Compare(a.worker, b.worker) })
-	ahead, due := maps.Clone(q.turns), map[*place]float64{}
+	ahead := maps.Clone(q.turns)
 	line = slices.DeleteFunc(line, func(p *place) bool {
 		weight := 1.0
 		if party := l.Party(p.party); party != nil {
 			weight = max(weight, float64(party.Weight()))
 		}
-		due[p] = float64(ahead[p.party]) / weight
+		p.due = float64(ahead[p.party]) / weight
 		ahead[p.party]++
 		return ahead[p.party] > q.jobsLeft
 	})
-	slices.SortStableFunc(line, func(a, b *place) int { return cmp.Compare(due[a], due[b]) })
+	slices.SortFunc(line, func(a, b *place) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.worker, b.worker)) })
 	return line
 }
 
