@@ -154,6 +154,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Commit less often while nobody waits](commit-interval.md) | 9.3 ms of processor time for a job, against 16.9. |
 | [Wake a node less often](wake-ups.md) | 7.1 ms for a job, against 10.4. |
 | [Brief jobs go out in groups](scale.md) | 6,702 jobs a second from 30,000 workers, against 3,081. |
+| [Long work gives up the ledger's lock as it goes](short-holds.md) | A plan for 30,000 workers holds it for 16 ms at a time, in place of 386. |
+| [The draws of one command share one line](one-line-for-many-draws.md) | A draw among 1,000 parties takes 0.7 µs in place of 73, with the same odds. |
 | [Readers share one view of the ledger](leaders-lock.md) | 30,000 workers keep 86% of the rate, against 76%. |
 | [Limit malloc's arenas](history.md) | 849 MB after 800,000 jobs, against 1,189. |
 | [Keep one constant of the built-in model in a register](model-alignment.md) | The linker had moved its speed by 7%. |
