@@ -62,6 +62,14 @@ class Batches(Case):
         self.assertEqual({(r.outcome, r.size) for r in client.results("plain")}, {("accepted", 32 + 12 * 64)})
         self.assert_outputs_are_the_commands(client, "plain", 5)
 
+    def test_legs_change_no_output(self):
+        client = self.connect()
+        self.run_batch(client, "unbroken", ocean(1))
+        client.submit("cut", ocean(1), leg_steps=200)
+        client.wait("cut", progress=False)
+        self.assertEqual(dict(client.outputs("cut")), dict(client.outputs("unbroken")))
+        self.assertIn('"earlierLegs"', client.receipt("cut"))
+
     def test_a_receipt_in_several_parts_passes_the_commands_check(self):
         client = self.connect()
         self.run_batch(client, "reviewed", ocean(300, steps=5, size=4))

@@ -221,16 +221,16 @@ func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			var out []byte
-			scopes := []string{"quick", "three"}
+			tests, scopes := "Search", []string{"quick", "three"}
 			if slices.Contains(closingBugs, bug) {
 				scopes = []string{"closings"}
 			}
 			if slices.Contains(legBugs, bug) {
-				scopes = []string{"legs"}
+				tests, scopes = "Search.*Legs", []string{"quick", "legs"}
 			}
 			for _, scope := range scopes {
 				out, _ = exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-vet=off",
-					"-run", "Search", "../../protocol/ledger", "-search", scope).CombinedOutput()
+					"-run", tests, "../../protocol/ledger", "-search", scope).CombinedOutput()
 				if found := finding.FindSubmatch(out); found != nil {
 					t.Logf("in scope %s: %s", scope, found[1])
 					return
