@@ -42,7 +42,7 @@ func NewJob(ctx context.Context, r Runner, like trace.Job, steps uint64) (trace.
 	}
 	spec := trace.Beginning(cmp.Or(like.Task.GetSpec(), new(pb.Spec)), steps)
 	spec.StateBytes = sizes[0]
-	return trace.Job{Task: &pb.Task{Spec: spec}, Input: like.Input, Disk: like.Disk}, nil
+	return trace.Job{Task: &pb.Task{Spec: spec}, Input: like.Input, Disk: like.Disk, Cores: like.Cores}, nil
 }
 
 // Check does to each build what workers and referees will, and returns a [*Flaw]

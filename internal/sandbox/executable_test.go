@@ -42,8 +42,10 @@ func convictOnEveryStep(t *testing.T, code []byte, limits bundle.Limits, argumen
 	l := labOf(t, &bundle.Bundle{Limits: limits, Builds: map[string][]byte{bundle.Native: code}})
 	judge := l.machine()
 	spec := &pb.Spec{Program: l.spec.Program, Bundle: l.spec.Bundle, Steps: bound, Args: []string{argument}, Input: content.Of(nil)}
-	job := must(NewJob(t.Context(), judge, trace.Job{Task: &pb.Task{Spec: spec}, Disk: pack.MemoryDisk{}}, spec.Steps))
-	job.Task.Attempt, job.Cores = 1, int(limits.Cores)
+	job := must(NewJob(t.Context(), judge, trace.Job{Task: &pb.Task{Spec: spec}, Disk: pack.MemoryDisk{}, Cores: int(limits.Cores)}, spec.Steps))
+	if job.Task.Attempt = 1; job.Cores != int(limits.Cores) {
+		t.Fatalf("the job has %d of its %d cores", job.Cores, limits.Cores)
+	}
 	honest, last := l.run(judge, job), must(judge.(*guest).Walk(t.Context(), Walk{Job: job})).Step
 	for misdeed, want := range map[string]*pb.Ruling{
 		"lie:step=1":                  {Kind: fault, Step: 1},
