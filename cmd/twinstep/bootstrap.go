@@ -81,6 +81,7 @@ const ballastBytes = 48 << 20
 
 func coordinatorCommand() *cobra.Command {
 	var (
+		releaseDir          string
 		rehearsedRun        time.Duration
 		configFile, dataDir string
 		lost, noMachine     []int
@@ -120,7 +121,10 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 					return cli.BadInput(fmt.Errorf("--no-machine: node %d must also be in --lost", node))
 				}
 			}
-			cfg.RehearsedRun = rehearsedRun
+			if _, err := os.ReadDir(releaseDir); releaseDir != "" && err != nil {
+				return cli.BadInput(fmt.Errorf("--releases: %w", err))
+			}
+			cfg.ReleaseDir, cfg.RehearsedRun = releaseDir, rehearsedRun
 			cfg.Lost, cfg.NoMachine, cfg.Programs, cfg.NoteFolders = lost, noMachine, programs, noteFolders(configFile, dataDir)
 			if path := cli.StateFile(cfg.CA.Pin(), ""); path != "" {
 				cfg.StateFolder = filepath.Dir(path)
@@ -164,6 +168,9 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 	// Lets a cluster whose disks are all old go on without one of its machines. It is off because that machine's disk may be the newest.
 	// Turn it on beside --lost, when the nodes ask for it. See journal/bugs/break-storage3-3-advice-for-five-nodes.md.
 	command.Flags().IntSliceVar(&noMachine, "no-machine", nil, "with --lost: do not wait for `NODE,...`, which can never start")
+	// Spares owners who have opted in from installing each upgrade. It is off because it needs binaries that the operator has signed.
+	// Turn it on for a fleet of volunteers. The gain was not measured. See journal/following.md.
+	command.Flags().StringVar(&releaseDir, "releases", "", "give workers that follow the cluster's version the signed binaries in `DIR`")
 	// Lets a drill's sleeping runs be scheduled as long ones. It is off because it falsifies the referee's timing. Turn it on only in
 	// a rehearsal. Without it, a quarter of 30,000 workers got work. See journal/herd.md.
 	command.Flags().DurationVar(&rehearsedRun, "rehearsed-run", 0, "rehearse: take every run to last at least this long")

@@ -78,7 +78,7 @@ worker at fault, with evidence that anyone can check.`,
 	heading("To lend a machine:", workerCommand(a), accountsCommand(a))
 	heading("To run a cluster:",
 		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), workersCommand(a),
-		historyCommand(a), dropCommand(a), backupCommand(a), restoreCommand(a), salvageCommand(a))
+		historyCommand(a), dropCommand(a), backupCommand(a), restoreCommand(a), salvageCommand(a), releaseCommand(a))
 	root.AddCommand(drills.Drill(a), childCommand(), keeperCommand(), bridge.Command(a)) // these are hidden
 	return root
 }

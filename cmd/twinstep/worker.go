@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/mod/sumdb/note"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
@@ -37,6 +38,7 @@ func workerCommand(a *cli.App) *cobra.Command {
 		misbehave string
 		nice      int
 		timeLimit time.Duration
+		followKey note.Verifier
 		cloud     spot.Service
 	)
 	command := &cobra.Command{
@@ -92,6 +94,12 @@ check one.`,
 	// Saves the work of a machine that is lost. It is off because only the machines of an interchangeable owner can use each other's checkpoints.
 	// Turn it on for a rented fleet that has a network file system. See journal/snapshots.md.
 	flags.StringVar(&config.SharedDir, "shared", "", "leave checkpoints in `DIR`, which all machines of an interchangeable owner share")
+	// Keeps a machine working through the cluster's upgrades. It is off because whoever has that key can then run any code here, outside
+	// the jail. Turn it on if you would install whatever the operator sends in any case. The gain was not measured. See journal/following.md.
+	flags.Func("follow", "when the cluster is upgraded, fetch and run the twinstep that the operator has signed with this `KEY`", func(text string) (err error) {
+		followKey, err = parseFollowKey(text)
+		return err
+	})
 	// This and --misbehave show how a cluster copes with faults and cheats. They are off because they lose messages, and get the worker
 	// convicted. Turn them on only in a rehearsal. The gain was not measured. See journal/drills.md.
 	flags.Float64Var(&drop, "drop", 0, "rehearse: lose each request, and each reply, with probability `P`")
@@ -152,7 +160,7 @@ check one.`,
 				config.Log.Warn("cannot lower the worker's priority", "error", err)
 			}
 		}
-		if err = work(cmd.Context(), config); errors.Is(err, worker.ErrReplaced) {
+		if err = work(cmd.Context(), config, followKey); errors.Is(err, worker.ErrReplaced) {
 			return cli.Exit(err, cli.ExitBadInput, "Two workers cannot share a name. Give each its own --name, or leave that flag out.")
 		} else if errors.Is(err, format.ErrOtherVersion) {
 			return cli.Exit(err, cli.ExitFailed, "Ask the operator which version of twinstep to install. Nothing is held against this worker.")
@@ -163,7 +171,7 @@ check one.`,
 }
 
 // work runs a worker. SIGTERM drains it; Ctrl-C, or a second SIGTERM, stops it.
-func work(ctx context.Context, config worker.Config) error {
+func work(ctx context.Context, config worker.Config, followKey note.Verifier) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	signals, drain := make(chan os.Signal, 2), make(chan struct{})
@@ -177,6 +185,9 @@ func work(ctx context.Context, config worker.Config) error {
 		signal.Stop(signals)
 		stop()
 	}()
+	if followKey != nil {
+		return follow(ctx, config, followKey)
+	}
 	return worker.Run(ctx, config)
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/duplex"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/network/release"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -56,6 +57,7 @@ func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", n.guard.Procedures(n.procedures()))
 	n.handleBlobs(mux)
+	mux.HandleFunc("GET "+release.PathPrefix, n.fleet.ServeRelease)
 	// Profiles take a leader, since a node that lags may not have heard that a token was revoked.
 	mux.Handle(monitor.ProfilePrefix, n.guard.Page(auth.MayOperate, monitor.Profiles()))
 	mux.Handle("GET /metrics", n.guard.Page(auth.MaySeeMetrics, n.monitor.Metrics(n.record.logWrites)))

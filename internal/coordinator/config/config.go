@@ -89,6 +89,8 @@ type Config struct {
 
 	// CallerBytes, if set, takes the place of [CallerMemoryBytes].
 	CallerBytes int64 `json:"-"`
+	// ReleaseDir, if set, has the signed binaries for workers that follow the cluster's version.
+	ReleaseDir string `json:"-"`
 	// RehearsedRun is the least that the referee times any run at. It is for drills whose workers sleep through their runs.
 	RehearsedRun time.Duration `json:"-"`
 

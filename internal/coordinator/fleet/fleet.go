@@ -73,6 +73,7 @@ type Fleet struct {
 
 	// What workers have in hand: see limits.go.
 	streams  limit.Quota[uint32]
+	releases limit.Turns[string]
 	accounts limit.Accounts[uint32, account]
 }
 
