@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 )
 
 // A large fleet can overload a node, and whatever it then does in a hurry adds to the load. So a node tells its workers
@@ -71,7 +72,7 @@ func (f *Fleet) Evacuate(interval time.Duration) {
 	})
 }
 
-// Shed dismisses some workers, those that run nothing first. It spares those whose answers this node is busy with.
+// Shed dismisses some workers, those that run nothing first. It spares the node's own pool, and those whose answers this node is busy with.
 func (f *Fleet) Shed(count int) {
 	pace := f.paceOf(count)
 	for _, running := range []bool{false, true} {
@@ -79,7 +80,8 @@ func (f *Fleet) Shed(count int) {
 			return
 		}
 		f.attendees.each(func(a *attendee) {
-			if beat := a.heartbeat.Load(); count > 0 && len(beat.GetAnswering()) == 0 && len(beat.GetProgress()) > 0 == running {
+			beat := a.heartbeat.Load()
+			if spared := len(beat.GetAnswering()) > 0 || a.peer.Owner == ledger.Referee; count > 0 && !spared && len(beat.GetProgress()) > 0 == running {
 				a.dismissWithin(pace, errShed)
 				count--
 			}
