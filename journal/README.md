@@ -104,6 +104,10 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 
 | decision | what decided it |
 | --- | --- |
+| [A large fleet is given a pace](herd.md) | Without it, 30,000 workers lost 111,020 streams in one batch. |
+| [A worker asks its cloud for notices, at an address that it is given](notices.md) | By argument. |
+| [Trusted workers are rented by a script](trusted-on-demand.md) | By argument. 393 jobs had queued for three slots. |
+| [A worker follows its cluster's version, by a key that is not on the nodes](following.md) | By argument. |
 | [One stream, on which each side says how things stand](transport.md) | By argument. At 20% loss, 99% of answers arrive in 275 ms. |
 | [Trace files are written over](tapes.md) | 1.0 ms for a trace, against 4.4 ms for a new file. |
 | [Checkpoints go by the clock](checkpoints.md) | A run of a minute writes 4 MB, against 574. |
