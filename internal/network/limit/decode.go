@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"reflect"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -120,7 +121,7 @@ func tooMany(maxNested int) error {
 func Overhead(m proto.Message) int { return overhead(m.ProtoReflect()) }
 
 func overhead(m protoreflect.Message) int {
-	bytes := messageBytes
+	bytes := max(messageBytes, int(reflect.TypeOf(m.Interface()).Elem().Size()))
 	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch {
 		case field.IsMap():
