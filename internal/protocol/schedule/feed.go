@@ -406,7 +406,7 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 	if w.Trusted {
 		grant.Finishes, grant.Hurried = s.toFinish(job).GetId(), !s.ledger.Needs(job).Replay
 	} else {
-		s.hurry(q, job, grant)
+		s.hurry(q, job, w, grant)
 	}
 	q.grants, q.grantedSlots = q.grants+1, q.grantedSlots+w.width(job)
 	if q.grantedAt, w.grantedAt, q.run = s.now, s.now, s.usualRun(job); t.known() {

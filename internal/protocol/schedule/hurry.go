@@ -19,37 +19,52 @@ import (
 // piecesPerRun is how many a check is cut into. More would be shorter, but each costs a transfer of the whole state. See journal/hints.md.
 const piecesPerRun = 4
 
+// maxHintedBytes bounds the memory of all the jobs that give hints at once.
+const maxHintedBytes = 256 << 30
+
 // A run waits for an idler machine for this part of its length, or for the seconds that an admission test takes.
 const waitsPerRun = 32
 
 // hurry adds to a grant what shortens its job's wait.
-func (s *Scheduler) hurry(q *queue, job *ledgerpb.Job, grant *ledgerpb.Grant) {
+func (s *Scheduler) hurry(q *queue, job *ledgerpb.Job, w *worker, grant *ledgerpb.Grant) {
 	switch {
 	case q.batch.Options.GetBothAtOnce():
 	case ledger.Commitments(job) == 1:
 		first := job.Attempts[slices.IndexFunc(job.Attempts, game.Committed)]
 		grant.DeliverEarly = (q.allStarted() && s.backlog(q) <= q.run || s.critical(job, runsAfterMishap+1)) && first.RunUs >= uint64(lead.Microseconds()) && s.worker(first.Worker).present
-	case len(job.Attempts) == 0 && s.hasSlotsForPieces(q, job):
+	case len(job.Attempts) == 0 && s.wantsHints(q, job, w):
 		grant.HintEvery = max(trace.ExpectedSteps(job.Spec)/piecesPerRun, 1)
 	}
 }
 
-// hasSlotsForPieces reports whether a job is to have hints. It is if every job that has yet to end could run twice at once on one machine.
-func (s *Scheduler) hasSlotsForPieces(q *queue, job *ledgerpb.Job) bool {
-	if 2*s.unended > s.slots || program.KindOf(job.Spec) != program.Executable || q.batch.Options.GetBothAtOnce() {
-		return false
+// wantsHints reports whether a job's check is likely to find idle slots. Then it is among the last to start: one for
+// each pair of slots. A fleet that is still arriving is taken to be like w, and as large as its weight.
+func (s *Scheduler) wantsHints(q *queue, job *ledgerpb.Job, w *worker) bool {
+	pairs, pair := s.pairsOfSlots(job), 2*resources.Cores(job.Spec)
+	if s.isYoung(q) && w.slots >= pair && s.unended <= s.weight/pair {
+		pairs = max(pairs, s.unended)
 	}
-	pairs := 0
+	return s.unstarted-int(q.starting) < pairs && mayHaveHints(q, job, min(s.unended, pairs))
+}
+
+// mayHaveHints reports whether so many jobs like this one could, and would not swamp the store.
+func mayHaveHints(q *queue, job *ledgerpb.Job, jobs int) bool {
+	return program.KindOf(job.Spec) == program.Executable && !q.batch.Options.GetBothAtOnce() && uint64(jobs)*resources.StateBytes(job.Spec) <= maxHintedBytes
+}
+
+// pairsOfSlots returns how many jobs like this one the fleet could each run twice at once, on one machine.
+func (s *Scheduler) pairsOfSlots(job *ledgerpb.Job) (pairs int) {
 	for slots, machines := range s.machinesBySlots {
 		pairs += slots / (2 * resources.Cores(job.Spec)) * machines
 	}
-	return pairs >= s.unended
+	return min(pairs, s.slots/2)
 }
 
 func (s *Scheduler) countUnended(queues []*queue) {
-	s.unended = 0
+	s.unended, s.unstarted = 0, 0
 	for _, q := range queues {
 		b := q.batch
+		s.unstarted += q.unstarted()
 		s.unended += q.unstarted() + max(0, int(b.Started)-int(b.Accepted+b.BothWrong+b.Unresolved))
 	}
 }
@@ -65,7 +80,7 @@ func (s *Scheduler) countMachines() {
 
 // spreads reports whether a batch's runs should be spread over the fleet, since their hints need links and slots.
 func (s *Scheduler) spreads(q *queue) bool {
-	return len(q.timings) > 0 && s.hasSlotsForPieces(q, q.timings[0].job)
+	return len(q.timings) > 0 && s.unended <= s.pairsOfSlots(q.timings[0].job) && mayHaveHints(q, q.timings[0].job, s.unended)
 }
 
 // leavesToIdler reports whether a run that has waited since some time had better go to another of these workers, which

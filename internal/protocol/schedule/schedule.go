@@ -70,8 +70,8 @@ type Scheduler struct {
 	usualRisk     float64       // the mean over the fleet, by weight
 	lag           time.Duration // how long the fleet usually takes to answer
 
-	machinesBySlots map[int]int // the untrusted ones that have several
-	unended         int         // jobs of all batches, in this plan
+	machinesBySlots    map[int]int // the untrusted ones that have several
+	unended, unstarted int         // jobs of all batches, in this plan
 
 	trusted      []*worker // that are working
 	trustedSlots int
