@@ -20,6 +20,9 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A failure is a result](failures.md) | 100 failing jobs took no trusted replay, where they took 100. |
 | [A state with files is the digest of a tree of chunks](files.md) | 128 MiB of untouched files add 1% to the evidence. |
 | [Deliver an executable's output from the root](delivery.md) | The nodes write 12.5 MB for a job, against 132. |
+| [A checker runs pieces side by side, from hints](hints.md) | 100 jobs on an idle fleet take 1.38 run times, against 2.07 (simulated). |
+| [The first delivers while it is checked](early-delivery.md) | The worst of 20 such batches takes 2.07 without hints, against 2.51. |
+| [A small batch's last checks are dealt](dealing.md) | 36 jobs on 12 slots have a ratio of 1.01, against 1.17 (simulated), with a proof of 2*s*. |
 | [A step function has short stretches at both ends](checks-before-acceptance.md) | The referee takes 128 steps of a night's job, against 639. |
 | [A job runs to its exit, and a state's place decides its stretch](run-to-the-exit.md) | 2 rounds whatever the bound, against 5 to 9. |
 | [The accused searches for hidden state](hidden-state.md) | A verdict costs the referee one step, and not more than a whole run. |

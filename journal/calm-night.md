@@ -38,3 +38,25 @@ So the gain is about one point. The writes are as they were. The full night was 
 Most of the last row should shrink in a night that is 25 times as long. The first two rows alone are over 1.05, so no scheduling can meet the target.
 In one profile of 80 jobs on a busy machine, the confined processes that drive the jail had 5.4 samples for each 100 of the jailed model, and no function stood out. That agrees with [an earlier profile](fingerprint.md),
 in which the fingerprint had 3% of the model's own samples. What is left to gain is in those two.
+
+## A profile of the whole night
+
+We sampled every process of 320 jobs with `perf record -e cpu-clock`, on 8 cores of a busy machine. The figures are samples for each 100 in the jailed model, whose own include [2.6 for the fingerprint](fingerprint.md).
+
+| | | |
+| --- | --- | --- |
+| the confined process that drives the jail | 3.2 | 0.7 in SHA-256, 0.3 in copying marks, and 0.9 in the kernel |
+| the worker | 1.7 | 0.9 in the kernel: the socket, the file and the sync |
+
+No other function had more than 0.2. A run of 0.25 s costs those two 320 context switches, and over a third are those of Go's monitor thread.
+The roofline is the fingerprint, one SHA-256 and an estimated 0.4 for one write of the marks, which make 3.7 points, and the coordinators at 1.1. So it is 1.048, and the target leaves no room for any plumbing.
+
+To bound what is left, we removed two guarantees in turn, and ran the three builds at once.
+
+| | those two processes | |
+| --- | --- | --- |
+| as it is | 5.8 | |
+| as few batches as fit the jail's memory, and not 16 | 5.4 | A restart would lose a third of a run. Not kept. |
+| no sync at all, so that a run's marks need never reach the disk | 5.4 | A faulty machine that loses power would get no verdict. Not kept. |
+
+So the 1.75 MB cost under half a point, and we changed nothing. All of these costs are for each step or each run, and not for each second. A run that takes 15 minutes over as many steps, with as small a state, would not notice them.
