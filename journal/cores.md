@@ -34,6 +34,6 @@ These are from the simulator (`cores_test.go`), with runs of about a minute and 
 | 4, 4, 4, 4 | 200 of one core, and then 2 of four, which ended after 4.2 minutes | 1.05 |
 
 We first charged a run's cores to its owner's budget while it ran, whatever slots it took. Four workers of one slot then needed 1.34 times the ideal for jobs of eight cores,
-because one run overdrew each budget. A run that is under way now takes up only its slots.
+because one run overdrew each budget. A run that is under way now takes up only its slots, and that night takes 1.09.
 
 The referee times a job with its ranks in turns, and the leader divides that by the cores. Real programs gain less than that, so the first estimate is too short until the fleet has finished some runs.

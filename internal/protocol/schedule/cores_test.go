@@ -77,3 +77,29 @@ func TestColludersGainNothingByHavingTheOnlyLargeMachines(t *testing.T) {
 		t.Errorf("%+v: %v", r.Fortunes(), err)
 	}
 }
+
+func TestAWideRunIsNotLateWhileItWaitsForFarLongerNarrowOnes(t *testing.T) {
+	n := fleetOfSizes(4, 4)
+	n.Submit(sim.Batch{Name: "narrow", Jobs: 4, Run: 30 * time.Minute})
+	n.Pass(time.Minute)
+	n.Submit(ofCores(n, "wide", 1, always(4)))
+	if r, err := n.Finish(24 * time.Hour); err != nil || r.Unresolved+r.ExtraRuns+r.Suspected > 0 {
+		t.Error(r, err)
+	}
+}
+
+func TestOneTrustedSlotMakesUpForALostWideRun(t *testing.T) {
+	n := sim.New(1)
+	n.AddTrusted(1)
+	n.AddMany(4, sim.Machine{Slots: 16})
+	n.DeclareAll()
+	n.Submit(ofCores(n, "wide", 8, always(16)))
+	n.Pass(90 * time.Second)
+	n.Fleet[len(n.Fleet)-1].Down()
+	var owed float64
+	n.Every(time.Second, func() { owed = max(owed, n.Scheduler().TrustedHoursOwed()["wide"]) })
+	r, err := n.Finish(24 * time.Hour)
+	if t.Log(r); err != nil || r.Unresolved+r.Suspected > 0 || r.ExtraRuns > 2 || r.OwedShare == 0 || owed < 2*time.Minute.Hours() {
+		t.Errorf("%.2f hours were owed: %v", owed, err)
+	}
+}

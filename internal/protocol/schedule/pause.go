@@ -7,7 +7,7 @@ import "iter"
 // pools and queues may list a job or an attempt that has moved on, or whose batch has gone.
 //
 // That is no new danger. Any of those entries could as well have been logged just after the plan was made, and before it
-// was applied. Each command is made from its record as it is then, with no pause in between, and the ledger checks it again.
+// was applied. A timeout is judged and proposed with no pause in between, and the ledger checks every command again.
 
 // itemsPerPause makes a pause's look at the clock cost little.
 const itemsPerPause = 8

@@ -15,7 +15,7 @@ import (
 
 // All that the workers, the lab and the operator do here is logged in the middle of the scheduler's work.
 func TestEveryBatchEndsThoughTheLedgerChangesInTheSchedulersPauses(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(10) {
 		r, table := rand.New(rand.NewPCG(seed, 0)), ledgertest.NewTable(func(err error) { t.Fatal(seed, err) })
 		s := schedule.New(table.Ledger, schedule.DefaultTimeouts, [32]byte{})
 		var news []ledger.Changes

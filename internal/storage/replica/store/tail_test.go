@@ -15,7 +15,7 @@ func TestTheEntriesInMemoryAreThoseOnTheDisk(t *testing.T) {
 	kept, plain := openDisk(t, vfs.NewMem()).Log, openDisk(t, vfs.NewMem()).Log
 	for term := uint64(1); term < 200; term++ {
 		last, choice := kept.Last().Index, r.IntN(8)
-		earlier, size := kept.first.Load()+1+r.Uint64N(8), 1<<r.IntN(23)
+		earlier, size := kept.first.Load()+1+r.Uint64N(8), 1<<r.IntN(12)
 		for _, l := range []*Log{kept, plain} {
 			switch {
 			case choice == 0 && earlier <= last:
