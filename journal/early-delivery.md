@@ -14,6 +14,7 @@ In a simulated batch of 100 jobs, 99 ended within 2.08 run times, and the last t
 | **Ask with the grant of the check, near a batch's end** (05ab7c61) | Chosen. All 20 seeds then took 2.07, and with [hints](hints.md) the median fell from 1.64 to 1.38. |
 
 The finding is only kept. The ordinary rules accept it, so they needed no change, and the exhaustive search plays both with the same checks.
+One of its moves has a lying finisher commit and be quarantined before the job is accepted. With a kept output the commit itself accepts the job, while that machine is still trusted, and the move failed the search. It is now played only where the job does wait.
 
 ## What an attack on paper changed
 

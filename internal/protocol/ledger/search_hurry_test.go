@@ -25,6 +25,14 @@ func (s *search) hintings(p *position, a *ledgerpb.Attempt) []move {
 	return []move{{fmt.Sprintf("#%d gives a hint", a.Id), func(p *position) { p.do(&ledgerpb.AddHint{Attempt: a.Id, Hint: hintAt(p.job.Spec, 3)}) }, a}}
 }
 
+// endsWith reports whether a root would have the job accepted at once, because it was delivered early. There is then
+// no moment between the two in which the operator could stop a finisher.
+func (p *position) endsWith(c *ledgerpb.Commit) bool {
+	next := p.copy()
+	next.do(c)
+	return !game.Agreed(p.job) && game.Agreed(next.job)
+}
+
 // checkHurry requires that hints and early deliveries reach nobody too soon, and leave nothing behind.
 func (s *search) checkHurry(p *position) {
 	if named := ledger.ReadBlob(p.store, hintChunks.Sha256) != nil; named != (len(p.job.Hints) > 0) || named && !p.open() {

@@ -104,7 +104,7 @@ var scopes = map[string][]scope{
 	},
 }
 
-var searchScope = flag.String("search", "quick", "how far the exhaustive search goes: quick, closings, legs, three or four")
+var searchScope = flag.String("search", "quick", "how far the exhaustive search goes: quick, closings, hurried, legs, three or four")
 
 // The search plays one job on the real ledger, and tries every move in every position
 // that it reaches. The moves are in this file, and what must hold after each of them is
@@ -459,7 +459,7 @@ func (s *search) movesOf(p *position, a *ledgerpb.Attempt, i int) (moves []move)
 	switch {
 	case a.State == ledger.Granted:
 		commit := &ledgerpb.Commit{Attempt: a.Id, Root: r.root, Outline: r.outline}
-		if add("commits "+string(letter), commit); a.Finishes != 0 && letter != 'T' {
+		if add("commits "+string(letter), commit); a.Finishes != 0 && letter != 'T' && !p.endsWith(commit) {
 			stop := &ledgerpb.TakeAction{Worker: a.Worker, Action: pb.Action_ACTION_QUARANTINE, Key: p.Worker(a.Worker).Key}
 			moves = append(moves, move{fmt.Sprintf("#%d commits %c, and is quarantined", a.Id, letter), func(p *position) { p.do(commit, stop) }, a})
 		}
