@@ -136,6 +136,7 @@ func TestAnotherTokenCannotTakeOverAWorker(t *testing.T) {
 func TestARevokedWorkerGainsNothingByResumingItsSession(t *testing.T) {
 	r := newRig(t, 1)
 	p := r.puppet("north")
+	must(p.say(&pb.Report{})) // or its first stream could arrive after the next, and replace that
 	certificate := must(must(config.Load(r.dir+"/node-1.conf")).CA.CertifyWorker("north", "north", p.key.Public().(ed25519.PublicKey)))
 	session := identity.WorkerTLS(r.admin.Pin, &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: p.key})
 	var resumed atomic.Bool
