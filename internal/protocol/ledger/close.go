@@ -75,12 +75,15 @@ func (t *tx) askForState(c *ledgerpb.Open) {
 	}
 }
 
+const longFinishUs = 60_000_000
+
 // opened keeps the state that an attempt was asked for.
 func (t *tx) opened(h Held, state *pb.Opened) {
 	game.OpenedFor(h.Job, h.Attempt).Opened = state
 	t.useBlob(state.Snapshot, t.batches[h.Job.Batch].Name)
 	t.withdraw(h.Attempt)
-	if h.Interchangeable { // such machines come and go, and no other has the output
+	// No other machine has the output, and this one may be gone by the end of a long finish.
+	if h.Interchangeable || h.RunUs >= longFinishUs {
 		t.askEarly(h.Job)
 	}
 }

@@ -169,7 +169,7 @@ func (s *Scheduler) timeUntil(d debt) time.Duration { return s.at(d.SinceMs+d.Al
 func (s *Scheduler) serveTrusted(w *worker) bool {
 	job, urgent := s.takeUnheard(w), true
 	if job == nil {
-		job = s.take(&s.replays, w)
+		job = s.takeReplay(w)
 	}
 	if job == nil {
 		job = s.takeHurried(w)

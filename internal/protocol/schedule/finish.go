@@ -46,6 +46,23 @@ func (s *Scheduler) toFinish(job *ledgerpb.Job) *ledgerpb.Attempt {
 	return nil
 }
 
+// takeReplay takes a job that waits for a trusted worker. At a batch's end its longest go first, so that the trusted slots end together.
+func (s *Scheduler) takeReplay(w *worker) *ledgerpb.Job {
+	job := s.replays.pick(s.rand, func(e waiting) bool { return s.mayTake(w, e) })
+	if job != nil && s.critical(job, runsAfterMishap) {
+		left := func(job *ledgerpb.Job) time.Duration {
+			return scale(s.usualRun(job), 1-signedShare(job, s.toFinish(job).GetPrefix()))
+		}
+		for _, e := range s.replays.entries[:min(len(s.replays.entries), maxSearch)] {
+			if e.job.Batch == job.Batch && left(e.job) > left(job) && s.mayTake(w, e) {
+				job = e.job
+			}
+		}
+	}
+	s.replays.set(job, false, 0)
+	return job
+}
+
 // worthFinishing reports whether a prefix spares the trusted workers more than it costs to move a state.
 func (s *Scheduler) worthFinishing(job *ledgerpb.Job, prefix *pb.Prefix) bool {
 	q, share, run := s.queues[job.Batch], signedShare(job, prefix), s.longestRun(job)

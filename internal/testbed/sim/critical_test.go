@@ -202,3 +202,15 @@ func TestStatusDoesNotAskForABarredMachineToBeStarted(t *testing.T) {
 		t.Errorf("the operator is told %q", n.waits())
 	}
 }
+
+func TestAJobEndsWithItsFinishThoughItsOpenerHasLeft(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	n.AddMany(4, Machine{})
+	runUntilLoss(n, Batch{}, 1).Down()
+	n.Until(time.Hour, func() bool { return game.Replaying(theJob(n)) })
+	n.After(time.Minute, n.worker(theJob(n).Attempts[1].Worker).Down)
+	if r := finish(t, n, time.Hour); r.ExtraRuns != 1 {
+		t.Error(ledgertest.Describe(theJob(n)))
+	}
+}
