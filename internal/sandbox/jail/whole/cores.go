@@ -17,6 +17,7 @@ type crew struct {
 	// cores begins with that of the instance's own goroutine. The others are started when ranks need them.
 	cores []*core
 	most  int
+	spin  time.Duration
 	// isAtWork says that each core is using its own processes. At other times, the first hands them what they must do.
 	isAtWork bool
 	// shuffle is for tests. It picks among the lanes that are due, and may take its time. It is asked again after each private call.
@@ -52,10 +53,11 @@ func (w *crew) add() *core {
 	return c
 }
 
-// await spins for a while, as MPI does. To wake a thread on an idle core takes longer than a whole exchange.
+// usualSpin is how long a core spins before it sleeps, as MPI does. To wake a thread on an idle core takes longer than a whole exchange. See journal/lanes.md.
+const usualSpin = 20 * time.Millisecond
+
 func (c *core) await() func() {
-	const spinFor = 300 * time.Microsecond
-	for began := time.Now(); len(c.tasks) == 0 && time.Since(began) < spinFor; {
+	for began := time.Now(); len(c.tasks) == 0 && time.Since(began) < c.crew.spin; {
 		jail.Yield()
 	}
 	return <-c.tasks

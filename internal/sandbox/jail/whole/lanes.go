@@ -19,24 +19,21 @@ func (m *instance) allow(limit time.Duration) {
 	}
 }
 
-// onEachCore runs a task on all at once.
-func (m *instance) onEachCore(task func(*core)) {
-	if len(m.cores) == 1 {
-		task(m.cores[0])
-	} else {
-		m.onEach(m.cores, task)
-	}
-}
-
-// onEachProcess runs a task on the core of each.
+// onEachProcess runs a task on the core of each. It lets the cores sleep whose ranks have ended.
 func (m *instance) onEachProcess(task func(*process)) {
-	m.onEachCore(func(c *core) {
+	onCore := func(c *core) {
 		for p := range m.processes {
 			if p.lane.core == c {
 				task(p)
 			}
 		}
-	})
+	}
+	if len(m.cores) == 1 {
+		onCore(m.cores[0])
+		return
+	}
+	isUnused := func(c *core) bool { return !slices.ContainsFunc(m.lanes, func(l *lane) bool { return l.core == c }) }
+	m.onEach(slices.DeleteFunc(slices.Clone(m.cores), isUnused), onCore)
 }
 
 // run gives each lane a budget like this one, and runs the job to a place at which a step may end.

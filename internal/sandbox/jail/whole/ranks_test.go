@@ -33,7 +33,7 @@ func captureRanks(t *testing.T) (family, *Program) {
 func startOn(t *testing.T, p *Program, job program.Job, cores int, seed uint64) *instance {
 	m, random := start(t, p, job), rand.New(rand.NewPCG(seed, 1))
 	var mu sync.Mutex
-	if m.most = cores; seed != 0 {
+	if m.most, m.spin = cores, 50*time.Microsecond; seed != 0 {
 		m.shuffle = func() int {
 			mu.Lock()
 			n := random.IntN(1 << 20)

@@ -113,7 +113,7 @@ func (p *Program) start(job program.Job) (*instance, error) {
 		return nil, err
 	}
 	m := &instance{Program: p, job: job, firstFiles: files}
-	if m.most = min(job.Cores, runtime.NumCPU()); job.Checking {
+	if m.most, m.spin = min(job.Cores, runtime.GOMAXPROCS(0)), usualSpin; job.Checking {
 		m.beginChecking()
 	}
 	if err := m.reboot(); err != nil {
