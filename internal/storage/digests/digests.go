@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 )
 
 // Files has the SHA-256, in hex, of each of some files, by their names with slashes.
@@ -25,6 +26,11 @@ func (f Files) Listing() string {
 	return hex.EncodeToString(hash.Sum(nil))
 }
 
+const bufferBytes = 32 << 10
+
+// To make a buffer takes longer than to read a small file.
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+
 // OfFile returns the digest of a regular file. It follows links.
 func OfFile(path string) (string, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // a pipe might never end
@@ -36,7 +42,9 @@ func OfFile(path string) (string, error) {
 	}
 	defer file.Close()
 	hash := sha256.New()
-	_, err = io.Copy(hash, file)
+	buffer := buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(buffer)
+	_, err = io.CopyBuffer(hash, struct{ io.Reader }{file}, buffer[:]) // a bare file would bring its own
 	return hex.EncodeToString(hash.Sum(nil)), err
 }
 

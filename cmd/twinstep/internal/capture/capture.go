@@ -200,11 +200,10 @@ func appendNames(names []string, name, given string) []string {
 // NoteTheRest tells the tree what else the lab has, which a job must not be told is missing.
 func (c *Check) NoteTheRest() error {
 	c.Recorder.InputWithheld = c.WithholdsInput()
-	err := c.eachGiven(func(path string, _ uint64, _ []byte) error {
-		if path != "" && home.Within(c.Recorder.Folder, path) {
+	err := c.eachGiven(func(path string, _ uint64) {
+		if home.Within(c.Recorder.Folder, path) {
 			c.Recorder.Note(path) // for its time
 		}
-		return nil
 	})
 	c.Recorder.NoteUnsent(c.Seen.Written)
 	return err
@@ -444,12 +443,7 @@ func (c *Check) Announce() {
 			files[path] = tree.Entries[path].Size
 		}
 	}
-	c.eachGiven(func(path string, size uint64, _ []byte) error {
-		if path != "" {
-			files[path] = size
-		}
-		return nil
-	})
+	c.eachGiven(func(path string, size uint64) { files[path] = size })
 	for _, line := range show.Sent(files, tree, c.listAll) {
 		c.Say("%s", line)
 	}

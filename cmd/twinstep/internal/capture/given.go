@@ -2,9 +2,7 @@ package capture
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,24 +13,24 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/secret"
 )
 
-// eachGiven visits the text that a job is given apart from the program: its arguments, its input,
-// which have no path, and the start of each of its files.
-func (c *Check) eachGiven(visit func(path string, size uint64, start []byte) error) error {
-	input, err := c.ReadInput()
-	err = errors.Join(err, visit("", 0, []byte(strings.Join(c.Arguments, " "))), visit("", 0, input))
+// eachGiven visits the files that a job is given apart from the program, by their paths without links.
+func (c *Check) eachGiven(visit func(path string, size uint64)) error {
+	_, err := c.ReadInput()
 	for _, flag := range c.Paths {
-		err = cmp.Or(err, eachFile(batchfile.ParseFile(flag).Path, func(path string, size uint64, file io.Reader) error {
-			const startBytes = 1 << 20
-			start, err := io.ReadAll(io.LimitReader(file, startBytes))
-			real, _ := filepath.EvalSymlinks(RealPath(path))
-			return cmp.Or(err, visit(real, size, start))
+		err = cmp.Or(err, eachFile(batchfile.ParseFile(flag).Path, func(path string, size uint64) error {
+			absolute, _ := hostpath.Abs(path)
+			real, err := filepath.EvalSymlinks(absolute)
+			if err == nil {
+				visit(real, size)
+			}
+			return nil
 		}))
 	}
 	return err
 }
 
 // eachFile follows links, as the packing of inputs does. It leaves pipes and devices for that to refuse.
-func eachFile(path string, visit func(path string, size uint64, file io.Reader) error) error {
+func eachFile(path string, visit func(path string, size uint64) error) error {
 	info, err := os.Stat(path)
 	if err != nil || !info.IsDir() && !info.Mode().IsRegular() {
 		return err
@@ -44,12 +42,7 @@ func eachFile(path string, visit func(path string, size uint64, file io.Reader) 
 		}
 		return err
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return visit(path, uint64(info.Size()), file)
+	return visit(path, uint64(info.Size()))
 }
 
 // CheckJob refuses a job that would carry a secret, or a file that the lab has hidden.
@@ -62,7 +55,12 @@ func (c *Check) CheckJob() error {
 		err = cmp.Or(err, c.CheckNames("--input-file", c.InputFile))
 	}
 	for _, flag := range c.Paths {
-		err = cmp.Or(err, eachFile(batchfile.ParseFile(flag).Path, func(path string, _ uint64, file io.Reader) error {
+		err = cmp.Or(err, eachFile(batchfile.ParseFile(flag).Path, func(path string, _ uint64) error {
+			file, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
 			why, err := secret.InAll(file)
 			if why != "" {
 				err = fmt.Errorf("--file: %s %s, and every worker could read it", RealPath(path), why)

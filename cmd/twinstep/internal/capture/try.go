@@ -154,10 +154,10 @@ func (c *Check) Examine(ctx context.Context) error {
 	return nil
 }
 
-// isSlow reports whether the runs of a comparison would take many seconds. Each loads the program again.
+// isSlow reports whether the runs of a comparison would take many seconds. Each loads the program again, or copies its tree.
 func (c *Check) isSlow() bool {
-	const slow, bytesPerMillisecond = 2 * time.Second, 32 << 10
-	var size uint64
+	const slow, bytesPerMillisecond, bytesPerEntry = 2 * time.Second, 32 << 10, 4 << 10
+	size := bytesPerEntry * uint64(len(c.Recorder.Entries))
 	for _, path := range c.Recorder.Sent() {
 		size += c.Recorder.Entries[path].Size
 	}
