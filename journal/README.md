@@ -180,6 +180,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | --- | --- |
 | [One command runs an ensemble](exec.md) | It had taken four commands and a batch file. |
 | [A job reports what it asked for](what-a-job-asked.md) | By argument: the memo and the receipt had each guessed what matters. |
+| [From `exec` to submission](from-exec-to-submission.md) | An xarray script went from 58 s to 21 s, and 6 s the next time. Only measurements are remembered. |
+| [Short jobs of an executable](short-executables.md) | Three rules for large jobs applied to trivial ones. 1,500 members went from 43 s to 10 s. |
 | [Members come from tables](tables-and-names.md) | 100,000 rows are submitted in 5.8 s, and going from 10 members to 12 runs 2 jobs, not 12. |
 | [Many outputs are copied into one input](gathering.md) | A job gathers 10,000 members, and `--keep` drops the rest. |
 | [Python drives the program](python-drives-the-binary.md) | One copy of the rules, for 30 ms a call. |

@@ -28,7 +28,8 @@ func TestALargeProgramIsFittedOnceButReadAndComparedEachTime(t *testing.T) {
 	if said := run(1, "DRAG=2.5", "second"); !strings.Contains(said, "outside: 2.5") || fittings() != 1 {
 		t.Errorf("with %d fittings it said:\n%s", fittings(), said)
 	}
-	d.sh(1, "find second -name stdout | grep .")
+	run(1, "TWINSTEP_TOKEN= DRAG=2.5", "alone")
+	d.sh(1, "find alone second -name stdout | grep .")
 
 	run(0, "touch -r ../table ../then; echo cable >../table; touch -r ../then ../table;", "third")
 	if d.sh(0, "grep -r --include stdout cable third"); fittings() != 2 {

@@ -67,6 +67,9 @@ func (c *Check) NeedsComparison() bool { return !c.compared && !c.jailOnly }
 // Compared reports whether [Check.Examine] has made the comparison.
 func (c *Check) Compared() bool { return c.compared }
 
+// IsPostponed reports whether it has left that of a short job, only so that a batch need not wait.
+func (c *Check) IsPostponed() bool { return c.isPostponed }
+
 // Comparison returns that of the job which was tried last. It may run while the check submits jobs, but not during another trial.
 func (c *Check) Comparison(say func(format string, args ...any)) *Comparison {
 	q, build := &Comparison{MaxSteps: trace.DefaultBound, trial: c.Trial, tried: c.tried, mayDiffer: c.mayDiffer}, *c.Limits.Captured
@@ -303,7 +306,7 @@ func rehearseJob(ctx context.Context, runner sandbox.Runner, job trace.Job, dir 
 	root, err := runner.Run(ctx, job, traceFile, nil)
 	took := time.Since(began)
 	if err != nil {
-		return 0, JailFailure{failedInJail(err)}
+		return 0, failedInJail(err)
 	}
 	// The referee re-runs the last stretch, as it may for a job in its sample.
 	spec := job.Task.Spec

@@ -217,7 +217,7 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 			if !parked {
 				b, err = outputs.Follow(ctx, c, b)
 			}
-			if err == nil && b.Accepted == 0 { // it was cancelled, or every job has failed
+			if err == nil && b.Accepted == 0 && !e.IsPostponed() { // it was cancelled, or every job has failed
 				e.dropComparison(ctx)
 			}
 			return err

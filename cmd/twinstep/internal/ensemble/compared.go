@@ -10,7 +10,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 )
 
-// A member that outlasts its trial is compared with a run outside the jail while the batch runs. Until that has passed,
+// A member that outlasts its trial, or is slow to load or to run, is compared with a run outside the jail while the batch runs. Until that has passed,
 // [memo.Uncompared] is set and no run of the command exits 0. Nothing is saved while it runs, since outputs may replace its inputs.
 
 // A comparison is one that runs beside the batch. Its other fields may be read once ended is closed.
@@ -88,6 +88,12 @@ func (e *execution) awaitComparison() {
 		terminal.Note("%s", line)
 	}
 	c.said, e.memo.Uncompared = nil, c.err != nil
+}
+
+// lacksShortComparison is for a command that is ending early. Short members are not worth saving uncompared.
+func (e *execution) lacksShortComparison() bool {
+	e.awaitComparison()
+	return e.IsPostponed() && e.comparison != nil && e.memo.Uncompared
 }
 
 // dropComparison ends one that has not passed, so that [execution.compareBeside] can start another.

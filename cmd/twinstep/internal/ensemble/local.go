@@ -59,7 +59,7 @@ func (e *execution) runLocally(ctx context.Context) error {
 	if err := cluster.Enrolled(ctx); err != nil {
 		return err
 	}
-	if err = e.run(ctx, cluster.Client); ctx.Err() != nil && e.memo.Batch != "" {
+	if err = e.run(ctx, cluster.Client); ctx.Err() != nil && e.memo.Batch != "" && !e.lacksShortComparison() {
 		// What has been accepted would go with the cluster.
 		const patience = time.Minute
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)

@@ -9,10 +9,11 @@ import (
 // lastShown is when standard error last got a note or a bar, in nanoseconds.
 var lastShown atomic.Int64
 
-// Waiting says what is going on, once nothing else has been shown for two seconds: on a terminal with the time so far, and
-// otherwise in lines that grow rarer. It shows nothing after done has returned.
+// Waiting says what is going on, once nothing else has been shown for two seconds. A terminal has the time so far redrawn.
+// A log gets a line after five seconds, and then ever fewer. It shows nothing after done has returned.
 func Waiting(doing string) (done func()) {
 	const patience, redrawGap, leastLineGap, mostLineGap = 2 * time.Second, 250 * time.Millisecond, 30 * time.Second, 15 * time.Minute
+	const firstLine = 5 * time.Second
 	var showing sync.WaitGroup
 	over, began := make(chan struct{}), time.Now()
 	showing.Go(func() {
@@ -30,6 +31,8 @@ func Waiting(doing string) (done func()) {
 				continue
 			case Animated():
 				drawLine("", doing+": "+Brief(waited))
+			case waited < firstLine:
+				continue
 			default:
 				Note("%s: %s", doing, Brief(waited))
 				gap = min(max(waited, leastLineGap), mostLineGap)
