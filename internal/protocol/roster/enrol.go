@@ -70,6 +70,7 @@ func (r *Roster) addMember(record *ledgerpb.Worker) *Member {
 	r.members = append(r.members, m)
 	r.byName[memberName{m.Owner, m.Name}] = m
 	r.byOwner[m.Owner] = append(r.byOwner[m.Owner], m)
+	m.listKeys()
 	if len(m.HeldKey) > 0 {
 		r.marked = append(r.marked, m)
 	}
@@ -117,11 +118,13 @@ func (e Editor) Enrol(c *ledgerpb.Enrol) (rekeyed bool) {
 	e.setRemoved(m, false)
 	// The coordinators' own pool has a new key at each start, and no token to steal.
 	rekeyed = !bytes.Equal(m.Key, c.Key) && c.Owner != Referee
+	m.unlistKeys()
 	if rekeyed && len(m.Key) > 0 {
 		m.FormerKeys = append(m.FormerKeys[max(0, len(m.FormerKeys)+1-maxFormerKeys):], m.Key)
 	}
 	m.Key, m.Token, m.Platforms = c.Key, c.Token, c.Platforms
 	m.token = e.tokens[c.Token]
+	m.listKeys()
 	if rekeyed {
 		m.Trusted = false // the operator trusted the old key
 		m.KeyChanges++
@@ -139,29 +142,6 @@ func (e Editor) Enrol(c *ledgerpb.Enrol) (rekeyed bool) {
 // a name, and so could have it barred for others.
 func (m *Member) resembles(other *Member) bool {
 	return bytes.Equal(m.Key, other.HeldKey) || bytes.Equal(m.Key, other.Key)
-}
-
-// OtherNames returns the other workers that have proved to hold m's key, and so are the same machine.
-func (m *Member) OtherNames() (others []*Member) {
-	for _, other := range m.roster.members {
-		if other != m && m.Owner != Referee && other.Owner != Referee && len(m.Key) > 0 && bytes.Equal(other.Key, m.Key) {
-			others = append(others, other)
-		}
-	}
-	return others
-}
-
-// OtherNamesEver adds those that have had a key that m has had. Either may be another machine by now.
-func (m *Member) OtherNamesEver() (others []*Member) {
-	had := func(key []byte) bool {
-		return len(key) > 0 && (bytes.Equal(key, m.Key) || slices.ContainsFunc(m.FormerKeys, func(former []byte) bool { return bytes.Equal(key, former) }))
-	}
-	for _, other := range m.roster.members {
-		if other != m && m.Owner != Referee && other.Owner != Referee && (had(other.Key) || slices.ContainsFunc(other.FormerKeys, had)) {
-			others = append(others, other)
-		}
-	}
-	return others
 }
 
 // Removing a worker only frees its place under its owner's limit, and takes it off

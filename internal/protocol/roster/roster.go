@@ -27,7 +27,8 @@ type Roster struct {
 	members    []*Member // by id, from 1
 	byName     map[memberName]*Member
 	byOwner    map[string][]*Member
-	marked     []*Member // those that have a HeldKey
+	byKey      map[string][]*Member // under their present and former keys
+	marked     []*Member            // those that have a HeldKey
 }
 
 // Records are the stored records of one kind, each with its key.
@@ -37,7 +38,7 @@ type Records[T any] = iter.Seq2[[]byte, *T]
 func Load(tokens Records[pb.Token], parties Records[ledgerpb.Party], owners Records[ledgerpb.Owner], workers Records[ledgerpb.Worker]) *Roster {
 	r := &Roster{
 		tokens: map[string]*pb.Token{}, partyNamed: map[string]*Party{}, owners: map[string]*ledgerpb.Owner{},
-		byName: map[memberName]*Member{}, byOwner: map[string][]*Member{},
+		byName: map[memberName]*Member{}, byOwner: map[string][]*Member{}, byKey: map[string][]*Member{},
 	}
 	for _, token := range tokens {
 		r.tokens[token.Id] = token

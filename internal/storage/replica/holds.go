@@ -10,8 +10,9 @@ import (
 // entry. So one long hold of any kind stops the whole node, and long work is done in parts. See journal/short-holds.md.
 
 const (
-	// A view that is made in parts holds the lock for about this long at a time.
-	partTime = 2 * time.Millisecond
+	// A view that is made in parts holds the lock for about this long at a time. Behind slow
+	// entries it gets up to the second, or a plan would have only a sliver of the time.
+	partTime, longestPartTime = 2 * time.Millisecond, 16 * time.Millisecond
 	// Entries are applied together until they have this many bytes.
 	partBytes = 8 << 10
 	// LongHold is what no hold should reach on a node that has its cores to itself.
@@ -69,17 +70,18 @@ func (r *Replica) ViewInParts(f func(_ Reader, pause func())) {
 	r.applying.RLock()
 	defer r.applying.RUnlock()
 	r.mustBeReadable()
-	began := time.Now()
+	began, allowed := time.Now(), partTime
 	f(r.reader, func() {
-		if time.Since(began) < partTime {
+		if time.Since(began) < allowed {
 			return
 		}
 		r.holds[viewingInParts].end(began)
 		r.applying.RUnlock()
+		left := time.Now()
 		runtime.Gosched() // or its turn on the core would end while it has the lock
 		r.applying.RLock()
 		r.mustBeReadable()
-		began = time.Now()
+		began, allowed = time.Now(), min(max(time.Since(left)/2, partTime), longestPartTime)
 	})
 	r.holds[viewingInParts].end(began)
 }
