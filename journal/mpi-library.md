@@ -24,6 +24,12 @@ because that would show the schedule. So the library learns which receives follo
 To receive those messages early would have been wrong twice over: a guess could cut a longer message short, and could overtake one that a later `MPI_ANY_TAG` should get. So it only peeks, and the queue keeps the message.
 The first plan was to guess any receive that follows a call. On paper, that makes a pipeline after an `MPI_Allreduce` run one rank at a time. So it expects no more from a rank than it has just sent there.
 
+By itself, reading ahead took a benchmark of 200 steps of MITgcm's gyre from 75, 75 and 75 processor seconds to 52, 63 and 57. One run went from 3.3 to 4.0 s, to 2.3 to 3.2 s (nine each, alternating).
+
+**We missed the aim of 1.3 times `mpirun -np 4`.** At 88e2eeda, miniWeather took 2.1 times as long, and MITgcm 2.3 on its tutorial's grid and 2.2 on one 16 times as large.
+We had guessed that the number of calls would decide, so that the large grid would do well. But the cores were idle for half of miniWeather's run. A rank that spun for 20 ms before it slept, in place of 0.3, saved a fifth.
+And each line that miniWeather prints makes the [slices](lanes.md) short again: it had 1,650 standstills for 1,080 exchanges. A first slice eight times as long left 580, but we had no quiet cores to time that on.
+
 ## The order of sums
 
 There is one tree (`tree.h`), which is that of a short `MPI_Allreduce` in both real libraries. They use others for `MPI_Reduce`, `MPI_Scan` and long arrays, so equal results cannot be promised.
