@@ -76,7 +76,7 @@ func (q *Comparison) tryJailsOrder(ctx context.Context, left []outside.Differenc
 	if isCause, err := q.orderMatters(ordered.folder(bare), left, harmless); !isCause || err != nil {
 		return false, err
 	}
-	q.detail("The order in which its ranks add up may be the cause, so the run outside is repeated with your MPI in the jail's order.")
+	q.say("The order in which its ranks add up may be the cause, so the run outside is repeated with your MPI in the jail's order.")
 	if err := os.Rename(q.folder(jailed), ordered.folder(jailed)); err != nil {
 		return true, err
 	} else if err := ordered.judge(ctx); err != nil {
