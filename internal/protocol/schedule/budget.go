@@ -120,6 +120,7 @@ type party struct {
 	owners        []*owner      // of those
 	// Whether all of those are interchangeable, and whether the party seems to make none of its runs.
 	hasHeirs, doubtful bool
+	mostSlots          int // of one worker
 	// Volunteers choose their own names, so those that have yet to prove themselves also
 	// share this one budget. Otherwise fresh names could take all of the party's slots.
 	newcomers budget
@@ -260,7 +261,7 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 	for record := range each(s, slices.Clone(s.ledger.Parties())) {
 		p, weight := s.party(record.Name), float64(record.Weight())
 		s.weight += int(record.Weight())
-		p.doubtful = p.failing() || p.showsNothing()
+		p.doubtful, p.mostSlots = p.failing() || p.showsNothing(), 0
 		if p.hasHeirs = len(p.owners) > 0 && !slices.ContainsFunc(p.owners, func(o *owner) bool { return !o.Interchangeable }); p.hasHeirs {
 			s.withHeirs += int(record.Weight())
 		}
@@ -284,6 +285,7 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 			w.weight = weight / float64(len(p.workers))
 			online, s.usualRisk = online+w.weight, s.usualRisk+w.weight*w.risk()
 			weightBySlots[w.slots] += w.weight
+			p.mostSlots = max(p.mostSlots, w.slots)
 		}
 	}
 	s.usualRisk /= max(online, 1)

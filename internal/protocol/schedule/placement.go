@@ -82,6 +82,9 @@ func (s *Scheduler) poorPlace(w *worker, job *ledgerpb.Job, waited time.Duration
 	}
 	run := s.usualRun(job)
 	delay := max(scale(s.timing(job).run(job), w.turns(job))-run, 0)
+	if s.party(w.Party()).mostSlots > w.slots { // most of its wait may have been in a queue, where no larger machine saw it
+		delay *= delayPerWait
+	}
 	if lacking := w.queued + w.width(job) - w.slots; lacking > 0 {
 		var ends []time.Duration // of each slot that is taken
 		for _, a := range w.queue {
