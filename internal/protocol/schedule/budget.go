@@ -70,6 +70,7 @@ type owner struct {
 	leaver   *worker // the last that hung up
 	// Its recent results that were confirmed, in typical runs. They fade as its losses do.
 	confirmed float64
+	mostShown float64 // the peak of shownSlots, which fades far more slowly. It outlasts the idle end of a batch.
 	// How many jobs it has started while it was failing, and when the last.
 	tries   int
 	triedAt time.Duration
@@ -242,7 +243,7 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 		p.workers, p.owners, p.newcomers.lost, p.lapsed = p.workers[:0], p.owners[:0], p.newcomers.lost*kept, p.lapsed*kept
 	}
 	for _, o := range s.owners {
-		o.replayed *= remembered
+		o.replayed, o.mostShown = o.replayed*remembered, max(o.mostShown*remembered, o.shownSlots())
 		o.offered, o.known, o.favoured, o.lost, o.confirmed = 0, false, false, o.lost*kept, o.confirmed*kept
 	}
 	for w := range each(s, s.active) {

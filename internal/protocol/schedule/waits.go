@@ -64,7 +64,10 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 		if reason == "" && still {
 			reason = cmp.Or(s.awaitedIdleSlots(q), s.whyNothingRuns(q, next))
 		}
-		if reason == "" && ahead == nil && len(q.undrawn.entries) > 0 { // every job has started, and the draws set the pace
+		if advice := s.undersized(q); reason != "" && advice != "" && ledger.Running(q.batch) && ahead == nil && len(next) == 0 {
+			reason += ". Also, " + advice
+		}
+		if reason == "" && ahead == nil && (len(q.undrawn.entries) > 0 || ledger.Running(q.batch)) { // every job has started, and the draws have set the pace
 			reason = s.undersized(q)
 		}
 		if reason = cmp.Or(reason, s.awaitedIdleSlots(q)); reason != "" {
@@ -351,7 +354,7 @@ func (s *Scheduler) undersized(q *queue) string {
 	var all, theirs float64
 	for _, p := range s.ledger.Parties() {
 		for _, o := range s.party(p.Name).owners {
-			if all += o.shownSlots(); !p.Invited {
+			if all += o.mostShown; !p.Invited {
 				owners = append(owners, o)
 			}
 		}
@@ -360,18 +363,18 @@ func (s *Scheduler) undersized(q *queue) string {
 	slotsPerWeight := max(1, all/float64(max(s.weight, 1)))
 	owners = slices.DeleteFunc(owners, func(o *owner) bool {
 		countsAs := min(float64(max(o.Slots, 1))*slotsPerWeight, o.slots)
-		return min(o.shownSlots(), float64(o.offered)) < farMore*countsAs
+		return min(o.mostShown, float64(o.offered)) < farMore*countsAs
 	})
 	for _, o := range owners {
-		theirs += o.shownSlots()
+		theirs += o.mostShown
 	}
 	if theirs <= shareToReport*all {
 		return ""
 	}
-	most := slices.MaxFunc(owners, func(a, b *owner) int { return cmp.Compare(a.confirmed, b.confirmed) })
+	most := slices.MaxFunc(owners, func(a, b *owner) int { return cmp.Compare(a.mostShown, b.mostShown) })
 	return fmt.Sprintf("it is slowed by owners that have far more slots than were declared: %s counts as %d, says that it has %d, "+
 		"and does the work of %.0f. Find out its true size, and run `twinstep owner add %[1]s --slots N`. `twinstep owner --by party` shows any others",
-		most.Name, max(most.Slots, 1), most.offered, most.shownSlots())
+		most.Name, max(most.Slots, 1), most.offered, most.mostShown)
 }
 
 // nameFor returns what those who can read one batch may be told of another.
