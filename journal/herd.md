@@ -29,6 +29,28 @@ So no design gets them back in much under 4 s.
 
 Those runs shared their cores with other work. Counts and processor times are reliable, and wall times are not.
 
+## The result
+
+These are of cf49b246, on a quiet machine, three runs of each. Each node had two cores, and the workers ten. In the first round 30,000 runs ended together, and in the second about 27,000.
+
+    twinstep drill herd --workers 30000 --owners 1000 --node-cores 2 --run-time 16s --workers-dir /dev/shm --kill-leader
+
+| | target | as built | with the stream on HTTP/2 |
+| --- | --- | --- | --- |
+| streams dropped, with no kill | none | 0, 0, 0 | not run |
+| with the kill, streams to living nodes dropped | none | 0, 0, **505** | 2, 0 |
+| the new leader's first result, by the ledger | 3 s | 0.7, 2.7, 0.9 s | not read, 4.1 s |
+| two readings by the lab show more results | | 5.0, 10.1, 5.8 s | 11.0, 17.3 s |
+| 99% of the workers that lost a stream are back | 10 s | 9.6, **10.2**, **14.6** s | 18.7, 22.5 s |
+| the longest hold of the ledger's lock, with no kill | 50 ms | **302, 206, 271 ms** | |
+
+So the failover misses its target in two runs of three. We do not know why those 505 workers heard nothing for 6 s or more. The holds are wall time, and include waits for a core.
+A third run on HTTP/2 was cut off with no output. Those runs had the 100,000 workers below beside them, on other cores.
+No attempt timed out in the five runs that got to counting them. Only one had the time to check all 30,000 outputs, and they were right.
+
+**100,000 idle workers** did not fit. The machine allows a process 20,000 open files, so a node takes 17,000 workers, and three take 51,000. About 48,400 were connected when we stopped after 82 s, and
+one node had begun to turn workers away. 1,703 streams had ended on the way. When nodes and workers shared ten busy cores, the nodes got a fifth of a core each, and kept no leader.
+
 ## Options that we did not build
 
 - **A queue for handshakes with no bound.** An attack on paper showed that it feeds itself, once the wait passes the dial's timeout.
@@ -37,7 +59,7 @@ Those runs shared their cores with other work. Counts and processor times are re
 
 ## Wrong guesses
 
-- We expected HTTP/1.1 to cut a message's cost to a third. It saved a fifth.
+- We expected HTTP/1.1 to cut a message's cost to a third. For an idle fleet it saved a fifth, though it halved the time to come back at the peak.
 - We expected most from resumption. A resumed session still makes a key exchange, which is most of the cost. And at first few were resumed, since `crypto/tls` drops the ticket of a handshake that was turned away.
 - We thought that a fixed rate of handshakes would do. It is wrong on any machine that is slower than assumed.
 - We blamed the scheduler when only 8,192 workers got work. The referee had timed the drill's sleeping runs awake, and took them for brief ones. Hence the hidden `--rehearsed-run`. The storm above was measured before that, so fewer of its runs ended together.
