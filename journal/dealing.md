@@ -37,6 +37,8 @@ Mean ratios of 12 seeds in the simulator, with runs of 21 s and no cost for the 
 
 With speeds that differ by 5%, two seeds in 12 still took a seventh wave.
 
+`boinc_long` has not been timed on a quiet machine. One run, cut to 8 hosts and 24 jobs of 10 s, had a ratio of 1.28 (raw 1.17) on cores that other work shared. Its workers alone used 1.08 of the bare time, so 1.06 is out of reach there.
+
 ## What failed
 
 The ledger's part worked at once, and the leader's took four tries. These figures are for the third row.

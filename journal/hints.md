@@ -40,6 +40,16 @@ The floor with four pieces is 1.29, since the jail adds 3%. The download of the 
 
 The simulator charged every sampled delivery half a run to rebuild its state, which is why an earlier model had 2.65 for the first row. For jobs that run to their exit it now charges the way from the last checkpoint. That change is no gain.
 
+## On real processes
+
+**The target has not been shown there.** Each of these is one run of `measure/accept`, on 8 cores that other work shared, and before the ranking was mended (see below). Every output was right.
+
+| | run times | |
+| --- | --- | --- |
+| `idle_cores`: two jobs of 11 s | 1.57 | Both checks joined their pieces. |
+| `idle_fleet`, cut to 16 jobs and machines, with slots slowed 20 times | 3.01 | 11 checks had ended by 2.0. The others shared two machines. |
+| an earlier `idle_fleet`: 100 jobs of 0.4 s, slowed 160 times | 4.70 | The slowing multiplied each start-up too, runs were late, and no piece was joined. The workload now has longer runs, and declares them. |
+
 ## Wrong guesses
 
 - We expected hints to be enough. But the first machines to pass admission took eight jobs each, and their uplinks had time for one hint a job. Three checks on one machine took twice as long as two. Hence the spreading.
