@@ -71,7 +71,7 @@ func (l *Ledger) line(job *ledgerpb.Job, checked *ledgerpb.Attempt, r *Ranking) 
 	case r.everyone == nil:
 		r.everyone = draw.Lay(l.Weights(job, &ledgerpb.Attempt{Party: Referee}), r.places)
 	}
-	if p := l.Party(checked.Party); p != nil {
+	if p := l.Party(checked.Party); p != nil && l.weightInDraw(job, checked, p) == 0 {
 		return r.everyone, []draw.Move{{Party: p.Place(), Tier: draw.Barred}}
 	}
 	return r.everyone, nil
@@ -86,11 +86,16 @@ func (l *Ledger) line(job *ledgerpb.Job, checked *ledgerpb.Attempt, r *Ranking) 
 func (l *Ledger) Weights(job *ledgerpb.Job, checked *ledgerpb.Attempt) []uint64 {
 	weights := make([]uint64, len(l.Parties()))
 	for i, p := range l.Parties() {
-		if checked != nil && l.Independent(checked.Party, p.Name) || checked == nil && !l.Barred(job, p.Name) {
-			weights[i] = uint64(p.Weight())
-		}
+		weights[i] = l.weightInDraw(job, checked, p)
 	}
 	return weights
+}
+
+func (l *Ledger) weightInDraw(job *ledgerpb.Job, checked *ledgerpb.Attempt, p *Party) uint64 {
+	if checked != nil && l.Independent(checked.Party, p.Name) || checked == nil && !l.Barred(job, p.Name) {
+		return uint64(p.Weight())
+	}
+	return 0
 }
 
 // DrawShare returns the share of the weight that a batch's draws are held among.
