@@ -55,6 +55,28 @@ Dozing changed the order of the random numbers, and two tests failed that had pa
 | | | The same, for each slot that they offer. | 52%, but fresh names then crowded them out. |
 | | | Serve those after the others, but before fresh names (dbdc11fa). | The tests pass. They ask for 50%, so there is little slack. |
 
+## On real nodes, the target of 50 ms is missed
+
+`drill herd` ran 30,000 workers three times on an idle machine, with two cores a node (cf49b246). These are the leader's longest holds, by the wall clock.
+
+| holder | ms |
+| --- | --- |
+| `apply` | 302, 104, 225 |
+| `read-in-parts`, which has the plans | 58, 54, 81 |
+| `read` | 28, 86, 25 |
+| `all-readers` | 38, 202, 58 |
+
+With the leader killed, the longest was 683 ms. Both cores are saturated then, so we think that most of such a hold is a wait for a core. We have not shown that. Smaller entries are the next thing to try.
+
+## 60,000 disputes
+
+`drill disputes --jobs 60000` did not get as far as its crash on our share of a busy machine. Its 6,000 workers are in one process, and were starved. Their runs timed out, so some jobs had no single dispute to hold.
+With `--steps 1000` in place of 20,000, it ran once to its end, and every promise held: 120,002 outputs and 120,000 verdicts. A second such run was starved in the same way, and we stopped it.
+
+The run that ended showed holds of up to 700 ms while the disputes drained. After every node was killed, one led again in 2 s, but the drill learnt of that only after 50 s.
+A profile of 30,000 disputes had 40% of `Apply` in the search for a liar's other names, which read the whole fleet twice for each verdict. That now uses an index.
+A reader that has waited behind slow entries also gets up to 16 ms at a time (b6581c35). We have not measured the drain since.
+
 ## What still holds the lock for long
 
 These are one entry each, and visit every open job or worker. The times are processor times with 30,000 open jobs, and a store in memory.
