@@ -32,3 +32,4 @@ The gathered bytes cross one node, and are stored again. `report` cannot say whi
 
 A MITgcm member returned 299 files. Filtering the download would have saved nothing on a worker's uplink. Filtering the output's pack would have put the patterns into the task, the receipt and the referee.
 So the jail removes the other files at the exit, and the patterns are part of the program. The price is that other patterns run every member again.
+At first a job failed only if no pattern matched. An independent check then lost every restart file, with exit 0, to a slip in one of two patterns. Now each must match.

@@ -42,9 +42,10 @@ const (
 
 // A capturing is what a trial of a command finds out: the files that it needs, and its limits.
 type capturing struct {
-	variables, included, hidden, losable, kept []string
-	root                                       string
-	listAll                                    bool
+	variables, included, hidden, losable []string
+	kept                                 home.Keep
+	root                                 string
+	listAll                              bool
 	// keptBack are the files of the root that look like secrets.
 	keptBack []string
 	// CleanEnv says that no variable matters but those that travel. See variables.go.
@@ -70,7 +71,8 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&c.variables, "env", nil, "give the command this variable, as `NAME[=VALUE]` (repeatable)")
 	command.Flags().StringArrayVar(&c.included, "include", nil, "also send the file or directory at `PATH`, though the trial does not read it (repeatable)")
 	command.Flags().StringArrayVar(&c.hidden, "hide", nil, "never send `PATH`: the command finds nothing there (repeatable)")
-	command.Flags().StringArrayVar(&c.kept, "keep", nil, "bring back only stdout, stderr and the files that match this `GLOB`, such as '*.nc' (repeatable)")
+	command.Flags().StringArrayVar(&c.kept.Needed, "keep", nil, "bring back only stdout, stderr and the files that match this `GLOB`, such as '*.nc' (repeatable)")
+	command.Flags().StringArrayVar(&c.kept.Optional, "keep-if-there", nil, "the same for a `GLOB` that only some jobs' files match (repeatable)")
 	command.Flags().StringVar(&c.root, "root", "", "send all the software in `DIR`: a conda or Python environment, or an unpacked image")
 	// Lets a model run that copies its environment, as those in Go and Perl do. It is off because a variable that the lab forgets is then
 	// missing with no error. Turn it on once --env names all that the model needs. See journal/the-labs-session.md.
@@ -90,7 +92,7 @@ func (c *Check) CommandIn(cmd *cobra.Command, args []string, names int) (before,
 		return nil, nil, cli.BadInput(fmt.Errorf("the usage is: %s", cmd.UseLine()))
 	case c.Limits.Function != "":
 		return args[:names], c.CommandOf(args[names]), nil
-	case slices.ContainsFunc([]string{"env", "clean-env", "include", "hide", "keep", "root", "may-lose", "all"}, cmd.Flags().Changed):
+	case slices.ContainsFunc([]string{"env", "clean-env", "include", "hide", "keep", "keep-if-there", "root", "may-lose", "all"}, cmd.Flags().Changed):
 		return nil, nil, cli.BadInput(errors.New("--env, --clean-env, --include, --hide, --keep, --root, --may-lose and --all go with a command, after --"))
 	}
 	return args, nil, nil

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
 func TestCompareShowsWhereEachFileDiffers(t *testing.T) {
@@ -24,7 +26,7 @@ func TestCompareShowsWhereEachFileDiffers(t *testing.T) {
 		}
 	}
 	os.Chtimes(filepath.Join(dirs[1], "input"), untouched, untouched)
-	files, differences, err := Compare(dirs, nil)
+	files, differences, err := Compare(dirs, home.Keep{})
 	var lines []string
 	for _, d := range differences {
 		lines = append(lines, d.Describe([2]string{"in", "out"})...)
@@ -54,7 +56,7 @@ func TestAnExperimentAccountsOnlyForWhatItChanges(t *testing.T) {
 		{"2000" + block + "5", "2011" + block + "5", "2027" + block + "6", true},
 	} {
 		dirs := [2]string{holding(t, c.jail), holding(t, c.outside)}
-		_, differences, _ := Compare(dirs, nil)
+		_, differences, _ := Compare(dirs, home.Keep{})
 		left, err := Remaining(dirs, differences, Experiment{dirs[0], holding(t, c.otherClock)})
 		if err != nil || (len(left) > 0) != c.remains {
 			t.Errorf("of %q against %q, there remains %v, %v", c.jail, c.outside, left, err)
@@ -78,7 +80,7 @@ func TestTheOrderOfLinesAccountsForNothingWithinThem(t *testing.T) {
 		"rank 1 at 0 heat 6\n" + jail:                false,
 	} {
 		dirs := [2]string{holding(t, jail), holding(t, outside)}
-		_, differences, _ := Compare(dirs, nil)
+		_, differences, _ := Compare(dirs, home.Keep{})
 		if got, err := IsOrderOfLines(dirs, differences[0], Experiment{dirs[0], holding(t, otherClock)}); got != want || err != nil {
 			t.Errorf("%q: %v, %v", outside, got, err)
 		}
@@ -94,7 +96,7 @@ func TestAFileIsRenumberedOnlyIfItsNameTellsWhichItIs(t *testing.T) {
 		}
 	}
 	moved, _, err := Tidy(dirs)
-	if _, left, _ := Compare(dirs, nil); moved != 2 || err != nil || len(left) != 6 {
+	if _, left, _ := Compare(dirs, home.Keep{}); moved != 2 || err != nil || len(left) != 6 {
 		t.Errorf("it moved %d, with the error %v, and left %v", moved, err, left)
 	}
 }
@@ -113,7 +115,7 @@ func TestOnlyTheWarningsOfTheRealMPIAreDropped(t *testing.T) {
 	} {
 		dirs := [2]string{holding(t, c.jail), holding(t, c.outside)}
 		_, _, err := Tidy(dirs)
-		if _, left, _ := Compare(dirs, nil); err != nil || (len(left) > 0) != c.remains {
+		if _, left, _ := Compare(dirs, home.Keep{}); err != nil || (len(left) > 0) != c.remains {
 			t.Errorf("of %q against %q, there remains %v, %v", c.jail, c.outside, left, err)
 		}
 	}

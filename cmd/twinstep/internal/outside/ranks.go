@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
 // Ranks run side by side outside the jail, and in a fixed order in it. This file tells what that alone can change,
@@ -60,7 +62,7 @@ func Tidy(dirs [2]string) (moved, changed int, err error) {
 		return 0, 0, err
 	}
 	defer second.Close()
-	_, differences, err := Compare(dirs, nil)
+	_, differences, err := Compare(dirs, home.Keep{})
 	moved, moveErr := renumber(second, differences)
 	changed, changeErr := dropWarnings(dirs[0], second, differences)
 	return moved, changed, errors.Join(err, moveErr, changeErr)

@@ -10,13 +10,13 @@ func TestAPatternKeepsWhatGitignoreWouldMatch(t *testing.T) {
 		"out/":     {"out/deep/a": true, "output": false},
 	} {
 		for name, want := range names {
-			if k := (Keep{pattern}); k.Check() != nil || k.Keeps(name) != want {
+			if k := (Keep{Needed: []string{pattern}}); k.Check() != nil || k.Keeps(name) != want {
 				t.Errorf("%s keeps %s: %v, %v", pattern, name, !want, k.Check())
 			}
 		}
 	}
-	for _, pattern := range []string{"", "[", "/tmp/*", "../x", "**/a", "*.{nc,txt}"} {
-		if (Keep{pattern}).Check() == nil {
+	for _, pattern := range []string{"", "[", "/tmp/*", "../x", "**/a", "[!a].nc", "!x", "*.{nc,txt}"} {
+		if (Keep{Needed: []string{pattern}}).Check() == nil {
 			t.Errorf("%q is taken", pattern)
 		}
 	}
