@@ -50,7 +50,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Only the operator raises a weight](weights.md) | By argument, and 30,000 random moves by workers raise none. |
 | [A new owner needs a size](required-sizes.md) | By argument: many small owners with no size could win every draw. |
 | [One deadline for each run, and a late run goes on](deadlines.md) | 50 short jobs behind a large batch took 5.9 s, against 17. |
-| [A leg is a job](legs.md) | Draws, disputes, finishes and recalls needed no change. |
+| [A leg is a job](legs.md) | Five-day runs on 100 simulated slots have a ratio of 1.055. |
 | [Treat a job that cannot afford a mishap as one of the last](critical-jobs.md) | A tenth of the large night takes about 1.35 times the ideal, where it did not end in 2.36. |
 | [Finish a lost run, and do not repeat it](finishing.md) | A lost run costs the trusted workers half as much. |
 | [Tell a long job from a slow machine by the pace of its steps](long-or-slow.md) | A batch with one machine that crawled took 2.8 runs, against 6. |

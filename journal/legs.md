@@ -31,3 +31,34 @@ Before legs were released:
 The exhaustive search plays one leg move by move, and the events between legs in every order (`-search legs`). Nine bugs are planted for it.
 
 ## The ratio
+
+`go test ./internal/testbed/sim -run RunsOfDays -targets -shrink 30` has five-day runs with 1 GB of state, in legs of 90 minutes, two runs for each slot. Links are 20 Mbit/s up
+and 100 down. Each hour 1% of the machines leave, 2% of the slots are hostile, and 1% are trusted. The target is 1.08.
+`-haste 30` divides the runs, legs, states and lifetimes by 30, and leaves the timeouts as they are. Each figure is from one seed.
+
+| scheduler, on 100 slots with `-haste 30` | ratio |
+| --- | --- |
+| legs in any order | 1.140 |
+| the run with the furthest to go is first | 1.125 |
+| and the backlog counts the legs to come, so slow machines are still wanted | 1.088 |
+| **and checks go before first runs, so there are runs to choose from** | 1.076 |
+
+With the third, 300 slots took 1.219. A run that had once waited for a trusted worker never caught up, and the fleet stood idle at the end.
+
+| the last of those | ratio |
+| --- | --- |
+| 100 slots, no haste (just before bb6ec592) | 1.055 |
+| 300 slots, `-haste 30` (the same) | 1.060 |
+| 100 slots, `-haste 30 -seed 2` (3f018dea, as are the rest) | 1.078 |
+| 100 slots, `-haste 30 -runs-per-slot 1` | 1.225 |
+| 100 slots, `-haste 30 -leg 0` | stopped at 2.9, with 144 of 200 jobs open |
+
+We have not simulated all 3,000 slots. Without haste, that would take over five hours.
+With one run for each slot, a slot has nothing to do while its run's state is uploaded or waits for a trusted worker.
+
+All the attacks of a tenth, on runs in four legs and 300 slots, stayed within their bound on wrong outputs, with a ratio of at most 1.071 (`-run OnRunsInLegs -full -shrink 10`).
+
+## On real processes
+
+An executable's run in 21 legs lost a machine in every third, and had a liar in leg 14. It gave the native output, and the verdict named the liar's step.
+A model with 72 MB of state, nearly all of it a constant table, uploaded 72 MB for its first leg and 2.2 MB for each later one.
