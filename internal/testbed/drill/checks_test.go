@@ -10,14 +10,14 @@ import (
 
 // ruled returns a dispute as it was held in its second round, and the story of
 // its job once it has been ruled on in its third.
-func ruled() (*pb.Dispute, *pb.GetJobResponse) {
+func ruled() (heldDispute, *pb.GetJobResponse) {
 	held := &pb.Dispute{Left: 1, Right: 2, State: pb.DisputeState_DISPUTE_STATE_OPEN, Rounds: []*pb.Round{
 		{LastState: 100, AskedMs: 10}, {FirstState: 64, LastState: 100, AskedMs: 20},
 	}}
 	ended := proto.CloneOf(held)
 	ended.State = pb.DisputeState_DISPUTE_STATE_RULED
 	ended.Rounds = append(ended.Rounds, &pb.Round{FirstState: 70, LastState: 70, AskedMs: 900})
-	return held, &pb.GetJobResponse{
+	return heldDispute{Dispute: held}, &pb.GetJobResponse{
 		Job:      &pb.Job{Attempts: []*pb.Attempt{{Id: 1, Serial: 3}, {Id: 2, Serial: 3}}, Disputes: []*pb.Dispute{ended}},
 		Verdicts: []*pb.Verdict{{Attempt: 2, Rounds: 3}},
 	}

@@ -218,20 +218,26 @@ func team(owner string, n int) []crowd.Member {
 	return members
 }
 
+// A heldDispute is an open one. If deliveredEarly, its job's first attempt had had one question before it began, as near a batch's end.
+type heldDispute struct {
+	*pb.Dispute
+	deliveredEarly bool
+}
+
 // heldDisputes returns each job's open dispute, as the log has it.
-func (r *rehearsal) heldDisputes(ctx context.Context, b *promise.Batch) ([]*pb.Dispute, error) {
+func (r *rehearsal) heldDisputes(ctx context.Context, b *promise.Batch) ([]heldDispute, error) {
 	stories, err := r.stories(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	var held []*pb.Dispute
+	var held []heldDispute
 	byRound := map[int]int{}
 	for _, story := range stories {
 		disputes := story.Job.Disputes
 		if len(disputes) != 1 || disputes[0].State != pb.DisputeState_DISPUTE_STATE_OPEN {
 			return nil, fmt.Errorf("%s should have one open dispute: %v", story.Job.Name, story)
 		}
-		held = append(held, disputes[0])
+		held = append(held, heldDispute{disputes[0], int(story.Job.Attempts[0].Serial) == len(disputes[0].Rounds)+1})
 		byRound[len(disputes[0].Rounds)]++
 	}
 	var depths []string
@@ -287,7 +293,7 @@ var errExtraQuestions = errors.New("had more questions than rounds")
 
 // resumed checks that a dispute went on from where it was held, to one verdict.
 // That the verdict is just is for the promises to check.
-func resumed(held *pb.Dispute, story *pb.GetJobResponse) error {
+func resumed(held heldDispute, story *pb.GetJobResponse) error {
 	if len(story.Job.Disputes) != 1 || len(story.Verdicts) != 1 {
 		return fmt.Errorf("became %d disputes and %d verdicts", len(story.Job.Disputes), len(story.Verdicts))
 	}
@@ -309,7 +315,11 @@ func resumed(held *pb.Dispute, story *pb.GetJobResponse) error {
 	if i < 0 || int(verdict.Rounds) != len(ended.Rounds) {
 		return errors.New("has a verdict that is not its own")
 	}
-	if int(story.Job.Attempts[i].Serial) != len(ended.Rounds) {
+	questions := int(story.Job.Attempts[i].Serial)
+	if i == 0 && held.deliveredEarly {
+		questions--
+	}
+	if questions != len(ended.Rounds) {
 		return errExtraQuestions
 	}
 	return nil
