@@ -20,7 +20,7 @@ type Job struct {
 	doubts
 	limitBytes uint64 // on the memory of all its processes
 
-	// A state has these once the job has ranks. The numbers count the standstills since one ended a call, and those in a row at which only time has passed.
+	// A state has these once the job has ranks. See [Job.QuietStandstills]. silentRings counts those in a row at which only time has passed.
 	worlds             []*world
 	quiet, silentRings uint64
 

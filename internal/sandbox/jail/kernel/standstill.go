@@ -113,14 +113,18 @@ func (j *Job) Resume() (*Lane, error) {
 	return nil, nil
 }
 
-// QuietStandstills counts those since the last that ended a call.
+// QuietStandstills says how seldom they are needed. It grows with each that ends no call. One that does takes it
+// down to at most quietAfterCall, as suits a rank that prints now and then. Several in a row take it to zero.
 func (j *Job) QuietStandstills() uint64 { return j.quiet }
+
+const quietAfterCall = 10
 
 // answerWaiting reports whether any lane has done more than to ask in vain for a message.
 func (j *Job) answerWaiting() (moved bool, failed *Lane, err error) {
 	if err := j.tidy(); err != nil {
 		return false, nil, err
 	}
+	lowered := min(max(j.quiet, 2)-2, quietAfterCall)
 	j.quiet++
 	moved = slices.ContainsFunc(j.lanes, (*Lane).CanRun)
 	for _, l := range j.lanes {
@@ -134,7 +138,7 @@ func (j *Job) answerWaiting() (moved bool, failed *Lane, err error) {
 		case errStays:
 			l.waitingCall = call
 		case nil:
-			j.quiet = 0
+			j.quiet = lowered
 		default:
 			return false, l, err
 		}

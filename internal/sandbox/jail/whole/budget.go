@@ -91,7 +91,7 @@ func (b *budget) mayTrap(p *process) bool {
 // slicesPerStep says how short the first slice is, beside a [Pace.Step].
 const slicesPerStep = 64
 
-// sliceAfter takes the number of standstills since one has ended a call. A rank that reads a file, or waits for any other, must not wait a
+// sliceAfter takes [kernel.Job.QuietStandstills]. A rank that reads a file, or waits for any other, must not wait a
 // whole step for each call while the others compute. But a standstill costs time too. So slices grow while none is of use. See journal/lanes.md.
 func (b *budget) sliceAfter(quiet uint64) int64 {
 	slice := b.firstSlice

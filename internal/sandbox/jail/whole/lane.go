@@ -28,7 +28,7 @@ type lane struct {
 	ran, known uint64
 }
 
-// resume follows a standstill, and this many in a row that have ended no call.
+// resume follows a standstill.
 func (l *lane) resume(quiet uint64, isAlone bool) {
 	b := l.budget
 	l.stop, l.isAlone, b.calls, b.slice = 0, isAlone, b.calls-l.kernel.TakeCost(), 0
