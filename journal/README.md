@@ -90,7 +90,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The clock ticks when it is read](clock.md) | By argument: every other clock depends on the host or on the steps. |
 | [Threads take turns, and switch inside the process](threads.md) | 3.0 s against 41.4 s when the parent switches them. |
 | [Processes take turns, and stay on one core while they make calls](processes.md) | 300 processes take 1.0 s, against 2.1 s when free to move. |
-| [Ranks run in parallel, and meet at standstills](lanes.md) | The same states on any number of cores. |
+| [Ranks run in parallel, and meet at standstills](lanes.md) | LAMMPS on four ranks takes 1.27 times native, with the same states on any number of cores. |
 | [Our own MPI of one rank, under the real names](one-rank-of-mpi.md) | 64 system calls, against 14,900 with 105 sockets. |
 | [An MPI of many ranks, with few system calls](mpi-library.md) | Three calls in place of six for each iteration of MITgcm's solver. |
 | [The trial runs in the jail, and captures what is opened](capture.md) | NumPy had needed 17 flags, and now needs none. |

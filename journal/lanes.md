@@ -24,11 +24,43 @@ A fault, such as a growing stack, is handled when all have stopped, but makes no
 
 ## Figures
 
-`BenchmarkRanks` in `jail/whole` times any script beside native runs.
+`BenchmarkRanks` in `jail/whole` alternates runs in the jail with `mpirun -np 4` of Open MPI, on the same four cores. It includes fingerprints, but no digests or checkpoints.
+Native times include Open MPI's start. All figures are from virtual machines on AMD EPYC.
+
+Only LAMMPS was measured on a quiet one: 6,912 atoms for 2,000 steps, with a call every 0.13 ms in each rank. Each row is two pairs of runs, so differences under 10% are noise.
+
+| a rank and its thread | a core spins for | seconds | times native |
+| --- | --- | --- | --- |
+| are free to move | 0.3 ms | 7.12, 6.49 | 2.13 |
+| stay on a core while calls are frequent, as a job with one lane does | 0.3 ms | 5.22, 5.32 | 1.59 |
+| also avoid a core on which another rank stays | 0.3 ms | 5.08, 5.39 | 1.49 |
+| **the same: our choice** | **20 ms** | 4.80, 4.63 | **1.27** |
+| are pinned for good | 0.3 ms | 4.61, 4.75 | 1.28 |
+| are pinned for good | 20 ms | 4.65, 4.59 | 1.20 |
+| are pinned for good, and steps have no slices | 20 ms | 4.59, 4.65 | 1.21 |
+
+To pin for good gains about 2% more, but two jobs could then share a core for ever. The variants were switches of a line each, and are not kept.
+
+The rest is from a busy machine, where native runs of one case took from 1.7 to 7.4 s. **So the aim of 1.3 is not shown for miniWeather, and MITgcm misses it.**
+
+| case | seconds in the jail, and natively |
+| --- | --- |
+| miniWeather, 400 x 200, a short run, in the calmest minute | 1.65 and 1.96; 1.86 and 1.72 (pinned for good, with shorter slices). Our choice took 1.57. |
+| miniWeather, a longer run | 6.9 and 4.6; 8.6 and 4.9; 7.5 and 4.6; 8.7 and 4.4. Three earlier sets gave 0.7 to 0.9 times native, whose runs were disturbed more. |
+| MITgcm's gyre, tiles of 124 x 124 | 16.2 and 10.3; 18.2 and 13.8 |
+| MITgcm's gyre, tiles of 31 x 31 | 9.8 and 3.8 (pinned for good) |
+| a loop of `MPI_Sendrecv` of 1 KiB, with 7 µs of work | 3.7 to 5.8, and 1.3 to 1.8: at best 16 µs more for each exchange (pinned for good) |
+
+That last figure is the limit of this design, since an exchange is a stop. A model that exchanges every *t* takes at least 1 + 16 µs / *t* times as long. The small gyre makes a call every 20 µs.
+
+At first every answered call set the slices back to the shortest. miniWeather, whose rank 0 prints after every six exchanges, then had 5,030 standstills. It has 2,060 now that only calls in a row shorten them that far.
+
+Jobs without ranks are no slower. In three alternating pairs, before and after: 120,000 calls of `dd` took 1.9 to 2.7 s and 1.8 to 2.6 s; 300 processes took 1.5 to 1.8 s and 1.5 to 1.6 s.
 
 ## What went wrong
 
 - We gave the lanes of one core a single allowance of time. In a trial, a rank that computed for ever then used all of it each time, and `mpirun` never got to kill it. Each lane now has its own.
+- We guessed that a core need spin only for the length of an exchange. Ranks wait for each other much longer than that, and an idle virtual core is slow to wake.
 - `Restore` counted the bytes in the queues only in the spare copy that it checks. The restored queues then doubled until the job ran out of memory. The first run with random restores found that.
 - Our first fuzzer of schedules missed two of five mistakes that we planted: overlapping buffers, and a receive from any rank that takes a fresh message. Random messages seldom race. It now stages each race, and all five are found.
 
