@@ -114,14 +114,14 @@ static void note(uint64_t x) { seen = compute(seen + x, 1); }
 __attribute__((noinline)) static void deep(int n) { volatile char room[1 << 16]; room[0] = n; if (n) deep(n - 1); note(room[0]); }
 
 // Both neighbours send at once, and it tries to see which was first: by one buffer for both, by a receive from any, or by waiting for either.
-static void race(int how) {
+static void race(int how, int tag) {
 	int a = (rank + 1) % size, b = (rank + size - 1) % size;
 	uint64_t own = rank, got[3] = {0};
-	transfer t[] = {{how == 1 ? 0 : DONE, -1, 99, -1, got + 2, 8}, {AWAITED, a, 99, -1, got, 8}, {AWAITED, b, 99, -1, got + (how > 0), 8}};
-	for (int i = 0; i <= (how == 1); i++) send(a, 99, &own, 8), send(b, 99, &own, 8);
+	transfer t[] = {{how == 1 ? 0 : DONE, -1, tag, -1, got + 2, 8}, {AWAITED, a, tag, -1, got, 8}, {AWAITED, b, tag, -1, got + (how > 0), 8}};
+	for (int i = 0; i <= (how == 1); i++) send(a, tag, &own, 8), send(b, tag, &own, 8);
 	exchange(t, 3, how == 2 ? ANY : ALL);
 	note(got[0]), note(got[1]), note(got[2]), exchange(t, 3, ALL);
-	if (how == 1) receive(-1, 99, 0, 0);
+	if (how == 1) check(receive(-1, tag, 0, 0).peer != t[0].peer);
 }
 
 // It tries every way to learn of the schedule, and prints a digest of all that it has seen.
@@ -155,7 +155,7 @@ static void pry(void) {
 		default: { void *volatile p = malloc(draw(&own, 4 << 20)); note((uintptr_t)p), free(p); }
 		}
 		exchange(t, n, ALL);
-		race(round % 3);
+		race(round % 3, 100 + round);
 	}
 	dprintf(1, "%d saw %lx\n", rank, seen);
 }
