@@ -100,6 +100,14 @@ func TestWideCountsGiveWhatTheRealLibrariesGive(t *testing.T) {
 	forEachMPI(t, "testdata/wide.c", func(p pair, _ string) { p.compare("-np 3 PROGRAM", 0) })
 }
 
+func TestAtomicModeTearsNoRecord(t *testing.T) {
+	forEachMPI(t, "testdata/atomic.c", func(p pair, _ string) {
+		if lines, _, said := p.launch(p.ours, "-np 2 PROGRAM"); !slices.Equal(lines, []string{"rank-0: whole\n", "rank-1: whole\n"}) {
+			p.Error(lines, said)
+		}
+	})
+}
+
 func TestARealMPIGivesOurSumsOnlyInOurOrder(t *testing.T) {
 	forEachMPI(t, "testdata/launched.c", func(p pair, _ string) {
 		const arguments = "-np 5 PROGRAM sums"

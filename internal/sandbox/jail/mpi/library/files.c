@@ -118,6 +118,11 @@ CALL(File_seek_shared, (MPI_File handle, MPI_Offset offset, int whence),
 	MPI_Barrier(f->comm), seek(f, &f->shared_position, offset, whence), MPI_Barrier(f->comm))
 CALL(File_get_position_shared, (MPI_File handle, MPI_Offset *position), *position = file(handle)->shared_position)
 
+/* A view with gaps takes many calls. If the file's mode refuses the lock, it refuses those too. */
+static void lock_if_atomic(const struct file *f, short kind) {
+	while (f->atomic && fcntl(f->descriptor, F_SETLKW, &(struct flock){.l_type = kind}) < 0 && errno == EINTR) {}
+}
+
 enum manner { WITHOUT_WAITING, BY_ITSELF, WITH_ALL };
 
 /* Reads or writes at a position, and moves that on by all that was asked for. Only MPICH's own position stops at the end of the file, in a call that waits or is collective. */
@@ -127,8 +132,10 @@ static int move(struct file *f, bool writes, enum manner manner, MPI_Offset *pos
 	char *packed = is_dense(t) ? NULL : allocate(bytes);
 	if (packed && writes) pack(data.buffer, data.type, packed, bytes);
 	struct access a = access_at(f, *position, packed ?: (char *)data.buffer + t->runs[0].offset, bytes);
-	MPI_Aint done = !writes ? read_view(a) : manner == WITH_ALL ? write_views_together(a, f->comm) : write_view(a);
+	lock_if_atomic(f, writes ? F_WRLCK : F_RDLCK);
+	MPI_Aint done = !writes ? read_view(a) : manner == WITH_ALL && !f->atomic ? write_views_together(a, f->comm) : write_view(a);
 	int result = outcome(done);
+	lock_if_atomic(f, F_UNLCK);
 	if (packed && !writes) unpack(packed, done, data.buffer, data.type);
 	free(packed);
 	if (done >= 0 && bytes > 0) *position += (!IS_OPEN_MPI && manner != WITHOUT_WAITING && position == &f->position ? done : bytes) / unit_bytes;
