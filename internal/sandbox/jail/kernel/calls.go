@@ -299,6 +299,11 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return p.lane.place(), nil
 	case "exchange":
 		return 0, p.exchange(r)
+	case "prints":
+		if p.mayPrintIn(a[0]) {
+			return 1, nil
+		}
+		return 0, nil
 
 	// Signals.
 	case "rt_sigaction":

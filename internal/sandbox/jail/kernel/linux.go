@@ -58,6 +58,8 @@ func nameOf(number uint64) string {
 		return "rank"
 	case number == exchangeCall:
 		return "exchange"
+	case number == printsCall:
+		return "prints"
 	}
 	return "number " + strconv.FormatUint(number, 10)
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/mail"
 )
 
-// This file has the three calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
-const launchCall, rankCall, exchangeCall = 7400, 7401, 7402
+// This file has the four calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
+const launchCall, rankCall, exchangeCall, printsCall = 7400, 7401, 7402, 7403
 
 // A world is the ranks of one launch. The job's first lane gets a world of one, when it first needs a standstill.
 type world struct {
@@ -94,6 +94,30 @@ func (l *Lane) place() uint64 {
 		return 1 << 32
 	}
 	return uint64(len(l.world.lanes))<<32 | uint64(l.rank)
+}
+
+// A real launcher gives its ranks pipes, and passes on what they print. Ours gives them its own streams, which saves three
+// standstills for each line, and keeps the last words of a rank that crashes. The next two make up for what a script could notice of that.
+
+// mayPrintIn reports whether any process of the lane with this ID has one of our streams open.
+func (p *Process) mayPrintIn(lane uint64) bool {
+	return p.job.hasProcess(func(other *Process) bool {
+		return uint64(other.lane.id) == lane && slices.ContainsFunc(p.streams(), func(index int) bool { return index >= 0 && slices.Contains(other.fds.Descriptors, index) })
+	})
+}
+
+// hasFromLauncher reports whether the process is in a rank, and a file is a stream of some process outside its world.
+func (p *Process) hasFromLauncher(f *openFile) bool {
+	index := slices.Index(p.fs.opened.Files, f)
+	return p.job.hasProcess(func(other *Process) bool {
+		return other.lane.id < p.lane.id && other.lane.world != p.lane.world && slices.Contains(other.streams(), index)
+	})
+}
+
+// streams returns what the descriptors 1 and 2 stand for.
+func (p *Process) streams() []int {
+	all := p.fds.Descriptors
+	return all[min(len(all), 1):min(len(all), 3)]
 }
 
 // errStays is the answer to an exchange in which the whole lane goes on waiting.

@@ -50,7 +50,7 @@ func (fc *fsContext) fileAt(abs string, descriptor uint64) (*openFile, error) {
 }
 
 // reopen opens such a path. As in Linux, a file is opened anew, with its own offset and flags. A pipe goes on from where
-// it is, and so does what the program prints.
+// it is, and so does what the program or a rank prints.
 func (fc *fsContext) reopen(abs string, descriptor, flags uint64) (uint64, error) {
 	f, err := fc.fileAt(abs, descriptor)
 	switch changing := flags&accessModes != readOnly; {
@@ -66,7 +66,7 @@ func (fc *fsContext) reopen(abs string, descriptor, flags uint64) (uint64, error
 		return 0, failure("it opened %.100q after it had read from its standard input, which starts a file again but not a pipe: give that input as a file", abs)
 	case f.Kind == standardInput && fc.fs.Home.Input == home.FromFile, f.Kind == directory, f.Kind == system:
 		return fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name}, 0)
-	case f.Kind == library, f.Kind == regular && !fc.fs.isStream(string(f.Name)):
+	case f.Kind == library, f.Kind == regular && !fc.fs.isStream(string(f.Name)) && !fc.process.hasFromLauncher(f):
 		n, err := fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name, RemovedName: f.RemovedName, Flags: flags & (accessModes | appendOnly)}, 0)
 		if err == nil && changing && flags&truncate != 0 {
 			_, err = fc.process.onDescriptor("ftruncate", arguments{n, 0})

@@ -134,6 +134,10 @@ func TestOurMpirunStartsAndEndsRanksAsTheRealOnesDo(t *testing.T) {
 		p.compare("-n 2 PROGRAM fail", 5)
 		if mpi == "openmpi" { // MPICH may give the status of a rank that it has killed
 			p.compare("-n 2 PROGRAM leave 3", 3)
+			p.compare("-n 1 PROGRAM one : -n 1 false", 1)
+			if _, _, said := p.launch(p.ours, "--mca mca_base_env_list A=5 -n 2 PROGRAM one"); !strings.Contains(said, "set variables with -x") {
+				p.Error("it has ignored a list of variables: ", said)
+			}
 		}
 		for arguments, reason := range map[string]string{
 			"-n 2 PROGRAM leave": "without calling MPI_Finalize", "-n 2 PROGRAM window": "MPI_Win_create for several ranks",

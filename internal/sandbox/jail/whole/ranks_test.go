@@ -111,7 +111,7 @@ func TestAScriptLaunchesRanksAgainAndAgain(t *testing.T) {
 	t.Parallel()
 	f, p := captureRanks(t)
 	got := checkSchedules(t, f, p, 1, 2)
-	if want := ringOf(1) + ringOf(3) + "status 7\ndone\n"; got["stdout"] != want || got["second"] != ringOf(2) {
+	if want := ringOf(1) + ringOf(3) + "status 7\ndone\n"; got["stdout"] != want || got["second"] != ringOf(2)+"late\nend\n" {
 		t.Errorf("it printed %q, and should have printed %q and %q", got, want, ringOf(2))
 	}
 }

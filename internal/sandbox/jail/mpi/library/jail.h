@@ -10,6 +10,7 @@ enum {
 	RANK_CALL,
 	/* exchange(transfers, count, until) finishes every send, and goes on with the receives, which are in the order of their posting. */
 	EXCHANGE_CALL,
+	PRINTS_CALL,
 };
 
 /* An exchange returns when all the awaited receives have finished, when one has, or at the latest when no rank can move. */

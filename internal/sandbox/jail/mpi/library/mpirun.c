@@ -82,6 +82,7 @@ static char **read_flag(char **words, struct command *c) {
 		if (!values[i] && !(values[i] = *words++)) refuse("%s needs a value", name);
 		if (i == 0 && sets_variable) values[1] = cut(values[0]);
 	}
+	if (f->meaning == IGNORED && f->values == 2 && strstr(values[0], "env")) refuse("it does not have %s %.60s: set variables with -x", name, values[0]);
 	if (f->meaning == VERSION) printf("twinstep's stand-in for " NAME "\n"), exit(0);
 	if (f->meaning == RANKS) c->ranks = number_in(name, values[0]);
 	if (f->meaning == DIRECTORY) c->directory = values[0];
@@ -151,6 +152,8 @@ static int status_of_abort(void) {
 /* Returns the status of the first rank that fails by itself. */
 static int wait_for_ranks(void) {
 	int result = 0, status;
+	pid_t lanes[MAX_RANKS];
+	memcpy(lanes, ranks, sizeof lanes);
 	for (int left = world_size; left > 0;) {
 		pid_t ended = wait(&status);
 		for (int i = 0; i < world_size; i++) {
@@ -158,8 +161,14 @@ static int wait_for_ranks(void) {
 			ranks[i] = 0, left--;
 			if (result == 0) result = WIFEXITED(status) ? WEXITSTATUS(status) : aborted ? 0 : 128 + WTERMSIG(status);
 			if (WIFSIGNALED(status)) kill_ranks(0);
+#ifdef OPEN_MPI
+			if (status != 0) alarm(1); /* it kills the others, but not at once */
+#endif
 		}
 	}
+	/* A rank may have left a process behind, and the real launcher waits until nothing can print. */
+	for (int i = 0; i < world_size; i++)
+		while (!aborted && syscall(PRINTS_CALL, (long)lanes[i]) > 0) usleep(10000);
 	return aborted ? status_of_abort() ?: result ?: 1 : result;
 }
 
@@ -169,7 +178,7 @@ int main(int count, char **words) {
 	SET(1, HAS_LAUNCHER), SET(getpid(), LAUNCHER_ID);
 	/* The ranks write straight to our streams. If those are files, Fortran would write blocks that end within lines. */
 	if (world_size > 1) setenv("GFORTRAN_UNBUFFERED_PRECONNECTED", "y", true);
-	signal(SIGCHLD, SIG_DFL), signal(ABORT_SIGNAL, kill_ranks), signal(SIGTERM, kill_ranks), signal(SIGINT, kill_ranks);
+	signal(SIGCHLD, SIG_DFL), signal(ABORT_SIGNAL, kill_ranks), signal(SIGTERM, kill_ranks), signal(SIGINT, kill_ranks), signal(SIGALRM, kill_ranks);
 	int rank = syscall(LAUNCH_CALL, (long)world_size, ranks);
 	if (rank < 0) refuse("it runs only in a job");
 	if (rank < world_size) become_rank(rank);

@@ -13,7 +13,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { LAUNCH = 7400, RANK, EXCHANGE };
+enum { LAUNCH = 7400, RANK, EXCHANGE, PRINTS };
 enum { SEND = 1, AWAITED = 2, PEEK = 4, DONE = 8 };
 enum { ALL, ANY, TEST };
 typedef struct { uint32_t flags; int32_t peer; uint64_t tag, mask; void *addr; uint64_t size, moved; } transfer;
@@ -167,6 +167,7 @@ static void act(const char *what) {
 	else if (!strcmp(what, "rules")) rules();
 	else if (!strcmp(what, "pry")) pry();
 	else if (!strcmp(what, "wanders")) { for (long i = 0; rank == 2 && i < 60000000; i++) flag = i; ring(); }
+	else if (!strcmp(what, "lingers")) { if (!fork()) sleep(1), dprintf(open("/dev/stdout", O_WRONLY | O_TRUNC), "late\n"); }
 	else if (!strcmp(what, "maps")) ftruncate(open("m", O_RDWR | O_CREAT, 0600), 4096), mmap(0, 4096, PROT_READ, MAP_SHARED, 3, 0), receive(0, 0, 0, 0);
 	else if (!strcmp(what, "heaps")) for (int i = 0; i < 100 || (receive(0, 0, 0, 0), 0); i++) flag = (long)mmap(0, 1 << 20, 3, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 	else if (rank == 0 && !strcmp(what, "aborts")) for (;;) flag = compute(flag, 1000);
@@ -193,6 +194,7 @@ static int launch(long n, const char *what) {
 	while (wait(&status) > 0)
 		if (status && !first)
 			for (first = WEXITSTATUS(status), own = 0; own < n; own++) kill(ids[own], SIGKILL);
+	while (syscall(PRINTS, (long)ids[0])) usleep(300000);
 	return first;
 }
 
@@ -203,6 +205,6 @@ int main(int argc, char **argv) {
 	size = 1, ring();
 	launch(3, "ring");
 	dprintf(1, "status %d\n", launch(4, "aborts"));
-	if (!fork()) return dup2(creat("second", 0600), 1), launch(2, "ring");
+	if (!fork()) return dup2(creat("second", 0600), 1), launch(2, "ring"), launch(1, "lingers"), !dprintf(1, "end\n");
 	launch(4, "rules");
 }
