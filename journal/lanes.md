@@ -61,6 +61,7 @@ Jobs without ranks are no slower. In three alternating pairs, before and after: 
 
 - We gave the lanes of one core a single allowance of time. In a trial, a rank that computed for ever then used all of it each time, and `mpirun` never got to kill it. Each lane now has its own.
 - We guessed that a core need spin only for the length of an exchange. Ranks wait for each other much longer than that, and an idle virtual core is slow to wake.
+- Ranks get the launcher's own streams, since pipes would cost three standstills for each line. An independent check showed that `>/dev/stderr` in a rank then truncated the script's log, and that `mpirun` did not wait for a rank's children. The kernel now makes up for both.
 - `Restore` counted the bytes in the queues only in the spare copy that it checks. The restored queues then doubled until the job ran out of memory. The first run with random restores found that.
 - Our first fuzzer of schedules missed two of five mistakes that we planted: overlapping buffers, and a receive from any rank that takes a fresh message. Random messages seldom race. It now stages each race, and all five are found.
 
