@@ -51,7 +51,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A new owner needs a size](required-sizes.md) | By argument: many small owners with no size could win every draw. |
 | [One deadline for each run, and a late run goes on](deadlines.md) | 50 short jobs behind a large batch took 5.9 s, against 17. |
 | [A leg is a job](legs.md) | Five-day runs on 100 simulated slots have a ratio of 1.055. |
-| [Treat a job that cannot afford a mishap as one of the last](critical-jobs.md) | A tenth of the large night takes about 1.35 times the ideal, where it did not end in 2.36. |
+| [Treat a job that cannot afford a mishap as one of the last](critical-jobs.md) | A tenth of the large night takes 1.32 to 1.38 times the ideal, where it did not end in 2.36. |
 | [Finish a lost run, and do not repeat it](finishing.md) | A lost run costs the trusted workers half as much. |
 | [Tell a long job from a slow machine by the pace of its steps](long-or-slow.md) | A batch with one machine that crawled took 2.8 runs, against 6. |
 | [Deadlines for runs of unknown length](unknown-lengths.md) | With the bound as the deadline, one staller held a batch for over a day. Stalling volunteers hold a job of 10 s for 4 minutes at worst. |
@@ -242,7 +242,7 @@ These are logs, and not decisions. The figures of the present code are in [docs/
 
 | | |
 | --- | --- |
-| **Timings** | [a fifth of the night on 2e23c59d](runs/a-fifth-of-the-night-on-2e23c59d.md), [the same on 87d1aa94](runs/a-fifth-of-the-night-on-87d1aa94.md), [the miniatures on f12b5150](runs/miniatures-on-f12b5150.md), [the first full nights](runs/first-full-nights.md), [separate machines](runs/separate-machines.md), [the first real models](runs/first-real-models.md), [where the time goes at full size](runs/full-size.md), [figures from earlier versions](runs/earlier-figures.md) |
+| **Timings** | [the nights with critical jobs](runs/nights-with-critical-jobs.md), [a fifth of the night on 2e23c59d](runs/a-fifth-of-the-night-on-2e23c59d.md), [the same on 87d1aa94](runs/a-fifth-of-the-night-on-87d1aa94.md), [the miniatures on f12b5150](runs/miniatures-on-f12b5150.md), [the first full nights](runs/first-full-nights.md), [separate machines](runs/separate-machines.md), [the first real models](runs/first-real-models.md), [where the time goes at full size](runs/full-size.md), [figures from earlier versions](runs/earlier-figures.md) |
 | **Faults** | [the first drills](runs/drills.md), [a rehearsal of long runs](runs/rehearsal.md), [the first release](runs/first-release.md), [the workloads on 00d50eb](runs/workloads-on-00d50eb.md) and [on 7528288](runs/workloads-on-7528288.md) |
 | **Independent checks** | [of finishes, heirs and silent liars](runs/promises-of-lost-runs.md), [of pieces, signed URLs and staging](runs/promises-of-transfers.md), [of upgrades, restores and drift marks, on a2a4ec0](runs/promises-on-a2a4ec0.md), [of the promises, on 7528288](runs/promises-on-7528288.md), [on 50c21cc](runs/promises-on-50c21cc.md), [on 649606f](runs/promises-on-649606f.md), [on 00d50eb](runs/promises-on-00d50eb.md), [on b785609](runs/promises-on-b785609.md), [on ace4183](runs/promises-on-ace4183.md), [on 075dfb68](runs/promises-of-the-last-round.md), [on 3e35aad](runs/final-check.md) and [before](runs/independent-check.md), with [the first list of them](runs/promises.md) and [misleading answers that it found](runs/silent-answers.md); [of the tests that changed](runs/changed-tests.md), and [of those that had been weakened](runs/weakened-tests.md); [of ordinary programs](runs/strangers-programs.md); [of the README, by a newcomer](runs/newcomer-trial.md) |
 | **Attacks on the fixes after f12b5150** | [on `exec` and the jail](runs/attack-on-exec-and-the-jail.md), [on the changed tests](runs/changed-tests-after-f12b5150.md) |

@@ -41,14 +41,15 @@ The last column has the gains by themselves in small cases, from `critical_test.
 
 In the simulated spot miniature, an heir waited 40 s for a machine that had hung up, which is three of its hours. Closing that run sooner, and counting runs of 5 s as long, took its ratio from 2.04 and 1.64 to medians of 1.42 and 1.36.
 
-The lab's night in full went from 1.12 to 1.100 with the first row's changes, and to 1.083 with the rest, early deliveries and the comparison of a check's prefix with the first root.
-[Performance](../docs/performance.md) has the present figures.
+The lab's night in full went from 1.12 to 1.100 with the second row's changes, and to 1.083 with the rest, early deliveries and the comparison of a check's prefix with the first root.
+With replacements it went from 1.196 to 1.128, when probation also stopped the instant liars, openers delivered during the finish, and the longest replays went first.
+[The runs](runs/nights-with-critical-jobs.md) have the last figures. **The simulated nights still miss, by about a point for the lab's and up to three for the large one.**
 
 ## What we got wrong
 
 - **We blamed the hostile workers.** Most of the tail was honest machines that had left. A question to one was given the hours that rebuilding a state may take, and the job's other holder often left meanwhile.
 - **The leader queued a run as soon as the one before had had its declared time.** The new run then waited for up to an hour, seemed to crawl, and was replayed.
-- **A node's own pool took every replay at once.** It never stages, so its queue counted as empty. Finishes became late in that queue and were replayed. That alone made a tenth of the lab's night with replacements take 1.37.
+- **A node's own pool took every replay at once.** It never stages, so its queue counted as empty. Finishes became late in that queue and were replayed. A tenth of the lab's night with replacements took 1.37 with that fault, and 1.24 after the first changes.
 - **A replay beside a running check is not safe by itself.** An independent check on paper showed that it could share a drift with the first run, and be accepted before the honest check was logged. Such a replay is now marked, and waits.
 - **Putting long checks first starved the short ones** into lapses and replays. A check whose deadline is near now goes first again.
 - **A party's quickest worker could be a staller.** Honest machines that had once been paused looked hundreds of times as slow, so the staller had all 64 attempts at a job. A night of faults found that.
