@@ -281,6 +281,8 @@ class Files(Case):
             (lab / "runs/notes").mkdir(exist_ok=True)
         with contextlib.redirect_stderr(io.StringIO()):
             self.assertRaisesRegex(twinstep.Invalid, "wnid", client.map, ["/bin/echo", "{wnid}"], rows, "other")
+            for cell in (None, " a"):
+                self.assertRaisesRegex(twinstep.Invalid, "row 2", client.map, ["/bin/echo", "{k}"], [{"k": 1}, {"k": cell}], "other")
             program = client.add_program("echo", ["/bin/echo", "1"])
         self.run_batch(client, "echoes", [Job("a", program, args=["hello"], run_s=1)])
         self.assertEqual(dict(client.outputs("echoes"))["a"]["stdout"], b"hello\n")

@@ -220,6 +220,10 @@ class Client:
 def _write_table(rows: Sequence[Mapping[str, object]], path: Path) -> Path:
     if not rows or any(not isinstance(row, Mapping) or row.keys() != rows[0].keys() for row in rows):
         raise Invalid('a table is a file, or rows that are dicts with the same keys; for a DataFrame, give its to_dict("records")')
+    for number, row in enumerate(rows, 1):  # a table's reader tidies what spreadsheets leave, but these are the caller's own values
+        cells = [str(cell) for cell in row.values() if cell is not None]
+        if not any(cells) or any(cell != cell.strip() or "\r" in cell for cell in cells):
+            raise Invalid(f"row {number} is empty, or has a cell with a carriage return or with a space at one end")
     with path.open("w", newline="", encoding="utf-8") as file:
         writer = csv.DictWriter(file, list(rows[0]), quoting=csv.QUOTE_ALL)
         writer.writeheader()

@@ -16,6 +16,7 @@ from . import errors
 
 _BRIDGE_VERSION = 1
 _LINES_IN_ERROR = 5
+_LONGEST_TIMEOUT_S = 1e9
 _ERROR_OF_STATUS = {2: errors.Invalid, 3: errors.Incomplete}
 
 
@@ -33,7 +34,7 @@ class Program:
             request = json.dumps({"Version": _BRIDGE_VERSION, "Call": name, **fields}, ensure_ascii=False, allow_nan=False).encode()
         except (TypeError, ValueError) as error:  # as for half of a surrogate pair, which Go would replace in silence
             raise errors.Invalid(str(error)) from None
-        with self._start(["bridge", f"--timeout={timeout_s:f}s"], subprocess.PIPE) as (process, replies):
+        with self._start(["bridge", f"--timeout={min(timeout_s, _LONGEST_TIMEOUT_S):f}s"], subprocess.PIPE) as (process, replies):
             with contextlib.suppress(BrokenPipeError):  # it says why
                 assert process.stdin
                 process.stdin.write(request)

@@ -110,7 +110,7 @@ func alterWhatIsSigned(t *testing.T, layout *pb.Layout, bundle *pb.Bundle) {
 	// Inline bytes are checked against their digest, an outline against its root,
 	// and a run's time, the reason for a failure and an excuse are only hints.
 	// An opened state is proved by its prefix, and an heir signs for the whole run.
-	unsigned := []protoreflect.Name{"inline", "outline", "claims", "run_us", "failure", "excuse", "opened", "inherits"}
+	unsigned := []protoreflect.Name{"inline", "outline", "claims", "run_us", "trace_mib", "failure", "excuse", "opened", "inherits"}
 	for _, test := range []struct {
 		name     string
 		messages []proto.Message

@@ -248,7 +248,7 @@ func (q *Comparison) judge(ctx context.Context) error {
 	if len(differences) == 0 {
 		q.say("Its %s are the same in the jail and outside, byte for byte.", terminal.Count(files, "file"))
 		if q.tried.Replaced != nil {
-			q.detail("Warning: the last digits of other jobs may differ. %s", aboutReplaced(q.tried.Replaced))
+			q.say("Warning: the last digits of other jobs may differ. %s", aboutReplaced(q.tried.Replaced))
 		}
 		return nil
 	}
