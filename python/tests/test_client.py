@@ -105,6 +105,8 @@ class Batches(Case):
         self.assertIsNone(client.resume("endless", priority=2).paused)
         self.assertEqual(rig.lines("status", "endless")[0]["priority"], 2)
         until("it runs", lambda: client.printed("endless", "m0") == ("", ""))
+        with contextlib.closing(client._call("wait", "endless")) as news:
+            until("the time left is known", lambda: "left_ms" in (next(news)["outlook"] or {}))
         self.assertTrue(client.cancel_job("endless", "m0"))
         self.assertEqual([r.reason for r in client.results("endless")], ["the job was cancelled"])
 
@@ -370,6 +372,29 @@ class LostInput(Case):
             worker.send_signal(signal.SIGCONT)
         with self.assertWarnsRegex(UserWarning, "mon cannot end, because .* lost"):
             self.assertFalse(client.wait("mon", progress=False).whole)
+
+
+class Recalls(Case):
+    def test_a_recalled_output_comes_with_a_warning(self):
+        own = Rig(self.addCleanup, nodes=1)
+        client = self.connect(own.token)
+        client.submit("doubted", ocean(2, steps=1, size=256))  # no pipe holds such an output, so the program waits at the second
+        client.wait("doubted", progress=False)
+        env = {"TWINSTEP_TOKEN": own.token}
+        until("no replay can be made", lambda: subprocess.run([own.binary, "workers", "drain", "referee/node-1"], env=env, capture_output=True).returncode == 0)
+        outputs = client.outputs("doubted")
+        next(outputs)
+        with subprocess.Popen([own.binary, "audit", "doubted"], env=env, stderr=subprocess.DEVNULL) as audit:
+            try:
+                until("both are recalled", lambda: [r.recalled for r in client.results("doubted")] == [True, True])
+            finally:
+                audit.kill()
+        self.assertWarnsRegex(UserWarning, "since they were handed over", list, outputs)
+        with self.assertWarnsRegex(UserWarning, "is recalled"):
+            self.assertEqual(len(list(client.outputs("doubted"))), 2)
+        with self.assertWarnsRegex(UserWarning, "are recalled"):
+            self.assertEqual(len(client.download("doubted", own.dir / "out", partial=True)), 2)
+        self.assertRaises(twinstep.Incomplete, client.download, "doubted", own.dir / "out")
 
 
 class Failover(Case):

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -32,9 +33,14 @@ func TestANightPaysForTheJailAndForEachLink(t *testing.T) {
 		for _, w := range n.AddMany(2, Machine{}) {
 			w.Link = link
 		}
-		b.Name, b.Jobs, b.Run, b.Executable, b.Options = "a", 1, 100*time.Second, true, &pb.BatchOptions{BothAtOnce: true}
+		b.Name, b.Jobs, b.Run, b.Executable, b.Options = "a", 1, 100*time.Second, true, cmp.Or(b.Options, &pb.BatchOptions{BothAtOnce: true})
 		n.Submit(b)
 		return finish(t, n, time.Hour)
+	}
+	inTurn := &pb.BatchOptions{}
+	bare, jailed := play(Batch{SizesOf: output, Options: inTurn}, fast, Network{}), play(Batch{SizesOf: output, Options: inTurn, Jail: 0.04, StartUp: time.Second}, fast, Network{})
+	if more := jailed.Took - bare.Took; (more - 10*time.Second).Abs() > time.Second {
+		t.Errorf("two runs in turn took %v more in the jail, and not 10s", more)
 	}
 	free := play(Batch{SizesOf: output}, fast, Network{})
 	for name, c := range map[string]struct {
