@@ -45,6 +45,7 @@ Its order is no kinder, since the old one was sorted by steps with the same erro
 - **The auditor's and the simulator's new exemptions** all need a job in legs, which `CheckLegs` then judges.
 - **`mpirun -np 4`** is no longer refused, so the tests of that refusal went. `exec_ranks` tests what replaced it.
 - **`GetFleet`** is open to every lab, as `ListWorkers` is. It names no batch or job.
+- **`trace_mib`** is listed as unsigned, since just after 6d028dcc. Only the account of its own worker's disk reads it.
 - The rest follows renamed functions, moved files and new arguments.
 
 These Python tests went with the code that they tested:
