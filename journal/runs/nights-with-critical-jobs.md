@@ -1,6 +1,6 @@
 # The target nights, once the leader knew its critical jobs
 
-These are all the runs that ended after [that change](../critical-jobs.md). None accepted a wrong output, or gave up a job. The code moved on between them, and the simulated ones were built shortly before the commit that is named.
+These are the runs since [that change](../critical-jobs.md). None that ended had a wrong output without an alarm, or gave up a job. The code moved on between them, and the simulated ones were built shortly before the commit that is named.
 
 ## Simulated
 
@@ -15,8 +15,10 @@ These are all the runs that ended after [that change](../critical-jobs.md). None
 | a tenth of the large | 1 | 182b67df | **1.424** | 1.16% |
 | | 2, 3 | 3ef15ade | **1.356**, 1.325 | 1.24%, 1.30% |
 | the same, once wide jobs waited longer for large machines | 1, 2, 3 | 436ee3f2 | **1.366**, **1.382**, 1.321 | 1.18%, 1.22%, 1.30% |
+| a fortieth of the large, under attack | 1 | 8a43baa1 | 2.13 | 2.4% |
 
-The last change is within the noise of single jobs. A full large night has ten times as many chances of a late job, so it would probably be slower than these.
+The night under attack accepted three wrong outputs of colluders, and each got its alarm. A tenth of it was twice stopped for want of time, in its ninth and tenth hours.
+The change for wide jobs is within the noise of single jobs. A full large night has ten times as many chances of a late job, so it would probably be slower than these.
 
 ## On real processes
 
@@ -26,6 +28,11 @@ They are of 8a43baa1, on a VM with 32 hardware threads of an AMD EPYC. The simul
 | --- | --- | --- | --- | --- | --- | --- |
 | `large_night` | 1 | 1.325 | 1.225 | 1.341 (1.27 to 1.54) | 2.9% | 2.1% |
 | `lab_night` | 1 | **1.508** | 1.582 | 1.899 (1.69 to 2.34) | 2.9% | 2.2% |
+| `lab_night --trusted-slots 2` | 1 | **1.147** | 0.996 | 1.072 (1.05 to 1.14) | 3.9% | 1.9% |
+| `large_night` | 2 | **cut off** after 330 s, bare runs included | | | | |
+
+In the run that was cut off, the VM waited 1,692 s for the host's processors. We have no other sign of why it was slow. With two trusted slots it waited 163 s, and `f12b5150` had 1.081 on that seed,
+so a loss of speed since then is not ruled out.
 
 The real trusted work includes the coordinators' 1.2 to 1.5%. `large_night` now declares each job's length to within a fifth, as the full night does.
 
