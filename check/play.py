@@ -9,10 +9,13 @@ from pathlib import Path
 import guards  # noqa: F401
 import hosts  # noqa: F401 (importing registers the scenarios)
 import known
+import legs  # noqa: F401
 import lost  # noqa: F401
 import operations  # noqa: F401
+import ranks  # noqa: F401
 import relapses  # noqa: F401
 import restores  # noqa: F401
+import small  # noqa: F401
 import standing  # noqa: F401
 import storage  # noqa: F401
 import thrift  # noqa: F401

@@ -18,7 +18,7 @@ from operations import is_refused, new_token, serves
 from record import Client
 from world import NotStaged, World, beside, busy, continuing, long_faults, ocean, sound_plume, staged, trial, until
 
-RELEASES = ("7d183a9", "f12b5150", "759394f8")
+RELEASES = ("7d183a9", "f12b5150", "759394f8", "93e004dd")
 UNAPPLIED = "entries to apply"
 
 
@@ -303,7 +303,7 @@ def there_and_back(w: World, release: str) -> None:
         w.client.binary = binary
         if restored:
             w.wipe(*w.nodes)
-            w.insist("restore", backup, "--data", w.nodes[0].data, offline=True, patience=0)
+            w.insist("restore", backup, *["--replace"] * (release == "93e004dd"), "--data", w.nodes[0].data, offline=True, patience=0)
             w.record.add("restored", backup_began=restored)
         for node in w.nodes:
             node.command += once
