@@ -41,7 +41,7 @@ func takesUsualCourse(job *ledgerpb.Job, holder *ledgerpb.Attempt) bool {
 
 // isBeingChecked reports whether a job waits only for a run. Otherwise its holder may be needed to open a state.
 func isBeingChecked(job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return game.Granted(a) || a.Opened != nil })
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return game.Granted(a) || a.Opened != nil && game.NeedsState(job, a) })
 }
 
 func (t *tx) answeredEarly(h Held, f *pb.Finding) {
