@@ -18,3 +18,9 @@ Each was seen at or before 7d183a9, most of them once. Nobody has looked into th
 ## The trusted share in the siege by one party
 
 The siege by one party that sometimes passed its limit on trusted work [has been explained](../long-or-slow.md).
+
+## Seen once after legs and ranks
+
+- In the kit's `storm_of_ranks_whole`, on d7413a24, `status` showed nothing open for 115 s. A replay then named the silent liar of a recall.
+- In `drill disputes`, at a load of 260 on 32 cores, 313 workers lost their node and one honest run timed out.
+- In one of three runs of `drill herd` with the leader killed, 505 streams of the other nodes were dropped.
