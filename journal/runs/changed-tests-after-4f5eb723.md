@@ -64,3 +64,12 @@ These Python tests went with the code that they tested:
 | files past the limit | `TestFilesPastTheLimitAreRefusedUnread` |
 | control characters | `TestAFollowedLogMarksEveryLineOfAWorkerAndRepeatsNone` |
 | packs and cuts that equal Go's | There is now only Go's. |
+
+## Later changes, up to b9dae8ee
+
+- **Two rules of the kit** now allow for a false earlier leg. That needs a cheat's confession, and a job that is given up also needs an alarm. D131 judges the leg itself. Without legs they are as before.
+- **`false_hints` and `early_delivery`** wait 600 s for disputes, after failing with 45 s. That is looser, but the first limit was wrong: their liars are offline, and have 15 minutes to come back.
+- **`steered_legs`** is **narrower** than its draft. It checks the bound of 11 states, and no longer that `drop` frees them, which takes a day.
+- **`states_are_*`** no longer judges the first download after every copy is lost. The final outputs are still compared.
+- The corrections to `forge_receipts`, `between_legs` and `critical` follow documented behaviour. We saw none of these drafts.
+- The tests of ranks and of Python's `map` gained assertions. The ranks' race now has a tag for each round.
