@@ -29,7 +29,7 @@ So about 130 µs is the limit, and the target of about 200 is not impossible. Bu
 
 | option | |
 | --- | --- |
-| A heap that is 208 MB larger; memtables of 64 MB; no compression in the first level | Tried with switches in a throwaway build, one run each on an idle machine. The three nodes together took 3%, 7% and 3% less, and 2% with all three, so that is noise. The first two cost 230 and 430 MB. Not kept. |
+| A heap that is 208 MB larger; memtables of 64 MB; no compression in the first level | Tried with switches in 0039df19, one run each on an idle machine. The three nodes together took 3%, 7% and 3% less, and 2% with all three, so that is noise. The first two cost 230 and 430 MB. Not kept. |
 | Save an open job only now and then, since the log has its changes | Not built. It would gain about 15%. Every reader of the store, and every snapshot, relies on its being current. |
 | Generated encoders for the records | Not built. About 5%. |
 | Give the leader no workers | Not built. It would take a third off this figure, only by moving that work to the followers, which are nearly as busy. |

@@ -133,7 +133,6 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 			defer stop()
 			context.AfterFunc(ctx, stop) // so that a second signal kills at once
 			defer runtime.KeepAlive(make([]byte, ballastBytes))
-if xx("ballast") {defer runtime.KeepAlive(make([]byte, 208<<20))}
 			if bytes := machine.MemoryBytes(); bytes > 0 && os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(int64(bytes / 4 * 3)) // or Go lets its heap grow to twice what is in use
 			}

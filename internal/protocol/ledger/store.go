@@ -152,8 +152,7 @@ var putBuffers = sync.Pool{New: func() any { return new([8 << 10]byte) }}
 func put(w Writer, k key, message proto.Message) {
 	buffer := putBuffers.Get().(*[8 << 10]byte)
 	defer putBuffers.Put(buffer)
-	b:=buffer[:0]; if noBuf {b=nil}
-	data, err := proto.MarshalOptions{}.MarshalAppend(b, message)
+	data, err := proto.MarshalOptions{}.MarshalAppend(buffer[:0], message)
 	if err != nil {
 		panic(fmt.Sprintf("ledger: record %x cannot be encoded: %v", []byte(k), err))
 	}

@@ -196,7 +196,6 @@ func (s *Scheduler) sweepInterval() time.Duration {
 	least := time.Duration(len(s.active)+s.held) * sweepTimePerItem
 	// A new leader has yet to hear from the fleet, and a new batch to be timed.
 	settled := min(settledSweeps*least, (s.now-s.unsettledAt)/settledSweeps, longestSweepInterval)
-	if xx("nosettle") {settled=0}
 	return max(briefRun/2, least, settled, negligible(s.meanRun), s.unhurried)
 }
 

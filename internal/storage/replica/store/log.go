@@ -151,7 +151,7 @@ func (l *Log) StoreLogs(entries []*raft.Log) error {
 		}
 		return err
 	})
-	if !xx("notail") {l.tail.add(entries[0].Index, values...)}
+	l.tail.add(entries[0].Index, values...)
 	last := entries[len(entries)-1]
 	l.first.CompareAndSwap(0, entries[0].Index)
 	l.last.Store(&Position{last.Term, last.Index})

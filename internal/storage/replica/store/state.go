@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
 // The state machine's keys start with a printable byte. Ours sort before them.
@@ -38,9 +37,7 @@ func openState(d *Disk) (*State, error) {
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].BlockSize = 16 << 10
-	if xx("memtable") {options.MemTableSize=64<<20; options.CacheSize=256<<20}
 	options.EnsureDefaults()
-	if xx("rawL0") {options.Levels[0].Compression=func() *sstable.CompressionProfile {return sstable.NoCompression}}
 	db, err := pebble.Open(d.fs.PathJoin(d.dir, stateDir), options)
 	if err != nil {
 		return nil, err

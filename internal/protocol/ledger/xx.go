@@ -1,5 +1,0 @@
-package ledger
-import ("os";"strings")
-func xx(s string) bool {return strings.Contains(xxEnv,s)}
-var xxEnv=os.Getenv("XX")
-var noBuf=xx("nobuf")
