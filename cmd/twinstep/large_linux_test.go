@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,12 +62,6 @@ func peakMemory(ctx context.Context, home string) (peak int) {
 
 var stateMiBFlag = flag.Int("state-mib", 1, "the size of a large job's state")
 
-// withRaceDetector reports whether this binary takes several times its usual memory.
-func withRaceDetector() bool {
-	info, _ := debug.ReadBuildInfo()
-	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
-
 // Small states bound only the runtime's own memory, so .ci/run repeats this with states
 // that outweigh it. With -state-mib 256 it needs 12 GB of memory and 20 GB of disk.
 func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testing.T) {
@@ -102,7 +95,7 @@ func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testin
 	measure := func(name string, limitBytes int) {
 		meters.Go(func() {
 			peak := peakMemory(measuring, filepath.Join(dir, name))
-			if t.Logf("%s peaked at %d MB, of %d allowed", name, peak/1e6, limitBytes/1e6); peak == 0 || peak > limitBytes && !withRaceDetector() {
+			if t.Logf("%s peaked at %d MB, of %d allowed", name, peak/1e6, limitBytes/1e6); peak == 0 || peak > limitBytes && !local.WithRaceDetector() {
 				t.Fail()
 			}
 		})

@@ -70,6 +70,7 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	long.Test(t)
 	for _, release := range format.Releases {
 		t.Run(release.Release, func(t *testing.T) {
+			t.Parallel()
 			params := releaseParams("read.txtar", release.Release)
 			params.Condition = func(name string) (bool, error) {
 				switch name {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os/exec"
 	"slices"
 	"strings"
@@ -53,7 +54,7 @@ func TestAScriptNeedsNoFlagForTheProgramsThatItsTrialNeverReaches(t *testing.T) 
 	d := newDesk(t).staffed()
 	d.sh(0, strings.Replace(runScript, "day < 3000", "day < 5000", 1))
 	// Laying out its libraries counts against the job's memory, and the race detector would add its own to that.
-	if _, err := exec.LookPath("cdo"); err == nil && !withRaceDetector() {
+	if _, err := exec.LookPath("cdo"); err == nil && !local.WithRaceDetector() {
 		d.sh(0, "echo 'cdo -s --no_history -f nc fldmean -const,$1,r4x4 mean.nc' >>run.sh")
 	}
 	// This trial ends after a tenth of a second of processor time, however busy the machine is. That may be before the model.
@@ -83,10 +84,12 @@ func TestAChildOfAScriptGetsTheLabsSettingOrFails(t *testing.T) {
 }
 
 func TestANightOfScriptsSurvivesALiarAFlipAndAKilledLeader(t *testing.T) {
+	const lastStep = math.MaxInt32 // a cheat takes any step past the exit for that of the exit
 	d := newDeskOf(t, 3).hire("", "ada")
 	cheats := map[string]*local.Process{}
-	for seed, misdeed := range []string{"lie", "flip"} { // with one seed they would change the same bit, and so collude
-		worker, err := d.AddWorker(t.Context(), local.Worker{Name: misdeed, Owner: misdeed, Slots: 1, Misbehave: fmt.Sprintf("%s:seed=%d", misdeed, seed+1)})
+	// The two may be drawn as a pair. If they then went wrong in one step, their job would rightly end as both-wrong.
+	for misdeed, step := range map[string]int{"lie": lastStep, "flip": 1} {
+		worker, err := d.AddWorker(t.Context(), local.Worker{Name: misdeed, Owner: misdeed, Slots: 1, Misbehave: fmt.Sprintf("%s:step=%d", misdeed, step)})
 		d.must(err)
 		cheats[misdeed] = worker
 	}
@@ -95,10 +98,12 @@ func TestANightOfScriptsSurvivesALiarAFlipAndAKilledLeader(t *testing.T) {
 	const members = 8
 	run := d.start(fmt.Sprintf("%sruns -- ./run.sh '{1..%d}'", execInto, members))
 	d.awaitBatch(1)
-	d.until("a cheat has gone wrong", func() bool {
-		done, _ := cheats["lie"].Misdeeds()
-		return len(done) > 0
-	})
+	for name, worker := range cheats { // with a second honest worker, the night could end without one of them
+		d.until("the "+name, func() bool {
+			done, _ := worker.Misdeeds()
+			return len(done) > 0
+		})
+	}
 	leader, err := d.Leader(t.Context())
 	d.must(err)
 	leader.Kill()

@@ -34,7 +34,6 @@ import (
 
 const (
 	pollInterval = 25 * time.Millisecond
-	maxWait      = 2 * time.Minute
 )
 
 // A Cluster is some coordinators, and the workers that were added to them. It is
