@@ -254,7 +254,8 @@ func (f *Folder) save(ctx context.Context, jobs []*pb.JobResult, from *hoard) er
 			return nil
 		}
 		if path := filepath.Join(f.Path, r.Name); !holds(path, r.Result) {
-			if err := from.deliver(ctx, r.Result, path, func() error { return f.MoveAside(r.Name) }); err != nil {
+			// Another download into this folder may get there first.
+			if err := from.deliver(ctx, r.Result, path, func() error { return f.makeRoomFor(r) }); err != nil && !holds(path, r.Result) {
 				return err
 			}
 		} else {

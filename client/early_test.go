@@ -58,3 +58,22 @@ func TestOutputsAreFetchedDuringTheWaitAndNamedOnlyAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestADownloadLeavesWhatAnotherHasSavedMeanwhile(t *testing.T) {
+	c, nodes := fakeCluster(t, 1)
+	node, dir := nodes[0], t.TempDir()
+	node.accept(t, "job", large(1))
+	blobs := node.blobs
+	node.blobs = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		os.WriteFile(filepath.Join(dir, "job"), large(1), 0o666)
+		blobs.ServeHTTP(w, r)
+	})
+	for _, err := range c.Download(t.Context(), "b", dir) {
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	if entries, _ := os.ReadDir(dir); len(entries) != 1 || entries[0].Name() != "job" {
+		t.Errorf("the folder holds %v", entries)
+	}
+}

@@ -46,6 +46,17 @@ func (f *Folder) MoveAside(name string) (err error) {
 	return os.Rename(path, filepath.Join(f.StaleDir, name))
 }
 
+// makeRoomFor frees a job's name, unless its output has that by now.
+func (f *Folder) makeRoomFor(r *pb.JobResult) error {
+	path := filepath.Join(f.Path, r.Name)
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if holds(path, r.Result) {
+		return fs.ErrExist
+	}
+	return f.MoveAside(r.Name)
+}
+
 // holds reports whether a path has exactly this output, and nothing else.
 func holds(path string, r *pb.Result) bool {
 	info, err := os.Lstat(path)

@@ -347,7 +347,7 @@ func (e *execution) complete(ctx context.Context, c *client.Client) error {
 		case len(e.unassigned()) == 0:
 			return nil
 		case !needsCure && len(e.due) == 0:
-			return e.shortfall
+			return e.lastShortfall()
 		case e.spentInputs:
 			return e.cannotRepeat()
 		case needsCure:
@@ -356,7 +356,7 @@ func (e *execution) complete(ctx context.Context, c *client.Client) error {
 				return err
 			} else if err != nil {
 				terminal.Note("That did not help: %v.", err)
-				return e.shortfall
+				return e.lastShortfall()
 			}
 			cures++
 			maps.Copy(e.due, e.dueIfCured)
