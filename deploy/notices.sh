@@ -7,8 +7,13 @@ cd "$(dirname "$0")/.."
 # notices TITLE DIR
 notices() {
 	local files
-	files=$(find -L "$2" -maxdepth 2 -type f -printf '%P\n' | grep -iE '^(licen[cs]e|copying|notice|patents)' | grep -v '\.go$' | sort) ||
-		{ echo "$1 has no licence" >&2; exit 1; }
+	if ! files=$(find -L "$2" -maxdepth 2 -type f -printf '%P\n' | grep -iE '^(licen[cs]e|copying|notice|patents)' | grep -v '\.go$' | sort); then
+		# A module that is one folder of a repository may have its licence only at the head of its source.
+		files=$(grep -l 'Licensed under the Apache License' "$2"/*.go) || { echo "$1 has no licence" >&2; exit 1; }
+		printf '\n======== %s\n\n' "$1"
+		sed '/limitations under the License/q' "${files%%$'\n'*}"
+		return
+	fi
 	while read -r file; do
 		printf '\n======== %s: %s\n\n' "$1" "$file"
 		cat "$2/$file"

@@ -30,5 +30,17 @@ The layout is the same to the bit, so the meters of programs from earlier releas
 
 **What failed.** The first list of an image's `/` had the time of the lab's `/tmp` in it. On a busy machine every `exec` then made a new blob. The test of a second program found that.
 
+**An archive of an image** is unpacked into the user's cache, and is then a root like any other.
+
+| option | |
+| --- | --- |
+| Call `podman` or `skopeo` | A login node seldom has either. |
+| go-containerregistry | It merges the layers into one tar. Writing that to disk, past hostile links and without root, would be our own code. Not built. |
+| Make the pack from the layers, with no files | The trial and the run outside the jail need a real folder. |
+| **umoci's library** | It applies layers and deletions as an ordinary user, keeps links inside, and checks each digest. |
+
+Sites clean old files out of caches, one by one, and a model might take a default in the place of a missing one. So each use compares the names, sizes and times with those after unpacking.
+The first run on a real image sent the workers a variable with a password in a URL. Such a value now counts as a key, in `--env` too.
+
 **Not built.** An image is laid out before its process starts, so a job can load only libraries that a trial has seen, though it has them all. To lift that, a process could move to a larger image, with each late library far from the others.
 Each move would copy all of its code, which we estimate at a minute for the imports of xarray. Nor does a worker keep its sweeps when the child ends, after 30 idle seconds.

@@ -48,3 +48,19 @@ twinstep sweep ocean 'nx=16 ny=16 seed={1..8} wind=100' --steps 20000 >night.jso
 jq --compact-output '.program = "jailed"' night.jsonl >jailed.jsonl
 twinstep submit jailed.jsonl --batch night
 check_outputs night night.jsonl
+
+# A lab's image has two layers and variables of its own, and its job gives what its container does.
+cc -w -static -o context/tides -xc - <<'END'
+#include <stdio.h>
+#include <stdlib.h>
+int main(int count, char **arg) { printf("%s %d\n", getenv(arg[1]) ?: "unset", !!fopen("/usr/share/doc/twinstep/LICENSE", "r")); }
+END
+printf 'FROM twinstep\nCOPY tides /opt/lab/\nENV PATH=/opt/lab TIDE=neap FEED=https://lab:hunter2-of-the-image@example.org/\n' >context/Labfile
+buildah build --quiet --file context/Labfile --tag lab context >/dev/null
+buildah push --quiet lab "oci-archive:$work/lab.tar"
+mkdir lab
+in_image() { (cd lab && XDG_CACHE_HOME=$work/.cache twinstep exec --jail-only --image ../lab.tar --out "$1" -- tides "$1" </dev/null); }
+in_image TIDE
+[ "$(cat lab/TIDE/job/stdout)" = "neap 1" ] || fail "a job lacks its image's variable or file"
+buildah run "$(buildah from --quiet lab)" -- tides TIDE | cmp - lab/TIDE/job/stdout
+if in_image FEED || grep -rq hunter2-of-the-image coordinator north south; then fail "the password in an image's variable was not withheld"; fi

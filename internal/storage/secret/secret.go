@@ -100,6 +100,8 @@ func Variable(variable string) string {
 	name, _, _ := strings.Cut(variable, "=")
 	if regexp.MustCompile(`(^|_)(TOKEN|SECRET|PASSWORD|PASSWD|CREDENTIALS|API_?KEY|ACCESS_KEY|PRIVATE_KEY)($|_)`).MatchString(strings.ToUpper(name)) {
 		return "is named like a key or a token"
+	} else if regexp.MustCompile(`://[^/\s:@]*:[^/\s@]+@`).MatchString(variable) {
+		return "holds an address with a password"
 	}
 	return In("", []byte(variable))
 }

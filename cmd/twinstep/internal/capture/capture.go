@@ -44,10 +44,12 @@ const (
 type capturing struct {
 	variables, included, hidden, losable []string
 	kept                                 home.Keep
-	root                                 string
+	root, image                          string
 	listAll                              bool
 	// keptBack are the files of the root that look like secrets.
 	keptBack []string
+	// secretsOfImage are the names of its variables that look like secrets. They are withheld.
+	secretsOfImage []string
 	// CleanEnv says that no variable matters but those that travel. See variables.go.
 	CleanEnv bool
 	// MaxInputBytes, if set, is the size above which a file of the folder goes with the job and not with the program.
@@ -74,6 +76,8 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&c.kept.Needed, "keep", nil, "bring back only stdout, stderr and the files that match this `GLOB`, such as '*.nc' (repeatable)")
 	command.Flags().StringArrayVar(&c.kept.Optional, "keep-if-there", nil, "the same for a `GLOB` that only some jobs' files match (repeatable)")
 	command.Flags().StringVar(&c.root, "root", "", "send all the software in `DIR`: a conda or Python environment, or an unpacked image")
+	command.Flags().StringVar(&c.image, "image", "", "run the command in the container image in this `FILE`, from docker save or podman save --format oci-archive")
+	command.MarkFlagsMutuallyExclusive("root", "image")
 	// Lets a model run that copies its environment, as those in Go and Perl do. It is off because a variable that the lab forgets is then
 	// missing with no error. Turn it on once --env names all that the model needs. See journal/the-labs-session.md.
 	command.Flags().BoolVar(&c.CleanEnv, "clean-env", false, "state that --env names all the variables that the command needs, so that it may copy its environment")
@@ -92,8 +96,8 @@ func (c *Check) CommandIn(cmd *cobra.Command, args []string, names int) (before,
 		return nil, nil, cli.BadInput(fmt.Errorf("the usage is: %s", cmd.UseLine()))
 	case c.Limits.Function != "":
 		return args[:names], c.CommandOf(args[names]), nil
-	case slices.ContainsFunc([]string{"env", "clean-env", "include", "hide", "keep", "keep-if-there", "root", "may-lose", "all"}, cmd.Flags().Changed):
-		return nil, nil, cli.BadInput(errors.New("--env, --clean-env, --include, --hide, --keep, --root, --may-lose and --all go with a command, after --"))
+	case slices.ContainsFunc([]string{"env", "clean-env", "include", "hide", "keep", "keep-if-there", "root", "image", "may-lose", "all"}, cmd.Flags().Changed):
+		return nil, nil, cli.BadInput(errors.New("--env, --clean-env, --include, --hide, --keep, --root, --image, --may-lose and --all go with a command, after --"))
 	}
 	return args, nil, nil
 }
@@ -131,11 +135,18 @@ func (c *Check) Begin(command []string) ([]string, error) {
 	for _, path := range c.hidden {
 		options.Hidden = append(options.Hidden, hiddenBy(path)...)
 	}
+	if c.image != "" {
+		own, err := c.unpackImage()
+		if err != nil {
+			return nil, cli.BadInput(fmt.Errorf("--image %s: %w", c.image, err))
+		}
+		variables = append(own, variables...)
+	}
 	if c.root != "" {
 		if options.Root, err = c.findRoot(); err != nil {
 			return nil, cli.BadInput(fmt.Errorf("--root: %w", err))
 		}
-		variables = append(variablesFor(options.Root), variables...)
+		variables = append(variablesFor(options.Root, variables), variables...)
 	}
 	if c.Recorder, err = home.NewRecorder(command[0], labsSession(), variables, options); err != nil {
 		return nil, Refused(cli.BadInput(err))

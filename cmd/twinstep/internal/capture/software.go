@@ -3,13 +3,16 @@ package capture
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/oci"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/secret"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 )
 
@@ -19,12 +22,31 @@ func (c *capturing) findRoot() (home.Root, error) {
 	for _, path := range c.included {
 		bound = append(bound, hostpath.Names(path)...)
 	}
-	return home.NewRoot(c.root, bound)
+	root, err := home.NewRoot(c.root, bound)
+	root.IsImage = root.IsImage || c.image != ""
+	return root, err
+}
+
+// unpackImage makes --image the root, and returns those of its variables that may travel.
+func (c *capturing) unpackImage() (variables []string, err error) {
+	defer terminal.Waiting("unpacking " + c.image)()
+	image, err := oci.Unpack(c.image)
+	c.root = image.Dir
+	for _, variable := range image.Variables {
+		if name, _, hasValue := strings.Cut(variable, "="); secret.Variable(variable) != "" {
+			c.secretsOfImage = append(c.secretsOfImage, name)
+		} else if hasValue {
+			variables = append(variables, variable)
+		}
+	}
+	return variables, err
 }
 
 // variablesFor returns those that activate an environment, or that a container begins with.
-func variablesFor(root home.Root) []string {
-	if root.IsImage {
+func variablesFor(root home.Root, named []string) []string {
+	if root.IsImage && slices.ContainsFunc(named, func(v string) bool { return strings.HasPrefix(v, "PATH=") }) {
+		return nil
+	} else if root.IsImage {
 		return []string{"PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"}
 	}
 	name := "VIRTUAL_ENV"

@@ -82,8 +82,8 @@ func labsSession() *home.Session {
 
 // namedVariables returns those of --env, as NAME=VALUE.
 func (c *capturing) namedVariables() (variables []string, err error) {
-	// Like PATH, this one only says where the program is. The paths in it travel in any case.
-	if value := os.Getenv("LD_LIBRARY_PATH"); value != "" {
+	// Like PATH, this one only says where the program is. The paths in it travel in any case. An image has its own.
+	if value := os.Getenv("LD_LIBRARY_PATH"); value != "" && c.image == "" {
 		variables = append(variables, "LD_LIBRARY_PATH="+value)
 	}
 	for _, v := range c.variables {
@@ -117,7 +117,7 @@ func (c *capturing) Unreadable() []string {
 func (c *capturing) withheld() (names []string) {
 	isName := regexp.MustCompile(`^([\w.-]{1,255}|BASH_FUNC_[\w.:-]{1,200}(%%|\(\)))$`).MatchString
 	jobs := kernel.Variables(c.Recorder.Tree)
-	for _, variable := range os.Environ() {
+	for _, variable := range append(os.Environ(), c.secretsOfImage...) {
 		name, value, _ := strings.Cut(variable, "=")
 		isJobs := slices.ContainsFunc(jobs, func(v string) bool { return strings.HasPrefix(v, name+"=") })
 		if !isJobs && !isOfMachine(name, value) && isName(name) && name != "_" {
