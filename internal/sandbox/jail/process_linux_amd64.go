@@ -221,7 +221,7 @@ func (p *Process) crash(signal unix.Signal, nearNull bool) error {
 		case rip&^(image.PageBytes-1) == oldClockPage:
 			return &Failure{Reason: forbiddenWay}
 		case img.Heap.Holds(rip, 1):
-			return &Failure{Reason: "it ran code that it had written or mapped itself, which the jail cannot check: turn its just-in-time compiler off"}
+			return &Failure{Reason: "it ran code that it had written or mapped itself, which the jail cannot check: turn its just-in-time compiler off (for numba, give --env NUMBA_DISABLE_JIT=1)"}
 		case img.Stack.Addr-p.Regs.Rsp < farthestOverflow:
 			what = fmt.Sprintf("an overflow of its stack of %d MiB, which is an eighth of its memory (raise --memory-mib)", img.Stack.Size>>20)
 		case nearNull:

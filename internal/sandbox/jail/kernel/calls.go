@@ -299,6 +299,12 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return p.lane.place(), nil
 	case "exchange":
 		return 0, p.exchange(r)
+	case "hold":
+		if p.lane.world == nil { // a state would lose it
+			return 0, unanswered("hold")
+		}
+		p.lane.held = heldSends{p.group.id, a[0]}
+		return 0, nil
 	case "prints":
 		if p.mayPrintIn(a[0]) {
 			return 1, nil

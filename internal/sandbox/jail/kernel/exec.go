@@ -182,6 +182,9 @@ func (p *Process) become(img *image.Image, file string, args, variables []string
 	}
 	first := &thread{ID: p.group.id, Context: image.FirstContextAddr, BlockedSignals: old.BlockedSignals, Pending: old.Pending, Cores: old.Cores}
 	p.mm, p.group = mm, &threadGroup{id: first.ID, lane: p.lane, mm: mm, running: first, Threads: []*thread{first}}
+	if p.lane.held.process == first.ID {
+		p.lane.held = heldSends{}
+	}
 	p.resetHandlers()
 	p.Timers = slices.DeleteFunc(p.Timers, func(t timer) bool { return t.ID != alarmID })
 	command := strings.Join(args, "\x00")

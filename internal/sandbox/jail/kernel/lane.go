@@ -54,6 +54,7 @@ type Lane struct {
 	waitingCall *uint64
 	// isIdle says that none of its threads was ready when it last looked.
 	isIdle bool
+	held   heldSends
 
 	// private is set between two standstills, if there are other lanes.
 	private privateCalls

@@ -60,6 +60,8 @@ func nameOf(number uint64) string {
 		return "exchange"
 	case number == printsCall:
 		return "prints"
+	case number == holdCall:
+		return "hold"
 	}
 	return "number " + strconv.FormatUint(number, 10)
 }

@@ -35,7 +35,7 @@ func (c *privateCalls) answer(r *jail.Registers) bool {
 	case c.isShut:
 		return false
 	case r.Orig_rax == exchangeCall:
-		if x, err := readExchange(c.mm, c.world, c.rank, r); err == nil && x.isApart() && c.mm.dropFlags(r) == nil {
+		if x, err := readExchange(c.mm, c.world, c.rank, r.Rdi, r.Rsi, mail.Mode(r.Rdx)); err == nil && x.isApart() && c.mm.dropFlags(r) == nil {
 			c.exchange = x
 		}
 		return c.exchange != nil && c.advance(r)
@@ -53,6 +53,7 @@ func (c *privateCalls) advance(r *jail.Registers) bool {
 		return false
 	}
 	r.Rax, c.copiedBytes, c.exchange = 0, c.copiedBytes+c.exchange.store(), nil
+	image.PassTime(c.mm.memory, exchangeNanoseconds)
 	return true
 }
 
@@ -77,6 +78,9 @@ func (c *privateCalls) changeMemory(call string, a arguments) (result uint64, ok
 const (
 	maxTransfers  = 4096
 	transferBytes = uint64(unsafe.Sizeof(mail.Transfer{}))
+	// exchangeNanoseconds pass when one ends, or a loop of them that waits for a time would hardly get there. A real MPI
+	// needs longer for a message, so no model stops earlier than at home. See journal/held-sends.md.
+	exchangeNanoseconds = 250
 )
 
 // An exchange is a call that sends and receives any number of messages. Its arguments are an array of [mail.Transfer], their number, and a [mail.Mode].
@@ -88,13 +92,13 @@ type exchange struct {
 	movedBytes uint64 // when it was read
 }
 
-func readExchange(mm *addressSpace, world *mail.World, rank int, r *jail.Registers) (*exchange, error) {
-	if r.Rsi > maxTransfers {
+func readExchange(mm *addressSpace, world *mail.World, rank int, addr, count uint64, mode mail.Mode) (*exchange, error) {
+	if count > maxTransfers {
 		return nil, failure("it has more than %d sends and receives open at once", maxTransfers)
 	}
-	array, ok := mm.usable(r.Rdi, r.Rsi*transferBytes, true)
+	array, ok := mm.usable(addr, count*transferBytes, true)
 	x := &exchange{memory: mm.memory, array: array, Exchange: mail.Exchange{
-		World: world, Rank: rank, Mode: mail.Mode(r.Rdx), Transfers: make([]mail.Transfer, r.Rsi), Buffers: make([][]byte, r.Rsi), Began: image.PassTime(mm.memory, 0),
+		World: world, Rank: rank, Mode: mode, Transfers: make([]mail.Transfer, count), Buffers: make([][]byte, count), Began: image.PassTime(mm.memory, 0),
 	}}
 	if copy(x.transferBytes(), array); !ok || !x.IsValid() {
 		return nil, failure("it asked for an exchange of messages that makes no sense: look for a rank that does not exist, or a stray pointer")

@@ -9,8 +9,8 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/mail"
 )
 
-// This file has the four calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
-const launchCall, rankCall, exchangeCall, printsCall = 7400, 7401, 7402, 7403
+// This file has the five calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
+const launchCall, rankCall, exchangeCall, printsCall, holdCall = 7400, 7401, 7402, 7403, 7404
 
 // A world is the ranks of one launch. The job's first lane gets a world of one, when it first needs a standstill.
 type world struct {
@@ -129,7 +129,7 @@ func (p *Process) exchange(r *jail.Registers) error {
 	if l.world == nil {
 		return unanswered("exchange")
 	}
-	x, err := readExchange(p.mm, l.world.World, l.rank, r)
+	x, err := readExchange(p.mm, l.world.World, l.rank, r.Rdi, r.Rsi, mail.Mode(r.Rdx))
 	if err := cmp.Or(err, p.mm.dropFlags(r)); err != nil {
 		return err
 	}
@@ -148,7 +148,9 @@ func (p *Process) exchange(r *jail.Registers) error {
 	default:
 		err = errStays
 	}
-	l.chargeCopy(x.store())
+	if l.chargeCopy(x.store()); err == nil {
+		l.clock.pass(exchangeNanoseconds)
+	}
 	return err
 }
 

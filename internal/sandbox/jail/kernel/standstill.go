@@ -128,6 +128,13 @@ func (j *Job) answerWaiting() (moved bool, failed *Lane, err error) {
 	j.quiet++
 	moved = slices.ContainsFunc(j.lanes, (*Lane).CanRun)
 	for _, l := range j.lanes {
+		sent, err := l.sendHeld()
+		if err != nil {
+			return false, l, err
+		}
+		moved = moved || sent
+	}
+	for _, l := range j.lanes {
 		call := l.waitingCall
 		if l.lacks, l.isInVain = nil, false; call == nil || l.running.hasEnded {
 			continue

@@ -135,7 +135,8 @@ func codeWorlds(c *coder, j *Job) {
 	}
 	for _, l := range j.lanes {
 		world, rank := uint32(slices.Index(j.worlds, l.world)), uint32(l.rank)
-		numbers(c, &l.id, &world, &rank)
+		numbers(c, &l.id, &world, &rank, &l.held.process)
+		number(c, &l.held.addr)
 		optional(c, &l.waitingCall, number)
 		if c.flags(&l.isIdle); c.isReading && uint64(world) < count && int(rank) < len(j.worlds[world].lanes) && j.worlds[world].lanes[rank] == nil {
 			l.join(j.worlds[world], int(rank))

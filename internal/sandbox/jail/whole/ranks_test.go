@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -116,6 +117,29 @@ func TestAScriptLaunchesRanksAgainAndAgain(t *testing.T) {
 	}
 }
 
+func TestHeldSendsArriveOnceWhileTheirRankDoesSomethingElse(t *testing.T) {
+	t.Parallel()
+	f, p := captureRanks(t)
+	f.args = []string{"holds"}
+	if printed := checkSchedules(t, f, p, 1, 2)["stdout"]; printed != "each came once\n" {
+		t.Errorf("it printed %q", printed)
+	}
+}
+
+func TestExchangesMoveTheClock(t *testing.T) {
+	t.Parallel()
+	f, p := captureRanks(t)
+	f.args = []string{"times"}
+	m := startOn(t, p, f.job(), 4, 1)
+	defer m.Close()
+	if err := finish(m); err != nil {
+		t.Fatal(err)
+	}
+	if nanoseconds := must(strconv.Atoi(outputsIn(m.Files())["stdout"])); nanoseconds < 250 || nanoseconds > 300 {
+		t.Errorf("an exchange took %d ns", nanoseconds)
+	}
+}
+
 func TestRanksThatPryLearnNothingOfTheSchedule(t *testing.T) {
 	t.Parallel()
 	f, p := captureRanks(t)
@@ -154,6 +178,7 @@ func TestWhatNoRankMayDoFailsTheJobAlikeOnAnyCores(t *testing.T) {
 	for how, want := range map[string]string{
 		"crashes": `in the executable; that was in rank 2 of "model"`, "aborts": "status 7", "leaves": "rank 0 waits for a message from rank 2, which has ended", "floods": "for messages that wait; raise --memory-mib",
 		"heaps": "raise --memory-mib", "maps": "ranks may share only messages and files", "strays": `a count that is too large; that was in rank 2 of "model"`, "misdirects": "a rank that does not exist", "nests": "more than 64 ranks",
+		"holds-nothing": "list of its sends", "holds-a-receive": "list of its sends",
 	} {
 		f.args = []string{how}
 		inTurns, parallel := startOn(t, p, f.job(), 1, 0), startOn(t, p, f.job(), 4, 1)

@@ -48,7 +48,7 @@ static void begin_habit(const struct transfer *t, int count) {
 		key = (key * 1000003 + t[i].tag) * MAX_RANKS + t[i].peer + (key >> 40), flags |= t[i].flags;
 		unanswered[t[i].peer] += t[i].flags & SENDS ? 1 : -1;
 	}
-	if (flags != (SENDS | AWAITED)) return;
+	if ((flags & ~FINISHED) != (SENDS | AWAITED)) return;
 	if ((latest = &habits[key % HABITS])->key != key) *latest = (struct habit){key};
 	guess_count = latest->is_repeated ? latest->sequel.count : 0;
 	EACH(guess_count) guesses[i] = (struct transfer){PEEKS | AWAITED, latest->sequel.sources[i].peer, latest->sequel.sources[i].tag, EXACT_TAG, copies[i], PEEK_BYTES};

@@ -11,6 +11,8 @@ enum {
 	/* exchange(transfers, count, until) finishes every send, and goes on with the receives, which are in the order of their posting. */
 	EXCHANGE_CALL,
 	PRINTS_CALL,
+	/* hold(list) shows the kernel a count of 8 bytes, which that many sends follow. It goes on with those whenever no rank can move. */
+	HOLD_CALL,
 };
 
 /* An exchange returns when all the awaited receives have finished, when one has, or at the latest when no rank can move. */

@@ -1,8 +1,10 @@
 /* Moves messages between ranks. The jail's kernel has the queues, and matches their messages to our receives.
  *
  * A system call costs as much as copying 100 KB, so a send is held back until the program next waits or tests.
- * A whole exchange of halos is then one call. A message to our own rank needs none: it stays in this file. */
+ * A whole exchange of halos is then one call. If the program does something else first, the kernel fetches the send.
+ * A message to our own rank needs none: it stays in this file. */
 #include "library.h"
+#include <stdatomic.h>
 #include <unistd.h>
 
 /* The kernel's tag is a label, with the receiver's context in bits 32 to 60. A receipt answers a synchronous send. */
@@ -28,12 +30,22 @@ struct part {
 /* Each has the oldest first. Those in to_ourselves belong to no request any more. */
 static struct list { struct part *first, **end; int count; } sends = {.end = &sends.first}, receives = {.end = &receives.first}, to_ourselves = {.end = &to_ourselves.first};
 
+/* The transfers of sends. The kernel may read and change those that are counted, between any two instructions. */
+static struct { volatile long count; struct transfer transfers[MAX_SENDS]; } held;
+
+static void set_held(long count) {
+	atomic_signal_fence(memory_order_seq_cst);
+	held.count = count;
+	atomic_signal_fence(memory_order_seq_cst);
+}
+
 int world_rank, world_size = 1;
 
 void join_world(void) {
 	if (!getenv(LAUNCHER_ID)) return;
 	long place = syscall(RANK_CALL);
 	world_size = place >> 32, world_rank = (int)place;
+	if (world_size > 1) syscall(HOLD_CALL, &held);
 }
 
 static void append(struct list *list, struct part *p) {
@@ -94,7 +106,8 @@ void add_send(struct request *r, struct data data, int rank, uint64_t label, boo
 	if (p->packed) pack(data.buffer, p->data.type, p->packed, p->transfer.size);
 	if (label & SYNCHRONOUS_LABEL) add_receive(r, (struct data){0}, rank, RECEIPT_LABEL | (label & TAG_BITS));
 	if (peer != world_rank) {
-		append(&sends, p);
+		held.transfers[sends.count] = p->transfer;
+		append(&sends, p), set_held(sends.count);
 		if (sends.count == MAX_SENDS) flush_sends();
 		return;
 	}
@@ -136,7 +149,8 @@ static void call_kernel(enum until until, bool awaits, struct transfer *peek) {
 		*t = (*link)->transfer;
 		t++->flags = awaits && (*link)->request->awaited ? AWAITED : 0;
 	}
-	EACH_LINK(sends) *t++ = (*link)->transfer;
+	set_held(0);
+	t = mempcpy(t, held.transfers, sends.count * sizeof *t);
 	if (peek) *t++ = *peek;
 	exchange_transfers(transfers, t - transfers, until);
 	if (peek) *peek = t[-1];

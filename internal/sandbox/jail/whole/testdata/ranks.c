@@ -13,7 +13,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { LAUNCH = 7400, RANK, EXCHANGE, PRINTS };
+enum { LAUNCH = 7400, RANK, EXCHANGE, PRINTS, HOLD };
 enum { SEND = 1, AWAITED = 2, PEEK = 4, DONE = 8 };
 enum { ALL, ANY, TEST };
 typedef struct { uint32_t flags; int32_t peer; uint64_t tag, mask; void *addr; uint64_t size, moved; } transfer;
@@ -108,6 +108,36 @@ static void rules(void) {
 	if (rank == 0) sleep(1), send(1, 10, big, sizeof big), dprintf(1, "done\n"); // to one that has ended
 }
 
+static struct { volatile long count; transfer sends[2]; } held;
+
+// Rank 0 makes no exchange until rank 1 has all of its messages. The others compute, so that steps end meanwhile.
+static void holds(void) {
+	char word[8];
+	if (rank == 0) {
+		syscall(HOLD, &held), memset(big, 7, sizeof big);
+		held.sends[0] = (transfer){SEND, 1, 1, 0, big, sizeof big}, held.sends[1] = (transfer){SEND, 1, 1, 0, "short", 6};
+		__sync_synchronize(), held.count = 2;
+		if (!fork()) usleep(1000), _exit(0);
+		for (int tries = 0; access("received", F_OK); usleep(100)) check(tries++ < 10000);
+		held.count = 0, exchange(held.sends, 2, ALL), send(1, 1, "last", 5), wait(0);
+	} else if (rank == 1) {
+		flag = compute(1, 1000000);
+		check(receive(0, 1, other, sizeof other).moved == sizeof big && other[0] == 7 && !memcmp(other, other + 1, sizeof other - 1));
+		check(receive(0, 1, word, 8).moved == 6 && !strcmp(word, "short"));
+		creat("received", 0600);
+		check(receive(0, 1, word, 8).moved == 5);
+		dprintf(1, "each came once\n");
+	} else flag = compute(1, 4000000);
+}
+
+// The clock's first readings are coarse, so it sleeps past those.
+static void times(void) {
+	sleep(1);
+	uint64_t began = now();
+	for (int i = 0; i < 1000; i++) exchange(((transfer[]){{SEND, rank ^ 1}, {AWAITED, rank ^ 1}}), 2, ALL);
+	if (rank == 0) dprintf(1, "%ld", (now() - began) / 1000);
+}
+
 static uint64_t seed, seen;
 static uint64_t draw(uint64_t *state, uint64_t n) { return ((*state = compute(*state, 3)) >> 20) % n; }
 static void note(uint64_t x) { seen = compute(seen + x, 1); }
@@ -165,6 +195,8 @@ static int launch(long n, const char *what);
 static void act(const char *what) {
 	if (!strcmp(what, "ring")) ring();
 	else if (!strcmp(what, "rules")) rules();
+	else if (!strcmp(what, "holds")) holds();
+	else if (!strcmp(what, "times")) times();
 	else if (!strcmp(what, "pry")) pry();
 	else if (!strcmp(what, "wanders")) { for (long i = 0; rank == 2 && i < 60000000; i++) flag = i; ring(); }
 	else if (!strcmp(what, "lingers")) { if (!fork()) sleep(1), dprintf(open("/dev/stdout", O_WRONLY | O_TRUNC), "late\n"); }
@@ -177,6 +209,8 @@ static void act(const char *what) {
 	else if (!strcmp(what, "floods")) for (;;) send(0, 1, big, sizeof big);
 	else if (!strcmp(what, "strays")) send(0, 1, (char *)sbrk(0) + (1 << 20), 8);
 	else if (!strcmp(what, "misdirects")) send(size, 1, 0, 0);
+	else if (!strcmp(what, "holds-nothing")) syscall(HOLD, 8L), pause();
+	else if (!strcmp(what, "holds-a-receive")) held.count = 1, syscall(HOLD, &held), pause();
 	else if (!strcmp(what, "nests")) launch(61, "ring");
 	else if (!strcmp(what, "hides")) __asm__ volatile(".byte 0xeb, 1, 0xb8, 0x0f, 0xc7, 0xf0, 0x90" ::: "rax", "cc"); // rdrand, inside a mov
 }
