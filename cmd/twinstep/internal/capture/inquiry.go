@@ -243,15 +243,27 @@ func (q *Comparison) nameCause(ctx context.Context, compared [2]string, left []o
 		hint += " Ranks that take messages as they come, with MPI_ANY_SOURCE or MPI_Waitany, get another order in the jail."
 	}
 	return cli.Exit(difference{errors.New("the jail gives it other results than it gets outside, " + cause)}, cli.ExitFailed,
-		fmt.Sprintf("%s If the difference does no harm, give `--may-differ %s`.", hint, show.ShellWord(firstOf(left))))
+		fmt.Sprintf("%s If the difference does no harm, give `%s`.", hint, flagsToAllow(left)))
 }
 
-// firstOf returns the name of the first file, or a pattern if it is one of several with numbers, such as the logs of ranks.
-func firstOf(differences []outside.Difference) string {
-	if pattern := outside.Pattern(differences[0].Name); len(differences) > 1 && pattern == outside.Pattern(differences[1].Name) && strings.Trim(pattern, "*./") != "" {
-		return pattern
+// flagsToAllow returns those for the first few files. Several that differ only in their numbers, such as the logs of ranks, share a pattern.
+func flagsToAllow(differences []outside.Difference) string {
+	const mostFlags = 5
+	alike := map[string]int{}
+	for _, d := range differences {
+		alike[outside.Pattern(d.Name)]++
 	}
-	return differences[0].Name
+	var flags []string
+	for _, d := range differences {
+		name := d.Name
+		if pattern := outside.Pattern(name); alike[pattern] > 1 && strings.Trim(pattern, "*./") != "" {
+			name = pattern
+		}
+		if flag := "--may-differ " + show.ShellWord(name); len(flags) < mostFlags && !slices.Contains(flags, flag) {
+			flags = append(flags, flag)
+		}
+	}
+	return strings.Join(flags, " ")
 }
 
 // choosesProcessor is true of a variable that tells a library which processor it has. To the run outside, that is part of this machine's.
