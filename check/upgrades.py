@@ -303,7 +303,7 @@ def there_and_back(w: World, release: str) -> None:
         w.client.binary = binary
         if restored:
             w.wipe(*w.nodes)
-            w.insist("restore", backup, *["--replace"] * (release == "93e004dd"), "--data", w.nodes[0].data, offline=True, patience=0)
+            w.insist("restore", backup, *["--replace"] * (release not in ("7d183a9", "f12b5150")), "--data", w.nodes[0].data, offline=True, patience=0)
             w.record.add("restored", backup_began=restored)
         for node in w.nodes:
             node.command += once

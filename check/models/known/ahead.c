@@ -1,5 +1,5 @@
 /* ahead SECONDS COMMAND...: the command's wall clock, and no other's, is that far ahead.
- * It runs with no vDSO, and its calls for the time are answered here. It is that of bugs/break-last5-1.sh.
+ * It runs with no vDSO, and its calls for the time are answered here. It exits with the command's status.
  */
 #define _GNU_SOURCE
 #include <elf.h>
@@ -25,11 +25,12 @@ int main(int argc, char **argv) {
 		ptrace(PTRACE_TRACEME, 0, 0, 0); raise(SIGSTOP); prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
 		prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, f}); execvp(argv[2], argv + 2); return 127;
 	}
-	int s; struct user_regs_struct r; struct timespec t;
+	int s, status = 1; struct user_regs_struct r; struct timespec t;
 	waitpid(child, &s, 0); sigaction(SIGTERM, &(struct sigaction){.sa_handler = pass, .sa_flags = SA_RESTART}, 0);
 	ptrace(PTRACE_SETOPTIONS, child, 0, PTRACE_O_TRACESECCOMP | PTRACE_O_TRACECLONE | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL);
 	ptrace(PTRACE_CONT, child, 0, 0);
 	for (pid_t p; (p = waitpid(-1, &s, __WALL)) > 0;) {
+		if (p == child && !WIFSTOPPED(s)) status = WIFEXITED(s) ? WEXITSTATUS(s) : 128 + WTERMSIG(s);
 		if (!WIFSTOPPED(s)) continue;
 		ptrace(PTRACE_GETREGS, p, 0, &r);
 		if (s >> 16 == PTRACE_EVENT_EXEC) {
@@ -43,4 +44,5 @@ int main(int argc, char **argv) {
 		}
 		ptrace(PTRACE_CONT, p, 0, s >> 16 || WSTOPSIG(s) == SIGSTOP ? 0 : WSTOPSIG(s));
 	}
+	return status;
 }
