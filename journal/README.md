@@ -94,7 +94,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Our own MPI of one rank, under the real names](one-rank-of-mpi.md) | 64 system calls, against 14,900 with 105 sockets. |
 | [An MPI of many ranks, with few system calls](mpi-library.md) | Three calls in place of six for each iteration of MITgcm's solver. |
 | [A standstill fetches the sends that MPI holds back](held-sends.md) | A rank that sleeps after `MPI_Isend` no longer keeps its receiver waiting. |
-| [What an exchange costs](cost-of-an-exchange.md) | miniWeather takes 1.30 times native on four ranks, and MITgcm's small gyre 2.45. |
+| [What an exchange costs](cost-of-an-exchange.md) | miniWeather takes 1.30 times native on four ranks, and MITgcm's small gyre 2.5 to 3.4. |
 | [Code that a job generates is still refused](generated-code.md) | Not built. The failure says how to turn numba's compiler off. |
 | [The trial runs in the jail, and captures what is opened](capture.md) | NumPy had needed 17 flags, and now needs none. |
 | [A job is told only facts about the lab's machine](only-facts.md) | One guess about old outputs had caused three of six known wrong answers. |

@@ -1,6 +1,9 @@
 package mail
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // Flags of a [Transfer].
 const (
@@ -87,15 +90,19 @@ func (x *Exchange) Lacks() *Transfer {
 
 // Advance does all that can be done without waiting, and reports whether that was anything.
 func (x *Exchange) Advance() (moved bool) {
-	var full, asked uint64 // sets of ranks
+	var sent, full, asked uint64 // sets of ranks
 	for i := range x.Transfers {
 		for t := &x.Transfers[i]; t.isSending() && full>>t.Peer&1 == 0; {
 			if x.sendFragment(t, x.Buffers[i]) {
-				moved = true
+				moved, sent = true, sent|1<<t.Peer
 			} else {
 				full |= 1 << t.Peer
 			}
 		}
+	}
+	// Each rank is woken once, when all that it can get is there. Woken earlier, it would compete with us for the queue's lock.
+	for ; sent != 0; sent &= sent - 1 {
+		x.World.Wake(bits.TrailingZeros64(sent))
 	}
 	if !x.hasSeenSettled {
 		x.hasSeenSettled, moved = true, x.takeSettled() || moved
@@ -131,7 +138,6 @@ func (x *Exchange) sendFragment(t *Transfer, buffer []byte) bool {
 	if t.Moved += f.Size; t.Moved == t.Size {
 		t.Flags |= Done
 	}
-	x.World.Wake(int(t.Peer))
 	return true
 }
 
