@@ -30,6 +30,8 @@ func startConnected(cmd *exec.Cmd) (in io.ReadCloser, out io.Writer, err error) 
 		return nil, nil, err
 	}
 	unix.SetNonblock(ends[0], true)
+	// The usual size is less than one of the wire's buffers, so a run would wait for its parent at each of them. A refusal costs only that.
+	unix.SetsockoptInt(ends[1], unix.SOL_SOCKET, unix.SO_SNDBUF, 4*bufferBytes)
 	ours, theirs := os.NewFile(uintptr(ends[0]), "the child"), os.NewFile(uintptr(ends[1]), "the parent")
 	defer theirs.Close()
 	cmd.Stdin, cmd.Stdout = theirs, theirs

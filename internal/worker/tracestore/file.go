@@ -33,8 +33,14 @@ type File struct {
 func (s *Store) Blank() (*File, error) {
 	t := &File{traceStore: s, file: s.take()}
 	var err error
-	if t.f, err = s.create(s.path(t.name)); err != nil {
-		return nil, err
+	if t.listed {
+		t.f, err = os.OpenFile(s.path(t.name), os.O_RDWR, 0)
+		t.listed = err == nil // somebody may have deleted it
+	}
+	if !t.listed {
+		if t.f, err = s.create(s.path(t.name)); err != nil {
+			return nil, err
+		}
 	}
 	// The first write blanks the head, and with it the trace that was here.
 	t.buffer = buffers.Get().(*[bufferBytes]byte)[:headBytes]

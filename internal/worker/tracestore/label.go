@@ -68,10 +68,11 @@ func (t *File) writeLabel(task *pb.Task, c *pb.Commitment) error {
 	}
 	// Once the root is sent, a power cut must not cost the trace: a faulty machine would get no verdict.
 	if t.writeFail == nil {
-		t.writeFail = t.f.Sync()
+		t.writeFail = durable.SyncData(t.f)
 	}
-	if t.writeFail == nil && !t.saved {
+	if t.writeFail == nil && !t.saved && !t.listed {
 		t.writeFail = durable.SyncDirIfAble(t.traceStore.dir)
+		t.listed = t.writeFail == nil
 	}
 	return t.writeFail
 }

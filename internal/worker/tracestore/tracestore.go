@@ -49,6 +49,7 @@ type file struct {
 	name      uint64
 	sizeBytes int64
 	saved     bool // it has a bookmark
+	listed    bool // the directory has been synced since it was created
 }
 
 type spare struct {
