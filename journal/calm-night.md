@@ -60,3 +60,31 @@ To bound what is left, we removed two guarantees in turn, and ran the three buil
 | no sync at all, so that a run's marks need never reach the disk | 5.4 | A faulty machine that loses power would get no verdict. Not kept. |
 
 So the 1.75 MB cost under half a point, and we changed nothing. All of these costs are for each step or each run, and not for each second. A run that takes 15 minutes over as many steps, with as small a state, would not notice them.
+
+## The idle time is at the two ends
+
+The workers and the coordinators left several points of a short `calm` unexplained. We guessed that a core idles at each of a run's twenty or so stops, while the next process waits for another core. **That was wrong.**
+We read `/proc/stat` ten times a second during `measure/accept calm --scale 0.02`, which takes 21 to 26 s, on a quiet machine of 32 cores. A throwaway build ran in turn with 6db983a2, three times each.
+It had as few batches as fit, a larger socket, and no question to the worker in a run's first 0.5 s.
+
+| | 6db983a2 | with fewer waits |
+| --- | --- | --- |
+| idle in the first 2 s, in seconds of the whole machine | 0.23, 0.25, 0.27 | 0.25, 0.23, 0.24 |
+| idle in the last 3 s | 1.30, 1.37, 1.24 | 1.30, 1.20, 1.25 |
+| idle in the 16 to 20 s between | 0.13, 0.08, 0.08 | 0.05, 0.04, 0.06 |
+| the download, in seconds | 0.31, 0.29, 0.30 | 0.30, 0.27, 0.29 |
+| the confined processes, in % of the machine | 2.70, 2.34, 2.51 | 2.11, 2.20, 2.25 |
+| the workers | 1.34, 1.09, 1.13 | 1.02, 1.09, 1.08 |
+| the coordinators | 0.94, 0.86, 0.87 | 0.87, 0.91, 0.88 |
+| the harness, and its calls of `status` | 0.50, 0.47, 0.48 | 0.43, 0.44, 0.44 |
+| ratio | 1.262, 1.183, 1.203 | 1.192, 1.123, 1.239 |
+
+So about 1.8 s of such a batch are its start, its tail and its download, and in between the cores are over 99% busy. All three changes together save about half a point, which the ratio cannot show: a bare run took 0.34 to 0.46 s within these five minutes.
+
+We kept only the larger socket (1578b787), since Linux's usual one holds less than one of the wire's buffers. Fewer batches would cost a long run a third of its work at a restart.
+The same commit syncs a reused trace file with one `fdatasync`, where there were two `fsync`s, since its name is durable already. That is meant for slow disks. **Neither change was timed by itself,** and `drill load` was not run again.
+
+## The download is left as it is
+
+`BenchmarkDownloadANight` took 5.8 s on five busy cores, which would be about half a point of a full night. Four fifths of its samples are in system calls: 18% in `fsync`, 17% in renames, 10% in opening and 8% in `lstat`.
+The workload downloads only once the batch has ended, so none of that can overlap the runs.
