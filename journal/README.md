@@ -33,6 +33,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Name a silent liar from the marks that came with its root](silent-liars.md) | An executable pays 5 bytes a step. Step functions would pay 64 GB a night, and do not. |
 | [A recall has three reasons, and can be blocked](recall-reasons.md) | A rotted input held another lab's batch for over a minute, and now for 1.2 s. |
 | [A cancel does not give up a recall](cancel-and-recalls.md) | `wait` exited 0 on results that an exposed liar had vouched for. |
+| [A reinstatement says nothing for the past](reinstating.md) | It gave up a convicted colluder's recalls, and nine forged outputs stayed. |
 | [Doubt passes down a chain of nights, and survives a drop](chains.md) | All 24 wrong results got an alarm, where 16 had none. |
 | [The rules of one run are a package of their own](game.md) | 852 lines to read, and the same 1,340 ledgers from the same seeds. |
 | [One table says what a finding costs](trust-table.md) | 14 rows, and the same 1,340 ledgers. |

@@ -86,3 +86,19 @@ and a new leader. An opener that refuses falls silent, and is charged as for any
 - **An honest heir was suspected for steps that it had inherited.** Sparing it altogether let a machine keep the gambles that it had won. Now the results of both machines are recalled, and neither is suspected.
 - **A finish's estimated length fed on itself,** and a job that was longer than its trial went to a replay without waiting for its opening.
 - **Long checks ahead of short runs** gained nothing in a fortieth of the large night: the 160th job from the end was done after 30,144 s, against 30,282 s. The commit is "Try long checks ahead of shorter runs".
+
+## Why `Miss` stays
+
+We looked again at deleting it. `Close` gives up on an attempt, and is the only command that does. `Miss` gives up on nothing: the run goes on, and its root counts when it comes.
+
+| | `Miss` | `Close` |
+| --- | --- | --- |
+| what the leader knows | only that its own estimate has passed | that the worker has gone, has given the run back, or has used up all patience |
+| the run | goes on, with another beside it | ends for good |
+| its debt is paid by | its own root, at no cost | a trusted worker, or an heir |
+
+With `Close` alone, each deadline would have to be short or long. A short one turns each wrong estimate into trusted work, on about 1% of the fleet's slots. A long one lets a stalled worker hold its job for all that time.
+Nor can lateness live only in the leader's memory. The ledger checks every grant, and allows a further run because one is late. Its rule for both-wrong reads it too, and a new leader would begin each wait again.
+
+The stored flags stay too. Rules ask `game.StateOf` for an attempt's state, but `Late` and `Silent` are also history: both-wrong, and the lengths of later deadlines, ask whether a run that has committed was once late.
+One stored state would need those two beside it, and a conversion of every job that four releases have stored. It would delete one function of 22 lines.

@@ -175,8 +175,8 @@ func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {
 	return false
 }
 
-// giveUpBacklog is for a convicted worker, or a quarantined drifter, that the operator reinstates, and so believes again. Otherwise
-// one flipped bit or one drift could hold up a chain of nights until a year's results had been run again.
+// giveUpBacklog is for a quarantined worker that has only drifted, and that the operator reinstates. Otherwise one drift could
+// hold up a chain of nights until a year's results had been run again. Nobody can give up the backlog of a worker that was at fault.
 func (t *tx) giveUpBacklog(w *Worker) {
 	if b := t.takeBacklog(w.Id); b != nil && trust.HasDrifted(w.Worker) && w.Replayed {
 		b.OnlyReplays, t.counters.Backlogs = true, append(t.counters.Backlogs, b)

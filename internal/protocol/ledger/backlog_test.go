@@ -59,7 +59,7 @@ func TestAConvictionRecallsALieBehindAnyNumberOfHonestResults(t *testing.T) {
 	}
 }
 
-func TestABacklogBehindBlockedRecallsIsBlockedUntilItsWorkerIsReinstated(t *testing.T) {
+func TestABacklogBehindBlockedRecallsIsBlockedUntilTheyCanBeRun(t *testing.T) {
 	t.Parallel()
 	m, eve := buryALie(t)
 	for _, owner := range []string{"south", "mal"} {
@@ -68,8 +68,52 @@ func TestABacklogBehindBlockedRecallsIsBlockedUntilItsWorkerIsReinstated(t *test
 	if m.leaderRecallsMore(); m.holds(2, report.Open) != 0 || m.holds(2, report.Blocked) != 1 {
 		t.Errorf("it has %d open recalls, and %d blocked ones", m.holds(2, report.Open), m.holds(2, report.Blocked))
 	}
-	if m.measure(eve, pb.Action_ACTION_REINSTATE); m.holds(2, report.Open)+m.holds(2, report.Blocked) != 0 {
-		t.Error("the batch is still held")
+	if m.measure(eve, pb.Action_ACTION_REINSTATE); m.holds(2, report.Blocked) != 1 {
+		t.Error("the lie passes for usable")
+	}
+	m.do(&ledgerpb.SetOwner{Name: "south", Suspended: new(false)})
+	if m.holds(2, report.Open) != 1 || m.holds(2, report.Blocked) != 0 {
+		t.Error("the batch is still blocked")
+	}
+}
+
+func TestAReinstatedConvictsResultsAreStillRecalled(t *testing.T) {
+	m := newMill(t, 3)
+	eve := m.join("eve", "e", colluder)
+	won := ledger.IDOf(m.finish(m.begin(eve), m.join("mal", "m", colluder)))
+	m.finish(m.work(m.join("cloud", "bad", colluder), 1), m.south)
+	m.finish(m.finish(m.work(m.join("cloud", "good", truthful), 1), eve), m.south)
+	m.want(eve, "convicted")
+	eve.Drifts = 1 // so that it could be let off as a drifter
+	for _, action := range []pb.Action{pb.Action_ACTION_REINSTATE, pb.Action_ACTION_QUARANTINE, pb.Action_ACTION_REINSTATE} {
+		if m.measure(eve, action); report.NewRecalls(m.Store).In(ledger.ReadBatchByID(m.Store, won.Batch)).Of(ledger.ReadJob(m.Store, won)) != report.Open {
+			t.Fatal("its lie passes for usable after", action)
+		}
+	}
+	m.leaderRecallsMore()
+	if job := m.finish(m.Job(won), m.south); !job.Alarm {
+		t.Error(Describe(job))
+	}
+}
+
+func TestAReinstatedConvictsEarlierWordEndsNoRecall(t *testing.T) {
+	t.Parallel()
+	const honest = 4100
+	m := newMill(t, honest+1)
+	eve, mal := m.join("eve", "e", truthful), m.join("mal", "m", colluder)
+	won := m.finish(m.commit(m.blind(mal)), m.join("cyd", "c", colluder))
+	m.finish(m.finish(m.commit(m.blind(mal)), m.north), m.south)
+	m.Cast(m.Horizon(), colluder)
+	if m.again(won.Batch, eve).Recall != pb.Recall_RECALL_CONFIRMED {
+		t.Fatal(Describe(m.job(won.Batch)))
+	}
+	m.work(eve, honest)
+	m.Cast(m.Horizon(), colluder)
+	m.work(eve, 1)
+	m.measure(eve, pb.Action_ACTION_REINSTATE)
+	m.finish(m.Job(ledger.JobID{Batch: 1, Index: 4000}), m.south)
+	if m.leaderRecallsMore(); !ledger.Recalled(m.job(won.Batch)) {
+		t.Error(Describe(m.job(won.Batch)))
 	}
 }
 

@@ -68,12 +68,12 @@ func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 		}
 	}
 	if c.Action == pb.Action_ACTION_REINSTATE && w.Faults == c.Faults {
-		w.ConfirmsFrom = min(w.ConfirmsFrom, t.Horizon())
-		if wasConvicted { // the operator has seen the evidence, and believes it all the same
-			w.ConfirmsFrom = 0
-		}
-		if wasConvicted || wasQuarantined && w.Drifts > 0 {
+		if wasQuarantined && t.fleet().OnlyDrifted(w.Member) {
 			t.giveUpBacklog(w)
+		}
+		w.ConfirmsFrom = min(w.ConfirmsFrom, t.Horizon())
+		if wasConvicted { // a repair says nothing for what it ran before
+			w.ConfirmsFrom = t.Horizon()
 		}
 	}
 }

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
@@ -111,6 +112,14 @@ func OneMachine(a, b *game.Attempt) bool { return len(a.Key) > 0 && bytes.Equal(
 func (f Fleet) HeldWrongResult(name string) bool {
 	owner, p := f.Owner(name), f.PartyOf(name)
 	return roster.Accused(owner) || (owner.GetWrongResults() > 0 || owner.GetSparedAt() > 0) && p != nil && p.InDoubt()
+}
+
+// OnlyDrifted reports whether a worker has drifted, and nothing worse is known: no fault verdict on its machine, no
+// verdict that it has escaped, and no wrong result of its owner.
+func (f Fleet) OnlyDrifted(m *roster.Member) bool {
+	unjudged := m.ConfirmsFrom == math.MaxUint64
+	faulty := func(name *roster.Member) bool { return name.Faults > 0 }
+	return m.Drifts > 0 && !unjudged && !faulty(m) && !slices.ContainsFunc(m.OtherNamesEver(), faulty) && !f.HeldWrongResult(m.Owner)
 }
 
 // A volunteer's name proves nothing.
