@@ -153,5 +153,8 @@ func (r Usage) Within(c *pb.Capacity) bool {
 	return within(r.MemoryBytes(), c.GetMemoryBytes()) && within(r.DiskBytes, c.GetDiskBytes())
 }
 
+// Fits reports whether a worker that had nothing else could run a job.
+func Fits(spec *pb.Spec, c *pb.Capacity) bool { return !Limited(c) || ToRun(spec, c).Within(c) }
+
 // Limited reports whether a worker has any limit, and so any need of these sums.
 func Limited(c *pb.Capacity) bool { return c.GetMemoryBytes() != 0 || c.GetDiskBytes() != 0 }

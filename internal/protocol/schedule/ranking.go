@@ -75,7 +75,7 @@ func (s *Scheduler) ranked(q *queue, job *ledgerpb.Job) *ranking {
 // smaller job may suit more workers than those. But if each size had a ranking of its own, one
 // small machine would have the whole fleet ranked again for every job.
 func (r *ranking) holdsFor(job *ledgerpb.Job) bool {
-	return job == r.job || string(job.Spec.Program) == string(r.job.Spec.Program) && resources.ToRun(job.Spec, r.room).Within(r.room)
+	return job == r.job || string(job.Spec.Program) == string(r.job.Spec.Program) && resources.Fits(job.Spec, r.room)
 }
 
 // rankInterval returns the least time between two rankings for one batch. Each visits the

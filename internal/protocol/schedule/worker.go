@@ -345,8 +345,7 @@ func (w *worker) suits(job *ledgerpb.Job) bool {
 	if w.Trusted && !(trust.With(w.Worker.Worker, job.Spec) && platform.Decides(platform.Choose(w.capacity.GetPlatforms(), job.Spec), job.Spec)) {
 		return false
 	}
-	return w.Admitted(job.Spec.Program) && platform.Runs(w.capacity.GetPlatforms(), job.Spec) &&
-		(!resources.Limited(w.capacity) || resources.ToRun(job.Spec, w.capacity).Within(w.capacity))
+	return w.Admitted(job.Spec.Program) && platform.Runs(w.capacity.GetPlatforms(), job.Spec) && resources.Fits(job.Spec, w.capacity)
 }
 
 // fits reports whether a worker can run a job beside what it holds.

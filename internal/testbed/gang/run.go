@@ -45,6 +45,8 @@ type Run struct {
 	// Sign returns the prefix that it has reached. Only a simulation sets it.
 	Sign func() *pb.Prefix
 
+	steps uint64 // or zero until it is first needed
+
 	commit     func()
 	failure    *pb.Failure
 	running    bool
@@ -134,7 +136,12 @@ func (r *Run) Ran() time.Duration {
 }
 
 // Step returns how many steps it has taken.
-func (r *Run) Step() uint64 { return uint64(float64(ledgertest.Length(r.Task.Spec)) * r.share()) }
+func (r *Run) Step() uint64 {
+	if r.steps == 0 {
+		r.steps = ledgertest.Length(r.Task.Spec)
+	}
+	return uint64(float64(r.steps) * r.share())
+}
 
 func (r *Run) share() float64 { return min(1, float64(r.Ran())/float64(max(r.Takes, 1))) }
 

@@ -91,7 +91,7 @@ func (n *Night) checkEnd() {
 		for _, e := range n.log.entries[node.disk.applied:] {
 			reloaded.Apply(node.disk.store, e.Entry)
 		}
-		if !node.disk.store.Equal(store) {
+		if !node.disk.store.whole().Equal(store.whole()) {
 			n.fail(fmt.Errorf("%s ended with another ledger", node.name))
 		}
 	}

@@ -95,10 +95,11 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 	}
 	e := ledger.Entry{Term: l.term, NowMs: l.leader.clock().UnixMilli(), Proposal: p}
 	binary.BigEndian.PutUint64(e.Seed[:], l.rand.Uint64())
+	l.signLogged(p)
 	l.narrate(e)
 	changes, writes := apply(l.ledger, l.Store, e)
 	if l.story != nil {
-		l.history.Add(l.Store, changes)
+		l.history.Add(l.Store.whole(), changes)
 	}
 	if l.length++; !l.nodes[0].sharesLedger() {
 		l.entries = append(l.entries, entry{e, writes})
@@ -181,14 +182,14 @@ func (l *log) elect() {
 }
 
 // apply applies an entry, and returns a checksum of what it wrote.
-func apply(l *ledger.Ledger, store ledgertest.Store, e ledger.Entry) (ledger.Changes, uint32) {
+func apply(l *ledger.Ledger, store *Store, e ledger.Entry) (ledger.Changes, uint32) {
 	w := &summingStore{Store: store}
 	changes := l.Apply(w, e)
 	return changes, w.sum
 }
 
 type summingStore struct {
-	ledgertest.Store
+	*Store
 	sum uint32
 }
 

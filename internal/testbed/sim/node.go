@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
-	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -39,15 +37,11 @@ type node struct {
 }
 
 type nodeDisk struct {
-	store   ledgertest.Store
+	store   *Store
 	applied int
 }
 
-func (d nodeDisk) clone() nodeDisk {
-	store := ledgertest.Store{}
-	maps.Copy(store, d.store)
-	return nodeDisk{store, d.applied}
-}
+func (d nodeDisk) clone() nodeDisk { return nodeDisk{d.store.clone(), d.applied} }
 
 // nodeMemory is what a crash takes.
 type nodeMemory struct {

@@ -1,14 +1,17 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -34,8 +37,9 @@ func (w *Worker) foresee(r *run) *foresight {
 			outline, _ := trace.ReadOutline(r.Task.Spec, &f.file, f.root)
 			layout, _ := trace.LayoutOf(r.Task.Spec)
 			if trace.ReadFailure(r.Task.Spec, &f.file) == "" {
-				f.hashes = trace.Prefix(outline.Whole(r.Task.Spec))
-				f.sections = slices.DeleteFunc(layout.Sections(), func(s trace.Span) bool { return s.Last >= outline.Steps(r.Task.Spec) })
+				steps := outline.Steps(r.Task.Spec)
+				f.sections = slices.Clone(slices.DeleteFunc(layout.Sections(), func(s trace.Span) bool { return s.Last >= steps }))
+				f.hashes = slices.Clone(trace.Prefix(outline.Whole(r.Task.Spec)).Cut(len(f.sections)))
 			}
 		}
 		r.foresight, r.prefix = f, nil
@@ -55,10 +59,33 @@ func (w *Worker) sign(r *run) *pb.Prefix {
 	}
 	if reached > signed {
 		r.prefix = &pb.Prefix{Outline: f.hashes.Cut(reached)}
-		trace.SignPrefix(w.disk.key, r.Task, r.prefix)
+		w.signPrefix(r)
 		w.share(r)
 	}
 	return r.prefix
+}
+
+// unsigned stands for the signature of a prefix, until that is logged. Nothing reads it before then, and few prefixes get so far.
+var unsigned = bytes.Repeat([]byte{'?'}, ed25519.SignatureSize)
+
+func (w *Worker) signPrefix(r *run) {
+	if w.Behaviour == nil && w.weather.lasts == 0 { // or its key may change
+		r.prefix.Signature = unsigned
+	} else {
+		trace.SignPrefix(w.disk.key, r.Task, r.prefix)
+	}
+}
+
+// signLogged makes the signatures that a proposal lacks.
+func (n *Night) signLogged(p *ledgerpb.Proposal) {
+	for _, command := range p.Commands {
+		if c := command.GetClose(); bytes.Equal(c.GetPrefix().GetSignature(), unsigned) {
+			if h, held := n.Ledger().Attempt(c.Attempt); held {
+				c.Prefix = &pb.Prefix{Outline: c.Prefix.Outline}
+				trace.SignPrefix(n.worker(h.Worker).disk.key, h.Task(), c.Prefix)
+			}
+		}
+	}
 }
 
 // A legacy is a checkpoint in the folder that an owner's machines share.

@@ -77,6 +77,10 @@ func beginning(file *trace.MemoryFile, size int64) (copied trace.MemoryFile) {
 
 // compute makes the whole of a run's trace, in no simulated time.
 func (w *Worker) compute(r *run) (root []byte, err error) {
+	if f := r.foresight; f != nil && f.root != nil && f.player == r.Player && !w.cheats() && r.hinting == nil && r.traceFile.Size() == 0 {
+		r.traceFile = f.file
+		return f.root, nil
+	}
 	return r.Player.Prover(w.auditor.Confess).Run(context.Background(), r.job(), &r.traceFile, nil)
 }
 

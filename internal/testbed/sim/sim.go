@@ -24,7 +24,6 @@
 package sim
 
 import (
-	"container/heap"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -57,12 +56,11 @@ type Night struct {
 	// Fleet holds every worker but the trusted ones, in the order added.
 	Fleet []*Worker
 	// Store is that of [Night.Ledger].
-	Store ledgertest.Store
+	Store *Store
 
 	rand   *rand.Rand
 	now    time.Duration
 	events events
-	queued uint64
 
 	weather     weather
 	log         *log
@@ -86,7 +84,7 @@ type Night struct {
 
 func newNight(seed uint64, story io.Writer) *Night {
 	n := &Night{
-		Rand: rand.New(rand.NewPCG(seed, 1)), rand: rand.New(rand.NewPCG(seed, 0)), Store: ledgertest.Store{},
+		Rand: rand.New(rand.NewPCG(seed, 1)), rand: rand.New(rand.NewPCG(seed, 0)), Store: new(Store),
 		named: map[string]*Worker{}, runTimes: map[string]time.Duration{}, executables: map[string]bool{}, sizesOf: map[string]sizes{},
 		auditor: ledgertest.NewAuditor(), story: story, tally: Tally{}, legacies: map[string][]legacy{},
 	}
@@ -124,10 +122,7 @@ func (n *Night) ChangeLeader(gap time.Duration) { n.log.depose(gap) }
 func (n *Night) Now() time.Duration { return n.now }
 
 // After has do called once d has passed.
-func (n *Night) After(d time.Duration, do func()) {
-	n.queued++
-	heap.Push(&n.events, event{n.now + max(d, 0), n.queued, do})
-}
+func (n *Night) After(d time.Duration, do func()) { n.events.push(n.now+max(d, 0), event{do: do}) }
 
 // Every has do called each time that d has passed.
 func (n *Night) Every(d time.Duration, do func()) {
@@ -153,13 +148,13 @@ func (n *Night) Until(limit time.Duration, done func() bool) bool {
 		if n.err != nil {
 			return false
 		}
-		if len(n.events) == 0 || n.events[0].at > end {
+		if len(n.events.heap) == 0 || n.events.heap[0].at > end {
 			n.now = end
 			return false
 		}
-		e := heap.Pop(&n.events).(event)
-		n.now = e.at
-		e.do()
+		var e event
+		n.now, e = n.events.pop()
+		e.happen()
 	}
 	return true
 }
@@ -224,16 +219,7 @@ func (n *Night) newProcess(name string) process {
 // later runs do after d, or when a pause ends. It never does if the process
 // dies first.
 func (p *process) later(d time.Duration, do func()) {
-	life := p.life
-	p.After(d, func() {
-		switch {
-		case !p.up || p.life != life:
-		case p.now < p.pausedUntil:
-			p.later(p.pausedUntil-p.now, do)
-		default:
-			do()
-		}
-	})
+	p.events.push(p.now+max(d, 0), event{do: do, in: p, life: p.life})
 }
 
 func (p *process) clock() time.Time { return epoch.Add(p.now + p.skew) }
@@ -255,31 +241,5 @@ func (p *process) ringBy(a *alarm, d time.Duration, do func()) {
 		return
 	}
 	*a = alarm{true, at}
-	p.later(d, func() {
-		if a.set && a.at == at {
-			a.set = false
-			do()
-		}
-	})
-}
-
-type event struct {
-	at  time.Duration
-	seq uint64
-	do  func()
-}
-
-// events is a heap, earliest first.
-type events []event
-
-func (h events) Len() int      { return len(h) }
-func (h events) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h events) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].seq < h[j].seq
-}
-func (h *events) Push(e any) { *h = append(*h, e.(event)) }
-func (h *events) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+	p.events.push(at, event{do: do, in: p, life: p.life, alarm: a, setFor: at})
 }

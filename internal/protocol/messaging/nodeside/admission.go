@@ -85,7 +85,7 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 	first := int(rand.NewPCG(uint64(w.Id), uint64(e.sat)).Uint64() >> 40)
 	for i := range tests {
 		test := &tests[(first+i)%len(tests)]
-		if !resources.ToRun(test.Probe.Spec, c).Within(c) || !platform.Runs(c.GetPlatforms(), test.Probe.Spec) {
+		if !resources.Fits(test.Probe.Spec, c) || !platform.Runs(c.GetPlatforms(), test.Probe.Spec) {
 			continue
 		}
 		admission := w.Admission(test.Probe.Spec.Program)

@@ -37,7 +37,7 @@ func whyNoWork(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *pb.Capacity)
 			continue
 		}
 		switch admission := w.Admission(test.Job.GetProgram()); {
-		case !platform.Runs(c.GetPlatforms(), test.Job) || !resources.ToRun(test.Job, c).Within(c):
+		case !platform.Runs(c.GetPlatforms(), test.Job) || !resources.Fits(test.Job, c):
 			notice = cmp.Or(notice, whatItLacks(c, test.Job))
 		case admission.GetFailures() > 0 && !w.Admitted(test.Job.GetProgram()):
 			notice = "this worker has failed the admission test for a program; that is no fault, and it will be tested again"
@@ -73,7 +73,7 @@ func whyNoWork(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *pb.Capacity)
 func isNeeded(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *pb.Capacity) bool {
 	return l.MayWork(w) && l.MayYetNeed(w, func(program []byte) bool {
 		return w.Admitted(program) && slices.ContainsFunc(tests, func(test Test) bool {
-			return string(test.Job.GetProgram()) == string(program) && platform.Runs(c.GetPlatforms(), test.Job) && resources.ToRun(test.Job, c).Within(c)
+			return string(test.Job.GetProgram()) == string(program) && platform.Runs(c.GetPlatforms(), test.Job) && resources.Fits(test.Job, c)
 		})
 	})
 }

@@ -27,7 +27,7 @@ func (d *Conversation) stagings(l *ledger.Ledger, w *ledger.Worker, now time.Tim
 	c := d.capacity
 	for _, id := range d.Waves.batches() {
 		b := l.Batch(id)
-		if !b.NeedsStaging() || !l.MayStage(w) || !platform.Runs(c.GetPlatforms(), b.Shared) || !resources.ToRun(b.Shared, c).Within(c) {
+		if !b.NeedsStaging() || !l.MayStage(w) || !platform.Runs(c.GetPlatforms(), b.Shared) || !resources.Fits(b.Shared, c) {
 			continue
 		}
 		if !c.GetDraining() || slices.Contains(c.Staged, id) {

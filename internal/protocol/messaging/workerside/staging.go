@@ -104,8 +104,8 @@ func (a *Planner) matchStages(orders []*pb.Staging) {
 
 // planStages stages the most urgent batches that there is disk for. The attempts in hand come first.
 func (a *Planner) planStages() {
-	if len(a.stages) == 0 {
-		return
+	if !slices.ContainsFunc(a.stages, func(s *stage) bool { return !s.done || a.cfg.DiskBytes > 0 }) {
+		return // nothing is to be fetched, and nothing can have to make room
 	}
 	used := a.diskOfAttempts()
 	for _, s := range a.stages {
