@@ -78,7 +78,9 @@ func (n *Night) Declare(owner string, slots int) {
 
 // Interchange is `owner add --interchangeable`.
 func (n *Night) Interchange(owner string) {
-	n.Do(&ledgerpb.SetOwner{Name: owner, Interchangeable: new(true)})
+	if !n.Ledger().Owner(owner).GetInterchangeable() {
+		n.Do(&ledgerpb.SetOwner{Name: owner, Interchangeable: new(true)})
+	}
 }
 
 // Invite is `owner invite`.

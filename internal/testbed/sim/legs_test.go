@@ -55,7 +55,10 @@ func TestRunsOfDaysMeetTheirTarget(t *testing.T) {
 		t.Skip("needs -targets")
 	}
 	n := New(*seed)
+	n.RoutineReports = 15 * time.Second
 	runsOfDays(n)
+	account := watch(t, n, "days", time.Duration(float64(24*time.Hour) / *haste))
+	defer func() { t.Log(account) }()
 	r := finish(t, n, time.Duration(3**runsPerSlot*10*24*float64(time.Hour) / *haste))
 	if wantRight(t, r); r.Ratio() > 1.08 {
 		t.Error("the ratio is over 1.08")

@@ -165,6 +165,21 @@ func wantRight(t *testing.T, r Report) {
 	}
 }
 
+var useHugePages = func() {}
+
+// watch says at intervals how far a batch is, and keeps the night's account.
+func watch(t *testing.T, n *Night, batch string, every time.Duration) *Account {
+	began := time.Now()
+	n.Every(every, func() {
+		if b := ledger.ReadBatch(n.Store, batch); testing.Verbose() {
+			t.Logf("after %v, played in %v, %d of %d jobs have started and %d are open",
+				n.Now(), time.Since(began).Round(time.Second), b.Started, b.Jobs, len(n.Ledger().OpenJobs()))
+		}
+	})
+	n.Every(every/20, useHugePages)
+	return n.KeepAccount(every / 60)
+}
+
 func TestTargets(t *testing.T) {
 	if !*targetNights {
 		t.Skip("needs -targets")
@@ -184,12 +199,7 @@ func TestTargets(t *testing.T) {
 			n := New(*seed)
 			n.weather.loss, n.RoutineReports = 0.05, 15*time.Second
 			c.prepare(n)
-			n.Every(time.Hour, func() {
-				if b := ledger.ReadBatch(n.Store, "night"); testing.Verbose() {
-					t.Logf("after %v, %d of %d jobs have started and %d are open", n.Now(), b.Started, b.Jobs, len(n.Ledger().OpenJobs()))
-				}
-			})
-			account := n.KeepAccount(time.Minute)
+			account := watch(t, n, "night", time.Hour)
 			defer func() { t.Log(account) }()
 			r := finish(t, n, 72*time.Hour)
 			if wantRight(t, r); r.Ratio() > c.ratio {

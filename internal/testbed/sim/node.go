@@ -81,6 +81,8 @@ func (n *Night) addNode() *node {
 // never lags, and a large night costs half as much.
 func (n *node) sharesLedger() bool { return n.disk.store == nil }
 
+func (n *node) store() *Store { return cmp.Or(n.disk.store, n.Store) }
+
 // open returns the streams that it has now.
 func (n *node) open() []*stream {
 	return slices.DeleteFunc(slices.Clone(n.streams), func(s *stream) bool { return s == nil })
@@ -247,11 +249,7 @@ func (n *node) plan() {
 	for _, job := range untimed {
 		n.time(job)
 	}
-	store := n.disk.store
-	if n.sharesLedger() {
-		store = n.Store
-	}
-	plan := n.scheduler.Plan(store, n.now-n.plannedAt, n.clock().UnixMilli())
+	plan := n.scheduler.Plan(n.store(), n.now-n.plannedAt, n.clock().UnixMilli())
 	n.plannedAt = n.now
 	if len(plan) == 0 {
 		n.ringBy(&n.planAlarm, schedule.MaxTick, n.plan)

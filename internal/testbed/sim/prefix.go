@@ -52,10 +52,16 @@ func (w *Worker) sign(r *run) *pb.Prefix {
 	if r.Ran() < signAfter || w.home != nil {
 		return nil
 	}
+	if r.Step() < r.signsAt && r.signsAs == r.Player {
+		return r.prefix
+	}
 	f, signed := w.foresee(r), trace.Prefix(r.prefix.GetOutline()).Sections()
 	reached := signed
 	for reached < len(f.sections) && f.sections[reached].Last <= r.Step() {
 		reached++
+	}
+	if r.signsAt, r.signsAs = 0, r.Player; reached < len(f.sections) {
+		r.signsAt = f.sections[reached].Last
 	}
 	if reached > signed {
 		r.prefix = &pb.Prefix{Outline: f.hashes.Cut(reached)}

@@ -28,6 +28,8 @@ type run struct {
 
 	foresight *foresight
 	prefix    *pb.Prefix
+	signsAt   uint64 // the step at which that grows, unless it then has another player
+	signsAs   ledgertest.Player
 	shareAt   time.Duration // the age at which its next shared checkpoint is due
 	inherited *pb.Content
 	skipped   time.Duration // the part that other machines have made

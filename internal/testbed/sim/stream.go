@@ -104,7 +104,7 @@ func (s *stream) examine(a nodeside.Answer) {
 		return
 	}
 	n := s.node
-	finding, cost, err := n.examine(a.Task, a.Ask, a.Answer, n.ledger.Accused(n.disk.store, a.Ask), s.worker.Speed)
+	finding, cost, err := n.examine(a.Task, a.Ask, a.Answer, n.ledger.Accused(n.store(), a.Ask), s.worker.Speed)
 	if err != nil {
 		s.conversation.Dropped(a)
 		return
