@@ -139,7 +139,7 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 	s.staleJobs = nil
 	s.young = slices.ContainsFunc(queues, func(q *queue) bool { return s.isYoung(q) && q.hasWork() })
 
-	s.unhurried = longestSweepInterval * time.Duration(min(len(queues), 1))
+	s.unhurried = s.longestDelay() * time.Duration(min(len(queues), 1))
 	for _, q := range queues {
 		s.lookOut(store, q)
 		s.unhurried = min(s.unhurried, min(q.run, s.now-q.openedAt)/negligibleDelaysPerRun)
@@ -197,6 +197,16 @@ func (s *Scheduler) sweepInterval() time.Duration {
 	// A new leader has yet to hear from the fleet, and a new batch to be timed.
 	settled := min(settledSweeps*least, (s.now-s.unsettledAt)/settledSweeps, longestSweepInterval)
 	return max(briefRun/2, least, settled, negligible(s.meanRun), s.unhurried)
+}
+
+// longestDelay bounds the time between sweeps. A node that is down must be noticed well before its workers count as absent.
+func (s *Scheduler) longestDelay() time.Duration {
+	for _, heardAt := range s.nodeHeard {
+		if downAt := heardAt + nodeDownAfter; s.sweptAt <= downAt && downAt < s.now {
+			return longestSweepInterval
+		}
+	}
+	return longestCalmSweepInterval
 }
 
 // negligible returns a delay that does not matter beside a run of this length.

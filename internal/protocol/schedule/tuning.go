@@ -47,8 +47,10 @@ const (
 	mostAwake = 64
 	// A smaller fleet than this is ranked afresh each time.
 	leastToAmend = 1000
-	// However long the runs are, a node that is down must be noticed well before its workers count as absent.
+	// A node that is down must be noticed well before its workers count as absent.
 	longestSweepInterval = absentAfter / 4
+	// While no node is, runs of over 20 minutes can do with still fewer sweeps.
+	longestCalmSweepInterval = absentAfter
 	// A delay is negligible if this many of them would fit in a run.
 	negligibleDelaysPerRun = 256
 	// A search among waiting jobs gives up after this many.

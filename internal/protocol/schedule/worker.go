@@ -62,8 +62,11 @@ type worker struct {
 // An attempt is the ledger's record of one, and what the leader has seen of it.
 type attempt struct {
 	ledger.Held
-	worker  *worker
-	timing  *timing
+	worker *worker
+	timing *timing
+	// Its job's. Reading them there, for every heartbeat, costs three misses of the processor's cache.
+	work, cores float64
+
 	timed   bool // its run time is in its worker's pace
 	settled bool // its owner has been charged, if it came to nothing
 
@@ -203,6 +206,7 @@ func (s *Scheduler) matchAttempts(w *worker) {
 	for i, h := range w.Held {
 		if i == len(w.attempts) || w.attempts[i].Id != h.Id {
 			a := &attempt{Held: h, worker: w, timing: s.timing(h.Job), began: s.now, since: s.now, queuedFor: 2 * lead, settled: h.Refuted != nil || h.Verdict != 0}
+			a.work, a.cores = workOf(h.Job), cores(h.Job)
 			a.download.staged = h.Id >= s.firstGrant && slices.Contains(w.capacity.GetStaged(), h.Job.Batch)
 			if h.Id < s.firstGrant && h.State == ledger.Granted {
 				a.began = s.at(h.SinceMs)
@@ -229,7 +233,7 @@ func (s *Scheduler) refresh(w *worker) {
 	w.hasWide, w.wideRuns = false, w.wideRuns[:0]
 	w.used.Reset()
 	for _, a := range w.attempts {
-		load := w.load(a.timing, a.Job)
+		load := a.load()
 		if a.prefix != nil && !a.Late && !game.Refuted(a.Attempt) {
 			w.charge(charge{signed: load})
 		}
@@ -267,6 +271,14 @@ func (s *Scheduler) refresh(w *worker) {
 	}
 	slices.SortStableFunc(w.queue, func(a, b *attempt) int { return rank(a) - rank(b) })
 	s.list(w)
+}
+
+// load is [worker.load] for an attempt that it holds.
+func (a *attempt) load() float64 {
+	if a.cores == 1 && duration(cmp.Or(a.timing.typical, a.timing.referee)*a.work) >= lead {
+		return 1
+	}
+	return a.worker.load(a.timing, a.Job)
 }
 
 // count adds an attempt that has this long left to run.

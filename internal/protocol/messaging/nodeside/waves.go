@@ -49,6 +49,9 @@ type wave struct {
 	// How many have their turn now, how many wait, and how many of each party have had theirs or have it now.
 	fetching, waiting int
 	turns             map[string]int
+	// When those were last counted, and whether anybody has been told to wait since.
+	countedAt time.Time
+	refused   bool
 	// A party needs no more workers than there are jobs left.
 	jobsLeft int
 
@@ -103,6 +106,7 @@ func (v *Waves) ask(batch uint32, w *ledger.Worker, c *pb.Capacity, now time.Tim
 	// A worker keeps the turn that another node gave it.
 	p.turn = p.turn || done || slices.Contains(c.GetStaging(), batch)
 	p.done, p.heardAt, p.receivedBytes = done, now, c.GetReceivedBytes()
+	q.refused = q.refused || !p.turn
 	return p.turn
 }
 
@@ -132,8 +136,12 @@ func (v *Waves) Advance(l *ledger.Ledger, now time.Time) (workers []uint32, all 
 }
 
 func (q *wave) advance(l *ledger.Ledger, now time.Time) (workers []uint32) {
-	maps.DeleteFunc(q.places, func(_ uint32, p *place) bool { return now.Sub(p.heardAt) > placeLasts })
-	line := q.line(l)
+	var line []*place
+	// For most of a night nobody waits, and there is room for all who come. The counts are then in no hurry.
+	if q.refused || q.waiting > 0 || 2*q.fetching >= q.size || now.Sub(q.countedAt).Abs() > placeLasts {
+		maps.DeleteFunc(q.places, func(_ uint32, p *place) bool { return now.Sub(p.heardAt) > placeLasts })
+		line, q.countedAt, q.refused = q.line(l), now, false
+	}
 	if len(line) == 0 {
 		q.periodFrom, q.periodBytes, q.movedOnAt = now.Add(firstReports), 0, now
 	} else if q.tooSmall(now) {
