@@ -203,7 +203,7 @@ func (s *Scheduler) sweepInterval() time.Duration {
 func (s *Scheduler) longestDelay() time.Duration {
 	for _, heardAt := range s.nodeHeard {
 		if downAt := heardAt + nodeDownAfter; s.sweptAt <= downAt && downAt < s.now {
-			return longestSweepInterval
+			return 0
 		}
 	}
 	return longestCalmSweepInterval

@@ -214,3 +214,19 @@ func TestAJobEndsWithItsFinishThoughItsOpenerHasLeft(t *testing.T) {
 		t.Error(ledgertest.Describe(theJob(n)))
 	}
 }
+
+func TestAQuietNodeIsNoticedInSecondsThoughRunsTakeHours(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	away := n.AddMany(3, Machine{})[0]
+	n.Submit(Batch{Name: "a", Jobs: 20, Run: 3 * time.Hour})
+	n.Pass(4 * time.Hour)
+	away.Down()
+	for range 10 {
+		n.Pass(time.Second)
+		n.Scheduler().Hear(2, []*ledgerpb.Heartbeat{{Worker: away.Record().Id}})
+		if n.Pass(6 * time.Second); n.Scheduler().Present()[away.Record().Id] != 0 {
+			t.Fatal("the worker of a node that has been quiet for 6 s still counts as present")
+		}
+	}
+}
