@@ -18,7 +18,12 @@ func (w *worker) width(job *ledgerpb.Job) int { return resources.Slots(job.Spec,
 // turns returns how many times as long a job takes on w as with all its cores.
 func (w *worker) turns(job *ledgerpb.Job) float64 { return float64(resources.Turns(job.Spec, w.slots)) }
 
-func (a *attempt) turns() float64 { return a.worker.turns(a.Job) }
+func (a *attempt) turns() float64 {
+	if a.cores == 1 {
+		return 1
+	}
+	return a.worker.turns(a.Job)
+}
 
 func cores(job *ledgerpb.Job) float64 { return float64(resources.Cores(job.Spec)) }
 

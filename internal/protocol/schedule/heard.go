@@ -88,7 +88,12 @@ func barren(job *ledgerpb.Job, w *worker) (heirs int) {
 // outOfHeirs reports whether w's member has had its chances. A hostile one could otherwise use up a job's attempts.
 func outOfHeirs(job *ledgerpb.Job, w *worker) bool {
 	if w.owner.Interchangeable {
-		return barren(job, w) >= barrenInterchangeableHeirs || len(game.RecentAttempts(job)) >= game.MaxAttempts/2
+		most := barrenInterchangeableHeirs
+		// An heir must first redo the steps since the last checkpoint, and may be lost before it is past them.
+		if last := job.Attempts[max(len(job.Attempts)-barrenInterchangeableHeirs, 0):]; slices.ContainsFunc(last, func(a *ledgerpb.Attempt) bool { return a.Inherits != 0 && a.Prefix != nil }) {
+			most *= 2
+		}
+		return barren(job, w) >= most || len(game.RecentAttempts(job)) >= game.MaxAttempts/2
 	}
 	return barren(job, w) >= barrenHeirs
 }

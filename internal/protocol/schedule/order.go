@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -25,6 +26,11 @@ func PutInOrder(jobs []*ledgerpb.StagedJob, digest []byte) {
 		}
 	}
 	slices.SortStableFunc(jobs, func(a, b *ledgerpb.StagedJob) int {
-		return cmp.Or(cmp.Compare(b.RunMs, a.RunMs), cmp.Compare(guessedWork(b.Spec), guessedWork(a.Spec)), cmp.Compare(b.Spec.Steps, a.Spec.Steps))
+		return cmp.Or(cmp.Compare(timeToAllow(b), timeToAllow(a)), cmp.Compare(guessedWork(b.Spec), guessedWork(a.Spec)), cmp.Compare(b.Spec.Steps, a.Spec.Steps))
 	})
+}
+
+// timeToAllow is twice the declared length of a wide job, which waits for its slots, and may get too few of them.
+func timeToAllow(job *ledgerpb.StagedJob) int64 {
+	return min(job.RunMs, longest.Milliseconds()) * int64(min(resources.Cores(job.Spec), 2))
 }

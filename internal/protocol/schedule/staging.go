@@ -10,7 +10,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -94,7 +93,7 @@ func (s *Scheduler) slotTime(w *worker, a *attempt) time.Duration {
 		return 0
 	}
 	// Nobody knows to within the lead when a long executable will exit. A run that was queued behind it could wait for an hour.
-	if program.KindOf(a.Job.Spec) == program.Executable && a.timing.run(a.Job) > negligibleDelaysPerRun*time.Second {
+	if a.executable && a.timing.run(a.Job) > negligibleDelaysPerRun*time.Second {
 		return lead
 	}
 	return s.timeLeft(w, a)

@@ -208,8 +208,8 @@ func (s *Scheduler) seenRunning(a *attempt) time.Duration {
 // The steps of an executable do not say how many are to come. Once it has run for longer than
 // the referee or its worker's own finished runs would suggest, it is expected to need as long again as it is overdue.
 func (w *worker) claimedRun(a *attempt) (time.Duration, bool) {
-	if program.KindOf(a.Job.Spec) == program.Executable {
-		overdue := a.ran - duration(max(a.timing.referee, w.pace(a.timing).finished())*workOf(a.Job)*a.turns())
+	if a.executable {
+		overdue := a.ran - duration(max(a.timing.referee, w.pace(a.timing).finished())*a.work*a.turns())
 		return a.ran + overdue, overdue > 0 && a.timing.referee > 0
 	}
 	return scale(a.ran, float64(a.Job.Spec.Steps)/float64(max(a.step, 1))), a.step > 0 && a.ran >= briefRun/2
@@ -268,7 +268,7 @@ func (w *worker) currentPace(p *pace) (pace float64) {
 	pace = p.finished()
 	if i := slices.IndexFunc(w.queue, func(a *attempt) bool { return a.timing == p.timing }); i >= 0 {
 		if run, known := w.claimedRun(w.queue[i]); known {
-			pace = max(pace, float64(run)/workOf(w.queue[i].Job)/w.queue[i].turns())
+			pace = max(pace, float64(run)/w.queue[i].work/w.queue[i].turns())
 		}
 	}
 	return pace
@@ -333,7 +333,7 @@ func (s *Scheduler) timeLeft(w *worker, a *attempt) time.Duration {
 	if !a.started || !claimed && !a.timing.known() {
 		return run
 	}
-	if program.KindOf(a.Job.Spec) == program.Executable {
+	if a.executable {
 		return (run - a.ran - (s.now - a.since)).Abs()
 	}
 	return (scale(run, 1-a.share()) - (s.now - a.since)).Abs()

@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
@@ -66,6 +67,7 @@ type attempt struct {
 	timing *timing
 	// Its job's. Reading them there, for every heartbeat, costs three misses of the processor's cache.
 	work, cores float64
+	executable  bool
 
 	timed   bool // its run time is in its worker's pace
 	settled bool // its owner has been charged, if it came to nothing
@@ -206,7 +208,7 @@ func (s *Scheduler) matchAttempts(w *worker) {
 	for i, h := range w.Held {
 		if i == len(w.attempts) || w.attempts[i].Id != h.Id {
 			a := &attempt{Held: h, worker: w, timing: s.timing(h.Job), began: s.now, since: s.now, queuedFor: 2 * lead, settled: h.Refuted != nil || h.Verdict != 0}
-			a.work, a.cores = workOf(h.Job), cores(h.Job)
+			a.work, a.cores, a.executable = workOf(h.Job), cores(h.Job), program.KindOf(h.Job.Spec) == program.Executable
 			a.download.staged = h.Id >= s.firstGrant && slices.Contains(w.capacity.GetStaged(), h.Job.Batch)
 			if h.Id < s.firstGrant && h.State == ledger.Granted {
 				a.began = s.at(h.SinceMs)

@@ -230,3 +230,36 @@ func TestAQuietNodeIsNoticedInSecondsThoughRunsTakeHours(t *testing.T) {
 		}
 	}
 }
+
+func TestARunOutlastsThreeHeirsThatAreLostWhileTheyCatchUp(t *testing.T) {
+	for lost, wantsTrusted := range map[int]bool{3: false, 6: true} {
+		n := New(1)
+		n.AddTrusted(1)
+		addClouds(n, 2, 8, 1)
+		n.DeclareAll()
+		n.Submit(Batch{Name: "a", Jobs: 1, Run: time.Hour})
+		for _, w := range n.Fleet {
+			w.Shares = false
+		}
+		n.Pass(20 * time.Minute)
+		job := n.Ledger().Job(n.Ledger().OpenJobs()[0])
+		for range 1 + lost {
+			n.worker(job.Attempts[len(job.Attempts)-1].Worker).Down()
+			n.Pass(10 * time.Minute)
+		}
+		if finish(t, n, 8*time.Hour); slices.ContainsFunc(job.Attempts, game.Trusted) != wantsTrusted {
+			t.Errorf("with %d heirs lost: %s", lost, ledgertest.Describe(job))
+		}
+	}
+}
+
+func TestAWideJobStartsBeforeNarrowOnesThatAreALittleLonger(t *testing.T) {
+	n := New(1)
+	length := func(i int) time.Duration { return []time.Duration{3, 2, 5}[i] * time.Hour }
+	n.Submit(Batch{Name: "a", Jobs: 3, RunOf: length, DeclaredOf: length, CoresOf: func(i int) int { return []int{1, 4, 1}[i] }})
+	for i, want := range []string{"a2", "a1", "a0"} {
+		if job := ledger.ReadJob(n.Store, ledger.JobID{Batch: n.batches[0].id, Index: uint32(i)}); job.Name != want {
+			t.Errorf("job %d is %s, want %s", i, job.Name, want)
+		}
+	}
+}
