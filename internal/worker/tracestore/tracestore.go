@@ -29,7 +29,8 @@ const (
 // A Store is a directory of traces. It is safe for concurrent use, and holds no
 // file open between runs.
 type Store struct {
-	dir string
+	dir    string
+	unlink func(path string) error
 	// Frugal, if set before the first run, has files deleted as they are freed.
 	// A file that is written over stays as large as the largest trace it has held.
 	Frugal bool
@@ -73,7 +74,7 @@ type Trace struct {
 // been freed. It deletes whatever else is there. A directory that cannot be read
 // is as good as empty: if it cannot be written either, runs will say so.
 func Open(dir string) (*Store, []*Trace) {
-	s := &Store{dir: dir}
+	s := &Store{dir: dir, unlink: os.Remove}
 	entries, _ := os.ReadDir(dir)
 	var traces []*Trace
 	wanted := map[string]bool{}
@@ -164,13 +165,19 @@ func (s *Store) planSweep() {
 	}
 }
 
+// removing has a place for each deletion that is under way in this process. Each holds a thread for as long as the disk takes,
+// a worker can be told to free thousands of traces at once, and Go ends a process that cannot have another thread.
+var removing = make(chan struct{}, 8)
+
 // remove deletes in the background. A file that stays is found by the next Open.
 func (s *Store) remove(f file) {
 	s.removals.Go(func() {
-		os.Remove(s.path(f.name))
+		removing <- struct{}{}
+		defer func() { <-removing }()
+		s.unlink(s.path(f.name))
 		if f.saved {
-			os.Remove(s.path(f.name) + bookmarkSuffix)
-			os.Remove(s.path(f.name) + snapshotSuffix)
+			s.unlink(s.path(f.name) + bookmarkSuffix)
+			s.unlink(s.path(f.name) + snapshotSuffix)
 		}
 	})
 }
