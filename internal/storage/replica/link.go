@@ -186,7 +186,7 @@ func (l *link) call(ctx context.Context, q *request, body func(io.Writer) error)
 	answer, err := l.client.Call(ctx, q, body)
 	if err == nil {
 		if l.rival.Store(answer.Rival); watch != nil && answer.Rival {
-			watch.Meet(answer.Milestone)
+			l.replica.meetUnlessStopped(answer.Milestone)
 		}
 		l.replica.learnSeats(answer.Seats)
 	}

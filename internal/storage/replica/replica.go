@@ -119,7 +119,10 @@ type Replica struct {
 	ctx        context.Context // ends when the node stops
 	stop       context.CancelCauseFunc
 	background sync.WaitGroup
-	close      func() error
+
+	meeting     sync.RWMutex // is shared by the calls of [Watch.Meet]
+	meetsNobody bool
+	close       func() error
 
 	applying   sync.RWMutex // guards the state machine and the rest of this group
 	machine    StateMachine
@@ -307,6 +310,9 @@ func (r *Replica) shutDown() error {
 	r.background.Wait()
 	r.stopRaft()
 	r.hangUp()
+	r.meeting.Lock()
+	r.meetsNobody = true
+	r.meeting.Unlock()
 	r.applying.Lock()
 	r.unreadable = ErrClosed
 	r.applying.Unlock()

@@ -20,7 +20,7 @@ func (r *Replica) meetCaller(q *request) (milestone string, rival bool) {
 		return "", false
 	}
 	milestone = r.cfg.Watch.MilestoneForRivals()
-	r.cfg.Watch.Meet(q.Milestone)
+	r.meetUnlessStopped(q.Milestone)
 	return milestone, true
 }
 
@@ -30,4 +30,13 @@ func (r *Replica) PeerServes(ctx context.Context) bool {
 		answer, err := l.report.do(ctx)
 		return err == nil && answer.Report.Serving && answer.Report.History == r.History()
 	})
+}
+
+// meetUnlessStopped is needed because the watch reads the ledger, and an answer can arrive after [Replica.Close] has closed that.
+func (r *Replica) meetUnlessStopped(milestone string) {
+	r.meeting.RLock()
+	defer r.meeting.RUnlock()
+	if !r.meetsNobody {
+		r.cfg.Watch.Meet(milestone)
+	}
 }
