@@ -1,0 +1,31 @@
+# Tests that were changed after 6db983a2
+
+## The night of scripts failed by chance
+
+`TestANightOfScriptsSurvivesALiarAFlipAndAKilledLeader` failed once under the race detector: a job ended as both-wrong at step 1.
+Its liar and its flipper had different owners, so they could be drawn as a pair. Each drew its step from the job's content, which has a temporary path in it.
+A run has 32 steps, so one such pair in 32 went wrong in one step. With both set to step 1, the job ends in the same words, and the two verdicts are theirs.
+
+The failed run kept no verdicts, so this is an inference. Step 1 is no likelier than any other, which made us suspect that the referee or an honest worker gets that step of a script wrong.
+So we put the flip in step 1 and the lie in the last, with and without the detector. All 17 verdicts named a cheat at its own step, and eight of them were for step 1.
+
+## Changes
+
+| test | chance of a failure before | change | why it is as strict |
+| --- | --- | --- | --- |
+| the night of scripts | About one in 32 for each time that the cheats met. | The flip is in step 1, and the lie in the last. It waits for both misdeeds, and not only the lie, before it kills the leader. | The checks are the same. The cheats may still be paired. **It is narrower in one way:** neither goes wrong in the middle of a run. The dashboard's test still has a both-wrong job. |
+| `legs.txtar` | One delivery in 16 is sampled, and a leg of 500 steps has few stretches. We estimate up to 1% a run. The script would then have waited for a job that cannot be accepted. | The colluders get up to three batches, and the trusted pool is drained meanwhile, as in `audit.txtar`. | Their success is only the set-up. The audit, the alarm's leg and the withheld output are checked as before. The script passed after a batch in which we had them refuted. |
+| waits of `testbed/local`, and `until` in scripts | Under the detector the night of scripts took about 100 s, and one wait may take 120. | They wait three times as long under the detector. | CI runs the same tests without the detector, and there the limits are unchanged. |
+| `TestWhatEachReleaseStoredOpensWhole` | None. Under the detector, one release had not ended after 90 s, and they took turns. | The releases are opened side by side. | Each has its own folder, bucket and ports, and the script is the same. |
+
+## Chances that are left
+
+These are estimates from reading, and none was seen here.
+
+| test | chance |
+| --- | --- |
+| the demo | Its two cheats go wrong in one step once in 20,000 times that they meet. |
+| colluders that get one try, in the coordinator's, Python's and the browser's tests, and in the scripts of fixed bugs | A sample catches about one job in 12,000. |
+| `TestRealPrograms` | A random flipped bit may make a run endless, and there is then no verdict. That would fit [its one unexplained failure](unexplained.md). We do not know the odds. |
+| `waiting.txtar` | A command must say why it waits between 2 and 5 s after it has submitted. |
+| downloads | CI tries Debian's, Go's and npm's packages only as often as their own clients do. |
