@@ -4,7 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"math"
+	mathrand "math/rand/v2"
 	"os/exec"
 	"slices"
 	"strings"
@@ -84,11 +84,14 @@ func TestAChildOfAScriptGetsTheLabsSettingOrFails(t *testing.T) {
 }
 
 func TestANightOfScriptsSurvivesALiarAFlipAndAKilledLeader(t *testing.T) {
-	const lastStep = math.MaxInt32 // a cheat takes any step past the exit for that of the exit
 	d := newDeskOf(t, 3).hire("", "ada")
 	cheats := map[string]*local.Process{}
 	// The two may be drawn as a pair. If they then went wrong in one step, their job would rightly end as both-wrong.
-	for misdeed, step := range map[string]int{"lie": lastStep, "flip": 1} {
+	// A run has about 32 steps, and a cheat takes any later one for the last.
+	steps, first := []int{1 + mathrand.IntN(8), 9 + mathrand.IntN(28)}, mathrand.IntN(2)
+	for i, misdeed := range []string{"lie", "flip"} {
+		step := steps[i^first]
+		t.Logf("the %s is in step %d", misdeed, step)
 		worker, err := d.AddWorker(t.Context(), local.Worker{Name: misdeed, Owner: misdeed, Slots: 1, Misbehave: fmt.Sprintf("%s:step=%d", misdeed, step)})
 		d.must(err)
 		cheats[misdeed] = worker
@@ -108,6 +111,9 @@ func TestANightOfScriptsSurvivesALiarAFlipAndAKilledLeader(t *testing.T) {
 	d.must(err)
 	leader.Kill()
 	d.hire("", "bob")
+	if run.status() != 0 {
+		t.Log(d.sh(0, "twinstep verdicts"))
+	}
 	run.exits(0)
 	for member := range members {
 		d.equalsNative(member + 1)

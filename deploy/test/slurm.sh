@@ -54,10 +54,11 @@ sleep 1
 scancel "$doomed"
 
 # The node's own pool is drained, so these replays can end only on a worker that trusted.sh rents.
+# That worker must stay idle for long enough to be drained, even on a busy machine.
 twinstep workers drain referee/node-1
 (umask 077 && twinstep owner add replayers --slots 0 >replayers.token)
 TRUSTED_WITHIN=1 TRUSTED_MAX_NODES=2 TRUSTED_EVERY=1 TRUSTED_LINGER=1 \
-	"$repository/deploy/slurm/trusted.sh" replayers replayers.token --nodelist=n4 --output 'trusted-%j.log' >trusted.log 2>&1 &
+	"$repository/deploy/slurm/trusted.sh" replayers replayers.token --nodelist=n4 --output 'trusted-%j.log' -- --idle-exit 10s >trusted.log 2>&1 &
 twinstep sweep ocean 'nx=16 ny=16 seed={31..35} wind=100' --steps 200000 >replayed.jsonl
 twinstep submit replayed.jsonl --batch replayed --trusted-share 1
 check_outputs replayed replayed.jsonl

@@ -34,8 +34,10 @@ left=$(find store/versioned versions -type f -size +100k | wc -l)
 against "$versity/locked" 'true false false true true' -test.run 'Probe|AnyStore'
 if command -v weed >/dev/null; then
 	echo '{"identities": [{"name": "test", "credentials": [{"accessKey": "test", "secretKey": "'$secret'"}], "actions": ["Admin"]}]}' >weed.json
+	# By default its ports for gRPC would be among those that other tests draw.
 	weed server -dir weed -ip 127.0.0.1 -ip.bind 127.0.0.1 -master.peers none -master.telemetry=false -master.volumeSizeLimitMB 100 -volume.max 20 \
 		-master.port $((port + 2)) -volume.port $((port + 3)) -filer.port $((port + 4)) -volume.minFreeSpace 0 \
+		-s3.port.grpc $((port + 5)) -master.port.grpc $((port + 6)) -volume.port.grpc $((port + 7)) -filer.port.grpc $((port + 8)) \
 		-s3 -s3.port $((port + 1)) -s3.port.iceberg 0 -s3.config weed.json >weed.log 2>&1 &
 	eventually put "$seaweed/plain"
 	against "$seaweed/plain" 'true false false false false' -test.run 'Probe|AnyStore|Forty|LearnsItsPlaces'

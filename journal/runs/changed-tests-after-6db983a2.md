@@ -8,15 +8,19 @@ A run has 32 steps, so one such pair in 32 went wrong in one step. With both set
 
 The failed run kept no verdicts, so this is an inference. Step 1 is no likelier than any other, which made us suspect that the referee or an honest worker gets that step of a script wrong.
 So we put the flip in step 1 and the lie in the last, with and without the detector. All 17 verdicts named a cheat at its own step, and eight of them were for step 1.
+The test now prints the verdicts if it fails in that way.
 
 ## Changes
 
 | test | chance of a failure before | change | why it is as strict |
 | --- | --- | --- | --- |
-| the night of scripts | About one in 32 for each time that the cheats met. | The flip is in step 1, and the lie in the last. It waits for both misdeeds, and not only the lie, before it kills the leader. | The checks are the same. The cheats may still be paired. **It is narrower in one way:** neither goes wrong in the middle of a run. The dashboard's test still has a both-wrong job. |
+| the night of scripts | About one in 32 for each time that the cheats met. | The test draws two different steps. It waits for both misdeeds, and not only the lie, before it kills the leader. | The checks are the same. The cheats may still be paired, and either may go wrong in any step. Each now has one step for all of its jobs. The dashboard's test still has a both-wrong job. |
 | `legs.txtar` | One delivery in 16 is sampled, and a leg of 500 steps has few stretches. We estimate up to 1% a run. The script would then have waited for a job that cannot be accepted. | The colluders get up to three batches, and the trusted pool is drained meanwhile, as in `audit.txtar`. | Their success is only the set-up. The audit, the alarm's leg and the withheld output are checked as before. The script passed after a batch in which we had them refuted. |
 | waits of `testbed/local`, and `until` in scripts | Under the detector the night of scripts took about 100 s, and one wait may take 120. | They wait three times as long under the detector. | CI runs the same tests without the detector, and there the limits are unchanged. |
 | `TestWhatEachReleaseStoredOpensWhole` | None. Under the detector, one release had not ended after 90 s, and they took turns. | The releases are opened side by side. | Each has its own folder, bucket and ports, and the script is the same. |
+| the ports of the Python and browser tests | They could take the ports of a node that was down, or lose theirs. | They claim a block as the Go tests do. | No check has changed. |
+| `deploy/test/stores.sh` | SeaweedFS took four ports among those that other tests draw. | They are now in the script's own range. | No check has changed. |
+| `deploy/test/slurm.sh` | The rented worker left after 3 s with no work, and had to be drained before that. | It stays for 10 s. | It must still be drained, leave and be removed. The idle time that `trusted.sh` chooses by itself is no longer the one in use. |
 
 ## Chances that are left
 

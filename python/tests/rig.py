@@ -13,11 +13,12 @@ ROOT = Path(__file__).resolve().parents[2]
 _TIMEOUT_S = 120
 
 
-def _free_addresses(count):
-    """A node uses ten ports. These lie below those that the kernel hands out."""
+def _free_addresses(count, add_cleanup):
+    """A node has ten ports, below those that the kernel hands out. As in the Go tests, listening on the last claims them."""
     addresses = []
     for port in random.sample(range(10_000, 30_000, 10), 1000):
         try:
+            add_cleanup(socket.create_server(("127.0.0.1", port + 9)).close)
             with socket.create_server(("127.0.0.1", port)), socket.create_server(("127.0.0.1", port + 1)):
                 addresses.append(f"127.0.0.1:{port}")
         except OSError:
@@ -46,7 +47,7 @@ class Rig:
         self.dir = Path(directory.name)
         self.binary = self.dir / "twinstep"
         subprocess.run(["go", "build", "-o", self.binary, "./cmd/twinstep"], cwd=ROOT, check=True)
-        self.addresses, self.nodes, self.token = _free_addresses(nodes), {}, ""
+        self.addresses, self.nodes, self.token = _free_addresses(nodes, add_cleanup), {}, ""
         self.run("init", "keys", "--nodes", ",".join(["127.0.0.1:1", *self.addresses[1:]]))  # an address that the cluster has left
         self.run("cluster", "nodes", "keys", ",".join(self.addresses))
         self.token = (self.dir / "keys/admin.token").read_text()

@@ -19,10 +19,12 @@ export async function until(what, done) {
 }
 
 // freeAddress returns one whose port is free, as are the nine after it. They lie
-// below the ports that the kernel hands to outgoing connections.
+// below the ports that the kernel hands to outgoing connections. As in the Go tests, it goes on
+// listening on the last, so that no other test takes them while their node is down.
 async function freeAddress(taken) {
   const free = (port) => new Promise((resolve) => {
-    const server = createServer().on("error", () => resolve(false)).listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+    const server = createServer().unref().on("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => (port % 10 === 9 ? resolve(true) : server.close(() => resolve(true))));
   });
   for (;;) {
     const port = 10 * (1000 + Math.floor(Math.random() * 2000)), address = `127.0.0.1:${port}`;
