@@ -112,6 +112,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | decision | what decided it |
 | --- | --- |
 | [A large fleet is given a pace](herd.md) | Without it, 30,000 workers lost 111,020 streams in one batch. With it they lose none. |
+| [thread-limit](thread-limit.md) | A process deletes eight traces at a time. |
 | [A worker asks its cloud for notices, at an address that it is given](notices.md) | By argument. |
 | [Trusted workers are rented by a script](trusted-on-demand.md) | By argument. 393 jobs had queued for three slots. |
 | [A worker follows its cluster's version, by a key that is not on the nodes](following.md) | By argument. |
