@@ -54,3 +54,27 @@ Marks of one byte with no sums would still be 8 GB, and would name a step too la
 
 Above all, it could convict nobody. A step function may keep state in a `SAVE` variable, and only the accused's own repeat of its run can rule that out. The root is refuted, the worker is exposed and its results are recalled without the step.
 So a silent liar in a step function keeps its range. A lab that needs the step can submit its model as an executable.
+
+## Verdicts that come late, or never
+
+In [an independent check](runs/promises-of-legs-and-ranks.md), 3 of the last 17 runs broke a rule on naming. We found four causes by reading the code. **The fix was built, but is not in this release.**
+
+| what happens | why | the fix |
+| --- | --- | --- |
+| A batch looks whole for minutes, and then comes a verdict with new recalls. | `settle` names a liar only in a job that is idle. The liar's own question has to time out first. | Name it once only late answers are missing, so that the entry which decides the job also opens the audit. A witness puts its dispute aside, as in `callWitness`. |
+| The trusted witness's node fails, and the liar keeps its range. | A job has one audit, and `lacksWitness` counts a silent trusted witness as heard. | Replace a lost witness, until the job has four trusted roots. |
+| A recall of the same job takes the audit's place. | We held that the recall's run is an opponent too. It is in a dispute, but only a trusted run can be a witness. | `settleRecall` clears `OpponentFrom`, so that the audit comes afterwards. |
+| The job has inherited an alarm. | Jobs with alarms are never audited. | Audit them, but for legs, whose start may be gone. |
+
+With the fix, a new test of each cause passed. So did the four searches, 10,000 simulated nights of faults, and one run of `storm`, which held every rule.
+The thorough tests of the ledger, its 10,000 seeds of random entries and the planted bugs were each cut off after 700 s, on an overloaded machine.
+And `testdata/files.txtar` waits to see "refuted in steps", which a prompt verdict may replace before the test looks. There was no time left to settle those, so we left the fix out.
+
+Four other things that the check reports stay as they are.
+
+| | why |
+| --- | --- |
+| A lie from before an upgrade gets no verdict and no alarm. | Today's rules may give an honest job another output, so a difference proves nothing. The result is blocked, and `wait` exits 3. An alarm would be false for every honest job that the upgrade changed. |
+| A step function's colluders, with no trace left, get no verdict. | It would take the claims above, and could still convict nobody. |
+| A harmless false leg alarms a right output. | The later legs began from a false state. Only running them all again shows that it did no harm, and that is what `retry` does. |
+| Honest drift in mid-run recalls results. | A liar can feign it byte for byte. |
