@@ -57,7 +57,10 @@ func (s *Scheduler) grantToHeir(w *worker) bool {
 
 // worthInheriting reports whether w's run is likely to spare a replay, without holding up the batch.
 func (s *Scheduler) worthInheriting(q *queue, job *ledgerpb.Job, w *worker) bool {
-	if !s.canReplay(job) {
+	// That a machine is leaving comes with its heartbeat, which the log can overtake. It would use up its own run's heirs meanwhile.
+	if n := len(job.Attempts); w.owner.Interchangeable && n > 0 && job.Attempts[n-1].Worker == w.Id && s.now-s.at(job.Attempts[n-1].SinceMs) < heartbeatLag {
+		return false
+	} else if !s.canReplay(job) {
 		return barren(job, w) < barrenHeirsWithNoReplay
 	} else if outOfHeirs(job, w) {
 		return false

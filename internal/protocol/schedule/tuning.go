@@ -129,6 +129,8 @@ const (
 	// A member gets no more heirs after this many in a row that added nothing: one machine, an interchangeable owner, and
 	// either of them if no trusted worker could run the job.
 	barrenHeirs, barrenInterchangeableHeirs, barrenHeirsWithNoReplay = 1, 3, 15
+	// A heartbeat reaches the leader at most this long after what its report has had logged, unless a node is in trouble.
+	heartbeatLag = time.Second
 	// A run is finished, and not replayed, if that spares at least this share of it, and this share of the time to handle its state.
 	leastSignedShare, leastShareOfHandling = 1.0 / 16, 1.0 / 8
 	// A finish is given up after this many times the time of a whole run.
