@@ -50,6 +50,12 @@ func (d *desk) equalsNative(member int) {
 ./run.sh %[1]d >stdout 2>stderr; rm box run.sh input.nml.in; diff -r . ../lab/runs/%[1]d`, member))
 }
 
+// clusterLacks fails if any file of the nodes or the workers has a text. They are running, so a file may go while it is searched for.
+func (d *desk) clusterLacks(text string) {
+	d.t.Helper()
+	d.sh(0, "test -d ../cluster && ! { LC_ALL=C grep -rl '"+text+"' ../cluster 2>&1 || true; } | grep -v 'No such file or directory$'")
+}
+
 func TestAScriptNeedsNoFlagForTheProgramsThatItsTrialNeverReaches(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, strings.Replace(runScript, "day < 3000", "day < 5000", 1))
@@ -63,7 +69,7 @@ func TestAScriptNeedsNoFlagForTheProgramsThatItsTrialNeverReaches(t *testing.T) 
 		t.Errorf("it took %d batches:\n%s", len(d.batches()), said)
 	}
 	d.equalsNative(2)
-	d.sh(1, "grep -rq 'a diary of the lab' ../cluster")
+	d.clusterLacks("a diary of the lab")
 }
 
 func TestAChildOfAScriptGetsTheLabsSettingOrFails(t *testing.T) {
@@ -80,7 +86,7 @@ func TestAChildOfAScriptGetsTheLabsSettingOrFails(t *testing.T) {
 			t.Errorf("three members should have failed by name:\n%s", said)
 		}
 	}
-	d.sh(1, "grep -rq fifty-knots ../cluster")
+	d.clusterLacks("fifty-knots")
 }
 
 func TestANightOfScriptsSurvivesALiarAFlipAndAKilledLeader(t *testing.T) {

@@ -56,7 +56,7 @@ func TestAJobHasAllOfAnImageAndNothingElse(t *testing.T) {
 	if said := d.sh(2, execInto+"keys --root ../image -- tides '/opt/{neap,key}'"); !strings.Contains(said, "keys or tokens") {
 		t.Errorf("a job that opens a key:\n%s", said)
 	}
-	d.sh(1, "grep -rq hunter2-of-the-image ../cluster")
+	d.clusterLacks("hunter2-of-the-image")
 	again := d.blobsOver(40 << 20)
 	for path, info := range again {
 		if !os.SameFile(fetched[path], info) || len(again) != 3 {
