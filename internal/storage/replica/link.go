@@ -181,7 +181,7 @@ func (l *link) call(ctx context.Context, q *request, body func(io.Writer) error)
 	q.Seats, q.Sent, q.Heard = l.replica.seats(), l.replica.now(), time.Duration(l.heard.Load())
 	watch := l.replica.cfg.Watch
 	if watch != nil && l.rival.Load() {
-		q.Milestone = watch.MilestoneForRivals()
+		q.Milestone = l.replica.milestoneUnlessStopped()
 	}
 	answer, err := l.client.Call(ctx, q, body)
 	if err == nil {

@@ -120,7 +120,7 @@ type Replica struct {
 	stop       context.CancelCauseFunc
 	background sync.WaitGroup
 
-	meeting     sync.RWMutex // is shared by the calls of [Watch.Meet]
+	meeting     sync.RWMutex // is shared by the calls to the [Watch]
 	meetsNobody bool
 	close       func() error
 

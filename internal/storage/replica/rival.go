@@ -19,7 +19,7 @@ func (r *Replica) meetCaller(q *request) (milestone string, rival bool) {
 	if own := r.History(); r.cfg.Watch == nil || own == "" || q.History == "" || q.History == own {
 		return "", false
 	}
-	milestone = r.cfg.Watch.MilestoneForRivals()
+	milestone = r.milestoneUnlessStopped()
 	r.meetUnlessStopped(q.Milestone)
 	return milestone, true
 }
@@ -39,4 +39,13 @@ func (r *Replica) meetUnlessStopped(milestone string) {
 	if !r.meetsNobody {
 		r.cfg.Watch.Meet(milestone)
 	}
+}
+
+func (r *Replica) milestoneUnlessStopped() string {
+	r.meeting.RLock()
+	defer r.meeting.RUnlock()
+	if r.meetsNobody {
+		return ""
+	}
+	return r.cfg.Watch.MilestoneForRivals()
 }
