@@ -64,7 +64,11 @@ func TestADownloadLeavesWhatAnotherHasSavedMeanwhile(t *testing.T) {
 	node, dir := nodes[0], t.TempDir()
 	node.accept(t, "job", large(1))
 	blobs := node.blobs
+	var fetches atomic.Int32
 	node.blobs = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if fetches.Add(1) == 2 {
+			t.Error("it fetched the output again, though that was in the folder")
+		}
 		os.WriteFile(filepath.Join(dir, "job"), large(1), 0o666)
 		blobs.ServeHTTP(w, r)
 	})

@@ -52,7 +52,7 @@ func (f *Folder) makeRoomFor(r *pb.JobResult) error {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if holds(path, r.Result) {
-		return fs.ErrExist
+		return &fs.PathError{Op: "save", Path: path, Err: fs.ErrExist} // any other kind would be blamed on the node, and tried again
 	}
 	return f.MoveAside(r.Name)
 }
