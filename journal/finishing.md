@@ -87,6 +87,14 @@ and a new leader. An opener that refuses falls silent, and is charged as for any
 - **A finish's estimated length fed on itself,** and a job that was longer than its trial went to a replay without waiting for its opening.
 - **Long checks ahead of short runs** gained nothing in a fortieth of the large night: the 160th job from the end was done after 30,144 s, against 30,282 s. The commit is "Try long checks ahead of shorter runs".
 
+## A leaving machine is not its own heir
+
+A machine that gets SIGTERM gives its run back, and says that it is leaving. The first goes through the log and the second with a heartbeat, so the leader could learn of the lost run first.
+The leaver then looked like a machine of the same owner with a free slot, and was given the heir. It gave that back, and the next. After three heirs that sign nothing a run gets no more, so it fell to a trusted worker.
+
+Since 216f4dec, the machine of an interchangeable owner that had a job's latest attempt is not given its heir for one second (`heartbeatLag`). Other machines can have it at once.
+That is a wait and no guarantee: a heartbeat that is later still costs trusted work as before, and never a wrong result. The commit has no test of its own, and records no other option.
+
 ## Why `Miss` stays
 
 We looked again at deleting it. `Close` gives up on an attempt, and is the only command that does. `Miss` gives up on nothing: the run goes on, and its root counts when it comes.

@@ -230,3 +230,31 @@ To hold the disputes, the drill raises the timeout for an answer so far that not
 
 Five batches of 50 jobs, submitted one by one behind the full night on 32 workers, took 1.73, 1.59, 1.65, 1.71 and 2.01 s from `submit`
 until `wait` returned. A bare run took 0.37 s of CPU meanwhile, so the target of 5 run times and 1 s was 2.83 s.
+
+## Large states and long runs
+
+All were taken on one busy 32-core machine, on loopback.
+
+**States of 256 MiB**, in a WebAssembly program, through disputes and acceptance on three nodes:
+
+    go test ./cmd/twinstep -run LargeStates -v -state-mib 256
+
+| | measured | if every delivery opens two states (normally one in 16 does) |
+| --- | --- | --- |
+| the peak memory of a worker with one slot, and of its children | 829 MB | 1,100 MB |
+| for comparison: 4 states and 100 MB | 1,174 MB | 1,174 MB |
+| the peak memory of a coordinator | 1,422 MB | 1,642 MB |
+| the median time of a small batch meanwhile | 58 ms | 79 ms |
+
+**A night in real time**, with 3,000 workers on runs of 5 to 7 minutes. A tenth of them are killed with SIGKILL and come
+back, and all coordinators are down for 2 minutes:
+
+    twinstep drill rehearsal
+
+It takes 16 minutes. In one such run, 6,000 runs began and none was thrown away. All 300 that were interrupted resumed,
+keeping 2 min 42 s each on average. The three coordinators used 0.68 cores in all, 2.3 in their busiest 5 s, and at most
+260 MB each.
+
+## The peak rate
+
+With jobs of a millisecond, three nodes and 3,000 workers on one idle VM of 32 cores made 5,798, 6,018 and 6,134 a second, at `443238a` (`twinstep drill load --workers 3000 --jobs 200000`). That was before workers synced each trace.

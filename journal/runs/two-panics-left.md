@@ -15,7 +15,7 @@ We did not find out whether those starts had a compaction due. The other way is 
 
 An independent check saw `panic: the node is shutting down` in `old_majority_running`, where the node should exit 2.
 A shared call to another node outlives `Replica.Close`. If its answer is of another history, `link.call` gives that to `Watch.Meet`, which reads the closed ledger.
-The fix that we drafted calls the watch only while the node runs, under a lock that `Close` waits for.
+The fix that we drafted calls the watch only while the node runs, under a lock that `Close` waits for. This one was mended after all, in f4b2eb2d and 2b59680d.
 
 ## Also not done
 
