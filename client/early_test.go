@@ -10,9 +10,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 func TestOutputsAreFetchedDuringTheWaitAndNamedOnlyAfterIt(t *testing.T) {
+	long.Test(t)
 	errGaveUp := errors.New("the wait failed")
 	for name, waitErr := range map[string]error{"to the end": nil, "in vain": errGaveUp} {
 		t.Run(name, func(t *testing.T) {

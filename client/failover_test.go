@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 func readOnce(ctx context.Context, c *Client) error {
@@ -138,6 +139,7 @@ func TestALongTransferThatBreaksGoesOnThoughOthersBrokeBefore(t *testing.T) {
 }
 
 func TestGivingUpSaysWhatEachNodeSaid(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c, nodes := fakeCluster(t, 3)
 	nodes[0].refuse = always(connect.CodeUnavailable, "no leader")

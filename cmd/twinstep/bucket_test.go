@@ -191,6 +191,7 @@ func TestARestoredNodeIsRecoveringUntilTheBucketHasItsBlobs(t *testing.T) {
 }
 
 func TestAClusterThatGetsABucketAndNewMachinesInTurnKeepsItsBlobs(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	s.run("large", blobSide)
 	bucket := s.newBucket()
@@ -251,6 +252,7 @@ func TestANodeThatHadABucketDoesNotStartWithoutOne(t *testing.T) {
 }
 
 func TestANewMachineWhoseFileLacksTheBucketDoesNotJoin(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	bucket, node := s.giveBucket(), s.Coordinators[0]
 	s.startEveryNode()

@@ -59,6 +59,7 @@ func TestANoteFromAFastClockDoesNotHideOneThatWasWrittenWhileItsFolderWasAway(t 
 }
 
 func TestANoteFromBeforeARestoreDoesNotStopTheRestoredDiskWhenItsFolderReturns(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	node, unmount, mount := s.withVolume()
 	s.must(unmount(), node.Start(), s.write(s.Client))
@@ -73,6 +74,7 @@ func TestANoteFromBeforeARestoreDoesNotStopTheRestoredDiskWhenItsFolderReturns(t
 }
 
 func TestTheListsOfRevokedTokensInAllFoldersAreJoinedAndCopiedToEach(t *testing.T) {
+	long.Test(t)
 	for _, left := range []string{"both", "volume", "new volume", "configuration"} {
 		t.Run(left, func(t *testing.T) {
 			s := newSite(t, 1)
@@ -211,6 +213,7 @@ func TestKnownBugAMajorityThatReachesNoRestoredNodeConfirmsAWrite(t *testing.T) 
 }
 
 func TestAMajorityThatMissedARestoreStopsWhenItReachesTheRestoredNode(t *testing.T) {
+	long.Test(t)
 	s := restoredBeside(t, true)
 	err := s.Until(t.Context(), "an old node to stop", func() (bool, error) { return false, nil })
 	if !strings.Contains(err.Error(), "another ledger") {
@@ -333,10 +336,12 @@ func TestTheBucketShowsThatMachinesAreImagesFromBeforeARestore(t *testing.T) {
 }
 
 func TestAnImageFromBeforeARestoreStopsForACallerWhoHasSeenTheRestoredCluster(t *testing.T) {
+	long.Test(t)
 	showAnImageTheMarkOfARestore(t, false)
 }
 
 func TestARestartDoesNotTakeTheProofOfARestoreOutOfTheNextMark(t *testing.T) {
+	long.Test(t)
 	showAnImageTheMarkOfARestore(t, true)
 }
 

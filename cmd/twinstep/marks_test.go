@@ -86,6 +86,7 @@ func TestALoneNodeOnAnOldDiskStopsWhenAClientShowsItThat(t *testing.T) {
 }
 
 func TestAWorkerStopsALoneNodeOnAnEmptyDiskAndGoesOnWithTheRightOne(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.run("monday", smallSide)
 	node := s.Coordinators[0]
@@ -99,6 +100,7 @@ func TestAWorkerStopsALoneNodeOnAnEmptyDiskAndGoesOnWithTheRightOne(t *testing.T
 }
 
 func TestOnlyTrueProofOfALossStopsALoneNode(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.run("monday", smallSide)
 	s.north.Kill()
@@ -125,6 +127,7 @@ func TestOnlyTrueProofOfALossStopsALoneNode(t *testing.T) {
 }
 
 func TestThreeNodesThatAllHaveOldOrEmptyDisksConfirmNothingUntilTheOperatorDecides(t *testing.T) {
+	long.Test(t)
 	for disks, spoil := range map[string]func(*local.Process) error{"old": (*local.Process).RollBack, "empty": (*local.Process).Wipe} {
 		t.Run(disks, func(t *testing.T) {
 			s := newSite(t, 3)

@@ -58,6 +58,7 @@ func (s *site) awaitRefusal(why string) {
 }
 
 func TestNodesThatAllHaveOldOrEmptyDisksServeNobodyUntilTheOperatorDecides(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		nodes int
 		spoil func(*local.Process) error
@@ -124,6 +125,7 @@ func TestEmptyDisksOnNewMachinesFoundNoClusterWhoseFilesAreOld(t *testing.T) {
 }
 
 func TestACopyFromBeforeTheClusterGrewServesNobodyOnTheSameMachine(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.north.Kill()
 	s.south.Kill()
@@ -146,6 +148,7 @@ func TestACopyFromBeforeTheClusterGrewServesNobodyOnTheSameMachine(t *testing.T)
 }
 
 func TestTheDisksFromBeforeARestoreServeOnlyUntilTheRestoredClusterHasChanged(t *testing.T) {
+	long.Test(t)
 	for _, nodes := range []int{1, 3} {
 		t.Run(strconv.Itoa(nodes), func(t *testing.T) {
 			s := newSite(t, nodes)
@@ -178,6 +181,7 @@ func TestTheDisksFromBeforeARestoreServeOnlyUntilTheRestoredClusterHasChanged(t 
 
 // The tokens are revoked through the API, so the user who restores has no note of it.
 func TestATokenStaysRevokedThroughARestoreIfAnyMachineOrTheBucketIsLeft(t *testing.T) {
+	long.Test(t)
 	for _, left := range []string{"machines", "bucket"} {
 		t.Run(left, func(t *testing.T) {
 			s := newSite(t, 3)
@@ -226,6 +230,7 @@ func (s *site) growOnto(more []string) {
 }
 
 func TestAMarkFromBeforeTheGrowthStopsAClusterThatGrewFromTheWrongDisk(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct{ empty, givenUp bool }{"old": {}, "empty": {empty: true}, "old, given up": {givenUp: true}, "empty, given up": {true, true}} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1)
@@ -359,6 +364,7 @@ func TestANodeServesAndGoesOnNotingWhenItsConfigurationIsMovedAway(t *testing.T)
 }
 
 func TestANodeThatCannotWriteItsNotesSaysSo(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	file, loop := filepath.Join(s.dir, "file"), filepath.Join(s.dir, "loop")
 	s.must(os.WriteFile(file, nil, 0o600))

@@ -213,6 +213,7 @@ func TestARestoredClusterFreesWhatIsDropped(t *testing.T) {
 }
 
 func TestAttemptsThatARestoreNumbersAgainBlameNobody(t *testing.T) {
+	long.Test(t)
 	for _, restarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("worker restarted: ", restarted), func(t *testing.T) {
 			// North alone runs halves of jobs, and must keep their traces.
@@ -386,6 +387,7 @@ func TestANodeWithTheOldFilesTeachesNobodyARetiredAddress(t *testing.T) {
 }
 
 func TestABackupAfterARestoreReplacesOnlyTheFilesThatTheLedgerHasBeenThrough(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.north.Kill()
 	s.south.Kill()

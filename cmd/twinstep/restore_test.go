@@ -125,6 +125,7 @@ func TestARehearsalAtTheRealAddressAffectsNoCallerWorkerNodeOrObject(t *testing.
 }
 
 func TestARestoreThatFindsNoListOfRevocationsEndsEveryTokenUntilTheOwnersAreReadmitted(t *testing.T) {
+	long.Test(t)
 	for _, nodes := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			s := newSite(t, nodes)
@@ -246,6 +247,7 @@ func TestARevocationReachesABucketThatReplacesNothingAndAFailedWriteIsTold(t *te
 }
 
 func TestOfTwoRestoresOfOneBackupTheLaterGoesOnOnlyIfItKnowsOfTheEarlierOrTheOperatorChoosesIt(t *testing.T) {
+	long.Test(t)
 	for _, nodes := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			s := newIdleSite(t, nodes)
@@ -298,6 +300,7 @@ func TestOfTwoRestoresOfOneBackupTheLaterGoesOnOnlyIfItKnowsOfTheEarlierOrTheOpe
 }
 
 func TestAWriteThatWasConfirmedOnEmptyDisksIsNotDroppedInSilence(t *testing.T) {
+	long.Test(t)
 	s := newIdleSite(t, 1)
 	node, misled := s.Coordinators[0], s.stranger()
 	s.must(s.write(s.Client), node.CopyDisk(), node.Wipe(), s.loseNotes(), node.Start(), s.write(misled), node.RollBack(), s.loseNotes(), node.Start())
@@ -307,6 +310,7 @@ func TestAWriteThatWasConfirmedOnEmptyDisksIsNotDroppedInSilence(t *testing.T) {
 }
 
 func TestOldImagesBesideOneIdleWorkerConfirmNothing(t *testing.T) {
+	long.Test(t)
 	for _, nodes := range []int{1, 3} {
 		for _, image := range []string{"with the worker", "before the worker", "before a restore", "before the cluster"} {
 			t.Run(fmt.Sprint(nodes, " ", image), func(t *testing.T) {
@@ -384,6 +388,7 @@ func TestAColdStartServesAfterFiveSecondsThoughAWorkerStaysAway(t *testing.T) {
 
 // The leader's note never reaches this bucket, as in the seconds after a write.
 func TestTheBucketShowsAtOnceThatOldImagesLackARevocation(t *testing.T) {
+	long.Test(t)
 	for _, nodes := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			s := newIdleSite(t, nodes)
@@ -412,6 +417,7 @@ func TestTheBucketShowsAtOnceThatOldImagesLackARevocation(t *testing.T) {
 }
 
 func TestATokenThatARestoredClusterRevokedStaysRevokedInAnotherRestoreOfThatBackup(t *testing.T) {
+	long.Test(t)
 	for _, left := range []string{"machine", "bucket", "operator's list"} {
 		t.Run(left, func(t *testing.T) {
 			s := newIdleSite(t, 1)

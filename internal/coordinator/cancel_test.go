@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -70,6 +71,7 @@ func TestACancelledJobThatHangsDoesNotKeepItsProgramFromBeingTested(t *testing.T
 }
 
 func TestCancelledJobsThatHangDoNotKeepTheRefereeTimingThem(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1)
 	rogue := r.addModule("rogue").Name
 	submit := func(batch, input string) {

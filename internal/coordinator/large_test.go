@@ -23,6 +23,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/worker"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -48,6 +49,7 @@ func (r *rig) copies(data []byte) []string {
 }
 
 func TestADropFreesWhatNothingElseNeedsAndChangesNoResult(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 3)
 	disputed, shared, own := largeInput(1), largeInput(2), largeInput(3)
 	r.hire("north", "")

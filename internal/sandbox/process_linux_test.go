@@ -16,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // runOn starts a run on a child of its own, which the test can then mistreat.
@@ -75,6 +76,7 @@ func TestAChildOutlastsAPauseAndASignalToItsGroup(t *testing.T) {
 }
 
 func TestAChildInAnEndlessStepEndsWithItsParent(t *testing.T) {
+	long.Test(t)
 	l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("rogue")}).patient()
 	g := l.machine().(*guest)
 	job := l.job(g, "loop", 9)

@@ -210,6 +210,7 @@ func TestInputFilesAreDownloadedOnceAndAgainIfTheyRotWhileTheWorkerIsDown(t *tes
 }
 
 func TestAWorkerLeavesADeafNodeAndUploadsItsStatesToTheNext(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := newCluster(t, 2)
 	c.start(worker.Config{Dir: t.TempDir()})

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // mock is all three clouds, on loopback. It has a notice from the second time that it is asked for one.
@@ -62,6 +64,7 @@ func watch(t *testing.T, flag string) (<-chan time.Duration, lines) {
 }
 
 func TestEachCloudsNoticeIsHeardAndNothingElse(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		cloud        string
 		stated, want time.Duration

@@ -8,9 +8,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 func TestACallerThatStopsInMidMessageCannotKeepItsConnection(t *testing.T) {
+	long.Test(t)
 	for name, handler := range map[string]http.HandlerFunc{
 		"refused at once": func(http.ResponseWriter, *http.Request) {},
 		"ended during a read": func(_ http.ResponseWriter, r *http.Request) {

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -43,6 +44,7 @@ func (m *mill) leaderRecallsMore() {
 }
 
 func TestAConvictionRecallsALieBehindAnyNumberOfHonestResults(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, _ := buryALie(t)
 	if m.leaderRecallsMore(); m.Batch(1).OpenRecalls != 4096 || m.holds(2, report.Open) == 0 {
@@ -60,6 +62,7 @@ func TestAConvictionRecallsALieBehindAnyNumberOfHonestResults(t *testing.T) {
 }
 
 func TestABacklogBehindBlockedRecallsIsBlockedUntilTheyCanBeRun(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, eve := buryALie(t)
 	for _, owner := range []string{"south", "mal"} {
@@ -97,6 +100,7 @@ func TestAReinstatedConvictsResultsAreStillRecalled(t *testing.T) {
 }
 
 func TestAReinstatedConvictsEarlierWordEndsNoRecall(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const honest = 4100
 	m := newMill(t, honest+1)
@@ -267,6 +271,7 @@ func TestAnAuditEndsIfItsJobInheritsAnAlarmAndIsWrongItself(t *testing.T) {
 }
 
 func TestALargeAuditHoldsUpNoBacklog(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const audited = 4096
 	m := newMill(t, audited+3)

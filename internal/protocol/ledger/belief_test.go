@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -153,6 +154,7 @@ func TestAWorkerThatSharesADriftersRootIsMarkedThoughItNeverAnswers(t *testing.T
 }
 
 func TestOnlyAQuarantineAndAReinstatementGiveUpADriftersBacklog(t *testing.T) {
+	long.Test(t)
 	m := newMill(t, 4101)
 	w := m.join("cloud", "c", truthful)
 	m.work(w, 4100)

@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -200,6 +201,7 @@ func TestADroppedResultIsHeldIfItsOwnersAreDoubted(t *testing.T) {
 }
 
 func TestDroppedResultsThatAreHeldKeepNoOtherConvictsLieFromItsAlarm(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const dropped = 4100
 	m := newMill(t, 3)

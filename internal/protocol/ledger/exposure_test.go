@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -100,6 +101,7 @@ func TestAnExposureWithNoVerdictYetRecallsOnlyAWorkersLatestResults(t *testing.T
 }
 
 func TestAnExposureRecallsAWorkersResultsHoweverOldButOnlySoManyAtOnce(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		kind              string
 		old, recent, want int

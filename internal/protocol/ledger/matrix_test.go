@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -178,6 +179,7 @@ func TestAnHonestWorkerBeatsEveryCheatAtEveryStep(t *testing.T) {
 }
 
 func TestThePromisesHoldBetweenAnyTwoCheats(t *testing.T) {
+	long.Test(t)
 	eachLength(t, func(t *testing.T, m match, sample func(int) (uint64, bool)) {
 		lefts, rights := playersOf(Kinds, m.steps, 1), playersOf(Kinds, m.steps, 2)
 		for i, left := range lefts {
@@ -194,6 +196,7 @@ func TestThePromisesHoldBetweenAnyTwoCheats(t *testing.T) {
 }
 
 func TestAccomplicesCannotOutvoteAnHonestWorker(t *testing.T) {
+	long.Test(t)
 	eachLength(t, func(t *testing.T, m match, sample func(int) (uint64, bool)) {
 		for step := 0; step <= m.steps; step++ {
 			mute, liar := Player{Kind: Mute, Step: step}, Player{Kind: Lie, Step: step}

@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -214,6 +215,7 @@ func TestANewJailStartsAgainOnlyTheJobsThatNeedIt(t *testing.T) {
 }
 
 func TestAnUpgradeThatIsCutShortAtAnyUpdateComesToTheSameEnd(t *testing.T) {
+	long.Test(t)
 	p := newPlot(t, Lasting)
 	p.catchBonnie()
 	p.commit(p.start(p.clyde, p.north))
@@ -252,6 +254,7 @@ func TestAnUpgradeThatIsCutShortAtAnyUpdateComesToTheSameEnd(t *testing.T) {
 const firstUpgradingSeed = 1 << 29
 
 func TestNoOrderOfEntriesAndUpgradesStopsANode(t *testing.T) {
+	long.Test(t)
 	for seed := range *entrySeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -71,6 +71,7 @@ func TestAWorkerThatIsWorkingThroughABacklogOfDisputesIsNotTakenForSilent(t *tes
 }
 
 func TestALiarThatIsAwayIsNotGivenUpWhileItsWitnessHasABacklog(t *testing.T) {
+	long.Test(t)
 	const jobs = 100
 	s, ada, eve := disputing(t, jobs)
 	s.answerEvery(5, ada)

@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -41,6 +42,7 @@ func (s *shift) pairs(batch string) (pairs [][2]uint32) {
 }
 
 func TestPairingIsAsFastAsTheOwnersSharesAllow(t *testing.T) {
+	long.Test(t)
 	const jobs = 1200
 	for _, shares := range [][]int{{4, 4}, {1, 1, 1, 1, 1, 1, 1, 1}, {3, 3, 2}, {4, 2, 1, 1}, {6, 1, 1}, {20, 2, 2}} {
 		s, fleet := newShift(t, blind(manyJobs("night", jobs))), 0

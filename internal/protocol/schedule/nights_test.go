@@ -126,6 +126,7 @@ func TestAFleetThatWasAllDownEndsItsNextBatchAtFullSpeed(t *testing.T) {
 }
 
 func TestAnOwnerIsHeldToItsBudgetWhateverItOffers(t *testing.T) {
+	long.Test(t)
 	for _, declared := range []bool{false, true} {
 		n := sim.New(1)
 		n.AddTrusted(1)

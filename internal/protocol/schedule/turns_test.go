@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/testbed/sim"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -57,6 +58,7 @@ func TestOtherBatchesInItsQueueGiveAWorkerInTroubleNoMoreThanOneLease(t *testing
 
 // Queued attempts wait behind urgent ones, and that wait is the cluster's own doing.
 func TestAPressingBatchCostsNoWorkerTheAttemptsThatItHasQueued(t *testing.T) {
+	long.Test(t)
 	for _, run := range []time.Duration{3 * beat, time.Second, 20 * time.Second} {
 		n := sim.New(1)
 		n.AddTrusted(1)

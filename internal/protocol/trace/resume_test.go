@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // counting is the ocean, with a count of the steps taken.
@@ -43,6 +44,7 @@ func (r run) resume(t *testing.T, left []byte) (steps uint64) {
 }
 
 func TestARunResumesFromTheLastCheckpointBeforeAnyDamage(t *testing.T) {
+	long.Test(t)
 	r := newRun(t, laidOut(140, 4, 0))
 	l, intact := newFileLayout(layoutOf(r.job), 4), r.traceFile.data
 	for i := range intact {

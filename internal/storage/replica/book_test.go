@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // A modelNode is a lone node whose folders come and go. It has the real rules, and no clock.
@@ -139,6 +140,7 @@ func (m *modelNode) step(ordersSeeAll bool) {
 // A node never serves from a disk that lacks a write which a note in its sight shows, unless the operator has given
 // something up since. It never refuses its right disk, if it sees every folder, as each change of disk did.
 func TestNoOrderOfFoldersRestoresAndOldDisksHidesANote(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(3000) {
 		m := &modelNode{T: t, random: rand.New(rand.NewPCG(seed, 0)), story: []string{fmt.Sprint("seed ", seed)}, copies: []modelDisk{{}}}

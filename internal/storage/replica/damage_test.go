@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // rot flips a bit in a table of a running node's state. Nothing reads that table, so
@@ -62,6 +63,7 @@ func TestANodeFindsDamageThatNobodyReadsAndRebuildsFromTheOthers(t *testing.T) {
 }
 
 func TestADamagedNodeTakesNoPartUntilTheOthersHaveALeader(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.put(1, "k", "kept")

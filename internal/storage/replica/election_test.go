@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 func startWithoutTimeouts(t *testing.T) *testCluster {
@@ -165,6 +166,7 @@ func (c *testCluster) delaySyncs(number int, delay func()) {
 // Raft deposes a leader whose heartbeats go unanswered for a lease. A busy machine could bring that about by itself. So no lease runs
 // here, and the disks hang until a heartbeat has been answered, which makes them slower than any lease.
 func TestDisksSlowerThanTheLeadersLeaseStillCommit(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	// If an append never times out, a heartbeat that waits behind it cannot slip through between two tries.
 	for _, appendTimeout := range []time.Duration{standard.appendTimeout, 10 * timeout} {

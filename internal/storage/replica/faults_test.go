@@ -14,11 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // Writers count upward, each under its own key, while nodes lose power, lose or
 // roll back their disks, and are cut off. No read may miss a confirmed write.
 func TestConfirmedWritesSurviveRandomFaults(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	faults := 6
 	if os.Getenv("TWINSTEP_THOROUGH") == "1" {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // expectWaiting checks that the nodes name whom they wait for, and serve nothing.
@@ -44,6 +45,7 @@ func loseAllButOneCopy(t *testing.T, disk string) *testCluster {
 }
 
 func TestANodeWithABadDiskWaitsAndNothingIsLost(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
@@ -75,6 +77,7 @@ func TestAnOverrideGoesOnAndLosesWhatOnlyTheLostNodeHeld(t *testing.T) {
 }
 
 func TestTheFloorOutlivesTheNodeThatReportedIt(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := loseAllButOneCopy(t, "old")
 	// Node 3 answers the others, but none of its own calls get through.
@@ -92,6 +95,7 @@ func TestTheFloorOutlivesTheNodeThatReportedIt(t *testing.T) {
 }
 
 func TestANodeThatNeverStoppedCannotWinWithTheVoteOfABadDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.put(1, "k", "old")

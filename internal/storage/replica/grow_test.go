@@ -30,6 +30,7 @@ func startSmall(t *testing.T, from, to int) *testCluster {
 // Each node gets the longer list at some moment, and any node loses power at any
 // moment, while writes go to whichever nodes run.
 func TestGrowingLosesNoWriteWhateverTheOrderOfStartsAndCrashes(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(9) {
 		size := [][2]int{{1, 3}, {1, 5}, {3, 5}}[seed%3]
@@ -92,6 +93,7 @@ func TestTheLargerClusterWaitsUntilTheSmallerHasStopped(t *testing.T) {
 }
 
 func TestGrowingDoesNotHideALostMajority(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	t.Run("before", func(t *testing.T) {
 		t.Parallel()

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // hearOnly starts the nodes so that they pass the gate on the word of a node whose own calls do not get through.
@@ -21,6 +23,7 @@ func (c *testCluster) hearOnly(source int, numbers ...int) {
 
 // Node 1 has a bad disk, and has passed the gate but has copied nothing, when node 3 loses its disk too.
 func TestTheLossOfASecondDiskIsNoticedBeforeTheFirstIsRefilled(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 func (c *testCluster) startStateVersion(stateVersion, number int) error {
@@ -149,6 +150,7 @@ func (c *testCluster) startConverting(number int) error {
 }
 
 func TestThePowerMayFailAtAnyWriteOfAnUpgrade(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.put(1, "a", "x")

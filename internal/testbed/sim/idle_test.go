@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // lateConviction has a fleet work for a night, and begins another in which its largest machine flips bits.
@@ -49,6 +50,7 @@ func besideTheNight(t *testing.T, n *Night) (beside, all uint32, after time.Dura
 }
 
 func TestRecallsOfAnEarlierNightWaitForIdleSlots(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const machines, oldJobs, newJobs = 12, 1000, 600
 	for _, run := range []time.Duration{time.Minute, 250 * time.Millisecond} {

@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -364,6 +365,7 @@ func unusualRuns(t *testing.T, n *Night, b Batch) {
 }
 
 func TestScenario(t *testing.T) {
+	long.Test(t)
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
 			if s.long {
@@ -376,6 +378,7 @@ func TestScenario(t *testing.T) {
 }
 
 func TestAScriptReplaysExactly(t *testing.T) {
+	long.Test(t)
 	play := func() Report {
 		n := New(*seed)
 		n.Leave(n.AddLabFleet(100), 0.5)

@@ -23,6 +23,7 @@ var (
 )
 
 func TestThePromisesHoldThroughANightOfFaults(t *testing.T) {
+	long.Test(t)
 	runSeeds(t, "NightOfFaults", Run, *seeds)
 }
 
@@ -37,6 +38,7 @@ func TestThePromisesHoldThroughANightOfFaultsAndLeavers(t *testing.T) {
 }
 
 func TestThePromisesHoldForJobsThatRunToTheirExit(t *testing.T) {
+	long.Test(t)
 	runSeeds(t, "RunToTheirExit", RunExecutables, *seeds/4)
 }
 
@@ -48,6 +50,7 @@ func TestThePromisesHoldForTheStepFunctionsOfLabs(t *testing.T) {
 func TestThePromisesHoldThroughASiege(t *testing.T) { runSeeds(t, "Siege", Siege, *sieges) }
 
 func TestEveryJobEndsInANightWithNoOperator(t *testing.T) {
+	long.Test(t)
 	runSeeds(t, "NoOperator", Unattended, *unattended)
 }
 

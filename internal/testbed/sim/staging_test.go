@@ -257,6 +257,7 @@ func TestAPartyThatHasStagedFirstStartsOnlyTwiceItsShare(t *testing.T) {
 }
 
 func TestAnInputOf50GBCountsOnceAgainstADisk(t *testing.T) {
+	long.Test(t)
 	n := New(1)
 	n.AddTrusted(1)
 	for range 2 {

@@ -13,6 +13,8 @@ import (
 
 	"github.com/opencontainers/go-digest"
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // tarOf takes "name=contents" for a file, and "name>target" for a link.
@@ -73,6 +75,7 @@ func unpackBytes(t *testing.T, archive []byte) (Image, error) {
 }
 
 func TestLayersAreAppliedInOrderAndStayInside(t *testing.T) {
+	long.Test(t)
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	var m maker
 	outside := t.TempDir()

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // A player is a rank that makes exchanges at random, most of which no MPI would. Each depends on all that it has seen.
@@ -83,6 +85,7 @@ func play(t *testing.T, seed, schedule uint64) (seen []uint64) {
 }
 
 func TestEveryScheduleLeadsToTheSameStandstills(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(150) {
 		want := play(t, seed, 0)
 		for schedule := range uint64(3) {

@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/hashicorp/raft"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 func openDisk(t *testing.T, fs vfs.FS) *Disk {
@@ -81,6 +83,7 @@ func TestAReadErrorNeverLooksLikeAnAbsentKey(t *testing.T) {
 }
 
 func TestAnImageOfSeveralTablesReplacesEverythingAndSurvivesLosingPower(t *testing.T) {
+	long.Test(t)
 	fs := vfs.NewCrashableMem()
 	from, to := openDisk(t, vfs.NewMem()), openDisk(t, fs)
 	value := make([]byte, tableBytes/16)
