@@ -61,7 +61,7 @@ func follow(ctx context.Context, config worker.Config, key note.Verifier) error 
 			}
 			break
 		}
-		path, err := worker.FetchRelease(waiting, config, release.Follower{Key: key, Installed: identity.Version()})
+		path, err := worker.FetchRelease(waiting, config, release.Follower{Key: key, Installed: identity.Version(), InstalledRules: format.Rules.Version})
 		if waiting.Err() != nil {
 			break
 		}

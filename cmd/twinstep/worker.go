@@ -38,7 +38,7 @@ func workerCommand(a *cli.App) *cobra.Command {
 		misbehave string
 		nice      int
 		timeLimit time.Duration
-		followKey note.Verifier
+		followKey string
 		cloud     spot.Service
 	)
 	command := &cobra.Command{
@@ -96,10 +96,7 @@ check one.`,
 	flags.StringVar(&config.SharedDir, "shared", "", "leave checkpoints in `DIR`, which all machines of an interchangeable owner share")
 	// Keeps a machine working through the cluster's upgrades. It is off because whoever has that key can then run any code here, outside
 	// the jail. Turn it on if you would install whatever the operator sends in any case. The gain was not measured. See journal/following.md.
-	flags.Func("follow", "when the cluster is upgraded, fetch and run the twinstep that the operator has signed with this `KEY`", func(text string) (err error) {
-		followKey, err = parseFollowKey(text)
-		return err
-	})
+	flags.StringVar(&followKey, "follow", "", "when the cluster is upgraded, fetch and run the twinstep that the operator has signed with this `KEY`")
 	// This and --misbehave show how a cluster copes with faults and cheats. They are off because they lose messages, and get the worker
 	// convicted. Turn them on only in a rehearsal. The gain was not measured. See journal/drills.md.
 	flags.Float64Var(&drop, "drop", 0, "rehearse: lose each request, and each reply, with probability `P`")
@@ -113,6 +110,13 @@ check one.`,
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := identity.CheckName("worker", config.Name); config.Name != "" && err != nil {
 			return cli.BadInput(err)
+		}
+		var operator note.Verifier
+		if cmd.Flags().Changed("follow") { // the error of a flag quotes its value, which may be the private key
+			var err error
+			if operator, err = parseFollowKey(followKey); err != nil {
+				return cli.BadInput(fmt.Errorf("--follow: %w", err))
+			}
 		}
 		if config.Slots < 1 {
 			return cli.BadInput(errors.New("--slots must be at least 1"))
@@ -160,7 +164,7 @@ check one.`,
 				config.Log.Warn("cannot lower the worker's priority", "error", err)
 			}
 		}
-		if err = work(cmd.Context(), config, followKey); errors.Is(err, worker.ErrReplaced) {
+		if err = work(cmd.Context(), config, operator); errors.Is(err, worker.ErrReplaced) {
 			return cli.Exit(err, cli.ExitBadInput, "Two workers cannot share a name. Give each its own --name, or leave that flag out.")
 		} else if errors.Is(err, format.ErrOtherVersion) {
 			return cli.Exit(err, cli.ExitFailed, "Ask the operator which version of twinstep to install. Nothing is held against this worker.")

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -66,6 +67,8 @@ type Follower struct {
 	Key note.Verifier
 	// Installed is the version that the owner put there.
 	Installed string
+	// InstalledRules is that version's [Release.Rules]. It also orders builds from a source archive, which have no version.
+	InstalledRules string
 }
 
 // Open returns the release in a note, if it may run here, and has the rules that the cluster asks for.
@@ -85,8 +88,16 @@ func (f Follower) Open(signed []byte, rules string, now time.Time) (r Release, e
 		err = fmt.Errorf("the release's signature expired on %s, by this machine's clock", r.Expires.Format(time.DateOnly))
 	case semver.Compare(r.Version, f.Installed) < 0:
 		err = fmt.Errorf("the release %s is older than the installed %s", r.Version, f.Installed)
+	case slices.Compare(numbersOf(r.Rules), numbersOf(f.InstalledRules)) < 0:
+		err = fmt.Errorf("the release has the rules %s, which are older than the installed %s", r.Rules, f.InstalledRules)
 	}
 	return r, err
+}
+
+func numbersOf(rules string) []int {
+	var commitment, jail int
+	fmt.Sscanf(rules, "%d.%d", &commitment, &jail)
+	return []int{commitment, jail}
 }
 
 // IsAt reports whether a file is the release's binary.

@@ -22,7 +22,7 @@ func TestOnlyTheOperatorsPresentReleaseIsInstalled(t *testing.T) {
 	const binary = "a program"
 	signer, key := newKey()
 	thief, _ := newKey()
-	f, now := Follower{key, "v1.2.0"}, time.Now()
+	f, now := Follower{key, "v1.2.0", "10"}, time.Now()
 	good := Release{Platform: Platform, Version: "v1.3.0", Rules: "11", Expires: now.Add(time.Hour)}
 	open := func(signer note.Signer, edit func(*Release)) (Release, error) {
 		r := good
@@ -65,5 +65,19 @@ func TestOnlyTheOperatorsPresentReleaseIsInstalled(t *testing.T) {
 	}
 	if os.WriteFile(path, []byte(binary+"!"), 0o700); r.IsAt(path) {
 		t.Error("a file that has changed since is believed")
+	}
+}
+
+func TestABuildWithNoVersionFollowsToNoOlderRules(t *testing.T) {
+	signer, key := newKey()
+	f, now := Follower{key, "(devel)", "10.12"}, time.Now()
+	for rules, want := range map[string]bool{"7": false, "9.13": false, "10.9": false, "10.13": true, "11.12": true} {
+		signed, err := Release{Platform: Platform, Version: "(devel)", Rules: rules, Expires: now.Add(time.Hour)}.Sign(nil, signer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := f.Open(signed, rules, now); (err == nil) != want {
+			t.Errorf("the rules %s gave %v", rules, err)
+		}
 	}
 }
