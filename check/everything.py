@@ -4,7 +4,7 @@
     everything.py BINARY FOLDER SEED
 
 It starts as many as fit the cores that it may use, going by costs.txt, and prints each result as it comes.
-FOLDER gets each judgement as NAME.out, and a costs.txt of this run. The exit status is as that of run.sh.
+FOLDER gets each judgement as NAME.out, and a costs.txt of this run. It ends with what summary.py prints. The exit status is as that of run.sh.
 RELEASES names a folder in which the earlier builds and the S3 server are kept, so that they are built only once.
 """
 import os
@@ -18,10 +18,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 import play
+from summary import LOADS, STATUSES, summarise
 from world import ON_REQUEST
 
 KIT = Path(play.__file__).resolve().parent
-LOADS = "loads"  # those of scenarios.py are played in one call, since doctor.py needs all their records
 CONTROLS = "lost_input drop_in_backup mute false_exit late_paused hidden_state long_away"  # beside those that play.py lists
 SHARE = 0.8  # of the cores and the free disk. Scenarios come in bursts, and cannot tell on a machine that is overloaded.
 
@@ -68,6 +68,8 @@ def play_all(names: list[str], folder: Path, seed: str) -> dict[str, int]:
                 del running[name]
                 with open(folder / "costs.txt", "a") as out:
                     print(name, round(time.time() - began), round(usage.ru_utime + usage.ru_stime), costs[name].megabytes, file=out)
+                with open(folder / STATUSES, "a") as out:
+                    print(name, statuses[name], file=out)
                 print(f"{len(statuses)} of {len(names)}: {name} {outcome(statuses[name])}", flush=True)
     return statuses
 
@@ -95,6 +97,7 @@ def main(binary: str, folder: Path, seed: str) -> int:
         print("in all:", ", ".join(f"{count} {what}" for what, count in counts.items()), flush=True)
     small = [record.parent for record in folder.glob("*/record.jsonl") if record.stat().st_size < 20e6]
     missed = subprocess.run([sys.executable, "-B", KIT / "spoil.py", *small]).returncode
+    summarise(folder)
     return 1 if 1 in statuses.values() else 2 if missed or any(statuses.values()) else 0
 
 
