@@ -596,7 +596,8 @@ def unlike_home(w, how):
     native = subprocess.run(["./model", "2"], cwd=here, env=env, capture_output=True, text=True, check=True).stdout
     w.worker("ada"), w.worker("bob")
     out = w.jobs.folder / "runs"
-    reply = w.call("exec", *["--env", "HOME" if how == "home" else "QZWIND"] * w.control, "--out", out, "--", "./model", "{1..2}", env=env, cwd=here, limit=200)
+    cure = ["--env", "HOME" if how == "home" else "QZWIND", *["--clean-env"] * (how == "copied")]
+    reply = w.call("exec", *cure * w.control, "--out", out, "--", "./model", "{1..2}", env=env, cwd=here, limit=200)
     staged("exec ended, and ran the control", reply["status"] == 0 or reply["status"] and not w.control)
     if reply["status"] == 0:
         w.expect("D31", "what the second member printed", (out / "2" / "stdout").read_text(), native)
