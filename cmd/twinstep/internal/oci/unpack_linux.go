@@ -2,17 +2,16 @@ package oci
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/apex/log"
 	"github.com/gofrs/flock"
-	"github.com/opencontainers/runtime-spec/specs-go"
-	"github.com/opencontainers/umoci/oci/layer"
 	"github.com/opencontainers/umoci/pkg/fseval"
 	"golang.org/x/sys/unix"
 )
@@ -58,15 +57,17 @@ func Unpack(path string) (Image, error) {
 
 func (a archive) unpack(image packedImage, dir string) error {
 	log.SetLevel(log.ErrorLevel) // its warnings are of owners and attributes, which a job cannot see
-	asUser := layer.MapOptions{
-		Rootless:    true,
-		UIDMappings: []specs.LinuxIDMapping{{HostID: uint32(os.Geteuid()), Size: 1}},
-		GIDMappings: []specs.LinuxIDMapping{{HostID: uint32(os.Getegid()), Size: 1}},
+	if err := errors.Join(fseval.Rootless.RemoveAll(dir), os.Mkdir(dir, 0o755)); err != nil {
+		return err
 	}
-	if err := fseval.Rootless.RemoveAll(dir); err != nil {
+	// Few images give their root a time, and it must not depend on the day of unpacking.
+	if err := os.Chtimes(dir, time.Unix(0, 0), time.Unix(0, 0)); err != nil {
 		return err
-	} else if err := layer.UnpackRootfs(context.Background(), a, dir, image.manifest, &layer.UnpackOptions{OnDiskFormat: layer.DirRootfs{MapOptions: asUser}}); err != nil {
-		return err
+	}
+	for i, part := range image.manifest.Layers {
+		if err := a.applyLayer(dir, part, image.config.RootFS.DiffIDs[i]); err != nil {
+			return errors.Join(err, fseval.Rootless.RemoveAll(dir))
+		}
 	}
 	// After a power cut, the seal must not stand for files that never reached the disk.
 	top, err := os.Open(dir)

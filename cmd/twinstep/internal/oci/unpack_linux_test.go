@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -121,6 +122,55 @@ func TestABadArchiveIsRefusedWithItsCause(t *testing.T) {
 	} {
 		if _, err := unpackBytes(t, c.archive); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, not %q", err, c.want)
+		}
+	}
+}
+
+func TestAWhiteoutOfTheFolderAboveIsRefusedByName(t *testing.T) {
+	for _, name := range []string{".wh...", "/.wh...", "../.wh...", ".wh.../.", ".wh.../x/..", "top/.wh...", "opt/.wh...", ".wh.."} {
+		cache := t.TempDir()
+		t.Setenv("XDG_CACHE_HOME", cache)
+		var m maker
+		_, err := unpackBytes(t, m.archive(m.image("amd64", tarOf("opt/a=1", "top>/"), tarOf(name+"="))))
+		if !errors.Is(err, errBadWhiteout) || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: %v", name, err)
+		}
+		if left, _ := filepath.Glob(filepath.Join(cache, "twinstep/images/*/*")); len(left) != 1 || filepath.Base(left[0]) != "lock" {
+			t.Errorf("%s has left %v, and not just the lock", name, left)
+		}
+	}
+}
+
+func TestNoLinkLetsALayerTouchAFileOutside(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	outside := t.TempDir()
+	if err := os.WriteFile(outside+"/ours", []byte("ours"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	before, up := inventory(outside), strings.Repeat("../", 20)+outside
+	for _, way := range []string{outside, up, "absolute", "relative", "missing/../relative"} {
+		for _, entry := range []tar.Header{
+			{Name: way + "/ours"},
+			{Name: way + "/.wh.ours"},
+			{Name: way + "/.wh..wh..opq"},
+			{Name: way + "/ours/below"},
+			{Name: way + "/ours", Typeflag: tar.TypeChar},
+			{Name: way, Typeflag: tar.TypeDir, Mode: 0o777},
+			{Name: "hard", Typeflag: tar.TypeLink, Linkname: way + "/ours"},
+		} {
+			var m maker
+			var upper bytes.Buffer
+			w := tar.NewWriter(&upper)
+			if err := errors.Join(w.WriteHeader(&entry), w.Close()); err != nil {
+				t.Fatal(err)
+			}
+			_, err := unpackBytes(t, m.archive(m.image("amd64", tarOf("absolute>"+outside, "relative>"+up), upper.Bytes())))
+			if isHard := entry.Typeflag == tar.TypeLink; isHard != (err != nil) {
+				t.Errorf("%s%s: %v", entry.Name, entry.Linkname, err)
+			}
+			if !bytes.Equal(inventory(outside), before) {
+				t.Fatalf("%s has changed a folder outside", entry.Name)
+			}
 		}
 	}
 }
