@@ -1,7 +1,7 @@
 # A worker whose file system cannot sync a directory finishes no job
 
 Ids: break-last10-2, caused by the second fix of core4-6
-State: fixed in part
+State: fixed
 Found by: an independent tester of the last fixes, on 7528288e
 
 ## How it showed
@@ -17,18 +17,16 @@ The worker connected, ran each job, and gave it back with `sync .../traces: inva
 
 A worker goes on if its file system says that it cannot sync a directory, both for a short run's trace and for its key. Any other error still counts.
 
-## What is left
-
-A long run's bookmark needs that call, as it did before. So such a worker still gives back each run at its first save, after about 10 s. Put `--data` on a local disk.
+The first fix missed a long run's bookmark, so such a worker still gave back each run at its first save, after about 10 s. That was the worker's last strict sync of a directory.
 
 ## Test
 
-`check/bugs/fixed/unsyncable-directory-short-run.sh`, which fails without the fix. `check/bugs/unsyncable-directory-long-run.sh` is expected to fail. Both need `strace`.
+`check/bugs/fixed/unsyncable-directory-short-run.sh` and `unsyncable-directory-long-run.sh` beside it each fail without their fix. Both need `strace`.
 
 ## Cost
 
-On such a file system, a power cut can still lose a new trace or key.
+On such a file system, a power cut can still lose a new trace, bookmark or key.
 
 ## Attempt to break it
 
-An independent tester, on 511f7650, reran the script, which passes, and showed what is left. That other errors still count was only read. No real file system of this kind was tried.
+An independent tester, on 511f7650, reran the script, which passes, and found the bookmark. That other errors still count was only read. No real file system of this kind was tried.

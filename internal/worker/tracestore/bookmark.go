@@ -59,7 +59,7 @@ func (t *File) writeBookmark(task *pb.Task, p *pb.Progress) error {
 	if err == nil {
 		_, err = f.Write(append(binary.LittleEndian.AppendUint32(data, checksum(label)), label...))
 	}
-	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(t.traceStore.dir))
+	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDirIfAble(t.traceStore.dir))
 }
 
 // readUnfinished returns the trace that a bookmark marks.
