@@ -51,7 +51,7 @@ func openLog(d *Disk) (*Log, error) {
 	// Entries are short-lived and rarely read back from a table.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.CacheSize = 64 << 20 // the memtables count against it
-	db, err := pebble.Open(d.fs.PathJoin(d.dir, logDir), options)
+	db, err := d.openDatabase(logDir, options)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func openState(d *Disk) (*State, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].BlockSize = 16 << 10
 	options.EnsureDefaults()
-	db, err := pebble.Open(d.fs.PathJoin(d.dir, stateDir), options)
+	db, err := d.openDatabase(stateDir, options)
 	if err != nil {
 		return nil, err
 	}
