@@ -57,18 +57,29 @@ So a silent liar in a step function keeps its range. A lab that needs the step c
 
 ## Verdicts that come late, or never
 
-In [an independent check](runs/promises-of-legs-and-ranks.md), 3 of the last 17 runs broke a rule on naming. We found four causes by reading the code. **The fix was built, but is not in this release.**
+In [an independent check](runs/promises-of-legs-and-ranks.md), 3 of the last 17 runs broke a rule on naming. We found four causes by reading the code, and staged each in `naming_test.go`.
 
-| what happens | why | the fix |
+| what happened | why | now |
 | --- | --- | --- |
-| A batch looks whole for minutes, and then comes a verdict with new recalls. | `settle` names a liar only in a job that is idle. The liar's own question has to time out first. | Name it once only late answers are missing, so that the entry which decides the job also opens the audit. A witness puts its dispute aside, as in `callWitness`. |
-| The trusted witness's node fails, and the liar keeps its range. | A job has one audit, and `lacksWitness` counts a silent trusted witness as heard. | Replace a lost witness, until the job has four trusted roots. |
-| A recall of the same job takes the audit's place. | We held that the recall's run is an opponent too. It is in a dispute, but only a trusted run can be a witness. | `settleRecall` clears `OpponentFrom`, so that the audit comes afterwards. |
-| The job has inherited an alarm. | Jobs with alarms are never audited. | Audit them, but for legs, whose start may be gone. |
+| A batch looked whole for minutes, and then came a verdict with new recalls. | `settle` named a liar only in a job that was idle. The liar's own question had to time out first. | Naming begins once only late answers are missing, so the entry that decides the job also opens the audit. A witness puts its dispute aside, and returns to it if no verdict comes. |
+| The trusted witness's node failed, and the liar kept its range. | A job had one audit, and a silent trusted witness counted as heard. | A lost witness is replaced, until the job has four trusted roots. |
+| A recall of the same job took the audit's place. | We held that the recall's run is an opponent too. It is in a dispute, but only a trusted run can be a witness. | The audit comes after the recall. |
+| The job had inherited an alarm. | Jobs with alarms were never audited. | They are, but for legs, whose start may be gone. |
 
-With the fix, a new test of each cause passed. So did the four searches, 10,000 simulated nights of faults, and one run of `storm`, which held every rule.
-The thorough tests of the ledger, its 10,000 seeds of random entries and the planted bugs were each cut off after 700 s, on an overloaded machine.
-And `testdata/files.txtar` waits to see "refuted in steps", which a prompt verdict may replace before the test looks. There was no time left to settle those, so we left the fix out.
+The fix was left out of one release, since its long tests had not ended. An independent check then attacked it on paper.
+
+| could it | no, because |
+| --- | --- |
+| blame an honest worker? | Only the time of the hearing has changed. It still takes a refuted root, a trusted witness and the referee's own steps. The accused has less time to answer, but an attacker could always silence it, so nothing rested on that. |
+| accept a wrong result? | It acts only on a job that is decided. The job still closes only when it is idle, and a witness's dispute goes on with the same question. |
+| make trusted work without bound? | Each audit needs a refuted root, and fewer than four trusted ones. One that is given up is not begun again. A hostile program that silences each witness now costs four replays, where it cost one. |
+| loop within one entry? | `OpponentFrom` is cleared only while another reason keeps the recall pending, or once no opponent is lacking. Either stops the next audit. |
+
+It adds a replay for a faulty machine whose answer is later than a whole third run, and would still have come. A night with no refuted root has none more.
+And `wait` now waits for the replay that names a liar in a batch's last jobs, which used to begin after it had ended.
+
+We had feared that a prompt verdict would replace the "refuted in steps" that `testdata/files.txtar` waits to see. But that job lacks a second party until the script has looked, so it is not decided.
+The script passed 7 times of 7 on busy cores, and when it was made to look 10, 40 and 100 s late.
 
 Four other things that the check reports stay as they are.
 

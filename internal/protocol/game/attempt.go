@@ -81,6 +81,9 @@ func Awaited(a *Attempt) bool { return Is(a, Asked|Bypassed) }
 // Available reports whether an attempt can be put into a dispute or asked to deliver. It gets at most one verdict.
 func Available(a *Attempt) bool { return Is(a, Ready) && a.Verdict == 0 }
 
+// Callable reports whether an attempt is available, or only waits for the other side of its dispute.
+func Callable(a *Attempt) bool { return Is(a, Ready|Answered) && a.Verdict == 0 }
+
 // Unresponsive reports whether a job has stopped counting on a's answers.
 func Unresponsive(a *Attempt) bool { return Is(a, Bypassed|Silent|Released|Finished) }
 

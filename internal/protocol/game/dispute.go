@@ -81,6 +81,9 @@ func Busy(job *Job) bool {
 }
 
 // Idle reports whether nobody has a run to make for a job, or an answer to give.
-func Idle(job *Job) bool {
-	return !has(job, Questioned) && !has(job, Granted) && !slices.ContainsFunc(job.Draws, Owed)
+func Idle(job *Job) bool { return Quiet(job) && !has(job, Questioned) }
+
+// Quiet is the same but for answers that are late, and may never come.
+func Quiet(job *Job) bool {
+	return !has(job, func(a *Attempt) bool { return Is(a, Running|Late|Asked) }) && !slices.ContainsFunc(job.Draws, Owed)
 }

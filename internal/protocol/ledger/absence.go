@@ -14,9 +14,23 @@ func (t *tx) judgeInAbsence(job *ledgerpb.Job) { t.callWitness(t.gameOf(job).Wit
 
 func (t *tx) callWitness(witness *ledgerpb.Attempt, q *pb.Question) {
 	if witness != nil {
-		putAside := witness.Question
-		t.ask(witness, game.Witnessing, q)
-		witness.PutAside = putAside
+		t.interrupt(witness, game.Witnessing, q)
+	}
+}
+
+// interrupt puts a question to a witness, which sets aside any that it has in a dispute.
+func (t *tx) interrupt(witness *ledgerpb.Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
+	putAside := witness.Question
+	t.ask(witness, purpose, q)
+	witness.PutAside = putAside
+}
+
+// dismiss sends a witness back to its dispute, since the other side may yet answer.
+func (t *tx) dismiss(witness Held) {
+	if game.DisputeOf(witness.Job, witness.Attempt) != nil {
+		t.ask(witness.Attempt, game.Disputing, witness.PutAside)
+	} else {
+		t.withdraw(witness.Attempt)
 	}
 }
 
@@ -36,12 +50,7 @@ func (t *tx) witnessed(h Held, hash []byte) {
 			t.suspect(a.Worker, reputation.ForLostRoot)
 		}
 	}
-	// The witness goes back to its dispute, since the other side may yet answer.
-	if game.DisputeOf(h.Job, h.Attempt) != nil {
-		t.ask(h.Attempt, game.Disputing, h.PutAside)
-	} else {
-		t.withdraw(h.Attempt)
-	}
+	t.dismiss(h)
 }
 
 // refute records that the referee has computed some steps differently from an attempt.

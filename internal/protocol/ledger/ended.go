@@ -39,11 +39,14 @@ func (t *tx) settleUnended(job *ledgerpb.Job) {
 
 // A verdict takes a dispute, and a dispute takes two traces. If every holder of the accepted root has lost its own, a
 // faulty machine that still answers would never be named, and would go on working. So the job is audited, and that replay is the
-// other side, or the witness against one that does not answer. This happens once for a job, and nothing rests on it: the leader gives it up if no trusted worker takes it soon.
+// other side, or the witness against one that does not answer. Nothing rests on it: the leader gives it up if no trusted worker takes it soon.
 
-// seekOpponent begins that audit of a job that is about to close, if it needs one, and reports whether it did.
+// A job that has this many roots of trusted workers is not audited for one more.
+const maxOpponents = 4
+
+// seekOpponent begins that audit of a job, if it needs one, and reports whether it did.
 func (t *tx) seekOpponent(job *ledgerpb.Job) bool {
-	if !t.lacksOpponent(job) || job.OpponentFrom != 0 || recallPending(job) || game.Overturned(job) && !t.lacksWitness(job) || !t.recallable(job) || !t.anyTrusted(job) {
+	if !t.lacksOpponent(job) || !t.maySeekOpponent(job) || recallPending(job) || game.Overturned(job) && !t.lacksWitness(job) || !t.replayable(job) || !t.anyTrusted(job) {
 		return false
 	}
 	job.Audited, job.AuditUnasked, job.OpponentFrom = true, true, t.Horizon()
@@ -52,9 +55,21 @@ func (t *tx) seekOpponent(job *ledgerpb.Job) bool {
 	return true
 }
 
+// maySeekOpponent reports whether a job has had no such audit, or the witness that the last one brought is lost. So to give one up is final.
+func (t *tx) maySeekOpponent(job *ledgerpb.Job) bool {
+	lost := func(a *ledgerpb.Attempt) bool { return game.Trusted(a) && a.Id >= job.OpponentFrom && a.Silent }
+	replays := game.Count(job.Attempts, func(a *ledgerpb.Attempt) bool { return game.Trusted(a) && game.Committed(a) })
+	return replays < maxOpponents && (job.OpponentFrom == 0 || slices.ContainsFunc(job.Attempts, lost) && t.lacksWitness(job))
+}
+
+// replayable is recallable, or that a job ran rightly and only inherited its alarm. The start of such a leg may be gone for good.
+func (t *tx) replayable(job *ledgerpb.Job) bool {
+	return t.recallable(job) || game.Agreed(job) && !game.Overturned(job) && job.Spec.Leg == nil && InputsKept(t.batchRecord(job.Batch), job)
+}
+
 func (t *tx) lacksOpponent(job *ledgerpb.Job) bool {
 	accused := func(a *ledgerpb.Attempt) bool { return a.Refuted != nil && game.Available(a) }
-	opponent := func(a *ledgerpb.Attempt) bool { return game.Stands(job, a) && game.Available(a) }
+	opponent := func(a *ledgerpb.Attempt) bool { return game.Stands(job, a) && game.Callable(a) }
 	return slices.ContainsFunc(job.Attempts, accused) && !slices.ContainsFunc(job.Attempts, opponent) || t.lacksWitness(job)
 }
 

@@ -12,7 +12,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Before a job of an executable closes, each root that is refuted and has no verdict is judged by the claims that came
+// Once a job of an executable is decided, each root that is refuted and has no verdict is judged by the claims that came
 // with it (referee/absent.go). A witness opens the state before the first section in which the two differ.
 // No result rests on this. See journal/silent-liars.md.
 
@@ -77,7 +77,7 @@ func (t *tx) mayTestify(witness *ledgerpb.Attempt, against Held) bool {
 func (t *tx) witnessAgainst(h Held) (witness *ledgerpb.Attempt, section trace.Span, nameable bool) {
 	for _, a := range h.Job.Attempts {
 		section, ok := t.sectionToName(h, a)
-		if nameable = nameable || ok; ok && game.Available(a) && !slices.Contains(h.Witnesses, a.Id) && t.mayTestify(a, h) {
+		if nameable = nameable || ok; ok && game.Callable(a) && !slices.Contains(h.Witnesses, a.Id) && t.mayTestify(a, h) {
 			return a, section, true
 		}
 	}
@@ -88,19 +88,16 @@ func (t *tx) witnessAgainst(h Held) (witness *ledgerpb.Attempt, section trace.Sp
 func (t *tx) lacksWitness(job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		witness, _, nameable := t.witnessAgainst(Held{a, job})
-		heard := slices.ContainsFunc(a.Witnesses, func(id uint64) bool {
-			earlier := game.WithID(job.Attempts, id)
-			return game.Trusted(earlier) || !earlier.Silent
-		})
+		heard := slices.ContainsFunc(a.Witnesses, func(id uint64) bool { return !game.WithID(job.Attempts, id).Silent })
 		return nameable && witness == nil && !heard
 	})
 }
 
-// nameAbsent calls a witness in a job that is about to close, and reports whether it did.
+// nameAbsent calls a witness, and reports whether it did. It does not wait for late answers, or a liar could work on meanwhile.
 func (t *tx) nameAbsent(job *ledgerpb.Job) bool {
 	for _, a := range job.Attempts {
 		if witness, section, _ := t.witnessAgainst(Held{a, job}); witness != nil {
-			t.ask(witness, game.Naming, referee.Section(section))
+			t.interrupt(witness, game.Naming, referee.Section(section))
 			t.countDisputes(job, +1) // so that status shows that a verdict may yet come
 			witness.Accuses, a.Witnesses = a.Id, append(a.Witnesses, witness.Id)
 			return true
@@ -111,7 +108,7 @@ func (t *tx) nameAbsent(job *ledgerpb.Job) bool {
 
 // named takes the referee's ruling on the attempt that a witness was called against, which may be nil.
 func (t *tx) named(witness Held, ruling *pb.Ruling) {
-	t.withdraw(witness.Attempt)
+	t.dismiss(witness)
 	h := Held{game.WithID(witness.Job.Attempts, witness.Accuses), witness.Job}
 	if _, ok := t.sectionToName(h, witness.Attempt); ok && t.mayTestify(witness.Attempt, h) && ruling.GetEvidence().GetTask().GetAttempt() == h.Id {
 		if game.Questioned(h.Attempt) {

@@ -70,6 +70,85 @@ func TestALiarThatLosesItsDiskIsNamedAtItsExactStep(t *testing.T) {
 	}
 }
 
+func TestALiarIsNamedWhileItsAnswerIsStillOverdue(t *testing.T) {
+	for _, againstReplay := range []bool{false, true} {
+		q := newInquest(t)
+		eve, job := q.join("eve", "e", liar), q.executable()
+		lie := q.give(job, eve)
+		q.Do(q.Run(lie))
+		others := []*ledger.Worker{q.north, q.south, q.pool}
+		if againstReplay { // which then has to put its dispute aside
+			others = []*ledger.Worker{q.pool, q.north}
+		}
+		for _, w := range others {
+			q.Do(q.Run(q.give(job, w)))
+			q.do(&ledgerpb.Bypass{Attempt: lie.Id, Serial: lie.Serial})
+			for i := 1; i < len(job.Attempts); i++ {
+				if a := job.Attempts[i]; game.Awaited(a) {
+					q.Do(q.Answer(ledger.Held{Attempt: a, Job: job}))
+					i = 0
+				}
+			}
+			if game.Agreed(job) && eve.Faults == 0 && q.allClear() {
+				t.Fatal("its batch is whole before the verdict:", Describe(job))
+			}
+		}
+		if eve.Faults != 1 || q.Job(monday) != nil {
+			t.Error(Describe(job))
+		}
+	}
+}
+
+func TestATrustedWitnessThatIsLostIsReplacedThreeTimes(t *testing.T) {
+	for lost, faults := range []uint32{1, 1, 1, 1, 0} {
+		q := newInquest(t)
+		eve := q.join("eve", "e", liar)
+		job := q.wiped(eve)
+		for range lost {
+			replay := q.give(job, q.pool)
+			q.Do(q.Run(replay))
+			q.do(&ledgerpb.Silence{Attempt: replay.Id, Serial: replay.Serial})
+		}
+		if q.drain(q.pool); eve.Faults != faults || q.Job(monday) != nil || !q.allClear() {
+			t.Error(lost, Describe(job))
+		}
+	}
+}
+
+func TestARecallOnlyPutsOffTheNamingOfALiar(t *testing.T) {
+	q := newInquest(t)
+	eve := q.join("eve", "e", liar)
+	job := q.wiped(eve)
+	east, west := q.join("east", "e2", truthful), q.join("west", "w", truthful)
+	q.Cast(q.Horizon(), Player{Kind: Flip, Step: 200})
+	if q.finish(q.finish(q.executable(), q.south, east), west); !job.Doubted {
+		t.Fatal(Describe(job))
+	}
+	if q.drain(east, q.pool); eve.Faults != 1 || !q.allClear() {
+		t.Error(Describe(job))
+	}
+}
+
+func TestALiarIsNamedInAJobThatHasInheritedAnAlarm(t *testing.T) {
+	q := newInquest(t)
+	q.finish(q.executable(), q.join("bonnie", "b", colluder), q.join("clyde", "c", colluder))
+	q.jobs++
+	stage := Stage("tue", nil, AsExecutable(Spec(Lasting, 99, 3000), 10_000, 3000))
+	stage.Jobs[0].Copied = []*pb.Mount{{OutputOf: "batch1/batch10"}}
+	q.do(stage)
+	id, eve := ledger.JobID{Batch: q.jobs}, q.join("eve", "e", liar)
+	q.Do(q.Grant(id, 0))
+	job := q.Job(id)
+	lie := q.give(job, eve)
+	q.Do(q.Run(lie))
+	q.LoseTrace(lie.Id)
+	q.again(q.audit(1), q.pool)
+	q.finish(q.finish(job, q.north), q.south)
+	if q.drain(q.pool); !job.Alarm || eve.Faults != 1 || q.Job(id) != nil {
+		t.Error(Describe(job))
+	}
+}
+
 func TestAConvictsOtherSilentLiesAreNamedWithNoReplay(t *testing.T) {
 	q := newInquest(t)
 	eve := q.join("eve", "e", Player{Kind: Flip, Step: 200})

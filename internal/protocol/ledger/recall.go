@@ -101,7 +101,7 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 	job.Doubted = job.Doubted && !t.believedAgain(job)
 	t.recheck(job)
 	if job.OpponentFrom != 0 && job.AuditUnasked && (job.Doubted || t.outputLost(job)) {
-		job.Audited, job.AuditUnasked = false, false // a liar's verdict must not hold up a check, whose run is an opponent too
+		job.Audited, job.AuditUnasked, job.OpponentFrom = false, false, 0 // a liar's verdict must not hold up a check, so it comes afterwards
 	}
 	if SeeksOpponent(job) && len(game.RecentAttempts(job)) == 0 && !t.lacksOpponent(job) {
 		job.Audited, job.AuditUnasked, job.OpponentFrom = false, false, 0 // the liar has been convicted elsewhere, so any witness will do

@@ -72,7 +72,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 	}
 	if t.dropStates(job); Undecided(job) {
 		t.judgeInAbsence(job)
-	} else if game.Idle(job) && len(t.stillChecked(job)) == 0 && !t.nameAbsent(job) && !t.seekOpponent(job) {
+	} else if game.Quiet(job) && len(t.stillChecked(job)) == 0 && !t.nameAbsent(job) && !t.seekOpponent(job) && game.Idle(job) {
 		if !game.Agreed(job) && len(game.Debts(job)) > 0 { // an input is lost, so the report must ask for an audit in place of the check
 			job.GivenUp = true
 		}

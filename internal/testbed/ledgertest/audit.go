@@ -164,9 +164,9 @@ func checkStatement(store ledger.Reader, job *ledgerpb.Job) error {
 }
 
 // checkAlarm objects to a true result being taken for wrong. A true run on the wrong
-// output of another job has an alarm too, so a job with input files is let off. [CheckLegs] judges the alarms of later legs.
+// output of another job has an alarm too, so a job with input files or copies is let off. [CheckLegs] judges the alarms of later legs.
 func checkAlarm(job *ledgerpb.Job) error {
-	if (job.Alarm && job.Spec.Leg.GetStart() == nil || job.Recall == pb.Recall_RECALL_REFUTED) && len(job.Spec.Files) == 0 {
+	if (job.Alarm && job.Spec.Leg.GetStart() == nil && len(job.Copied) == 0 || job.Recall == pb.Recall_RECALL_REFUTED) && len(job.Spec.Files) == 0 {
 		if root, _ := Replay(job.Spec); bytes.Equal(root, job.Result.GetRoot()) {
 			return errors.New("a true result was taken for wrong")
 		}
