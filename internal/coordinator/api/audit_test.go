@@ -44,3 +44,53 @@ func TestAnAuditCountsTheJobsWhoseInputsWereDropped(t *testing.T) {
 		table.Do(Command(&ledgerpb.Tick{ClockMs: table.NowMs}))
 	}
 }
+
+func TestAnAuditStaysOpenWhileALostStartIsComputedAgain(t *testing.T) {
+	const legs, stepsPerLeg = 23, 9 // so it keeps the starts of legs 5, 9 and so on
+	table := NewTable(func(err error) { t.Fatal(err) })
+	table.StartBytes = 1 << 20
+	north, south, pool := table.Seat("north", "n", Player{}), table.Seat("south", "s", Player{}), table.Seat(ledger.Referee, "pool", Player{})
+	give := func(job ledger.JobID, workers ...uint32) {
+		for _, id := range workers {
+			table.Do(table.Grant(job, id))
+			for _, h := range table.Worker(id).Queue() {
+				if table.Do(table.Run(h)); h.Ask() != nil {
+					table.Do(table.Answer(h))
+				}
+			}
+		}
+	}
+	run := ledger.JobID{Batch: 1}
+	look := func() *audit {
+		a := &audit{&pb.AuditResponse{}, &pb.AuditRequest{Batch: "run"}, nil, map[uint32]*ledgerpb.Batch{}, map[uint32][]uint32{}}
+		a.AsOf, _ = ledger.ReadLog(table.Store)
+		a.consider(ofNoLab{t.Context()}, table.Store, ledger.ReadJob(table.Store, run))
+		return a
+	}
+	table.Do(Command(Stage("run", &pb.BatchOptions{LegSteps: stepsPerLeg}, Spec(Lasting, 1, legs*stepsPerLeg))))
+	for range legs {
+		give(run, north, south)
+	}
+	table.Do(Command(&ledgerpb.Audit{Batch: 1, Jobs: look().unchecked[1]}))
+	ninth := ledger.ReadLegs(table.Store, ledger.ReadJob(table.Store, run))[8]
+	advance := func(but uint32) bool {
+		for _, id := range table.OpenJobs() {
+			if need := table.Needs(table.Job(id)); id.Index != but && need.Replay {
+				give(id, pool)
+				return true
+			} else if id.Index != but && need.Runs > 0 {
+				give(id, north)
+				return true
+			}
+		}
+		return false
+	}
+	for advance(ninth.Index) {
+	}
+	table.Do(Command(&ledgerpb.SetLost{Digest: ninth.Spec.Leg.Start.Sha256, Lost: true}))
+	for look().Open > 0 && advance(legs) {
+	}
+	if a := look(); a.Confirmed != 1 {
+		t.Errorf("it ends as {%v}, while %d legs are open", a.AuditResponse, len(table.OpenJobs()))
+	}
+}

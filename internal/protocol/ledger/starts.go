@@ -82,13 +82,3 @@ func (t *tx) reviewRecall(leg *ledgerpb.Job, newReason bool) {
 		t.openRecall(leg)
 	}
 }
-
-// ReadRebuilding reports whether a run is being computed again toward the start of this leg.
-func ReadRebuilding(r Reader, leg *ledgerpb.Job) bool {
-	for leg.StartFreed {
-		if leg = ReadJob(r, legID(r, RunOf(leg), leg.Spec.Leg.Number-1)); !leg.OutputWanted {
-			return false
-		}
-	}
-	return Recalled(leg)
-}
