@@ -81,7 +81,7 @@ and a new leader. An opener that refuses falls silent, and is charged as for any
 - **We first judged a false prefix only at acceptance, on a replay's word.** An independent check on paper showed that a job which ends otherwise would then forget the gamble. A witness is now called at once.
 - **A true prefix was refuted in a cancelled job,** by a liar's root that stood alone. Two of 500 simulated sieges found it (a96e3196). The search had no cancel until then.
 - **A cancel no longer stopped an endless job** that had a lost run, since the check of its prefix ran to the end. A test showed it only on a busy machine, where its first run lasted long enough to sign.
-  To spare the prefix would have made a gamble free. The check is now closed once it has signed the same prefix. A replay in its place still runs to the end.
+  To spare the prefix would have made a gamble free. The check is now closed once it has signed the same prefix. [So is a replay in its place.](bugs/cancel-1-replay-runs-on.md)
 - **Two more parties were drawn while a finish ran,** since the lost checker's draw counted as missed. Only the stories of the night's last jobs showed it.
 - **An honest heir was suspected for steps that it had inherited.** Sparing it altogether let a machine keep the gambles that it had won. Now the results of both machines are recalled, and neither is suspected.
 - **A finish's estimated length fed on itself,** and a job that was longer than its trial went to a replay without waiting for its opening.

@@ -128,8 +128,8 @@ func unendedChecks(job *Job) (debts []Debt) {
 	if job.GivenUp || Exhausted(job) || !MayReplay(job) || Unfinishable(job) != nil {
 		return nil
 	}
-	inQuestion := func(a *Attempt) bool {
-		return a != nil && (Committed(a) || Partial(a)) && a.Refuted == nil && !AtFault(a)
+	if has(job, func(a *Attempt) bool { return Trusted(a) && HasCheckedEnough(job, a, PrefixOf(a)) }) {
+		return nil
 	}
 	for _, d := range job.Draws {
 		switch checked, checker := WithID(job.Attempts, d.Checks), WithID(job.Attempts, d.Attempt); {
@@ -147,14 +147,25 @@ func unendedChecks(job *Job) (debts []Debt) {
 	return debts
 }
 
+func inQuestion(a *Attempt) bool {
+	return a != nil && (Committed(a) || Partial(a)) && a.Refuted == nil && !AtFault(a)
+}
+
 func bearsOut(signed trace.Prefix, checked *Attempt) bool {
 	return Partial(checked) && bytes.HasPrefix(signed, PrefixOf(checked))
 }
 
 // HasCheckedEnough reports whether a run in a job that has ended with no root has signed all the prefixes that it was
 // drawn to check. The rest could show nothing, and a job is often cancelled because it would never end.
+// A trusted run stands in for every checker, so it must bear out all that anybody has signed.
 func HasCheckedEnough(job *Job, checker *Attempt, signed trace.Prefix) bool {
-	return job.Result != nil && !Agreed(job) && !Trusted(checker) && len(signed) > 0 && !slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool {
+	switch {
+	case job.Result == nil || Agreed(job) || len(signed) == 0:
+		return false
+	case Trusted(checker): // a finish has not taken the first steps
+		return checker.Finishes == 0 && !has(job, func(a *Attempt) bool { return inQuestion(a) && !bearsOut(signed, a) })
+	}
+	return !slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool {
 		return d.Attempt == checker.Id && d.Checks != 0 && !bearsOut(signed, WithID(job.Attempts, d.Checks))
 	})
 }

@@ -27,8 +27,10 @@ func (t *tx) closeRun(c *ledgerpb.Close) {
 	if !ok {
 		return
 	}
+	// A trusted run is never checked or finished, so its prefix is kept only if it ends the checks of others.
+	wanted := !game.Trusted(h.Attempt) || game.HasCheckedEnough(h.Job, h.Attempt, c.Prefix.GetOutline())
 	// A new key would have ended the attempt, so this one is that of its grant.
-	if key := t.Worker(h.Worker).Key; c.Prefix != nil && !game.Trusted(h.Attempt) && trace.PrefixSigned(key, h.Task(), c.Prefix) {
+	if key := t.Worker(h.Worker).Key; c.Prefix != nil && wanted && trace.PrefixSigned(key, h.Task(), c.Prefix) {
 		h.Prefix, h.Key, h.CommittedAt = &pb.Prefix{Outline: c.Prefix.Outline, Signature: c.Prefix.Signature}, key, t.moment()
 	}
 	// An attempt that the worker gave back always has an error. One that the cluster called off has none.

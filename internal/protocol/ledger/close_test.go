@@ -123,6 +123,41 @@ func TestAnOpenedStateIsKeptOnlyForItsFinish(t *testing.T) {
 	}
 }
 
+func TestATrustedRunOfACancelledJobNeedOnlyBearOutWhatWasSigned(t *testing.T) {
+	spec := Spec(Lasting, 1, 400)
+	layout, _ := trace.LayoutOf(spec)
+	last := len(layout.Sections()) - 1
+	for name, c := range map[string]struct {
+		first            Player
+		signed, replayed int
+		enough           bool
+	}{
+		"as far":         {truthful, earlySections, earlySections, true},
+		"further":        {truthful, earlySections, last, true},
+		"not as far":     {truthful, earlySections, earlySections - 1, false},
+		"a false prefix": {colluder, last, last, false},
+		"a whole root":   {truthful, 0, last, false},
+	} {
+		l := &loss{yard: newYard(t)}
+		l.Keyed = true
+		job := l.open(&pb.BatchOptions{}, spec)
+		if first := l.give(job, l.seat("south", c.first)); c.signed == 0 {
+			l.Do(l.Run(first))
+		} else {
+			l.do(l.Leave(first, c.signed))
+		}
+		l.do(TimeOut(l.give(job, l.seat("north", truthful)).Id))
+		l.do(&ledgerpb.CancelJob{Batch: 1})
+		replay := l.give(job, l.seat(ledger.Referee, truthful))
+		closing := l.Leave(replay, c.replayed)
+		closing.Reason = ledgerpb.Close_REASON_LATE
+		stopped := game.HasCheckedEnough(job, replay.Attempt, closing.Prefix.Outline)
+		if l.do(closing); stopped != c.enough || (l.Job(theJob) == nil) != c.enough || l.Needs(job).Replay == c.enough || job.GivenUp {
+			t.Error(name, stopped, Describe(job))
+		}
+	}
+}
+
 func TestAVolunteerIsNeverInterchangeable(t *testing.T) {
 	y := newYard(t)
 	y.do(&ledgerpb.SetInvited{Party: "public", Slots: 4})
