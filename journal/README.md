@@ -220,6 +220,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Eight folders, and a test of their imports](floor-plan.md) | There had been 23 side by side. This entry also lists the old names that early entries use. |
 | [Chunks and packs live together, and there is one kind of pack](one-kind-of-pack.md) | Without the worker's shared trace files, a load drill took 73 to 74 s of processor time, against 75 to 96. |
 | [Remove what is doubled, and keep what users were promised](pruning.md) | We found only 228 lines to remove. The goal of 56,100 lines is missed. |
+| [Where the lines of the ledger and the scheduler are](ledger-size.md) | They have 14,300, and 14 were doubled. To reach 9,700, eight features would have to go. |
 | [A plain `go test` skips the long tests, and CI runs in lanes](test-time.md) | 325 s on two busy cores, with only Go. |
 | [Test the rules with a matrix, transcripts and a simulator](simulator.md) | The simulator found 11 real bugs. |
 | [One simulator, with the real planner](one-simulator.md) | Its first run showed 499 honest timeouts that neither old tool had. |

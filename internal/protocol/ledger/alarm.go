@@ -172,11 +172,7 @@ func (t *tx) unfounded(job *ledgerpb.StagedJob) bool {
 
 // ReadAlarms lists the alarms on b, or on every batch if b is nil.
 func ReadAlarms(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *pb.Alarm] {
-	prefix := alarms.key()
-	if b != nil {
-		prefix = prefix.u32(b.Id)
-	}
-	return scan[pb.Alarm](r, prefix, page)
+	return scan[pb.Alarm](r, alarms.within(b.GetId()), page)
 }
 
 // sameOutput compares the packs too. No node reads an output, so colluders could have put the true listing on other bytes.

@@ -34,16 +34,17 @@ func Working(b *ledgerpb.Batch) bool { return Running(b) || b.OpenRecalls > 0 }
 // Batch returns a live batch, or nil.
 func (l *Ledger) Batch(id uint32) *Batch { return l.batches[id] }
 
-// batchOf returns the record of a job's batch. Apply also reads jobs of batches that have ended, which are not in
-// memory. Outside Apply it returns nil for those.
-func (l *Ledger) batchOf(job *ledgerpb.Job) *ledgerpb.Batch {
-	if b := l.batches[job.Batch]; b != nil {
+func (l *Ledger) batchOf(job *ledgerpb.Job) *ledgerpb.Batch { return l.batchRecord(job.Batch) }
+
+// batchRecord returns a batch, or nil. One that has ended is not in memory, so it is found only during Apply.
+func (l *Ledger) batchRecord(id uint32) *ledgerpb.Batch {
+	if b := l.batches[id]; b != nil {
 		return b.Batch
 	}
 	if l.applying == nil {
 		return nil
 	}
-	return ReadBatchByID(l.applying, job.Batch)
+	return ReadBatchByID(l.applying, id)
 }
 
 // Batches returns the live batches, oldest first.

@@ -82,11 +82,7 @@ func ReadOutput(r Reader, job *ledgerpb.Job) []byte {
 
 // ReadVerdicts lists the verdicts on b, or on every batch if b is nil.
 func ReadVerdicts(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *pb.Verdict] {
-	prefix := verdicts.key()
-	if b != nil {
-		prefix = prefix.u32(b.Id)
-	}
-	return scan[pb.Verdict](r, prefix, page)
+	return scan[pb.Verdict](r, verdicts.within(b.GetId()), page)
 }
 
 // ReadVerdict returns the verdict on an attempt of job, or nil.

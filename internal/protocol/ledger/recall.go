@@ -204,12 +204,9 @@ func (t *tx) reviewRecalls() {
 // ReadPendingRecalls yields the recalls that are open or blocked, in one batch or, if
 // that is zero, in all.
 func ReadPendingRecalls(r Reader, batch uint32) iter.Seq2[JobID, *ledgerpb.PendingRecall] {
-	from, to := pendingRecalls.key().u32(batch), pendingRecalls.key().end()
-	if batch != 0 {
-		to = from.end()
-	}
+	prefix := pendingRecalls.within(batch)
 	return func(yield func(JobID, *ledgerpb.PendingRecall) bool) {
-		for k, data := range r.Scan(from, to) {
+		for k, data := range r.Scan(prefix, prefix.end()) {
 			if !yield(lastJobID(k), decode[ledgerpb.PendingRecall](k, data)) {
 				return
 			}
@@ -226,13 +223,6 @@ func (t *tx) findJob(id JobID) *ledgerpb.Job {
 		return job // the store does not have its latest changes yet
 	}
 	return ReadJob(t.store, id)
-}
-
-func (t *tx) batchRecord(id uint32) *ledgerpb.Batch {
-	if b := t.batches[id]; b != nil {
-		return b.Batch
-	}
-	return ReadBatchByID(t.store, id)
 }
 
 // reopen brings a job that findJob returned back into memory, with its batch, so that

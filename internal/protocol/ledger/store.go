@@ -83,6 +83,14 @@ type key []byte
 
 func (t table) key() key { return key{byte(t)} }
 
+// within returns the prefix of one batch's records, or of all if that is zero.
+func (t table) within(batch uint32) key {
+	if batch == 0 {
+		return t.key()
+	}
+	return t.key().u32(batch)
+}
+
 func (k key) u32(n uint32) key    { return binary.BigEndian.AppendUint32(slices.Clip(k), n) }
 func (k key) u64(n uint64) key    { return binary.BigEndian.AppendUint64(slices.Clip(k), n) }
 func (k key) bytes(b []byte) key  { return append(slices.Clip(k), b...) }

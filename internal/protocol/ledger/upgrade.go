@@ -54,11 +54,7 @@ func finishUpgrade(w Writer, from format.Numbers) {
 	for _, job := range open {
 		t.stopOlder(job)
 	}
-	var pending []JobID // the store cannot be written while it is scanned
-	for id := range ReadPendingRecalls(w, 0) {
-		pending = append(pending, id)
-	}
-	for _, id := range pending {
+	for _, id := range readJobIDs(w, pendingRecalls.key()) {
 		if job := t.findJob(id); Older(job) {
 			countAfresh(job)
 			t.openRecall(job)
