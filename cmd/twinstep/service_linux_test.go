@@ -18,7 +18,7 @@ import (
 
 // startLimited starts twinstep under a shell's ulimit, and returns once it has logged the text.
 func (s *site) startLimited(limit, text string, args ...string) *exec.Cmd {
-	return s.startUntil(text, append([]string{"sh", "-c", "ulimit " + limit + ` && exec twinstep "$@"`, "sh"}, args...)...)
+	return s.startUntil(text, append([]string{"/bin/sh", "-c", "ulimit " + limit + ` && exec twinstep "$@"`, "sh"}, args...)...)
 }
 
 // startUntil starts a command, and returns once it has logged the text.

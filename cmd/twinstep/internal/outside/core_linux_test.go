@@ -12,7 +12,11 @@ import (
 	"testing"
 )
 
+// useSystemPrograms lets a test find the shell and coreutils, even if the PATH has only Go.
+func useSystemPrograms(t *testing.T) { t.Setenv("PATH", os.Getenv("PATH")+":/usr/bin:/bin") }
+
 func TestAProgramSeesAllOurCoresOrOne(t *testing.T) {
+	useSystemPrograms(t)
 	for oneCore, want := range map[bool]int{false: runtime.NumCPU(), true: 1} {
 		var status strings.Builder
 		cmd := exec.Command("nproc")

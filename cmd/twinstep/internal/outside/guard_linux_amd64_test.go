@@ -12,6 +12,7 @@ import (
 )
 
 func TestTheRunOutsideChangesOnlyItsOwnFiles(t *testing.T) {
+	useSystemPrograms(t)
 	if err := CannotConfine(); err != nil {
 		t.Skip(err)
 	}
@@ -69,6 +70,7 @@ func TestTheRunOutsideReachesNoServerUnlessItsMPINeedsOne(t *testing.T) {
 }
 
 func TestTheRunOutsideSignalsOnlyItsOwnProcesses(t *testing.T) {
+	useSystemPrograms(t)
 	if err := CannotConfine(); err != nil {
 		t.Skip(err)
 	}
