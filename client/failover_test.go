@@ -186,6 +186,7 @@ func TestAnotherClustersNodeNeverSeesTheSecret(t *testing.T) {
 }
 
 func TestNodesReportsTheSilentWithoutWaitingForThem(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c, nodes := fakeCluster(t, 2)
 	nodes[0].paused.Store(true)

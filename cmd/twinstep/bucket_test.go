@@ -158,6 +158,7 @@ func TestARestoredLedgerDeletesNoObjectOfTheLedgerBeforeIt(t *testing.T) {
 }
 
 func TestADropFreesTheBucketEvenAfterARestart(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	node, bucket := s.Coordinators[0], s.giveBucket()
 	s.must(node.Start())
@@ -206,6 +207,7 @@ func TestAClusterThatGetsABucketAndNewMachinesInTurnKeepsItsBlobs(t *testing.T) 
 }
 
 func TestARestoreIntoABucketLeavesNoBlobOnTheDisk(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.run("large", blobSide)
 	s.twinstep("backup", "backup.tar")
@@ -230,6 +232,7 @@ func TestARestoreIntoABucketLeavesNoBlobOnTheDisk(t *testing.T) {
 }
 
 func TestANodeThatHadABucketDoesNotStartWithoutOne(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	node, bucket := s.Coordinators[0], s.giveBucket()
 	s.must(node.Start())

@@ -51,6 +51,7 @@ func TestANodeWithAFlippedBitRebuildsItselfWithNobodyRestartingIt(t *testing.T) 
 }
 
 func TestASingleNodeWithAFlippedBitStopsAndSaysWhatToDo(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.run("before", smallSide)
 	s.damageLog(s.Coordinators[0])

@@ -83,6 +83,7 @@ func signalDemo(t *testing.T, dir string, signal syscall.Signal) error {
 }
 
 func TestAnInterruptedDemoFailsAndLeavesNothing(t *testing.T) {
+	long.Test(t)
 	dir := t.TempDir()
 	if signalDemo(t, dir, syscall.SIGINT) == nil {
 		t.Error("it claimed success")
@@ -91,6 +92,7 @@ func TestAnInterruptedDemoFailsAndLeavesNothing(t *testing.T) {
 }
 
 func TestAKilledDemoTakesItsProcessesWithIt(t *testing.T) {
+	long.Test(t)
 	dir := t.TempDir()
 	signalDemo(t, dir, syscall.SIGKILL)
 	for began := time.Now(); len(processesIn(dir)) > 0; time.Sleep(10 * time.Millisecond) {

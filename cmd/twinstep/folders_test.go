@@ -50,6 +50,7 @@ func (s *site) expectRevoked(token string, want bool) {
 }
 
 func TestANoteFromAFastClockDoesNotHideOneThatWasWrittenWhileItsFolderWasAway(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	node, unmount, mount := s.withVolume()
 	s.must(unmount(), node.CopyDisk(), node.Start(), s.write(s.Client), mount())
@@ -223,6 +224,7 @@ func TestAMajorityThatMissedARestoreStopsWhenItReachesTheRestoredNode(t *testing
 }
 
 func TestATokenThatIsMadeAfterAGrowthListsEveryNode(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	addresses, err := local.FreeAddresses(2)
 	s.must(err)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 func TestACrashAsProcessOneDoesNotLookLikeAWrongFlag(t *testing.T) {
@@ -33,6 +34,7 @@ func TestACrashAsProcessOneDoesNotLookLikeAWrongFlag(t *testing.T) {
 }
 
 func TestAWorkerSaysWhatItsHostDoesToIt(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	firewall := httptest.NewUnstartedServer(nil)
 	firewall.EnableHTTP2 = true
@@ -58,6 +60,7 @@ func TestAWorkerSaysWhatItsHostDoesToIt(t *testing.T) {
 }
 
 func TestACloudsNoticeEndsAWorkerAsSIGTERMDoes(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	var preempted atomic.Bool
 	cloud := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -215,6 +215,7 @@ func TestNoOutputIsSavedAfterARestoreEvenIfTheNodeIsSlow(t *testing.T) {
 }
 
 func TestNoOutputIsSavedAfterARestoreWhileTheFolderWasAwaited(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	node := s.Coordinators[0]
 	s.must(os.WriteFile(filepath.Join(s.dir, "jobs"), []byte(`{"name":"a","program":"ocean","steps":5,"input":"nx=4 ny=4 seed=1 wind=100"}`), 0o600))

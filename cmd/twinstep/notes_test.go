@@ -264,6 +264,7 @@ func TestAMarkFromBeforeTheGrowthStopsAClusterThatGrewFromTheWrongDisk(t *testin
 }
 
 func TestARestoreDoesNotRevokeAVolunteerWhoHasANewInvitation(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	node, home := s.Coordinators[0], filepath.Join(s.dir, "attic")
 	own := filepath.Join(home, "data", "owner.token")
@@ -380,6 +381,7 @@ func TestANodeThatCannotWriteItsNotesSaysSo(t *testing.T) {
 
 // The service names its folder in a variable, which a start by hand lacks.
 func TestAStartByHandWithLostChangesTheNotesOfTheService(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.north.Kill()
 	s.south.Kill()

@@ -196,6 +196,7 @@ func TestARestoreBringsBackEveryResultBlobAndPieceOfEvidence(t *testing.T) {
 }
 
 func TestARestoredClusterFreesWhatIsDropped(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.run("large", blobSide)
 	s.twinstep("backup", "backup.tar") // which has its own pin on the blobs in it
@@ -331,6 +332,7 @@ func TestALostMajorityIsRebuiltFromTheSurvivorOnlyOnTheOperatorsWord(t *testing.
 }
 
 func TestABackupThatLacksABlobFailsAndSavesTheRestBesideTheEarlierOne(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.run("large", blobSide)
 	s.twinstep("backup", "backup.tar")
@@ -357,6 +359,7 @@ func TestABackupThatLacksABlobFailsAndSavesTheRestBesideTheEarlierOne(t *testing
 }
 
 func TestANodeWithTheOldFilesTeachesNobodyARetiredAddress(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 3)
 	s.healthy()
 	s.must(s.Coordinators[2].Wipe())

@@ -176,6 +176,7 @@ func TestTheListOfAMachineThatIsOlderThanTheBackupKeepsNoToken(t *testing.T) {
 }
 
 func TestThePrintedTokenOpensNothingIfTheListHasSurvived(t *testing.T) {
+	long.Test(t)
 	s := newIdleSite(t, 1)
 	s.twinstep("backup", "backup.tar")
 	s.expectRefused(s.restore("backup.tar", false), "does not know")
@@ -188,6 +189,7 @@ func TestThePrintedTokenOpensNothingIfTheListHasSurvived(t *testing.T) {
 }
 
 func TestARestoreHeedsTheOperatorsOwnListIfTheMachinesHaveMissedARevocation(t *testing.T) {
+	long.Test(t)
 	s := newIdleSite(t, 3)
 	east, west := s.joinToken("east"), s.joinToken("west")
 	s.twinstep("backup", "backup.tar")

@@ -62,6 +62,7 @@ func TestATokenThatOnlyTheBucketListsStaysRevokedAfterALostMajority(t *testing.T
 }
 
 func TestARestoreKeepsOutTheRevokedSecretOfAVolunteerWhoJoinedAfterTheBackup(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	node, home := s.Coordinators[0], filepath.Join(s.dir, "attic")
 	invitation := strings.TrimSpace(s.twinstep("owner", "invite", "home", "--slots", "2"))

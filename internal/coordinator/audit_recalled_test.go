@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/worker"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -32,6 +33,7 @@ func (p heldBack) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, file tr
 }
 
 func TestAnAuditWaitsForTheOutputOfARecallsReplay(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1)
 	act := func(worker string, action pb.Action) {
 		r.until("the worker has enrolled", func() bool { _, err := r.TakeAction(r.ctx, worker, action); return err == nil })

@@ -22,6 +22,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/worker"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
@@ -110,6 +111,7 @@ func TestAReportOfCountlessEmptyNamesEndsItsStream(t *testing.T) {
 }
 
 func TestAnHonestBatchEndsWhileStrangersFillEveryNode(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 3, func(c *config.Config) { c.CallerBytes = 16 << 20 })
 	for _, node := range r.admin.Nodes {
 		r.until("every node listens", func() bool {

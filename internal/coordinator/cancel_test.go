@@ -17,6 +17,7 @@ import (
 )
 
 func TestAWorkerGetsAnotherTestWhenTheBatchOfItsFirstIsCancelled(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1)
 	r.submit("first", nil, 100, largeInput(1))
 	p := r.puppet("north")
@@ -36,6 +37,7 @@ func TestAWorkerGetsAnotherTestWhenTheBatchOfItsFirstIsCancelled(t *testing.T) {
 }
 
 func TestAWorkerGetsAnotherTestWhenTheInputOfItsFirstIsLost(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1)
 	r.submit("night", nil, 100, largeInput(1), largeInput(2))
 	p := r.puppet("north")
@@ -59,6 +61,7 @@ func TestAWorkerGetsAnotherTestWhenTheInputOfItsFirstIsLost(t *testing.T) {
 }
 
 func TestACancelledJobThatHangsDoesNotKeepItsProgramFromBeingTested(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1)
 	rogue := r.addModule("rogue").Name
 	must(r.Submit(r.ctx, "stuck", []client.Job{{Name: "j", Program: rogue, Steps: 8, Input: []byte("loop")}}, nil))

@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/worker"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -33,6 +34,7 @@ func (r *rig) visit(cfg worker.Config) (leave func()) {
 }
 
 func TestAWorkerThatIsGoneExpiresAndReturnsWithItsRecord(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1, func(c *config.Config) { c.WorkerExpiryMs = 300 })
 	plan := must(cheat.Parse("lie"))
 	honest := worker.Config{Name: "honest", Token: r.token(pb.Role_ROLE_JOIN, "north", 0)}

@@ -166,6 +166,7 @@ func TestAWorkerReadsNoOthersBlobsAndUploadsOnlyWhatItIsAsked(t *testing.T) {
 }
 
 func TestAWorkerThatFloodsIsSlowedEvenIfItDialsAgain(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1)
 	p := r.puppet("rogue")
 	must(p.say(&pb.Report{}))

@@ -39,6 +39,7 @@ func (r *rig) outputs(batch string) map[string][]byte {
 }
 
 func TestBlobsCarryAJobThroughADisputeToEvidenceAndAcceptance(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 3)
 	input := "nx=64 ny=64 seed=" + strings.Repeat("0", content.MaxInlineBytes) + "7 wind=100"
 	r.hire("north", "")

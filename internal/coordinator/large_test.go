@@ -109,6 +109,7 @@ func TestADroppedBatchCanStillBeAuditedForADay(t *testing.T) {
 }
 
 func TestWithABucketOutputsOutliveEveryNodesCopies(t *testing.T) {
+	long.Test(t)
 	backend := s3mem.New()
 	must(0, backend.CreateBucket("lab"))
 	store := httptest.NewServer(gofakes3.New(backend).Server())

@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -33,6 +34,7 @@ func (r *rig) get(path, token string) (status int, body string) {
 }
 
 func TestMetricsTellOfACheatAndNameNobody(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1)
 	r.hire("honest-ada", "")
 	r.hire("lying-lou", "lie")

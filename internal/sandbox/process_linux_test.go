@@ -58,6 +58,7 @@ func TestAJailedProcessThatTheMachineKillsIsNotTheProgramsFailure(t *testing.T) 
 }
 
 func TestAChildOutlastsAPauseAndASignalToItsGroup(t *testing.T) {
+	long.Test(t)
 	l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("ocean")})
 	const input, steps = "nx=64 ny=64 seed=1 wind=100", 3000 // nearly always inside a step
 	paused := false

@@ -20,12 +20,14 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const smallSea = "nx=8 ny=8 seed=7 wind=100"
 
 func TestTheOceanInCGivesThePublishedVectors(t *testing.T) {
+	long.Test(t)
 	lines := strings.Split(strings.TrimSpace(string(must(os.ReadFile("builtin/ocean/testdata/vectors.tsv")))), "\n")[1:]
 	bothWays(t, "ocean", oceanSource, func(t *testing.T, l *lab) {
 		instance := l.machine()
@@ -108,6 +110,7 @@ func TestAFullDiskIsNotTheProgramsFailure(t *testing.T) {
 }
 
 func TestAHostileProgramFailsClearlyAndSpoilsNoOtherJob(t *testing.T) {
+	long.Test(t)
 	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
 		instance := l.machine()
 		fine := l.run(instance, l.job(instance, "chatter", 9))

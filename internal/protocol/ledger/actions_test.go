@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -116,6 +117,7 @@ func TestBlamingTheProgramCostsSuspicionUnlessItIsTrue(t *testing.T) {
 
 // TestBenchingGoesByDriftRate logs the figures that the journal quotes.
 func TestBenchingGoesByDriftRate(t *testing.T) {
+	long.Test(t)
 	const runs = 400
 	for _, c := range []struct {
 		rate         float64

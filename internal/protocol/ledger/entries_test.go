@@ -18,6 +18,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -27,6 +28,7 @@ var entrySeeds = flag.Uint64("entry-seeds", 60, "how many runs of random entries
 // A panic in Apply stops every node for good, and so do nodes that disagree. These entries need not make sense:
 // the operator trusts cheats and moves owners at will. So the promises are not judged here.
 func TestNoOrderOfEntriesStopsANode(t *testing.T) {
+	long.Test(t)
 	for seed := range *entrySeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -125,6 +125,7 @@ func TestAWrongCheckIsNoGamble(t *testing.T) {
 }
 
 func TestOnlyTheResultsThatAPartyInDoubtStartsAreRecalled(t *testing.T) {
+	long.Test(t)
 	m := newMill(t, 2510)
 	good := m.join("cloud", "good", truthful)
 	m.expose("cloud", Flip)
@@ -261,6 +262,7 @@ func TestAPartyInDoubtCannotGambleBehindAnEarlierGrant(t *testing.T) {
 }
 
 func TestDraggingOutALostGambleHidesNoneThatWasWonMeanwhile(t *testing.T) {
+	long.Test(t)
 	const meanwhile = 4100
 	m := newMill(t, meanwhile+3)
 	first, second := m.join("cloud", "first", colluder), m.join("cloud", "second", colluder)

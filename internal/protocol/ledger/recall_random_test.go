@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -16,6 +17,7 @@ import (
 // The reasons for a recall can come and go in any order, and so can its obstacles. This
 // mixes them at random, on one true result and one wrong one, and then lets all be mended.
 func TestRecallsEndRightWhateverOrderThingsHappenIn(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := newMuddle(t, seed)

@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/logbook"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -74,6 +75,7 @@ func TestAnExecutableKeepsCheckpointsByTheClockAndItsRootIsTheSame(t *testing.T)
 }
 
 func TestNoAnswerReplaysForLongerThanTheLeaderAllows(t *testing.T) {
+	long.Test(t)
 	for _, run := range []time.Duration{time.Minute, 15 * time.Minute, 24 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			job, prover := largeBookJob(), trace.Honest(&slowBook{run: run})
@@ -206,6 +208,7 @@ func (f *overwriting) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func TestACrashWhileACheckpointIsWrittenOverCostsOnlyTime(t *testing.T) {
+	long.Test(t)
 	const run = 24 * time.Hour
 	for _, checkpoints := range []int{1, 3} {
 		for writes := 0; writes < 90; writes += 17 {

@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -55,6 +56,7 @@ var grids = []struct {
 }{{2, 300}, {3, 100}, {16, 100}, {64, 20}, {256, 4}, {1024, 2}}
 
 func TestOtherOrdersOfSummationAreDrift(t *testing.T) {
+	long.Test(t)
 	for _, grid := range grids {
 		job := oceanJob(grid.n, grid.steps)
 		truth := commit(honest, job)

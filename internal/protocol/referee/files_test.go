@@ -23,6 +23,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/evidence"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	"github.com/twinstep/twinstep/internal/testbed/logbook"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -260,6 +261,7 @@ func (p countingProver) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, f
 }
 
 func TestUntouchedFilesCostADisputeNextToNothing(t *testing.T) {
+	long.Test(t)
 	type cost struct{ packsRead, traceFileRead, answer, evidence int }
 	measure := func(inputs map[string][]byte, writtenChunks string) (c cost) {
 		job := bookJob(inputs)
@@ -386,6 +388,7 @@ func TestARunWithFilesResumesFromATornOrRottenTraceFile(t *testing.T) {
 }
 
 func TestEachDamagedTraceFileSparesHalfOfTheStepsBeforeTheDamage(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, resumeFromTornOrRottenTraceFiles)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -50,6 +51,7 @@ func rivals(t *testing.T, job trace.Job) []rival {
 func (r rival) flipped() bool { return r.plan[:4] == "flip" }
 
 func TestForgedFingerprintsMisleadNoRuling(t *testing.T) {
+	long.Test(t)
 	fallbacks := 0
 	for steps := uint64(1); steps <= 33; steps++ {
 		for _, stretchStates := range []uint32{2, 5, 16} {
@@ -189,6 +191,7 @@ func (w weasel) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile
 }
 
 func TestNoStoryOfACheatsTouchesTheHonestSide(t *testing.T) {
+	long.Test(t)
 	job, random := laidOut(oceanJob(3, 33), 8, 0), rand.New(rand.NewPCG(3, 4))
 	truth, endings := commit(honest, job), map[pb.VerdictKind]int{}
 	for range 3000 {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // An unsynced is a trace file whose latest writes a power cut can undo, in any part.
@@ -70,6 +71,7 @@ func (f *unsynced) cut(r *rand.Rand) (overwritten bool) {
 }
 
 func TestPowerCutsWhileCheckpointsAreWrittenOverChangeNoRootAndNoAnswer(t *testing.T) {
+	long.Test(t)
 	runs := uint64(16)
 	if os.Getenv("TWINSTEP_THOROUGH") != "" {
 		runs = 300

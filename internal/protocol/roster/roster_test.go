@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/roster"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -203,6 +204,7 @@ func TestARestartChangesNothing(t *testing.T) {
 }
 
 func TestRemovalDoesNotLetAnOwnerEnrolNamesWithoutEnd(t *testing.T) {
+	long.Test(t)
 	p := newPlay(1)
 	p.Changed = func(proto.Message) {}
 	invitation, secret := sha256.Sum256([]byte("invitation")), sha256.Sum256([]byte("own"))

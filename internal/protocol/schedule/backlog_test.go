@@ -59,6 +59,7 @@ func (s *shift) wantAVerdictInEveryJob(t *testing.T, jobs int) {
 }
 
 func TestAWorkerThatIsWorkingThroughABacklogOfDisputesIsNotTakenForSilent(t *testing.T) {
+	long.Test(t)
 	const jobs = 100
 	s, ada, eve := disputing(t, jobs)
 	s.answerEvery(5, ada)
@@ -105,6 +106,7 @@ func TestAQuestionIsNotGivenUpBeforeItsSteadyWorkerHasBeenSentIt(t *testing.T) {
 }
 
 func TestADeliveryThatWaitsBehindABacklogOfDisputesIsNotTakenForSilent(t *testing.T) {
+	long.Test(t)
 	const jobs = ledger.MaxAsks + 100
 	s, ada, eve := disputing(t, jobs)
 	s.Do(&ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: manyJobs("next", 1)}})

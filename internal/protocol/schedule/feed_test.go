@@ -154,6 +154,7 @@ func TestAJobIsGivenOnlyToMachinesThatHaveRoomForIt(t *testing.T) {
 }
 
 func TestJobsThatFitNobodyDoNotHoldUpThoseBehindThem(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		large, small int
 		options      *pb.BatchOptions

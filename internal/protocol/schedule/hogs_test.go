@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/testbed/sim"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -102,6 +103,7 @@ func TestNoClaimMovesADeadline(t *testing.T) {
 // Two of four owners commit garbage at once and never answer, so their pace wins the vote.
 // Beside that pace the honest workers would look too slow to be given anything.
 func TestHurryingCheatsCannotVoteHonestWorkersOutOfTheDraw(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(3) {
 		n := sim.New(seed)
 		n.AddTrusted(1)
@@ -189,6 +191,7 @@ func TestVeryFastVolunteersLeaveTheOthersTheirWork(t *testing.T) {
 }
 
 func TestVolunteersThatFitNoJobLeaveTheOthersTheirWork(t *testing.T) {
+	long.Test(t)
 	const run, runs, slots = 2 * time.Second, 12, 8
 	n, honest := crowdedParty(slots, run)
 	n.Submit(sim.Batch{Name: "b", Jobs: 1000, Run: run, Steps: 63})

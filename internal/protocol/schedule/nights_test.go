@@ -33,6 +33,7 @@ func ratios(t *testing.T, seeds uint64, play func(*sim.Night)) (all []float64) {
 
 // One run too many on any of the twelve costs a sixth, and draws are seldom so even as to avoid that.
 func TestASmallEvenFleetLosesAtMostOneWaveOfRuns(t *testing.T) {
+	long.Test(t)
 	all := ratios(t, 20, func(n *sim.Night) {
 		for range 12 {
 			n.Add(sim.Machine{Speed: 0.98 + 0.04*n.Rand.Float64()})

@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -135,6 +136,7 @@ func TestAnyChangeToAProofIsABadProof(t *testing.T) {
 // With no fingerprints to warn it, only the digests stand between a worker's
 // bad disk and its signature on a wrong state.
 func TestADamagedTraceFileNeverMakesAWorkerSayAnythingFalse(t *testing.T) {
+	long.Test(t)
 	for _, fingerprintBytes := range []uint32{4, 0} {
 		r := newRun(t, laidOut(13, 4, fingerprintBytes))
 		truth, _ := allStates(t, r.job)

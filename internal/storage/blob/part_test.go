@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/storage/piece"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 const manyPieces = 24 << 20
@@ -56,6 +57,7 @@ func (n *node) restart(t testing.TB) {
 }
 
 func TestOnlyTheChangedPiecesOfAnUploadTravel(t *testing.T) {
+	long.Test(t)
 	overBothProtocols(t, func(t *testing.T, http2 bool) {
 		n, old := newNode(t, http2), newSample(1, manyPieces)
 		n.mustOffer(t, old)
@@ -131,6 +133,7 @@ func TestAFalseListStoresNothingFalse(t *testing.T) {
 }
 
 func TestAnUploadGoesOnAfterTheNodesRestart(t *testing.T) {
+	long.Test(t)
 	const before = manyPieces * 3 / 4
 	for name, c := range map[string]struct {
 		listed, torn bool

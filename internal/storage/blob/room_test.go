@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/network/transfer"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // A small disk has room for 16 units, of which 4 are the reserve.
@@ -132,6 +133,7 @@ func TestAWorkersJunkGivesWayToItsOwnNextUpload(t *testing.T) {
 }
 
 func TestACopyThatTheClusterCountsOnIsNeverEvicted(t *testing.T) {
+	long.Test(t)
 	b := newSample(1, unit)
 	upload := func(c *Cluster) { must(t, send(c.store, "eve", b)) }
 	for how, countOn := range map[string]func(*Cluster){
@@ -157,6 +159,7 @@ func TestACopyThatTheClusterCountsOnIsNeverEvicted(t *testing.T) {
 }
 
 func TestANodeWithNoRoomForANamedBlobStopsOnlyIfNoneIsToCome(t *testing.T) {
+	long.Test(t)
 	b := newSample(100, unit)
 	inCluster(t, 2, func(t *testing.T, m []*member) {
 		m[1].put(t, b)

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 func TestAnUrgentProposalDoesNotWaitForTheCommitGap(t *testing.T) {
@@ -20,6 +22,7 @@ func TestAnUrgentProposalDoesNotWaitForTheCommitGap(t *testing.T) {
 }
 
 func TestAShorterCommitGapFreesThoseThatWaitOutALongerOne(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.put(1, "k", "first")

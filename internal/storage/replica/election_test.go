@@ -57,6 +57,7 @@ func (c *testCluster) stopRaftsTimer(number int) {
 
 // Raft's timer takes up to three silences, and an election needs it on a majority.
 func TestReplacingASilentLeaderDoesNotWaitForRaftsTimer(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.tuning.silence = standard.silence
@@ -125,6 +126,7 @@ func TestFollowersLearnOfACommitWithoutAnyTimeout(t *testing.T) {
 }
 
 func TestACutOffLeaderNeitherWritesNorServesStaleReads(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	// With no timeouts the leader goes on believing that it leads, as if it had been paused.
 	c := startWithoutTimeouts(t)

@@ -119,6 +119,7 @@ func TestANodeThatNeverStoppedCannotWinWithTheVoteOfABadDisk(t *testing.T) {
 }
 
 func TestALostMajorityWaitsForTheOperator(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.put(3, "k", "survives")
@@ -163,6 +164,7 @@ func TestOfFiveNodesOneRejoinsWhileAnotherIsDown(t *testing.T) {
 }
 
 func TestANewClusterNeedsEveryNode(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.start(1)

@@ -3,6 +3,8 @@ package replica
 import (
 	"sync/atomic"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // A namedWatch shows its cluster's name, and keeps the last that it has met.
@@ -32,6 +34,7 @@ func watched(t *testing.T, size int, name string) (*testCluster, *namedWatch) {
 }
 
 func TestTwoHistoriesSeeEachOtherEvenIfOnlyOneCanCall(t *testing.T) {
+	long.Test(t)
 	for _, sizes := range [][2]int{{3, 3}, {5, 5}, {3, 5}} {
 		one, oneWatch := watched(t, sizes[0], "one")
 		other, otherWatch := watched(t, sizes[1], "other")

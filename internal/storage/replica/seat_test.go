@@ -9,10 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // Node 1 has the address of a new node 3, and node 2 still has that of the old one, which comes back.
 func TestAMachineThatWasReplacedIsInNoMajority(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.put(1, "k", "before")

@@ -244,6 +244,7 @@ func (c *testCluster) awaitUpgrade(ctx context.Context, number int) <-chan error
 }
 
 func TestNoNodeUpgradesItsDiskUntilEveryNodeCan(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.put(1, "a", "x")

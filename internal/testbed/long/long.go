@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// Test marks a test that takes more than about two seconds, of the processor or of waiting.
+// Test marks a test that takes more than about a second, of the processor or of waiting.
 //
 // It runs whenever -run is given, so asking for it by name never passes without running it.
 // `go test -run . ./...` runs every such test, and .ci/run does that with and without the race detector.

@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -124,6 +125,7 @@ func TestNoRunIsQueuedBehindALongExecutable(t *testing.T) {
 }
 
 func TestAWideJobWaitsForAMachineThatHasItsSlotsFree(t *testing.T) {
+	long.Test(t)
 	n := New(1)
 	n.AddTrusted(1)
 	addClouds(n, 2, 8, 4)

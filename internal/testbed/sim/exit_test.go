@@ -68,6 +68,7 @@ func TestJobsOfUnknownLength(t *testing.T) {
 
 // Colluders need no time to agree that a job exits at once, and then nothing in the ledger says that it is long.
 func TestAFalseEarlyExitCannotKeepTheTrueRunFromEnding(t *testing.T) {
+	long.Test(t)
 	const run = 2 * time.Hour
 	early := &gang.Behaviour{Granted: func(r *gang.Run) {
 		r.Player, r.Defence = ledgertest.Player{Kind: ledgertest.Early, Step: 1}, gang.Undefended

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -20,6 +21,7 @@ var (
 )
 
 func TestThePromisesHoldForRunsInLegs(t *testing.T) {
+	long.Test(t)
 	runSeeds(t, "ForRunsInLegs", RunInLegs, *seeds/6)
 }
 

@@ -47,7 +47,10 @@ func TestThePromisesHoldForTheStepFunctionsOfLabs(t *testing.T) {
 	runSeeds(t, "OfLabs", RunInLabs, *seeds/2)
 }
 
-func TestThePromisesHoldThroughASiege(t *testing.T) { runSeeds(t, "Siege", Siege, *sieges) }
+func TestThePromisesHoldThroughASiege(t *testing.T) {
+	long.Test(t)
+	runSeeds(t, "Siege", Siege, *sieges)
+}
 
 func TestEveryJobEndsInANightWithNoOperator(t *testing.T) {
 	long.Test(t)
@@ -97,6 +100,7 @@ func runSeeds(t *testing.T, name string, run func(uint64, io.Writer) (Tally, err
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(15) {
 		var first, second strings.Builder
 		Run(seed, &first)

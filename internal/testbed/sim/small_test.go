@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // smallBatch submits so many of the lab's jobs to an idle fleet of machines with 8 slots, and returns the time of a bare run.
@@ -23,6 +24,7 @@ func smallBatch(n *Night, jobs, machines int, link Link) time.Duration {
 
 // The target is 1.4 run times. A sampled delivery that is far from a checkpoint takes up to 1.5, and no other job may.
 func TestASmallBatchOnAnIdleFleetTakesLittleMoreThanOneRun(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const jobs = 100
 	n := New(*seed)

@@ -152,6 +152,7 @@ func trickler() Machine {
 }
 
 func TestAWorkerThatOnlyClaimsProgressHoldsAJobUpForABoundedTime(t *testing.T) {
+	long.Test(t)
 	const bytes = 50 * megabyte
 	slowest := bytes / (16 << 10) * time.Second
 	for _, c := range []struct {

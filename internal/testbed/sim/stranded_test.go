@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/testbed/known"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -31,6 +32,7 @@ func besideStranded(traces uint64, moreStranded ...string) *Night {
 }
 
 func TestABatchThatCannotBeCheckedLeavesDiskForOthers(t *testing.T) {
+	long.Test(t)
 	for _, traces := range []uint64{4, 8} {
 		if n := besideStranded(traces); n.Took("after") == Forever {
 			t.Errorf("with the disk for %d traces, status gives the reasons %q", traces, n.waits())

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // repeated returns an index of 35 KB that names one full bucket 2,048 times. Its
@@ -51,6 +52,7 @@ func TestAHostileStateCannotHangAListing(t *testing.T) {
 }
 
 func TestSmallInputsCannotFillMemoryWithNames(t *testing.T) {
+	long.Test(t)
 	store := chunk.Map{}
 	var mounts []Mount
 	for variant := range 4 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -35,6 +36,7 @@ const worldSlots = 2
 var recordSeed = maphash.MakeSeed()
 
 func TestRandomEventsBreakNoPromiseAndReplayExactly(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(100) {
 		if first, second := live(t, seed), live(t, seed); first != second || t.Failed() {
 			t.Fatalf("seed %d failed, or gave two histories", seed)

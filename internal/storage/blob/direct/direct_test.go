@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
 	"github.com/twinstep/twinstep/internal/storage/piece"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 const small, twoParts = 2 << 20, leastPartBytes + 1000
@@ -237,6 +238,7 @@ func TestALabsFirstFileIsKeptForAsLongAsItSendsOthers(t *testing.T) {
 }
 
 func TestWhoeverCannotUseTheBucketGoesThroughTheNode(t *testing.T) {
+	long.Test(t)
 	for name, fault := range map[string]interceptor{
 		"hangs up": func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) },
 		"refuses":  func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusForbidden) },
