@@ -78,6 +78,9 @@ The fix was left out of one release, since its long tests had not ended. An inde
 It adds a replay for a faulty machine whose answer is later than a whole third run, and would still have come. A night with no refuted root has none more.
 And `wait` now waits for the replay that names a liar in a batch's last jobs, which used to begin after it had ended.
 
+**What is left.** A job whose own output has proved wrong gets no second witness. So if the replay that exposes two colluders is lost just after the alarm, they keep their range. Their owners are suspended all the same.
+`replayable` could allow that too, but such a job's recall has never been opened again, and we did not try it.
+
 We had feared that a prompt verdict would replace the "refuted in steps" that `testdata/files.txtar` waits to see. But that job lacks a second party until the script has looked, so it is not decided.
 The script passed 7 times of 7 on busy cores, and when it was made to look 10, 40 and 100 s late.
 
