@@ -42,3 +42,8 @@ Two later versions were made from a copy of the tree, by raising the jail's numb
 
 A follower waits longer after each failure, so it took up to about half a minute to notice a mended release. `release sign` does not notice a binary of another version than its own.
 macOS, systemd and a full disk were not tried.
+
+## The changelog's step for a reinstated worker
+
+On 93e004dd, a worker vouched for 5,000 results, was convicted, and was reinstated, which gave up the recalls of 904. After an upgrade to 9ac44aa7, `report` said "Check 904 results first", and printed `twinstep audit one --worker ada/ada`.
+That audit ended with no alarm, and `report` then said yes.
