@@ -40,6 +40,8 @@ Two later versions were made from a copy of the tree, by raising the jail's numb
 | **the secret key given to `--follow`** | Refused, but **the error printed the key.** |
 | **`worker status` while a follower waits** | **It said "is stopped",** and did not give the reason for which the release was refused. |
 
+43789dca mended the first two faults. Tried again with builds that have no stamp, the older release was refused, a newer one was followed, and no key was printed.
+
 A follower waits longer after each failure, so it took up to about half a minute to notice a mended release. `release sign` does not notice a binary of another version than its own.
 macOS, systemd and a full disk were not tried.
 
