@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -57,5 +58,5 @@ const nobodyOnline, onePartyOnline, onePartyAble = "no worker is online", "only 
 
 // LacksParties reports whether the return of a missing party could end one of [Scheduler.Waits].
 func LacksParties(reason string) bool {
-	return reason == nobodyOnline || reason == onePartyOnline || reason == onePartyAble
+	return reason == nobodyOnline || reason == onePartyOnline || strings.HasPrefix(reason, onePartyAble)
 }

@@ -14,7 +14,10 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -225,7 +228,7 @@ func (s *Scheduler) commonObstacle(q *queue, jobs []*ledgerpb.Job) (reason strin
 // too few parties for any job, it also names the test.
 func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 	var working, hasBuild, fitting, admitted, awake bool
-	online, able := map[string]bool{}, map[string]bool{}
+	online, small, able := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for w := range each(s, s.workers) {
 		if !w.present || w.Trusted {
 			continue
@@ -238,6 +241,7 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 		}
 		// Usage comes before admission, since a worker without it is never tested.
 		if hasBuild = true; !s.toJoin(job, w.capacity).Within(w.capacity) {
+			small[w.Party()] = true
 			continue
 		}
 		if fitting = true; !w.Admitted(job.Spec.Program) {
@@ -248,6 +252,7 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 		}
 	}
 	for party := range able {
+		delete(small, party)
 		awake = awake || !s.ledger.RestsAfterRepeats(job, party)
 	}
 	switch {
@@ -258,9 +263,7 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 	case !hasBuild:
 		return able, "no worker may run a build of its program, which is for " + strings.Join(job.Spec.Bundle.GetPlatforms(), ", ")
 	case !fitting:
-		least := s.toJoin(job, &pb.Capacity{DiskBytes: 1}) // with the fewest checkpoints
-		return able, fmt.Sprintf("no worker has room for a job that needs %s of memory and %s of disk",
-			humanize.Bytes(least.MemoryBytes()), humanize.Bytes(least.DiskBytes))
+		return able, "no worker has room for " + s.describeNeeds(job)
 	case !admitted:
 		return able, "no worker with room for it has passed the admission test for its program"
 	case len(able) == 0:
@@ -269,10 +272,23 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 		return able, "the parties that could run it keep giving it back, or giving a result that the referee has refuted, so it waits for other machines, and tries them again now and then"
 	case len(online) == 1 && job.Result == nil:
 		return able, onePartyOnline
+	case len(able) == 1 && job.Result == nil && len(small) > 0:
+		return able, onePartyAble + ", and another lacks room for " + s.describeNeeds(job)
 	case len(able) == 1 && job.Result == nil:
 		return able, onePartyAble
 	}
 	return able, ""
+}
+
+// describeNeeds blames a step function's steps if they take most of its disk, since a small model gives no other sign of that.
+func (s *Scheduler) describeNeeds(job *ledgerpb.Job) string {
+	least := s.toJoin(job, &pb.Capacity{DiskBytes: 1}) // with the fewest checkpoints
+	needs := fmt.Sprintf("a job that needs %s of memory and %s of disk", humanize.Bytes(least.MemoryBytes()), humanize.Bytes(least.DiskBytes))
+	const worthNaming = 10 << 20
+	if marks := job.Spec.Steps * trace.MaxSumsBytes; program.KindOf(job.Spec) != program.Executable && marks > max(worthNaming, resources.ToRun(job.Spec, nil).DiskBytes/2) {
+		needs += fmt.Sprintf(", mostly for its %s steps; give workers a larger --disk, or submit it with --leg", humanize.Comma(int64(job.Spec.Steps)))
+	}
+	return needs
 }
 
 // missingWeight says why no draw can be held for a job, and what the operator can do
