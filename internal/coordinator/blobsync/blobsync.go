@@ -16,6 +16,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
@@ -65,8 +66,9 @@ type Syncer struct {
 	holdsLost  atomic.Bool
 	nowhere    atomic.Int64 // named blobs that are not known to be lost, and that the last try to settle did not find
 	bucketDown atomic.Bool
-	backups    sync.Map // the pins of those that this node is writing
-	stays      sync.Map // those of the submissions that this node is storing
+	garbledAt  time.Time // only ReportLosses uses it
+	backups    sync.Map  // the pins of those that this node is writing
+	stays      sync.Map  // those of the submissions that this node is storing
 	dir        string
 }
 

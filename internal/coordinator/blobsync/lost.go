@@ -59,14 +59,19 @@ func (d *Syncer) ReportLosses(ctx context.Context) {
 func (d *Syncer) confirmLosses(ctx context.Context) (news []*ledgerpb.Command) {
 	fetch := func(ctx context.Context, c *pb.Content) error { return d.cluster.Fetch(ctx, content.Digest(c)) }
 	caughtUp := sync.OnceValue(func() bool { return d.ledger.Sync(ctx) == nil }) // or the blob may have been dropped
+	garbling := sync.OnceValue(func() bool { return d.bucketGarbles(ctx) })
 	for key, since := range d.suspects.Range {
 		if !caughtUp() {
 			break
 		}
 		if digest := key.(blob.Digest); !d.isLost(digest) {
+			overdue := time.Since(since.(time.Time)) >= silentNodeGrace
+			if overdue && garbling() { // asked before the search, since the garbling may end between the two
+				continue
+			}
 			switch err := d.search(ctx, digest, fetch); {
 			case !errors.Is(err, blob.ErrLost):
-			case !errors.Is(err, transfer.ErrMissing) && time.Since(since.(time.Time)) < silentNodeGrace:
+			case !errors.Is(err, transfer.ErrMissing) && !overdue:
 				continue
 			default:
 				d.log.Error("a blob is lost, and the jobs that need it are parked", "blob", hex.EncodeToString(digest[:]))
@@ -76,6 +81,20 @@ func (d *Syncer) confirmLosses(ctx context.Context) (news []*ledgerpb.Command) {
 		d.suspects.Delete(key)
 	}
 	return news
+}
+
+func (d *Syncer) bucketGarbles(ctx context.Context) bool {
+	if time.Since(d.garbledAt) < probePeriod {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	if !d.cluster.BucketGarbles(ctx) {
+		return false
+	}
+	d.log.Warn("the bucket gives wrong bytes even for a new object, so no blob counts as lost meanwhile")
+	d.garbledAt = time.Now()
+	return true
 }
 
 // findLost makes durable again the lost blobs of which a node has a copy after all.

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -241,16 +242,29 @@ func (c *Cluster) withdraw(ctx context.Context, d Digest, keep func(*draft) erro
 	return failure
 }
 
-// givesNewObjects stores a small object that is no blob, and reads it back.
 func (c *Cluster) givesNewObjects(ctx context.Context) bool {
-	text := rand.Text()
-	probe := Object{Key: "probe." + text, Size: int64(len(text))}
-	if c.bucket.Put(ctx, probe.Key, probe.Size, strings.NewReader(text)) != nil {
+	sound, _ := c.echo(ctx, 32)
+	return sound
+}
+
+// BucketGarbles reports whether even a new object comes back with wrong bytes. Those of an old one then do not show that it is rotten.
+func (c *Cluster) BucketGarbles(ctx context.Context) bool {
+	if c.bucket == nil {
 		return false
 	}
+	sound, err := c.echo(ctx, 1<<20) // a small one may slip through
+	return err == nil && !sound
+}
+
+// echo stores an object that is no blob, and reads it back.
+func (c *Cluster) echo(ctx context.Context, size int64) (sound bool, _ error) {
+	probe, data := Object{Key: "probe." + rand.Text(), Size: size}, make([]byte, size)
+	rand.Read(data)
+	if err := c.bucket.Put(ctx, probe.Key, size, bytes.NewReader(data)); err != nil {
+		return false, err
+	}
 	defer c.bucket.Delete(ctx, probe.Key)
-	sound, _ := c.IsSound(ctx, sha256.Sum256([]byte(text)), probe)
-	return sound
+	return c.IsSound(ctx, sha256.Sum256(data), probe)
 }
 
 // FetchObject gives this node a copy of d from one object.
