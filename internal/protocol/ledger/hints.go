@@ -87,3 +87,19 @@ func (t *tx) dropHints(job *ledgerpb.Job) {
 		job.Hints = job.Hints[1:]
 	}
 }
+
+// ReadHintBlobs returns the digests of the blobs that only hints use. Nothing needs those.
+func ReadHintBlobs(r Reader) map[string]bool {
+	uses, only := map[string]uint64{}, map[string]bool{}
+	for k := range r.Scan(openJobs.key(), openJobs.key().end()) {
+		for _, hint := range get[ledgerpb.Job](r, jobs.key().bytes(k[1:])).GetHints() {
+			uses[string(hint.Chunks.GetSha256())]++
+		}
+	}
+	for digest, byHints := range uses {
+		if uint64(get[ledgerpb.BlobUse](r, blobs.key().bytes([]byte(digest))).GetUses()) == byHints {
+			only[digest] = true
+		}
+	}
+	return only
+}
