@@ -18,3 +18,6 @@ asked for `/etc/localtime`, and `cdo` for settings in the home, whose names a jo
 
 A script of the lab's own that runs after the model is not sent, since it may hold a password and may lie on a branch that no run takes. The lab gets a warning
 with the flag. Once it is included, it is started too, so that Python's modules travel.
+
+A trial that stops before `mpirun` does not know the number of ranks, so a job gets one core. We do not take the number from the script's text, where it is often a variable or on a branch that no run takes.
+The lab gets a warning with the flags, if a launcher travels and `--cores` was not given.

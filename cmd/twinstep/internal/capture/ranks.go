@@ -25,6 +25,9 @@ func (c *Check) announceRanks() {
 	if c.Seen.Ranks > 1 {
 		c.Say("It has %d ranks, and a job asks for %s (--cores).", c.Seen.Ranks, terminal.Count(c.Limits.jobsCores(), "core"))
 	}
+	if !c.Seen.Exited && c.Limits.ranks == 0 && c.Limits.cores == 0 && slices.ContainsFunc(c.Recorder.Sent(), mpi.IsLauncher) {
+		c.Say("Warning: its trial was stopped before it reached mpirun, so a job gets one core and %d MiB. For its ranks, give --cores and --memory-mib, or a longer --trial-time.", c.Limits.memoryMiB)
+	}
 	if c.Seen.Exited && int(c.Limits.cores) > max(c.Seen.Ranks, 1) {
 		c.Say("Warning: its trial could not use --cores %d. Only ranks of MPI run side by side. Threads and other processes take turns.", c.Limits.cores)
 	}
