@@ -41,4 +41,4 @@ The other variants were a few lines each, and are not kept.
 We first compared variants in separate runs, and seemed to gain 15% by not reading the thread's clock at each stop, and 35% by the longer stay. But the host's speed drifted: native runs went from 2.8 to 1.9 s in four minutes.
 In those runs the old code took 3.4 times native. **So MITgcm on this grid still misses the aim by far.**
 
-We also ran the script with a minute of model again. The benchmark reached its limit of 560 s before it printed a figure, and we did not find out why. So [the earlier figures](processes.md) stand.
+We also ran the script with a minute of model again. The benchmark reached its limit of 560 s before it printed a figure. That limit [was too short](processes.md#the-script-again).

@@ -33,7 +33,22 @@ They leave it when the program computes, and after 50 ms in any case. To pin the
 The jailed process sets its own cores, through the setup code, because a filter cannot tell a child's ID from the node's.
 
 A script with about 67 s of model, then `cdo` twice and `gzip` on 50 MB, took 1.19, 1.20 and 1.04 times its native processor time, in three alternating pairs on a loaded machine.
-So the aim of 1.15 is not shown. Its trial never reached `cdo`. In shorter runs `cdo` cost 3 s more than natively, mostly for stops, and 2 s more in a worker's first job, to lay it out. `gzip` cost about 2 s more.
+That did not show the aim of 1.15. Its trial never reached `cdo`. In shorter runs `cdo` cost 3 s more than natively, mostly for stops, and 2 s more in a worker's first job, to lay it out. `gzip` cost about 2 s more.
+
+### The script again
+
+That script had not been kept, and a later run of `BenchmarkRanks` on it was stopped after 560 s with no figure. We feared a hang.
+So we wrote another, [`deploy/measure/script`](../deploy/measure/README.md), and ran it at 9ac44aa7, on cores that other work kept full. The figures include all of a worker's processes.
+
+| `cost.py -- ./run.sh STEPS` | native processor time, in seconds | a worker's, over that |
+| --- | --- | --- |
+| 6,500 steps, in turn | 69, 91, 74 | **1.23**, 1.07, 1.08 |
+| 5,500 steps, with `--together`, which cancels the host's drift | 69, 72, 62 | 1.08, 1.09, 1.13 |
+
+Both medians are within 1.15, and one round of six is not. The jailed processes alone took 1.02 and 1.03 times native.
+
+**Nothing hung.** `BenchmarkRanks` with three pairs ended by itself, after 822 s, of which 657 s were processor time. It runs the whole model eight times or more: to capture it,
+to lay it out, and six times to measure. It prints nothing until then. So 560 s was too short even on idle cores. The run that was stopped left no record, so for that one this is an inference.
 
 ## What went wrong
 

@@ -3,7 +3,7 @@
 # It needs Debian's pyflakes3 and mypy.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-files=(measure/accept measure/transfers measure/*.py deploy/measure/night.py check/cluster.py check/record.py)
+files=(measure/accept measure/transfers measure/*.py deploy/measure/{night,submission}.py check/cluster.py check/record.py)
 pyflakes3 "${files[@]}"
 MYPYPATH=measure:check mypy --strict --scripts-are-modules --cache-dir /dev/null "${files[@]}"
 # These scenarios have annotations, and the part of the kit that they call has none.
