@@ -42,6 +42,47 @@ A small, quick program is still compared before anything is submitted. That cost
 We ran the tests of `exec` with that bound at zero. Five scripts failed: a short member that failed its rehearsal let its batch run on, as a long one must, for which a cure may help.
 Now it ends the command with the same error on either side of the bound.
 
+## A second look
+
+This is the processor time that lay between `exec` and its submission at 9ac44aa7, by `perf record` on busy cores. Almost none of it overlapped. The script took 1.0 s natively.
+
+| seconds | first | next |
+| --- | --- | --- |
+| the trial: two passes, and then one | 6.2 | 3.1 |
+| the fitting: to pack the program, and load it twice | 2.3 | |
+| its run in translation | 6.0 | |
+| to choose the meters, and time them | 2.5 | |
+| to pack, hash and upload | 1.6 | 1.5 |
+| the node reads the bundle, and loads it to check it | 1.5 | 1.5 |
+| the node reads it again for the submission | 0.5 | 0.4 |
+| in all | 20.6 | 6.5 |
+
+**So this design cannot reach 2 s.** One pass in the jail takes over 2 s here even with its files at hand, and every command needs one. The first time cannot be under about 11 s:
+one pass, the run in translation, and the choice and timing of meters each need the one before.
+
+| option | gain by itself | outcome |
+| --- | --- | --- |
+| **Fit the steps beside the trial's last pass** | The fitting began 3.5, 5.6 and 3.9 s earlier. On idle cores that should be one pass, about 2.4 s. | Kept. Until the submission, `exec` takes about 80 MiB more. |
+| At each stop, a trial's translator also copies the code that the new blocks can jump to | 5.4 and 6.0 s became 4.9 and 5.5 s with two more runs of blocks. With eight it was 5.6 and 6.4 s, and with 32 the same. | Dropped. Half a second is not worth a second path through the translator. |
+| Sweep the libraries on several cores | By the profile, at most 1.3 s the first time, and 0.3 s the next. A child has two cores. | Not built. |
+| The node does not load a program of `exec` | By the profile, 1.2 s each time. | Not built. That load refuses a program which could never work. |
+| Send installed software as a blob of its own, as `--root` does | By the profile, up to 3 s the next time, since the node would have it. | Not built. A receipt has the digests only of the files in the build. |
+
+An early fitting is used only if the same bytes travel in the end. The comparison then trusts it no more than a remembered one. If it fails, the usual fitting runs, and says why.
+There is none with `--include` or `--root`, whose files are added after the trial.
+
+**Its gain in wall time is not shown.** The cores had no idle time, so work that overlaps mostly waits. These pairs took turns, with the old code first:
+
+| seconds to the first submission | | | | | | |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 26.5 | 31.1 | 36.4 | 25.7 | 25.7 | 20.7 |
+| after | 27.5 | 27.0 | 80.9 | 19.4 | 23.4 | 22.5 |
+
+Our own tests began during the third pair. The mean processor time of `exec` and its children was 22.7 s before, and 22.6 s after.
+
+On the same twelve full cores, 3,000 trivial members took 24, 35, 43 and 29 s in all, against a target of 15 s. The whole cluster got about two cores, and used 79 to 88 s of processor time for each run.
+100,000 members of a table were submitted in 8.4, 8.2 and 7.1 s, with at most 299 MiB. 10,000 took 1.8 s and 83 MiB. [`ensembles.sh`](../deploy/measure/README.md) repeats the three cases.
+
 ## Saying less
 
 The run now prints about 20 lines. `exec` leaves to `--all` what is true of nearly every model: that it reads a clock, its limits, the system's files, and the lines of a

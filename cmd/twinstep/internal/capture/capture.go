@@ -152,7 +152,7 @@ func (c *Check) Begin(command []string) ([]string, error) {
 		return nil, Refused(cli.BadInput(err))
 	}
 	c.Recorder.Inherited, c.Recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
-	c.Recorder.MayCopyVariables, c.Recorder.Keep, c.Recorder.HasSettled = c.CleanEnv, c.kept, c.hasSettledBefore
+	c.Recorder.MayCopyVariables, c.Recorder.Keep = c.CleanEnv, c.kept
 	if err := c.Recorder.Keep.Check(); err != nil {
 		return nil, cli.BadInput(fmt.Errorf("--keep: %w", err))
 	}
@@ -405,6 +405,14 @@ func (c *Check) CaptureOnce(ctx context.Context, patience time.Duration) (*whole
 		if terminal.Animated() {
 			terminal.DrawProgress(uint32(ran.Seconds()), uint32(min(patience, time.Hour).Seconds()), "trial: "+terminal.Brief(ran))
 		}
+	}
+	c.EndEarlyFitting() // this job may have been given more since
+	c.Recorder.HasSettled = func() bool {
+		if c.hasSettledBefore() {
+			return true
+		}
+		c.fitEarly(ctx)
+		return false
 	}
 	seen, err := whole.Capture(ctx, c.Recorder, newJob, roomy.MemoryBytes, patience, tick)
 	if _, isRefusal := errors.AsType[*home.Refusal](err); err != nil && !isRefusal && ctx.Err() == nil {

@@ -43,6 +43,7 @@ type Check struct {
 	tried      *whole.Trial
 	isRecalled bool
 	fittings   fittings
+	early      *earlyFitting // or nil
 	Say        func(format string, args ...any)
 }
 
@@ -154,35 +155,44 @@ func (c *Check) Examine(ctx context.Context) error {
 	return nil
 }
 
+const slowRun = 2 * time.Second
+
 // isSlow reports whether the runs of a comparison would take many seconds. Each loads the program again, or copies its tree.
-func (c *Check) isSlow() bool {
-	const slow, bytesPerMillisecond, bytesPerEntry = 2 * time.Second, 32 << 10, 4 << 10
+func (c *Check) isSlow() bool { return c.Seen.Took+c.timeToLoad() > slowRun }
+
+func (c *Check) timeToLoad() time.Duration {
+	const bytesPerMillisecond, bytesPerEntry = 32 << 10, 4 << 10
 	size := bytesPerEntry * uint64(len(c.Recorder.Entries))
 	for _, path := range c.Recorder.Sent() {
 		size += c.Recorder.Entries[path].Size
 	}
-	return c.Seen.Took+time.Duration(size/bytesPerMillisecond)*time.Millisecond > slow
+	return time.Duration(size/bytesPerMillisecond) * time.Millisecond
 }
 
 func (c *Check) measure(ctx context.Context) (*whole.Trial, error) {
+	defer terminal.Waiting("fitting the program's steps")()
+	c.keepEarlyFitting()
 	tried := c.recallFitting()
 	if c.isRecalled = tried != nil; c.isRecalled {
 		return tried, nil
 	}
-	defer terminal.Waiting("fitting the program's steps")()
 	patience := c.Patience
 	if !c.Seen.Exited {
 		patience = c.Seen.Took / 2 // so that it stays within what has been captured
 	}
-	if c.Limits.Function == "" && !c.Given("trial-time") {
-		const enoughForMeters = 10 * time.Second
-		patience = min(patience, enoughForMeters)
-	}
-	tried, err := c.measureFor(ctx, patience)
+	tried, err := c.measureFor(ctx, c.fittingTime(patience))
 	if err == nil {
 		c.keepFitting(tried)
 	}
 	return tried, err
+}
+
+func (c *Check) fittingTime(patience time.Duration) time.Duration {
+	const enoughForMeters = 10 * time.Second
+	if c.Limits.Function == "" && !c.Given("trial-time") {
+		return min(patience, enoughForMeters)
+	}
+	return patience
 }
 
 func (t Trial) measureFor(ctx context.Context, patience time.Duration) (*whole.Trial, error) {

@@ -28,6 +28,7 @@ func (e *execution) prepare(ctx context.Context) error {
 	if e.Limits.Captured != nil {
 		return e.checkFiles(e.members)
 	}
+	defer e.EndEarlyFitting()
 	first := e.members[0]
 	terminal.Note("This makes %s. Trying %s here first, for at most %v at a time.", terminal.Count(len(e.members), "job"), strings.Join(append(e.command[:1:1], first.Args...), " "), e.Patience)
 	if err := e.captureMember(ctx, first, e.Patience); err != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"debug/elf"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -66,6 +67,21 @@ func (r *Recorder) AsSent() *Tree {
 	sent := *r.Tree
 	sent.recorder = nil
 	return &sent
+}
+
+// Snapshot is [Recorder.AsSent] for use while the trial goes on. It shares only the files' contents, which never change.
+func (r *Recorder) Snapshot() (*Tree, error) {
+	text, err := json.Marshal(r.Tree)
+	sent := new(Tree)
+	if err := cmp.Or(err, json.Unmarshal(text, sent)); err != nil {
+		return nil, err
+	}
+	for name, e := range r.Entries {
+		if copied := sent.Entries[name]; copied != nil {
+			copied.Data = e.Data
+		}
+	}
+	return sent, nil
 }
 
 // NeedsNoOtherPass is for one that has reached its end, and has changed something.
