@@ -44,3 +44,24 @@ Marking the rest of those over three seconds gave 325 s in the same conditions, 
 
 In CI, the 168 tests of `cmd/twinstep` ran one after another, and took 413 s, or 810 s with the race detector. They are now dealt out to six processes, and took 224 s without the detector.
 The scripts of fixed bugs took 457 s at three at a time, and now run seven at a time. No test was dropped or shortened.
+
+## After 9ac44aa7
+
+Each figure is one run of `CGO_ENABLED=0 taskset -c 10,11 go test -count=1 ./...`, with the modules downloaded. Those two cores had no other work. The machine's other 30 had a load of 130 to 300.
+
+| what was done | empty build cache | warm build cache |
+| --- | --- | --- |
+| nothing (9ac44aa7) | 427 s | 312 s |
+| a wait in the client fixed, and 77 tests over two seconds marked as long (47c24fa9) | 314 s | |
+| 81 more marked, which took over one second (a7b755bc) | **262 s** | **106 s** |
+
+**One slow test was a bug.** When another download had saved an output meanwhile, the client blamed the node for its own "file exists", and fetched the output again and again for a minute.
+The test passed, because the right file was there in the end. It now counts the fetches (830f7fa7). That gains 60 s of one core's turn, so about 30 s.
+
+**We guessed the build's share too low**, and so the first step missed. In the second row, `-debug-actiongraph` gave 293 s to compiling, 47 to `vet`, 45 to linking and 217 to the tests, over both cores.
+So over three of the five minutes go by with no test at all, and marking more tests can gain little. Half of the compiling and vetting is of our own code, and the largest part, the ledger with its tests, is 26 s.
+
+The demo stays in the plain run, as do the tests that an honest worker beats every cheat and that every fault is named at its step.
+CI runs every marked test. Those of the ledger, the scheduler and the simulator no longer run a second time under the race detector, since these packages start no goroutine outside their tests. The referee's still do.
+
+Five tests failed if the PATH had only Go, for want of `sh` or `nproc`. They now also look where the system keeps those. The last row's run with an empty cache had only Go on the PATH, and passed.

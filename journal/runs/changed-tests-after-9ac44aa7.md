@@ -1,0 +1,15 @@
+# Tests that were repeated and changed after 9ac44aa7
+
+We ran the newest tests of `cmd/twinstep` once or twice each, with and without the race detector, on twelve cores with a load of 130 to 300.
+The night of scripts ran over twenty times, and passed each time that it ran to its end. `TestRealPrograms`, the run in legs and `exec_ranks.txtar` passed once, without the detector.
+
+One run failed. Under the detector, `built_on.txtar` reached the 12 minutes that we had given `go test`, where CI gives 30. Its log shows steady progress, and its last job was at 81%.
+Workers run at nice 10, so other load slows them most. On two cores of its own, the same binary passed it in 97 s.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `waiting.txtar` | A command had to say why it waits between 2 and 5 s after it had submitted. The script now waits for that line. | It counts the line after two more lines of progress, and still requires status 3 at a deadline. A test with a fake clock requires the line within 3 s. |
+| the night of scripts | Two steps of CI ran it by chance, since `-run Scripts/receipts` matches its name too. Their patterns now begin with `TestScripts`. | It still runs with and without the detector. |
+
+A flipped bit could still make a run of `TestRealPrograms` endless. Of our own models only `converge` has a loop that its data ends, and it stops when a level jumps.
+We did not measure the odds for LAMMPS, GROMACS or cdo.
