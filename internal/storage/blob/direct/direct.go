@@ -57,12 +57,13 @@ type Gate struct {
 	turns      limit.Turns[sending]
 	mu         sync.Mutex
 	intakes    map[blob.Digest][]*intake
+	opening    map[sending]intake // counted as waste, but not yet among the intakes
 	wasteBytes map[blob.Origin]int64
 }
 
 // NewGate returns a gate that signs nothing until [Gate.Run] has probed the bucket.
 func NewGate(store *blob.Store, cluster *blob.Cluster, bucket *s3.Bucket, log *slog.Logger) *Gate {
-	g := &Gate{store: store, cluster: cluster, bucket: bucket, log: log, intakes: map[blob.Digest][]*intake{}, wasteBytes: map[blob.Origin]int64{}}
+	g := &Gate{store: store, cluster: cluster, bucket: bucket, log: log, intakes: map[blob.Digest][]*intake{}, opening: map[sending]intake{}, wasteBytes: map[blob.Origin]int64{}}
 	g.abilities.Store(new(s3.Abilities))
 	return g
 }

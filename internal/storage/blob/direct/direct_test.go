@@ -392,3 +392,18 @@ func TestAViewReadsOnlyWhatIsAskedForAndListsANewBlob(t *testing.T) {
 		t.Errorf("it read %d bytes for 100", r.readByNode.Load())
 	}
 }
+
+func TestAnUploadCountsAgainstALabWhileItIsBeingOpened(t *testing.T) {
+	r := newRig(t)
+	r.store.OriginOf = func(name string) blob.Origin { return blob.Origin{Party: name, Submitter: true} }
+	r.misbehave(func(w http.ResponseWriter, request *http.Request, store http.Handler) {
+		if request.Method == http.MethodPost { // which begins an upload
+			r.tend(t.Context(), time.Now())
+		}
+		store.ServeHTTP(w, request)
+	})
+	must(r.advance(t.Context(), sending{"lab", blob.Digest{1}, maxWasteBytes}))
+	if _, err := r.advance(t.Context(), sending{"lab", blob.Digest{2}, small}); !errors.Is(err, errWasteful) {
+		t.Errorf("an upload beyond the limit: %v", err)
+	}
+}

@@ -66,6 +66,7 @@ func (g *Gate) remember(in intake) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	in.touched = time.Now()
+	delete(g.opening, in.sending)
 	g.intakes[in.digest] = append(g.intakes[in.digest], &in)
 }
 
@@ -94,6 +95,7 @@ func (g *Gate) advance(ctx context.Context, s sending) (missing []transfer.Span,
 	in, found := g.intakeOf(s)
 	if !found {
 		if in, err = g.open(brief, s); err != nil {
+			g.failedToOpen(s)
 			return nil, err
 		}
 		g.remember(in)

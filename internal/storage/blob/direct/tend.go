@@ -30,7 +30,14 @@ func (g *Gate) checkWaste(in intake) error {
 		return errWasteful
 	}
 	g.countWaste(in, 0)
+	g.opening[in.sending] = in
 	return nil
+}
+
+func (g *Gate) failedToOpen(s sending) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.opening, s)
 }
 
 func (g *Gate) countWaste(in intake, idle time.Duration) {
@@ -45,6 +52,9 @@ func (g *Gate) tend(ctx context.Context, now time.Time) {
 	heardOf := map[blob.Origin]bool{}
 	g.mu.Lock()
 	g.wasteBytes = map[blob.Origin]int64{}
+	for _, in := range g.opening {
+		g.countWaste(in, 0)
+	}
 	for _, intakes := range g.intakes {
 		for _, in := range intakes {
 			heardOf[in.origin] = heardOf[in.origin] || now.Sub(in.touched) < submissionAge
