@@ -84,6 +84,12 @@ A thousand jobs with outputs of about 100 kB cost the nodes 12.6 and 14.2 s befo
 These files were sparse. One of 70 GiB is refused in under 0.1 s. One of 5 GB was submitted in 34 s, with 63 MB of memory in the client and 119 MB in the node.
 One of 50 GB was read and cut in 168 s, with 128 MB. It was not uploaded, for want of a disk.
 
+A later try used btrfs with `compress-force=zstd:1` on a loop device, where written zeros take almost no room. The file had 50 GB, with 1 GB of random bytes in 1,000 places.
+Its 12 cores were shared, on a machine with a load of about 140.
+
+`exec` packed the file afresh for each of its trials and checks. After 17 minutes it had read 437 GB and submitted nothing, and we stopped it.
+Those runs now share the pack of an unchanged file of 32 MiB or more (`TestALargeFileIsPackedAgainOnlyIfItHasChanged`). We did not time `exec` again. A directory is still packed each time.
+
 ## One rule for deletion
 
 `blob/keep.go` has it: **a copy may go if no lease covers it, and it is either unwanted or spare.** Both sweeps, and both ways of making room, only choose which copy to ask about.

@@ -68,7 +68,7 @@ func (s *Spool) Mount(name, local string) (*pb.Mount, error) { return s.MountWit
 
 // MountWithout leaves a directory out, as [InputWithout] does.
 func (s *Spool) MountWithout(name, local, without string) (*pb.Mount, error) {
-	p, err := InputWithout(local, without)
+	p, err := rememberedInput(local, without)
 	if err != nil {
 		return nil, err
 	}
