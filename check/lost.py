@@ -1,5 +1,6 @@
 """Runs that are lost on the way: prefixes, finishes, heirs and SIGTERM. Also silent liars, and the recalls of earlier nights."""
 import itertools
+import json
 import random
 import re
 import signal
@@ -542,7 +543,10 @@ def earlier_night(w: World) -> None:
     w.finish(400, 120)
     wrong = wrong_ones(w, "mon")
     w.expect("D104", "wrong results with no alarm", [line["name"] for line in wrong if not line.get("alarm")], [])
-    w.expect("D102", "verdicts on Clyde, who has lost his disk", sum(line["worker"] == "clyde" for line in w.read("verdicts")), len(wrong))
+    lies = {json.loads(line)["attempt"] for line in (w.folder / "clyde.confessions").read_text().splitlines()}  # one may fade, and leave the output right
+    lied_in = {job["name"] for job in w.batches["mon"] if any(run["attempt"] in lies and run.get("root") for run in w.attempts("mon", job["name"], clyde))}
+    w.expect("D102", "jobs with a verdict on Clyde, who has lost his disk", sorted(line["job"] for line in w.read("verdicts") if line["worker"] == "clyde"),
+             sorted(lied_in | {line["name"] for line in wrong}))
 
 
 # All of it at once.
