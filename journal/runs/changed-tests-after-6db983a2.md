@@ -33,3 +33,21 @@ These are estimates from reading, and none was seen here.
 | `TestRealPrograms` | A random flipped bit may make a run endless, and there is then no verdict. That would fit [its one unexplained failure](unexplained.md). We do not know the odds. |
 | `waiting.txtar` | A command must say why it waits between 2 and 5 s after it has submitted. |
 | downloads | CI tries Debian's, Go's and npm's packages only as often as their own clients do. |
+
+## An independent review
+
+The reviewer wrote none of these changes. It read each change to the Go tests, their scripts and the kit up to fe8e7298, but not those to `deploy/test` or to the Python and browser tests.
+
+| change | as strict? | why |
+| --- | --- | --- |
+| The runs of days report every 15 s, and not every 4 (bbadb899). | The limit is, but **the workload is not the real one.** | The limit is still 1.08. With `-shrink 60 -haste 10` and seeds 1 to 3, the ratios were 1.037, 1.037 and 1.041 at 4 s, and 1.038, 1.037 and 1.041 at 15 s. So the change flatters nothing at that size. The full size was not compared. |
+| The simulator signs an honest prefix only when it is logged (de3fdb63). | **Nearly.** | It signs for whichever attempt the entry names. So it would hide a node that logs a prefix under the wrong attempt, which the real ledger would ignore. Nights with faults, and workers with a scripted behaviour, still sign at once. In a copy that made both signatures, all 1,287 pairs were equal, over those six runs and the short tests. |
+| `backlog_test.go` (24081cac) | Stricter. | It used to demand that reinstating a convict frees the batch, which was the fault. It now demands that the batch stays blocked, and that the recall opens once it can be run. |
+| `clusterLacks` (7206213e) | Yes, for every file that lasts through the search. | Its command fails on a planted text, also beside a missing file, and if the folder is missing. It passes a missing file alone. As before, it cannot see a text that is compressed. |
+| the night of scripts | Yes. | The checks are the same, and both cheats must now have acted. One run tries two steps, where it tried one for each job. The draw has no seed, but the test prints it. |
+| `legs.txtar` | Yes for the audit and the alarm. | The set-up is looser: a first batch that hangs is now tried again. |
+| longer waits under the race detector, and releases side by side | Yes. | No check has changed, nor any limit without the detector. |
+| the kit's `ahead.c` and `there_and_back` (1aafe87e) | Yes. | The first now passes on the node's exit status, which it hid. The second gives a release the flag that it demands. |
+
+**The panic of a node that meets a restored one** was mended by f4b2eb2d and 2b59680d, and neither added a test. By reading, both calls that reach the ledger are now under the lock that `Close` takes first.
+The third, `Serving`, reads no ledger. [The runs](promises-on-fe8e7298.md#the-panic-on-meeting-a-restored-node) show no panic.
