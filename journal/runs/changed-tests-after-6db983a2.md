@@ -51,3 +51,12 @@ The reviewer wrote none of these changes. It read each change to the Go tests, t
 
 **The panic of a node that meets a restored one** was mended by f4b2eb2d and 2b59680d, and neither added a test. By reading, both calls that reach the ledger are now under the lock that `Close` takes first.
 The third, `Serving`, reads no ledger. [The runs](promises-on-fe8e7298.md#the-panic-on-meeting-a-restored-node) show no panic.
+
+These came after fe8e7298, and were only read.
+
+| change | as strict? | why |
+| --- | --- | --- |
+| `checkAlarm` lets off a job with copied outputs (c74b1108). | **No, but the old check was wrong.** | Such a job rightly inherits an alarm. But the check does not ask whether the source has one, so it would miss a false alarm on such a job, as it does on one with files. The kit's rule of D22 does ask. |
+| `waiting.txtar` (c384537d) | Yes, with its new unit test. | The line must still come once, and the status is still 3. That it comes within 3 s is now checked with a fake clock, and no longer on real processes. |
+| More tests count as long. | In CI, yes. | CI runs them all. Those of the ledger, the scheduler and the simulator leave the race detector, and that code starts no goroutine. A plain `go test` checks less than it did. |
+| `/bin/sh` by its path, `TestScripts/` in CI's patterns, and a follower's rules in its test | Yes. | No check has changed. |
