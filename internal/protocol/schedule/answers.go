@@ -55,6 +55,7 @@ func (s *Scheduler) hearAnswering(w *worker, answering []uint64) {
 func (s *Scheduler) checkAnswers(w *worker) {
 	var making, usualMaking, uploading, usualUploading time.Duration
 	var asks int
+	var evasive bool
 	for _, a := range w.attempts {
 		if !game.Awaited(a.Attempt) {
 			continue
@@ -94,6 +95,7 @@ func (s *Scheduler) checkAnswers(w *worker) {
 			}
 			waited, onItsWay = s.now-max(a.since, a.neededFrom, w.disputedAt), onItsWay+giveUpAfterAnswers*(a.backlog-usualMaking)
 		}
+		evasive = evasive || s.evades(w, a, waited, usualMaking)
 		if s.mayReturnToBeJudged(w, a) {
 			a.began, a.since = s.now, s.now
 		} else if s.overdue(w, a, s.now-a.since, limit) && !w.present && a.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE && !game.Is(a.Attempt, game.Bypassed) && s.hasWitness(a) {
@@ -106,6 +108,18 @@ func (s *Scheduler) checkAnswers(w *worker) {
 			s.bypassIfLate(w, a, usualMaking, usualUploading)
 		}
 	}
+	if evasive != w.evasive {
+		w.evasive = evasive
+		s.stir(s.partyOf(w))
+	}
+}
+
+// evades reports whether a worker that is there has let the usual time for an answer pass, in a dispute whose other side has
+// answered. It is probably a liar, and all that it adds until its timeout will then be recalled. So meanwhile it gets only the
+// work that nobody else takes. That costs it no standing, and ends when it answers. See journal/evasive-workers.md.
+func (s *Scheduler) evades(w *worker, a *attempt, waited, making time.Duration) bool {
+	return w.present && a.Purpose == game.Disputing && s.hasWitness(a) &&
+		s.overdue(w, a, waited, scale(s.timeouts.Answer, evasiveShare)+making+a.behind+2*s.lag)
 }
 
 // mayReturnToBeJudged reports whether to keep a dispute open for a worker that is away. Its root is refuted and its

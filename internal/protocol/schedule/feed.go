@@ -245,7 +245,7 @@ func (s *Scheduler) keepsPlace(q *queue, w *worker) bool {
 
 // unwanted reports whether a batch had better wait for another worker. A first attempt has to leave the time for a second.
 func (s *Scheduler) unwanted(q *queue, w *worker) bool {
-	return s.now >= q.anyWorkerUntil && (s.costsReplays(w.owner) || s.resting(w, q) || len(q.timings) > 0 && !s.inTime(w, cmp.Or(q.next, q.timings[0].job), s.backlog(q)-q.run))
+	return s.now >= q.anyWorkerUntil && (w.evasive || s.costsReplays(w.owner) || s.resting(w, q) || len(q.timings) > 0 && !s.inTime(w, cmp.Or(q.next, q.timings[0].job), s.backlog(q)-q.run))
 }
 
 // resting reports whether w is suspect, and was given a job too lately to have another.

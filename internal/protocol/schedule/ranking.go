@@ -142,6 +142,7 @@ func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
 func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*worker, owedElsewhere time.Duration) *contender {
 	c, free := &contender{Party: p, quickest: longest, full: true}, s.freeSlots[:0]
 	counted, runs, widest := map[*owner]int{}, q.owedBy(p.Name), 1
+	evasive := true
 	for w := range each(s, workers) {
 		if !s.working(w) || !s.canRun(w, r.job) {
 			continue
@@ -151,6 +152,7 @@ func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*wo
 		c.quickest, c.canStart = min(c.quickest, run), c.canStart || s.canStart(w, r.job)
 		slots := max(0, min(w.usableSlots(), int(openPerSlot*w.owner.slots)-counted[w.owner]))
 		counted[w.owner] += slots
+		evasive = evasive && w.evasive
 		runs, widest = runs+w.queued, max(widest, w.usableSlots()/resources.Cores(r.job.Spec))
 		untilRoom := s.timeUntilRoom(w, r.job)
 		c.full = c.full && untilRoom == longest
@@ -175,7 +177,7 @@ func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*wo
 	lapsed := s.party(p.Name).lapsed
 	c.finish += scale(s.usualAllowance(r.job, c.quickest), lapsed/(lapsed+float64(max(p.Weight(), 1))))
 	// Volunteers can leave their debts behind with their names, so their whole party waits for the trusted workers.
-	if p.Invited && s.party(p.Name).unheard > s.trustedSlots || !slices.ContainsFunc(s.party(p.Name).owners, func(o *owner) bool { return !s.costsReplays(o) }) {
+	if evasive || p.Invited && s.party(p.Name).unheard > s.trustedSlots || !slices.ContainsFunc(s.party(p.Name).owners, func(o *owner) bool { return !s.costsReplays(o) }) {
 		c.finish += longest
 	}
 	return c

@@ -232,6 +232,8 @@ const (
 	giveUpAfterAnswers = 6
 	// Once a job has its outcome and one side is silent, the others get this share of the time to answer.
 	shareOfWaitAfterSilence = 0.25
+	// A side of a dispute is evasive once it has let this share of the time to answer pass.
+	evasiveShare = 0.05
 	// Each answer moves the estimate of the fleet's lag by this share of itself.
 	lagStep = 0.25
 	// Answers are not late while they may be waiting behind a backlog of disputes.

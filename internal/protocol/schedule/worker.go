@@ -47,6 +47,7 @@ type worker struct {
 	advancedAt, grantedAt time.Duration
 	// When it last answered about a job that has had a dispute.
 	disputedAt time.Duration
+	evasive    bool // at the last sweep. See [Scheduler.evades].
 
 	// From the last refresh, and the grants planned since.
 	queue          []*attempt // not yet committed, in the order in which they will run
