@@ -13,7 +13,7 @@ One run each.
 
 The night's 8,000 jobs took 231 s, with 39 drifts and 4 faults, and met every other limit. A worker wrote 1.76 MB a run.
 
-The 108 jobs of `real_size` took 363 s. **Three were replayed though no replay was owed, and the limit is none.** There were also three faults. We did not find out why, or whether earlier versions do the same.
+The 108 jobs of `real_size` took 363 s. **Three were replayed though no replay was owed, and the limit is none.** There were also three faults. [The cause](where-small-nights-lose-time.md) was found later.
 Its limits are meant for 432 jobs. During the 818 s that held this run, the VM's threads waited 247 s in all for the host's, which is 1% of their time.
 
 ## Against earlier versions
