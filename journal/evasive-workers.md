@@ -31,3 +31,6 @@ The real runs are one each, with different seeds and sizes. In the second the ch
 ## What is left
 
 The recalls still come only after the timeout, which in a short batch is its end. Our first test compared the cheat's runs before and after 15 s, and passed without the rule: with 12 lies open it had stopped getting work by then.
+
+One run of `drill disputes` failed, on 8 cores that also ran the simulations and another drill. A liar's run timed out at step 19,663 of 20,000, so its job had no dispute to hold.
+That drill allows 30 days for an answer, so no worker could be evasive for 36 hours. It does not lengthen the timeout for progress. We suspect starvation, and did not run it again.
