@@ -87,6 +87,15 @@ One of 50 GB was read and cut in 168 s, with 128 MB. It was not uploaded, for wa
 A later try used btrfs with `compress-force=zstd:1` on a loop device, where written zeros take almost no room. The file had 50 GB, with 1 GB of random bytes in 1,000 places.
 Its 12 cores were shared, on a machine with a load of about 140.
 
+One `submit --out` of eight jobs went through one node, with no bucket, to two workers with two slots and `--disk 60GB` each. Each job read 1 MB of the file's last 400 MB.
+It took 718 s. All eight outputs matched a native run, each worker held one copy, and nobody gained suspicion. The phases were sampled every 20 s.
+
+| phase | about | peak memory |
+| --- | --- | --- |
+| the client reads and cuts | 260 s | client: 154 MB |
+| upload | 260 s | node: 146 MB |
+| both workers stage, and run the jobs | 198 s | each worker, without its children: 74 MB |
+
 `exec` packed the file afresh for each of its trials and checks. After 17 minutes it had read 437 GB and submitted nothing, and we stopped it.
 Those runs now share the pack of an unchanged file of 32 MiB or more (`TestALargeFileIsPackedAgainOnlyIfItHasChanged`). We did not time `exec` again. A directory is still packed each time.
 
