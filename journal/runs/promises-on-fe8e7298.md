@@ -2,13 +2,13 @@
 
 **Outside the threat model's limits, the check found no lost data, no wrong answer and no false blame.** It found one new fault, in a bound on uploads. No node panicked.
 
-**The run was not whole: 370 of the 424 scenarios and controls ended.** An independent check, which wrote none of the product, played [the kit](../../check/README.md) for an hour on ten busy cores, with the seed 90109.
+**The run was not whole: 381 of the 424 scenarios and controls ended.** An independent check, which wrote none of the product, played [the kit](../../check/README.md) for an hour on ten busy cores, with the seed 90109.
 On so few cores `everything.py` waits behind `whole_night`, so a script called `run.sh` in another order, the short ones first. For the last quarter it took 7f8fc65e, which names silent liars in a new way.
 
 | commit | ended | held | broke a rule | could not tell | jobs | calls | faults |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | fe8e7298 | 329 | 282 | 45 | 2 | 11,126 | 67,814 | 1,858 |
-| 7f8fc65e | 52 | 46 | 6 | 0 | 12,408 | 33,711 | 653 |
+| 7f8fc65e | 63 | 57 | 6 | 0 | 12,741 | 36,778 | 1,432 |
 
 Those that did not end are mostly long ones. They include `whole_night`, `sizes`, `odds`, `gamblers`, `undeclared_sizes`, `small_batches_three` and `_five`, and most upgrades. `spoil.py` was not run on these records.
 
@@ -16,7 +16,7 @@ Those that did not end are mostly long ones. They include `whole_night`, `sizes`
 
 | scenario | what happened | whose fault |
 | --- | --- | --- |
-| `guarded_urls` | A token got URLs for 180 GiB, where D120 allows 128 and one upload of 30. By reading, the count that a node makes every 2 s forgets an upload that is being opened. | **The product's** |
+| `guarded_urls` | A token got URLs for 180 GiB, where D120 allows 128 and one upload of 30. By reading, the count that a node makes every 2 s forgets an upload that is being opened. | **The product's.** d1d697cb mended it, and the scenario then held once. |
 | `earlier_night` | It expected a verdict for each wrong output. One lie had faded, and rightly got a verdict too. It now expects one for each job that has a lie or a wrong output. | The kit's |
 | `unlike_home_copied+control` | It could not tell, since it lacked the `--clean-env` that the manual now asks for. | The kit's |
 | `storm_of_ranks_whole` | Two liars were paired on a job of two steps, which rightly ended as both-wrong. The scenario wants every job accepted, and is unchanged. | The kit's |
@@ -36,7 +36,7 @@ Rules alone would be too coarse, since one rule judges all that a scenario saw. 
 | So did an executable's. In each case that was looked up, the trusted witness had left its question unanswered. | `doubts`, `gathered_few`, `storm_of_ranks_in_legs`, and two of `false_leg_*_basin`. On 7f8fc65e, the jobs that were looked up all had an alarm. |
 | A lie from before an upgrade got no verdict. | both upgrades that ended |
 | Colluders were paid for a false length, a right output got an alarm, and a lost directory stayed lost. | `false_length`, `forged_end_endless`, `lost_directory` |
-| An audit, a backup and a wait reported a loss that cost nothing. These have been mended since, and are off the list. Only the first was played again here, and it held. | `steered_legs`, `hinted_jobs_lost_in_backup`, `garbled_reads_all` |
+| An audit, a backup and a wait reported a loss that cost nothing. These have been mended since, and are off the list. Each then held once. | `steered_legs`, `hinted_jobs_lost_in_backup`, `garbled_reads_all` |
 
 ## The panic on meeting a restored node
 
