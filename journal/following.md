@@ -28,3 +28,5 @@ At first each fetched binary was to fetch the next, and take only higher version
 Now only the installed binary decides. It compares with its own version, and signatures expire.
 
 The binary is hashed and then run by its path, and not by its descriptor. Whoever can swap it in between is already the worker's user.
+
+An independent check later showed that two builds with no version compare as equal, so such a worker followed a cluster down to older rules. It now compares the rules' numbers too (43789dca).
