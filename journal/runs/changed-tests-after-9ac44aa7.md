@@ -12,5 +12,7 @@ Workers run at nice 10, so other load slows them most. On two cores of its own, 
 | the night of scripts | Two steps of CI ran it by chance, since `-run Scripts/receipts` matches its name too. Their patterns now begin with `TestScripts`. | It still runs with and without the detector. |
 | `endless_flip.txtar` | It failed once in CI: the flipped run ended, and was rightly convicted at step 5. The flip's place follows the program's digest, which differs in each run. 4,032 of the 1,052,672 bytes that it could hit lay outside the cells. We did not see where that one fell. Now the cells are all that it can hit. | Only the model's layout changed. |
 
+An independent check read these changes, and found each as strict. It found two entries of `check/expected.toml` wide: those of `gathered_*` and `storm_of_ranks_*` could hide a new cause. A listed break still fails the run.
+
 A flipped bit could still make a run of `TestRealPrograms` endless. Of our own models only `converge` has a loop that its data ends, and it stops when a level jumps.
 We did not measure the odds for LAMMPS, GROMACS or cdo.
