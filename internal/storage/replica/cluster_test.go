@@ -20,6 +20,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 )
 
 // timeout is how long anything that must happen may take, on the busiest machine.
@@ -66,7 +68,7 @@ type testNode struct {
 	*Replica // nil while the node is down
 	number   int
 	machine  *chain
-	disk     *vfs.MemFS
+	disk     *memdisk.Disk
 	fault    atomic.Pointer[func(errorfs.Op) error]
 	address  atomic.Pointer[string]
 	peers    []string
@@ -77,7 +79,7 @@ func newCluster(t testing.TB, size int) *testCluster {
 	c := &testCluster{TB: t, tuning: standard, nodes: []*testNode{nil}}
 	c.tuning.silence = 400 * time.Millisecond
 	for number := 1; number <= size; number++ {
-		c.nodes = append(c.nodes, &testNode{number: number, disk: vfs.NewCrashableMem()})
+		c.nodes = append(c.nodes, &testNode{number: number, disk: memdisk.New()})
 	}
 	for _, from := range c.nodes[1:] {
 		for _, to := range c.nodes[1:] {
@@ -208,13 +210,13 @@ func (c *testCluster) crash(numbers ...int) {
 	}
 }
 
-func (c *testCluster) copyDisk(number int) *vfs.MemFS {
+func (c *testCluster) copyDisk(number int) *memdisk.Disk {
 	return c.nodes[number].disk.CrashClone(vfs.CrashCloneCfg{})
 }
 
 func (c *testCluster) wipe(numbers ...int) {
 	for _, number := range numbers {
-		c.nodes[number].disk = vfs.NewCrashableMem()
+		c.nodes[number].disk = memdisk.New()
 	}
 }
 

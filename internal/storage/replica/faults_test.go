@@ -11,10 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/testbed/long"
+	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 )
 
 // Writers count upward, each under its own key, while nodes lose power, lose or
@@ -34,7 +33,7 @@ func TestConfirmedWritesSurviveRandomFaults(t *testing.T) {
 			c.start(c.all()...)
 			c.settle()
 			load := startCounters(c)
-			oldDisks := map[int]*vfs.MemFS{}
+			oldDisks := map[int]*memdisk.Disk{}
 			for range faults {
 				victim := 1 + rand.N(size)
 				if leader := c.settle(); rand.N(2) == 0 {

@@ -6,10 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
 	"github.com/twinstep/twinstep/internal/testbed/long"
+	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 )
 
 // expectWaiting checks that the nodes name whom they wait for, and serve nothing.
@@ -36,7 +35,7 @@ func loseAllButOneCopy(t *testing.T, disk string) *testCluster {
 	c := startCluster(t, 3)
 	c.put(1, "k", "old")
 	c.expect("k", "old")
-	bad := map[string]*vfs.MemFS{"old": c.copyDisk(1), "empty": vfs.NewCrashableMem()}[disk]
+	bad := map[string]*memdisk.Disk{"old": c.copyDisk(1), "empty": memdisk.New()}[disk]
 	c.crash(2)
 	c.put(1, "k", "confirmed")
 	c.crash(1, 3)

@@ -4,9 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/twinstep/twinstep/internal/testbed/long"
+	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 )
 
 // hearOnly starts the nodes so that they pass the gate on the word of a node whose own calls do not get through.
@@ -31,7 +30,7 @@ func TestTheLossOfASecondDiskIsNoticedBeforeTheFirstIsRefilled(t *testing.T) {
 			c := startCluster(t, 3)
 			c.put(1, "k", "old")
 			c.expect("k", "old")
-			bad := map[string]*vfs.MemFS{"old": c.copyDisk(1), "empty": vfs.NewCrashableMem()}[disk]
+			bad := map[string]*memdisk.Disk{"old": c.copyDisk(1), "empty": memdisk.New()}[disk]
 			c.crash(2)
 			c.put(3, "k", "confirmed")
 			if disk == "old" { // then only this tells the write from one that was never committed

@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
 	"github.com/twinstep/twinstep/internal/testbed/long"
+	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 )
 
 // Node 1 has the address of a new node 3, and node 2 still has that of the old one, which comes back.
@@ -23,7 +22,7 @@ func TestAMachineThatWasReplacedIsInNoMajority(t *testing.T) {
 	c.put(1, "k", "without 3")
 
 	const successor = 4
-	next := &testNode{number: successor, disk: vfs.NewCrashableMem()}
+	next := &testNode{number: successor, disk: memdisk.New()}
 	c.nodes = append(c.nodes, next)
 	next.peers = []string{c.wire(next, c.nodes[1]), c.wire(next, c.nodes[2]), "itself"}
 	c.crash(1)
@@ -63,7 +62,7 @@ func TestAMachineIsInNoMajorityOnceItsNodeHasStartedOnAnother(t *testing.T) {
 	c.expect("k", "before")
 
 	const successor = 4
-	next := &testNode{number: successor, disk: vfs.NewCrashableMem()}
+	next := &testNode{number: successor, disk: memdisk.New()}
 	for _, to := range c.nodes[1:] {
 		next.peers = append(next.peers, c.wire(next, to))
 	}

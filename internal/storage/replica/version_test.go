@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
 	"github.com/twinstep/twinstep/internal/testbed/long"
+	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 )
 
 func (c *testCluster) startStateVersion(stateVersion, number int) error {
@@ -158,7 +159,7 @@ func TestThePowerMayFailAtAnyWriteOfAnUpgrade(t *testing.T) {
 	c.stopCleanly(1)
 	c.leaveAsRelease(1)
 	var mu sync.Mutex
-	var disks []*vfs.MemFS // as a cut before each write would leave it
+	var disks []*memdisk.Disk // as a cut before each write would leave it
 	n, chance := c.nodes[1], rand.New(rand.NewPCG(1, 1))
 	n.fault.Store(new(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {

@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/hashicorp/raft"
+
+	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 )
 
 const usedEntries = 60
@@ -23,8 +25,8 @@ func payload(index uint64) []byte { return bytes.Repeat(fmt.Append(nil, index, "
 
 // usedDisk is that of a node on its own which has just been killed. Both of its
 // databases have tables, and the log's last entries are only in the write-ahead log.
-func usedDisk(t *testing.T) *vfs.MemFS {
-	fs := vfs.NewCrashableMem()
+func usedDisk(t *testing.T) *memdisk.Disk {
+	fs := memdisk.New()
 	d := openDisk(t, fs)
 	d.Log.SetIdentity(Identity{Node: 1, Nodes: 1, History: "h"})
 	for index := uint64(1); index <= usedEntries; index++ {
@@ -39,7 +41,7 @@ func usedDisk(t *testing.T) *vfs.MemFS {
 }
 
 // kill returns a copy of all that has been written, synced or not.
-func kill(fs *vfs.MemFS) *vfs.MemFS {
+func kill(fs *memdisk.Disk) *memdisk.Disk {
 	return fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 }
 
@@ -123,7 +125,7 @@ func TestAFlippedBitInAnyFileIsFoundOrHarmless(t *testing.T) {
 }
 
 func TestAFlippedBitInTheLastEntryBeforeAPowerCutIsFound(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := memdisk.New()
 	d := openDisk(t, fs)
 	d.Log.SetIdentity(Identity{Node: 1, Nodes: 1, History: "h"})
 	for index := uint64(1); index <= 3; index++ {

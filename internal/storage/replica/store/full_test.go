@@ -13,12 +13,13 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/twinstep/twinstep/internal/testbed/long"
+	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 )
 
 // The disk fills at each write of a start in turn. Each life leaves one more table, so some starts have a compaction to make.
 func TestAStartOnAFullDiskSaysSoAndLosesNothing(t *testing.T) {
 	long.Test(t)
-	fs, quiet := vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
+	fs, quiet := memdisk.New(), slog.New(slog.DiscardHandler)
 	open := func(fs vfs.FS, entries uint64) *Disk {
 		d, err := Open(fs, "node", quiet, nil)
 		check(t, err)

@@ -18,6 +18,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/twinstep/twinstep/internal/testbed/long"
+	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 )
 
 func openDisk(t *testing.T, fs vfs.FS) *Disk {
@@ -84,7 +85,7 @@ func TestAReadErrorNeverLooksLikeAnAbsentKey(t *testing.T) {
 
 func TestAnImageOfSeveralTablesReplacesEverythingAndSurvivesLosingPower(t *testing.T) {
 	long.Test(t)
-	fs := vfs.NewCrashableMem()
+	fs := memdisk.New()
 	from, to := openDisk(t, vfs.NewMem()), openDisk(t, fs)
 	value := make([]byte, tableBytes/16)
 	rand.Read(value)
