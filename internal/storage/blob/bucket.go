@@ -158,6 +158,7 @@ func (c *Cluster) NewestObject(ctx context.Context, d Digest) (newest Object, re
 // since a wrong address may say yes to anything.
 func (c *Cluster) NewObject(ctx context.Context, d Digest, era Era, size int64, write func(key string) error) error {
 	key := fmt.Sprintf("%s%s.%d.%s%s", keyPrefix(d), era.History, era.Namings, c.process, rand.Text())
+	c.store.dates.beginObject(key)
 	if err := write(key); err != nil {
 		return err
 	}

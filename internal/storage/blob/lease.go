@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -15,6 +16,9 @@ import (
 type dates struct {
 	mu     sync.Mutex
 	spells []spell
+	// objects has the start of each write to the bucket, by key. A cutoff cannot allow for a date that is noted after it was taken.
+	objects map[string]time.Time
+	age     time.Duration // that of the latest cutoff
 }
 
 // A spell is a minute in which dates were given.
@@ -36,6 +40,23 @@ func (d *dates) note(date time.Time) {
 	}
 }
 
+func (d *dates) beginObject(key string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.objects == nil {
+		d.objects = map[string]time.Time{}
+	}
+	d.objects[key] = time.Now()
+}
+
+// isYoung reports whether this process began an object too lately to sweep it.
+func (d *dates) isYoung(key string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	began, ok := d.objects[key]
+	return ok && time.Since(began) < d.age
+}
+
 // Cutoff returns a date for [Cluster.Sweep]. It is age before now, or earlier
 // if this node has stored something since then that has an earlier date.
 func (c *Cluster) Cutoff(now time.Time, age time.Duration) time.Time {
@@ -43,6 +64,8 @@ func (c *Cluster) Cutoff(now time.Time, age time.Duration) time.Time {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.spells = slices.DeleteFunc(d.spells, func(s spell) bool { return now.Sub(s.began) > age+spellLength })
+	maps.DeleteFunc(d.objects, func(_ string, began time.Time) bool { return now.Sub(began) > age })
+	d.age = age
 	cutoff := now.Add(-age).Round(0)
 	for _, s := range d.spells {
 		if coarse := s.earliest.Add(-2 * time.Second); coarse.Before(cutoff) { // as some file systems' dates are

@@ -160,7 +160,7 @@ func (c *Cluster) SweepBucket(ctx context.Context, named func(Digest) bool, cuto
 			}
 			continue
 		}
-		if !ok || !o.Stored.Before(cutoff) {
+		if !ok || !o.Stored.Before(cutoff) || c.store.dates.isYoung(o.Key) {
 			continue
 		}
 		if d != blob {
