@@ -21,3 +21,7 @@ After 10 hours, 6,424, 888 and 4,020 were open.
 
 With seed 2, one of the last jobs lost three machines, and each time an heir went on. In another a volunteer was lost, and a trusted worker began its finish an hour after the check had ended.
 That job's delivery was then passed over as late, and a third party ran it all again. We did not find out why either took so long.
+
+## Under attack
+
+`large-attacked` on fe8e7298 gave no result. We stopped it after two and a half hours. At its tenth simulated hour all jobs had started, and 39,928 were open.

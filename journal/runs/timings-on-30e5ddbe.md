@@ -57,3 +57,12 @@ The raw ratio was 0.896, since the probe took a quarter less time in the batch t
 ## Not run here
 
 None of the three in full. We meant to run `calm` at 0.05 and `real_size` at 0.15, and shrank both to fit three rounds into the time that there was.
+
+## Against the release before
+
+To see whether that fifth showed a loss of speed, `night --scale 0.1 --no-limits` ran in turn with 4f5eb723, on new seeds. It shows none, and no certain gain. No output was wrong.
+
+| | ratio (raw) | coordinators, % |
+| --- | --- | --- |
+| 9b8b467e, whose product is that of 30e5ddbe | 1.132 (1.106), 1.119 (1.119), 1.107 (1.046) | 1.8, 1.5, 1.5 |
+| 4f5eb723 | 1.154 (1.140), 1.134 (1.171), 1.100 (1.055) | 1.7, 1.9, 2.0 |
