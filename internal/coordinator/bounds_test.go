@@ -185,3 +185,15 @@ func TestAStrangerIsChargedForRequestsThatNoHandlerSees(t *testing.T) {
 		}
 	}
 }
+
+// The list of a blob of 63 GiB can have 4.5 MB, which is more than this node has for all its callers.
+func TestALabIsChargedForItsListsOfPieces(t *testing.T) {
+	r := newRig(t, 1, func(c *config.Config) { c.CallerBytes = 4 << 20 })
+	lab := r.token(pb.Role_ROLE_SUBMITTER, "lab", 0)
+	offer := must(http.NewRequestWithContext(r.ctx, "POST", r.url()+"/blobs/"+strings.Repeat("0", 64)+"/pieces", bytes.NewReader(make([]byte, 4_500_000))))
+	offer.Header.Set("Upload-Length", fmt.Sprint(63<<30))
+	if answer, err := r.web(&lab, nil).Do(offer); err == nil {
+		answer.Body.Close()
+		t.Errorf("the node read it all, and answered %s", answer.Status)
+	}
+}

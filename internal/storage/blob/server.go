@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/storage/piece"
@@ -188,7 +189,8 @@ func (s *Server) offer(w http.ResponseWriter, r *http.Request, d Digest) {
 		return
 	}
 	key := uploadKey{uploader, d, size}
-	encoded, err := io.ReadAll(io.LimitReader(&incoming{server: s, key: key, body: r.Body, conn: http.NewResponseController(w)}, piece.MaxListBytes(size)+1))
+	encoded, release, err := ReadList(r.Context(), &incoming{server: s, key: key, body: r.Body, conn: http.NewResponseController(w)}, size)
+	defer release()
 	if err != nil {
 		WriteError(w, err, http.StatusServiceUnavailable)
 		return
@@ -219,6 +221,15 @@ func (s *Server) offer(w http.ResponseWriter, r *http.Request, d Digest) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(http.StatusConflict)
 	json.NewEncoder(w).Encode(missing)
+}
+
+// ReadList reads the list of pieces that a request offers for a blob of this size. The caller's connection is charged for it until release is called.
+func ReadList(ctx context.Context, body io.Reader, size int64) (encoded []byte, release func(), err error) {
+	const copies = 4 // as it is read, decoded and answered
+	mostBytes := piece.MaxListBytes(size)
+	release = limit.Hold(ctx, copies*int(mostBytes))
+	encoded, err = io.ReadAll(io.LimitReader(body, mostBytes+1))
+	return encoded, release, err
 }
 
 func (s *Server) mustSend(uploader string, d Digest) bool {

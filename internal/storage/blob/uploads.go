@@ -190,10 +190,15 @@ func (u *uploads) release(key uploadKey, w *draft) {
 }
 
 // park adds an idle upload. Over a limit, it evicts one of the same uploader's.
+// Its list stays in memory, and an uploader's quota counts a digest once. So only the last size that was given for one is kept.
 func (u *uploads) park(key uploadKey, w *draft) (evicted *draft) {
 	u.idle[key] = idleUpload{w, time.Now()}
 	own, oldest := 0, key
 	for other, idle := range u.idle {
+		if other.uploader == key.uploader && other.digest == key.digest && other != key {
+			delete(u.idle, other)
+			return idle.draft
+		}
 		if other.uploader == key.uploader {
 			own++
 			if other != key && (oldest == key || idle.since.Before(u.idle[oldest].since)) {

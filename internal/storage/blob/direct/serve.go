@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/storage/blob"
-	"github.com/twinstep/twinstep/internal/storage/piece"
 )
 
 // A ticket outlasts a worker's wait at a cache that is busy.
@@ -91,7 +89,8 @@ func (g *Gate) receive(w http.ResponseWriter, r *http.Request, server *blob.Serv
 		}
 		return err
 	}
-	encoded, err := io.ReadAll(io.LimitReader(r.Body, piece.MaxListBytes(s.size)))
+	encoded, release, err := blob.ReadList(r.Context(), r.Body, s.size)
+	defer release()
 	if err != nil {
 		return err
 	}
