@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -185,7 +186,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, tlsConfig *tls.
 	var requests inFlight
 	handler := duplex.Handler(twinstepv1connect.FleetServiceAttendProcedure, limit.Buffered(slowest.Responses(n.routes())))
 	server := &http.Server{
-		Handler: requests.track(handler), TLSConfig: tlsConfig,
+		Handler: requests.track(logPanics(n.log, handler)), TLSConfig: tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 64, MaxReadFrameSize: 16 << 10,
@@ -203,6 +204,21 @@ func (n *node) serve(ctx context.Context, listener net.Listener, tlsConfig *tls.
 		return err
 	}
 	return nil
+}
+
+// logPanics reports a bug in a handler as an error. The server's own log is for debugging, since any stranger can fill that.
+func logPanics(log *slog.Logger, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				if cause != http.ErrAbortHandler {
+					log.Error("a request met a bug in twinstep; please report this", "panic", cause, "stack", string(debug.Stack()))
+				}
+				panic(http.ErrAbortHandler)
+			}
+		}()
+		next.ServeHTTP(w, r)
+	})
 }
 
 // inFlight lets a server wait for its handlers, which closing it does not.
