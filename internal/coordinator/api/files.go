@@ -11,9 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -34,40 +31,6 @@ const (
 
 // maxCopiedBytes bounds the small outputs that one submission copies into its jobs, and so into the log.
 const maxCopiedBytes = 2 << 30
-
-// A job that uses a small output has a copy of it in its record. Those of a batch can take a hundred
-// times the bytes of its submission. So they are left out, and read only when the job is about to be logged.
-type copies map[*pb.Mount]func(ledger.Reader) []byte
-
-func (c copies) leaveOut(m *pb.Mount, read func(ledger.Reader) []byte) {
-	if m.OutputOf != "" && len(m.Pack.GetInline()) > 0 {
-		m.Pack.Inline, c[m] = nil, read
-	}
-}
-
-// fill returns the first few jobs, with their copies.
-func (c copies) fill(r ledger.Reader, jobs []*ledgerpb.StagedJob) (filled []*ledgerpb.StagedJob, err error) {
-	const enoughBytes = 1 << 20
-	for bytes := 0; len(filled) < len(jobs) && bytes < enoughBytes; {
-		given := jobs[len(filled)]
-		job := given
-		for i, m := range given.Spec.Files {
-			if c[m] == nil {
-				continue
-			}
-			if job == given {
-				job = proto.CloneOf(given)
-			}
-			pack := job.Spec.Files[i].Pack
-			if pack.Inline = c[m](r); !content.Valid(pack) {
-				return nil, apierror.Unavailable("the output of %s has just been dropped", m.OutputOf)
-			}
-			bytes += len(pack.Inline)
-		}
-		filled = append(filled, job)
-	}
-	return filled, nil
-}
 
 // A fileChecker checks the arguments and input files of one submission's jobs.
 type fileChecker struct {
@@ -118,7 +81,7 @@ func (c *fileChecker) give(spec *pb.Spec, job *pb.NewJob) error {
 		if err := c.check(m, len(job.Files) > folder.MaxMounts); err != nil {
 			return err
 		}
-		if c.copies[m] != nil && !c.repeat {
+		if isLeftOut(m) && !c.repeat {
 			copiedBytes += m.Pack.Size
 		}
 	}

@@ -127,10 +127,9 @@ func (s Lab) gatherRun(ctx context.Context, run []*pb.Mount, copies copies, open
 		for i, m := range some {
 			source, filled := open(ctx), proto.CloneOf(m)
 			defer source.Close()
-			if read := copies[m]; read != nil {
-				s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { filled.Pack.Inline = read(r) })
+			if s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { errs[i] = copies.putBack(r, filled) }); errs[i] == nil {
+				reading.Go(func() { parts[i], errs[i] = pack.ReadPart(source, filled, aheadBytes) })
 			}
-			reading.Go(func() { parts[i], errs[i] = pack.ReadPart(source, filled, aheadBytes) })
 		}
 		reading.Wait()
 		for i, m := range some {

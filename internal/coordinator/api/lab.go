@@ -44,6 +44,7 @@ type Lab struct {
 	}
 	Referee interface {
 		StateSizer(context.Context, *pb.Spec) (func(ctx context.Context, inputs ...[]byte) ([]uint64, error), error)
+		AwaitMemory(context.Context, *pb.Spec) (release func(), err error)
 		StepLengths(context.Context, labs.Lab, *pb.Spec) (sandbox.StepLengths, error)
 		CheckBuilds(context.Context, *bundle.Bundle) error
 		List(ctx context.Context, c *pb.Content, root []byte, shared bool) ([]sandbox.File, error)

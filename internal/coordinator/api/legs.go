@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -29,13 +30,9 @@ func checkLegs(o *pb.BatchOptions) error {
 	return nil
 }
 
-// planLegs fixes where the legs of new jobs will end. The referee looks at the first job of each program.
-func (s Lab) planLegs(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.StagedJob) error {
-	type sample struct {
-		sandbox.StepLengths
-		stateBytes uint64
-	}
-	o, samples := batch.Options, map[string]sample{}
+// planLegs fixes where the legs of new jobs will end. The referee times one job of each program.
+func (s Lab) planLegs(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.StagedJob, copies copies) (err error) {
+	o, samples := batch.Options, map[string]timedJob{}
 	for _, job := range jobs {
 		declared := time.Duration(cmp.Or(job.RunMs, o.GetRunMs())) * time.Millisecond
 		switch {
@@ -47,11 +44,9 @@ func (s Lab) planLegs(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledger
 		default:
 			first, known := samples[string(job.Spec.Program)]
 			if !known {
-				lengths, err := s.Referee.StepLengths(ctx, labs.Of(batch.Name), job.Spec)
-				if err != nil {
-					return apierror.Unavailable("cannot time the steps of %q, to cut it into legs: %w", job.Name, err)
+				if first, err = s.timeSteps(ctx, labs.Of(batch.Name), job.Spec.Program, jobs, copies); err != nil {
+					return err
 				}
-				first = sample{lengths, job.Spec.StateBytes}
 				samples[string(job.Spec.Program)] = first
 			}
 			job.LegPlan = planByTime(o.LegMs, float64(first.Full)*float64(job.Spec.StateBytes)/float64(max(first.stateBytes, 1)))
@@ -62,6 +57,36 @@ func (s Lab) planLegs(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledger
 		}
 	}
 	return nil
+}
+
+type timedJob struct {
+	sandbox.StepLengths
+	stateBytes uint64
+}
+
+// timeSteps tries jobs of a program from all over the batch, until one gets through its first steps.
+// If every job fails in those, none has any use for legs, and the lengths are zero.
+func (s Lab) timeSteps(ctx context.Context, lab labs.Lab, digest []byte, jobs []*ledgerpb.StagedJob, copies copies) (timedJob, error) {
+	const mostTried = 16
+	jobs = slices.DeleteFunc(slices.Clone(jobs), func(job *ledgerpb.StagedJob) bool { return !bytes.Equal(job.Spec.Program, digest) })
+	tried := min(len(jobs), mostTried)
+	for i := range tried {
+		filled, err := copies.fill(s.Ledger, jobs[i*len(jobs)/tried:][:1])
+		if err != nil {
+			return timedJob{}, err
+		}
+		job := filled[0]
+		if lengths, err := s.Referee.StepLengths(ctx, lab, job.Spec); err != nil {
+			return timedJob{}, apierror.Unavailable("cannot time the steps of %q, to cut it into legs: %w", job.Name, err)
+		} else if lengths.Full > 0 {
+			return timedJob{lengths, job.Spec.StateBytes}, nil
+		}
+	}
+	if tried < len(jobs) {
+		return timedJob{}, apierror.Invalid("no step can be timed, since %q and the %d other jobs that were tried fail at once: "+
+			"mend them, or give a leg's length in steps, such as --leg 1000", jobs[0].Name, tried-1)
+	}
+	return timedJob{}, nil
 }
 
 func planByTime(legMs int64, stepNs float64) *ledgerpb.LegPlan {

@@ -82,7 +82,11 @@ func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bund
 	if !content.Valid(req.Bundle) || !content.IsBlob(req.Bundle) || req.Bundle.Size > bundle.MaxBytes {
 		return nil, apierror.Invalid("a bundle is a blob of at most %d MiB", bundle.MaxBytes>>20)
 	}
-	file, err := s.readUpload(ctx, req.Bundle)
+	var file []byte
+	err := s.checkUpload(ctx, req.Bundle)
+	if err == nil {
+		file, err = s.Blobs.ReadUpload(req.Bundle)
+	}
 	if errors.Is(err, transfer.ErrMissing) || errors.Is(err, transfer.ErrMismatch) {
 		return nil, apierror.Precondition("the bundle was not uploaded to this node")
 	} else if err != nil {

@@ -67,6 +67,7 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 	}
 	header := describe(&pb.SubmitRequest{Batch: name, Options: options}, plan.jobs)
 	header.RetryOf, header.Temporary = old.Id, old.Temporary
+	header.ClockSecond = 0 // each job keeps its own
 	batch, err := s.enter(ctx, header, plan.jobs, files.copies)
 	if err != nil {
 		return nil, err
@@ -111,6 +112,7 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 		if _, again := lacking.replacement(r, earlier, b, job); lacking.sound(again) && (made == nil || ledger.ReadJobNamed(r, made, job.Name) == nil) {
 			continue
 		}
+		job.Spec = trace.WholeRun(job.Spec) // a retry starts at step 0
 		if !ledger.InputsKept(b, job) {
 			return plan, errDropped("large inputs or the program", b)
 		}
@@ -147,7 +149,7 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 			m.OutputOf, m.Pack = batch.Name+"/"+source.Name, nil
 			plan.redirected = append(plan.redirected, m)
 		}
-		plan.jobs = append(plan.jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: trace.WholeRun(job.Spec), RunMs: job.RunMs, LegPlan: job.LegPlan, Copied: copied})
+		plan.jobs = append(plan.jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec, RunMs: job.RunMs, LegPlan: job.LegPlan, Copied: copied})
 	}
 	for _, id := range slices.Sorted(maps.Keys(heirs)) {
 		// A submission that was never finished leaves its jobs among the users.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -91,7 +92,7 @@ func (s Lab) enter(ctx context.Context, header *ledgerpb.Batch, jobs []*ledgerpb
 	switch {
 	case batch == nil:
 		return nil, apierror.Unavailable("another submission named %q got in the way, or an output that it uses has just been dropped or had an alarm", header.Name)
-	case !bytes.Equal(batch.Digest, header.Digest):
+	case !bytes.Equal(batch.Digest, header.Digest), batch.RetryOf != header.RetryOf && slices.ContainsFunc(jobs, isSeeded):
 		return nil, apierror.Exists("batch %q already exists with other jobs", header.Name)
 	}
 	if lacking := protectionLacking(batch.Options, header.Options); lacking != "" {
@@ -99,6 +100,9 @@ func (s Lab) enter(ctx context.Context, header *ledgerpb.Batch, jobs []*ledgerpb
 	}
 	return batch, nil
 }
+
+// isSeeded reports whether a job's output depends on a seed and a clock. A batch's digest has neither, and a retry takes them from its original.
+func isSeeded(job *ledgerpb.StagedJob) bool { return program.KindOf(job.Spec) == program.Executable }
 
 // protectionLacking names an option that protects a batch from colluders less than was asked for, if there is one.
 func protectionLacking(kept, asked *pb.BatchOptions) string {
@@ -161,7 +165,7 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 		if names[folded] {
 			err = fmt.Errorf("the name %q is used twice", job.Name)
 		}
-		if errors.Is(err, errProgramLost) || errors.Is(err, errBuildsUnknown) || errors.Is(err, program.ErrUnfit) || errors.Is(err, transfer.ErrUnavailable) || ctx.Err() != nil {
+		if isNodesFault(err) || ctx.Err() != nil {
 			return nil, apierror.Unavailable("%w", cmp.Or(ctx.Err(), err))
 		}
 		if errors.Is(err, transfer.ErrMissing) {
@@ -180,6 +184,13 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec, RunMs: job.RunMs, Copied: job.Copied}
 	}
 	return staged, nil
+}
+
+// isNodesFault reports whether another node, or this one later, might take the job. No mistake in a job makes a system call fail.
+func isNodesFault(err error) bool {
+	_, ofSystem := errors.AsType[syscall.Errno](err)
+	known := []error{errProgramLost, errBuildsUnknown, program.ErrUnfit, transfer.ErrUnavailable, blob.ErrDisk, blob.ErrUnreadable}
+	return ofSystem || slices.ContainsFunc(known, func(fault error) bool { return errors.Is(err, fault) })
 }
 
 // stateSizes are those that programs have given for inputs.
@@ -257,17 +268,39 @@ func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed
 		spec.StateBytes = size
 		return spec, nil
 	}
+	if spec.StateBytes, err = s.stateSize(ctx, p, spec); err != nil {
+		return nil, err
+	}
+	sizes[shared] = spec.StateBytes
+	return spec, nil
+}
+
+// stateSize has a program check a job's input. A large one is read only if it has to be, and once there is memory for it.
+func (s Lab) stateSize(ctx context.Context, p *pinned, spec *pb.Spec) (uint64, error) {
+	input := spec.Input.Inline
 	if content.IsBlob(spec.Input) {
-		if input, err = s.readUpload(ctx, spec.Input); err != nil {
-			return nil, err
+		if spec.Input.Size > content.MaxInputBytes {
+			return 0, content.ErrLargeInput
+		}
+		if err := cmp.Or(s.checkUpload(ctx, spec.Input), checkMemory(spec, config.PoolMemoryBytes())); err != nil {
+			return 0, err
+		}
+	}
+	if content.IsBlob(spec.Input) && program.KindOf(spec) == program.StepFunction { // an executable takes any input
+		release, err := s.Referee.AwaitMemory(ctx, spec)
+		if err != nil {
+			return 0, err
+		}
+		defer release()
+		if input, err = s.Blobs.ReadUpload(spec.Input); err != nil {
+			return 0, err
 		}
 	}
 	found, err := p.stateSizes(ctx, input)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	spec.StateBytes, sizes[shared] = found[0], found[0]
-	return spec, nil
+	return found[0], nil
 }
 
 // checkUpload is the gate for every blob that a caller names. It treats a blob as missing if
@@ -287,21 +320,12 @@ func (s Lab) checkUpload(ctx context.Context, c *pb.Content) error {
 	return err
 }
 
-func (s Lab) readUpload(ctx context.Context, c *pb.Content) ([]byte, error) {
-	if c.GetSize() > content.MaxInputBytes {
-		return nil, content.ErrLargeInput
-	}
-	if err := s.checkUpload(ctx, c); err != nil {
-		return nil, err
-	}
-	return s.Blobs.ReadUpload(c)
-}
-
 // describe returns the record that a batch starts with.
 func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *ledgerpb.Batch {
 	batch := &ledgerpb.Batch{Name: req.Batch, Options: req.Options, Jobs: uint32(len(jobs))}
 	batch.Digest = digestOfJobs(jobs, func(m *pb.Mount) []byte { return m.Root })
 	for _, job := range jobs {
+		batch.ClockSecond = max(batch.ClockSecond, job.Spec.Submitted)
 		if !slices.ContainsFunc(batch.Programs, func(p []byte) bool { return bytes.Equal(p, job.Spec.Program) }) {
 			batch.Programs = append(batch.Programs, job.Spec.Program)
 		}
@@ -377,18 +401,15 @@ func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.
 	release, err := s.spreadInputs(ctx, batch.Temporary, jobs)
 	defer release()
 	if err == nil {
-		err = s.planLegs(ctx, batch, jobs)
+		err = s.planLegs(ctx, batch, jobs, copies)
 	}
 	if err != nil {
 		return err
 	}
 	schedule.PutInOrder(jobs, batch.Digest)
 	for first := 0; first < len(jobs); {
-		var filled []*ledgerpb.StagedJob
-		if err := s.Ledger.Browse(func(r ledger.Reader) (err error) {
-			filled, err = copies.fill(r, jobs[first:][:ledger.Fitting(jobs[first:])])
-			return err
-		}); err != nil {
+		filled, err := copies.fill(s.Ledger, jobs[first:][:ledger.Fitting(jobs[first:])])
+		if err != nil {
 			return err
 		}
 		count := ledger.Fitting(filled)
@@ -401,7 +422,12 @@ func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.
 		if err := s.Ledger.ProposeNow(auth.Unfinished(ctx), command); err != nil {
 			return err
 		}
-		first += count
+		// Two tries at once go on from each other's jobs, so neither can keep the other from ending.
+		before := first
+		s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { first = int(ledger.ReadStaged(r, batch)) })
+		if first == before || first == 0 {
+			break
+		}
 	}
 	return nil
 }

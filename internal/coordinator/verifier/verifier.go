@@ -115,17 +115,28 @@ func (s sitting) leave() {
 	s.exit()
 }
 
-// sit waits in a line, and only then loads what the job needs.
-func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter entrance) (s sitting, err error) {
+// AwaitMemory waits until a job's input may be held in memory, out of what the referee has for all jobs.
+func (b *Verifier) AwaitMemory(ctx context.Context, spec *pb.Spec) (release func(), err error) {
+	return enterWith(ctx, spec, b.lines.toUse(memoryBytes(spec)))
+}
+
+func enterWith(ctx context.Context, spec *pb.Spec, enter entrance) (exit func(), err error) {
 	leave, err := enter(ctx)
 	if err != nil {
-		return sitting{}, err
+		return nil, err
 	}
-	s.exit = func() {
+	return func() {
 		if spec.StateBytes+spec.Input.GetSize() > maxGarbageBytes {
 			debug.FreeOSMemory() // or the next job's states would come on top of this one's garbage
 		}
 		leave()
+	}, nil
+}
+
+// sit waits in a line, and only then loads what the job needs.
+func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter entrance) (s sitting, err error) {
+	if s.exit, err = enterWith(ctx, spec, enter); err != nil {
+		return sitting{}, err
 	}
 	s.disk = b.blobs.Glance(ctx)
 	if s.program, err = b.program(ctx, spec); err == nil {

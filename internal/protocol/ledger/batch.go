@@ -80,6 +80,10 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 	}
 	for _, staged := range c.Jobs {
 		job := &ledgerpb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, RunMs: staged.RunMs, Copied: staged.Copied, BuiltOnUnread: t.unreadAncestor(staged)}
+		if job.Spec.GetSubmitted() != 0 && job.Spec.Submitted < b.ClockSecond { // an earlier try completes a later one
+			job.Spec = proto.CloneOf(job.Spec)
+			job.Spec.Submitted = b.ClockSecond
+		}
 		cutIntoLegs(job, staged.LegPlan)
 		put(t.store, jobs.key().job(IDOf(job)), job)
 		t.store.Set(jobNames.key().u32(b.Id).name(job.Name), encodeID(job.Index))
@@ -106,7 +110,7 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 		switch {
 		case b == nil || FullyStaged(b.Batch):
 			return nil
-		case sameSubmission(b.Batch, c.Batch):
+		case mayComplete(c.Batch, b.Batch):
 			return b
 		case c.First == 0:
 			t.discard(b)
@@ -119,6 +123,7 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 	b := &Batch{Batch: &ledgerpb.Batch{
 		Id: t.counters.Batch, Name: c.Batch.Name, Digest: c.Batch.Digest, TimelessDigest: c.Batch.TimelessDigest,
 		Options: c.Batch.Options, Programs: c.Batch.Programs, Temporary: c.Batch.Temporary, Jobs: c.Batch.Jobs, RetryOf: c.Batch.RetryOf,
+		ClockSecond: c.Batch.ClockSecond,
 	}}
 	for _, p := range b.Temporary {
 		t.useBlob(bundleOf(p), b.Name)
@@ -130,11 +135,22 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 	return b
 }
 
-// sameSubmission reports whether one call may complete what another began. The earlier was never confirmed, so nothing of it may
-// last that the later has not asked for.
-func sameSubmission(a, b *ledgerpb.Batch) bool {
+// mayComplete reports whether a call may complete what another has begun. That was never confirmed, so nothing of it may
+// last that the call has not asked for. Nor may a clock start earlier than the call wants, since its inputs may be newer.
+func mayComplete(call, begun *ledgerpb.Batch) bool {
 	sameProgram := func(p, q *pb.Program) bool { return p.Name == q.Name && bytes.Equal(p.Digest, q.Digest) }
-	return bytes.Equal(a.Digest, b.Digest) && proto.Equal(a.Options, b.Options) && a.RetryOf == b.RetryOf && slices.EqualFunc(a.Temporary, b.Temporary, sameProgram)
+	return bytes.Equal(call.Digest, begun.Digest) && call.RetryOf == begun.RetryOf && proto.Equal(call.Options, begun.Options) &&
+		call.ClockSecond <= begun.ClockSecond && slices.EqualFunc(call.Temporary, begun.Temporary, sameProgram)
+}
+
+// ReadStaged returns how many jobs of a submission are in the ledger, from this try or from one that it may complete.
+func ReadStaged(r Reader, call *ledgerpb.Batch) uint32 {
+	if id, ok := r.Get(batchNames.key().name(call.Name)); ok {
+		if begun := ReadBatchByID(r, decodeID(id)); mayComplete(call, begun) {
+			return begun.Staged
+		}
+	}
+	return 0
 }
 
 func (t *tx) discard(b *Batch) {

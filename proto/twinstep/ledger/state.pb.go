@@ -113,8 +113,10 @@ type Batch struct {
 	// What workers stage: its first job, with only the inputs that all its jobs have. Absent if those and the program are small.
 	Shared *v1.Spec `protobuf:"bytes,560,opt,name=shared,proto3" json:"shared,omitempty"`
 	// When its first job started, on the cluster's clock.
-	BegunClockMs int64  `protobuf:"varint,561,opt,name=begun_clock_ms,json=begunClockMs,proto3" json:"begun_clock_ms,omitempty"`
-	Jobs         uint32 `protobuf:"varint,6,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	BegunClockMs int64 `protobuf:"varint,561,opt,name=begun_clock_ms,json=begunClockMs,proto3" json:"begun_clock_ms,omitempty"`
+	// The second from which the clocks of all its executables count. Zero in a retry, whose jobs keep their own.
+	ClockSecond uint32 `protobuf:"varint,690,opt,name=clock_second,json=clockSecond,proto3" json:"clock_second,omitempty"`
+	Jobs        uint32 `protobuf:"varint,6,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	// Jobs in the ledger so far. The batch exists once that is all of them.
 	Staged uint32 `protobuf:"varint,7,opt,name=staged,proto3" json:"staged,omitempty"`
 	// Jobs start in order, so this is also the index of the next to start.
@@ -255,6 +257,13 @@ func (x *Batch) GetShared() *v1.Spec {
 func (x *Batch) GetBegunClockMs() int64 {
 	if x != nil {
 		return x.BegunClockMs
+	}
+	return 0
+}
+
+func (x *Batch) GetClockSecond() uint32 {
+	if x != nil {
+		return x.ClockSecond
 	}
 	return 0
 }
@@ -2742,7 +2751,8 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xfb\t\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x9f\n" +
+	"\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2752,7 +2762,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bprograms\x18\x05 \x03(\fR\bprograms\x123\n" +
 	"\ttemporary\x18\xdc\x01 \x03(\v2\x14.twinstep.v1.ProgramR\ttemporary\x12*\n" +
 	"\x06shared\x18\xb0\x04 \x01(\v2\x11.twinstep.v1.SpecR\x06shared\x12%\n" +
-	"\x0ebegun_clock_ms\x18\xb1\x04 \x01(\x03R\fbegunClockMs\x12\x12\n" +
+	"\x0ebegun_clock_ms\x18\xb1\x04 \x01(\x03R\fbegunClockMs\x12\"\n" +
+	"\fclock_second\x18\xb2\x05 \x01(\rR\vclockSecond\x12\x12\n" +
 	"\x04jobs\x18\x06 \x01(\rR\x04jobs\x12\x16\n" +
 	"\x06staged\x18\a \x01(\rR\x06staged\x12\x18\n" +
 	"\astarted\x18\b \x01(\rR\astarted\x12\x1a\n" +
