@@ -59,7 +59,8 @@ func (c *Client) Backup(ctx context.Context, path string) (Manifest, error) {
 			dropped++
 		}
 	}
-	request := &pb.BackupRequest{Id: mathrand.Uint64() | 1}
+	earlier, _ := describeBackup(path) // it is read again before it is replaced
+	request := &pb.BackupRequest{Id: mathrand.Uint64() | 1, EarlierCommands: earlier.Commands, EarlierStatements: earlier.Statements}
 	manifest, err := call(ctx, c, shape{write: true, bytes: backupBytes}, func(ctx context.Context, n *node) (Manifest, error) {
 		manifest, err := n.saveBackup(ctx, request, path, dropped)
 		return manifest, ownFault(err)
@@ -138,26 +139,34 @@ func poorerThan(path string, m Manifest, droppedAtStart int) string {
 	if m.DroppedBatches > droppedAtStart {
 		return "the backup is incomplete: it lacks the outputs of a batch that was dropped after the backup was asked for"
 	}
+	switch earlier, err := describeBackup(path); {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, backup.ErrDamaged):
+	case errors.Is(err, format.ErrOtherVersion), err == nil && (earlier.CA != m.CA || !supersedes(m.Format, earlier.Format)):
+		return fmt.Sprintf("the backup holds nothing of %s, which is from another cluster or another version of twinstep", path)
+	case err != nil:
+		return fmt.Sprintf("the backup may lack something of the earlier file, which cannot be read (%v)", err)
+	case earlier.Statements > m.Statements:
+		// A cluster that has lost its disks starts afresh, and its next backup is of nothing.
+		return fmt.Sprintf("the backup has fewer outcomes than %s (%d against %d), as if the cluster had lost data", path, m.Statements, earlier.Statements)
+	case earlier.History == m.History && earlier.Commands > m.Commands:
+		return fmt.Sprintf("the backup has fewer commands than %s (%d against %d), so that is the later one, or the cluster has lost data", path, m.Commands, earlier.Commands)
+	case !m.Follows(earlier):
+		return fmt.Sprintf("the cluster has been restored from another backup than %s, or has lost data, and may lack outcomes or commands that only that file has", path)
+	}
+	return ""
+}
+
+// describeBackup takes anything but a regular file for a missing one.
+func describeBackup(path string) (Manifest, error) {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return ""
+		return Manifest{}, cmp.Or(err, fs.ErrNotExist)
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return ""
+		return Manifest{}, err
 	}
 	defer file.Close()
-	switch earlier, err := backup.Describe(file); {
-	case errors.Is(err, format.ErrOtherVersion), err == nil && (earlier.CA != m.CA || !supersedes(m.Format, earlier.Format)):
-		return fmt.Sprintf("the backup holds nothing of %s, which is from another cluster or another version of twinstep", path)
-	case err == nil && earlier.Statements > m.Statements:
-		// A cluster that has lost its disks starts afresh, and its next backup is of nothing.
-		return fmt.Sprintf("the backup has fewer outcomes than %s (%d against %d), as if the cluster had lost data", path, m.Statements, earlier.Statements)
-	case err == nil && earlier.History == m.History && earlier.Commands > m.Commands:
-		return fmt.Sprintf("the backup has fewer commands than %s (%d against %d), so that is the later one, or the cluster has lost data", path, m.Commands, earlier.Commands)
-	case err == nil && !m.Follows(earlier):
-		return fmt.Sprintf("the cluster has been restored from another backup than %s, or founded anew, and may lack outcomes or commands that only that file has", path)
-	}
-	return ""
+	return backup.Describe(file)
 }
 
 func (n *node) streamBackup(ctx context.Context, request *pb.BackupRequest, w io.Writer) error {

@@ -423,3 +423,23 @@ func TestABackupAfterARestoreReplacesOnlyTheFilesThatTheLedgerHasBeenThrough(t *
 	restore("copy.tar")
 	backUp("copy.tar", "second-copy.tar")
 }
+
+func TestABackupAfterAStartWithLostReplacesOnlyTheFilesThatTheLedgerHasBeenThrough(t *testing.T) {
+	s := newIdleSite(t, 1)
+	node := s.Coordinators[0]
+	s.must(s.write(s.Client))
+	s.twinstep("backup", "sunday.tar")
+	s.must(node.CopyDisk(), s.write(s.Client))
+	s.twinstep("backup", "monday.tar")
+	s.must(node.RollBack(), node.Start("--lost", "1"), s.write(s.Client))
+	expectKept := func() {
+		t.Helper()
+		if output, err := s.try("backup", "monday.tar"); err == nil || !strings.Contains(output, "it has replaced nothing") {
+			t.Fatalf("the only copy of a write is gone: %s", output)
+		}
+	}
+	expectKept()
+	s.twinstep("backup", "sunday.tar")
+	s.restore("sunday.tar", false)
+	expectKept()
+}

@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"sync"
@@ -46,6 +47,9 @@ func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*
 		}
 		manifest.Statements, _ = ledger.ReadLog(r)
 		manifest.Commands = ledger.ReadProgress(r).Asked
+		for _, p := range []ledger.Progress{ledger.ReadProgress(r), {Asked: req.EarlierCommands, Statements: req.EarlierStatements}} {
+			manifest.States = append(manifest.States, backup.State{Statements: p.Statements, Commands: p.Asked, Digest: hex.EncodeToString(ledger.ReadDigestAt(r, p))})
+		}
 		for _, b := range ledger.ReadBatches(r, nil) {
 			if b.DroppedMs != 0 && !ledger.DropWaitsFor(r, b.Id, req.Id) {
 				manifest.DroppedBatches++

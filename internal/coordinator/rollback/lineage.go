@@ -124,5 +124,5 @@ func (j *Judge) isOldProof(m milestone) (proves bool) {
 // Describe says in a backup's manifest which ledger it is of.
 func (j *Judge) Describe(m *backup.Manifest) {
 	own := j.readChoices()
-	m.History, m.Epoch, m.RestoredFrom = j.ledger.History(), own.epoch, own.restores
+	m.History, m.Epoch, m.ChosenIn, m.RestoredFrom = j.ledger.History(), own.epoch, own.chosenIn, own.restores
 }

@@ -44,6 +44,8 @@ type Manifest struct {
 	History string `json:"history,omitempty"`
 	// Epoch rises whenever the operator restores the ledger, or chooses it over others. Earlier versions left it out.
 	Epoch int64 `json:"epoch,omitempty"`
+	// ChosenIn is the epoch of the last start with --lost. Earlier versions left it out.
+	ChosenIn int64 `json:"chosen_in,omitempty"`
 	// Nodes has the cluster's addresses. Earlier versions left it out.
 	Nodes []string `json:"nodes,omitempty"`
 	// RestoredFrom has the backups that this ledger has been restored from. Earlier versions left it out.
@@ -54,6 +56,9 @@ type Manifest struct {
 	Statements int64 `json:"statements"`
 	// Commands counts what people have asked for, such as submissions. Earlier versions left it out.
 	Commands uint64 `json:"commands,omitempty"`
+	// States has the ledger's present state, and then the one that it had at the counts of the backup that this one was
+	// to replace. Earlier versions left it out.
+	States []State `json:"states,omitempty"`
 	// DroppedBatches counts the batches whose outputs had been dropped, apart from those whose drops waited for this backup.
 	DroppedBatches int `json:"dropped_batches,omitempty"`
 	// LostBlobs counts the blobs that the ledger names, but no node had.

@@ -43,9 +43,26 @@ func ParsePoints(texts [][]byte) (points []Point) {
 	return points[:min(len(points), maxPoints)]
 }
 
-// Follows reports whether this backup's ledger has been through every outcome and command of an earlier backup. It has to
-// take that on trust if one of them names no history.
+// A State tells apart two ledgers that have the same counts. Its digest is empty if the ledger has not come so far.
+type State struct {
+	Statements int64  `json:"statements"`
+	Commands   uint64 `json:"commands"`
+	Digest     string `json:"digest"`
+}
+
+// Follows reports whether this backup's ledger has been through every outcome and command of an earlier backup.
 func (m Manifest) Follows(earlier Manifest) bool {
+	for _, s := range m.States {
+		if len(earlier.States) > 0 && s.Statements == earlier.Statements && s.Commands == earlier.Commands {
+			return s == earlier.States[0]
+		}
+	}
+	return m.ChosenIn <= earlier.Epoch && m.descendsFrom(earlier)
+}
+
+// descendsFrom is for backups whose states cannot be compared. It goes by histories and counts, which --lost leaves
+// as they are. It has to take the answer on trust if one of them names no history.
+func (m Manifest) descendsFrom(earlier Manifest) bool {
 	if m.History == "" || earlier.History == "" || earlier.Statements == 0 && earlier.Commands == 0 {
 		return true
 	}

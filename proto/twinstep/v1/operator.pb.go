@@ -262,9 +262,13 @@ type BackupRequest struct {
 	// Drawn at random by the caller, and the same for all its tries. Until EndBackup, or until
 	// 15 minutes have passed with no try, a drop destroys nothing that the first try could have
 	// saved. If it is zero, a later try lacks what was dropped before that try.
-	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The counts in the manifest of a backup that this one is to replace. The new manifest
+	// then shows whether the ledger has been through that very state.
+	EarlierCommands   uint64 `protobuf:"varint,2,opt,name=earlier_commands,json=earlierCommands,proto3" json:"earlier_commands,omitempty"`
+	EarlierStatements int64  `protobuf:"varint,3,opt,name=earlier_statements,json=earlierStatements,proto3" json:"earlier_statements,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BackupRequest) Reset() {
@@ -300,6 +304,20 @@ func (*BackupRequest) Descriptor() ([]byte, []int) {
 func (x *BackupRequest) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetEarlierCommands() uint64 {
+	if x != nil {
+		return x.EarlierCommands
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetEarlierStatements() int64 {
+	if x != nil {
+		return x.EarlierStatements
 	}
 	return 0
 }
@@ -1932,9 +1950,11 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x0fwaiting_because\x18\n" +
 	" \x01(\tR\x0ewaitingBecause\x12\x16\n" +
 	"\x06outage\x18\v \x01(\tR\x06outage\x12\x18\n" +
-	"\aversion\x18\x14 \x01(\tR\aversion\"\x1f\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\"y\n" +
 	"\rBackupRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\"\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
+	"\x10earlier_commands\x18\x02 \x01(\x04R\x0fearlierCommands\x12-\n" +
+	"\x12earlier_statements\x18\x03 \x01(\x03R\x11earlierStatements\"\"\n" +
 	"\x10EndBackupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"\x13\n" +
 	"\x11EndBackupResponse\"$\n" +
