@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -88,4 +90,67 @@ func TestARestoreKeepsOutTheRevokedSecretOfAVolunteerWhoJoinedAfterTheBackup(t *
 	s.expectRevoked(strings.TrimSpace(string(leaked)), true)
 	s.twinstep("workers")
 	s.twinstep("token")
+}
+
+// request returns the answer to a call over HTTP/2, whose window lets the node send only a little ahead of the reader.
+func (s *site) request(token, method, path, contentType string, body io.Reader) *http.Response {
+	parsed, err := identity.ParseToken(token)
+	s.must(err)
+	transport := &http.Transport{
+		TLSClientConfig: identity.ClientTLS(parsed.Pin, nil), ForceAttemptHTTP2: true, DisableCompression: true, ExpectContinueTimeout: 1 << 62,
+		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10},
+	}
+	s.t.Cleanup(transport.CloseIdleConnections)
+	request, err := http.NewRequestWithContext(s.t.Context(), method, "https://"+parsed.Nodes[0]+path, body)
+	s.must(err)
+	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {contentType}, "Expect": {"100-continue"}}
+	response, err := transport.RoundTrip(request)
+	s.must(err)
+	s.t.Cleanup(func() { response.Body.Close() })
+	return response
+}
+
+func TestABackupAndADownloadAreCutOffWhenTheirTokenIsRevoked(t *testing.T) {
+	s := newSite(t, 1)
+	b := s.submit(&s.witness, "monday", 1, 256)
+	s.await(b)
+	s.must(s.witness.Look(t.Context(), s.Client, b))
+	thief, err := s.Client.CreateToken(t.Context(), pb.Role_ROLE_OPERATOR, "thief", 0)
+	s.must(err)
+	const emptyMessage = "\x00\x00\x00\x00\x00"
+	answers := map[string]*http.Response{
+		"backup":   s.request(thief, "POST", "/twinstep.v1.OperatorService/Backup", "application/connect+proto", strings.NewReader(emptyMessage)),
+		"download": s.request(thief, "GET", transfer.PathPrefix+b.Last().Results[0].SHA256, "", nil),
+	}
+	s.must(s.Client.RevokeToken(t.Context(), s.idOf("thief")))
+	for name, answer := range answers {
+		const outputBytes = 256 * 256 * 8
+		if sent, _ := io.Copy(io.Discard, answer.Body); answer.StatusCode != http.StatusOK || sent >= outputBytes {
+			t.Errorf("the %s has the status %d, and %d bytes", name, answer.StatusCode, sent)
+		}
+	}
+}
+
+func (s *site) idOf(holder string) (id string) {
+	for token, err := range s.Client.Tokens(s.t.Context()) {
+		if s.must(err); token.Holder == holder {
+			id = token.Id
+		}
+	}
+	return id
+}
+
+func TestACallThatWasHeldBackGetsNoAnswerAfterItsTokenHasExpired(t *testing.T) {
+	s := newIdleSite(t, 1)
+	const life = time.Second
+	guest, err := s.Client.CreateToken(t.Context(), pb.Role_ROLE_OPERATOR, "guest", life)
+	s.must(err)
+	body, send := io.Pipe()
+	time.AfterFunc(2*life, func() {
+		io.WriteString(send, "{}")
+		send.Close()
+	})
+	if answer := s.request(guest, "POST", "/twinstep.v1.OperatorService/ListTokens", "application/json", body); answer.StatusCode != http.StatusUnauthorized {
+		t.Errorf("it was answered with %s", answer.Status)
+	}
 }

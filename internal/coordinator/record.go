@@ -125,6 +125,9 @@ func (r *record) ProposeNow(ctx context.Context, commands ...*ledgerpb.Command) 
 type callersRecord struct{ *record }
 
 func (r callersRecord) ProposeNow(ctx context.Context, commands ...*ledgerpb.Command) error {
+	if err := auth.Ended(ctx); err != nil {
+		return err
+	}
 	return r.writeNow(ctx, &ledgerpb.Proposal{Commands: commands, Call: auth.CallOf(ctx), TokenDigest: auth.TokenDigestOf(ctx)})
 }
 

@@ -150,7 +150,7 @@ func (n *node) handleBlobs(mux *http.ServeMux) {
 			auth.RecogniseNode(r.Context(), peer.Node)
 			forNodes.ServeHTTP(w, r)
 		} else {
-			forOthers.ServeHTTP(w, r)
+			auth.CutOff(n.callerEnded, forOthers).ServeHTTP(w, r)
 		}
 	})))
 }
@@ -180,6 +180,13 @@ func (n *node) authorizeBlob(r *http.Request, d blob.Digest, upload bool, size i
 		err = errors.Join(transfer.ErrUnavailable, err)
 	}
 	return uploader, err
+}
+
+func (n *node) callerEnded(r *http.Request) error {
+	if peer, ok := identity.PeerOf(r.TLS); ok {
+		return n.fleet.Barred(peer)
+	}
+	return n.guard.Ended(r)
 }
 
 func (n *node) serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -24,7 +26,13 @@ import (
 const backupPieceBytes = 256 << 10
 
 func (s Operator) Backup(ctx context.Context, req *pb.BackupRequest, stream *connect.ServerStream[pb.BackupResponse]) error {
-	return s.backUp(ctx, req, stream.Send)
+	err := s.backUp(ctx, req, func(piece *pb.BackupResponse) error {
+		if err := auth.Ended(ctx); err != nil {
+			return err
+		}
+		return stream.Send(piece)
+	})
+	return cmp.Or(auth.Ended(ctx), err)
 }
 
 func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*pb.BackupResponse) error) error {

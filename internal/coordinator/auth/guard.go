@@ -5,11 +5,9 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -19,16 +17,9 @@ import (
 	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/roster"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
-
-// ErrRevoked is why a call is refused, also one that had begun before.
-var ErrRevoked = errors.New("the token has been revoked")
-
-// ErrLapsed is why a call is refused until the operator decides. See [pb.Token].
-var ErrLapsed = errors.New("a restore could not tell whether the token has been revoked; the operator can run `twinstep owner readmit`")
 
 // A Ledger is where a guard looks tokens up.
 type Ledger interface {
@@ -63,7 +54,8 @@ type Caller struct {
 	Token *pb.Token
 	Peer  identity.Peer
 
-	digest []byte // of the token's secret
+	digest []byte       // of the token's secret
+	ended  func() error // nil without a token
 }
 
 // Lab returns the lab that the caller is confined to, or [labs.All].
@@ -116,7 +108,7 @@ func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 		serve := func() {
 			r := r.WithContext(context.WithValue(withCall(r.Context(), r, c.Token), callerKey{}, c))
 			if c.Token != nil {
-				r.Body = &watchedBody{r.Body, g, c.digest}
+				r.Body = &watchedBody{r.Body, watch{ended: c.ended}}
 			}
 			next.ServeHTTP(w, r)
 		}
@@ -126,26 +118,6 @@ func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 			serve()
 		}
 	})
-}
-
-// A watchedBody fails once this node knows that its token is revoked. Otherwise a caller could hold a
-// request back, and be answered long after. A write does not rest on this: the ledger judges it in the log.
-type watchedBody struct {
-	io.ReadCloser
-	guard  *Guard
-	digest []byte
-}
-
-func (b *watchedBody) Read(p []byte) (n int, err error) {
-	if n, err = b.ReadCloser.Read(p); err != io.EOF {
-		return n, err
-	}
-	b.guard.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
-		if l.TokenRevoked(l.Token(b.digest)) {
-			n, err = 0, connect.NewError(connect.CodeUnauthenticated, ErrRevoked)
-		}
-	})
-	return n, err
 }
 
 // Page guards what is not a procedure, and refuses in plain HTTP.
@@ -184,17 +156,11 @@ func (g *Guard) admit(r *http.Request, rule Rule) (Caller, error) {
 		}
 	}
 	token := g.token(secret)
-	switch {
-	case token == nil:
-		err = errors.New("this cluster does not know the token")
-	case token.Revoked:
-		err = ErrRevoked
-	case token.Lapsed && rule.enrols: // so that the worker keeps trying
+	switch err := whyEnded(token); {
+	case errors.Is(err, ErrLapsed) && rule.enrols: // so that the worker keeps trying
 		return Caller{}, apierror.Unavailable("%w", ErrLapsed)
-	case token.Lapsed:
-		err = ErrLapsed
-	case roster.Expired(token, time.Now().UnixMilli()):
-		err = errors.New("the token has expired")
+	case err != nil:
+		return Caller{}, err
 	case !slices.Contains(rule.roles, token.Role):
 		return Caller{}, connect.NewError(connect.CodePermissionDenied, errors.New("the token's role does not allow this"))
 	case rule.everyLab && token.Lab != "":
@@ -204,9 +170,8 @@ func (g *Guard) admit(r *http.Request, rule Rule) (Caller, error) {
 			limit.Recognised(r.Context(), limit.Holder{Name: "token " + token.Id, Party: "token " + token.Id, Connections: connectionsPerToken})
 		}
 		digest := secret.Digest()
-		return Caller{Token: token, digest: digest[:]}, nil
+		return Caller{Token: token, digest: digest[:], ended: func() error { return g.Ended(r) }}, nil
 	}
-	return Caller{}, connect.NewError(connect.CodeUnauthenticated, err)
 }
 
 // bearerSecret also takes a whole token, since curl and Prometheus cannot open one.

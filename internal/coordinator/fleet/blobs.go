@@ -86,6 +86,16 @@ func isInputOf(task *pb.Task, d blob.Digest) bool {
 		slices.ContainsFunc(content.TaskBlobs(task), func(c *pb.Content) bool { return bytes.Equal(c.Sha256, d[:]) })
 }
 
+// Barred returns an error unless a worker is still enrolled, as far as this node knows.
+func (f *Fleet) Barred(peer identity.Peer) (err error) {
+	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		if !enrolled(l, l.WorkerNamed(peer.Owner, peer.Name), peer.Key) {
+			err = errEnrolAgain
+		}
+	})
+	return err
+}
+
 // Uploading takes an upload's progress as a sign of life, if AuthorizeBlob named the uploader.
 func (f *Fleet) Uploading(uploader string, _ blob.Digest, _ int64) {
 	if id, isWorker := workerOf(uploader); isWorker {
