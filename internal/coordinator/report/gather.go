@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -35,7 +36,7 @@ type gatherer struct {
 	pairs      map[[2]string]uint32
 	records    map[uint32]records
 	unchecked  map[uint32]bool // workers with a root whose check was given up
-	reinstated map[uint32]bool // those whose earlier results are doubted all the same
+	lapsed     map[uint32]bool // those whose earlier results are doubted all the same
 }
 
 type records struct {
@@ -105,7 +106,7 @@ func newGatherer(r ledger.Reader, b *ledgerpb.Batch) gatherer {
 	return gatherer{
 		BatchReport: &pb.BatchReport{}, store: r,
 		workers: map[uint32]*pb.WorkerReport{}, voices: map[uint32]string{}, shortfalls: map[string]*pb.Shortfall{}, pairs: map[[2]string]uint32{},
-		records: map[uint32]records{}, unchecked: map[uint32]bool{}, reinstated: map[uint32]bool{},
+		records: map[uint32]records{}, unchecked: map[uint32]bool{}, lapsed: map[uint32]bool{},
 	}
 }
 
@@ -148,7 +149,7 @@ func doubtfulSources(r ledger.Reader, last *ledgerpb.Batch) map[ledger.JobID]uin
 		workers = append(workers, w)
 	}
 	for _, w := range workers {
-		if g.worker(w.Id).Standing == "" && w.BelievedFrom == 0 {
+		if g.worker(w.Id).Standing == "" && w.BelievedFrom+w.SoundFrom == 0 && !mayHaveLostTrust(w) {
 			continue
 		}
 		for job := range ledger.ReadVouched(r, w) {
@@ -164,6 +165,11 @@ func doubtfulSources(r ledger.Reader, last *ledgerpb.Batch) map[ledger.JobID]uin
 		}
 	}
 	return sources
+}
+
+// mayHaveLostTrust reports whether a run that a worker has finished may no longer count.
+func mayHaveLostTrust(w *ledgerpb.Worker) bool {
+	return w.Replayed && (!w.Trusted || w.ReplaysFrom > 0)
 }
 
 // Replayed reports whether a trusted worker has run an accepted job to its end. The job
@@ -190,18 +196,25 @@ func (g gatherer) worker(id uint32) *pb.WorkerReport {
 	return g.workers[id]
 }
 
-// believes reports whether a worker's word on a job still counts. If the job can no longer be audited, the operator's word for a repaired machine must do.
-func (g gatherer) believes(worker uint32, job *ledgerpb.Job) bool {
+// Record implements [trust.Records].
+func (g gatherer) Record(worker uint32) *ledgerpb.Worker {
 	g.worker(worker)
-	r := g.records[worker]
-	if trust.Discredited(r.worker, r.owner, job) {
-		return false
+	return g.records[worker].worker
+}
+
+// believes reports whether the word of every machine behind an attempt's root still counts. If the job can no longer be
+// audited, the operator's word for a repaired machine must do.
+func (g gatherer) believes(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	believed := true
+	for taker := range game.Takers(job, a) {
+		w := g.Record(taker.Worker)
+		if trust.Discredited(w, g.records[w.Id].owner, job) || g.unchecked[w.Id] {
+			believed = false
+		} else if trust.Lapsed(w, job, taker) && ledger.InputsKept(ledger.ReadBatchByID(g.store, job.Batch), job) {
+			believed, g.lapsed[w.Id] = false, true
+		}
 	}
-	if trust.BeforeRepair(r.worker, job) && ledger.InputsKept(ledger.ReadBatchByID(g.store, job.Batch), job) {
-		g.reinstated[worker] = true
-		return false
-	}
-	return true
+	return believed
 }
 
 // noteUnread counts a job that has ignored an earlier job's output. Most likely it looked
@@ -249,14 +262,16 @@ func (g gatherer) noteUnchecked(job *ledgerpb.Job) {
 }
 
 func (g gatherer) noteWrongRuns(job *ledgerpb.Job) {
+	var culprits []*ledgerpb.Attempt
 	for _, a := range job.Attempts {
-		switch {
+		switch culprit := game.Culprit(job, a); {
 		case a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT:
 			g.worker(a.Worker).Drifts++
 		case a.Verdict != 0:
 			g.worker(a.Worker).Faults = append(g.worker(a.Worker).Faults, a.Verdict)
-		case a.Refuted != nil:
-			g.worker(a.Worker).Refuted++
+		case a.Refuted != nil && !slices.Contains(culprits, culprit):
+			culprits = append(culprits, culprit)
+			g.worker(culprit.Worker).Refuted++
 		}
 	}
 }
@@ -284,9 +299,9 @@ func (g gatherer) noteAccepted(legs ...*ledgerpb.Job) (doubtful bool) {
 	vouchers, pairs := map[*pb.WorkerReport]bool{}, map[[2]string]bool{} // a worker's value says that it had a doubtful leg
 	for _, job := range legs {
 		var believed []string // parties
-		for _, id := range trust.Vouchers(job) {
-			if g.believes(id, job) && !g.unchecked[id] && !slices.Contains(believed, g.voices[id]) {
-				believed = append(believed, g.voices[id])
+		for _, a := range job.Attempts {
+			if game.HoldsAccepted(job, a) && g.believes(job, a) && !slices.Contains(believed, g.voices[a.Worker]) {
+				believed = append(believed, g.voices[a.Worker])
 			}
 		}
 		weak := false
@@ -302,8 +317,8 @@ func (g gatherer) noteAccepted(legs ...*ledgerpb.Job) (doubtful bool) {
 				pairs[[2]string(owners)] = true
 			}
 		}
-		for _, id := range trust.Vouchers(job) {
-			vouchers[g.worker(id)] = vouchers[g.worker(id)] || weak
+		for _, a := range game.TakersOfResult(job) {
+			vouchers[g.worker(a.Worker)] = vouchers[g.worker(a.Worker)] || weak
 		}
 	}
 	for w, weak := range vouchers {
@@ -323,12 +338,17 @@ func (g gatherer) noteAccepted(legs ...*ledgerpb.Job) (doubtful bool) {
 	return doubtful
 }
 
-// confirmed reports whether a job's recall has ended, on the word of a worker that is still believed.
+// confirmed reports whether a job's recall has ended, on the word of a third party that is still believed.
 func (g gatherer) confirmed(job *ledgerpb.Job) bool {
 	return (job.Recall == pb.Recall_RECALL_CONFIRMED || job.Recall == pb.Recall_RECALL_REFUTED) && slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		agrees := a.Root != nil && a.Refuted == nil && a.Verdict == 0 && (job.Recall == pb.Recall_RECALL_REFUTED || bytes.Equal(a.Root, job.Result.Root))
-		return a.VouchedAs == "" && agrees && g.believes(a.Worker, job) && trust.MayConfirm(ledger.ReadWorker(g.store, a.Worker), job, a)
+		return a.VouchedAs == "" && agrees && g.believes(job, a) && trust.MayConfirm(g, job, a) && !g.inAVouchersParty(job, a)
 	})
+}
+
+// inAVouchersParty reports whether an attempt's owner is now in the party of one on whose word the job was accepted.
+func (g gatherer) inAVouchersParty(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return slices.ContainsFunc(job.Attempts, func(b *ledgerpb.Attempt) bool { return b.VouchedAs != "" && g.voices[b.Worker] == g.voices[a.Worker] })
 }
 
 func (g gatherer) noteShortfall(job *ledgerpb.Job) {
@@ -342,8 +362,10 @@ func (g gatherer) noteShortfall(job *ledgerpb.Job) {
 // rank fills in the report's lists, in an order that does not change from one call to the next.
 func (g gatherer) rank() {
 	for id, w := range g.workers {
-		if g.reinstated[id] && w.Doubtful > 0 && w.Standing == "" {
-			w.Standing = "reinstated"
+		if g.lapsed[id] && w.Doubtful > 0 && w.Standing == "" {
+			if w.Standing = "distrusted"; g.Record(id).BelievedFrom > 0 {
+				w.Standing = "reinstated"
+			}
 		}
 		if len(w.Faults) > 0 || w.Refuted+w.Drifts > 0 || w.Standing != "" {
 			g.Workers = append(g.Workers, w)

@@ -30,7 +30,7 @@ func (g Game) Witness() (*Attempt, *pb.Question) {
 			continue
 		}
 		for _, a := range g.Job.Attempts {
-			if !Differ(a, witness) || !beyondDispute(g.Job, a, witness) {
+			if !Differ(a, witness) || !g.beyondDispute(a, witness) {
 				continue
 			}
 			if section, ok := g.firstDifference(a, witness); ok {
@@ -46,11 +46,12 @@ func engaged(a *Attempt) bool { return Questioned(a) && a.Purpose != Disputing }
 
 // beyondDispute reports whether a's root blocks the witness's root, and no dispute can settle which is right. A
 // dispute never settles that for an accepted root, because a verdict on its holder does not refute the root.
-func beyondDispute(job *Job, a, witness *Attempt) bool {
+func (g Game) beyondDispute(a, witness *Attempt) bool {
+	job := g.Job
 	if HoldsAccepted(job, a) {
 		return a.Refuted == nil
 	}
-	return PrefixStands(a) || Stands(job, a) && inheritedDifference(job, a, witness) || Stands(job, a) && (Unresponsive(a) || haveMet(job, a, witness))
+	return PrefixStands(a) || Stands(job, a) && !g.MayDispute(a, witness) || Stands(job, a) && (Unresponsive(a) || haveMet(job, a, witness))
 }
 
 // Overruled reports whether only a trusted replay speaks against an attempt.

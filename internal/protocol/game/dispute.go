@@ -14,7 +14,8 @@ import (
 
 // Pairs yields the attempts that are to have a dispute now: one whose root stands, and one with a different root.
 // The caller opens each dispute before it takes the next. The same two attempts never have a second one.
-func Pairs(job *Job) iter.Seq2[*Attempt, *Attempt] {
+func (g Game) Pairs() iter.Seq2[*Attempt, *Attempt] {
+	job := g.Job
 	return func(yield func(a, b *Attempt) bool) {
 		for _, a := range job.Attempts {
 			if !Available(a) || !Stands(job, a) {
@@ -24,7 +25,7 @@ func Pairs(job *Job) iter.Seq2[*Attempt, *Attempt] {
 			// cheat with many refuted attempts could otherwise keep the two standing roots from ever meeting.
 			contested := job.Result == nil && Opposed(job, a)
 			b := find(job.Attempts, func(b *Attempt) bool {
-				return Available(b) && Differ(a, b) && !haveMet(job, a, b) && !inheritedDifference(job, a, b) && (Stands(job, b) || !contested)
+				return Available(b) && Differ(a, b) && !haveMet(job, a, b) && g.MayDispute(a, b) && (Stands(job, b) || !contested)
 			})
 			if b != nil && !yield(a, b) {
 				return

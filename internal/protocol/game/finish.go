@@ -90,8 +90,3 @@ func Finish(job *Job, finish *Attempt, c *ledgerpb.Commit) *Attempt {
 	meetDraws(job, closed)
 	return closed
 }
-
-// WronglyFinished reports whether an attempt is refuted in steps that its finisher took, and not its own worker.
-func WronglyFinished(job *Job, a *Attempt) bool {
-	return Is(a, Finished) && a.Refuted.GetFirst() > PrefixOf(a).LastState(job.Spec)
-}

@@ -84,7 +84,7 @@ func TestRootsThatStandHaveTheirDisputeFirst(t *testing.T) {
 	job := gameOf("ada A, bob B, cy C").Job
 	job.Attempts[1].Refuted = &pb.Steps{}
 	var pairs []string
-	for a, b := range Pairs(job) {
+	for a, b := range (Game{Job: job}).Pairs() {
 		pairs = append(pairs, a.Owner+" and "+b.Owner)
 		Ask(a, Disputing, &pb.Question{})
 		Ask(b, Disputing, &pb.Question{})

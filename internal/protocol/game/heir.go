@@ -29,11 +29,12 @@ func MayInherit(job *Job, heir *Attempt) bool {
 }
 
 // Inherit gives a new attempt its member's draws, and the longest prefix that it may go on from.
-func Inherit(job *Job, heir *Attempt) {
+// That must be a believed one, or the heir's root would not be believed either.
+func Inherit(job *Job, heir *Attempt, believed func(*Attempt) bool) {
 	meetDraws(job, heir)
 	for _, a := range job.Attempts {
 		inDoubt := has(job, func(b *Attempt) bool { return Refuted(b) && !Differ(a, b) })
-		if heir.Interchangeable && SameMember(a, heir) && a.Platform == heir.Platform && !inDoubt && len(PrefixOf(a)) > len(PrefixOf(WithID(job.Attempts, heir.Inherits))) {
+		if heir.Interchangeable && SameMember(a, heir) && a.Platform == heir.Platform && !inDoubt && len(PrefixOf(a)) > len(PrefixOf(WithID(job.Attempts, heir.Inherits))) && believed(a) {
 			heir.Inherits = a.Id
 		}
 	}
@@ -47,22 +48,6 @@ func meetDraws(job *Job, a *Attempt) {
 			d.Attempt, d.Lapsed = a.Id, false
 		}
 	}
-}
-
-// inheritedDifference reports whether one of two attempts has inherited the section in which they part. It has no
-// marks of those steps, and so cannot have a dispute about them.
-func inheritedDifference(job *Job, a, b *Attempt) bool {
-	inherited := func(heir, other *Attempt) bool {
-		leaver := WithID(job.Attempts, heir.Inherits)
-		return heir.Inherits != 0 && CommitmentOf(heir).Continues(leaver) && Committed(other) && !CommitmentOf(other).Continues(leaver)
-	}
-	return inherited(a, b) || inherited(b, a)
-}
-
-// WrongByInheritance reports whether an attempt is refuted in steps that another machine had signed, and left to it.
-func WrongByInheritance(job *Job, heir *Attempt) bool {
-	leaver := WithID(job.Attempts, heir.Inherits)
-	return heir.Inherits != 0 && heir.Refuted != nil && !sameWorker(leaver, heir) && !Differ(leaver, heir) && heir.Refuted.Last <= PrefixOf(leaver).LastState(job.Spec)
 }
 
 // Leavers returns the closed attempts of other machines, for which these attempts speak.

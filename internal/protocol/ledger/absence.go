@@ -4,7 +4,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
-	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -46,8 +45,8 @@ func (t *tx) witnessed(h Held, hash []byte) {
 	for a, steps := range t.gameOf(h.Job).RefutedBy(h.Attempt, hash) {
 		// A dispute with the replay will say whether an overruled root was a drift.
 		spared := trust.Unsure(h.Job) || h.Job.Result == nil && game.Overruled(h.Job, a) && !game.Unresponsive(a)
-		if t.refute(Held{a, h.Job}, steps); !spared && !game.WronglyFinished(h.Job, a) && !game.WrongByInheritance(h.Job, a) {
-			t.suspect(a.Worker, reputation.ForLostRoot)
+		if t.refute(Held{a, h.Job}, steps); !spared {
+			t.suspectOfLostRoot(Held{a, h.Job})
 		}
 	}
 	t.dismiss(h)
@@ -69,7 +68,7 @@ func (t *tx) refuteOverruled(job *ledgerpb.Job, winner *ledgerpb.Attempt) {
 			a.OnlyOverruled = true
 			t.refute(h, t.gameOf(job).WhereWrong(a, winner))
 			if game.Unresponsive(a) && program.KindOf(job.Spec) == program.StepFunction { // if it answers, a dispute will say whether it was drift
-				t.suspect(a.Worker, reputation.ForLostRoot)
+				t.suspectOfLostRoot(h)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -35,8 +36,11 @@ func (t *tx) condemn(job *ledgerpb.Job, reason string) {
 	if trust.Unsure(job) {
 		alarm.Reason += "; nobody is blamed, since the job may have no one right result: " + job.Unsure
 	}
-	for _, id := range trust.Vouchers(job) {
-		alarm.Workers = append(alarm.Workers, t.Worker(id).Owner+"/"+t.Worker(id).Name)
+	for _, a := range job.Attempts {
+		w := t.Worker(game.Culprit(job, a).Worker)
+		if name := w.Owner + "/" + w.Name; game.HoldsAccepted(job, a) && !slices.Contains(alarm.Workers, name) {
+			alarm.Workers = append(alarm.Workers, name)
+		}
 	}
 	t.alarmLaterLegs(job, alarm)
 	t.store.Set(notAccepted.key().job(RunOf(job)), nil)

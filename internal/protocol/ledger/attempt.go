@@ -60,7 +60,9 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	for _, d := range owed {
 		d.Attempt = a.Id
 	}
-	game.Inherit(job, a)
+	game.Inherit(job, a, func(leaver *ledgerpb.Attempt) bool {
+		return t.fleet().MayVouch(job, leaver) && trust.MayConfirm(t.fleet(), job, leaver)
+	})
 	job.Attempts, w.jobs = append(job.Attempts, a), append(w.jobs, job)
 	t.hold(Held{a, job})
 	if grantHints(Held{a, job}, c); c.DeliverEarly {
@@ -115,6 +117,7 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 		t.keepClaims(h, c)
 		game.Commit(h.Job, h.Attempt, c)
 		t.gameOf(h.Job).MatchPrefixes()
+		t.gameOf(h.Job).NoteInheritance(h.Attempt)
 	}
 	if other := game.RefutedAlike(h.Job, h.Attempt); other != nil && h.Refuted == nil {
 		h.OnlyOverruled = other.OnlyOverruled

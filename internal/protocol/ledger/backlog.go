@@ -27,10 +27,13 @@ const (
 // recallOf is the one way in which a finding on an attempt recalls a worker's results.
 func (t *tx) recallOf(w *Worker, reach trust.Reach, found Held) {
 	nightMs := nightOf(found)
-	if reach >= trust.Latest {
+	if reach >= trust.All {
+		t.doubtRuns(w)
+	}
+	if reach >= trust.Provisional {
 		for _, m := range w.OtherNamesEver() { // a machine's default name changes with its host's
 			other := t.Worker(m.Id)
-			t.raise(other, &other.ConfirmsFrom, t.Horizon())
+			t.doubtRuns(other)
 			t.putOff(other, nightMs)
 		}
 	}
@@ -51,9 +54,13 @@ func (t *tx) recallOf(w *Worker, reach trust.Reach, found Held) {
 			}
 			return t.replayIfAlike(h.Job)
 		})
-	case trust.Latest:
+	case trust.Provisional, trust.Latest:
+		rest := w.Latest
+		if reach == trust.Latest {
+			rest = t.recallFrom(rest, trust.RecalledOfWorker, trust.ADayBefore(found.Attempt), earlier, t.ofTonight(nightMs))
+		}
 		// The worker can put its verdict off by going away, so meanwhile the rest are a provisional backlog.
-		if rest := t.recallFrom(w.Latest, trust.RecalledOfWorker, trust.ADayBefore(found.Attempt), earlier, t.ofTonight(nightMs)); rest != nil && found.Verdict == 0 {
+		if rest != nil && found.Verdict == 0 {
 			b := cmp.Or(t.takeBacklog(w.Id), &ledgerpb.Backlog{Worker: w.Id, Provisional: true, NightMs: nightMs, YieldsUntilMs: t.ClockMs() + longestYieldMs})
 			b.Next, b.OnlyReplays, b.NightMs = rest, false, min(b.NightMs, nightMs)
 			t.counters.Backlogs = append(t.counters.Backlogs, b)
@@ -107,7 +114,8 @@ func (t *tx) reviewBacklogs() {
 		switch w := t.Worker(b.Worker); {
 		case !b.Provisional:
 		case slices.ContainsFunc(w.Held, unspared):
-			t.recallOf(w, trust.All, w.Held[slices.IndexFunc(w.Held, unspared)])
+			h := w.Held[slices.IndexFunc(w.Held, unspared)]
+			t.recallOf(w, t.penaltyOf(trust.Unjudged, h).Worker, h)
 		case !w.awaitsVerdict():
 			t.takeBacklog(w.Id)
 		}
@@ -173,14 +181,6 @@ func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {
 		}
 	}
 	return false
-}
-
-// giveUpBacklog is for a quarantined worker that has only drifted, and that the operator reinstates. Otherwise one drift could
-// hold up a chain of nights until a year's results had been run again. Nobody can give up the backlog of a worker that was at fault.
-func (t *tx) giveUpBacklog(w *Worker) {
-	if b := t.takeBacklog(w.Id); b != nil && trust.HasDrifted(w.Worker) && w.Replayed {
-		b.OnlyReplays, t.counters.Backlogs = true, append(t.counters.Backlogs, b)
-	}
 }
 
 // ReadBacklog reports whether a batch may have results that a backlog has yet to recall, or be built on some. If so,

@@ -153,7 +153,7 @@ func TestAWorkerThatSharesADriftersRootIsMarkedThoughItNeverAnswers(t *testing.T
 	}
 }
 
-func TestOnlyAQuarantineAndAReinstatementGiveUpADriftersBacklog(t *testing.T) {
+func TestNoReinstatementGivesUpADriftersBacklog(t *testing.T) {
 	long.Test(t)
 	m := newMill(t, 4101)
 	w := m.join("cloud", "c", truthful)
@@ -163,8 +163,8 @@ func TestOnlyAQuarantineAndAReinstatementGiveUpADriftersBacklog(t *testing.T) {
 	for _, hold := range []pb.Action{pb.Action_ACTION_DRAIN, pb.Action_ACTION_QUARANTINE} {
 		m.measure(w, hold)
 		m.measure(w, pb.Action_ACTION_REINSTATE)
-		if left, _ := ledger.ReadBacklog(m.Store, ledger.ReadBatchByID(m.Store, 1)); left != (hold == pb.Action_ACTION_DRAIN) {
-			t.Errorf("after %v, it is %v that there is a backlog", hold, left)
+		if left, _ := ledger.ReadBacklog(m.Store, ledger.ReadBatchByID(m.Store, 1)); !left {
+			t.Errorf("there is no backlog after %v", hold)
 		}
 	}
 }

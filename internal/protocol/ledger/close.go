@@ -54,6 +54,7 @@ func (t *tx) closeRun(c *ledgerpb.Close) {
 		t.stakeReplay(h.Job)
 	}
 	t.gameOf(h.Job).MatchPrefixes()
+	t.gameOf(h.Job).NoteInheritance(h.Attempt)
 }
 
 // takeBack ends an attempt that has not committed.

@@ -3,9 +3,11 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -22,6 +24,7 @@ var conversions = []struct {
 	{func(from format.Numbers) bool { return format.Evidence.In(from) != format.Evidence.Version }, recordEvidenceFormat},
 	{func(from format.Numbers) bool { return from.Data < 3 }, gradeDriftMarks},
 	{func(from format.Numbers) bool { return from.Data < 3 }, doubtOwnersThatALabHadSuspended},
+	{func(from format.Numbers) bool { return from.Data < 6 }, recordWhoTookTheSteps},
 }
 
 // fillInWhatTheFirstReleaseLacked takes for each new field the value with which recalls reach furthest.
@@ -112,6 +115,35 @@ func doubtOwnersThatALabHadSuspended(u *upgrade) {
 	convertEach(u, owners, func(_ Writer, _ key, owner *ledgerpb.Owner) {
 		if len(owner.SuspendedIn) > 0 {
 			owner.SuspendedIn, owner.SparedAt, owner.SearchedForMs = nil, u.counters.Statements, nil
+		}
+	})
+}
+
+// recordWhoTookTheSteps is for releases that did not say how much an heir had inherited, kept no list of the results
+// of the referee's own workers, and did not note when a worker was found wrong.
+func recordWhoTookTheSteps(u *upgrade) {
+	now := &ledgerpb.Moment{Statements: u.counters.Statements, ClockMs: u.counters.ClockMs}
+	convertEach(u, jobs, func(w Writer, _ key, job *ledgerpb.Job) {
+		for _, a := range job.Attempts {
+			if a.Inherits != 0 {
+				offered, own := trace.Outline(game.PrefixOf(game.WithID(job.Attempts, a.Inherits))), trace.Outline(game.PrefixOf(a))
+				if own == nil && game.Committed(a) {
+					if own, _ = w.Get(outlineKey(job, game.CommitmentOf(a))); own == nil { // a drop has deleted it
+						own = offered
+					}
+				}
+				a.InheritedSections = uint32(own.Shared(offered))
+			}
+			if !a.Listed && (game.Trusted(a) || a.Owner == formerReferee) && (a.SameOutput || slices.Contains(game.TakersOfResult(job), a)) {
+				worker := ReadWorker(w, a.Worker)
+				listForWorker(worker, Held{a, job}, a.EndedMs, now)
+				put(w, workers.key().u32(worker.Id), worker)
+			}
+		}
+	})
+	convertEach(u, workers, func(_ Writer, _ key, w *ledgerpb.Worker) {
+		if w.Owner != Referee {
+			w.SoundFrom = min(w.ConfirmsFrom, u.counters.Attempt+1)
 		}
 	})
 }

@@ -123,7 +123,7 @@ func TestAnUpgradeHasAnOwnerDoubtedThatOneLabHadSuspended(t *testing.T) {
 			o.SuspendedIn, o.SparedAt = []string{"ice"}, 0
 		}
 	})
-	y.upgradeFromData2()
+	y.upgradeFromData(2)
 	y.want(y.Worker(a.Id), "doubted")
 }
 

@@ -40,7 +40,7 @@ func (t *tx) awaited(id uint64, serial uint32) (Held, bool) {
 }
 
 func (t *tx) openDisputes(job *ledgerpb.Job) {
-	for a, b := range game.Pairs(job) {
+	for a, b := range t.gameOf(job).Pairs() {
 		d := &pb.Dispute{Left: a.Id, Right: b.Id, State: pb.DisputeState_DISPUTE_STATE_OPEN}
 		job.Disputes = append(job.Disputes, d)
 		t.countDisputes(job, +1)

@@ -241,6 +241,9 @@ func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {
 		winner := list.Pick(t.rand.Uint64())
 		if winner == draw.StandIn {
 			job.NeedsReplay, job.StoodIn = true, true // for good, or colluders would have a second draw once the weight is back
+			if checked != nil {
+				checked.StoodIn = true
+			}
 			t.reconsider(job)
 			continue
 		}

@@ -68,9 +68,13 @@ func (t *tx) replayable(job *ledgerpb.Job) bool {
 }
 
 func (t *tx) lacksOpponent(job *ledgerpb.Job) bool {
-	accused := func(a *ledgerpb.Attempt) bool { return a.Refuted != nil && game.Available(a) }
-	opponent := func(a *ledgerpb.Attempt) bool { return game.Stands(job, a) && game.Callable(a) }
-	return slices.ContainsFunc(job.Attempts, accused) && !slices.ContainsFunc(job.Attempts, opponent) || t.lacksWitness(job)
+	unopposed := func(accused *ledgerpb.Attempt) bool {
+		opponent := func(a *ledgerpb.Attempt) bool {
+			return game.Stands(job, a) && game.Callable(a) && t.gameOf(job).MayDispute(a, accused)
+		}
+		return accused.Refuted != nil && game.Available(accused) && game.Culprit(job, accused) == accused && !slices.ContainsFunc(job.Attempts, opponent)
+	}
+	return slices.ContainsFunc(job.Attempts, unopposed) || t.lacksWitness(job)
 }
 
 // SeeksOpponent reports whether a job is open for that audit alone.

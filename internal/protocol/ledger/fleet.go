@@ -98,6 +98,8 @@ func (t *tx) review(id uint32) {
 		}
 		t.reconsider(h.Job)
 	}
+	left := func(a *ledgerpb.Attempt) bool { return a.Worker == id && a.Prefix != nil } // it holds no such attempt, yet others' roots may rest on it
+	t.reconsiderInOrder(slices.DeleteFunc(slices.Clone(w.jobs), func(job *ledgerpb.Job) bool { return !slices.ContainsFunc(job.Attempts, left) }))
 	t.recallsStale = true
 }
 

@@ -43,6 +43,11 @@ func (t *tx) excuse(w *Worker) {
 			changed = append(changed, job)
 		}
 	}
+	t.reconsiderInOrder(changed)
+}
+
+// reconsiderInOrder is for jobs that each node may have found in another order.
+func (t *tx) reconsiderInOrder(changed []*ledgerpb.Job) {
 	slices.SortFunc(changed, func(a, b *ledgerpb.Job) int {
 		return cmp.Or(cmp.Compare(a.Batch, b.Batch), cmp.Compare(a.Index, b.Index))
 	})

@@ -62,7 +62,7 @@ func (t *tx) sectionToName(h Held, other *ledgerpb.Attempt) (trace.Span, bool) {
 	steps := t.gameOf(h.Job).WhereWrong(h.Attempt, other)
 	section := trace.Span{First: steps.First, Last: steps.Last}
 	_, claimed := trace.ClaimAbout(h.Job.Spec, readCommitment(t.store, h), section)
-	return section, claimed && (h.Inherits == 0 || section.Last > trace.Origin(h.Task()).LastState(h.Job.Spec))
+	return section, claimed && !game.Inherited(h.Job, h.Attempt, section.Last)
 }
 
 // mayTestify reports whether a witness's run shows how a run goes that never stopped. An accomplice of a hostile lab could

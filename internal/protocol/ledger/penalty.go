@@ -15,7 +15,11 @@ import (
 
 // This file turns the referee's verdicts and refutations into findings, and carries out their rows of [trust.Penalties].
 
-func (t *tx) find(f trust.Finding, h Held) { t.penalise(trust.Penalties[f], h) }
+func (t *tx) find(f trust.Finding, h Held) { t.penalise(t.penaltyOf(f, h), h) }
+
+func (t *tx) penaltyOf(f trust.Finding, h Held) trust.Penalty {
+	return trust.PenaltyOf(f, t.Worker(h.Worker).Worker, h.Job, h.Attempt)
+}
 
 func (t *tx) penalise(p trust.Penalty, h Held) {
 	w := t.Worker(h.Worker)
@@ -30,6 +34,9 @@ func (t *tx) penalise(p trust.Penalty, h Held) {
 		t.setOwner(&ledgerpb.SetOwner{Name: owner.Name, Suspended: new(true)})
 	case p.Owner == trust.Doubted:
 		t.edit.Distrust(owner)
+	}
+	if p.Untrusted && w.Trusted {
+		t.edit.TakeAction(&ledgerpb.TakeAction{Worker: w.Id, Action: pb.Action_ACTION_UNTRUST})
 	}
 	t.mark(w, p.Mark, h)
 	t.recallOf(w, p.Worker, h)
@@ -160,11 +167,10 @@ func (t *tx) findDrift(h Held, ruling *pb.Ruling) {
 
 // findRefuted follows a refutation.
 func (t *tx) findRefuted(h Held) {
-	if game.WronglyFinished(h.Job, h.Attempt) {
-		t.find(trust.Unjudged, Held{game.WithID(h.Job.Attempts, h.FinishedBy), h.Job})
-		return
-	}
+	culprit := Held{game.Culprit(h.Job, h.Attempt), h.Job}
 	switch {
+	case game.WronglyFinished(h.Job, h.Attempt):
+		t.find(trust.Unjudged, culprit)
 	case !referee.MayMiss(h.Job.Spec, h.Refuted) || !trust.Exposes(h.Job, h.Attempt):
 	case game.WrongByInheritance(h.Job, h.Attempt):
 		t.find(trust.Inherited, h)
@@ -174,7 +180,7 @@ func (t *tx) findRefuted(h Held) {
 	if game.HoldsAccepted(h.Job, h.Attempt) {
 		t.overturn(h.Job)
 		t.recall(h.Job) // until it is known whether the output is wrong too
-		t.findWrongResult(h)
+		t.findWrongResult(culprit)
 	}
 	for _, a := range h.Job.Attempts {
 		if w := t.Worker(a.Worker); trust.Drifted(w.Worker, a) && !game.Differ(a, h.Attempt) {
@@ -182,7 +188,7 @@ func (t *tx) findRefuted(h Held) {
 			if w.SharesDrift {
 				f = trust.HiddenDrift
 			}
-			t.find(f, h)
+			t.find(f, culprit)
 			return
 		}
 	}
@@ -195,12 +201,13 @@ func (t *tx) findWrongResult(h Held) {
 	if owner.Name == Referee {
 		return
 	}
-	p, searched := trust.Penalties[trust.OfWrongResult(h.Job, h.Attempt)], trust.Searched(owner, h.Job, h.Attempt)
+	p, searched := t.penaltyOf(trust.OfWrongResult(h.Job, h.Attempt), h), trust.Searched(owner, h.Job, h.Attempt)
 	if p.Owner != trust.Unconfirmed {
 		owner.WrongResults++
 	}
 	if searched && proto.Equal(w.Searched, w.Latest) {
 		p.Worker = 0
+		t.doubtRuns(w)
 	}
 	if searched {
 		p.Party = 0

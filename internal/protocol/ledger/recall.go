@@ -49,7 +49,7 @@ func (t *tx) recall(job *ledgerpb.Job) {
 	// or else one flipped bit would hold up a chain of nights for ever.
 	gone := game.Agreed(job) && !job.Alarm && !t.recallable(job) && t.fleet().RestsOnNobody(job) && !game.Overturned(job)
 	// A job may inherit an alarm while it is audited. If its replay then differs, only this lets the audit end.
-	if (t.recallable(job) || gone || job.Audited && Recalled(job)) && !job.Doubted && !t.cleared(job, t.recheckers(job)) {
+	if (t.recallable(job) || gone || job.Audited && Recalled(job)) && !job.Doubted && !t.clearedAlready(job) {
 		job.Doubted, job.InputsGone = true, gone
 		countAfresh(job)
 		t.openRecall(job)

@@ -23,8 +23,7 @@ type host struct{ *Ledger }
 func (l *Ledger) gameOf(job *ledgerpb.Job) game.Game { return game.Game{Job: job, Host: host{l}} }
 
 func (l host) MayVouch(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	w := l.Worker(a.Worker)
-	return !w.Barred() && !trust.Disowned(w.Worker, a)
+	return l.fleet().MayVouch(job, a)
 }
 
 func (l host) BothAtOnce(job *ledgerpb.Job) bool { return l.options(job).GetBothAtOnce() }

@@ -15,6 +15,13 @@ func (t *tx) suspect(worker uint32, amount uint32) {
 	t.dirtyWorkers.add(w)
 }
 
+// suspectOfLostRoot is suspect for a refuted attempt, unless another has taken those steps.
+func (t *tx) suspectOfLostRoot(h Held) {
+	if game.Culprit(h.Job, h.Attempt) == h.Attempt {
+		t.suspect(h.Worker, reputation.ForLostRoot)
+	}
+}
+
 // suspectOfOutage is suspect for a timeout or a give-back. One outage fails all the
 // attempts that a worker holds, and only the first of them counts.
 func (t *tx) suspectOfOutage(a *ledgerpb.Attempt, amount uint32) {

@@ -21,7 +21,8 @@ func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 		if p := t.Party(a.Party); p != nil && (p.InDoubt() || a.Id < p.DoubtHorizon) && (wasChecked(Held{a, job}) || t.Worker(a.Worker).Doubted()) {
 			t.recall(job)
 		}
-		if t.Worker(a.Worker).awaitsVerdict() { // its exposure reached only the results that it had by then
+		// A finding reaches only the results that its worker has by then.
+		if t.fleet().FoundWrongSince(job, a) || game.AnyTaker(job, a, func(b *ledgerpb.Attempt) bool { return t.Worker(b.Worker).awaitsVerdict() }) {
 			t.recall(job)
 		}
 		t.noteVoucher(job, a)
@@ -30,37 +31,42 @@ func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 
 // noteVoucher remembers that an accepted result rests on an attempt, and on every other machine that took steps for it.
 func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
-	if a.FinishedBy != 0 {
-		t.list(job, game.WithID(job.Attempts, a.FinishedBy))
-	}
-	if t.list(job, a); a.Inherits != 0 {
-		t.noteVoucher(job, game.WithID(job.Attempts, a.Inherits))
+	for taker := range game.Takers(job, a) {
+		t.list(job, taker)
 	}
 }
 
 // list adds an attempt to the lists of its worker and its party. They run
 // through records that are written anyway, so a job that goes well costs few more writes.
 func (t *tx) list(job *ledgerpb.Job, a *ledgerpb.Attempt) {
-	w := t.Worker(a.Worker)
-	p := t.PartyOf(w.Owner)
-	if a.Listed || p == nil {
+	if a.Listed {
 		return
 	}
-	a.Listed, a.EarlierOfWorker, a.EarlierOfParty = true, w.Latest, p.Latest
-	w.Latest = &ledgerpb.Voucher{Batch: job.Batch, Index: job.Index, Attempt: uint32(slices.Index(job.Attempts, a)), AtMs: t.nowMs, ListedAt: t.moment()}
-	if newest := newestBatch(a.EarlierOfWorker); newest > job.Batch {
-		w.Latest.NewerBatch = newest
-	}
-	w.Replayed = w.Replayed || game.Trusted(a)
+	w := t.Worker(a.Worker)
+	listForWorker(w.Worker, Held{a, job}, t.nowMs, t.moment())
 	t.workOffMark(w, Held{a, job})
+	t.dirtyWorkers.add(w)
+	p := t.PartyOf(w.Owner)
+	if p == nil { // the referee is no party
+		return
+	}
+	a.EarlierOfParty = p.Latest
 	if p.Latest = w.Latest; !IsEarlierLeg(job) { // with 80 legs, a doubt would otherwise end 80 times as soon
 		p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
 		if p.Doubt > 0 {
 			p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()
 		}
 	}
-	t.dirtyWorkers.add(w)
 	t.dirtyParties.add(p)
+}
+
+func listForWorker(w *ledgerpb.Worker, h Held, atMs int64, at *ledgerpb.Moment) {
+	h.Listed, h.EarlierOfWorker = true, w.Latest
+	w.Latest = &ledgerpb.Voucher{Batch: h.Job.Batch, Index: h.Job.Index, Attempt: uint32(slices.Index(h.Job.Attempts, h.Attempt)), AtMs: atMs, ListedAt: at}
+	if newest := newestBatch(h.EarlierOfWorker); newest > h.Job.Batch {
+		w.Latest.NewerBatch = newest
+	}
+	w.Replayed = w.Replayed || game.Trusted(h.Attempt)
 }
 
 // recallFrom searches a list of vouchers, from the latest back, and recalls the results of

@@ -147,10 +147,10 @@ func TestATrustedWorkersMarkNeverEnds(t *testing.T) {
 	}
 }
 
-// upgradeFromData2 converts the ledger twice, as after a crash.
-func (y *yard) upgradeFromData2() {
+// upgradeFromData converts the ledger twice, as after a crash.
+func (y *yard) upgradeFromData(data int) {
 	from := format.Current
-	from.Data = 2
+	from.Data = data
 	for range 2 {
 		amend(y.Store, '#', func(c *ledgerpb.Counters) { c.UpgradedTo = "" })
 		if err := ledger.Upgrade(from, func(change func(ledger.Writer)) error { change(y.Store); return nil }); err != nil {
@@ -168,7 +168,7 @@ func TestAnUpgradeKeepsForGoodOnlyTheMarksOfHiddenDrifts(t *testing.T) {
 		amend(w.Store, 'w', func(old *ledgerpb.Worker) {
 			old.SharesDrift, old.ShowedDrift, old.Watches = old.Drifts > 0, false, nil
 		})
-		w.upgradeFromData2()
+		w.upgradeFromData(2)
 		w.ada, w.bob = w.Worker(w.ada.Id), w.Worker(w.bob.Id)
 		if got := w.replays(30, w.runsOf(shortRun)); got != c.want || !trust.HasDrifted(w.ada.Worker) {
 			t.Errorf("%+v: %d of 30 jobs were replayed", c, got)

@@ -52,6 +52,13 @@ func (t *tx) raise(w *Worker, horizon *uint64, to uint64) {
 	}
 }
 
+// doubtRuns is for a worker that is found wrong. It reaches every run that the worker has been given, in jobs with no result too.
+func (t *tx) doubtRuns(w *Worker) {
+	if t.raise(w, &w.SoundFrom, t.Horizon()); w.Trusted {
+		t.review(w.Id)
+	}
+}
+
 // takeAction does to a worker what the operator has asked for.
 func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 	w := t.Worker(c.Worker)
@@ -59,7 +66,6 @@ func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 		return
 	}
 	wasTrusted, wasConvicted := w.Trusted, w.Hold == pb.Hold_HOLD_CONVICTED
-	wasQuarantined := w.Hold == pb.Hold_HOLD_QUARANTINED
 	if t.edit.TakeAction(c); w.Trusted && !wasTrusted {
 		t.raise(w, &w.ReplaysFrom, t.Horizon())
 		// The leader cannot tell whether it could run these, since nobody is tested on the program of a blocked recall.
@@ -68,9 +74,6 @@ func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 		}
 	}
 	if c.Action == pb.Action_ACTION_REINSTATE && w.Faults == c.Faults {
-		if wasQuarantined && t.fleet().OnlyDrifted(w.Member) {
-			t.giveUpBacklog(w)
-		}
 		w.ConfirmsFrom = min(w.ConfirmsFrom, t.Horizon())
 		if wasConvicted { // a repair says nothing for what it ran before
 			w.ConfirmsFrom = t.Horizon()

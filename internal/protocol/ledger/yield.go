@@ -13,7 +13,7 @@ import (
 // nightOf returns the time before which a batch must have ended, for the recalls of a finding to yield. That is when
 // the wrong root was committed, since its worker can put the verdict off. Nothing yields once a wrong root has been accepted.
 func nightOf(found Held) int64 {
-	if game.HoldsAccepted(found.Job, found.Attempt) {
+	if slices.Contains(game.TakersOfResult(found.Job), found.Attempt) {
 		return 0
 	}
 	return found.CommittedAt.GetClockMs()
@@ -44,8 +44,11 @@ func (l *Ledger) Yields(job *ledgerpb.Job) bool {
 
 // MayBeWonGamble reports whether the root that was checked for a job's result came from a worker that has since been found wrong.
 func (l *Ledger) MayBeWonGamble(job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+	found := func(a *ledgerpb.Attempt) bool {
 		w := l.Worker(a.Worker)
-		return a.VouchedAs != "" && (w.Barred() || a.Id < w.ConfirmsFrom) && wasChecked(Held{a, job})
+		return w.Barred() || a.Id < max(w.ConfirmsFrom, w.SoundFrom)
+	}
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return a.VouchedAs != "" && game.AnyTaker(job, a, found) && wasChecked(Held{a, job})
 	})
 }

@@ -92,12 +92,13 @@ func (g Layout) claimsFrom(first int, o Outline, sumsBytes, atMost int) (sh clai
 	return sh, sizeBytes
 }
 
-// claimsOwed leaves out the steps that another machine took. A finish is never blamed, and owes none.
+// claimsOwed leaves out the sections that a leaver has signed too, which its heir need not have taken.
+// A finish is never blamed, and owes none.
 func (g Layout) claimsOwed(task *pb.Task, o Outline, sumsBytes int) claimsShape {
 	if !g.chunked || task.Finish != nil {
 		return claimsShape{}
 	}
-	sh, _ := g.claimsFrom(Origin(task).Sections(), o, sumsBytes, MaxClaimsBytes)
+	sh, _ := g.claimsFrom(o.Shared(Outline(Origin(task))), o, sumsBytes, MaxClaimsBytes)
 	return sh
 }
 

@@ -9,11 +9,35 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Exposes reports whether a wrong root is exposed now. One that comes after acceptance cannot be accepted, so it starts no
-// recalls without a conviction. Otherwise parties could take turns to lie in recalls or in late runs, and keep a batch from ending.
+// Exposes reports whether a wrong root is exposed now. A holder of the accepted root that is recalled, or came late,
+// has rows of its own: it has a wrong result, or has lost on purpose.
 func Exposes(job *game.Job, a *game.Attempt) bool {
-	late := job.Recall != pb.Recall_RECALL_UNSPECIFIED || game.Agreed(job) && a.CommittedAt.GetStatements() > job.GetOutcomeStatement()
-	return !a.Exposed && !late
+	return !a.Exposed && !(game.HoldsAccepted(job, a) && (job.Recall != pb.Recall_RECALL_UNSPECIFIED || late(job, a)))
+}
+
+// late reports whether an attempt's root or prefix came after its job was accepted.
+func late(job *game.Job, a *game.Attempt) bool {
+	return game.Agreed(job) && a.CommittedAt.GetStatements() > job.GetOutcomeStatement()
+}
+
+// PenaltyOf returns a finding's row of [Penalties], as it applies to an attempt by this worker.
+func PenaltyOf(f Finding, w *ledgerpb.Worker, job *game.Job, a *game.Attempt) Penalty {
+	p := Penalties[f]
+	if late(job, a) && !slices.Contains(game.TakersOfResult(job), a) {
+		p = p.afterAcceptance()
+	}
+	if mayBeFramed(w, job, a) {
+		p.Untrusted, p.Worker = false, 0
+	}
+	return p
+}
+
+// mayBeFramed reports whether a trusted worker keeps its trust and its replays, though it is refuted. It does in a job with no
+// one right result. The referee's own worker goes on replaying whatever is found, so a hostile step function could
+// have all its replays made again without end. There it needs a fault verdict, unless it is a finisher, which can get none.
+func mayBeFramed(w *ledgerpb.Worker, job *game.Job, a *game.Attempt) bool {
+	return w.Trusted && !game.AtFault(a) &&
+		(Unsure(job) || w.Owner == game.Referee && a.Finishes == 0 && program.KindOf(job.Spec) == program.StepFunction)
 }
 
 // OfExposure returns the finding on an attempt that is exposed.
@@ -67,14 +91,17 @@ func AwaitsVerdict(job *game.Job, a *game.Attempt) bool {
 	return a.Exposed && a.Verdict == 0 && !a.Released && (game.Agreed(job) || game.Unfinishable(job) == nil)
 }
 
-// WasChecked reports whether a party was drawn to check an attempt's root, so that a lie would have been a gamble.
+// WasChecked reports whether a draw was held to check an attempt's root, so that a lie would have been a gamble.
 // The order of the grants does not tell, because an accomplice can hold an earlier attempt and decide later what to
-// make of it. In a job that had no draws, it is true of the earliest attempt that has committed.
+// make of it. In a job that had no draw for any untrusted root, it is true of the earliest attempt that has committed.
 func WasChecked(job *game.Job, a *game.Attempt) bool {
-	if len(job.Draws) == 0 {
+	drawnFor := func(b *game.Attempt) bool {
+		return b.StoodIn || slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return d.Checks == b.Id })
+	}
+	if !slices.ContainsFunc(job.Attempts, func(b *game.Attempt) bool { return !game.Trusted(b) && drawnFor(b) }) {
 		return slices.IndexFunc(job.Attempts, game.Committed) == slices.Index(job.Attempts, a)
 	}
-	return slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return d.Checks == a.Id })
+	return drawnFor(a)
 }
 
 // A Since says whether a search goes back as far as a voucher. A wall clock may be wrong, so it never ends a search.

@@ -32,8 +32,7 @@ const (
 	Unjudged
 	// Convicted is exposed, and has a fault verdict.
 	Convicted
-	// ConvictedLate has a fault verdict for a root that came after acceptance. A party could spend one worker after
-	// another on such lies to keep a batch from ending, and on bad hardware each wave of recalls would start the next.
+	// ConvictedLate has a fault verdict in a recall or a late run, though it holds the accepted root.
 	ConvictedLate
 	// ShownDrift has drifted in its first stretch, and HiddenDrift later.
 	ShownDrift
@@ -52,12 +51,12 @@ const (
 
 // Penalties is the whole of what each finding costs. A fault verdict also convicts its worker, as package roster says.
 var Penalties = [...]Penalty{
-	Exposed:             {Word: EarlierRuns, Worker: Latest, Party: IfItGambled},
-	ExposedInExecutable: {Word: EarlierRuns, Worker: All, Party: IfItGambled},
+	Exposed:             {Word: EarlierRuns, Untrusted: true, Worker: Latest, Party: IfItGambled},
+	ExposedInExecutable: {Word: EarlierRuns, Untrusted: true, Worker: All, Party: IfItGambled},
 	ExposedAsDrift:      {Word: EarlierRuns, Mark: ForGood, Worker: All, Party: IfItGambled},
 	DriftAfterExposure:  {Mark: ForGood, Worker: All},
 	Inherited:           {Worker: All, Party: IfItGambled},
-	Unjudged:            {Word: AllRuns, Worker: All},
+	Unjudged:            {Word: AllRuns, Untrusted: true, Worker: All},
 	Convicted:           {Worker: All},
 	ConvictedLate:       {Worker: AllLater, Party: SpoiltRecall},
 	ShownDrift:          {Mark: Watched},
@@ -76,6 +75,24 @@ type Penalty struct {
 	Mark   Mark
 	Worker Reach
 	Party  PartyReach
+	// Untrusted takes the operator's trust away. The worker could otherwise replay its own results again, with the same fault.
+	Untrusted bool
+}
+
+// afterAcceptance returns the penalty for a wrong root that came too late to be accepted, and so was no gamble. Its recalls
+// let other work go first. Otherwise a party could spend one worker after another on such lies to keep a batch from ending,
+// and on bad hardware each wave of recalls would start the next.
+func (p Penalty) afterAcceptance() Penalty {
+	switch p.Worker {
+	case Latest:
+		p.Worker = Provisional
+	case All:
+		p.Worker = AllLater
+	}
+	if p.Party = 0; p.Word == EarlierRuns { // which each exposure has once
+		p.Party = SpoiltRecall
+	}
+	return p
 }
 
 // A Word says which of a worker's runs can no longer end a recall.
@@ -108,11 +125,12 @@ const (
 type Reach int
 
 const (
-	Replays  Reach = iota + 1 // its trusted replays of step functions, however old
-	Alike                     // those within its mark that rest on marked workers alone
-	Latest                    // the last [RecalledOfWorker] within a day, and the rest once the program is not found to be the cause
-	All                       // all, however old, since it may have won a gamble at any time
-	AllLater                  // the same, after other work, which gives the operator time to reinstate it
+	Replays     Reach = iota + 1 // its trusted replays of step functions, however old
+	Alike                        // those within its mark that rest on marked workers alone
+	Provisional                  // all, once the program is not found to be the cause
+	Latest                       // the last [RecalledOfWorker] within a day, and the rest once the program is not found to be the cause
+	All                          // all, however old, since it may have won a gamble at any time
+	AllLater                     // the same, after other work, which gives the operator time to reinstate it
 )
 
 // A PartyReach says what happens to a worker's party.

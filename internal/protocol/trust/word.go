@@ -2,7 +2,6 @@ package trust
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
@@ -13,15 +12,23 @@ import (
 )
 
 // A worker's standing can come back, but that must not bring back its word on what it ran before. So its record has
-// four horizons. An attempt from before one has lost one kind of credit. Its root still blocks every other.
+// five horizons. An attempt from before one has lost one kind of credit. Its root still blocks every other.
 //
 //	vouches_from_key  to vouch                the worker has been barred since, and that key may be a thief's
 //	replays_from      to be a trusted replay  the worker has been barred or untrusted since
 //	confirms_from     to end a recall         the worker has been exposed since, or had yet to get its verdict
+//	sound_from        to pass with no recall  the worker has been found wrong since, and that has recalled all its results
 //	believed_from     to satisfy a report     the worker has been convicted, quarantined or suspended since
+//
+// A root has only the credit that all of its [game.Takers] have.
 
-// Disowned reports whether an attempt no longer speaks for its worker.
-func Disowned(w *ledgerpb.Worker, a *game.Attempt) bool {
+// Records are those of the workers, in memory or in a store.
+type Records interface {
+	Record(worker uint32) *ledgerpb.Worker
+}
+
+// disowned reports whether an attempt no longer speaks for its worker.
+func disowned(w *ledgerpb.Worker, a *game.Attempt) bool {
 	return a.KeyChanges < w.VouchesFromKey || w.Owner == game.Referee && a.Id < w.ReplaysFrom
 }
 
@@ -33,12 +40,18 @@ func With(w *ledgerpb.Worker, spec *pb.Spec) bool {
 
 // StillReplay reports whether an attempt by this worker was a trusted replay, and still counts as one.
 func StillReplay(w *ledgerpb.Worker, job *game.Job, a *game.Attempt) bool {
-	return game.Trusted(a) && a.Id >= w.ReplaysFrom && With(w, job.Spec)
+	return game.Trusted(a) && a.Id >= max(w.ReplaysFrom, w.SoundFrom) && With(w, job.Spec)
 }
 
-// MayConfirm reports whether an attempt by this worker can end a recall, as far as these horizons go.
-func MayConfirm(w *ledgerpb.Worker, job *game.Job, a *game.Attempt) bool {
-	return StillReplay(w, job, a) || !game.Trusted(a) && a.Id >= w.ConfirmsFrom && !Disowned(w, a)
+// MayConfirm reports whether an attempt can end a recall, as far as these horizons go.
+func MayConfirm(r Records, job *game.Job, a *game.Attempt) bool {
+	return !game.AnyTaker(job, a, func(taker *game.Attempt) bool {
+		w := r.Record(taker.Worker)
+		if game.Trusted(taker) || taker.Finishes != 0 {
+			return !StillReplay(w, job, taker)
+		}
+		return taker.Id < max(w.ConfirmsFrom, w.SoundFrom) || disowned(w, taker)
+	})
 }
 
 // Discredit returns the word for why a worker's results are in question, or "".
@@ -64,22 +77,41 @@ func Discredited(w *ledgerpb.Worker, owner *ledgerpb.Owner, job *game.Job) bool 
 	return why != "" && (why != doubted || job.GetOutcomeStatement() < owner.SparedAt)
 }
 
-// BeforeRepair reports whether a worker ran a job before it was last discredited. A machine is reinstated once it is
-// repaired, which says nothing for what it ran before.
-func BeforeRepair(w *ledgerpb.Worker, job *game.Job) bool {
-	return slices.ContainsFunc(job.Attempts, func(a *game.Attempt) bool { return a.Worker == w.Id && a.Root != nil && a.Id < w.BelievedFrom })
+// Lapsed reports whether an attempt no longer satisfies a report, whatever its worker's standing is now. A machine is
+// reinstated once it is repaired, which says nothing for what it ran before. One that was exposed, and may have
+// been framed, is doubted only in the results that were recalled.
+func Lapsed(w *ledgerpb.Worker, job *game.Job, a *game.Attempt) bool {
+	return a.Id < max(w.BelievedFrom, w.SoundFrom) || a.Id < w.ConfirmsFrom && job.Recall != pb.Recall_RECALL_UNSPECIFIED ||
+		a.Finishes != 0 && !StillReplay(w, job, a)
 }
 
 // A Fleet judges the word of several workers together.
 type Fleet struct{ *roster.Roster }
 
+// Record implements [Records].
+func (f Fleet) Record(worker uint32) *ledgerpb.Worker { return f.Member(worker).Worker }
+
+// MayVouch reports whether an attempt's word counts in favour of its root. Its finisher is for [Fleet.BadlyFinished].
+func (f Fleet) MayVouch(job *game.Job, a *game.Attempt) bool {
+	return !game.AnyTaker(job, a, func(taker *game.Attempt) bool {
+		return taker.Finishes == 0 && (f.Member(taker.Worker).Barred() || disowned(f.Record(taker.Worker), taker))
+	})
+}
+
+// FoundWrongSince reports whether a machine has been found wrong since it took steps of an attempt's trace. No reinstatement changes that.
+func (f Fleet) FoundWrongSince(job *game.Job, a *game.Attempt) bool {
+	return game.AnyTaker(job, a, func(taker *game.Attempt) bool { return taker.Id < f.Record(taker.Worker).SoundFrom })
+}
+
 // MayErrAlike reports whether attempts that agree need a trusted replay. They do if all are by one machine, or ran a build that
 // does not decide, or are by owners that may have colluded. So they do if one is by a doubted owner's machine that has had a fault,
 // or was [Fleet.BadlyFinished].
 func (f Fleet) MayErrAlike(job *game.Job, attempts []*game.Attempt) bool {
-	faulty := func(a *game.Attempt) bool { return f.Member(a.Worker).Doubted() && f.Member(a.Worker).Faults > 0 }
+	faulty := func(a *game.Attempt) bool {
+		return game.AnyTaker(job, a, func(b *game.Attempt) bool { return f.Member(b.Worker).Doubted() && f.Member(b.Worker).Faults > 0 })
+	}
 	return (slices.ContainsFunc(attempts, faulty) || len(attempts) > 0 && f.BadlyFinished(job)) && !slices.ContainsFunc(attempts, game.Trusted) ||
-		len(attempts) > 1 && allUntrusted(attempts, func(a *game.Attempt) bool { return OneMachine(a, attempts[0]) }) ||
+		len(attempts) > 1 && allUntrusted(attempts, func(a *game.Attempt) bool { return OneMachine(job, a, attempts[0]) }) ||
 		allUntrusted(attempts, func(a *game.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
 		allUntrusted(attempts, func(a *game.Attempt) bool { return f.mayHaveColluded(a.Owner) })
 }
@@ -90,7 +122,7 @@ func (f Fleet) BadlyFinished(job *game.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(closed *game.Attempt) bool {
 		finish := game.WithID(job.Attempts, closed.FinishedBy)
 		itself := func(a *game.Attempt) bool {
-			return game.Committed(a) && a != closed && !game.Trusted(a) && (a.Worker == finish.Worker || OneMachine(a, finish))
+			return game.Committed(a) && a != closed && !game.Trusted(a) && (a.Worker == finish.Worker || OneMachine(job, a, finish))
 		}
 		return closed.FinishedBy != 0 && (!StillReplay(f.Member(finish.Worker).Worker, job, finish) || slices.ContainsFunc(job.Attempts, itself))
 	})
@@ -98,28 +130,40 @@ func (f Fleet) BadlyFinished(job *game.Job) bool {
 
 // AllMarked reports whether they need one because they may have drifted alike.
 func (f Fleet) AllMarked(job *game.Job, attempts []*game.Attempt) bool {
-	return allUntrusted(attempts, func(a *game.Attempt) bool { return a.Marked || Marked(f.Member(a.Worker).Worker, job.Spec, 0) })
+	return allUntrusted(attempts, func(a *game.Attempt) bool { return f.Marked(job, a) })
+}
+
+// Marked reports whether a marked machine has taken steps of an attempt's trace.
+func (f Fleet) Marked(job *game.Job, a *game.Attempt) bool {
+	return game.AnyTaker(job, a, func(b *game.Attempt) bool {
+		return b.Finishes == 0 && (b.Marked || Marked(f.Record(b.Worker), job.Spec, 0))
+	})
+}
+
+// MayRepeatDrift reports whether an attempt may agree with a result only because it has the drift that the result is suspected of.
+func (f Fleet) MayRepeatDrift(job *game.Job, a *game.Attempt) bool {
+	drifts := func(b *game.Attempt) bool { return f.Record(b.Worker).SharesDrift }
+	return f.Marked(job, a) && game.HoldsAccepted(job, a) &&
+		slices.ContainsFunc(job.Attempts, func(voucher *game.Attempt) bool {
+			return voucher.VouchedAs != "" && game.AnyTaker(job, voucher, drifts)
+		})
 }
 
 func allUntrusted(attempts []*game.Attempt, is func(*game.Attempt) bool) bool {
 	return len(attempts) > 0 && game.Count(attempts, is) == len(attempts) && !slices.ContainsFunc(attempts, game.Trusted)
 }
 
-// OneMachine reports whether two roots were signed with one key. A machine that is lent to another owner keeps its key, and its faults.
-func OneMachine(a, b *game.Attempt) bool { return len(a.Key) > 0 && bytes.Equal(a.Key, b.Key) }
+// OneMachine reports whether one key has signed steps of two traces. A machine that is lent to another owner keeps its key, and its faults.
+func OneMachine(job *game.Job, a, b *game.Attempt) bool {
+	return game.AnyTaker(job, a, func(ours *game.Attempt) bool {
+		return len(ours.Key) > 0 && game.AnyTaker(job, b, func(theirs *game.Attempt) bool { return bytes.Equal(ours.Key, theirs.Key) })
+	})
+}
 
 // HeldWrongResult reports whether an owner has vouched for a wrong result, and is still suspended, doubted or in doubt.
 func (f Fleet) HeldWrongResult(name string) bool {
 	owner, p := f.Owner(name), f.PartyOf(name)
 	return roster.Accused(owner) || (owner.GetWrongResults() > 0 || owner.GetSparedAt() > 0) && p != nil && p.InDoubt()
-}
-
-// OnlyDrifted reports whether a worker has drifted, and nothing worse is known: no fault verdict on its machine, no
-// verdict that it has escaped, and no wrong result of its owner.
-func (f Fleet) OnlyDrifted(m *roster.Member) bool {
-	unjudged := m.ConfirmsFrom == math.MaxUint64
-	faulty := func(name *roster.Member) bool { return name.Faults > 0 }
-	return m.Drifts > 0 && !unjudged && !faulty(m) && !slices.ContainsFunc(m.OtherNamesEver(), faulty) && !f.HeldWrongResult(m.Owner)
 }
 
 // A volunteer's name proves nothing.
@@ -144,10 +188,10 @@ func (f Fleet) RestsOnNobody(job *game.Job) bool {
 	return !slices.ContainsFunc(job.Result.Owners, soundOwner) || !slices.ContainsFunc(Vouchers(job), soundMachine)
 }
 
-// Vouchers returns the workers that committed an accepted job's root.
+// Vouchers returns the workers that have taken the steps behind an accepted job's root.
 func Vouchers(job *game.Job) (workers []uint32) {
-	for _, a := range job.Attempts {
-		if game.HoldsAccepted(job, a) && !slices.Contains(workers, a.Worker) {
+	for _, a := range game.TakersOfResult(job) {
+		if !slices.Contains(workers, a.Worker) {
 			workers = append(workers, a.Worker)
 		}
 	}

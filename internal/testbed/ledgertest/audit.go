@@ -35,6 +35,7 @@ type Auditor struct {
 	dropped  map[uint64]bool       // attempts that were taken back
 	commits  map[uint64]commit     // by attempt
 	states   map[uint64]game.State // by attempt
+	trail
 }
 
 // A commit is an attempt's root, and when it was logged.
@@ -48,6 +49,7 @@ func NewAuditor() *Auditor {
 	return &Auditor{
 		deeds: map[uint64]Deed{}, results: map[ledger.JobID]*pb.Result{}, recalls: map[ledger.JobID]pb.Recall{},
 		verdicts: map[uint64]uint64{}, dropped: map[uint64]bool{}, commits: map[uint64]commit{}, states: map[uint64]game.State{},
+		trail: newTrail(),
 	}
 }
 
@@ -75,7 +77,7 @@ func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.C
 			return fmt.Errorf("promise 3: %s is convicted with no verdict", w.Name)
 		}
 	}
-	return nil
+	return au.checkFoundOut(l, store, changes.Jobs)
 }
 
 func (au *Auditor) checkHeard(l *ledger.Ledger, job *ledgerpb.Job) error {
@@ -335,6 +337,9 @@ func (au *Auditor) Close(l *ledger.Ledger, store ledger.Reader) error {
 			}
 			if err := checkStatement(store, job); err != nil {
 				return fmt.Errorf("%w, in %s", err, Describe(job))
+			}
+			if err := au.checkRestsOn(store, job); err != nil { // a backlog may have ended without it
+				return err
 			}
 			if !ledger.IsEarlierLeg(job) {
 				if err := CheckLegs(store, job); err != nil {

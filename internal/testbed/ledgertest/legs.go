@@ -88,6 +88,7 @@ func (t *Table) Fork() *Table {
 	au.deeds, au.results, au.recalls, au.verdicts = maps.Clone(au.deeds), maps.Clone(au.results), maps.Clone(au.recalls), maps.Clone(au.verdicts)
 	au.dropped, au.commits, au.states = maps.Clone(au.dropped), maps.Clone(au.commits), maps.Clone(au.states)
 	fork.Store, fork.Auditor, fork.cast, fork.traceFiles = maps.Clone(t.Store), &au, maps.Clone(t.cast), maps.Clone(t.traceFiles)
+	au.trail, fork.roots, fork.snapshots = au.trail.clone(), maps.Clone(t.roots), maps.Clone(t.snapshots)
 	fork.Ledger = ledger.Load(fork.Store)
 	return &fork
 }

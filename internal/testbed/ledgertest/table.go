@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
@@ -41,6 +42,8 @@ type Table struct {
 	provers    map[uint32]trace.Prover // by worker
 	cast       map[uint64]trace.Prover // by attempt, in place of its worker's
 	traceFiles map[uint64]*trace.MemoryFile
+	roots      map[uint64][]byte      // of those files
+	snapshots  map[uint64]*pb.Content // by heir
 }
 
 // NewTable returns an empty ledger. It calls broken if a promise is.
@@ -49,6 +52,7 @@ func NewTable(broken func(error)) *Table {
 	return &Table{
 		Ledger: ledger.Load(store), Store: store, Auditor: NewAuditor(), Term: 1, NowMs: 1_000_000, Program: Toy{},
 		broken: broken, provers: map[uint32]trace.Prover{}, cast: map[uint64]trace.Prover{}, traceFiles: map[uint64]*trace.MemoryFile{},
+		roots: map[uint64][]byte{}, snapshots: map[uint64]*pb.Content{},
 	}
 }
 
@@ -116,6 +120,19 @@ func (t *Table) Leave(h ledger.Held, sections int) *ledgerpb.Close {
 	return c
 }
 
+// Bequeath has an honest heir go on from the checkpoint that its leaver had after so many sections.
+func (t *Table) Bequeath(heir ledger.Held, sections int) {
+	leaver := ledger.Held{Attempt: game.WithID(heir.Job.Attempts, heir.Inherits), Job: heir.Job}
+	job := JobOf(leaver.Task())
+	ask := &pb.Ask{Root: t.roots[heir.Inherits], Question: referee.State(job.Task.Spec, trace.Origin(heir.Task()).Cut(sections))}
+	answer, _, err := t.prover(leaver).Reply(context.Background(), job, ask, t.traceFiles[heir.Inherits])
+	if t.snapshots[heir.Id] = answer.GetChunks(); answer.GetChunks() == nil {
+		t.broken(errors.Join(errors.New("the leaver has no such checkpoint"), err))
+	}
+	t.Auditor.Confess(heir.Id, t.Auditor.Deed(heir.Inherits))
+	t.Auditor.Inherit(heir.Id, heir.Inherits)
+}
+
 // Grant returns the command that gives a worker a job as it now stands. If the
 // job needs a draw for that, one is logged first, and is rigged for the worker's party.
 func (t *Table) Grant(job ledger.JobID, worker uint32) *ledgerpb.Command {
@@ -171,8 +188,10 @@ var FirstWins = sync.OnceValue(func() (seed [32]byte) {
 // that, which for a run that never ends is the leader's.
 func (t *Table) Run(h ledger.Held) *ledgerpb.Command {
 	t.traceFiles[h.Id] = &trace.MemoryFile{}
-	root, err := t.prover(h).Run(context.Background(), JobOf(h.Task()), t.traceFiles[h.Id], nil)
-	switch {
+	job := JobOf(h.Task())
+	job.Inherited = t.snapshots[h.Id]
+	root, err := t.prover(h).Run(context.Background(), job, t.traceFiles[h.Id], nil)
+	switch t.roots[h.Id] = root; {
 	case errors.Is(err, ErrNever):
 		return Command(TimeOut(h.Id))
 	case errors.Is(err, trace.ErrProgram):
@@ -201,6 +220,7 @@ func (t *Table) prover(h ledger.Held) trace.Prover {
 func (t *Table) Forget(attempt uint64) {
 	delete(t.cast, attempt)
 	delete(t.traceFiles, attempt)
+	delete(t.roots, attempt)
 }
 
 // LoseTrace empties an attempt's trace file.

@@ -158,7 +158,7 @@ var closingBugs = []plantedBug{
 		"if !CommitmentOf(c).Continues(closed) {", "if c = (&ledgerpb.Commit{Root: closed.ContinuedBy[0]}); false {",
 	},
 	{
-		"blame a worker for the steps after its prefix", "game/finish.go",
+		"blame a worker for the steps after its prefix", "game/steps.go",
 		"return Is(a, Finished) && a.Refuted", "return false && a.Refuted",
 	},
 	{
@@ -199,12 +199,19 @@ var closingBugs = []plantedBug{
 	},
 }
 
+// beliefBugs let a result rest on a machine that is found out. See journal/who-took-the-steps.md.
+var beliefBugs = []plantedBug{
+	{"forget the leavers", "game/steps.go", "for heir := a; heir.InheritedSections > 0; {", "for heir := a; false; {"},
+	{"accept an earlier run of a machine that is found wrong", "ledger/vouchers.go", "t.fleet().FoundWrongSince(job, a) ||", ""},
+	{"let a lie in a recall recall nothing", "trust/finding.go", "!(game.HoldsAccepted(job, a) && (", "!(("},
+}
+
 // The exhaustive search has one job, one leader and no messages, so it cannot find these.
 var beyondTheSearch = []string{"skip the fence on leaders", "free a trace early, on the node", "free a trace early, on the worker"}
 
 // The tests that plant the bugs are slow, so this one notices sooner when the code has moved on.
 func TestEveryBugCanStillBePlanted(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, subtleBugs, legBugs, closingBugs) {
+	for _, bug := range slices.Concat(plantedBugs, subtleBugs, legBugs, closingBugs, beliefBugs) {
 		t.Run(bug.name, func(t *testing.T) { overlay(t, bug.file, bug.right, bug.wrong) })
 	}
 }
@@ -214,7 +221,7 @@ func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
 		t.Skip("it compiles the search once for each bug; set TWINSTEP_THOROUGH=1")
 	}
 	finding := regexp.MustCompile(`(?:broken|panic: ledger): (.*)`)
-	for _, bug := range slices.Concat(plantedBugs, subtleBugs, legBugs, closingBugs) {
+	for _, bug := range slices.Concat(plantedBugs, subtleBugs, legBugs, closingBugs, beliefBugs) {
 		if slices.Contains(beyondTheSearch, bug.name) {
 			continue
 		}
@@ -227,6 +234,9 @@ func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
 			}
 			if slices.Contains(legBugs, bug) {
 				tests, scopes = "Search.*Legs", []string{"quick", "legs"}
+			}
+			if slices.Contains(beliefBugs, bug) {
+				tests, scopes = "Search.*FoundOut", []string{"quick"}
 			}
 			for _, scope := range scopes {
 				out, _ = exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-vet=off",

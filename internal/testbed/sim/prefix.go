@@ -130,6 +130,7 @@ func (w *Worker) skipAhead(r *run) {
 			if snapshot := l.snapshot(); snapshot != nil {
 				from, r.inherited = l.prefix, snapshot
 				w.auditor.Confess(r.Task.Attempt, w.auditor.Deed(l.by.Task.Attempt))
+				w.auditor.Inherit(r.Task.Attempt, r.Task.Inherits.Attempt)
 			}
 		}
 	}

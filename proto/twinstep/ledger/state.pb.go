@@ -1342,6 +1342,10 @@ type Attempt struct {
 	Interchangeable bool `protobuf:"varint,500,opt,name=interchangeable,proto3" json:"interchangeable,omitempty"`
 	// The attempt from whose checkpoint it may go on.
 	Inherits uint64 `protobuf:"varint,501,opt,name=inherits,proto3" json:"inherits,omitempty"`
+	// How many sections of that one's prefix its own root or prefix begins with.
+	InheritedSections uint32 `protobuf:"varint,800,opt,name=inherited_sections,json=inheritedSections,proto3" json:"inherited_sections,omitempty"`
+	// The draw for its check fell to the referee.
+	StoodIn bool `protobuf:"varint,801,opt,name=stood_in,json=stoodIn,proto3" json:"stood_in,omitempty"`
 	// What its worker had signed when it was closed, if anything.
 	Prefix *v1.Prefix `protobuf:"bytes,502,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The roots of its job that begin with that.
@@ -1756,6 +1760,20 @@ func (x *Attempt) GetInherits() uint64 {
 	return 0
 }
 
+func (x *Attempt) GetInheritedSections() uint32 {
+	if x != nil {
+		return x.InheritedSections
+	}
+	return 0
+}
+
+func (x *Attempt) GetStoodIn() bool {
+	if x != nil {
+		return x.StoodIn
+	}
+	return false
+}
+
 func (x *Attempt) GetPrefix() *v1.Prefix {
 	if x != nil {
 		return x.Prefix
@@ -1851,6 +1869,8 @@ type Worker struct {
 	ConfirmsFrom uint64 `protobuf:"varint,193,opt,name=confirms_from,json=confirmsFrom,proto3" json:"confirms_from,omitempty"`
 	// It has been convicted, quarantined or suspended since its attempts below this id, so a report doubts them.
 	BelievedFrom uint64 `protobuf:"varint,194,opt,name=believed_from,json=believedFrom,proto3" json:"believed_from,omitempty"`
+	// It has been found wrong since its attempts below this id, so all that rests on them is recalled.
+	SoundFrom uint64 `protobuf:"varint,800,opt,name=sound_from,json=soundFrom,proto3" json:"sound_from,omitempty"`
 	// Its latest voucher when a wrong result of its own last had all of them recalled.
 	Searched *Voucher `protobuf:"bytes,250,opt,name=searched,proto3" json:"searched,omitempty"`
 	// Accepted jobs that it vouched for.
@@ -2037,6 +2057,13 @@ func (x *Worker) GetConfirmsFrom() uint64 {
 func (x *Worker) GetBelievedFrom() uint64 {
 	if x != nil {
 		return x.BelievedFrom
+	}
+	return 0
+}
+
+func (x *Worker) GetSoundFrom() uint64 {
+	if x != nil {
+		return x.SoundFrom
 	}
 	return 0
 }
@@ -2889,7 +2916,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xa0\x10\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xec\x10\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2949,7 +2976,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\vkey_changes\x18\x98\x01 \x01(\rR\n" +
 	"keyChanges\x12)\n" +
 	"\x0finterchangeable\x18\xf4\x03 \x01(\bR\x0finterchangeable\x12\x1b\n" +
-	"\binherits\x18\xf5\x03 \x01(\x04R\binherits\x12,\n" +
+	"\binherits\x18\xf5\x03 \x01(\x04R\binherits\x12.\n" +
+	"\x12inherited_sections\x18\xa0\x06 \x01(\rR\x11inheritedSections\x12\x1a\n" +
+	"\bstood_in\x18\xa1\x06 \x01(\bR\astoodIn\x12,\n" +
 	"\x06prefix\x18\xf6\x03 \x01(\v2\x13.twinstep.v1.PrefixR\x06prefix\x12\"\n" +
 	"\fcontinued_by\x18\xf7\x03 \x03(\fR\vcontinuedBy\x12\x17\n" +
 	"\x06opener\x18\xf8\x03 \x01(\x04R\x06opener\x12,\n" +
@@ -2960,7 +2989,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\ahurried\x18\x81\x05 \x01(\bR\ahurried\x12\x1d\n" +
 	"\twitnesses\x18\x88\x04 \x03(\x04R\twitnesses\x12\x19\n" +
 	"\aaccuses\x18\x89\x04 \x01(\x04R\aaccusesB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xad\b\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xcd\b\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2983,7 +3012,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x10vouches_from_key\x18\xbf\x01 \x01(\rR\x0evouchesFromKey\x12\"\n" +
 	"\freplays_from\x18\xc0\x01 \x01(\x04R\vreplaysFrom\x12$\n" +
 	"\rconfirms_from\x18\xc1\x01 \x01(\x04R\fconfirmsFrom\x12$\n" +
-	"\rbelieved_from\x18\xc2\x01 \x01(\x04R\fbelievedFrom\x125\n" +
+	"\rbelieved_from\x18\xc2\x01 \x01(\x04R\fbelievedFrom\x12\x1e\n" +
+	"\n" +
+	"sound_from\x18\xa0\x06 \x01(\x04R\tsoundFrom\x125\n" +
 	"\bsearched\x18\xfa\x01 \x01(\v2\x18.twinstep.ledger.VoucherR\bsearched\x12\x18\n" +
 	"\avouched\x18\t \x01(\x04R\avouched\x12\x16\n" +
 	"\x06faults\x18\n" +

@@ -1,0 +1,93 @@
+package game
+
+import (
+	"iter"
+	"slices"
+)
+
+// Several machines may have taken the steps behind one root. Only this file says which, and every rule that
+// believes, recalls or blames a machine for a root asks it.
+//
+//	state 0 ─── leavers ───┬─── the attempt's own worker ───┬─── its finisher ─── last state
+//	               inherited sections                     prefix
+//
+// An heir has inherited the sections that it has in common with the prefix that it was offered. It may have taken some of
+// them again, but only it could say so. The leaver has signed them in any case, and so answers for them.
+
+// Takers yields an attempt, and then the others that have taken steps of its trace.
+func Takers(job *Job, a *Attempt) iter.Seq[*Attempt] {
+	return func(yield func(*Attempt) bool) {
+		if !yield(a) || a.FinishedBy != 0 && !yield(WithID(job.Attempts, a.FinishedBy)) {
+			return
+		}
+		for heir := a; heir.InheritedSections > 0; {
+			if heir = WithID(job.Attempts, heir.Inherits); !yield(heir) {
+				return
+			}
+		}
+	}
+}
+
+// AnyTaker reports whether one of an attempt's [Takers] passes a test.
+func AnyTaker(job *Job, a *Attempt, is func(*Attempt) bool) bool {
+	for taker := range Takers(job, a) {
+		if is(taker) {
+			return true
+		}
+	}
+	return false
+}
+
+// TakersOfResult returns those of every attempt that has a job's accepted root.
+func TakersOfResult(job *Job) (takers []*Attempt) {
+	for _, a := range job.Attempts {
+		if HoldsAccepted(job, a) {
+			takers = slices.AppendSeq(takers, Takers(job, a))
+		}
+	}
+	return takers
+}
+
+// Culprit returns the attempt that took the steps in which a's trace is refuted. That is a, if none are.
+func Culprit(job *Job, a *Attempt) *Attempt {
+	wrong := a.Refuted
+	if WronglyFinished(job, a) {
+		return WithID(job.Attempts, a.FinishedBy)
+	}
+	for wrong != nil && Inherited(job, a, wrong.Last) {
+		a = WithID(job.Attempts, a.Inherits)
+	}
+	return a
+}
+
+// WronglyFinished reports whether that is its finisher.
+func WronglyFinished(job *Job, a *Attempt) bool {
+	return Is(a, Finished) && a.Refuted.GetFirst() > PrefixOf(a).LastState(job.Spec)
+}
+
+// WrongByInheritance reports whether it is another machine's attempt, which has left those steps to it.
+func WrongByInheritance(job *Job, heir *Attempt) bool {
+	return !WronglyFinished(job, heir) && !sameWorker(Culprit(job, heir), heir)
+}
+
+// Inherited reports whether an attempt has its trace from another as far as a state.
+func Inherited(job *Job, heir *Attempt, state uint64) bool {
+	return heir.InheritedSections > 0 && state <= PrefixOf(WithID(job.Attempts, heir.Inherits)).Cut(int(heir.InheritedSections)).LastState(job.Spec)
+}
+
+// NoteInheritance is for an attempt that has just got its root or its prefix. No later rule then needs an outline to tell its takers.
+func (g Game) NoteInheritance(heir *Attempt) {
+	if heir.Inherits != 0 && (Committed(heir) || Partial(heir)) {
+		heir.InheritedSections = uint32(g.hashes(heir).Shared(WithID(g.Job.Attempts, heir.Inherits).Prefix.Outline))
+	}
+}
+
+// MayDispute reports whether two attempts that differ have both taken the section in which they part.
+// One that has inherited it has no marks of those steps.
+func (g Game) MayDispute(a, b *Attempt) bool {
+	if a.InheritedSections+b.InheritedSections == 0 {
+		return true
+	}
+	section, ok := g.firstDifference(a, b)
+	return !ok || !Inherited(g.Job, a, section.Last) && !Inherited(g.Job, b, section.Last)
+}

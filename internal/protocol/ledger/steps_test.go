@@ -1,0 +1,163 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// newEstate returns a job whose first run has been left by a machine of an interchangeable owner, past the colluders' step.
+func newEstate(t *testing.T, leaver Player, executable bool) *echo {
+	e := newEcho(t, "cloud", executable)
+	e.job = e.another()
+	e.grantTo(e.machine("cloud", leaver), 0)
+	e.leaves()
+	return e
+}
+
+func (e *echo) wantNoBlameOnItsHeir(checker *ledger.Worker) {
+	e.t.Helper()
+	heir := e.Worker(e.run.Worker)
+	before := heir.SuspicionMilli
+	e.commits()
+	if e.finish(e.job, checker); e.run.Refuted == nil || heir.SuspicionMilli > before || e.run.Exposed {
+		e.t.Errorf("its suspicion went from %d to %d, in %s", before, heir.SuspicionMilli, Describe(e.job))
+	}
+}
+
+func TestAnHeirDoesNotAnswerForACheckpointThatIsOlderThanThePrefix(t *testing.T) {
+	e := newEstate(t, Player{Kind: Lazy, Step: 100}, false)
+	e.grantTo(e.machine("cloud", truthful), 0)
+	e.Bequeath(e.run, e.pastTheLie()-1)
+	e.wantNoBlameOnItsHeir(e.machine("", truthful))
+}
+
+func TestAnHeirThatIsRestartedDoesNotAnswerForWhatItFirstInherited(t *testing.T) {
+	e := newEstate(t, colluder, false)
+	e.heirStarts()
+	e.leaves()
+	e.grantTo(e.Worker(e.run.Worker), 0)
+	e.Bequeath(e.run, e.pastTheLie()+1)
+	e.wantNoBlameOnItsHeir(e.machine("", truthful))
+}
+
+func TestASilentHeirIsNamedForAStepThatItHasTakenAgain(t *testing.T) {
+	e := newEstate(t, truthful, true)
+	heir := e.machine("cloud", Player{Kind: Mute, Step: 100})
+	e.grantTo(heir, 0)
+	e.commits()
+	if e.drain(e.machine("", truthful), e.machine("", truthful), e.machine(ledger.Referee, truthful)); heir.Faults != 1 { // the auditor checks the step
+		t.Error(Describe(e.job))
+	}
+}
+
+func TestAnHeirIsNoOpponentForALiarThatIsWrongInInheritedSteps(t *testing.T) {
+	e := newEcho(t, "cloud", false)
+	e.grantTo(e.machine("cloud", truthful), 0)
+	e.play(moves((*echo).leaves, (*echo).heirStarts, (*echo).commits, (*echo).delivers))
+	e.grantTo(e.machine(ledger.Referee, truthful), 0)
+	e.commits()
+	e.LoseTrace(e.run.Id)
+	if e.drain(e.Worker(e.run.Worker)); e.first.Faults != 1 {
+		t.Error(Describe(e.job))
+	}
+}
+
+func TestAGambleThatIsLostToTheRefereePutsItsPartyInDoubt(t *testing.T) {
+	for _, standsIn := range []bool{true, false} {
+		e := newEcho(t, "cloud", false)
+		if standsIn {
+			e.do(&ledgerpb.HoldDraws{StandIn: true, Jobs: []*ledgerpb.DrawFor{{Batch: 1, Checks: e.job.Attempts[0].Id}}})
+		}
+		e.grantTo(e.machine(ledger.Referee, truthful), 0)
+		e.commits()
+		e.grantTo(e.machine("", truthful), 0) // it is drawn to check the replay
+		if e.finish(e.job); e.job.StoodIn != standsIn || e.first.Faults != 1 || !e.PartyOf("south").InDoubt() {
+			t.Error(standsIn, Describe(e.job))
+		}
+	}
+}
+
+func TestALeaversDriftMarkCountsForItsHeir(t *testing.T) {
+	e := newEcho(t, "cloud", false)
+	a, b := e.machine("", truthful), e.machine("cloud", truthful)
+	for _, w := range []*ledger.Worker{a, b} {
+		e.losesTo(e.finish(e.another(), e.machine("", truthful)), w, Drift)
+	}
+	e.job = e.finish(e.another(), a)
+	e.grantTo(b, 0)
+	if e.play(moves((*echo).leaves, (*echo).heirStarts, (*echo).commits, (*echo).delivers)); game.Agreed(e.job) || !e.Needs(e.job).Replay {
+		t.Error(Describe(e.job))
+	}
+}
+
+func TestAMarkedMachineDoesNotEndTheRecallOfADrift(t *testing.T) {
+	e := newEcho(t, "cloud", false)
+	a, b := e.machine("", truthful), e.machine("", truthful)
+	id := ledger.IDOf(e.finish(e.finish(e.another(), e.machine("", truthful)), a))
+	for _, w := range []*ledger.Worker{b, a} {
+		e.losesTo(e.finish(e.another(), e.machine("", truthful)), w, Drift)
+	}
+	if job := e.finish(e.Job(id), b); !job.Doubted || e.finish(job, e.machine("", truthful)).Doubted {
+		t.Error(Describe(job))
+	}
+}
+
+func TestAReportDoubtsARecalledResultOnceItsOnlyRecheckerCountsForNothing(t *testing.T) {
+	for name, undo := range map[string]func(e *echo, rechecker *ledger.Worker){
+		"a quarantine": func(e *echo, w *ledger.Worker) { e.measure(w, pb.Action_ACTION_QUARANTINE) },
+		"a merger":     func(e *echo, w *ledger.Worker) { e.move(w, "south") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newEcho(t, "cloud", false)
+			e.finish(e.job, e.culprit)
+			undoings["refuted"](e)
+			rechecker := e.machine("", colluder)
+			if job := e.again(1, rechecker); job.Recall != pb.Recall_RECALL_CONFIRMED {
+				t.Fatal(Describe(job))
+			}
+			undo(e, rechecker)
+			e.wantNoYes()
+		})
+	}
+}
+
+func TestARefutedTrustedWorkerCannotReplayItsOwnResultAgain(t *testing.T) {
+	for _, how := range []string{"refuted", "refuted in a recall", "refuted as a finisher"} {
+		e := newEcho(t, "lab", false)
+		e.play(moves((*echo).checkerIsLost, (*echo).culpritStarts, (*echo).commits, (*echo).delivers))
+		undoings[how](e)
+		e.pass(time.Hour)
+		e.do(&ledgerpb.RecallMore{})
+		if e.drain(e.culprit, e.machine(ledger.Referee, truthful)); !e.yard.job(1).Alarm {
+			t.Error(how, Describe(e.yard.job(1)))
+		}
+	}
+}
+
+func TestAnUpgradeFindsWhoTookTheStepsOfEarlierResults(t *testing.T) {
+	for _, part := range parts {
+		e := newEcho(t, part.owner, false)
+		e.play(part.before, part.after, theEnd)
+		amend(e.Store, 'j', func(job *ledgerpb.Job) {
+			for _, a := range job.Attempts {
+				a.InheritedSections, a.Listed = 0, a.Listed && e.Worker(a.Worker).Owner != ledger.Referee
+			}
+		})
+		amend(e.Store, 'w', func(w *ledgerpb.Worker) {
+			if w.SoundFrom = 0; w.Owner == ledger.Referee {
+				w.Latest = nil
+			}
+		})
+		e.upgradeFromData(5)
+		e.culprit = e.Worker(e.culprit.Id)
+		if undoings["convicted"](e); !e.yard.job(1).Doubted {
+			t.Error(part.name, Describe(e.yard.job(1)))
+		}
+	}
+}
