@@ -146,6 +146,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A cluster grows by restarting every node](growing.md) | By argument. The pause was 2.7 s. |
 | [Large bytes travel beside the log](blobs.md) | By argument: one state would hold up every command. |
 | [A bucket has a new key for each write](bucket.md) | By argument: a late delete can then hit only the old copy. |
+| [The log orders deleting and naming](clearing.md) | By argument: no clock then decides that a deletion is safe. |
 | [Workers and labs use the bucket by signed URLs](signed-urls.md) | A node moves 221 MB of a night of 2,900, and none of its outputs. |
 | [The store hashes an upload](who-checks-an-upload.md) | 0.015 s of a node's time for a GB, against 1.8 s for reading it. |
 | [A node reads a large input in place, and tries it seldom](inputs-in-the-bucket.md) | 750 MB less, for an input of 100 MB. |

@@ -70,6 +70,9 @@ func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (_ *pb.A
 			return &pb.AddProgramResponse{Program: p}, nil
 		}
 	}
+	if len(s.versions(req.Name)) < ledger.MaxVersions {
+		return nil, apierror.Unavailable("a node deleted the program's bytes as unused before they were logged")
+	}
 	return nil, apierror.Invalid("%q has %d versions already; choose another name", req.Name, ledger.MaxVersions)
 }
 

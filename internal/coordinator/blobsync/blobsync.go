@@ -2,7 +2,7 @@
 //
 // The rule is that the log may name a blob only once it is durable on a majority, or in the bucket. So whoever
 // proposes an entry that names one calls [Syncer.Spread] first. In return, every node fetches what its ledger
-// names, and deletes what it has not named for [OrphanAge].
+// names, and deletes what it has not named for [OrphanAge]. It logs that first, so that no clock decides whether a deletion is safe.
 package blobsync
 
 import (
@@ -93,7 +93,7 @@ func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, outages
 		node: uint32(cfg.Node), ledger: l, log: log, outages: outages, store: store, dir: dir,
 		cluster: blob.NewCluster(store, others, client, log), inBucket: cfg.Bucket != nil, freed: notify.New(),
 	}
-	store.Named, d.cluster.Tidy = d.Names, d.tidy
+	store.Named, d.cluster.Tidy, d.cluster.Clear = d.Names, d.tidy, d.clear
 	d.suspected, d.cluster.OnMissing = notify.New(), d.suspectLoss
 	var bucket *s3.Bucket
 	if d.inBucket {
@@ -262,6 +262,7 @@ func (d *Syncer) Spread(ctx context.Context, c *pb.Content) error {
 	if !content.IsBlob(c) {
 		return nil
 	}
+	before := d.clearing(c.Sha256)
 	d.cluster.SpreadList(content.Digest(c), int64(c.Size))
 	// A blob that the caller has not uploaded, or has misdescribed, is no outage.
 	var callersFault error
@@ -277,8 +278,15 @@ func (d *Syncer) Spread(ctx context.Context, c *pb.Content) error {
 		}
 		return err
 	})
+	if err = cmp.Or(err, callersFault); err == nil && before.GetCleared() {
+		stored := &ledgerpb.Stored{Digest: c.Sha256, Clearings: before.Count}
+		err = d.ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stored{Stored: stored}})
+	}
+	if err == nil && d.clearing(c.Sha256).GetCount() != before.GetCount() { // the ledger would refuse the caller's entry
+		return d.Spread(ctx, c)
+	}
 	// Whoever has uploaded a lost blob again must not be told next that it is still lost.
-	if err = cmp.Or(err, callersFault); err == nil && d.isLost(content.Digest(c)) {
+	if err == nil && d.isLost(content.Digest(c)) {
 		return d.ledger.ProposeNow(ctx, setLost(content.Digest(c), false))
 	}
 	return err
@@ -294,6 +302,13 @@ func (d *Syncer) named(digest blob.Digest) (c *pb.Content) {
 
 func (d *Syncer) eraOf(digest blob.Digest) blob.Era {
 	era := blob.Era{History: d.ledger.History()}
-	d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { era.Namings = ledger.ReadNamings(r, digest[:]) })
+	d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+		era.Namings, era.Clearings = ledger.ReadNamings(r, digest[:]), ledger.ReadClearing(r, digest[:]).GetCount()
+	})
 	return era
+}
+
+func (d *Syncer) clearing(digest []byte) (c *ledgerpb.Clearing) {
+	d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { c = ledger.ReadClearing(r, digest) })
+	return c
 }

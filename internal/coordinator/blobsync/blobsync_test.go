@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -71,6 +72,11 @@ func TestANodeIsUnsettledForAsLongAsItLacksABlobThatAnotherMayHave(t *testing.T)
 			t.Errorf("with the blob, it is still %s", d.Unsettled())
 		}
 	})
+}
+
+func (l emptyLedger) ProposeNow(_ context.Context, commands ...*ledgerpb.Command) error {
+	l.table.Do(commands...)
+	return nil
 }
 
 func (emptyLedger) Sync(context.Context) error { return nil }

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
 const (
@@ -75,6 +76,27 @@ func (d *Syncer) keeps(digest blob.Digest) (keep bool) {
 		}
 	})
 	return keep
+}
+
+// clear is [blob.Cluster.Clear].
+func (d *Syncer) clear(ctx context.Context, digests []blob.Digest) (map[blob.Digest]bool, error) {
+	// Whichever Clear raises these counts then comes after the caller has looked at its copies.
+	if err := d.ledger.Sync(ctx); err != nil {
+		return nil, err
+	}
+	var commands []*ledgerpb.Command
+	before, cleared := map[blob.Digest]uint64{}, map[blob.Digest]bool{}
+	for _, digest := range digests {
+		before[digest] = d.clearing(digest[:]).GetCount()
+		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Clear{Clear: &ledgerpb.Clear{Digest: digest[:], Clearings: before[digest]}}})
+	}
+	if err := d.ledger.ProposeNow(ctx, commands...); err != nil {
+		return nil, err
+	}
+	for digest, count := range before {
+		cleared[digest] = d.clearing(digest[:]).GetCount() > count && !d.keeps(digest)
+	}
+	return cleared, nil
 }
 
 // countBlobs needs a ledger that has every entry from before caughtUp.

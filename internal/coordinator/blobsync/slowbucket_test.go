@@ -93,7 +93,7 @@ func (l *sharedLedger) View(f func(*ledger.Ledger, ledger.Reader)) {
 
 func (l *sharedLedger) ProposeNow(_ context.Context, commands ...*ledgerpb.Command) (err error) {
 	l.locked(func() {
-		if l.table.NowMs = time.Now().UnixMilli(); l.cutOff {
+		if l.table.NowMs = time.Now().UnixMilli(); l.cutOff && commands[0].GetPin() != nil {
 			err = transfer.ErrUnavailable
 		} else {
 			l.table.Do(commands...)

@@ -210,6 +210,9 @@ type tx struct {
 }
 
 func (t *tx) do(command *ledgerpb.Command) {
+	if t.refuseCleared(command) {
+		return
+	}
 	switch c := command.Kind.(type) {
 	case *ledgerpb.Command_Stage:
 		t.stage(c.Stage)
@@ -239,6 +242,10 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.audit(c.Audit)
 	case *ledgerpb.Command_SetLost:
 		t.setLost(c.SetLost.Digest, c.SetLost.Lost)
+	case *ledgerpb.Command_Clear:
+		t.clear(c.Clear)
+	case *ledgerpb.Command_Stored:
+		t.stored(c.Stored)
 	case *ledgerpb.Command_AddToken:
 		t.edit.AddToken(c.AddToken)
 	case *ledgerpb.Command_EndTokens:

@@ -66,6 +66,7 @@ const (
 	dropping       table = 'd' // batch, from its drop until its inputs have gone too → the backups that it waits for
 	lostBlobs      table = 'X' // digest
 	blobNamings    table = 'z' // digest → how many uses it has ever had
+	clearings      table = 'Z' // digest → Clearing
 	producers      table = 'y' // digest, and the batch and index of a job that has it as its output
 
 	legs         table = 'G' // batch, index, the number of an earlier leg → its index

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -54,6 +55,28 @@ type Era struct {
 	// Namings counts the records that have ever named the blob. An object has the
 	// count from before the record that it was stored for.
 	Namings uint64
+	// Clearings counts the times that [Cluster.Clear] has made the blob's copies void. An object with a lower
+	// count than the ledger's may go at any moment. The key has it after the namings and a hyphen, unless it is zero.
+	Clearings uint64
+}
+
+func (e Era) String() string {
+	return strings.TrimSuffix(fmt.Sprintf("%s.%d-%d", e.History, e.Namings, e.Clearings), "-0")
+}
+
+// countsOn reports whether a ledger may rely on an object to stay.
+func (e Era) countsOn(o Object) bool {
+	_, stored, _, ok := o.parse()
+	return ok && stored.History == e.History && stored.Clearings >= e.Clearings
+}
+
+// EraToStore returns that of a new object. One of a named blob goes with the latest record, since no other may follow.
+func (c *Cluster) EraToStore(d Digest) Era {
+	era := c.EraOf(d)
+	if c.store.Named(d) {
+		era.Namings = max(era.Namings, 1) - 1
+	}
+	return era
 }
 
 // parse takes a key apart. An early build gave its objects no era, so they are of no history.
@@ -62,8 +85,10 @@ func (o Object) parse() (d Digest, era Era, suffix string, ok bool) {
 	if d, ok = ParseDigest(parts[0]); !ok || len(parts) != 4 {
 		return d, era, "", false
 	}
-	namings, err := strconv.ParseUint(parts[2], 10, 64)
-	return d, Era{parts[1], namings}, parts[3], err == nil
+	first, second, _ := strings.Cut(parts[2], "-")
+	namings, err := strconv.ParseUint(first, 10, 64)
+	clearings, otherErr := strconv.ParseUint(cmp.Or(second, "0"), 10, 64)
+	return d, Era{parts[1], namings, clearings}, parts[3], err == nil && otherErr == nil
 }
 
 // ReusableAge is how long a copy in the bucket stands in for a new one. It leaves
@@ -84,14 +109,14 @@ func (c *Cluster) ProbeBucket(ctx context.Context) error {
 
 func keyPrefix(d Digest) string { return fmt.Sprintf("%x.", d) }
 
-// bucketHas reports whether this history has an object of d that passes a test.
+// bucketHas reports whether the ledger can count on an object of d that passes a test.
 func (c *Cluster) bucketHas(ctx context.Context, d Digest, test func(Object) bool) (bool, error) {
-	history := c.EraOf(d).History
+	now := c.EraOf(d)
 	for o, err := range c.bucket.List(ctx, keyPrefix(d)) {
 		if err != nil {
 			return false, err
 		}
-		if _, era, _, ok := o.parse(); ok && era.History == history && test(o) {
+		if now.countsOn(o) && test(o) {
 			return true, nil
 		}
 	}
@@ -107,15 +132,16 @@ func (c *Cluster) hasSoundObject(ctx context.Context, d Digest) (bool, error) {
 	})
 }
 
-// deposit makes sure that the bucket has a sound copy of d, which no sweep will take before the log can name it.
+// deposit makes sure that the bucket has a sound copy of d, which no sweep is likely to clear before the log can name it.
 func (c *Cluster) deposit(ctx context.Context, d Digest, size int64, data io.ReaderAt) error {
-	// Another node may delete what it has stored in vain, or what the ledger has once given up.
-	onlyOwn := c.Staying != nil && c.Staying(d) && !c.store.Named(d)
+	// Another node may clear what it has stored in vain, or what the ledger has once given up.
+	named := c.store.Named(d)
+	onlyOwn := c.Staying != nil && c.Staying(d) && !named
 	// This is read before the listing. If another call stores and names d meanwhile, this copy then goes with that one.
-	before := c.EraOf(d)
+	before := c.EraToStore(d)
 	has, err := c.bucketHas(ctx, d, func(o Object) bool {
 		_, era, suffix, _ := o.parse()
-		if time.Since(o.Stored) > ReusableAge || onlyOwn && (!strings.HasPrefix(suffix, c.process) || era.Namings < c.EraOf(d).Namings) {
+		if time.Since(o.Stored) > ReusableAge || onlyOwn && !strings.HasPrefix(suffix, c.process) || !named && era.Namings < before.Namings {
 			return false
 		}
 		c.store.dates.note(o.Stored)
@@ -135,13 +161,12 @@ func (c *Cluster) putObject(ctx context.Context, d Digest, era Era, size int64, 
 // NewestObject returns the object of d that is likeliest to stay, unchecked. It also reports whether
 // that is young enough to stand in for a new one, provided that the ledger names d.
 func (c *Cluster) NewestObject(ctx context.Context, d Digest) (newest Object, reusable bool, _ error) {
-	history, newestIsOwn := c.EraOf(d).History, false
+	now, newestIsOwn := c.EraOf(d), false
 	for o, err := range c.bucket.List(ctx, keyPrefix(d)) {
 		if err != nil {
 			return Object{}, false, err
 		}
-		_, era, _, ok := o.parse()
-		if own := ok && era.History == history; own && !newestIsOwn || own == newestIsOwn && !o.Stored.Before(newest.Stored) {
+		if own := now.countsOn(o); own && !newestIsOwn || own == newestIsOwn && !o.Stored.Before(newest.Stored) {
 			newest, newestIsOwn = o, own
 		}
 	}
@@ -157,7 +182,7 @@ func (c *Cluster) NewestObject(ctx context.Context, d Digest) (newest Object, re
 // NewObject has write store a new copy of d. It does not take the bucket's word for that,
 // since a wrong address may say yes to anything.
 func (c *Cluster) NewObject(ctx context.Context, d Digest, era Era, size int64, write func(key string) error) error {
-	key := fmt.Sprintf("%s%s.%d.%s%s", keyPrefix(d), era.History, era.Namings, c.process, rand.Text())
+	key := fmt.Sprintf("%s%s.%s%s", keyPrefix(d), era, c.process, rand.Text())
 	c.store.dates.beginObject(key)
 	if err := write(key); err != nil {
 		return err

@@ -96,3 +96,15 @@ func TestACopyThatWasStoredWhileAnotherWasNamedGoesWithThatOneAfterARestart(t *t
 		t.Error("the object has outlived the drop")
 	}
 }
+
+func TestAnObjectThatReplacesALostOneGoesWithItsRecord(t *testing.T) {
+	b := newSample(1, 1000)
+	c, bucket := inBucket(newStore(t, b), 0)
+	c.EraOf, c.store.Named = func(Digest) Era { return Era{Namings: 1} }, func(Digest) bool { return true }
+	must(t, c.Spread(t.Context(), b.digest, b.size))
+	c.process = "restarted"
+	must(t, c.SweepBucket(t.Context(), func(Digest) bool { return false }, time.Now().Add(time.Hour)))
+	if len(bucket.objects) > 0 {
+		t.Error("the object has outlived the drop")
+	}
+}

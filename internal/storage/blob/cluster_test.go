@@ -153,7 +153,7 @@ func TestSpreadTrustsNoEarlierAcknowledgement(t *testing.T) {
 			damage()
 			must(t, m[0].spread(t, b))
 			for _, node := range m {
-				must(t, node.store.Sweep(func(Digest) bool { return false }, time.Now().Add(-time.Hour)))
+				must(t, node.Sweep(t.Context(), func(Digest) bool { return false }, time.Now().Add(-time.Hour)))
 			}
 			if n := copies(m, b); n != 2 {
 				t.Errorf("%s: %d copies", name, n)

@@ -1,10 +1,11 @@
 package blob
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
-	"time"
 )
 
 // A standing is all that decides whether one copy of a blob may be deleted, from a node's disk
@@ -21,8 +22,8 @@ type standing struct {
 	spare func() bool
 }
 
-// mayGo is the one rule for deletion. An entry names a blob only while a lease covers enough copies, so
-// there is no moment between the two. After that, the last sound copy stays until a ledger that knows of it has given it up.
+// mayGo is the one rule for deletion. The last sound copy stays until a ledger that knows of it has given it up.
+// A lease rests on clocks, so it only spares work: what is not wanted also needs a [clearance], unless it is in a cache.
 func (s standing) mayGo() bool {
 	return !s.leased() && (!s.wanted && !s.unknown || s.spare != nil && s.spare())
 }
@@ -48,6 +49,46 @@ func (s *Store) remove(d Digest, path string, copy standing) (bool, error) {
 	return err == nil, err
 }
 
-// verdictLifetime is how long the ledger's word that a blob is not wanted may be acted on. A node that was
-// paused for hours must not then delete an object which other nodes have since come to count on.
-const verdictLifetime = 10 * time.Minute
+// clearedAtOnce keeps the entries of a sweep short.
+const clearedAtOnce = 256
+
+// A clearance gathers the deletions that may take a blob's last copy, and carries out those that the log agrees to.
+type clearance struct {
+	clear     func([]Digest) (map[Digest]bool, error)
+	digests   []Digest
+	deletions []func() error
+}
+
+// add takes the deletion of a copy that has been seen already. A copy that is stored or confirmed later must outlive it.
+func (c *clearance) add(d Digest, deletion func() error) error {
+	if c.digests, c.deletions = append(c.digests, d), append(c.deletions, deletion); len(c.digests) < clearedAtOnce {
+		return nil
+	}
+	return c.flush()
+}
+
+func (c *clearance) flush() error {
+	digests, deletions := c.digests, c.deletions
+	if c.digests, c.deletions = nil, nil; len(digests) == 0 {
+		return nil
+	}
+	cleared, err := c.clear(digests)
+	for i, d := range digests {
+		if cleared[d] {
+			err = cmp.Or(err, deletions[i]())
+		}
+	}
+	return err
+}
+
+func clearAll(_ context.Context, digests []Digest) (map[Digest]bool, error) {
+	cleared := map[Digest]bool{}
+	for _, d := range digests {
+		cleared[d] = true
+	}
+	return cleared, nil
+}
+
+func (c *Cluster) newClearance(ctx context.Context) *clearance {
+	return &clearance{clear: func(digests []Digest) (map[Digest]bool, error) { return c.Clear(ctx, digests) }}
+}

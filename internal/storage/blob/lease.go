@@ -81,6 +81,13 @@ func datedAfter(path string, cutoff time.Time) bool {
 	return err != nil || info.ModTime().After(cutoff)
 }
 
+func dateOf(path string) time.Time {
+	if info, err := os.Stat(path); err == nil {
+		return info.ModTime()
+	}
+	return time.Time{}
+}
+
 // hold leases the copy of d to a reader, as between its fetch and its opening.
 func (s *Store) hold(d Digest) (release func()) {
 	add := func(n int) {

@@ -153,7 +153,7 @@ func TestACorruptCopyCountsAsMissing(t *testing.T) {
 	}
 
 	keepAll := func(Digest) bool { return true }
-	must(t, s.Sweep(keepAll, time.Now()))
+	must(t, alone(s).Sweep(t.Context(), keepAll, time.Now()))
 	_, err = os.Stat(s.path(b.digest) + corruptSuffix)
 	must(t, err) // the last bytes of a named blob are never thrown away
 
@@ -162,7 +162,7 @@ func TestACorruptCopyCountsAsMissing(t *testing.T) {
 	if !holds(s, b) {
 		t.Error("Put trusted the corrupt copy")
 	}
-	must(t, s.Sweep(keepAll, time.Now()))
+	must(t, alone(s).Sweep(t.Context(), keepAll, time.Now()))
 	_, err = os.Stat(s.path(b.digest) + corruptSuffix)
 	wantError(t, err, os.ErrNotExist)
 }
@@ -173,7 +173,7 @@ func TestSweepSparesWhatIsNamedOrRecentlyAcknowledged(t *testing.T) {
 		s := newStore(t, named, orphan, repeated, raced)
 		time.Sleep(2 * time.Hour)
 		must(t, s.Put(repeated.digest, repeated.size, repeated.reader()))
-		must(t, s.Sweep(func(d Digest) bool {
+		must(t, alone(s).Sweep(t.Context(), func(d Digest) bool {
 			if d == raced.digest { // acknowledged between the question and the removal
 				must(t, s.confirm(d, raced.size))
 			}
@@ -201,7 +201,7 @@ func TestAbandonedUploadsAreBoundedAndSwept(t *testing.T) {
 			t.Errorf("the honest upload has %d bytes, among %d drafts", have, countDrafts(t, s))
 		}
 		time.Sleep(idleUploadLifetime)
-		must(t, s.Sweep(func(Digest) bool { return true }, time.Now().Add(-time.Hour)))
+		must(t, alone(s).Sweep(t.Context(), func(Digest) bool { return true }, time.Now().Add(-time.Hour)))
 		if n := countDrafts(t, s); n != 0 {
 			t.Errorf("%d drafts are left", n)
 		}

@@ -12,15 +12,19 @@ import (
 	"time"
 )
 
-// Sweep removes abandoned uploads, and the blobs that keep does not want and
-// that nobody has stored or spread since cutoff. keep must answer from a ledger
-// that caught up so long after cutoff that no blob can have waited that long for
-// the entry that names it.
-func (s *Store) Sweep(keep func(Digest) bool, cutoff time.Time) error {
-	return s.sweep(keep, cutoff, func(Digest) bool { return false })
-}
-
-func (s *Store) sweep(wanted func(Digest) bool, cutoff time.Time, inBucket func(Digest) bool) (first error) {
+// Sweep removes abandoned uploads. It deletes this node's copies that were last stored or spread before
+// cutoff, and that it need not keep: those that are not wanted, and those in the bucket.
+func (c *Cluster) Sweep(ctx context.Context, keep func(Digest) bool, cutoff time.Time) (first error) {
+	s, unused := c.store, c.newClearance(ctx)
+	wanted := func(d Digest) bool { return ctx.Err() != nil || keep(d) }
+	var failure error
+	inBucket := func(d Digest) bool {
+		if c.bucket == nil || failure != nil || ctx.Err() != nil {
+			return false
+		}
+		failure = c.handOver(ctx, d)
+		return failure == nil
+	}
 	s.uploads.expire(idleUploadLifetime)
 	uploading := s.stillUploading(cutoff)
 	for i := range s.names {
@@ -35,36 +39,36 @@ func (s *Store) sweep(wanted func(Digest) bool, cutoff time.Time, inBucket func(
 				continue
 			}
 			path, k := s.path(d)+entry.Name()[len(name):], s.room.stakeOf(d)
-			_, err := s.remove(d, path, standing{
+			seen := dateOf(path)
+			file := standing{
 				// A submission names its first file only after its last has come.
-				leased: func() bool { return datedAfter(path, cutoff) || s.room.isHeld(d) || k != nil && uploading[k.Origin] },
+				leased: func() bool {
+					return datedAfter(path, cutoff) || !dateOf(path).Equal(seen) || s.room.isHeld(d) || k != nil && uploading[k.Origin]
+				},
 				wanted: wanted(d),
 				spare:  func() bool { return corrupt && s.Has(d) || !corrupt && inBucket(d) },
-			})
-			first = cmp.Or(first, err)
+			}
+			remove := func() error {
+				removed, err := s.remove(d, path, file)
+				if removed && c.bucket == nil {
+					c.log.Info("deleted this node's copy of a blob", "file", entry.Name(), "still_used", file.wanted)
+				}
+				return err
+			}
+			if file.wanted || corrupt || c.bucket != nil || s.IsLoose(d) { // so no entry to come counts on it
+				first = cmp.Or(first, remove())
+			} else if file.mayGo() {
+				first = cmp.Or(first, unused.add(d, remove))
+			}
 		}
 	}
+	first = cmp.Or(first, unused.flush())
 	for _, d := range s.lists.Blobs() {
 		if !s.Has(d) && !wanted(d) && !s.lists.PutAfter(d, cutoff) { // its blob may be in the bucket, and about to be named
 			s.lists.Remove(d)
 		}
 	}
-	return first
-}
-
-// Sweep deletes this node's copies that were last stored or spread before cutoff,
-// and that it need not keep: those that are not named, and those in the bucket.
-// named must answer from a ledger that caught up well after cutoff.
-func (c *Cluster) Sweep(ctx context.Context, named func(Digest) bool, cutoff time.Time) error {
-	var failure error
-	err := c.store.sweep(func(d Digest) bool { return ctx.Err() != nil || named(d) }, cutoff, func(d Digest) bool {
-		if c.bucket == nil || failure != nil || ctx.Err() != nil {
-			return false
-		}
-		failure = c.handOver(ctx, d)
-		return failure == nil
-	})
-	return errors.Join(err, failure)
+	return errors.Join(first, failure)
 }
 
 // When room is short, a copy that is not named is leased only this long, for its spreading to begin.
@@ -139,14 +143,14 @@ func (c *Cluster) handOver(ctx context.Context, d Digest) error {
 // An oldObject is one that was stored before a sweep's cutoff.
 type oldObject struct {
 	Object
-	namings  uint64
+	era      Era
 	ownDoing bool // this process stored it
 }
 
 // SweepBucket deletes this history's objects that were stored before cutoff, and that
-// its ledger has given up or has another sound copy of. named is as for [Cluster.Sweep].
+// its ledger has given up or has another sound copy of.
 func (c *Cluster) SweepBucket(ctx context.Context, named func(Digest) bool, cutoff time.Time) error {
-	history := c.EraOf(Digest{}).History
+	history, unused := c.EraOf(Digest{}).History, c.newClearance(ctx)
 	var blob Digest
 	var copies []oldObject // of that blob
 	for o, err := range c.bucket.List(ctx, "") {
@@ -164,36 +168,49 @@ func (c *Cluster) SweepBucket(ctx context.Context, named func(Digest) bool, cuto
 			continue
 		}
 		if d != blob {
-			if err := c.sweepCopies(ctx, blob, copies, named); err != nil {
+			if err := c.sweepCopies(ctx, blob, copies, named, unused); err != nil {
 				return err
 			}
 			blob, copies = d, nil
 		}
-		copies = append(copies, oldObject{o, era.Namings, strings.HasPrefix(suffix, c.process)})
+		copies = append(copies, oldObject{o, era, strings.HasPrefix(suffix, c.process)})
 	}
-	return c.sweepCopies(ctx, blob, copies, named)
+	return errors.Join(c.sweepCopies(ctx, blob, copies, named, unused), unused.flush())
 }
 
-func (c *Cluster) sweepCopies(ctx context.Context, d Digest, copies []oldObject, named func(Digest) bool) error {
+func (c *Cluster) sweepCopies(ctx context.Context, d Digest, copies []oldObject, named func(Digest) bool, unused *clearance) error {
 	if len(copies) == 0 {
 		return nil
 	}
-	asked, namings, wanted := time.Now(), c.EraOf(d).Namings, named(d)
+	now, wanted := c.EraOf(d), named(d)
 	// A copy is spare only for a sound one that is later in this order, so two sweeps cannot each delete one.
-	slices.SortStableFunc(copies, func(a, b oldObject) int { return cmp.Compare(a.namings, b.namings) })
+	slices.SortStableFunc(copies, func(a, b oldObject) int {
+		return cmp.Or(cmp.Compare(a.era.Clearings, b.era.Clearings), cmp.Compare(a.era.Namings, b.era.Namings))
+	})
 	lastSound := sync.OnceValue(func() int { return c.lastSound(ctx, d, copies) })
 	for i, o := range copies {
 		object := standing{
-			// Its own lease has ended. But by the time of a late deletion, another node may have found it.
-			leased:  func() bool { return !wanted && max(time.Since(asked), time.Since(asked.Round(0))) > verdictLifetime },
+			leased:  func() bool { return false }, // it is from before the cutoff
 			wanted:  wanted,
-			unknown: o.namings >= namings && !o.ownDoing,
+			unknown: o.era.Namings >= now.Namings && !o.ownDoing,
 			spare:   func() bool { return wanted && i < lastSound() },
 		}
-		if !object.mayGo() {
-			continue
+		remove := func() error {
+			err := c.bucket.Delete(ctx, o.Key)
+			if err == nil {
+				c.log.Info("deleted an object from the bucket", "key", o.Key, "still_used", wanted)
+			}
+			return err
 		}
-		if err := c.bucket.Delete(ctx, o.Key); err != nil {
+		var err error
+		switch {
+		case !object.mayGo():
+		case wanted || o.era.Clearings < now.Clearings:
+			err = remove()
+		default:
+			err = unused.add(d, remove)
+		}
+		if err != nil {
 			return err
 		}
 	}

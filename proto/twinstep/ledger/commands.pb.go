@@ -84,7 +84,7 @@ func (x Close_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Close_Reason.Descriptor instead.
 func (Close_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38, 0}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Proposal is a group of commands, applied in order and atomically.
@@ -262,6 +262,8 @@ type Command struct {
 	//	*Command_Answered
 	//	*Command_AddHint
 	//	*Command_SetLost
+	//	*Command_Clear
+	//	*Command_Stored
 	//	*Command_Grant
 	//	*Command_Close
 	//	*Command_Open
@@ -552,6 +554,24 @@ func (x *Command) GetSetLost() *SetLost {
 	return nil
 }
 
+func (x *Command) GetClear() *Clear {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Clear); ok {
+			return x.Clear
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetStored() *Stored {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Stored); ok {
+			return x.Stored
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetGrant() *Grant {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Grant); ok {
@@ -804,6 +824,14 @@ type Command_SetLost struct {
 	SetLost *SetLost `protobuf:"bytes,111,opt,name=set_lost,json=setLost,proto3,oneof"`
 }
 
+type Command_Clear struct {
+	Clear *Clear `protobuf:"bytes,820,opt,name=clear,proto3,oneof"`
+}
+
+type Command_Stored struct {
+	Stored *Stored `protobuf:"bytes,821,opt,name=stored,proto3,oneof"`
+}
+
 type Command_Grant struct {
 	// From the leader.
 	Grant *Grant `protobuf:"bytes,20,opt,name=grant,proto3,oneof"`
@@ -919,6 +947,10 @@ func (*Command_Answered) isCommand_Kind() {}
 func (*Command_AddHint) isCommand_Kind() {}
 
 func (*Command_SetLost) isCommand_Kind() {}
+
+func (*Command_Clear) isCommand_Kind() {}
+
+func (*Command_Stored) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
 
@@ -1619,6 +1651,114 @@ func (x *SetLost) GetLost() bool {
 	return false
 }
 
+// Clear comes before the deletion of a blob. It does nothing if that is named.
+type Clear struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// How often it has been cleared before.
+	Clearings     uint64 `protobuf:"varint,2,opt,name=clearings,proto3" json:"clearings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clear) Reset() {
+	*x = Clear{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clear) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clear) ProtoMessage() {}
+
+func (x *Clear) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clear.ProtoReflect.Descriptor instead.
+func (*Clear) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Clear) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Clear) GetClearings() uint64 {
+	if x != nil {
+		return x.Clearings
+	}
+	return 0
+}
+
+// Stored says that a blob has been made durable again since it was cleared.
+type Stored struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// How often it had been cleared before that began.
+	Clearings     uint64 `protobuf:"varint,2,opt,name=clearings,proto3" json:"clearings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stored) Reset() {
+	*x = Stored{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stored) ProtoMessage() {}
+
+func (x *Stored) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stored.ProtoReflect.Descriptor instead.
+func (*Stored) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Stored) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Stored) GetClearings() uint64 {
+	if x != nil {
+		return x.Clearings
+	}
+	return 0
+}
+
 // Age records how long a batch has run, for the next leader to count on from.
 type Age struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1630,7 +1770,7 @@ type Age struct {
 
 func (x *Age) Reset() {
 	*x = Age{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1782,7 @@ func (x *Age) String() string {
 func (*Age) ProtoMessage() {}
 
 func (x *Age) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1795,7 @@ func (x *Age) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Age.ProtoReflect.Descriptor instead.
 func (*Age) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Age) GetBatch() uint32 {
@@ -1682,7 +1822,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1834,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1847,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Discard) GetBatch() uint32 {
@@ -1730,7 +1870,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1882,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1895,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeTokens) GetId() string {
@@ -1790,7 +1930,7 @@ type EndTokens struct {
 
 func (x *EndTokens) Reset() {
 	*x = EndTokens{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1942,7 @@ func (x *EndTokens) String() string {
 func (*EndTokens) ProtoMessage() {}
 
 func (x *EndTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1955,7 @@ func (x *EndTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTokens.ProtoReflect.Descriptor instead.
 func (*EndTokens) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EndTokens) GetKeptDigest() []byte {
@@ -1835,7 +1975,7 @@ type Readmit struct {
 
 func (x *Readmit) Reset() {
 	*x = Readmit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1987,7 @@ func (x *Readmit) String() string {
 func (*Readmit) ProtoMessage() {}
 
 func (x *Readmit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2000,7 @@ func (x *Readmit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readmit.ProtoReflect.Descriptor instead.
 func (*Readmit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Readmit) GetNames() []string {
@@ -1884,7 +2024,7 @@ type TakeAction struct {
 
 func (x *TakeAction) Reset() {
 	*x = TakeAction{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2036,7 @@ func (x *TakeAction) String() string {
 func (*TakeAction) ProtoMessage() {}
 
 func (x *TakeAction) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2049,7 @@ func (x *TakeAction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeAction.ProtoReflect.Descriptor instead.
 func (*TakeAction) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TakeAction) GetWorker() uint32 {
@@ -1958,7 +2098,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2110,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2123,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetOwner) GetName() string {
@@ -2039,7 +2179,7 @@ type SetInvited struct {
 
 func (x *SetInvited) Reset() {
 	*x = SetInvited{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2191,7 @@ func (x *SetInvited) String() string {
 func (*SetInvited) ProtoMessage() {}
 
 func (x *SetInvited) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2204,7 @@ func (x *SetInvited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInvited.ProtoReflect.Descriptor instead.
 func (*SetInvited) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetInvited) GetParty() string {
@@ -2095,7 +2235,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2247,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2260,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Enrol) GetOwner() string {
@@ -2171,7 +2311,7 @@ type Volunteer struct {
 
 func (x *Volunteer) Reset() {
 	*x = Volunteer{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2323,7 @@ func (x *Volunteer) String() string {
 func (*Volunteer) ProtoMessage() {}
 
 func (x *Volunteer) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2336,7 @@ func (x *Volunteer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volunteer.ProtoReflect.Descriptor instead.
 func (*Volunteer) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Volunteer) GetInvitation() string {
@@ -2224,7 +2364,7 @@ type Arrive struct {
 
 func (x *Arrive) Reset() {
 	*x = Arrive{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2376,7 @@ func (x *Arrive) String() string {
 func (*Arrive) ProtoMessage() {}
 
 func (x *Arrive) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2389,7 @@ func (x *Arrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrive.ProtoReflect.Descriptor instead.
 func (*Arrive) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Arrive) GetWorker() uint32 {
@@ -2276,7 +2416,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2428,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2441,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Remove) GetWorkers() []uint32 {
@@ -2327,7 +2467,7 @@ type Tested struct {
 
 func (x *Tested) Reset() {
 	*x = Tested{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2479,7 @@ func (x *Tested) String() string {
 func (*Tested) ProtoMessage() {}
 
 func (x *Tested) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2492,7 @@ func (x *Tested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tested.ProtoReflect.Descriptor instead.
 func (*Tested) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Tested) GetWorker() uint32 {
@@ -2412,7 +2552,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2564,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2577,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Commit) GetAttempt() uint64 {
@@ -2521,7 +2661,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2673,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2686,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Answered) GetAttempt() uint64 {
@@ -2581,7 +2721,7 @@ type AddHint struct {
 
 func (x *AddHint) Reset() {
 	*x = AddHint{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2733,7 @@ func (x *AddHint) String() string {
 func (*AddHint) ProtoMessage() {}
 
 func (x *AddHint) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2746,7 @@ func (x *AddHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHint.ProtoReflect.Descriptor instead.
 func (*AddHint) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddHint) GetAttempt() uint64 {
@@ -2648,7 +2788,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2800,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2813,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -2763,7 +2903,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2915,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2928,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Tick) GetClockMs() int64 {
@@ -2813,7 +2953,7 @@ type HoldDraws struct {
 
 func (x *HoldDraws) Reset() {
 	*x = HoldDraws{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2965,7 @@ func (x *HoldDraws) String() string {
 func (*HoldDraws) ProtoMessage() {}
 
 func (x *HoldDraws) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2978,7 @@ func (x *HoldDraws) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldDraws.ProtoReflect.Descriptor instead.
 func (*HoldDraws) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HoldDraws) GetRanking() []string {
@@ -2875,7 +3015,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3027,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3040,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Deal) GetTickets() []string {
@@ -2932,7 +3072,7 @@ type DrawFor struct {
 
 func (x *DrawFor) Reset() {
 	*x = DrawFor{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3084,7 @@ func (x *DrawFor) String() string {
 func (*DrawFor) ProtoMessage() {}
 
 func (x *DrawFor) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3097,7 @@ func (x *DrawFor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawFor.ProtoReflect.Descriptor instead.
 func (*DrawFor) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DrawFor) GetBatch() uint32 {
@@ -3005,7 +3145,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3157,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3170,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Miss) GetAttempt() uint64 {
@@ -3050,7 +3190,7 @@ type Hasten struct {
 
 func (x *Hasten) Reset() {
 	*x = Hasten{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3202,7 @@ func (x *Hasten) String() string {
 func (*Hasten) ProtoMessage() {}
 
 func (x *Hasten) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3215,7 @@ func (x *Hasten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hasten.ProtoReflect.Descriptor instead.
 func (*Hasten) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Hasten) GetAttempt() uint64 {
@@ -3095,7 +3235,7 @@ type FreeTrace struct {
 
 func (x *FreeTrace) Reset() {
 	*x = FreeTrace{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3247,7 @@ func (x *FreeTrace) String() string {
 func (*FreeTrace) ProtoMessage() {}
 
 func (x *FreeTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3260,7 @@ func (x *FreeTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeTrace.ProtoReflect.Descriptor instead.
 func (*FreeTrace) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FreeTrace) GetAttempt() uint64 {
@@ -3151,7 +3291,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3303,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3316,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Close) GetReason() Close_Reason {
@@ -3246,7 +3386,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3398,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3411,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Open) GetBatch() uint32 {
@@ -3301,7 +3441,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3453,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3466,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -3359,7 +3499,7 @@ type RecallMore struct {
 
 func (x *RecallMore) Reset() {
 	*x = RecallMore{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3511,7 @@ func (x *RecallMore) String() string {
 func (*RecallMore) ProtoMessage() {}
 
 func (x *RecallMore) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3524,7 @@ func (x *RecallMore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMore.ProtoReflect.Descriptor instead.
 func (*RecallMore) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
 }
 
 // Fade lowers all suspicion, because time has passed.
@@ -3398,7 +3538,7 @@ type Fade struct {
 
 func (x *Fade) Reset() {
 	*x = Fade{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3550,7 @@ func (x *Fade) String() string {
 func (*Fade) ProtoMessage() {}
 
 func (x *Fade) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3563,7 @@ func (x *Fade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fade.ProtoReflect.Descriptor instead.
 func (*Fade) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Fade) GetAfter() uint64 {
@@ -3444,7 +3584,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3596,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3609,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -3512,7 +3652,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3664,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3677,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -3630,7 +3770,7 @@ type Statements struct {
 
 func (x *Statements) Reset() {
 	*x = Statements{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3782,7 @@ func (x *Statements) String() string {
 func (*Statements) ProtoMessage() {}
 
 func (x *Statements) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3795,7 @@ func (x *Statements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statements.ProtoReflect.Descriptor instead.
 func (*Statements) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Statements) GetBefore() int64 {
@@ -3685,7 +3825,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3837,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3850,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{46}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -3734,6 +3874,60 @@ func (x *BlobUse) GetLabs() []string {
 	return nil
 }
 
+// Clearing is kept for each blob that a node has set out to delete.
+type Clearing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// It has not been stored since the latest time.
+	Cleared       bool `protobuf:"varint,2,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clearing) Reset() {
+	*x = Clearing{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clearing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clearing) ProtoMessage() {}
+
+func (x *Clearing) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clearing.ProtoReflect.Descriptor instead.
+func (*Clearing) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *Clearing) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Clearing) GetCleared() bool {
+	if x != nil {
+		return x.Cleared
+	}
+	return false
+}
+
 // Versions are those of one named program, the latest first.
 type Versions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3744,7 +3938,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +3950,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +3963,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{47}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -3793,7 +3987,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\fR\x03try\x12\x1a\n" +
-	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xe6\x11\n" +
+	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xcb\x12\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
@@ -3826,7 +4020,9 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06commit\x18\f \x01(\v2\x17.twinstep.ledger.CommitH\x00R\x06commit\x127\n" +
 	"\banswered\x18\x0e \x01(\v2\x19.twinstep.ledger.AnsweredH\x00R\banswered\x126\n" +
 	"\badd_hint\x18\xec\x04 \x01(\v2\x18.twinstep.ledger.AddHintH\x00R\aaddHint\x125\n" +
-	"\bset_lost\x18o \x01(\v2\x18.twinstep.ledger.SetLostH\x00R\asetLost\x12.\n" +
+	"\bset_lost\x18o \x01(\v2\x18.twinstep.ledger.SetLostH\x00R\asetLost\x12/\n" +
+	"\x05clear\x18\xb4\x06 \x01(\v2\x16.twinstep.ledger.ClearH\x00R\x05clear\x122\n" +
+	"\x06stored\x18\xb5\x06 \x01(\v2\x17.twinstep.ledger.StoredH\x00R\x06stored\x12.\n" +
 	"\x05grant\x18\x14 \x01(\v2\x16.twinstep.ledger.GrantH\x00R\x05grant\x12/\n" +
 	"\x05close\x18\x88\x04 \x01(\v2\x16.twinstep.ledger.CloseH\x00R\x05close\x12,\n" +
 	"\x04open\x18\x89\x04 \x01(\v2\x15.twinstep.ledger.OpenH\x00R\x04open\x124\n" +
@@ -3889,7 +4085,13 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\aunasked\x18\xa0\x01 \x01(\bR\aunasked\"5\n" +
 	"\aSetLost\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"2\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"=\n" +
+	"\x05Clear\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1c\n" +
+	"\tclearings\x18\x02 \x01(\x04R\tclearings\">\n" +
+	"\x06Stored\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1c\n" +
+	"\tclearings\x18\x02 \x01(\x04R\tclearings\"2\n" +
 	"\x03Age\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\x1f\n" +
@@ -4060,7 +4262,10 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\aBlobUse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04uses\x18\x02 \x01(\x04R\x04uses\x12\x12\n" +
-	"\x04labs\x18F \x03(\tR\x04labs\"<\n" +
+	"\x04labs\x18F \x03(\tR\x04labs\":\n" +
+	"\bClearing\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x18\n" +
+	"\acleared\x18\x02 \x01(\bR\acleared\"<\n" +
 	"\bVersions\x120\n" +
 	"\bprograms\x18\x01 \x03(\v2\x14.twinstep.v1.ProgramR\bprogramsB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
 
@@ -4077,7 +4282,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(Close_Reason)(0),       // 0: twinstep.ledger.Close.Reason
 	(*Proposal)(nil),        // 1: twinstep.ledger.Proposal
@@ -4094,118 +4299,123 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Pin)(nil),             // 12: twinstep.ledger.Pin
 	(*Audit)(nil),           // 13: twinstep.ledger.Audit
 	(*SetLost)(nil),         // 14: twinstep.ledger.SetLost
-	(*Age)(nil),             // 15: twinstep.ledger.Age
-	(*Discard)(nil),         // 16: twinstep.ledger.Discard
-	(*RevokeTokens)(nil),    // 17: twinstep.ledger.RevokeTokens
-	(*EndTokens)(nil),       // 18: twinstep.ledger.EndTokens
-	(*Readmit)(nil),         // 19: twinstep.ledger.Readmit
-	(*TakeAction)(nil),      // 20: twinstep.ledger.TakeAction
-	(*SetOwner)(nil),        // 21: twinstep.ledger.SetOwner
-	(*SetInvited)(nil),      // 22: twinstep.ledger.SetInvited
-	(*Enrol)(nil),           // 23: twinstep.ledger.Enrol
-	(*Volunteer)(nil),       // 24: twinstep.ledger.Volunteer
-	(*Arrive)(nil),          // 25: twinstep.ledger.Arrive
-	(*Remove)(nil),          // 26: twinstep.ledger.Remove
-	(*Tested)(nil),          // 27: twinstep.ledger.Tested
-	(*Commit)(nil),          // 28: twinstep.ledger.Commit
-	(*Answered)(nil),        // 29: twinstep.ledger.Answered
-	(*AddHint)(nil),         // 30: twinstep.ledger.AddHint
-	(*Grant)(nil),           // 31: twinstep.ledger.Grant
-	(*Tick)(nil),            // 32: twinstep.ledger.Tick
-	(*HoldDraws)(nil),       // 33: twinstep.ledger.HoldDraws
-	(*Deal)(nil),            // 34: twinstep.ledger.Deal
-	(*DrawFor)(nil),         // 35: twinstep.ledger.DrawFor
-	(*Miss)(nil),            // 36: twinstep.ledger.Miss
-	(*Hasten)(nil),          // 37: twinstep.ledger.Hasten
-	(*FreeTrace)(nil),       // 38: twinstep.ledger.FreeTrace
-	(*Close)(nil),           // 39: twinstep.ledger.Close
-	(*Open)(nil),            // 40: twinstep.ledger.Open
-	(*Silence)(nil),         // 41: twinstep.ledger.Silence
-	(*RecallMore)(nil),      // 42: twinstep.ledger.RecallMore
-	(*Fade)(nil),            // 43: twinstep.ledger.Fade
-	(*Bypass)(nil),          // 44: twinstep.ledger.Bypass
-	(*Counters)(nil),        // 45: twinstep.ledger.Counters
-	(*Statements)(nil),      // 46: twinstep.ledger.Statements
-	(*BlobUse)(nil),         // 47: twinstep.ledger.BlobUse
-	(*Versions)(nil),        // 48: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 49: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 50: twinstep.v1.Token
-	(*v1.Program)(nil),      // 51: twinstep.v1.Program
-	(*Batch)(nil),           // 52: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 53: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 54: twinstep.v1.Mount
-	(*LegPlan)(nil),         // 55: twinstep.ledger.LegPlan
-	(v1.Action)(0),          // 56: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 57: twinstep.v1.Finding
-	(*v1.Hint)(nil),         // 58: twinstep.v1.Hint
-	(*v1.Prefix)(nil),       // 59: twinstep.v1.Prefix
-	(*Backlog)(nil),         // 60: twinstep.ledger.Backlog
+	(*Clear)(nil),           // 15: twinstep.ledger.Clear
+	(*Stored)(nil),          // 16: twinstep.ledger.Stored
+	(*Age)(nil),             // 17: twinstep.ledger.Age
+	(*Discard)(nil),         // 18: twinstep.ledger.Discard
+	(*RevokeTokens)(nil),    // 19: twinstep.ledger.RevokeTokens
+	(*EndTokens)(nil),       // 20: twinstep.ledger.EndTokens
+	(*Readmit)(nil),         // 21: twinstep.ledger.Readmit
+	(*TakeAction)(nil),      // 22: twinstep.ledger.TakeAction
+	(*SetOwner)(nil),        // 23: twinstep.ledger.SetOwner
+	(*SetInvited)(nil),      // 24: twinstep.ledger.SetInvited
+	(*Enrol)(nil),           // 25: twinstep.ledger.Enrol
+	(*Volunteer)(nil),       // 26: twinstep.ledger.Volunteer
+	(*Arrive)(nil),          // 27: twinstep.ledger.Arrive
+	(*Remove)(nil),          // 28: twinstep.ledger.Remove
+	(*Tested)(nil),          // 29: twinstep.ledger.Tested
+	(*Commit)(nil),          // 30: twinstep.ledger.Commit
+	(*Answered)(nil),        // 31: twinstep.ledger.Answered
+	(*AddHint)(nil),         // 32: twinstep.ledger.AddHint
+	(*Grant)(nil),           // 33: twinstep.ledger.Grant
+	(*Tick)(nil),            // 34: twinstep.ledger.Tick
+	(*HoldDraws)(nil),       // 35: twinstep.ledger.HoldDraws
+	(*Deal)(nil),            // 36: twinstep.ledger.Deal
+	(*DrawFor)(nil),         // 37: twinstep.ledger.DrawFor
+	(*Miss)(nil),            // 38: twinstep.ledger.Miss
+	(*Hasten)(nil),          // 39: twinstep.ledger.Hasten
+	(*FreeTrace)(nil),       // 40: twinstep.ledger.FreeTrace
+	(*Close)(nil),           // 41: twinstep.ledger.Close
+	(*Open)(nil),            // 42: twinstep.ledger.Open
+	(*Silence)(nil),         // 43: twinstep.ledger.Silence
+	(*RecallMore)(nil),      // 44: twinstep.ledger.RecallMore
+	(*Fade)(nil),            // 45: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 46: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 47: twinstep.ledger.Counters
+	(*Statements)(nil),      // 48: twinstep.ledger.Statements
+	(*BlobUse)(nil),         // 49: twinstep.ledger.BlobUse
+	(*Clearing)(nil),        // 50: twinstep.ledger.Clearing
+	(*Versions)(nil),        // 51: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 52: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 53: twinstep.v1.Token
+	(*v1.Program)(nil),      // 54: twinstep.v1.Program
+	(*Batch)(nil),           // 55: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 56: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 57: twinstep.v1.Mount
+	(*LegPlan)(nil),         // 58: twinstep.ledger.LegPlan
+	(v1.Action)(0),          // 59: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 60: twinstep.v1.Finding
+	(*v1.Hint)(nil),         // 61: twinstep.v1.Hint
+	(*v1.Prefix)(nil),       // 62: twinstep.v1.Prefix
+	(*Backlog)(nil),         // 63: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Proposal.call:type_name -> twinstep.ledger.Call
-	49, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	52, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	4,  // 3: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	6,  // 4: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	7,  // 5: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
 	10, // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
 	8,  // 7: twinstep.ledger.Command.close_accounts:type_name -> twinstep.ledger.CloseAccounts
-	50, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
-	17, // 9: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
-	18, // 10: twinstep.ledger.Command.end_tokens:type_name -> twinstep.ledger.EndTokens
-	19, // 11: twinstep.ledger.Command.readmit:type_name -> twinstep.ledger.Readmit
-	20, // 12: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
-	21, // 13: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
-	22, // 14: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
+	53, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	19, // 9: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
+	20, // 10: twinstep.ledger.Command.end_tokens:type_name -> twinstep.ledger.EndTokens
+	21, // 11: twinstep.ledger.Command.readmit:type_name -> twinstep.ledger.Readmit
+	22, // 12: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
+	23, // 13: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
+	24, // 14: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
 	11, // 15: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
 	12, // 16: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
 	13, // 17: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	51, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
-	26, // 19: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
-	23, // 20: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	24, // 21: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
-	25, // 22: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
-	27, // 23: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	28, // 24: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	29, // 25: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	30, // 26: twinstep.ledger.Command.add_hint:type_name -> twinstep.ledger.AddHint
+	54, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	28, // 19: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
+	25, // 20: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	26, // 21: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
+	27, // 22: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
+	29, // 23: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	30, // 24: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	31, // 25: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	32, // 26: twinstep.ledger.Command.add_hint:type_name -> twinstep.ledger.AddHint
 	14, // 27: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
-	31, // 28: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	39, // 29: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
-	40, // 30: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
-	41, // 31: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	16, // 32: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	15, // 33: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	44, // 34: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	43, // 35: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	42, // 36: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
-	32, // 37: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
-	33, // 38: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
-	34, // 39: twinstep.ledger.Command.deal:type_name -> twinstep.ledger.Deal
-	36, // 40: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
-	37, // 41: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
-	9,  // 42: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
-	38, // 43: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
-	52, // 44: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	5,  // 45: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	53, // 46: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	54, // 47: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	55, // 48: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
-	56, // 49: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	57, // 50: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	58, // 51: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
-	35, // 52: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	35, // 53: twinstep.ledger.Deal.jobs:type_name -> twinstep.ledger.DrawFor
-	0,  // 54: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
-	59, // 55: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
-	60, // 56: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	46, // 57: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
-	51, // 58: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	15, // 28: twinstep.ledger.Command.clear:type_name -> twinstep.ledger.Clear
+	16, // 29: twinstep.ledger.Command.stored:type_name -> twinstep.ledger.Stored
+	33, // 30: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	41, // 31: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
+	42, // 32: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
+	43, // 33: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	18, // 34: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	17, // 35: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
+	46, // 36: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	45, // 37: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	44, // 38: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
+	34, // 39: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
+	35, // 40: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
+	36, // 41: twinstep.ledger.Command.deal:type_name -> twinstep.ledger.Deal
+	38, // 42: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
+	39, // 43: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
+	9,  // 44: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
+	40, // 45: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
+	55, // 46: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	5,  // 47: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	56, // 48: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	57, // 49: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	58, // 50: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
+	59, // 51: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	60, // 52: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	61, // 53: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
+	37, // 54: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	37, // 55: twinstep.ledger.Deal.jobs:type_name -> twinstep.ledger.DrawFor
+	0,  // 56: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
+	62, // 57: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
+	63, // 58: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	48, // 59: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
+	54, // 60: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -4240,6 +4450,8 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Answered)(nil),
 		(*Command_AddHint)(nil),
 		(*Command_SetLost)(nil),
+		(*Command_Clear)(nil),
+		(*Command_Stored)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Close)(nil),
 		(*Command_Open)(nil),
@@ -4258,14 +4470,14 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_FreeTrace)(nil),
 	}
 	file_twinstep_ledger_commands_proto_msgTypes[9].OneofWrappers = []any{}
-	file_twinstep_ledger_commands_proto_msgTypes[20].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,7 +81,7 @@ func (g *Gate) renew(ctx context.Context, d blob.Digest, size int64) bool {
 func (g *Gate) copy(ctx context.Context, d blob.Digest, from blob.Object) error {
 	ctx, cancel := whileCopying(ctx, from.Size)
 	defer cancel()
-	return g.cluster.NewObject(ctx, d, g.cluster.EraOf(d), from.Size, func(key string) error {
+	return g.cluster.NewObject(ctx, d, g.cluster.EraToStore(d), from.Size, func(key string) error {
 		if !g.hashes(from.Size) {
 			return g.bucket.Copy(ctx, from, key)
 		}

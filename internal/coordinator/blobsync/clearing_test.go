@@ -1,0 +1,80 @@
+package blobsync
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A lateBucket carries out its deletions only when the test says so.
+type lateBucket struct {
+	*slowBucket
+	deleted []string
+}
+
+func (b *lateBucket) Delete(_ context.Context, key string) error {
+	b.deleted = append(b.deleted, key)
+	return nil
+}
+
+func (*sharedLedger) History() string { return "h" }
+
+func (*sharedLedger) Sync(context.Context) error { return nil }
+
+// The sweeper takes every copy for old, as if its clock were fast or the proposer had been frozen. Its deletions arrive last of all.
+func TestNoOrderOfASweepAndAnEntryLosesANamedBlob(t *testing.T) {
+	// The letters: spread the blob, name it, release it, and sweep, on another node or on the same.
+	for _, inBucket := range []bool{true, false} {
+		for _, order := range []string{"snrwsn", "snrswn", "snsrwn", "ssnrwn", "sWn", "sWsn", "snrwsWn", "snrwsnsrwn"} {
+			check := func(err error) {
+				if t.Helper(); err != nil {
+					t.Fatal(order, err)
+				}
+			}
+			bucket := &lateBucket{slowBucket: &slowBucket{slow: "none", objects: map[string]blob.Object{}, data: map[string][]byte{}}}
+			l := &sharedLedger{table: ledgertest.NewTable(check)}
+			d, other := newSyncer(t, "a:1"), newSyncer(t, "b:1")
+			for _, node := range []*Syncer{d, other} {
+				if node.ledger, node.inBucket = l, inBucket; inBucket {
+					node.cluster.UseBucket(bucket)
+					node.cluster.EraOf = node.eraOf
+				}
+			}
+			input, _ := newBlob(1)
+			play := func(steps string) {
+				for _, step := range steps {
+					switch step {
+					case 's':
+						check(d.Write(newBlob(1)))
+						check(d.Spread(t.Context(), input))
+					case 'n':
+						stage := &ledgerpb.Stage{Batch: &ledgerpb.Batch{Name: "b", Jobs: 2}, Jobs: []*ledgerpb.StagedJob{{Name: "a", Spec: &pb.Spec{Input: input}}}}
+						l.table.Do(&ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: stage}})
+					case 'r':
+						l.table.Do(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: l.table.Batches()[0].Id}}})
+					default:
+						node := map[rune]*Syncer{'w': other, 'W': d}[step]
+						if check(node.cluster.Sweep(t.Context(), node.keeps, time.Now().Add(time.Hour))); inBucket {
+							check(node.cluster.SweepBucket(t.Context(), node.keeps, time.Now().Add(time.Hour)))
+						}
+					}
+				}
+			}
+			if play(order); !d.Names(content.Digest(input)) {
+				play("sn") // the entry was refused, so its caller tries again
+			}
+			for _, key := range bucket.deleted {
+				delete(bucket.objects, key)
+			}
+			if named, kept := d.Names(content.Digest(input)), len(bucket.objects) > 0 || !inBucket && d.store.Has(content.Digest(input)); !named || !kept {
+				t.Errorf("%s, with a bucket: %v; the blob is named: %v, and kept: %v", order, inBucket, named, kept)
+			}
+		}
+	}
+}
