@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"os"
@@ -67,7 +68,7 @@ func TestAnInputThatTheNodeLostIsUploadedAgain(t *testing.T) {
 	n := nodes[0]
 	n.refuse = func(context.Context) error {
 		if n.calls.Load() == 1 {
-			return n.store.Sweep(func(blob.Digest) bool { return false }, time.Now().Add(time.Hour))
+			return blob.NewCluster(n.store, nil, nil, slog.New(slog.DiscardHandler)).Sweep(context.Background(), func(blob.Digest) bool { return false }, time.Now().Add(time.Hour))
 		}
 		return nil
 	}

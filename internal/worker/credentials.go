@@ -21,6 +21,7 @@ import (
 
 // credentials are a worker's key and, once it has enrolled, its certificate.
 type credentials struct {
+	wasSaved   bool // by a worker, though perhaps for another enrolment
 	path, name string
 	// enrolment tells one token and name from another: a certificate from
 	// before either changed would speak for the wrong owner, name or cluster.
@@ -41,6 +42,7 @@ const (
 func loadCredentials(cfg Config) *credentials {
 	c := &credentials{path: filepath.Join(cfg.Dir, "identity.pem"), own: loadOwnToken(cfg)}
 	data, _ := os.ReadFile(c.path)
+	c.wasSaved = bytes.Contains(data, []byte(enrolmentHeader))
 	pair, _ := tls.X509KeyPair(data, data)
 	var saved bool
 	if c.key, saved = pair.PrivateKey.(ed25519.PrivateKey); !saved {

@@ -17,7 +17,7 @@ import (
 // path of a binary of the cluster's version, which the follower has just checked.
 func FetchRelease(ctx context.Context, cfg Config, f release.Follower) (path string, err error) {
 	cfg.setDefaults()
-	unlock, err := lockDir(cfg)
+	unlock, err := claimDir(cfg)
 	if err != nil {
 		return "", err
 	}

@@ -111,7 +111,6 @@ func (k *keeper) inherit(ctx context.Context, sections int) (*pb.Content, int) {
 	}
 	prefix := trace.Origin(task).Cut(b.sections)
 	k.w.cfg.Log.Info("going on from another machine's checkpoint", "attempt", task.Attempt, "step", prefix.LastState(task.Spec))
-	k.estate.latest = k.estate.path(prefix) // nothing has been added yet, so nothing else has the estate
 	k.setInherited(b.ran)
 	return k.disk.adopt(f), b.sections
 }

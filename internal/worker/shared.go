@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -14,6 +15,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,9 +29,10 @@ import (
 
 // The machines of an interchangeable owner share a folder. Each run leaves snapshots there, and its heir goes on from one.
 //
-//	twinstep-JOB/PREFIX    the microseconds that the run had taken (8 bytes), and the snapshot
+//	twinstep-JOB/PREFIX.ATTEMPT    the microseconds that the run had taken (8 bytes), and the snapshot
 //
-// Both names are digests. Nothing in the folder is trusted: the heir's run checks a snapshot against the prefix that
+// JOB and PREFIX are digests. Two batches may have the same job, so a run removes only its own files, and those of the attempt that it inherits.
+// Nothing in the folder is trusted: the heir's run checks a snapshot against the prefix that
 // the cluster has logged. The folder may also be full, gone or hung, so no run waits for it for long.
 
 const (
@@ -62,7 +66,29 @@ func (w *worker) estateOf(task *pb.Task) *estate {
 }
 
 func (e *estate) path(p trace.Prefix) string {
-	return filepath.Join(e.dir, hex.EncodeToString(p.Digest()))
+	return filepath.Join(e.dir, fmt.Sprintf("%x.%d", p.Digest(), e.task.Attempt))
+}
+
+// find returns the path of a snapshot, whichever attempt has left it.
+func (e *estate) find(entries []fs.DirEntry, p trace.Prefix) string {
+	digest, found := hex.EncodeToString(p.Digest()), ""
+	for _, entry := range entries {
+		if name := entry.Name(); found == "" && strings.HasPrefix(name, digest) || name == fmt.Sprint(digest, ".", e.task.Inherits.GetAttempt()) {
+			found = filepath.Join(e.dir, name)
+		}
+	}
+	return cmp.Or(found, e.path(p))
+}
+
+// removeOwn removes the files of this run and of the one before it, but for some.
+func (e *estate) removeOwn(spared ...string) {
+	entries, _ := os.ReadDir(e.dir)
+	for _, entry := range entries {
+		path, by := filepath.Join(e.dir, entry.Name()), filepath.Ext(entry.Name())
+		if (by == fmt.Sprint(".", e.task.Attempt) || by == fmt.Sprint(".", e.task.Inherits.GetAttempt())) && !slices.Contains(spared, path) {
+			os.Remove(path)
+		}
+	}
 }
 
 // add copies a snapshot in. It spares the one before, since the machine may be lost before the leader has this prefix.
@@ -75,7 +101,7 @@ func (e *estate) add(p trace.Prefix, ran time.Duration, snapshot io.ReaderAt) er
 	if err := os.Mkdir(e.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	f, err := os.CreateTemp(e.dir, "part-")
+	f, err := os.CreateTemp(e.dir, fmt.Sprint("part-*.", e.task.Attempt))
 	if err != nil {
 		return err
 	}
@@ -93,12 +119,7 @@ func (e *estate) add(p trace.Prefix, ran time.Duration, snapshot io.ReaderAt) er
 	if err != nil {
 		return err
 	}
-	entries, _ := os.ReadDir(e.dir)
-	for _, entry := range entries {
-		if path := filepath.Join(e.dir, entry.Name()); path != e.path(p) && path != e.latest {
-			os.Remove(path)
-		}
-	}
+	e.removeOwn(e.path(p), e.latest)
 	e.previous, e.latest = e.latest, e.path(p)
 	return nil
 }
@@ -119,7 +140,8 @@ func (e *estate) remove() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.over = true
-	os.RemoveAll(e.dir)
+	e.removeOwn()
+	os.Remove(e.dir)
 }
 
 // removeUnlessClaimed is for a run that was called off. It leaves the estate to an heir that has added to it.
@@ -160,9 +182,10 @@ func (e *estate) take(ctx context.Context, sections int, into io.Writer) (beques
 }
 
 func (e *estate) copyOut(sections int, into io.Writer, moved notify.Notifier) (bequest, error) {
+	entries, _ := os.ReadDir(e.dir)
 	for ; sections > 0; sections-- {
 		p := trace.Origin(e.task).Cut(sections)
-		f, err := os.Open(e.path(p))
+		f, err := os.Open(e.find(entries, p))
 		if moved.Notify(); errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
@@ -178,6 +201,9 @@ func (e *estate) copyOut(sections int, into io.Writer, moved notify.Notifier) (b
 		if err != io.EOF {
 			return bequest{}, err
 		}
+		e.mu.Lock()
+		e.latest = cmp.Or(e.latest, f.Name())
+		e.mu.Unlock()
 		return bequest{sections, time.Duration(min(us, longestRunUs)) * time.Microsecond}, nil
 	}
 	return bequest{}, errors.New("the shared folder has none")
@@ -188,13 +214,14 @@ func (w *worker) sweepShared() {
 	for going := true; going; going = notify.Sleep(w.ctx, time.Hour) {
 		// Every machine of a large fleet does this, so each looks at only a sample.
 		const sample = 256
+		now, _ := dateIn(w.cfg.SharedDir)
 		entries, _ := os.ReadDir(w.cfg.SharedDir)
 		rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 		for _, entry := range entries[:min(len(entries), sample)] {
 			if !estateName.MatchString(entry.Name()) {
 				continue
 			}
-			if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) >= orphanAge {
+			if info, err := entry.Info(); err == nil && now.Sub(info.ModTime()) >= orphanAge {
 				os.RemoveAll(filepath.Join(w.cfg.SharedDir, entry.Name()))
 			}
 		}
@@ -203,9 +230,19 @@ func (w *worker) sweepShared() {
 
 // CheckShared returns an error unless a worker can write to this shared folder.
 func CheckShared(dir string) error {
+	_, err := dateIn(dir)
+	return err
+}
+
+// dateIn returns the date that a folder's file system gives to a new entry, or zero. This machine's clock may be days from that.
+func dateIn(dir string) (time.Time, error) {
 	probe, err := os.MkdirTemp(dir, "probe-")
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
-	return os.Remove(probe)
+	info, err := os.Stat(probe)
+	if err = errors.Join(err, os.Remove(probe)); err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
 }

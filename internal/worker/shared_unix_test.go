@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -61,7 +62,7 @@ func TestOnlySnapshotsThatNobodyHasClaimedAreRemoved(t *testing.T) {
 	shared := t.TempDir()
 	calledOff, claimed, orphan := newEstate(t, shared, 1000, 1, 2), newEstate(t, shared, 2000, 1, 2), newEstate(t, shared, 3000, 1)
 	heirs, owners := newEstate(t, shared, 2000, 3).latest, filepath.Join(shared, "twinstep-notes")
-	old := time.Now().Add(-orphanAge)
+	old := time.Now().Add(-orphanAge - time.Second)
 	if err := errors.Join(os.Mkdir(owners, 0o700), os.Chtimes(owners, old, old), os.Chtimes(orphan.dir, old, old)); err != nil {
 		t.Fatal(err)
 	}
@@ -84,5 +85,34 @@ func TestOnlyThoseWhoMayWriteToTheSharedFolderCanReadASnapshot(t *testing.T) {
 		if info, err := os.Stat(newEstate(t, shared, 1000, 1).latest); err != nil || info.Mode() != want {
 			t.Errorf("in a folder of mode %v it is %v: %v", mode, info, err)
 		}
+	}
+}
+
+func TestAFastClockRemovesNoOtherMachinesSnapshots(t *testing.T) {
+	shared, now := t.TempDir(), time.Now()
+	e := newEstate(t, shared, 1000, 1)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(now.Round(0).Add(2 * orphanAge)))
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		(&worker{cfg: Config{SharedDir: shared}, ctx: ctx}).sweepShared()
+	})
+	if _, err := os.Stat(e.latest); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARunLeavesTheSnapshotsOfTheSameJobInAnotherBatch(t *testing.T) {
+	shared := t.TempDir()
+	other, e := newEstate(t, shared, 1000, 1), newEstate(t, shared, 1000)
+	e.task.Attempt, e.task.Inherits.Attempt = 8, 7
+	for n := range 3 {
+		if err := e.add(fiveSections.Cut(n+1), 0, strings.NewReader("")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	e.remove()
+	if left, _ := filepath.Glob(filepath.Join(e.dir, "*")); len(left) != 1 || left[0] != other.latest {
+		t.Error("left:", left)
 	}
 }

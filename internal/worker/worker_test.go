@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -172,7 +173,7 @@ func TestALargeInputIsDownloadedOnceAndAgainIfItRots(t *testing.T) {
 	publish()
 	c.commit(task)
 
-	c.blobs[0].Sweep(func(blob.Digest) bool { return false }, time.Now().Add(time.Hour))
+	blob.NewCluster(c.blobs[0], nil, nil, slog.New(slog.DiscardHandler)).Sweep(context.Background(), func(blob.Digest) bool { return false }, time.Now().Add(time.Hour))
 	c.commit(&pb.Task{Attempt: 2, Spec: task.Spec})
 
 	publish()
@@ -197,7 +198,7 @@ func TestInputFilesAreDownloadedOnceAndAgainIfTheyRotWhileTheWorkerIsDown(t *tes
 	publish()
 	stop, _ := c.start(cfg)
 	c.commit(task)
-	c.blobs[0].Sweep(func(blob.Digest) bool { return false }, time.Now().Add(time.Hour))
+	blob.NewCluster(c.blobs[0], nil, nil, slog.New(slog.DiscardHandler)).Sweep(context.Background(), func(blob.Digest) bool { return false }, time.Now().Add(time.Hour))
 	c.commit(&pb.Task{Attempt: 2, Spec: task.Spec})
 
 	stop()

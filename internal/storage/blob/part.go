@@ -44,7 +44,7 @@ func (s *Store) findParts() {
 	entries, _ := os.ReadDir(filepath.Join(s.dir, partsDir))
 	for _, entry := range entries {
 		if !s.findPart(entry.Name()) {
-			os.RemoveAll(filepath.Join(s.dir, partsDir, entry.Name()))
+			removeLeftover(filepath.Join(s.dir, partsDir), entry)
 		}
 	}
 }

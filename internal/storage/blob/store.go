@@ -25,6 +25,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -93,8 +94,9 @@ func Open(dir string) (*Store, error) {
 	s.room.init(dir)
 	s.healthy, s.fail = context.WithCancelCause(context.Background())
 	drafts := filepath.Join(dir, draftsDir)
-	if err := os.RemoveAll(drafts); err != nil {
-		return nil, diskError(err)
+	entries, _ := os.ReadDir(drafts)
+	for _, entry := range entries {
+		removeLeftover(drafts, entry)
 	}
 	if err := os.MkdirAll(drafts, 0o700); err != nil {
 		return nil, diskError(err)
@@ -104,6 +106,16 @@ func Open(dir string) (*Store, error) {
 	}
 	s.findParts()
 	return s, nil
+}
+
+// leftoverName matches the names of drafts, of a spool's packs, and of parts.
+var leftoverName = regexp.MustCompile(`^((\.pack-)?\d+|of-[0-9a-f]{64}-.*)$`)
+
+// removeLeftover deletes a file that an earlier process has left. Anything else may be the operator's own.
+func removeLeftover(dir string, entry fs.DirEntry) {
+	if entry.Type().IsRegular() && leftoverName.MatchString(entry.Name()) {
+		os.Remove(filepath.Join(dir, entry.Name())) // or the next start will
+	}
 }
 
 // List returns the pieces of a blob, or nil if they are not known here.

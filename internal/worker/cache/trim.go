@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,6 +14,8 @@ import (
 )
 
 const maxSpareFiles = 1024
+
+var ownName = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 // Needs is what the worker has a use for just now.
 type Needs struct {
@@ -50,7 +53,7 @@ func (ca *Cache) trim(keepSome bool) {
 	var allBytes, keptBytes int64
 	for _, entry := range entries {
 		info, err := entry.Info()
-		if err != nil || info.IsDir() {
+		if err != nil || info.IsDir() || !ownName.MatchString(strings.TrimSuffix(entry.Name(), partSuffix)) {
 			continue
 		}
 		if allBytes += info.Size(); !needed[filepath.Join(ca.cfg.Dir, strings.TrimSuffix(entry.Name(), partSuffix))] {

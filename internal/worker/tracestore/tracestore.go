@@ -12,6 +12,7 @@ package tracestore
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"sync"
 	"time"
@@ -70,8 +71,10 @@ type Trace struct {
 	traceFileBytes int64
 }
 
+var ownName = regexp.MustCompile(`^(\d+(\` + bookmarkSuffix + `|\` + snapshotSuffix + `)?|(` + temporaryPrefix + `|\.pack-)\d+)$`)
+
 // Open returns the trace store in dir and the traces on it, some of which may have
-// been freed. It deletes whatever else is there. A directory that cannot be read
+// been freed. It deletes its other files. A directory that cannot be read
 // is as good as empty: if it cannot be written either, runs will say so.
 func Open(dir string) (*Store, []*Trace) {
 	s := &Store{dir: dir, unlink: os.Remove}
@@ -95,9 +98,9 @@ func Open(dir string) (*Store, []*Trace) {
 		}
 	}
 	for _, entry := range entries {
-		if !wanted[entry.Name()] {
+		if !wanted[entry.Name()] && entry.Type().IsRegular() && ownName.MatchString(entry.Name()) {
 			s.Unreadable++
-			os.RemoveAll(filepath.Join(dir, entry.Name()))
+			os.Remove(filepath.Join(dir, entry.Name()))
 		}
 	}
 	return s, traces

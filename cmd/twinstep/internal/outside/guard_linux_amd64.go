@@ -24,7 +24,8 @@ import (
 type guard struct {
 	folders []string
 	// made are the paths at the top of those two that did not exist when the job first used them.
-	made *sync.Map
+	made   *sync.Map
+	litter *litter
 	// hasMPI is for the third thing that it refuses. See network_linux_amd64.go.
 	hasMPI bool
 }
@@ -154,7 +155,7 @@ func watch(calls []watched) (listener int, err error) {
 // startGuard guards the calling thread, which must be locked, and whatever it starts. Once ended is closed, the watched calls all fail,
 // and tidy removes what they have made in /tmp and /dev/shm.
 func startGuard(writable []string, hasMPI bool, ended <-chan struct{}) (tidy func(), err error) {
-	g := guard{made: new(sync.Map), hasMPI: hasMPI}
+	g := guard{made: new(sync.Map), litter: &litter{paths: map[string]bool{}}, hasMPI: hasMPI}
 	for _, path := range writable {
 		if real, err := filepath.EvalSymlinks(path); err == nil && !home.IsScratchTop(path) {
 			g.folders = append(g.folders, real)
@@ -164,11 +165,7 @@ func startGuard(writable []string, hasMPI bool, ended <-chan struct{}) (tidy fun
 	if err == nil {
 		go g.serve(listener, ended)
 	}
-	return func() {
-		for path := range g.made.Range {
-			os.RemoveAll(path.(string))
-		}
-	}, err
+	return g.litter.remove, err
 }
 
 func (g guard) serve(listener int, ended <-chan struct{}) {
@@ -206,6 +203,7 @@ func (g guard) allows(held heldCall) bool {
 		return held.args[c.peer-1] == 0 || g.mayReach(held, c.peer)
 	}
 	follows := c.follows && (c.atFlags == 0 || held.args[c.atFlags-1]&unix.AT_SYMLINK_NOFOLLOW == 0)
+	var paths []string
 	for n, target := range c.targets {
 		path, isDescriptor, err := held.path(target[0], target[1])
 		if err != nil {
@@ -216,7 +214,7 @@ func (g guard) allows(held heldCall) bool {
 			dir, _ := whereIs(path[:strings.LastIndex(strings.TrimRight(path, "/"), "/")+1], true)
 			real = filepath.Join(dir, filepath.Base(path))
 		}
-		if slices.ContainsFunc(g.folders, func(folder string) bool { return home.Within(folder, real) }) {
+		if paths = append(paths, real); g.inFolders(real) {
 			continue
 		}
 		top, isShared := atScratchTop(real)
@@ -233,7 +231,12 @@ func (g guard) allows(held heldCall) bool {
 			return false
 		}
 	}
+	g.note(c, held, paths[0], paths[len(paths)-1])
 	return true
+}
+
+func (g guard) inFolders(path string) bool {
+	return slices.ContainsFunc(g.folders, func(folder string) bool { return home.Within(folder, path) })
 }
 
 // atScratchTop returns the name at the top of /tmp or /dev/shm below which a path lies. A link or a mount may give those other paths.

@@ -79,3 +79,35 @@ func TestTheRunOutsideSignalsOnlyItsOwnProcesses(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOnlyWhatTheRunOutsideHasMadeIsRemovedAfterIt(t *testing.T) {
+	useSystemPrograms(t)
+	shared, err := os.MkdirTemp(sharedMemory, "twinstep-test-")
+	if err := errors.Join(err, os.Remove(shared), CannotConfine()); err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(shared)
+	const script = `set -e; mkdir -p $0/a/b $0/both own/deep; touch $0/a/b/f $0/both/f $0/reused own/deep/f; ln -s f $0/link
+		mv $0/a $0/moved; mv own $0/; rm $0/reused; rmdir $0/moved 2>/dev/null || echo; read go`
+	cmd, own := exec.Command("sh", "-c", script, shared), t.TempDir()
+	goOn, _ := cmd.StdinPipe()
+	waits, _ := cmd.StdoutPipe()
+	go func() {
+		waits.Read(make([]byte, 1))
+		os.WriteFile(shared+"/both/hers", nil, 0o600)
+		os.WriteFile(shared+"/reused", nil, 0o600)
+		goOn.Write([]byte("\n"))
+	}()
+	cmd.Dir = own
+	if err := (Job{}).runConfined(cmd, []string{own, sharedMemory}); err != nil {
+		t.Fatal(err)
+	}
+	var left string
+	filepath.WalkDir(shared, func(path string, _ os.DirEntry, _ error) error {
+		left += strings.TrimPrefix(path, shared) + " "
+		return nil
+	})
+	if left != " /both /both/hers /reused " {
+		t.Errorf("left: %q", left)
+	}
+}

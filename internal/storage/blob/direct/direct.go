@@ -83,7 +83,7 @@ func (g *Gate) Run(ctx context.Context) {
 			if gap = probeGap; g.probe(ctx) != nil { // that the bucket is down is reported elsewhere
 				gap = bucketTimeout
 			} else if g.Abilities().Writes {
-				g.sweep(ctx, time.Now())
+				g.sweep(ctx, incomingAge)
 			}
 		}
 	})
@@ -94,8 +94,8 @@ func (g *Gate) Run(ctx context.Context) {
 	}
 }
 
-func (g *Gate) sweep(ctx context.Context, now time.Time) {
-	if err := g.bucket.SweepIncoming(ctx, now.Add(-incomingAge)); err != nil && ctx.Err() == nil {
+func (g *Gate) sweep(ctx context.Context, age time.Duration) {
+	if err := g.bucket.SweepIncoming(ctx, age); err != nil && ctx.Err() == nil {
 		g.log.Warn("cannot clear old uploads from the bucket", "error", err)
 	}
 }

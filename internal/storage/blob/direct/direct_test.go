@@ -207,7 +207,7 @@ func TestWhatIsSentInVainIsDeletedAndNothingElse(t *testing.T) {
 		r.sendFirstPart("worker", newSample(twoParts))
 		r.intercept.Store(nil)
 		r.tend(t.Context(), time.Now())
-		if r.sweep(t.Context(), time.Now()); r.count(s3.Incoming) != 2 {
+		if r.sweep(t.Context(), incomingAge); r.count(s3.Incoming) != 2 {
 			t.Fatalf("%d of 2 young uploads are left", r.count(s3.Incoming))
 		}
 	}
@@ -217,7 +217,7 @@ func TestWhatIsSentInVainIsDeletedAndNothingElse(t *testing.T) {
 	}
 	litter()
 	r.start()
-	if r.sweep(t.Context(), time.Now().Add(incomingAge+time.Minute)); r.count(s3.Incoming) > 0 {
+	if r.sweep(t.Context(), -time.Minute); r.count(s3.Incoming) > 0 {
 		t.Error("a restart has left uploads for good")
 	}
 	check(t, r.caller("lab", "").fetch(kept))

@@ -409,3 +409,15 @@ func TestABlobIsLostIfItsObjectIsRefusedButNotIfEveryObjectIs(t *testing.T) {
 		t.Errorf("the bucket has %v", keys)
 	}
 }
+
+func TestANodeWhoseClockIsDaysAheadSweepsNoYoungUpload(t *testing.T) {
+	s := newServer(t)
+	n := s.node("a")
+	s.ageMin.Store(3 * 24 * 60)
+	_, err := n.bucket.Begin(t.Context(), s3.Incoming+"unfinished")
+	check(t, err)
+	check(t, n.bucket.Put(t.Context(), s3.Incoming+"young", 1, strings.NewReader(".")))
+	if check(t, n.bucket.SweepIncoming(t.Context(), time.Hour)); len(n.keys()) != 1 {
+		t.Error("the bucket holds", n.keys())
+	}
+}

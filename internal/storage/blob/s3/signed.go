@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -149,8 +150,26 @@ func (b *Bucket) Purge(ctx context.Context, key string) error {
 	return b.purge(ctx, key, func(o minio.ObjectInfo) bool { return o.Key == b.prefix+key })
 }
 
-// SweepIncoming frees the incoming objects and uploads from before a time.
-func (b *Bucket) SweepIncoming(ctx context.Context, before time.Time) error {
+// now returns the date that the store gives to a new object. This node's clock may be days from that.
+func (b *Bucket) now(ctx context.Context) (time.Time, error) {
+	key := Incoming + "probe." + rand.Text()
+	if err := b.Put(ctx, key, 1, strings.NewReader(".")); err != nil {
+		return time.Time{}, err
+	}
+	defer b.Purge(ctx, key) // or a later sweep will
+	for o, err := range b.List(ctx, key) {
+		return o.Stored, err
+	}
+	return time.Time{}, ErrGone
+}
+
+// SweepIncoming frees the incoming objects and uploads that have reached an age, by the store's own clock.
+func (b *Bucket) SweepIncoming(ctx context.Context, age time.Duration) error {
+	now, err := b.now(ctx)
+	if err != nil {
+		return err
+	}
+	before := now.Add(-age)
 	for u, err := range b.Unfinished(ctx, "") { // the nodes' own too, which a crash has left
 		if err == nil && u.Began.Before(before) && !u.Began.IsZero() {
 			err = b.Abort(ctx, u)
