@@ -10,8 +10,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -157,8 +155,8 @@ func (s *submission) add(job Job) error {
 	if index == batchfile.MaxJobs {
 		return fmt.Errorf("a batch holds at most %d jobs: split it into several", batchfile.MaxJobs)
 	}
-	if why := cmp.Or(secret.In("", job.Input), secret.In("", []byte(strings.Join(slices.Concat(job.Args, job.Variables), " ")))); why != "" {
-		return fmt.Errorf("what the job is given %s, and every worker could read it", why)
+	if err := secret.RefuseWords(job.Args, job.Variables, job.Input); err != nil {
+		return err
 	}
 	input, err := s.input(job)
 	if err != nil {
@@ -211,7 +209,7 @@ func (s *submission) input(job Job) (*pb.Content, error) {
 		return nil, err
 	}
 	defer file.Close()
-	if err := secret.Refuse(job.InputFile, io.NewSectionReader(file, 0, math.MaxInt64)); err != nil {
+	if err := cmp.Or(secret.RefusePath(job.InputFile), secret.Refuse(job.InputFile, io.NewSectionReader(file, 0, math.MaxInt64))); err != nil {
 		return nil, err
 	}
 	head, err := io.ReadAll(io.LimitReader(file, content.MaxInlineBytes+1))

@@ -4,7 +4,6 @@ package secret
 import (
 	"bytes"
 	"debug/elf"
-	"fmt"
 	"io"
 	"path"
 	"path/filepath"
@@ -30,6 +29,7 @@ var secretTexts = []struct{ what, start, rest string }{
 	{"a private key", "PRIVATE KEY-----", `(\s|\\[rn])+([\w-]+: .*\s+)*[A-Za-z0-9+/]{40}`},
 	{"a private key", "PRIVATE KEY BLOCK-----", `(\s|\\[rn])+([\w-]+: .*\s+)*[A-Za-z0-9+/]{40}`},
 	{"a private key", "AGE-SECRET-KEY-1", `[A-Z0-9]{58}`},
+	{"a private key", "PRIVATE+KEY+", `[^+\s]+\+[0-9a-f]{8}\+[A-Za-z0-9+/]{40}`}, // as `release key` writes
 	{"an AWS key", "aws_secret_access_key", `["']?\s*[=:]\s*["']?[A-Za-z0-9+/]{40}`},
 	{"an AWS key", "AWS_SECRET_ACCESS_KEY", `["']?\s*[=:]\s*["']?[A-Za-z0-9+/]{40}`},
 	{"a GitHub token", "ghp_", `[A-Za-z0-9]{36}`},
@@ -67,15 +67,6 @@ func InAll(contents io.Reader) (why string, err error) {
 	return why, err
 }
 
-// Refuse returns an error if the contents of what is named must not be sent.
-func Refuse(name string, contents io.Reader) error {
-	why, err := InAll(contents)
-	if why != "" {
-		return fmt.Errorf("%s %s, and every worker could read it", name, why)
-	}
-	return err
-}
-
 func secretText(data []byte, isCode bool) string {
 	texts := secretTexts
 	if isCode {
@@ -95,13 +86,23 @@ func secretText(data []byte, isCode bool) string {
 	return ""
 }
 
+var (
+	// Some words are parts of harmless ones, such as TOKENIZER and SECRETION.
+	secretName       = regexp.MustCompile(`PASSW(OR)?D|PASSPHRASE|CREDENTIAL|(API|ACCESS|PRIVATE|SECRET)_?KEY|(TOKEN|SECRETS?)($|_)|^(MYSQL_PWD|SSHPASS)$`)
+	addressWithLogin = regexp.MustCompile(`://[^/\s:@]*:[^/\s@]+@`)
+)
+
 // Variable says why a variable, as NAME=VALUE, must not be sent, or returns "".
 func Variable(variable string) string {
-	name, _, _ := strings.Cut(variable, "=")
-	if regexp.MustCompile(`(^|_)(TOKEN|SECRET|PASSWORD|PASSWD|CREDENTIALS|API_?KEY|ACCESS_KEY|PRIVATE_KEY)($|_)`).MatchString(strings.ToUpper(name)) {
+	if name, _, _ := strings.Cut(variable, "="); secretName.MatchString(strings.ToUpper(name)) {
 		return "is named like a key or a token"
-	} else if regexp.MustCompile(`://[^/\s:@]*:[^/\s@]+@`).MatchString(variable) {
+	}
+	return inWords(variable)
+}
+
+func inWords(words string) string {
+	if addressWithLogin.MatchString(words) {
 		return "holds an address with a password"
 	}
-	return In("", []byte(variable))
+	return secretText([]byte(words), false)
 }

@@ -24,6 +24,7 @@ func TestCredentialsAreToldFromWhatOnlyMentionsThem(t *testing.T) {
 		{"/lab/parser.py", `START = b"` + header + `"` + "\n" + header + "\n" + body, true},
 		{"/lib/libgnutls.so", "\x7fELF" + header + "\n" + body, false},
 		{"/lab/model", "\x7fELF twinstep1_" + strings.Repeat("a", 120), true},
+		{"/lab/release.key", "PRIVATE+KEY+releases+0123abcd+" + body, true},
 		{"/lab/notes", "a token starts with twinstep1_", false},
 		{"/lab/settings", "aws_secret_access_key = " + body, true},
 	} {
@@ -31,7 +32,10 @@ func TestCredentialsAreToldFromWhatOnlyMentionsThem(t *testing.T) {
 			t.Errorf("%s with %.40q: %q", c.path, c.text, why)
 		}
 	}
-	for variable, secret := range map[string]bool{"HF_TOKEN=a": true, "cds_api_key=a": true, "TOKENIZERS_PARALLELISM=0": false, "A=ghp_" + strings.Repeat("a", 36): true} {
+	for variable, secret := range map[string]bool{
+		"PGPASSWORD=a": true, "CDSAPI_KEY=a": true, "AUTHTOKEN=a": true, "MYSQL_PWD=a": true, "SECRETION=1": false, "LOW_PASS=1": false,
+		"HF_TOKEN=a": true, "cds_api_key=a": true, "TOKENIZERS_PARALLELISM=0": false, "A=ghp_" + strings.Repeat("a", 36): true,
+	} {
 		if why := Variable(variable); (why != "") != secret {
 			t.Errorf("%s: %q", variable, why)
 		}

@@ -173,6 +173,9 @@ func (p *packer) addPath(name, local string) error {
 		// A pipe or a device could not be read again to upload it, or might never end.
 		return fmt.Errorf("the input %s is not a regular file", local)
 	}
+	if err := secret.RefusePath(local); err != nil {
+		return err
+	}
 	if info.Mode()&0o100 != 0 {
 		p.catalogue.SetExecutable(name)
 	}

@@ -46,6 +46,8 @@ type capturing struct {
 	kept                                 home.Keep
 	root, image                          string
 	listAll                              bool
+	// idleHides are the values of --hide that name nothing.
+	idleHides []string
 	// keptBack are the files of the root that look like secrets.
 	keptBack []string
 	// secretsOfImage are the names of its variables that look like secrets. They are withheld.
@@ -132,9 +134,6 @@ func (c *Check) Begin(command []string) ([]string, error) {
 		variables = append(variables, mpi.LauncherVariable)
 	}
 	options := home.Options{MaxBytes: maxCapturedBytes, MaxInputBytes: c.MaxInputBytes, Hidden: c.networkSettings()}
-	for _, path := range c.hidden {
-		options.Hidden = append(options.Hidden, hiddenBy(path)...)
-	}
 	if c.image != "" {
 		own, err := c.unpackImage()
 		if err != nil {
@@ -147,6 +146,9 @@ func (c *Check) Begin(command []string) ([]string, error) {
 			return nil, cli.BadInput(fmt.Errorf("--root: %w", err))
 		}
 		variables = append(variablesFor(options.Root, variables), variables...)
+	}
+	if err := c.hide(&options); err != nil {
+		return nil, cli.BadInput(fmt.Errorf("--hide: %w", err))
 	}
 	if c.Recorder, err = home.NewRecorder(command[0], labsSession(), variables, options); err != nil {
 		return nil, Refused(cli.BadInput(err))
@@ -260,12 +262,6 @@ func RealPath(path string) string {
 		return filepath.Join(dir, filepath.Base(path))
 	}
 	return path
-}
-
-// hiddenBy returns the paths that --hide withholds. A link takes its target with it, unless the command runs in that.
-func hiddenBy(path string) []string {
-	folder := hostpath.Names(".")
-	return append(slices.DeleteFunc(hostpath.Names(path), func(name string) bool { return home.Within(name, folder[len(folder)-1]) }), RealPath(path))
 }
 
 // Refused adds the cure to an error about a file that cannot be sent.

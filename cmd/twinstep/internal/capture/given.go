@@ -2,10 +2,10 @@ package capture
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -48,9 +48,11 @@ func eachFile(path string, visit func(path string, size uint64) error) error {
 // CheckJob refuses a job that would carry a secret, or a file that the lab has hidden.
 func (c *Check) CheckJob() error {
 	input, err := c.ReadInput()
-	if why := cmp.Or(secret.In("", []byte(strings.Join(c.Arguments, " "))), secret.In("", input)); why != "" {
-		err = fmt.Errorf("what the command is given %s, and every worker could read it", why)
+	var variables []string
+	if c.Recorder != nil {
+		variables = c.Recorder.Variables
 	}
+	err = cmp.Or(secret.RefuseWords(c.Arguments, variables, input), err)
 	if c.InputFile != "" {
 		err = cmp.Or(err, c.CheckNames("--input-file", c.InputFile))
 	}
@@ -61,9 +63,8 @@ func (c *Check) CheckJob() error {
 				return err
 			}
 			defer file.Close()
-			why, err := secret.InAll(file)
-			if why != "" {
-				err = fmt.Errorf("--file: %s %s, and every worker could read it", RealPath(path), why)
+			if err = secret.Refuse(RealPath(path), file); err != nil {
+				err = fmt.Errorf("--file: %w", err)
 			}
 			return cmp.Or(c.CheckNames("--file", path), err)
 		}))
@@ -76,11 +77,14 @@ func (c *Check) CheckJob() error {
 
 // CheckNames refuses a file for any name that it has on the way to it, since a link is only another name.
 func (c *capturing) CheckNames(flag, path string) error {
+	if err := secret.RefusePath(path); err != nil {
+		return fmt.Errorf("%s: %w", flag, err)
+	}
 	for _, name := range hostpath.Names(path) {
-		if why := secret.In(name, nil); why != "" {
-			return fmt.Errorf("%s: %s %s, and every worker could read it", flag, name, why)
-		} else if c.Recorder != nil && c.Recorder.Hides(name) {
+		if c.Recorder != nil && c.Recorder.Hides(name) {
 			return fmt.Errorf("%s would send %s, which --hide withholds: name the other files one by one", flag, name)
+		} else if reason := c.missedByHide(name); reason != "" {
+			return errors.New(reason)
 		}
 	}
 	return nil

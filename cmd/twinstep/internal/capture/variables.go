@@ -97,12 +97,20 @@ func (c *capturing) namedVariables() (variables []string, err error) {
 		if !utf8.ValidString(v) {
 			return nil, fmt.Errorf("--env: %q is not UTF-8, and would reach the jobs changed", name)
 		}
-		if why := secret.Variable(v); why != "" {
-			return nil, fmt.Errorf("--env: %s %s, and every worker could read it", name, why)
+		if err := secret.RefuseWords(nil, []string{v}, nil); err != nil {
+			return nil, fmt.Errorf("--env: %w", err)
 		}
 		variables = append(variables, v)
 	}
 	return variables, nil
+}
+
+// variablesOfEnv returns the values of those that --env names, without the others that travel by themselves.
+func (c *capturing) variablesOfEnv() []string {
+	nameOf := func(variable string) string { name, _, _ := strings.Cut(variable, "="); return name }
+	return slices.DeleteFunc(slices.Clone(c.Recorder.Variables), func(variable string) bool {
+		return !slices.ContainsFunc(c.variables, func(named string) bool { return nameOf(named) == nameOf(variable) })
+	})
 }
 
 // Unreadable returns the names of the variables that are withheld, unless the lab has said that they do not matter.

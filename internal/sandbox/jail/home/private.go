@@ -44,11 +44,11 @@ func movedFromHome() (dirs []string) {
 var fontList = regexp.MustCompile(`/matplotlib/fontlist-v[\d.]+\.json$`)
 
 // UnnamedAtHome returns the files in the lab's home that the trial has read, and the directories that it has listed, unless they are named.
-// A job has these arguments, and the lab has included these paths.
+// A job has these arguments, and the lab has named these variables and included these paths.
 //
 // Many labs keep all their work in their home. So a name at the top of it counts as named, with all that is below, if the command
 // has anything there: its folder, its code, an argument, the value of a named variable, or the target of a link from one of those.
-func (r *Recorder) UnnamedAtHome(args, included []string) (unnamed []string) {
+func (r *Recorder) UnnamedAtHome(args, variables, included []string) (unnamed []string) {
 	moved := movedFromHome()
 	for link, end := range r.links {
 		if slices.Contains(Homes(), path.Dir(link)) && strings.HasPrefix(path.Base(link), ".") {
@@ -59,7 +59,7 @@ func (r *Recorder) UnnamedAtHome(args, included []string) (unnamed []string) {
 	for _, name := range included {
 		open = append(open, hostpath.Names(name)...)
 	}
-	for _, v := range r.Variables {
+	for _, v := range variables {
 		if dir, ok := strings.CutPrefix(v, "HOME="); ok {
 			open = slices.Concat(open, hostpath.Names(dir), moved)
 		}
@@ -81,7 +81,7 @@ func (r *Recorder) UnnamedAtHome(args, included []string) (unnamed []string) {
 		}
 	}
 	openAround(r.Folder)
-	for _, word := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Args, args, r.Variables)))) {
+	for _, word := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Args, args, variables)))) {
 		for _, part := range append(strings.FieldsFunc(word, func(c rune) bool { return c == '=' || c == ':' }), word) {
 			for _, name := range hostpath.Names(part) {
 				openAround(name)

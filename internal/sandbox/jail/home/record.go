@@ -93,14 +93,11 @@ func (r *Recorder) NeedsNoOtherPass() bool {
 type Options struct {
 	// Hidden are absolute paths at which the program is to find nothing.
 	Hidden []string
+	// HiddenNames are globs. The program finds nothing with such a name, at any depth of its folder.
+	HiddenNames []string
 	Root
 	// MaxBytes bounds the files that are not stored. MaxInputBytes, if set, bounds each file of data in the folder.
 	MaxBytes, MaxInputBytes uint64
-}
-
-// Hides reports whether the program is to find nothing at a path.
-func (o Options) Hides(name string) bool {
-	return slices.ContainsFunc(o.Hidden, func(hidden string) bool { return Within(hidden, name) })
 }
 
 // installed matches the top directory of some installed software.
