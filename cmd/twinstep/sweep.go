@@ -83,8 +83,11 @@ ended or are not in that batch, and names each on standard error.`,
 			return cli.BadInput(err)
 		} else if sweep.IsPlain() {
 			return cli.BadInput(errors.New("the input has nothing to vary: write a range as {1..100}, or a list as {50,100} with no spaces"))
-		} else if table != nil && slices.ContainsFunc(slices.Concat(arguments, paths), batchfile.HasName) {
-			return cli.BadInput(errors.New("sweep puts a table's cells only into INPUT: for arguments add --as-args, and for files use exec"))
+		}
+		for _, word := range slices.Concat(arguments, paths, taken, []string{asFile}) {
+			if sweep.IsMeantIn(word) {
+				return cli.BadInput(fmt.Errorf("every job would get the same %q, since sweep varies only INPUT: for arguments add --as-args, and for files use exec", word))
+			}
 		}
 		// Half a sweep, piped to submit, would pass for a whole one.
 		for p := range sweep.Points() {

@@ -280,10 +280,11 @@ class Files(Case):
                 folders = client.map(["/bin/echo", "{wind}"], rows[:count], "runs", jail_only=True)
             self.assertIn(f"Submitted {jobs} as", said.getvalue())
             self.assertEqual({name: (f / "stdout").read_text() for name, f in folders.items()}, {r["name"]: f"{r['wind']}\n" for r in rows[:count]})
+            self.assertEqual(list(folders), [row["name"] for row in rows[:count]])
             (lab / "runs/notes").mkdir(exist_ok=True)
         with contextlib.redirect_stderr(io.StringIO()):
             self.assertRaisesRegex(twinstep.Invalid, "wnid", client.map, ["/bin/echo", "{wnid}"], rows, "other")
-            for cell in (None, " a"):
+            for cell in (None, " a", float("nan")):
                 self.assertRaisesRegex(twinstep.Invalid, "row 2", client.map, ["/bin/echo", "{k}"], [{"k": 1}, {"k": cell}], "other")
             program = client.add_program("echo", ["/bin/echo", "1"])
         self.run_batch(client, "echoes", [Job("a", program, args=["hello"], run_s=1)])

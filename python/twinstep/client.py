@@ -46,7 +46,7 @@ class Client:
         self, command: Sequence[str | os.PathLike[str]], table: str | os.PathLike[str] | Iterable[Mapping[str, object]], out: str | os.PathLike[str],
         **flags: object,
     ) -> dict[str, Path]:
-        """Runs a command for each row of a table, as `twinstep exec --table` does, and returns each member's folder of outputs.
+        """Runs a command for each row of a table, as `twinstep exec --table` does, and returns the folders of outputs in the order of the rows.
 
         The table is a file, or rows such as DataFrame.to_dict("records") gives. "{kappa}" in the command is a row's cell in that column.
         The other flags of exec are keywords, as in keep=["*.nc"]. It raises Incomplete unless every member has its output. The same call carries on.
@@ -56,7 +56,7 @@ class Client:
                 table = _write_table(list(table), Path(scratch, "members.csv"))
             self._program.command(["exec"], {"table": os.fspath(table), "out": os.fspath(out), **flags}, command)
         memo = json.loads(Path(out, ".twinstep-exec.json").read_bytes())
-        return {name: Path(out, name) for name in memo["lineup"]["members"]}
+        return {name: Path(out, name) for name in memo["lineup"]["order"]}
 
     def add_program(self, name: str, command: Sequence[str | os.PathLike[str]], **flags: object) -> str:
         """Tries a command here and adds it, as `twinstep program add` does, whose flags are keywords. Returns what a Job calls this version."""
@@ -217,9 +217,15 @@ class Client:
             yield output["job"], dict(zip(output["names"], files)) if output["has_files"] else state
 
 
+def _is_missing(cell: object) -> bool:
+    """Tells NaN, pandas's NA and NaT, and NumPy's masked value by how they print, since neither library need be installed."""
+    return not isinstance(cell, (str, os.PathLike)) and str(cell).lower() in ("nan", "<na>", "nat", "--")
+
+
 def _write_table(rows: Sequence[Mapping[str, object]], path: Path) -> Path:
     if not rows or any(not isinstance(row, Mapping) or row.keys() != rows[0].keys() for row in rows):
         raise Invalid('a table is a file, or rows that are dicts with the same keys; for a DataFrame, give its to_dict("records")')
+    rows = [{name: None if _is_missing(cell) else cell for name, cell in row.items()} for row in rows]
     for number, row in enumerate(rows, 1):  # a table's reader tidies what spreadsheets leave, but these are the caller's own values
         cells = [str(cell) for cell in row.values() if cell is not None]
         if not any(cells) or any(cell != cell.strip() or "\r" in cell for cell in cells):

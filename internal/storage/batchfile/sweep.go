@@ -18,7 +18,11 @@ func lazily(pattern string) func() *regexp.Regexp {
 	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(pattern) })
 }
 
-const identifier = `[\pL_][\pL\pN_-]*`
+// Every name is of these characters, whether a pattern or a heading gives it.
+const (
+	ofAName    = `\pL\pN_-`
+	identifier = `[` + ofAName + `]+`
+)
 
 var (
 	// As in a shell, braces are special only around a list or a range, which leaves alone those of an input in JSON.
@@ -29,9 +33,7 @@ var (
 	// What follows the braces may be more of a number: its rest, or another pattern.
 	restOfNumber = lazily(`^(\.?\d*(?:[eEdD][-+]?\d*)?)(\{?)`)
 	// Python and date(1) have such formats, and we have only the padding.
-	formatted = lazily(`(?:^|[^$])\{(` + identifier + `):[^{}\s]*\}`)
-	// A merged cell leaves empty ones, and a formula that has failed leaves #N/A or the like. A model would read either as zero.
-	noValue      = lazily(`^(#N/A|#[A-Z/0]+[!?])?$`)
+	formatted    = lazily(`(?:^|[^$])\{(` + identifier + `):[^{}\s]*\}`)
 	leadingZeros = lazily(`(\{|,|\.\.)0+(\d)`)
 )
 
@@ -71,17 +73,22 @@ func NewSweep(words []string, inStep int, table *Table) (*Sweep, error) {
 			return nil, err
 		}
 	}
-	used := map[string]bool{}
-	for _, word := range words {
-		for _, at := range braces().FindAllStringSubmatchIndex(word, -1) {
-			if at[6] >= 0 && !strings.HasSuffix(word[:at[0]], "$") { // ${n} is a shell's
+	used, words, varies := map[string]bool{}, slices.Clone(words), table != nil || slices.ContainsFunc(words, HasPattern)
+	for i, word := range words {
+		word, err := withoutNearMisses(word, table, varies)
+		if err != nil {
+			return nil, err
+		}
+		words[i] = word
+		for _, at := range s.findBraces(word) {
+			if at[6] >= 0 {
 				used[word[at[6]:at[7]]] = true
 			}
 		}
 	}
 	for i, word := range words {
 		end := 0
-		for _, at := range braces().FindAllStringSubmatchIndex(word, -1) {
+		for _, at := range s.findBraces(word) {
 			before, p := word[end:at[0]], part{text: word[at[0]:at[1]]}
 			if end = at[1]; at[2] >= 0 {
 				if err := s.addPattern(&p, before, word[end:], i >= inStep, used); err != nil {
@@ -98,6 +105,16 @@ func NewSweep(words []string, inStep int, table *Table) (*Sweep, error) {
 		return nil, fmt.Errorf("nothing takes a value from %s: write one of %s where it belongs", table.Path, s.listNames())
 	}
 	return s, s.resolveNames(table)
+}
+
+// findBraces returns the groups of [braces], for those in a word that are the sweep's.
+// It leaves ${n} to the shell, and {3} to a regular expression, unless a column is called 3.
+func (s *Sweep) findBraces(word string) [][]int {
+	return slices.DeleteFunc(braces().FindAllStringSubmatchIndex(word, -1), func(at []int) bool {
+		name, _, _ := strings.Cut(strings.Trim(word[at[0]:at[1]], "{}"), ":")
+		_, known := s.named[name]
+		return at[4] < 0 && strings.HasSuffix(word[:at[0]], "$") || !known && strings.Trim(name, "0123456789-") == ""
+	})
 }
 
 func (s *Sweep) addTable(t *Table) error {
@@ -179,7 +196,7 @@ func (s *Sweep) resolveNames(table *Table) error {
 	for _, parts := range s.words {
 		for _, p := range parts {
 			for _, groups := range formatted().FindAllStringSubmatch(p.text, -1) {
-				if _, known := s.named[groups[1]]; known && !HasName(groups[0]) {
+				if _, known := s.named[groups[1]]; known && !braces().MatchString(groups[0]) {
 					return fmt.Errorf("the only format for {%s} is a width with zeros in front, such as {%[1]s:03}", groups[1])
 				}
 			}
@@ -187,10 +204,10 @@ func (s *Sweep) resolveNames(table *Table) error {
 		for i := 1; i < len(parts); i += 2 {
 			groups := braces().FindStringSubmatch(parts[i].text)
 			p, known := s.named[groups[3]]
-			switch empty := slices.IndexFunc(p.values, noValue().MatchString); {
+			switch empty := firstWithNoValue(p.values); {
 			case groups[2] != "":
 				p = part{text: groups[2]}
-			case groups[3] == "" || strings.HasSuffix(parts[i-1].text, "$"):
+			case groups[3] == "":
 				continue
 			case !known:
 				return fmt.Errorf("%s is none of the names that a pattern or a table's first row gives, which are %s: for the braces themselves, write {%[1]s}", groups[0], s.listNames())
@@ -308,7 +325,7 @@ func (p Point) Values() (values []string) {
 
 // HasPattern reports whether a word has a list or a range.
 func HasPattern(word string) bool {
-	return strings.Contains(word, "{") && slices.ContainsFunc(braces().FindAllStringSubmatch(word, -1), func(groups []string) bool { return groups[1] != "" })
+	return strings.Contains(word, "{") && slices.ContainsFunc(new(Sweep).findBraces(word), func(at []int) bool { return at[2] >= 0 })
 }
 
 // ExpandPaths writes out the patterns in some paths, but for those of files that have such a name.
@@ -329,7 +346,20 @@ func ExpandPaths(patterns []string) (paths []string, err error) {
 	return paths, nil
 }
 
+// IsMeantIn reports whether a word that is not the sweep's has one of its names or patterns, or a range.
+func (s *Sweep) IsMeantIn(word string) bool {
+	return slices.ContainsFunc(s.findBraces(word), func(at []int) bool {
+		if at[6] >= 0 {
+			_, known := s.named[word[at[6]:at[7]]]
+			return known
+		}
+		pattern := word[at[0]:at[1]]
+		_, err := expand(pattern[1 : len(pattern)-1])
+		return s.earlier(pattern) >= 0 || strings.Contains(pattern, "..") && err == nil
+	})
+}
+
 // HasName reports whether a word has something like {n}.
 func HasName(word string) bool {
-	return strings.Contains(word, "{") && slices.ContainsFunc(braces().FindAllStringSubmatch(word, -1), func(groups []string) bool { return groups[3] != "" })
+	return strings.Contains(word, "{") && slices.ContainsFunc(new(Sweep).findBraces(word), func(at []int) bool { return at[6] >= 0 })
 }

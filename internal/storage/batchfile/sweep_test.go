@@ -24,10 +24,11 @@ func TestASweepYieldsEveryCombination(t *testing.T) {
 }
 
 func TestAMistypedSweepIsRefused(t *testing.T) {
-	if s, err := batchfile.NewSweep([]string{"seed=7", "seed={1, 2}"}, 2, nil); err != nil || !s.IsPlain() {
+	if s, err := batchfile.NewSweep([]string{"seed=7", "seed={a, b}"}, 2, nil); err != nil || !s.IsPlain() {
 		t.Error("there is something to vary:", err)
 	}
 	for template, want := range map[string]string{
+		"seed={1, 2}":                "write {1,2}",
 		"{1,2,1}":                    "repeated",
 		"{1,}":                       "empty",
 		"{a..z}":                     "decimal numbers",

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/twinstep/twinstep/internal/storage/textfile"
@@ -21,13 +22,38 @@ type Table struct {
 	// columns has the cells by their heading, and lines the line on which each row begins.
 	columns map[string][]string
 	lines   []int
+	// firstRow has the headings as they are in the file.
+	firstRow []string
 }
 
 var (
 	separators = map[string]rune{".csv": ',', ".tsv": '\t', ".tab": '\t'}
 	// A heading such as "Wind (m/s)" is called Wind_m_s.
-	notOfAName = lazily(`[^\pL\pN_-]+`)
+	notOfAName = lazily(`[^` + ofAName + `]+`)
+	// A merged cell leaves empty ones, and a formula that has failed leaves #N/A or the like. A model would read either as zero.
+	noValue  = lazily(`^(#N/A|#[A-Z/0]+[!?])?$`)
+	isNumber = lazily(`^` + numeral + `$`)
 )
+
+func nameOf(heading string) string {
+	return strings.Trim(notOfAName().ReplaceAllString(heading, "_"), "_")
+}
+
+// nameOfHeading returns the name for a text that is a heading in the file, but no name itself. The table may be nil.
+func (t *Table) nameOfHeading(text string) (name string, isHeading bool) {
+	if t == nil || !slices.Contains(t.firstRow, text) || !notOfAName().MatchString(text) {
+		return "", false
+	}
+	return nameOf(text), true
+}
+
+// firstWithNoValue returns the index of such a cell in a column, or -1. Among numbers, NA is R's word for that. Among words it may be the North Atlantic.
+func firstWithNoValue(cells []string) int {
+	hasNumbers := sync.OnceValue(func() bool { return slices.ContainsFunc(cells, isNumber().MatchString) })
+	return slices.IndexFunc(cells, func(cell string) bool {
+		return noValue().MatchString(cell) || cell == "NA" && hasNumbers()
+	})
+}
 
 // IsTable reports whether a file is named like one.
 func IsTable(path string) bool { return separators[strings.ToLower(filepath.Ext(path))] != 0 }
@@ -74,7 +100,10 @@ func ReadTable(r io.Reader, path string) (*Table, error) {
 		case !utf8.ValidString(all) || strings.ContainsFunc(all, func(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\r", r) }):
 			err = errors.New("the file is not text in UTF-8: " + saveAgain)
 		case headings == nil:
+			t.firstRow = mapped(row, strings.TrimSpace)
 			headings, err = readHeadings(row)
+		case hasJoinedCells(row, len(headings), string(rows.Comma)):
+			err = errors.New(`a quotation mark here joins several cells into one: remove it, or write a ditto mark as """"`)
 		default:
 			err = t.add(headings, row, line)
 		}
@@ -82,6 +111,16 @@ func ReadTable(r io.Reader, path string) (*Table, error) {
 			return nil, &Error{path, line, err}
 		}
 	}
+}
+
+// hasJoinedCells reports whether two quotation marks that are only text, such as ditto marks, have been read as one quoted cell.
+// That cell then has the separators which the row or the next lines lack. Between commas, only marks that stand alone count.
+func hasJoinedCells(row []string, columns int, separator string) bool {
+	return slices.ContainsFunc(row, func(cell string) bool {
+		edges := separator + "\n"
+		standAlone := strings.TrimLeft(cell, edges) != cell && strings.TrimRight(cell, edges) != cell
+		return strings.Contains(cell, separator) && (strings.Contains(cell, "\n") || len(row) < columns) && (separator == "\t" || standAlone)
+	})
 }
 
 const saveAgain = "save it as CSV in UTF-8, with commas and not semicolons between the cells, or with tabs in a file named .tsv"
@@ -97,7 +136,7 @@ func readHeadings(row []string) ([]string, error) {
 	case len(row) == 1 && strings.Contains(row[0], ","):
 		return nil, errors.New("commas part the cells, or this is a title: name the file .csv, and begin it with the names of the columns")
 	}
-	headings, seen := mapped(row, func(cell string) string { return strings.Trim(notOfAName().ReplaceAllString(cell, "_"), "_") }), map[string]bool{}
+	headings, seen := mapped(row, nameOf), map[string]bool{}
 	for i, heading := range headings {
 		if strings.EqualFold(heading, "name") {
 			headings[i] = "name"
@@ -119,7 +158,10 @@ func (t *Table) add(headings, row []string, line int) error {
 			return fmt.Errorf("cell %d is in a column that the first row does not name: delete any title above the names, and put a cell that has a comma in quotes", i+1)
 		}
 	}
-	row = append(row, make([]string, max(0, len(headings)-len(row)))...)
+	if len(row) > len(headings) { // though the last are empty, a comma may have moved the others
+		return fmt.Errorf("the row has %d cells, and the first has %d: put a cell that has a comma in quotes, or remove the separators at the end", len(row), len(headings))
+	}
+	row = append(row, make([]string, len(headings)-len(row))...)
 	for i, heading := range headings {
 		if heading != "" {
 			t.columns[heading] = append(t.columns[heading], strings.Trim(row[i], " "))

@@ -148,3 +148,54 @@ func TestATableOfJobsIsABatchFile(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestEveryHeadingGivesANameThatIsFilledIn(t *testing.T) {
+	const table = "10m wind,wind.speed,2020,-x\n1,2,3,4\n"
+	for word, want := range map[string]string{
+		"{10m_wind} {wind_speed} {2020:02} {-x}": "1→1 2 03 4 ",
+		"{10m_wind} [0-9]{3} {{3}} {{2020}} {}":  "1→1 [0-9]{3} {{3}} {2020} {} ",
+		"{2020} ${wind.speed} {{wind.speed}}":    "1→3 ${wind.speed} {wind.speed} ",
+		"{10m_wnd}":                              "{10m_wnd} is none of the names",
+		"{2020} {10m wind}":                      "write {10m_wind}",
+		"{wind.speed}":                           "write {wind_speed}",
+		"x{3}":                                   "nothing takes a value",
+	} {
+		if got := spelled("m.csv", table, word); !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", word, got, want)
+		}
+	}
+}
+
+func TestANearMissOfAPatternIsNotPassedOnAsText(t *testing.T) {
+	for word, want := range map[string]string{
+		"{50, 100}":               "write {50,100}",
+		"s={1..2} w={0.5, 1e3} x": "write {0.5,1e3}",
+		"in_{0..15:5}.nc":         "write {0..15..5}",
+		"{1 .. 3}":                "write {1..3}",
+		"{1..1} w={{50, 100}}":    "1→1 w={50, 100} ",
+		"{1..1} a[] = {1, 2};":    "1→1 a[] = {1, 2}; ",
+		"{1..1} ${1//,/_} ${x,,}": "1→1 ${1//,/_} ${x,,} ",
+	} {
+		if got := spelled("", "", word); !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", word, got, want)
+		}
+	}
+}
+
+func TestNoMemberGetsTheCellOfAnotherColumnOrRow(t *testing.T) {
+	for text, want := range map[string]string{
+		"site,kappa,note\nBergen,1,x\nWoods Hole, MA,2,\n": ":3: the row has 4 cells",
+		"source,kappa\nMunk,1\n\",2\nGregg,3\n\",4\n":      ":3: a quotation mark",
+		"kappa,source\n1,\"\n2,\"\n":                       ":2: a quotation mark",
+		"a,b,kappa,note\n\",\",1,x\n":                      ":2: a quotation mark",
+		"name,kappa\na,0.1\nb,NA\n":                        ":3: the cell",
+		"name,kappa\na,SP\nb,NA\n":                         "a→SP b→NA ",
+		"kappa,note\n1,\"two\nlines\"\n":                   "1→1 ",
+	} {
+		for path, text := range map[string]string{"m.csv": text, "m.tsv": strings.ReplaceAll(text, ",", "\t")} {
+			if got := spelled(path, text, "{kappa}"); !strings.Contains(got, want) {
+				t.Errorf("%q: got %s, want %s", text, got, want)
+			}
+		}
+	}
+}

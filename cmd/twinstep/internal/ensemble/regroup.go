@@ -14,13 +14,15 @@ type lineup struct {
 	Common string `json:"common"`
 	// Members has a digest of the rest, by name.
 	Members map[string]string `json:"members"`
+	// Order has their names as the command gives them. Python's map returns them so.
+	Order []string `json:"order"`
 }
 
 // takeLineup must come before any trial, since that gives the members more files.
 func (e *execution) takeLineup() error {
 	flags := e.flagsWithout(append([]string{"file", "env", "input", "input-file", "table"}, checkingFlags...)...)
 	common := []any{e.command[0], e.Recorder.Folder, e.Recorder.Executable, e.Recorder.Args, e.sharedVariables(), fmt.Sprint(e.Recorder.StackBytes, e.Given("input")), e.cluster(), flags}
-	e.lineup = lineup{digestOf(fmt.Sprintf("%q", common)), map[string]string{}}
+	e.lineup = lineup{Common: digestOf(fmt.Sprintf("%q", common)), Members: map[string]string{}}
 	inputs := map[string]string{} // digests, by path
 	for _, m := range e.members {
 		if e.ownInputs && inputs[m.InputFile] == "" {
@@ -30,6 +32,7 @@ func (e *execution) takeLineup() error {
 			}
 			inputs[m.InputFile] = digestOf(string(input))
 		}
+		e.lineup.Order = append(e.lineup.Order, m.Name)
 		const digits = 32
 		e.lineup.Members[m.Name] = digestOf(fmt.Sprintf("%q %s", m.Template, inputs[m.InputFile]))[:digits]
 	}
