@@ -1,6 +1,10 @@
 package schedule
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+)
 
 // The scheduler reads the ledger's own records, so no entry can be applied while it works. It therefore pauses between
 // one worker or job and the next. It learns what has changed meanwhile only before its next plan, so until then its
@@ -37,4 +41,11 @@ func some[T any](s *Scheduler, items []T, test func(T) bool) bool {
 		}
 	}
 	return false
+}
+
+// recordOfParty is for the party of a worker that is being served. The operator may have trusted that worker
+// during a pause, and then it belongs to the referee, which has no record. The next plan serves it as a trusted one.
+func (s *Scheduler) recordOfParty(name string) (_ *ledger.Party, isParty bool) {
+	p := s.ledger.Party(name)
+	return p, p != nil
 }

@@ -243,7 +243,10 @@ func (r *ranking) canCheck(q *queue, p *ledger.Party) bool {
 // check. What a party in doubt starts is run a third time, and a root that no draw can be held
 // for has to wait. So such parties start jobs only if too few others can, or if those have long started none.
 func (s *Scheduler) mayGoFirst(q *queue, r *ranking, party string) bool {
-	p := s.ledger.Party(party)
+	p, isParty := s.recordOfParty(party)
+	if !isParty {
+		return false
+	}
 	if s.now-q.grantedAt > absentAfter+2*q.run {
 		return s.ledger.MayStart(party)
 	}

@@ -176,7 +176,11 @@ func (s *Scheduler) isEarly(q *queue) bool {
 // hasHadItsShare reports whether a party has started twice its share of a batch before most others could start any.
 // Colluders could otherwise be sure of the first run of every job, and so of any that they wanted to falsify.
 func (s *Scheduler) hasHadItsShare(q *queue, party string) bool {
-	share := float64(s.ledger.Party(party).Weight()) / float64(max(s.weight, 1))
+	p, isParty := s.recordOfParty(party)
+	if !isParty {
+		return true
+	}
+	share := float64(p.Weight()) / float64(max(s.weight, 1))
 	return !q.staging.general && float64(q.staging.starts[party]) > 2*share*float64(q.batch.Jobs)
 }
 
