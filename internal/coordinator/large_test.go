@@ -156,3 +156,15 @@ func TestABatchThatFitsNoWorkerWaitsWithoutHoldingUpOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestATrustedReplayMakesNoSecondCopyOfItsInput(t *testing.T) {
+	r := newRig(t, 1)
+	r.hire("north", "")
+	r.hire("south", "")
+	r.submit("night", nil, 10, largeInput(2))
+	must(r.Wait(r.ctx, "night"))
+	audit := must(last(r.Audit(r.ctx, &pb.AuditRequest{Owner: "north"})))
+	if copies := must(filepath.Glob(filepath.Join(r.dir, "node1", "replays", "inputs", "[0-9a-f]*"))); audit.Confirmed != 1 || len(copies) > 0 {
+		t.Errorf("after the audit %v, the node's worker has %v", audit, copies)
+	}
+}

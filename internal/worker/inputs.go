@@ -32,7 +32,9 @@ func CachedBytes(dir string) (bytes uint64) {
 
 // spool returns the disk for one run or one answer.
 func (w *worker) spool(ctx context.Context) *spool.Spool {
-	return spool.New(w.cfg.Dir, func(c *pb.Content) (*os.File, error) { return w.inputs.Open(ctx, c) })
+	disk := spool.New(w.cfg.Dir, func(c *pb.Content) (*os.File, error) { return w.inputs.Open(ctx, c) })
+	disk.Room = w.cfg.Room
+	return disk
 }
 
 func (w *worker) stage(ctx context.Context, a workerside.Stage) ending {

@@ -70,7 +70,7 @@ func (k *keeper) Saved(s trace.Saved) {
 		k.share(d)
 	default:
 		k.savedToLeave = true
-		if err := k.file.saveWith(d.File, s.State); err != nil {
+		if err := k.file.saveWith(d.File.File, s.State); err != nil {
 			k.w.cfg.Log.Warn("cannot save a run before leaving", "attempt", k.run.Task.Attempt, "error", err)
 			return
 		}
@@ -87,7 +87,7 @@ func (k *keeper) share(d *draft) {
 	prefix, age := k.prefix, k.file.ran()
 	go func() {
 		defer k.sharing.Store(false)
-		if err := k.estate.add(prefix, age, d.File); err != nil && !k.disk.closed.Load() {
+		if err := k.estate.add(prefix, age, d.File.File); err != nil && !k.disk.closed.Load() {
 			k.w.cfg.Log.Warn("cannot write a checkpoint to the shared folder", "attempt", k.run.Task.Attempt, "error", err)
 		}
 		k.shareAt.Store(int64(age + trace.ShareGap(age, time.Since(d.began))))

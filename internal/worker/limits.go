@@ -35,7 +35,7 @@ func (cfg *Config) memoryForJobs() uint64 {
 func (cfg *Config) diskForJobs() uint64 { return cfg.DiskBytes - cfg.DiskBytes/cacheShare }
 
 func (cfg *Config) diskForCache() int64 {
-	if cfg.DiskBytes == 0 {
+	if cfg.DiskBytes == 0 && cfg.InPlace == nil {
 		return spareBytes
 	}
 	return int64(cfg.DiskBytes / cacheShare)

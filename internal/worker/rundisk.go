@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/storage/quota"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -27,7 +28,7 @@ type runDisk struct {
 }
 
 type draft struct {
-	*os.File
+	quota.File
 	began time.Time
 	name  *pb.Content
 }
@@ -53,7 +54,7 @@ func (d *runDisk) Draft() (pack.Draft, error) {
 }
 
 func (d *runDisk) add(f *os.File) *draft {
-	added := &draft{File: f, began: time.Now()}
+	added := &draft{File: quota.File{File: f, Budget: d.store.Room}, began: time.Now()}
 	d.drafts = append(d.drafts, added)
 	return added
 }
@@ -83,7 +84,7 @@ func (d *runDisk) keepOnlyLatest() *draft {
 
 func (d *runDisk) free(oldest int) {
 	for _, draft := range d.drafts[:oldest] {
-		d.store.CloseTemporary(draft.File)
+		d.store.CloseTemporary(draft.File.File)
 	}
 	d.drafts = d.drafts[oldest:]
 }

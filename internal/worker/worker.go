@@ -43,6 +43,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	blobpiece "github.com/twinstep/twinstep/internal/storage/piece"
+	"github.com/twinstep/twinstep/internal/storage/quota"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/worker/cache"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
@@ -68,6 +69,9 @@ type Config struct {
 	MemoryBytes, DiskBytes uint64
 	// DiskIsAmple says that there is room beyond DiskBytes, for files that wait to be reused.
 	DiskIsAmple bool
+	// A worker that lives in a node asks Room before each write, and reads the node's blobs InPlace. Both are nil for others.
+	Room    quota.Budget
+	InPlace func(context.Context, *pb.Content) (*os.File, error)
 	// It returns by the Deadline, and asks for no run that would outlast that. It also
 	// returns once it has held no attempt for IdleExit. Zero means never.
 	Deadline time.Time
@@ -232,7 +236,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) (e
 		pieces: make(map[pieceID]*piece),
 		spools: make(map[workerside.ID]*spool.Spool),
 	}
-	w.inputs = cache.New(cache.Config{Dir: filepath.Join(cfg.Dir, inputsDir), Find: up.Find, Needs: w.cacheNeeds, SpareBytes: cfg.diskForCache(), Log: cfg.Log})
+	w.inputs = cache.New(cache.Config{Dir: filepath.Join(cfg.Dir, inputsDir), Find: up.Find, InPlace: cfg.InPlace, Needs: w.cacheNeeds, SpareBytes: cfg.diskForCache(), Log: cfg.Log})
 	w.ctx, w.quit = context.WithCancel(ctx)
 	w.alarm = time.AfterFunc(time.Hour, func() { w.tell(func(time.Time) {}) })
 
@@ -241,7 +245,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) (e
 	if n := w.traceStore.Unreadable; n > 0 {
 		cfg.Log.Info("deleted traces that were cut short, damaged, or written by another version of twinstep", "files", n)
 	}
-	w.traceStore.Frugal = cfg.DiskBytes != 0 && !cfg.DiskIsAmple
+	w.traceStore.Frugal, w.traceStore.Room = cfg.DiskBytes != 0 && !cfg.DiskIsAmple || cfg.Room != nil, cfg.Room
 	for _, t := range found {
 		if t.Commitment == nil {
 			w.traces[w.planner.Interrupted(t.Task, t.Progress)] = t

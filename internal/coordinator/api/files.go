@@ -132,9 +132,7 @@ func (c *fileChecker) check(m *pb.Mount, willBeGathered bool) (err error) {
 	if c.whole[key] && m.From == "." {
 		return nil
 	}
-	if err = c.checkPack(c.glance(), m, key); err != nil && !errors.Is(err, folder.ErrNotExist) { // the bucket may be at fault
-		err = c.checkPack(c.disk(), m, key)
-	}
+	err = c.read(func(disk *spool.Spool) error { return c.checkPack(disk, m, key) })
 	if errors.Is(err, folder.ErrNotExist) {
 		return fmt.Errorf("%s has no file %s", cmp.Or(m.OutputOf, "the pack of "+m.Name), m.From)
 	}
@@ -144,8 +142,19 @@ func (c *fileChecker) check(m *pb.Mount, willBeGathered bool) (err error) {
 	return err
 }
 
+// read leaves packs in the bucket if it can. After a failure it tries with copies on this node, since the bucket may be at fault.
+func (c *fileChecker) read(use func(*spool.Spool) error) (err error) {
+	for _, open := range []func() *spool.Spool{c.glance, c.disk} {
+		disk := open()
+		err = use(disk)
+		if disk.Close(); err == nil || errors.Is(err, folder.ErrNotExist) {
+			break
+		}
+	}
+	return err
+}
+
 func (c *fileChecker) checkPack(disk *spool.Spool, m *pb.Mount, key packRoot) error {
-	defer disk.Close()
 	// A worker that found a chunk missing could not tell that from its own disk's fault.
 	if m.OutputOf == "" && !c.whole[key] {
 		if err := pack.CheckWhole(disk, m); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -112,9 +113,12 @@ func (c *fileChecker) withoutTimes(m *pb.Mount) ([]byte, error) {
 	if err := c.checkUpload(m.Pack); err != nil {
 		return nil, err
 	}
-	disk := c.disk()
-	defer disk.Close()
-	return pack.WithoutTimes(disk, m)
+	var root []byte
+	err := c.read(func(disk *spool.Spool) (err error) {
+		root, err = pack.WithoutTimes(disk, m)
+		return err
+	})
+	return root, err
 }
 
 // checkNoDirectoryIsLost is for a submission whose directories have other times than the batch's. Their packs

@@ -245,7 +245,7 @@ func (d *Syncer) Write(c *pb.Content, data io.Reader) error {
 // Spool returns a disk with the packs that this node has, or that the ledger names.
 // It does not read a pack that is here to check it, because its reader checks each chunk.
 func (d *Syncer) Spool(ctx context.Context) *spool.Spool {
-	return spool.New(d.store.DraftsDir(), func(c *pb.Content) (*os.File, error) {
+	disk := spool.New(d.store.DraftsDir(), func(c *pb.Content) (*os.File, error) {
 		if err := d.fetchArrived(ctx, content.Digest(c)); err != nil {
 			return nil, err
 		}
@@ -255,7 +255,12 @@ func (d *Syncer) Spool(ctx context.Context) *spool.Spool {
 		}
 		return f, err
 	})
+	disk.Room = d.store.AllowTemporary
+	return disk
 }
+
+// AllowReplay is [blob.Store.AllowReplay].
+func (d *Syncer) AllowReplay(bytes int) (done func(), err error) { return d.store.AllowReplay(bytes) }
 
 // Spread returns once c, if it is a blob, is durable on a majority or in the bucket.
 func (d *Syncer) Spread(ctx context.Context, c *pb.Content) error {

@@ -77,13 +77,12 @@ func (w *draft) list() piece.List {
 }
 
 func (w *draft) write(p []byte) (int, error) {
-	room := &w.store.room
-	room.writing.Add(int64(len(p)))
-	defer room.writing.Add(-int64(len(p)))
-	room.grow(w.stake, int64(len(p)))
-	if err := w.store.makeRoom(w.from); err != nil {
+	w.store.room.grow(w.stake, int64(len(p)))
+	done, err := w.store.allow(w.from, len(p))
+	if err != nil {
 		return 0, err
 	}
+	defer done()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.evicted {

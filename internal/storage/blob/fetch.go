@@ -35,7 +35,10 @@ func (c *Cluster) Fetch(ctx context.Context, d Digest) error {
 		f = &flight{cancel: cancel, done: make(chan struct{})}
 		c.flights[d] = f
 		go func() {
-			if f.err = c.download(flying, d); f.err != nil {
+			if f.err = c.download(flying, d); errors.Is(f.err, ErrFull) && c.removeCorrupt(flying, d) {
+				f.err = c.download(flying, d)
+			}
+			if f.err != nil {
 				if own := c.store.probe(d); errors.Is(own, ErrUnreadable) { // so it is not lost, whatever the others say
 					f.err = fmt.Errorf("%w, and no other could be fetched: %s", own, f.err.Error())
 				}

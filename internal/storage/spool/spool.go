@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/storage/piece"
+	"github.com/twinstep/twinstep/internal/storage/quota"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -19,6 +20,8 @@ import (
 type Spool struct {
 	// View, if it is set before use, is asked for each blob first, and may return nil.
 	View func(*pb.Content) Blob
+	// Room, if it is set before use, is asked before each write.
+	Room quota.Budget
 
 	dir  string
 	find func(*pb.Content) (*os.File, error)
@@ -101,11 +104,11 @@ func (s *Spool) Draft() (pack.Draft, error) {
 	if s.files = append(s.files, f); os.Remove(f.Name()) != nil {
 		s.named = append(s.named, f.Name())
 	}
-	return draft{f, s}, nil
+	return draft{quota.File{File: f, Budget: s.Room}, s}, nil
 }
 
 type draft struct {
-	*os.File
+	quota.File
 	spool *Spool
 }
 

@@ -39,6 +39,8 @@ type Config struct {
 	// Find says where a blob's pieces are.
 	Find  func(context.Context, *pb.Content) (transfer.Fetch, error)
 	Needs func() Needs
+	// InPlace, if set, checks and opens a blob on this machine's own disk. The cache then makes no copies.
+	InPlace func(context.Context, *pb.Content) (*os.File, error)
 	// SpareBytes is set aside for the files that are not needed.
 	SpareBytes int64
 	Log        *slog.Logger
@@ -52,7 +54,7 @@ type Cache struct {
 	mu   sync.Mutex
 	busy map[string]chan struct{} // by path; closed when its holder is done
 
-	sound    sync.Map // the paths of the files that have been checked in this life
+	sound    sync.Map // the files that have been checked in this life: where each lies, by its path in the cache
 	received atomic.Uint64
 
 	trimming sync.Mutex
@@ -112,10 +114,36 @@ func (ca *Cache) Open(ctx context.Context, c *pb.Content) (*os.File, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	if ca.cfg.InPlace != nil {
+		return ca.openInPlace(ctx, c)
+	}
 	if err := ca.download(ctx, c); err != nil {
 		return nil, err
 	}
 	return os.Open(ca.path(c.Sha256))
+}
+
+func (ca *Cache) openInPlace(ctx context.Context, c *pb.Content) (*os.File, error) {
+	for failures := range downloading.Tries(ctx) {
+		f, err := ca.cfg.InPlace(ctx, c)
+		if err == nil {
+			ca.sound.Store(ca.path(c.Sha256), f.Name())
+			ca.count(int64(c.Size))
+			return f, nil
+		}
+		if failures == 0 && ctx.Err() == nil {
+			ca.cfg.Log.Warn("cannot open an input; will keep trying", "error", err)
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// place returns where a blob's file should be, and whether that has been checked.
+func (ca *Cache) place(c *pb.Content) (path string, sound bool) {
+	if checked, sound := ca.sound.Load(ca.path(c.Sha256)); sound {
+		return checked.(string), true
+	}
+	return ca.path(c.Sha256), false
 }
 
 // Suspect has a blob checked again before its next use.
@@ -148,7 +176,8 @@ func (ca *Cache) Load(ctx context.Context, c *pb.Content) ([]byte, error) {
 }
 
 func (ca *Cache) read(c *pb.Content) []byte {
-	data, err := os.ReadFile(ca.path(c.Sha256))
+	path, _ := ca.place(c)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil
 	}
@@ -164,17 +193,17 @@ func touch(path string) { os.Chtimes(path, time.Time{}, time.Now()) }
 
 // openSound returns nil unless the blob's file is there, and right.
 func (ca *Cache) openSound(ctx context.Context, c *pb.Content) *os.File {
-	path := ca.path(c.Sha256)
+	path, sound := ca.place(c)
 	f, err := os.Open(path)
 	if err != nil {
 		return nil
 	}
-	if _, sound := ca.sound.Load(path); !sound && !ca.holds(ctx, f, c) {
+	if !sound && !ca.holds(ctx, f, c) {
 		f.Close()
 		return nil
 	}
-	ca.sound.Store(path, true)
-	touch(path)
+	ca.sound.Store(ca.path(c.Sha256), path)
+	touch(ca.path(c.Sha256))
 	return f
 }
 
@@ -199,7 +228,7 @@ func (ca *Cache) download(ctx context.Context, c *pb.Content) error {
 		err = os.Rename(path+partSuffix, path)
 	}
 	if err == nil {
-		ca.sound.Store(path, true)
+		ca.sound.Store(path, path)
 	} else if ctx.Err() == nil {
 		os.Remove(path + partSuffix)
 		ca.trim(false) // the disk may be full, and traces need it more

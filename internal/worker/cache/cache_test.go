@@ -6,6 +6,8 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/network/transfer"
@@ -102,5 +104,22 @@ func TestOnlyInputsThatNothingNeedsMakeWayForTraces(t *testing.T) {
 		if ca.MakeRoom(); !ca.Has(t.Context(), needed) || ca.Has(t.Context(), spare) != (free >= int64(spare.Size)) {
 			t.Errorf("with %d bytes free, it kept the wrong files", free)
 		}
+	}
+}
+
+func TestABlobOnTheSameDiskIsCheckedOnceAndNeverCopied(t *testing.T) {
+	s, checks := newStore(t), 0
+	c, original := s.add(noise(1, 1<<20)), filepath.Join(t.TempDir(), "blob")
+	os.WriteFile(original, s.blobs[string(c.Sha256)], 0o600)
+	ca := cache.New(cache.Config{Dir: s.dir, Find: s.find, Needs: func() cache.Needs { return s.needs },
+		InPlace: func(context.Context, *pb.Content) (*os.File, error) { checks++; return os.Open(original) }})
+	s.want(t, ca, c)
+	s.want(t, ca, c)
+	if copies, _ := os.ReadDir(s.dir); len(copies) > 0 || checks != 1 {
+		t.Errorf("it was checked %d times, and the cache has %v", checks, copies)
+	}
+	ca.Suspect(c)
+	if s.want(t, ca, c); checks != 2 {
+		t.Error("a suspect blob was not checked again")
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+
+	"github.com/twinstep/twinstep/internal/storage/quota"
 )
 
 // Writes are whole, aligned buffers, so that the kernel never has to read an
@@ -110,7 +112,7 @@ func (t *File) WriteAt(p []byte, offset int64) (int, error) {
 
 func (t *File) flush() {
 	if t.writeFail == nil {
-		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
+		_, t.writeFail = quota.File{File: t.f, Budget: t.traceStore.Room}.WriteAt(t.buffer, t.flushed)
 		t.flushed += int64(len(t.buffer))
 		t.sizeBytes = max(t.sizeBytes, t.flushed)
 		t.buffer = t.buffer[:0]

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/storage/quota"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -35,6 +36,8 @@ type Store struct {
 	// Frugal, if set before the first run, has files deleted as they are freed.
 	// A file that is written over stays as large as the largest trace it has held.
 	Frugal bool
+	// Room, if set before the first run, is asked before a trace grows.
+	Room quota.Budget
 	// Unreadable counts the files that [Open] deleted.
 	Unreadable int
 

@@ -407,3 +407,14 @@ func TestAnUploadCountsAgainstALabWhileItIsBeingOpened(t *testing.T) {
 		t.Errorf("an upload beyond the limit: %v", err)
 	}
 }
+
+func TestASmallUploadIsCheckedWithNoCopyOnTheNode(t *testing.T) {
+	r, s := newRig(t), newSample(leastViewBytes/4)
+	check(t, r.caller("lab", "").send(t.Context(), s))
+	if v := r.View(t.Context(), s.digest, s.size); v == nil || !bytes.Equal(must(io.ReadAll(io.NewSectionReader(v, 0, s.size))), s.data) || v.Close() != nil {
+		t.Fatal("it cannot be read where it is")
+	}
+	if check(t, r.accept(s)); r.IsFar(s.digest, s.size) {
+		t.Error("it would not be cached, though the ledger now names it")
+	}
+}

@@ -40,9 +40,11 @@ type View struct {
 	cut    int64 // blocks
 }
 
-// IsFar reports whether a blob would be read through a [View].
+// IsFar reports whether a blob would be read through a [View]. So is an upload of any size, until the ledger names it:
+// a copy of that could not make way for others, and a submission's uploads together may be larger than this node's disk.
 func (g *Gate) IsFar(d blob.Digest, size int64) bool {
-	return g.Abilities().Reads && size >= leastViewBytes && !g.store.Has(d)
+	_, arrived := g.Arrived(d)
+	return g.Abilities().Reads && (size >= leastViewBytes || arrived && !g.Kept(d)) && !g.store.Has(d)
 }
 
 // View returns nil if the blob should be fetched instead.
