@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -14,6 +15,15 @@ import (
 )
 
 const lockName = ".twinstep-lock"
+
+// RecordName is that of the file which says where the outputs in a folder have come from.
+const RecordName = ".twinstep-outputs"
+
+var bookkeeping = regexp.MustCompile(`^\.(stale-\d+|partial-(\d+|(\w+-)?[A-Z2-7]{26})|twinstep-(lock|outputs|exec\.json)(\.new-\w+)?)$`)
+
+// IsBookkeeping reports whether a name is one that twinstep makes beside outputs. No job is given those,
+// since they hold outputs that are wrong, old or unfinished. A name that only begins alike is the lab's own.
+func IsBookkeeping(name string) bool { return bookkeeping.MatchString(name) }
 
 // ErrInUse means that another process has locked a folder.
 var ErrInUse = errors.New("another twinstep command is saving its outputs there")

@@ -1,0 +1,76 @@
+// Package saved keeps, in a folder of outputs, the record of where each has come from. By that, an alarm reaches the jobs that are given one.
+//
+// The record has a line of JSON for each change, and the last line about a name counts.
+package saved
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/storage/digests"
+	"github.com/twinstep/twinstep/internal/storage/durable"
+	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
+)
+
+// An Output is the folder of one job.
+type Output struct {
+	Name string `json:"name"`
+	// Cluster is the pin in hex, and Batch is a full name, with its lab.
+	Cluster string `json:"cluster"`
+	Batch   string `json:"batch"`
+	// Files is nil while the output is being saved. The folder may then be the new one, or still an older one.
+	Files digests.Files `json:"files"`
+}
+
+// Read returns what was last saved under each name in a folder. That may have been changed or removed since.
+func Read(dir string) (map[string]Output, error) {
+	text, err := os.ReadFile(hostpath.Join(dir, workspace.RecordName))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	outputs := map[string]Output{}
+	for line := range bytes.Lines(text) {
+		var o Output
+		if json.Unmarshal(line, &o) == nil && o.Name != "" { // nothing has relied on a line that a crash has torn
+			outputs[o.Name] = o
+		}
+	}
+	return outputs, err
+}
+
+// Add puts some lines on the disk.
+func Add(dir string, outputs ...Output) error {
+	if len(outputs) == 0 {
+		return nil
+	}
+	file, err := os.OpenFile(hostpath.Join(dir, workspace.RecordName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(linesOf(outputs))
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirIfAble(dir))
+}
+
+// Tidy leaves only the lines that count. The caller must have locked the folder. A crash leaves the old record or the new.
+func Tidy(dir string) error {
+	outputs, err := Read(dir)
+	if err != nil || len(outputs) == 0 {
+		return err
+	}
+	return durable.Replace(hostpath.Join(dir, workspace.RecordName), linesOf(slices.Collect(maps.Values(outputs))), 0o666)
+}
+
+func linesOf(outputs []Output) []byte {
+	text := bytes.NewBufferString("\n") // which ends a torn line
+	lines := json.NewEncoder(text)
+	for _, o := range outputs {
+		lines.Encode(o)
+	}
+	return text.Bytes()
+}
