@@ -53,7 +53,7 @@ func workerActions(a *cli.App) []*cobra.Command {
 		action(pb.Action_ACTION_REINSTATE, "Lift a drain, a quarantine or a conviction",
 			"The worker gets work again, with no suspicion. Its faults stay on record,\nand the results that they have recalled are still checked.", "reinstated"),
 		action(pb.Action_ACTION_TRUST, "Use a worker for trusted replays, and for nothing else",
-			"Its runs overrule any other worker's, so trust only what you control. The trust ends\nif its key changes, or if it is convicted or quarantined.", "trusted"),
+			"Its runs overrule any other worker's, so trust only what you control. The trust ends\nif its key changes, or if it is convicted, quarantined, or refuted in mid-run.", "trusted"),
 		action(pb.Action_ACTION_UNTRUST, "Make a trusted worker an ordinary one",
 			"In jobs that have no outcome yet, its runs then count only as its owner's.", "not trusted"),
 	}

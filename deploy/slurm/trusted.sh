@@ -53,7 +53,7 @@ decide='
 	| ($jobs | map(.worker.slots // 0) | max // 0) as $size
 	| ([if $size > 0 then $slots / $size | ceil else $slots, 1 end, $max] | min) as $wanted
 	| "owed \($hours)",
-	  ($live[].worker | select(. and .slots > 0 and (.trusted | not) and .state != "barred") | "trust \(.name)"),
+	  ($live[].worker | select(. and .slots > 0 and .state != "barred") | "\(if .trusted then "trusted" else "untrusted" end) \(.name)"),
 	  (($ours | map(select(.slots == 0 and .state != "barred").name)) - [$jobs[].worker.name] | "remove \(.[])"),
 	  if $wanted < ($live | length) then
 		$live | sort_by(.state != "PENDING", .worker.running)[:length - $wanted][]
@@ -65,6 +65,7 @@ decide='
 	  end'
 
 needed_at=$SECONDS hours=0
+declare -A was_trusted
 adjust() {
 	local jobs workers batches plan verb what
 	# Workers are listed first, so that one whose job is not listed is truly over.
@@ -74,7 +75,10 @@ adjust() {
 			--argjson before "$hours" --slurpfile workers <(echo "$workers") --slurpfile batches <(echo "$batches") "$decide") || return
 	while read -r verb what; do
 		case $verb in
-		trust | remove) twinstep workers "$verb" "$owner/$what" ;;
+		trusted) was_trusted[$what]=1 ;;
+		# One that has lost its trust may have been refuted, and must not replay its own results.
+		untrusted) if [ -z "${was_trusted[$what]-}" ]; then twinstep workers trust "$owner/$what"; else twinstep workers drain "$owner/$what"; fi ;;
+		remove) twinstep workers remove "$owner/$what" ;;
 		owed) hours=$what ;;
 		needed) needed_at=$SECONDS ;;
 		start) say "$hours hours of trusted work are owed" && start ;;

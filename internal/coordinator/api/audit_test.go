@@ -94,3 +94,20 @@ func TestAnAuditStaysOpenWhileALostStartIsComputedAgain(t *testing.T) {
 		t.Errorf("it ends as {%v}, while %d legs are open", a.AuditResponse, len(table.OpenJobs()))
 	}
 }
+
+func TestAnAuditOfAWorkerTakesTheRunsThatItHasLeftToAnHeir(t *testing.T) {
+	table, id := NewTable(func(err error) { t.Fatal(err) }), ledger.JobID{Batch: 1}
+	table.Keyed = true
+	leaver, heir, checker := table.Seat("cloud", "leaver", Player{}), table.Seat("cloud", "heir", Player{}), table.Seat("north", "n", Player{})
+	table.Do(Command(&ledgerpb.SetOwner{Name: "cloud", Interchangeable: new(true)}), Command(Stage("night", nil, Spec(Lasting, 1, 400))))
+	table.Do(table.Grant(id, leaver))
+	table.Do(Command(table.Leave(table.Worker(leaver).Held[0], 4)))
+	for _, w := range []uint32{heir, checker} {
+		table.Do(table.Grant(id, w))
+		table.Do(table.Run(table.Worker(w).Held[0]))
+	}
+	table.Do(table.Answer(table.Worker(checker).Held[0]))
+	if a := (&audit{workers: map[uint32]bool{leaver: true}}); a.spares(ledger.ReadJob(table.Store, id)) {
+		t.Error("it spares", Describe(ledger.ReadJob(table.Store, id)))
+	}
+}

@@ -217,9 +217,11 @@ func explainWorker(w *pb.WorkerReport) (line Line, worthALine bool) {
 		line = Line{Text: fmt.Sprintf("%s was convicted of %s.", who, count(faults, "fault", "faults")), Command: fmt.Sprint("twinstep evidence ", w.Faults[0]), Grave: true}
 	case w.Refuted > 0:
 		line = Line{Grave: true, Text: fmt.Sprintf("%s had %s refuted by the referee, with no signed evidence for a conviction.", who, count(w.Refuted, "run", "runs"))}
-		if w.Standing != "" {
+		if w.Standing != "" && w.Standing != unconfirmed {
 			line.Text = fmt.Sprintf("%s had %s refuted by the referee, and is now %s.", who, count(w.Refuted, "run", "runs"), w.Standing)
 		}
+	case w.Standing == unconfirmed:
+		line.Text = who + " was not found wrong in this batch, but its earlier runs need another check."
 	case w.Standing != "":
 		line.Text = fmt.Sprintf("%s was not found wrong in this batch, but is now %s.", who, w.Standing)
 	default:

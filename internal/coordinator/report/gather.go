@@ -22,6 +22,9 @@ import (
 // maxListed keeps a list short enough to read. Commands list the rest.
 const maxListed = 10
 
+// unconfirmed is the standing of a worker that was never barred, and whose earlier word needs a check all the same. That is no blame.
+const unconfirmed = "unconfirmed"
+
 // maxAncestors bounds the time and memory of a report on a long chain. It is ten full nights.
 // Alarms, recalls and doubtful results are followed from any distance all the same.
 const maxAncestors = 400_000
@@ -363,7 +366,7 @@ func (g gatherer) noteShortfall(job *ledgerpb.Job) {
 func (g gatherer) rank() {
 	for id, w := range g.workers {
 		if g.lapsed[id] && w.Doubtful > 0 && w.Standing == "" {
-			if w.Standing = "distrusted"; g.Record(id).BelievedFrom > 0 {
+			if w.Standing = unconfirmed; g.Record(id).BelievedFrom > 0 {
 				w.Standing = "reinstated"
 			}
 		}

@@ -82,6 +82,14 @@ func (g Game) NoteInheritance(heir *Attempt) {
 	}
 }
 
+// ClaimedFrom reports whether another attempt has brought this commitment's claims from a section on.
+// An heir makes none about those that it has inherited.
+func (c Commitment) ClaimedFrom(job *Job, section uint32, besides *Attempt) bool {
+	return has(job, func(a *Attempt) bool {
+		return a != besides && c.HeldBy(a) && a.FinishedBy == 0 && a.InheritedSections <= section
+	})
+}
+
 // MayDispute reports whether two attempts that differ have both taken the section in which they part.
 // One that has inherited it has no marks of those steps.
 func (g Game) MayDispute(a, b *Attempt) bool {

@@ -114,10 +114,10 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 		if holders == 0 && len(c.Outline) > 0 {
 			t.store.Set(outlineKey(h.Job, game.CommitmentOf(c)), c.Outline)
 		}
-		t.keepClaims(h, c)
 		game.Commit(h.Job, h.Attempt, c)
 		t.gameOf(h.Job).MatchPrefixes()
 		t.gameOf(h.Job).NoteInheritance(h.Attempt)
+		t.keepClaims(h, c)
 	}
 	if other := game.RefutedAlike(h.Job, h.Attempt); other != nil && h.Refuted == nil {
 		h.OnlyOverruled = other.OnlyOverruled

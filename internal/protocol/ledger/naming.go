@@ -26,7 +26,7 @@ func certificateKey(worker uint32, publicKey []byte) key {
 
 // keepClaims stores what evidence against a root would need.
 func (t *tx) keepClaims(h Held, c *ledgerpb.Commit) {
-	if len(c.Claims) > 0 && !game.CommitmentOf(c).In(h.Job) {
+	if len(c.Claims) > 0 && !game.CommitmentOf(c).ClaimedFrom(h.Job, h.InheritedSections, h.Attempt) {
 		t.store.Set(claimsKey(h.Job, game.CommitmentOf(c)), c.Claims)
 	}
 	if k := certificateKey(h.Worker, c.Key); len(c.Certificate) > 0 {

@@ -168,13 +168,12 @@ func (t *tx) findDrift(h Held, ruling *pb.Ruling) {
 // findRefuted follows a refutation.
 func (t *tx) findRefuted(h Held) {
 	culprit := Held{game.Culprit(h.Job, h.Attempt), h.Job}
-	switch {
+	switch hidden := referee.MayMiss(h.Job.Spec, h.Refuted); {
 	case game.WronglyFinished(h.Job, h.Attempt):
 		t.find(trust.Unjudged, culprit)
-	case !referee.MayMiss(h.Job.Spec, h.Refuted) || !trust.Exposes(h.Job, h.Attempt):
-	case game.WrongByInheritance(h.Job, h.Attempt):
+	case game.WrongByInheritance(h.Job, h.Attempt) && (hidden || game.HoldsAccepted(h.Job, h.Attempt)):
 		t.find(trust.Inherited, h)
-	default:
+	case hidden:
 		t.expose(h)
 	}
 	if game.HoldsAccepted(h.Job, h.Attempt) {

@@ -147,12 +147,12 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
 		t.store.Set(producers.key().bytes(f.Output.Sha256).job(IDOf(job)), nil)
 	}
 	t.useBlob(f.Output, t.batches[job.Batch].Name)
+	for _, voucher := range vouchers { // before the findings below, which may take a replay's trust and so change its party
+		voucher.VouchedAs = voucher.Party
+	}
 	t.refuteOverruled(job, a)
 	t.exposeFalseDrift(Held{a, job})
 	job.OutputPath, job.LastState = f.OutputPath, f.LastState
-	for _, voucher := range vouchers {
-		voucher.VouchedAs = voucher.Party
-	}
 	result.Interchangeable = ownersOf(game.Leavers(job, vouchers...))
 	if result.Owners = ownersOf(vouchers); f.FailedStep != nil {
 		result.Outcome, result.Reason = pb.Outcome_OUTCOME_UNRESOLVED, reasonForFailure(*result.FailedStep, vouchers)

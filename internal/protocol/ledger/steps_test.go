@@ -161,3 +161,31 @@ func TestAnUpgradeFindsWhoTookTheStepsOfEarlierResults(t *testing.T) {
 		}
 	}
 }
+
+func TestAWrongResultRecallsThoseOfItsHeirToo(t *testing.T) {
+	e := newEcho(t, "cloud", false)
+	heir := e.machine("cloud", truthful)
+	earlier := e.finish(e.finish(e.another(), e.machine("", truthful)), heir)
+	e.pass(25 * time.Hour) // which is beyond the search of its party
+	e.play(moves((*echo).culpritStarts, (*echo).leaves))
+	e.grantTo(heir, 0)
+	e.Bequeath(e.run, e.pastTheLie())
+	e.play(theEnd)
+	if job := e.again(e.audit(1), e.machine(ledger.Referee, truthful)); !job.Alarm || !e.yard.job(earlier.Batch).Doubted {
+		t.Error(Describe(job), Describe(e.yard.job(earlier.Batch)))
+	}
+}
+
+func TestASilentLiarIsNamedThoughAnHeirHadItsRootFirst(t *testing.T) {
+	e := newEstate(t, colluder, true)
+	e.heirStarts()
+	e.commits()
+	liar := e.machine("", colluder)
+	e.grantTo(liar, 0)
+	whole, pool := e.run, e.machine(ledger.Referee, truthful)
+	e.Do(e.Run(e.give(e.job, pool)), e.Run(whole))
+	e.LoseTrace(whole.Id)
+	if e.drain(e.machine("", truthful), pool); liar.Faults != 1 {
+		t.Error(Describe(e.job))
+	}
+}

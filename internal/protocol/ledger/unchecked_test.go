@@ -9,7 +9,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
-	"github.com/twinstep/twinstep/internal/protocol/trust"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -65,7 +64,7 @@ func TestOneMachineIsNotBothVouchersOfAJob(t *testing.T) {
 	if job.Result != nil || !m.Needs(job).Replay {
 		t.Fatal(Describe(job))
 	}
-	if m.finish(job, pool); game.Agreed(job) && len(trust.Vouchers(job)) > 1 {
+	if m.finish(job, pool); game.Agreed(job) && len(game.TakersOfResult(job)) > 1 {
 		t.Error(Describe(job))
 	}
 }

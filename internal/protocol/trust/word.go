@@ -178,22 +178,13 @@ func (f Fleet) RestsOnColluders(job *game.Job) bool {
 	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool { return !f.mayHaveColluded(name) })
 }
 
-// RestsOnNobody is the narrower case in which each of those owners is accused or a volunteer, or each machine is convicted
+// RestsOnNobody is the narrower case in which each of those owners is accused or a volunteer, or each run has a machine that is convicted
 // or has an accused owner. The operator can end that at any time.
 func (f Fleet) RestsOnNobody(job *game.Job) bool {
 	soundOwner := func(name string) bool { return !roster.Accused(f.Owner(name)) && !f.volunteer(name) }
-	soundMachine := func(id uint32) bool {
-		return !f.Member(id).ConvictedUnderAnyName() && !roster.Accused(f.Owner(f.Member(id).Owner))
+	found := func(a *game.Attempt) bool {
+		return f.Member(a.Worker).ConvictedUnderAnyName() || roster.Accused(f.Owner(f.Member(a.Worker).Owner))
 	}
-	return !slices.ContainsFunc(job.Result.Owners, soundOwner) || !slices.ContainsFunc(Vouchers(job), soundMachine)
-}
-
-// Vouchers returns the workers that have taken the steps behind an accepted job's root.
-func Vouchers(job *game.Job) (workers []uint32) {
-	for _, a := range game.TakersOfResult(job) {
-		if !slices.Contains(workers, a.Worker) {
-			workers = append(workers, a.Worker)
-		}
-	}
-	return workers
+	soundRun := func(a *game.Attempt) bool { return game.HoldsAccepted(job, a) && !game.AnyTaker(job, a, found) }
+	return !slices.ContainsFunc(job.Result.Owners, soundOwner) || !slices.ContainsFunc(job.Attempts, soundRun)
 }

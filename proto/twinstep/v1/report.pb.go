@@ -304,7 +304,7 @@ type WorkerReport struct {
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// As in WorkerStatus if it is convicted, quarantined or suspended. "doubted" if its owner has vouched for a wrong result, and has
 	// not been resumed since. "reinstated" if it was barred, and results from before then have yet to be checked again.
-	// "distrusted" is the same for one that was found wrong or lost the operator's trust, and was never barred. Otherwise empty.
+	// "unconfirmed" is the same for one that was never barred, but has had all its results recalled, or has lost the operator's trust. Otherwise empty.
 	Standing string `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
 	// The ids of its fault verdicts in this batch.
 	Faults []uint64 `protobuf:"varint,4,rep,packed,name=faults,proto3" json:"faults,omitempty"`

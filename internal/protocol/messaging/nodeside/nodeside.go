@@ -104,7 +104,7 @@ func (n News) Len() int { return len(n.commands) + len(n.commitments) + len(n.an
 type commitment struct {
 	*pb.Commitment
 	task  *pb.Task
-	known bool // the job has this root already
+	known bool // the job has this root already, with all its claims
 }
 
 // An Answer is to be examined, and the finding logged or the answer Dropped.
@@ -147,7 +147,7 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 	}
 	for _, c := range r.Commitments {
 		if h, ok := d.take(l, item{attempt: c.Attempt}); ok {
-			news.commitments = append(news.commitments, commitment{c, h.Task(), game.CommitmentOf(c).In(h.Job)})
+			news.commitments = append(news.commitments, commitment{c, h.Task(), game.CommitmentOf(c).ClaimedFrom(h.Job, 0, h.Attempt)})
 		}
 	}
 	for _, a := range r.Answers {
