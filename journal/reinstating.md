@@ -28,4 +28,4 @@ For one machine in a thousand, thirty kept nights are 3% of a night's runs. That
 
 ## What is left
 
-Colluders can feign a drift, so an operator who gives up a drifter's backlog vouches for it. And a result whose inputs were dropped cannot be run again, so there too the operator's word is the only way out.
+Colluders can feign a drift, so we later [took the drifter's way out away too](bugs/b2-known-12-reinstating-gives-up-recalls.md). And a result whose inputs were dropped cannot be run again, so there too the operator's word is the only way out.

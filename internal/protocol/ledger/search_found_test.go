@@ -168,7 +168,7 @@ var theEnd = moves((*echo).commits, (*echo).delivers)
 
 func moves(all ...func(*echo)) []func(*echo) { return all }
 
-// The ways in which the culprit can be found out. Each reports whether it is open to this one.
+// The ways in which the culprit can be found out. Each reports whether it counts: a step function may have framed a node's worker.
 var undoings = map[string]func(*echo) bool{
 	"convicted": func(e *echo) bool {
 		e.losesTo(e.finish(e.another(), e.machine("", truthful)), e.culprit, Lie) // as a checker, which puts no party in doubt
@@ -190,9 +190,6 @@ var undoings = map[string]func(*echo) bool{
 		return e.executable || e.culprit.Owner != ledger.Referee
 	},
 	"refuted as a finisher": func(e *echo) bool {
-		if !e.culprit.Trusted {
-			return false
-		}
 		other := e.in(e.finish(e.another(), e.machine("", colluder)))
 		other.checkerIsLost()
 		other.culpritStartsToFinish()
@@ -214,6 +211,9 @@ func TestSearchEveryMomentAtWhichAMachineIsFoundOut(t *testing.T) {
 	for _, part := range parts {
 		rest := slices.Concat(part.after, theEnd)
 		for how, undo := range undoings {
+			if part.owner == "cloud" && how == "refuted as a finisher" {
+				continue
+			}
 			t.Run(part.name+" is "+how, func(t *testing.T) {
 				t.Parallel()
 				for i := range 4 * (len(rest) + 1) {

@@ -1,0 +1,60 @@
+# One file says who took a root's steps
+
+## The problem
+
+At first one machine stood behind each root. Heirs and finishers made that several, and each reader of the ledger learned of only some. The lists for recalls had leavers and finishers, but not a node's own worker.
+Acceptance, the end of a recall, audits, alarms and the report looked only at the attempt that held the root.
+
+There was a second gap, in time. A finding recalled the results that its worker had at that moment. A run that was still under way or being checked was accepted later, and nothing came back for it.
+
+Two independent tests of 88c8937c showed twelve bugs of these kinds on real processes. In seven, a wrong output passed after the machine that took its wrong step had been found out.
+
+## The check came first
+
+`ledgertest/found.go` holds every entry to one rule: once a machine is found out, no output that rests on a step which it took before passes as sound, until another run has borne it out.
+It goes by what the players say that they inherited, and does not ask whether the output happens to be true. So it does not have to wait for two machines with one fault.
+
+| at 88c8937c | failed |
+| --- | --- |
+| a new search: each part that a machine can have in a run, against each way of being found out, at every moment | 40 of 49 pairs |
+| the simulator's nights of faults | 9 of 300 seeds |
+
+The old search could not have found them. It has one job, and these bugs need a finding in another.
+
+## The options
+
+| who took the steps | |
+| --- | --- |
+| Mend each reader. | That is how the bugs came about. |
+| The heir signs how many sections it has inherited. | A liar would claim them all. It also changes what is signed. |
+| **The heir has inherited what it has in common with the prefix that it was offered.** | Chosen. Both outlines are signed already, and the leaver has answered for those very sections. |
+
+| a run from before a finding | |
+| --- | --- |
+| may not vouch | The job would need a new draw while the root still stands. |
+| goes by `confirms_from` | That horizon has no end for a worker that got no verdict, so all its future results would be recalled. A hostile step function can bring that on honest workers. |
+| **is accepted, and recalled at once, by a horizon of its own** | Chosen. It ends as if it had been accepted a moment earlier. |
+
+Only the chosen ones were built. `game.Takers` and `game.Culprit` are the one answer, and `sound_from` is the horizon.
+
+A trusted worker that is exposed now loses its trust. Otherwise it would replay its own recalled results, with the same fault. A node's own worker cannot be left out like that, and a step function that does not repeat itself can have it refuted at will.
+Each time would void all its replays and stop those under way. So in a step function it takes a fault verdict, or a wrong finish, which can get none.
+
+## What went wrong on the way
+
+- Sending a wrong result's penalty to the leaver left the heir's other results alone. An heir could then have made each gamble behind a pawn. Both are recalled now.
+- Counting leavers among a dropped result's vouchers made one sound leaver enough to spare it. The rule needs one run whose machines are all sound.
+- An heir must not be offered the prefix of a machine that is no longer believed. Its root would never count, and with two parties neither would the next heir's.
+- `trusted.sh` trusted any of its workers that was not trusted, so it would have undone the loss of trust within 20 s.
+
+All four were found by reading the change.
+
+## What it costs
+
+An heir that started at step 0 still counts as resting on its leaver, so a finding on the leaver costs it a run. A refuted lie in a recall now costs one run for each result of its worker.
+The ledger has three new fields, and a conversion that reads every job once.
+
+## What is left
+
+- A worker that is refuted and gets no verdict is not barred, since silence is no fault. Its later runs vouch. A cheat has the same from a new name, and a faulty machine is convicted the first time that it answers.
+- A step function's root that is refuted only in its first or last stretch, with no verdict, recalls nothing. That is what honest drift looks like.
