@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/network/transfer"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/spool"
@@ -35,7 +36,7 @@ type File struct {
 	// From picks one file or directory of that output. Together with Path, the two say what that is
 	// a copy of, so that alarms and recalls are passed on although the output has been dropped.
 	OutputOf, From string
-	// Time, if set, dates an output that stays in the cluster. Its files follow that, a second apart, in the order in which they were written.
+	// Time, if set, dates an output that stays in the cluster. Its files follow that, at most a second apart, in the order in which they were written.
 	Time time.Time
 }
 
@@ -110,8 +111,10 @@ func unpack(output io.Reader, files *pb.Files, dir, fresh string, makeRoom func(
 		return err
 	}
 	defer os.RemoveAll(fresh)
-	ranks := map[string]int64{}
-	err := pack.UnpackWithRanks(output, files, ranks, func(name string, contents io.Reader) error { return saveFile(fresh, name, contents) })
+	labels := map[string]folder.Label{}
+	err := pack.UnpackWithLabels(output, files, labels, func(name string, contents io.Reader) error {
+		return saveFile(fresh, name, labels[name].Executable, contents)
+	})
 	if err == nil || errors.Is(err, pack.ErrOtherFiles) {
 		_, whole := io.Copy(io.Discard, output) // only its end says whether the blob was right
 		err = cmp.Or(whole, err)
@@ -121,26 +124,18 @@ func unpack(output io.Reader, files *pb.Files, dir, fresh string, makeRoom func(
 	} else if err != nil {
 		return err
 	}
-	keepOrder(fresh, ranks)
+	spool.Date(fresh, labels)
 	if err := makeRoom(); err != nil {
 		return err
 	}
 	return os.Rename(fresh, dir)
 }
 
-// keepOrder dates an output's files a second apart, in the order in which the job last changed them, and the last one now.
-// A file system that cannot set times has no order to lose.
-func keepOrder(dir string, ranks map[string]int64) {
-	now, last := time.Now(), int64(0)
-	for _, rank := range ranks {
-		last = max(last, rank)
+func saveFile(dir, name string, isExecutable bool, contents io.Reader) error {
+	mode := fs.FileMode(0o666)
+	if isExecutable {
+		mode = 0o777
 	}
-	for name, rank := range ranks {
-		os.Chtimes(filepath.Join(dir, filepath.FromSlash(name)), time.Time{}, now.Add(time.Duration(rank-last)*time.Second))
-	}
-}
-
-func saveFile(dir, name string, contents io.Reader) error {
 	local, err := filepath.Localize(name)
 	if err != nil {
 		return &fs.PathError{Op: "create", Path: name, Err: err}
@@ -150,7 +145,7 @@ func saveFile(dir, name string, contents io.Reader) error {
 		return err
 	}
 	// Where names differ only in case, one file must not replace another.
-	file, err := os.OpenFile(local, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	file, err := os.OpenFile(local, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}

@@ -171,6 +171,9 @@ func (t *Table) add(headings, row []string, line int) error {
 	return nil
 }
 
+// HasNames reports whether the table has a column "name".
+func (t *Table) HasNames() bool { return t.columns["name"] != nil }
+
 // names returns the cells of the column "name", or else the numbers of the members from 1.
 func (t *Table) names() ([]string, error) {
 	names, taken := t.columns["name"], jobNames{}

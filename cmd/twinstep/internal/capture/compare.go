@@ -81,6 +81,7 @@ func (c *Check) Comparison(say func(format string, args ...any)) *Comparison {
 	// The lab's own environment and cores show whatever depends on those. Threads that spin could take minutes on a busy machine.
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, cli.TokenVariable+"=") })
 	q.native = outside.Job{Home: build.Home, Root: c.Recorder.Root, HasMPI: c.Recorder.ReplacedMPI, Cores: int(c.Limits.jobsCores()), Args: c.Arguments, Unconfined: c.unconfined}
+	q.native.Start, q.native.UsesStreams = c.Start, c.Seen.UsesStreams || !c.Seen.Exited
 	q.native.Env = slices.Concat([]string{"OMP_WAIT_POLICY=passive"}, env, []string{"PYTHONDONTWRITEBYTECODE=1"}, build.Home.Variables)
 	return q
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -32,6 +33,8 @@ type Trial struct {
 	Input, InputFile string
 	Arguments, Paths []string
 	Steps            uint64
+	// Start, unless it is nil, is the record of the folder that the job starts in.
+	Start folder.Record
 	// inputOfFile is read only once, since the file may be a pipe, or be changed.
 	inputOfFile map[string][]byte
 }
@@ -62,6 +65,14 @@ func (t *Trial) job() (job trace.Job, disk *spool.Spool, err error) {
 			return job, nil, cli.BadInput(err)
 		}
 		spec.Files = append(spec.Files, m)
+	}
+	if t.Start != nil {
+		start, err := spool.InputOfBytes(t.Start.Bytes())
+		if err != nil {
+			return job, nil, err
+		}
+		disk.Add(start)
+		spec.Files = append(spec.Files, start.Mount(folder.StartName))
 	}
 	return job, disk, nil
 }

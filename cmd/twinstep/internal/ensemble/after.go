@@ -5,25 +5,46 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 )
 
-// A sequel is what --after and --take say: each member goes on from its namesake's folder.
+// A sequel is what --after and --take say: each member goes on in the folder that its namesake has left. start.go works out what is in that.
 type sequel struct {
 	dir   string
 	taken []string
 	// leftOut are the members that have no folder there.
 	leftOut []string
+	// last is the memo in dir. It is an empty one if no exec has saved that.
+	last *memo
+	// paths are those of the files and directories that members inherit.
+	paths map[string]bool
+	// older has the last night, and those before it that have been looked for.
+	older []olderNight
+}
+
+// A night is what a memo keeps for the commands that go on from its outputs.
+type night struct {
+	// After is the way from its folder to that of --after. Sources has, by member, the batch of the output that was there.
+	After   string            `json:"after,omitzero"`
+	Sources map[string]string `json:"sources,omitzero"`
+	// Began is when its first trial did, in nanoseconds since 1970.
+	Began int64 `json:"began,omitzero"`
+	// Links has digests of the targets of the links that its trials have made. No worker has had a say in those.
+	Links map[string]bool `json:"links,omitzero"`
+	// Cells has a digest of each member's value in each column and pattern, if the members are named by their places in a table.
+	Cells map[string]map[string]string `json:"cells,omitzero"`
 }
 
 // inherit gives each member its earlier output, as if by --file. So alarms follow it, and a changed one runs the jobs again.
 func (e *execution) inherit() error {
 	s := &e.after
+	e.night = night{Began: e.Recorder.Began, Cells: e.cells()}
 	switch {
 	case s.dir == "" && (len(s.taken) > 0 || e.Given("after")):
 		return cli.BadInput(errors.New("--after needs the folder of an earlier exec, and --take goes with it"))
@@ -32,31 +53,86 @@ func (e *execution) inherit() error {
 	case resolved(s.dir) == resolved(e.dir):
 		return cli.BadInput(errors.New("--after and --out name one folder: give each night its own"))
 	}
-	earlier := readMemo(s.dir)
+	if s.last, s.paths = readMemo(s.dir), map[string]bool{}; s.last == nil {
+		s.last = new(memo)
+	}
+	e.night.After, _ = filepath.Rel(resolved(e.dir), resolved(s.dir))
+	e.night.Sources = map[string]string{}
+	if err := e.checkRows(); err != nil {
+		return err
+	}
 	for i, m := range e.members {
 		folder := hostpath.Join(s.dir, m.Name)
-		if earlier != nil && earlier.Batches[m.Name] != "" && earlier.Folders[m.Name].Batch != earlier.Batches[m.Name] {
+		saved, isMember := s.last.Folders[m.Name]
+		if batch := s.last.Batches[m.Name]; batch != "" && saved.Batch != batch {
 			return halfReplaced(s.dir)
-		} else if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
+		} else if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) || isMember && saved.Batch == "" && !holdsFiles(folder) {
 			s.leftOut, e.members[i].Name = append(s.leftOut, m.Name), ""
 			continue
+		} else if isMember && saved.Batch == "" && s.last.Version == memoVersion {
+			return cli.Exit(fmt.Errorf("--after: the job %s has no output, so %s holds something else, such as the files of a job that failed", m.Name, folder), cli.ExitBadInput,
+				"Move that away, and the member is left out. To go on from it all the same, give --after a copy of the members' folders alone.")
 		}
-		var given []batchfile.File
-		for _, flag := range m.Files {
-			given = append(given, batchfile.ParseFile(flag))
+		if err := e.continueIn(&e.members[i], folder); err != nil {
+			return err
 		}
-		e.members[i].Files = nil
-		for _, f := range batchfile.WithInherited(given, folder, s.taken) {
-			if f.From != "" {
-				f.Path = hostpath.Join(folder, f.From)
-			} else if f.OutputOf != "" {
-				f.Path = folder
-			}
-			e.members[i].Files = append(e.members[i].Files, batchfile.FileFlag(f.Name, f.Path))
-		}
+		e.night.Sources[m.Name] = saved.Batch
 	}
 	if e.members = slices.DeleteFunc(e.members, func(m Member) bool { return m.Name == "" }); len(e.members) == 0 {
 		return cli.BadInput(fmt.Errorf("--after: %s has a folder for none of the members, such as %s", s.dir, s.leftOut[0]))
+	}
+	return nil
+}
+
+func (e *execution) cells() map[string]map[string]string {
+	if !e.byPlace {
+		return nil
+	}
+	const digits = 12
+	cells := map[string]map[string]string{}
+	for at, column := range e.members[0].patterns {
+		cells[column] = map[string]string{}
+		for _, m := range e.members {
+			cells[column][m.Name] = digestOf(m.values[at])[:digits]
+		}
+	}
+	return cells
+}
+
+// checkRows refuses a row that had another place in the table last night, and would go on from its neighbour's files.
+// A row is known by those columns that still have some of last night's values. So a column with the date may change.
+func (e *execution) checkRows() error {
+	then, now := map[string]string{}, map[string]string{}
+	for column, cells := range e.night.Cells {
+		old, values := e.after.last.Night.Cells[column], map[string]bool{}
+		for _, value := range old {
+			values[value] = true
+		}
+		if !slices.ContainsFunc(e.members, func(m Member) bool { return values[cells[m.Name]] }) {
+			continue
+		}
+		for name, value := range old {
+			then[name] += value
+		}
+		for name, value := range cells {
+			now[name] += value
+		}
+	}
+	if e.byPlace && e.after.last.Night.Began == 0 && e.after.last.Night.Cells == nil { // an earlier release has kept only a digest of each whole member
+		then = e.after.last.Lineup.Members
+		for _, m := range e.members {
+			now[m.Name] = m.digest("")
+		}
+	}
+	places := map[string]string{}
+	for name, row := range then {
+		places[row] = max(places[row], name)
+	}
+	for _, m := range e.members {
+		if row := now[m.Name]; then[m.Name] != "" && row != then[m.Name] && places[row] != "" {
+			return cli.Exit(fmt.Errorf("--after: the row of member %s was that of member %s in %s, so it would go on from another row's files", m.Name, places[row], strings.TrimSuffix(e.after.dir, "/")),
+				cli.ExitBadInput, `Give the table a column "name", which has for each row the name of its folder there.`)
+		}
 	}
 	return nil
 }

@@ -56,6 +56,9 @@ type execution struct {
 	members  []Member
 	isMember map[string]bool
 	lineup   lineup
+	night    night
+	// byPlace says that the members are named by their places in a table.
+	byPlace bool
 	// ownInputs says that --input-file has a pattern.
 	ownInputs bool
 	// realDir is dir without links, and pin is the cluster's. local says that the command has brought its own.
@@ -228,13 +231,13 @@ func (e *execution) plan(command []string) (err error) {
 			return err
 		}
 	}
+	e.realDir, e.pin = resolved(e.dir), e.cluster()
 	if err := e.inherit(); err != nil {
 		return err
 	}
 	for _, m := range e.members {
 		e.isMember[m.Name] = true
 	}
-	e.realDir, e.pin = resolved(e.dir), e.cluster()
 	if _, err := e.ReadInput(); err != nil { // while a signal can still end the wait for a pipe
 		return err
 	} else if err := e.takeLineup(); err != nil {
@@ -268,6 +271,7 @@ func (e *execution) expand(t Template) error {
 	} else if err != nil {
 		return cli.BadInput(err)
 	}
+	e.byPlace = table != nil && !table.HasNames()
 	e.members, e.ownInputs = members, slices.ContainsFunc(members, func(m Member) bool { return m.InputFile != t.InputFile })
 	if e.ownInputs {
 		e.InputFile = members[0].InputFile

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 )
 
@@ -29,6 +30,8 @@ type Member struct {
 	RunTime time.Duration
 	// patterns are those of the template that make jobs, and values what they stand for here.
 	patterns, values []string
+	// start is the record of the folder in which it goes on, with --after.
+	start folder.Record
 }
 
 // Only returns the one member of a command that is taken literally.

@@ -43,6 +43,7 @@ type memo struct {
 	// Command is a digest of the command, its flags, its folder and the cluster.
 	Command string `json:"command"`
 	Lineup  lineup `json:"lineup,omitzero"`
+	Night   night  `json:"night,omitzero"`
 	// Manifest is what the jobs of all the Batches were given.
 	Manifest manifest `json:"basis"`
 	// Asked joins the reports of the members that have ended.
@@ -74,7 +75,7 @@ type savedOutput struct {
 }
 
 func (e *execution) newMemo(command string, folders map[string]savedOutput) *memo {
-	return &memo{Version: memoVersion, Command: command, Lineup: e.lineup, Uncompared: true, Manifest: newManifest(), Asked: asked.Nothing(), Batches: map[string]string{}, Folders: folders}
+	return &memo{Version: memoVersion, Command: command, Lineup: e.lineup, Night: e.night, Uncompared: true, Manifest: newManifest(), Asked: asked.Nothing(), Batches: map[string]string{}, Folders: folders}
 }
 
 // readMemo returns nil if a folder has none that can be used.

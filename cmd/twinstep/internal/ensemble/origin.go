@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -17,10 +16,12 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 )
 
 // An origin says that an input is, unchanged, part of an output that an exec has saved. A job
@@ -223,11 +224,11 @@ type linker struct {
 	linked   int
 	unlinked string
 	// dates are by the folder of a saved output.
-	dates map[string]time.Time
+	dates map[string]dates
 }
 
 func (e *execution) newLinker(usable map[string]bool, plain bool) *linker {
-	l := &linker{execution: e, usable: usable, plain: plain, fixed: slices.Clone(e.described), dates: map[string]time.Time{}}
+	l := &linker{execution: e, usable: usable, plain: plain, fixed: slices.Clone(e.described), dates: map[string]dates{}}
 	for _, local := range e.Recorder.Sent() {
 		switch entry := e.Recorder.Entries[local]; {
 		case len(e.origins[local]) == 0:
@@ -245,7 +246,9 @@ func (e *execution) newLinker(usable map[string]bool, plain bool) *linker {
 func (l *linker) inputsOf(m Member, size int) (files []client.File, builtOn []string) {
 	const maxPairs, maxPerJob = 100_000, 512
 	l.builtOn = nil
-	files = l.filesOf(m)
+	if files = l.filesOf(m); l.startOf(m) != nil {
+		files = append(files, client.File{Name: folder.StartName, Data: m.start.Bytes()})
+	}
 	l.notePlain(l.inputPath(m))
 	count := min(len(l.fixed), maxPerJob, max(maxPairs/size, len(l.fixed)/size+1))
 	if count < len(l.fixed) {
@@ -341,7 +344,7 @@ func (l *linker) links(name, local string) (files []client.File) {
 		if isKept, known := l.usable[o.outputOf()]; !known {
 			l.unlinked = local
 			continue
-		} else if f.Time = l.timeOf(o); !isKept || f.Time.IsZero() {
+		} else if f.Time = l.timeOf(o, local); !isKept || f.Time.IsZero() {
 			f.Path = strings.TrimSuffix(local+"/"+o.name, "/.")
 		}
 		l.linked++
@@ -350,33 +353,26 @@ func (l *linker) links(name, local string) (files []client.File) {
 	return files
 }
 
-// timeOf returns the time with which the cluster's copy of an output is dated as the lab's is. It returns zero if the lab's files
-// are no longer a second apart, as they were saved. The job must then get the lab's own copy.
-func (l *linker) timeOf(o origin) time.Time {
-	if known, ok := l.dates[o.dir]; ok {
-		return known
+// timeOf returns the time with which the cluster's copy of an output is as the lab's is, whose part is at local.
+// It returns zero if no time would do. The job must then get the lab's own copy, as the trial did.
+func (l *linker) timeOf(o origin, local string) time.Time {
+	d, known := l.dates[o.dir]
+	if !known {
+		d = dates{spool.TimeOfMount(o.dir, slices.Collect(maps.Keys(o.saved.Files))), spool.OwnTimes(o.dir)}
+		l.dates[o.dir] = d
 	}
-	l.dates[o.dir] = time.Time{}
-	var times, streams []int64
-	for name := range l.memos[filepath.Dir(o.dir)].Folders[o.job].Files {
-		info, err := os.Stat(filepath.Join(o.dir, name))
-		if err != nil {
-			return time.Time{}
-		} else if name == "stdout" || name == "stderr" {
-			streams = append(streams, info.ModTime().UnixNano())
-		} else {
-			times = append(times, info.ModTime().UnixNano())
-		}
-	}
-	times = append(times, slices.Compact(streams)...) // a job makes those two at once
-	slices.Sort(times)
-	for i, changed := range times {
-		if changed != times[0]+int64(i)*int64(time.Second) {
+	for name := range d.own {
+		if !l.after.paths[local] && (o.from == "." || home.Within(o.from, name)) { // only a member's start has such a time
 			return time.Time{}
 		}
 	}
-	l.dates[o.dir] = time.Unix(0, times[0]).Add(-time.Second)
-	return l.dates[o.dir]
+	return d.ofMount
+}
+
+// dates are those of a saved output.
+type dates struct {
+	ofMount time.Time
+	own     map[string]time.Time
 }
 
 func (l *linker) warn() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 )
 
 // A lineup tells a command's members from what they have in common, so that a command with other members keeps the outputs of those that stay.
@@ -33,10 +34,16 @@ func (e *execution) takeLineup() error {
 			inputs[m.InputFile] = digestOf(string(input))
 		}
 		e.lineup.Order = append(e.lineup.Order, m.Name)
-		const digits = 32
-		e.lineup.Members[m.Name] = digestOf(fmt.Sprintf("%q %s", m.Template, inputs[m.InputFile]))[:digits]
+		e.lineup.Members[m.Name] = m.digest(inputs[m.InputFile])
 	}
 	return nil
+}
+
+// digest takes that of the member's own standard input. It leaves out what a start says of the member's files alone.
+func (m Member) digest(input string) string {
+	const digits = 32
+	start := slices.DeleteFunc(slices.Clone(m.start), func(i folder.Item) bool { return (i.Kind == folder.File || i.Kind == folder.Directory) && i.Mode == 0 })
+	return digestOf(fmt.Sprintf("%q %s%s", m.Template, input, start.Bytes()))[:digits]
 }
 
 // mayRegroup reports whether the memo of another command differs only in its members, and has one that stays.
@@ -56,4 +63,5 @@ func (e *execution) regroup(command string) {
 		terminal.Note("The members have changed. Of %d, %d stay as they were, and do not run again.", len(e.members), len(m.Batches))
 	}
 	m.Command, m.Lineup = command, e.lineup
+	m.Night.After, m.Night.Sources, m.Night.Cells = e.night.After, e.night.Sources, e.night.Cells
 }

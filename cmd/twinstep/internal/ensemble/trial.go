@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -51,7 +52,16 @@ func (e *execution) captureMember(ctx context.Context, tried Member, patience ti
 		e.tried = append(e.tried, tried.Name)
 	}
 	sent := slices.Sorted(slices.Values(e.Recorder.Sent()))
-	if err := e.Capture(ctx, patience); err != nil {
+	err := e.Capture(ctx, patience)
+	if name, lacks := errors.AsType[folder.Lacking](err); lacks {
+		if tried, err = e.giveEarlier(tried, string(name)); err == nil {
+			return e.captureMember(ctx, tried, patience)
+		}
+	}
+	if e.Seen != nil { // even a trial that fails adds to the program
+		err = cmp.Or(e.checkLinks(tried), err)
+	}
+	if err != nil {
 		return err
 	}
 	for _, path := range e.Recorder.Sent() {
@@ -65,6 +75,7 @@ func (e *execution) captureMember(ctx context.Context, tried Member, patience ti
 // become makes a member's job the one that is tried.
 func (e *execution) become(m Member) {
 	e.Arguments, e.Paths, e.InputFile = m.Args, slices.Clone(m.Files), m.InputFile
+	e.Start = e.startOf(m)
 	e.Recorder.Variables = append(e.sharedVariables(), m.Variables...)
 	if e.Given("input") {
 		e.Input = m.Input
@@ -102,7 +113,7 @@ func (e *execution) declare() error {
 			return capture.Refused(err)
 		}
 	}
-	if err := cmp.Or(e.CheckJob(), e.Refuse(), e.NoteTheRest()); err != nil {
+	if err := cmp.Or(capture.Refused(e.findStarts()), e.CheckJob(), e.Refuse(), e.NoteTheRest()); err != nil {
 		return err
 	}
 	for _, flag := range e.Paths {
@@ -187,7 +198,7 @@ func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 		} else if hopeless == nil {
 			cured = new(e.Check)
 			curedMember = m
-		} else if ctx.Err() != nil || errors.Is(hopeless, errLooksOwn) {
+		} else if ctx.Err() != nil || errors.Is(hopeless, errLooksOwn) || errors.Is(hopeless, errWorkersLink) {
 			return hopeless
 		}
 		if time.Since(began) > e.Patience {
@@ -229,5 +240,5 @@ func (e *execution) entriesInOutputs() (count int) {
 // isCurable reports whether a longer trial would give a job what it has failed for want of.
 func (e *execution) isCurable(r *pb.Result) bool {
 	mayRaise := func(flag string) bool { return strings.Contains(r.Reason, "--"+flag) && !e.Given(flag) }
-	return content.Failed(r) && (strings.Contains(r.Reason, home.UnaskedWords) || mayRaise("memory-mib") || mayRaise("disk-mib"))
+	return content.Failed(r) && (strings.Contains(r.Reason, home.UnaskedWords) || strings.Contains(r.Reason, folder.LackingWords) || mayRaise("memory-mib") || mayRaise("disk-mib"))
 }

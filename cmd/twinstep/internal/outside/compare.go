@@ -12,8 +12,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 )
 
 // A Difference is a file that is not the same after two runs.
@@ -46,7 +46,7 @@ func Compare(dirs [2]string, keep home.Keep) (files int, differences []Differenc
 		}
 		names = append(names, written...)
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !keep.Keeps(name) || name == kernel.LinksName }) // the last is the jail's own
+	names = slices.DeleteFunc(names, func(name string) bool { return !keep.Keeps(name) || name == folder.RecordName }) // the last is the jail's own
 	slices.Sort(names)
 	names = slices.Compact(names)
 	for _, name := range names {

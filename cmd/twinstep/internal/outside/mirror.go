@@ -9,17 +9,23 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
 // mirror makes under root a copy of what a job sees in its folder, at the same depth as the real one. The directories
 // above it get links to the real ones' entries, so that "../data" leads where it does at home.
-func mirror(root string, tree *home.Tree, software home.Root) error {
+// It leaves out what an earlier night has hidden, or has replaced with all that was below it.
+func mirror(root string, tree *home.Tree, software home.Root, hidden, replaced map[string]bool) error {
 	var failures []error
+	isGone := func(name string) bool {
+		_, noParent := os.Lstat(root + path.Dir(name))
+		return hidden[tree.NameOf(name)] || folder.IsAtOrBelow(replaced, tree.NameOf(name)) || noParent != nil && folder.IsAtOrBelow(hidden, tree.NameOf(name))
+	}
 	for _, name := range slices.Sorted(maps.Keys(tree.Entries)) {
 		e, to := tree.Entries[name], root+name
 		switch {
-		case home.Within(name, tree.Folder) || e.Kind == home.Missing || e.Kind == home.Forbidden:
+		case home.Within(name, tree.Folder) || e.Kind == home.Missing || e.Kind == home.Forbidden || isGone(name):
 		case software.Has(name) && home.Within(tree.Folder, name):
 			if name == software.Dir {
 				failures = append(failures, os.Symlink(name, to))
@@ -32,7 +38,7 @@ func mirror(root string, tree *home.Tree, software home.Root) error {
 	}
 	for name, e := range tree.Entries {
 		for inside, kind := range e.Listing() {
-			if full := path.Join(name, inside); home.Within(tree.Folder, name) && tree.Entries[full] == nil && !software.Has(full) {
+			if full := path.Join(name, inside); home.Within(tree.Folder, name) && tree.Entries[full] == nil && !software.Has(full) && !isGone(full) {
 				failures = append(failures, reproduce(root+full, full, &home.Entry{Kind: kind}, root, tree))
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 )
@@ -32,6 +34,9 @@ type Job struct {
 	Args, Env []string
 	Stdin     []byte
 	Inputs    []Input
+	// Start is the record of the folder in which it goes on. It has last night's "stdout" and "stderr" only if it UsesStreams.
+	Start       folder.Record
+	UsesStreams bool
 	// Timeout is zero for a job that may take any time.
 	Timeout time.Duration
 	// Cores is how many a worker would give it. That only changes the time that [Job.Run] reports.
@@ -75,14 +80,25 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 	if command := j.Home.Args[0]; filepath.IsLocal(command) && j.sourceOf(filepath.Join("/", command)) != "" {
 		os.Chmod(filepath.Join(folder, command), 0o777) // the jail has found it to be a copy of the lab's
 	}
-	// This comes second, because an input that was copied through one of its links would change the lab's files.
-	if err := mirror(root, j.Home, j.Root); err != nil {
+	top, err := os.OpenRoot(folder)
+	if err != nil {
+		return 0, err
+	}
+	defer top.Close()
+	hidden, replaced, err := j.resume(top)
+	if err != nil {
+		return 0, err
+	}
+	inheritedLinks := linksIn(folder)
+	// This comes last, because an input that was copied through one of its links would change the lab's files.
+	if err := mirror(root, j.Home, j.Root, hidden, replaced); err != nil {
 		return 0, err
 	}
 	inputs, err := j.setTimes(folder)
 	if err != nil {
 		return 0, err
 	}
+	j.relabel(top, inputs)
 	if slices.Contains(j.Env, "HOME="+j.Home.Folder) {
 		j.Env = append(slices.Clip(j.Env), "HOME="+folder)
 	}
@@ -93,6 +109,7 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 	}
 	j.setReadOnly(folder, inputs, 0o555)
 	labs, links := j.labsFiles(), linksIn(folder)
+	maps.DeleteFunc(links, func(path string, _ fs.FileInfo) bool { return inheritedLinks[path] != nil })
 	took, err := j.runIn(ctx, folder, dir+".", writable)
 	for path, before := range labs {
 		if after, missing := os.Lstat(path); missing != nil || !after.ModTime().Equal(before.ModTime()) {
@@ -266,7 +283,7 @@ func copyAll(to, from string) error {
 	if err != nil {
 		return err
 	}
-	if isProgram && info.Mode()&0o100 != 0 {
+	if copied.Chmod(0o644); isProgram && info.Mode()&0o100 != 0 { // it may replace an earlier input
 		copied.Chmod(0o755)
 	}
 	_, err = io.Copy(copied, source)

@@ -15,10 +15,10 @@ func (f *Folder) put(name string, e *entry) error {
 	if err != nil {
 		return err
 	}
-	if old != nil {
+	if old != nil && !old.isInherited() {
 		f.usedBytes, f.entries = f.usedBytes-old.contents.Size(), f.entries-1
 	}
-	if e != nil {
+	if e != nil && !e.isInherited() {
 		if f.entries++; f.entries > MaxEntries {
 			return fmt.Errorf("it has made more than %d files", MaxEntries)
 		}
@@ -79,15 +79,15 @@ func (f *Folder) touch(e *entry) {
 
 // SetTime gives a file or a directory another time. An input then counts as changed.
 func (f *Folder) SetTime(name string, time int64) error {
-	return f.relabel(name, uint64(time), func(e *entry) { e.time, e.status.Time = time, 0 })
+	return f.relabel(name, uint64(time), true, func(e *entry) { e.time, e.status.Time = time, 0 })
 }
 
 // SetID gives a file or a directory a number that it keeps when it is changed or renamed. An input then counts as changed.
 func (f *Folder) SetID(name string, id uint64) error {
-	return f.relabel(name, id, func(e *entry) { e.id = id })
+	return f.relabel(name, id, false, func(e *entry) { e.id = id })
 }
 
-// A Status is what a job alone can see of one of its files. No output has it.
+// A Status is what a job alone can see of one of its files. An output's pack has only whether it is executable.
 type Status struct {
 	// Time is that of a later change than to the contents, or zero.
 	Time int64
@@ -109,6 +109,10 @@ func (e *entry) statusIn(mount uint64) Status {
 // leftOf returns all that is still an input's of a file that is about to change.
 func (f *Folder) leftOf(e *entry, mount uint64) leftover {
 	switch {
+	case e.kind == inherited:
+		if e.contents.Size() == 0 && f.isOneFile(e.left.Mount) {
+			f.read |= e.left.Mount
+		}
 	case e.kind != file:
 		return leftover{}
 	case mount != 0:
@@ -133,16 +137,21 @@ func (f *Folder) isOneFile(mount uint64) bool {
 
 // SetStatus is like [Folder.SetID]. A change to the contents clears the time.
 func (f *Folder) SetStatus(name string, s Status) error {
-	return f.relabel(name, uint64(s.Mode)<<32^uint64(s.Time), func(e *entry) { e.status = s })
+	return f.relabel(name, uint64(s.Mode)<<32^uint64(s.Time), false, func(e *entry) { e.status = s })
 }
 
-func (f *Folder) relabel(name string, label uint64, change func(*entry)) error {
+func (f *Folder) relabel(name string, label uint64, makesOutput bool, change func(*entry)) error {
 	e, mount, err := f.lookUp(name)
+	if err == nil && makesOutput {
+		err = e.mayUse()
+	}
 	if err != nil || name == "." {
 		return err
 	}
 	f.note(name, label, nil)
-	e = f.takeAs(name, e, mount)
+	if makesOutput || !e.isInherited() {
+		e = f.takeAs(name, e, mount)
+	}
 	change(e)
 	return f.put(name, e)
 }
@@ -186,7 +195,11 @@ func (f *Folder) take(e *entry, mount uint64) *chunk.Array {
 
 // takeAs returns the job's own entry for one that it has found.
 func (f *Folder) takeAs(name string, e *entry, mount uint64) *entry {
-	return &entry{name, e.kind, f.take(e, mount), e.time, e.id, e.statusIn(mount), f.leftOf(e, mount), e.wasLinked}
+	k := e.kind
+	if k == inherited {
+		k = file
+	}
+	return &entry{name, k, f.take(e, mount), e.time, e.id, e.statusIn(mount), f.leftOf(e, mount), e.wasLinked}
 }
 
 // Rename moves a file or a link, in place of any file of the new name.
@@ -210,7 +223,7 @@ func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(
 	if err != nil {
 		return err
 	}
-	if mount == 0 {
+	if mount == 0 && !e.isInherited() {
 		err = cmp.Or(f.mayRewrite(e), f.own.set(name, e))
 	} else {
 		e = &entry{name: name, kind: file, contents: f.take(e, mount), id: e.id, status: e.statusIn(mount), left: f.leftOf(e, mount)}
@@ -244,6 +257,7 @@ func (f *Folder) WriteAt(name string, p []byte, offset uint64) error {
 			switch left := &e.left; {
 			case left.From == 0 && offset >= left.To && left.To > 0 && left.To == e.contents.Size() && f.read&left.Mount == 0 && f.isOneFile(left.Mount):
 				f.read |= left.Mount // the lab has picked this very file, such as a log, and the job carries it on
+			case left.Mount == unknown && offset > left.From && end < left.To: // neither side may be forgotten
 			case offset < left.To && end > left.From:
 				left.cutOut(offset, end)
 			}

@@ -173,6 +173,8 @@ func (f *Folder) lookUp(name string) (e *entry, mount uint64, err error) {
 func (f *Folder) lookUpFile(name string) (e *entry, mount uint64, err error) {
 	if e, mount, err = f.lookUp(name); err == nil && e.kind == directory {
 		err = ErrIsDir
+	} else if err == nil {
+		err = e.mayUse()
 	}
 	return e, mount, err
 }
@@ -312,6 +314,10 @@ func (f *Folder) ReadAt(name string, p []byte, offset uint64) (int, error) {
 		return 0, err
 	}
 	if left := e.left; mount == 0 && max(offset, left.From) < min(offset+uint64(len(p)), left.To) {
+		if mount = left.Mount; mount == unknown {
+			return 0, ErrDropped(name)
+		}
+	} else if e.kind == inherited && left.Mount != unknown {
 		mount = left.Mount
 	}
 	if f.read |= mount; offset >= e.contents.Size() {
@@ -375,6 +381,9 @@ func (f *Folder) note(name string, n uint64, data []byte) {
 // Contents returns the reference to what a file holds at present.
 func (f *Folder) Contents(name string) (chunk.Ref, error) {
 	e, _, err := f.lookUp(name)
+	if err == nil {
+		err = e.mayUse()
+	}
 	if err != nil {
 		return chunk.Ref{}, err
 	}

@@ -57,8 +57,10 @@ type kind byte
 const (
 	file kind = iota
 	directory
-	removed // hides an input
-	link    // its contents are its target; no input has one
+	removed   // hides an input
+	link      // its contents are its target; no input has one
+	inherited // a file that an earlier job has left, and this one has not changed
+	lacking   // the same, if the job was not given its contents
 )
 
 type entry struct {
@@ -142,7 +144,7 @@ func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 		}
 		e := &entry{name: string(data[headBytes:end]), kind: kind(data[0] &^ (hasTime | hasID | hasStatus | hasLeftover | wasLinked)), wasLinked: data[0]&wasLinked != 0}
 		ref, err := chunk.ParseRef(data[end:][:chunk.RefBytes])
-		if err != nil || e.kind > link || !x.isOwn && (e.kind == link || e.wasLinked) || !usableName(e.name) || len(entries) > 0 && entries[len(entries)-1].name >= e.name {
+		if err != nil || e.kind > lacking || !x.isOwn && (e.kind >= link || e.wasLinked) || !usableName(e.name) || len(entries) > 0 && entries[len(entries)-1].name >= e.name {
 			return nil, chunk.ErrMalformed
 		}
 		e.contents = chunk.Open(x.store, ref)

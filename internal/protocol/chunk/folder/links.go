@@ -72,7 +72,7 @@ func (f *Folder) Copy(from, to string) error {
 
 // Link is [Folder.Copy] for a hard link. The file must have an id. It cannot be changed for as long as it has both names.
 func (f *Folder) Link(from, to string) error {
-	if err := f.relabel(from, 0, func(e *entry) { e.wasLinked = true }); err != nil {
+	if err := f.relabel(from, 0, true, func(e *entry) { e.wasLinked = true }); err != nil {
 		return err
 	}
 	return f.Copy(from, to)

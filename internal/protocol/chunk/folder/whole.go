@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -101,15 +100,14 @@ func (f *Folder) outputs() ([]*entry, error) {
 	return slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return e.kind != file || isScratch(e.name) }), err
 }
 
-// DescribeOutputs returns a digest of their names and contents, and their [Folder.Ranks] in the order of their names. It reads none of them.
+// DescribeOutputs returns a digest of their names and contents, and their times in the order of their names. It reads none of them.
 func (f *Folder) DescribeOutputs() (digest, order []byte, err error) {
 	entries, err := f.outputs()
-	ranks, _ := f.Ranks() // it needs the same chunks
 	hash := sha256.New()
 	for _, e := range entries {
 		ref, _ := e.contents.Save(false) // this stores nothing, so it cannot fail
 		hash.Write(ref.Append(fmt.Appendf(nil, "%q ", e.name)))
-		order = binary.AppendUvarint(order, uint64(ranks[e.name]))
+		order = binary.AppendUvarint(order, uint64(e.time))
 	}
 	return hash.Sum(nil), order, err
 }
@@ -118,29 +116,43 @@ func (f *Folder) DescribeOutputs() (digest, order []byte, err error) {
 func (f *Folder) Reorder(order []byte) error {
 	entries, err := f.outputs()
 	for i := 0; i < len(entries) && err == nil; i++ {
-		rank, n := binary.Uvarint(order)
-		order, err = order[max(n, 0):], f.SetTime(entries[i].name, int64(rank))
+		changed, n := binary.Uvarint(order)
+		order, err = order[max(n, 0):], f.relabel(entries[i].name, changed, true, func(e *entry) { e.time = int64(changed) })
 	}
 	return err
 }
 
-// Ranks numbers the job's outputs from 1, in the order in which they were last changed. Those with no time are left out.
-// An output keeps this order for a job that goes on from its newest restart file. It does not keep the times, which are not real.
-func (f *Folder) Ranks() (map[string]int64, error) {
-	entries, err := f.outputs()
-	entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.time == 0 })
-	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.time, b.time) })
-	ranks, rank := map[string]int64{}, int64(0)
-	for i, e := range entries {
-		if i == 0 || e.time != entries[i-1].time {
-			rank++
-		}
-		ranks[e.name] = rank
-	}
-	return ranks, err
+// A Label is what an output's pack says of a file, besides its name and contents.
+type Label struct {
+	// Rank keeps the order in which the files were last changed, for a job that goes on from its newest restart file. The last has as many seconds
+	// as there are ranks. Two lie as far apart as on the job's clock, but at most a second, so none reaches back before the job began.
+	// It is zero for a file with no time.
+	Rank       time.Duration
+	Executable bool
 }
 
-// IsRank reports whether the time of an input, in nanoseconds since 1970, stands for one of those. A pack has them as seconds.
+// Labels returns those of the job's outputs.
+func (f *Folder) Labels() (map[string]Label, error) {
+	entries, err := f.outputs()
+	ranks := map[int64]time.Duration{}
+	for _, e := range entries {
+		ranks[e.time] = 0
+	}
+	delete(ranks, 0)
+	times, rank := slices.Sorted(maps.Keys(ranks)), time.Duration(len(ranks))*time.Second
+	for i, changed := range slices.Backward(times) {
+		if ranks[changed] = rank; i > 0 {
+			rank -= max(time.Duration(min(uint64(changed-times[i-1]), uint64(time.Second))).Truncate(time.Microsecond), time.Microsecond)
+		}
+	}
+	labels := map[string]Label{}
+	for _, e := range entries {
+		labels[e.name] = Label{ranks[e.time], e.status.Mode&ownerExecutes != 0}
+	}
+	return labels, err
+}
+
+// IsRank reports whether the time of an input, in nanoseconds since 1970, stands for the rank of a [Label].
 func IsRank(changed int64) bool { return changed > 0 && changed <= MaxEntries*int64(time.Second) }
 
 // A real time in the first hours of 1970 would pass for a rank, or for none. An input has it this far earlier.
@@ -183,7 +195,7 @@ func EachInput(store chunk.Store, root chunk.Digest, maxBytes uint64, visit Visi
 }
 
 // EachGiven is [EachInput] for the files that a mount gives to a job, by the job's names for them.
-func (m Mount) EachGiven(store chunk.Store, maxBytes uint64, visit func(name string, size uint64, changed time.Time, contents io.Reader) error) error {
+func (m Mount) EachGiven(store chunk.Store, maxBytes uint64, visit func(name string, size uint64, changed time.Time, isExecutable bool, contents io.Reader) error) error {
 	whole := New(store, []Mount{{Name: ".", From: ".", Root: m.Root, Time: m.Time}}, 0)
 	return EachInput(store, m.Root, maxBytes, func(theirs string, size uint64, contents io.Reader) error {
 		name, isGiven := rebase(theirs, m.From, m.Name)
@@ -194,7 +206,7 @@ func (m Mount) EachGiven(store chunk.Store, maxBytes uint64, visit func(name str
 		if err != nil {
 			return err
 		}
-		return visit(name, size, time.Unix(0, info.Time), contents)
+		return visit(name, size, time.Unix(0, info.Time), info.Status.Mode == Executable, contents)
 	})
 }
 
@@ -206,7 +218,7 @@ func (x *index) eachFile(maxBytes uint64, everything bool, visit Visitor) error 
 	}
 	for _, e := range entries {
 		size := e.contents.Size()
-		if !everything && (e.kind != file || isScratch(e.name)) {
+		if e.isInherited() || !everything && (e.kind != file || isScratch(e.name)) {
 			continue
 		}
 		if size > maxBytes {

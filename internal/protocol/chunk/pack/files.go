@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
@@ -24,12 +26,12 @@ type Catalogue struct {
 	dirs   []string
 	times  map[string]int64
 
-	executable []string
+	executable map[string]bool
 }
 
 // NewCatalogue returns a catalogue that has no files yet.
 func NewCatalogue() *Catalogue {
-	return &Catalogue{places: map[chunk.Digest]place{}, trees: chunk.Map{}, files: map[string]chunk.Ref{}, times: map[string]int64{}}
+	return &Catalogue{places: map[chunk.Digest]place{}, trees: chunk.Map{}, files: map[string]chunk.Ref{}, times: map[string]int64{}, executable: map[string]bool{}}
 }
 
 // AddFile reads a file whose contents start at this offset in the pack.
@@ -62,11 +64,11 @@ func (c *Catalogue) AddDir(name string) { c.dirs = append(c.dirs, name) }
 func (c *Catalogue) SetTime(name string, changed time.Time) { c.times[name] = changed.UnixNano() }
 
 // SetExecutable is for a file that has been added.
-func (c *Catalogue) SetExecutable(name string) { c.executable = append(c.executable, name) }
+func (c *Catalogue) SetExecutable(name string) { c.executable[name] = true }
 
 // Tail returns the bytes that end the pack from this offset on, and the root of its files.
 func (c *Catalogue) Tail(offset uint64) (tail, root []byte, err error) {
-	top, err := folder.BuildWithTimes(c.trees, c.files, c.dirs, c.times, c.executable...)
+	top, err := folder.BuildWithTimes(c.trees, c.files, c.dirs, c.times, slices.Collect(maps.Keys(c.executable))...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -138,11 +140,11 @@ func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) { retur
 
 // OutputWith is [Output] with more chunks, which follow the archive.
 func OutputWith(disk Disk, f *folder.Folder, more ...func(into chunk.Store) error) (*pb.Content, *pb.Files, error) {
-	ranks, err := f.Ranks()
+	labels, err := f.Labels()
 	if err != nil {
 		return nil, nil, err
 	}
-	c, files, err := archive(disk, f.EachOutput, ranks, more...)
+	c, files, err := archive(disk, f.EachOutput, labels, more...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -151,13 +153,15 @@ func OutputWith(disk Disk, f *folder.Folder, more ...func(into chunk.Store) erro
 }
 
 // archive packs the files that each visits, which must come in the order of their names.
-func archive(disk Disk, each func(folder.Visitor) error, ranks map[string]int64, more ...func(into chunk.Store) error) (*pb.Content, *pb.Files, error) {
+func archive(disk Disk, each func(folder.Visitor) error, labels map[string]folder.Label, more ...func(into chunk.Store) error) (*pb.Content, *pb.Files, error) {
 	w, catalogue, listed := NewWriter(disk), NewCatalogue(), newListing()
 	out := tar.NewWriter(w)
 	err := each(func(name string, size uint64, contents io.Reader) error {
-		changed := time.Unix(ranks[name], 0)
-		catalogue.SetTime(name, changed)
-		if err := out.WriteHeader(&tar.Header{Name: name, Size: int64(size), Mode: 0o644, ModTime: changed}); err != nil {
+		header := headerOf(name, size, labels[name])
+		if catalogue.SetTime(name, time.Unix(0, int64(labels[name].Rank))); labels[name].Executable {
+			catalogue.SetExecutable(name)
+		}
+		if err := out.WriteHeader(header); err != nil {
 			return err
 		}
 		whole := sha256.New()
@@ -186,6 +190,23 @@ func archive(disk Disk, each func(folder.Visitor) error, ranks map[string]int64,
 	return c, &pb.Files{Root: root, Sha256: listed.hash.Sum(nil), Count: listed.count, Size: listed.size}, err
 }
 
+// headerOf puts the microseconds of a rank in a field that a plain file does not use. A time with a fraction would triple the header.
+func headerOf(name string, size uint64, l folder.Label) *tar.Header {
+	h := &tar.Header{Name: name, Size: int64(size), Mode: 0o644, ModTime: time.Unix(int64(l.Rank/time.Second), 0), Devminor: (l.Rank % time.Second).Microseconds()}
+	if l.Executable {
+		h.Mode = folder.Executable
+	}
+	return h
+}
+
+func labelIn(h *tar.Header) folder.Label {
+	l := folder.Label{Executable: h.Mode == folder.Executable}
+	if rank := h.ModTime.Add(time.Duration(h.Devminor) * time.Microsecond).UnixNano(); folder.IsRank(rank) {
+		l.Rank = time.Duration(rank)
+	}
+	return l
+}
+
 // A listing is what sha256sum prints for some files, sorted by name.
 type listing struct {
 	hash  hash.Hash
@@ -211,11 +232,11 @@ var ErrOtherFiles = errors.New("the files are not those that were accepted")
 // Unpack calls save for each file in an output, and then checks that they were the
 // files described. save must read all of a file. It is given only valid names.
 func Unpack(output io.Reader, files *pb.Files, save func(name string, contents io.Reader) error) error {
-	return UnpackWithRanks(output, files, map[string]int64{}, save)
+	return UnpackWithLabels(output, files, map[string]folder.Label{}, save)
 }
 
-// UnpackWithRanks also fills in the output's [folder.Folder.Ranks].
-func UnpackWithRanks(output io.Reader, files *pb.Files, ranks map[string]int64, save func(name string, contents io.Reader) error) error {
+// UnpackWithLabels also fills in each file's label, before it saves that file.
+func UnpackWithLabels(output io.Reader, files *pb.Files, labels map[string]folder.Label, save func(name string, contents io.Reader) error) error {
 	in, listed := tar.NewReader(output), newListing()
 	for {
 		header, err := in.Next()
@@ -229,9 +250,7 @@ func UnpackWithRanks(output io.Reader, files *pb.Files, ranks map[string]int64, 
 		case !folder.ValidName(header.Name) || uint64(header.Size) > files.GetSize()-listed.size:
 			return ErrOtherFiles
 		}
-		if folder.IsRank(header.ModTime.UnixNano()) {
-			ranks[header.Name] = header.ModTime.Unix()
-		}
+		labels[header.Name] = labelIn(header)
 		whole := sha256.New()
 		if err := save(header.Name, io.TeeReader(in, whole)); err != nil {
 			return err

@@ -39,7 +39,7 @@ func ReadPart(disk Disk, m *pb.Mount, aheadBytes uint64) (Part, error) {
 	}
 	ahead := chunk.Map{}
 	p := Part{folder.Mount{Name: m.Name, From: m.From, Root: chunk.Digest(m.Root), Time: m.ChangedNs}, NewStack(ahead, r), m.Pack.Size}
-	return p, p.mount.EachGiven(NewStack(ahead, Recorder{r, ahead}), p.maxBytes, func(name string, size uint64, _ time.Time, contents io.Reader) error {
+	return p, p.mount.EachGiven(NewStack(ahead, Recorder{r, ahead}), p.maxBytes, func(name string, size uint64, _ time.Time, _ bool, contents io.Reader) error {
 		if size > aheadBytes {
 			return nil
 		}
@@ -55,13 +55,16 @@ const maxGatheredBytes = content.MaxPackBytes - 1<<30 // the rest is for the tai
 
 // Add copies a part's files. They replace earlier ones of the same names.
 func (g *Gathering) Add(p Part) error {
-	return p.mount.EachGiven(p.chunks, p.maxBytes, func(name string, size uint64, changed time.Time, contents io.Reader) error {
+	return p.mount.EachGiven(p.chunks, p.maxBytes, func(name string, size uint64, changed time.Time, isExecutable bool, contents io.Reader) error {
 		if uint64(g.w.size)+size > maxGatheredBytes || len(g.catalogue.files) >= folder.MaxEntries {
 			return ErrTooMuch
 		} else if !folder.ValidName(name) {
 			return fmt.Errorf("%.80q: %w", name, folder.ErrBadName)
 		}
 		g.catalogue.SetTime(name, changed)
+		if delete(g.catalogue.executable, name); isExecutable {
+			g.catalogue.SetExecutable(name)
+		}
 		return g.catalogue.AddFile(name, size, uint64(g.w.size), io.TeeReader(contents, g.w))
 	})
 }

@@ -38,7 +38,7 @@ func TestAnOutputNeverChangesItsBytes(t *testing.T) {
 
 func TestTheOrderOfAnOutputsFilesIsPartOfItsName(t *testing.T) {
 	names := map[string]bool{}
-	for _, ranks := range []map[string]int64{nil, {"a": 1, "b": 2}, {"a": 2, "b": 1}} {
+	for _, ranks := range []map[string]folder.Label{nil, {"a": {Rank: 1e9}, "b": {Rank: 2e9}}, {"a": {Rank: 2e9}, "b": {Rank: 1e9}}, {"a": {Executable: true}}} {
 		c, _, err := archive(Discard, func(visit folder.Visitor) error {
 			return errors.Join(visit("a", 0, strings.NewReader("")), visit("b", 0, strings.NewReader("")))
 		}, ranks)

@@ -3,13 +3,10 @@ package kernel
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"maps"
 	"path"
 	"slices"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
@@ -20,8 +17,6 @@ import (
 // A program also sees what its trial found on the lab's machine. Those files lie
 // beneath the job's own. They are part of the program, so they are in no state. A job that changes one, in its
 // folder or in /tmp, first gets a copy of its own, and a mark among its scratch files then hides the original.
-
-func hidingMark(abs string) string { return fmt.Sprintf("/hidden/%x", xxh3.HashString128(abs).Bytes()) }
 
 // isScratchTop reports whether a path is /tmp or /dev/shm, unless that is the job's folder.
 func (fs *fileSystem) isScratchTop(abs string) bool {
@@ -251,13 +246,13 @@ func (fs *fileSystem) takeOver(abs string, fate contents) error {
 	switch replaced := unasked && (own != nil || fate < edited && fs.Home.IsReplaceable(abs)); {
 	case replaced && home.Within(fs.Home.Folder, abs): // the lab has such a file
 		fs.Asked.AddMissing(fs.Home.NameOf(abs)) // it has found no directory there
-		return cmp.Or(fs.makeParents(abs), fs.Files.Create(hidingMark(abs)))
+		return cmp.Or(fs.makeParents(abs), fs.mark(hidingMark(abs), abs, 0))
 	case replaced || err == nil && e.Kind == home.Missing:
 		return fs.makeParents(abs)
 	case err != nil:
 		return err
 	}
-	if err := cmp.Or(fs.makeParents(abs), fs.Files.Create(hidingMark(abs))); err != nil || own != nil {
+	if err := cmp.Or(fs.makeParents(abs), fs.mark(hidingMark(abs), abs, storedTime(e.Time))); err != nil || own != nil {
 		return err
 	}
 	switch {
@@ -485,7 +480,7 @@ func (fs *fileSystem) contentsOf(abs string) (names []string, kinds map[string]h
 	for _, name := range names {
 		if e, err := fs.own(path.Join(abs, name)); err != nil {
 			return nil, nil, err
-		} else if e != nil && !(abs == fs.Home.Folder && slices.Contains(fs.NamesAtHome, name)) {
+		} else if e != nil && !(abs == fs.Home.Folder && (slices.Contains(fs.NamesAtHome, name) || fs.isUnlisted(name))) {
 			kinds[name] = e.Kind
 		}
 	}

@@ -65,7 +65,7 @@ func (p *Process) end(status uint32) error {
 
 func (p *Process) endJob(status uint8) error {
 	p.job.dropEmptyLanes()
-	return cmp.Or[error](p.fs.needTails(), p.mm.store(p.mm.Shared...), p.fs.checkScratch(status), &Exit{status})
+	return cmp.Or[error](p.fs.needTails(), p.mm.store(p.mm.Shared...), p.fs.checkScratch(status), p.fs.checkDropped(status), &Exit{status})
 }
 
 // bury tells a process that its child has ended.

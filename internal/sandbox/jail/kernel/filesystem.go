@@ -36,6 +36,8 @@ type fileSystem struct {
 	// links and coreFiles follow from the program alone.
 	links     []home.LinkedDirectory
 	coreFiles map[string]string
+	// usesStreams is for [Observed].
+	usesStreams bool
 
 	HasOutputs bool // whether "stdout" and "stderr" have been created
 	// Displaced says, for each of those, that the program has taken the name for a file of its own.
@@ -93,6 +95,7 @@ func (fs *fileSystem) find(abs string) (*openFile, error) {
 	case e != nil && e.Kind == home.Directory:
 		return &openFile{Kind: directory, Name: []byte(abs)}, nil
 	case e != nil:
+		fs.usesStreams = fs.usesStreams || fs.isStream(name)
 		return &openFile{Kind: regular, Name: []byte(fs.ownName(name))}, nil
 	}
 	switch e, err := fs.captured(abs); {

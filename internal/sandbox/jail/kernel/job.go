@@ -35,6 +35,8 @@ type Job struct {
 // Observed is what a program has done since it started on this machine. That is no part of a state.
 type Observed struct {
 	AskedForRandomness, ReadInput bool
+	// UsesStreams says that it has asked by name for a "stdout" or "stderr" that it was given.
+	UsesStreams bool
 	// Threads is the most that a process has had at once, or zero if none has started any.
 	Threads int
 	// Processes is the most that it has had at once, or zero if it has started none.
@@ -48,6 +50,7 @@ type Observed struct {
 // Observed is for a trial's report.
 func (j *Job) Observed() Observed {
 	o := j.observed
+	o.UsesStreams = j.fs.usesStreams
 	for mm := range j.spaces {
 		o.MemoryBytes = max(o.MemoryBytes, mm.neededBytes())
 	}
@@ -169,7 +172,10 @@ func (j *Job) createOutputs() error {
 	}
 	err := cmp.Or(j.Files.Create(stdoutName), j.Files.Create(stderrName), j.Files.Mkdir(scratchDirectory), j.Files.Mkdir(home.SharedMemory))
 	j.fs.HasOutputs = true
-	return cmp.Or(err, j.fs.checkExecutable())
+	if err := cmp.Or(err, j.fs.checkExecutable()); err != nil {
+		return err
+	}
+	return j.fs.resume()
 }
 
 // LastWords returns, as one line, the end of what the program has printed as errors,

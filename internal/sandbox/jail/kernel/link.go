@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
-
-// LinksName is that of the output which lists the symbolic links that lead to no output.
-const LinksName = ".twinstep-links"
 
 // freeName resolves the path at which the program wants to make a link or a directory, and prepares the folder for that.
 func (fc *fsContext) freeName(from, addr uint64) (abs, name string, err error) {
@@ -95,15 +93,14 @@ func (fs *fileSystem) targetOf(f *openFile) (string, error) {
 }
 
 // settleLinks is for the exit, since no output is a link. One that leads to what the job has written becomes a copy
-// of that, as a link among a job's inputs does. Any other is only written down.
-func (fs *fileSystem) settleLinks() error {
+// of that, as a link among a job's inputs does. All are in the record.
+func (fs *fileSystem) settleLinks() (listed folder.Record, err error) {
 	// To find the outputs in a directory takes as long as to list all files, and the exit cannot be interrupted.
 	const mostDirectories = 256
 	names, err := fs.Files.Symlinks()
 	if len(names) == 0 {
-		return err
+		return nil, err
 	}
-	var listed []byte
 	var copies [][3]string // a link, an output, and the name that the link gives it
 	for i, dirs := 0, 0; i < len(names) && err == nil; i++ {
 		var outputs []string
@@ -118,10 +115,12 @@ func (fs *fileSystem) settleLinks() error {
 			copies = append(copies, [3]string{names[i], output, names[i] + strings.TrimPrefix(output, end)})
 		}
 		if len(copies) > folder.MaxEntries {
-			return failure("its links would make more than %d copies of its outputs", folder.MaxEntries)
-		} else if len(outputs) == 0 {
-			info, statErr := fs.Files.Stat(names[i])
-			listed, err = fmt.Appendf(listed, "%q -> %q\n", names[i], info.Target), cmp.Or(err, statErr)
+			return nil, failure("its links would make more than %d copies of its outputs", folder.MaxEntries)
+		}
+		info, statErr := fs.Files.Stat(names[i])
+		listed, err = append(listed, folder.Item{Kind: folder.Link, Name: names[i], Target: info.Target}), cmp.Or(err, statErr)
+		if slices.ContainsFunc(copies[len(copies)-len(outputs):], func(c [3]string) bool { return fs.Home.Keep.Keeps(c[2]) }) {
+			listed[i].Kind = folder.CopiedLink
 		}
 	}
 	for i := 0; i < len(copies) && err == nil; i++ {
@@ -131,15 +130,15 @@ func (fs *fileSystem) settleLinks() error {
 		}
 		err = cmp.Or(err, fs.makeParents(fs.pathOf(name)), fs.Files.Copy(output, name))
 	}
-	if info, missing := fs.Files.Stat(LinksName); listed != nil && missing == nil && !info.Given {
-		return failure("it has written a file called %s, and its links are listed under that name: give the file another name", LinksName)
-	} else if err == nil && listed != nil {
-		err = cmp.Or(fs.Files.Create(LinksName), fs.Files.WriteAt(LinksName, listed, 0), fs.Files.SetTime(LinksName, 0))
-	}
 	if err != nil {
-		return fmt.Errorf("when its links were made into outputs: %w", err)
+		return nil, fmt.Errorf("when its links were made into outputs: %w", err)
 	}
-	return nil
+	// If --keep brings back a copy and not what the link leads to, a later job needs the copy.
+	needsCopy := map[string]bool{}
+	for _, c := range copies {
+		needsCopy[c[0]] = needsCopy[c[0]] || fs.Home.Keep.Keeps(c[2]) && !fs.Home.Keep.Keeps(c[1])
+	}
+	return slices.DeleteFunc(listed, func(i folder.Item) bool { return needsCopy[i.Name] }), nil
 }
 
 // endOf returns the name in the folder to which one of the job's links leads. It returns "" if that cannot be an output, or hold any but by a cycle.

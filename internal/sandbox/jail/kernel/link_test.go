@@ -5,6 +5,8 @@ import (
 	"maps"
 	"strings"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 )
 
 // onTwoPaths makes a call such as link or rename.
@@ -47,11 +49,13 @@ func TestNoOutputIsALink(t *testing.T) {
 		got[name] = string(must(io.ReadAll(contents)))
 		return nil
 	})
-	want := map[string]string{"stdout": "", "stderr": "", "day9/restart": "nine", "latest/restart": "nine", "restart": "nine", LinksName: `"input" -> "a"
-"loop" -> "loop"
-"odd" -> "a\nb"
-"out" -> "../../etc/passwd"
-"self" -> "."
+	want := map[string]string{"stdout": "", "stderr": "", "day9/restart": "nine", "latest/restart": "nine", "restart": "nine", folder.RecordName: `link "input" "a" 0 0 0 0 0
+copied-link "latest" "day9" 0 0 0 0 0
+link "loop" "loop" 0 0 0 0 0
+link "odd" "a\nb" 0 0 0 0 0
+link "out" "../../etc/passwd" 0 0 0 0 0
+copied-link "restart" "/lab/latest/restart" 0 0 0 0 0
+link "self" "." 0 0 0 0 0
 `}
 	if !maps.Equal(got, want) {
 		t.Errorf("its outputs are %q", got)

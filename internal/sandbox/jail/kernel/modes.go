@@ -52,12 +52,17 @@ func (fs *fileSystem) permissionsOf(f *openFile) uint32 {
 	if info.Status.Mode == folder.Executable { // it was given so
 		return folder.Executable
 	}
-	if e := fs.Home.At(string(f.Name)); f.Kind == library && e != nil && e.Mode != 0 {
-		return e.Mode & permissions
-	} else if f.Kind == library && e != nil && e.Executable {
-		return usualFileMode | 0o111
+	if e := fs.Home.At(string(f.Name)); f.Kind == library && e != nil {
+		return modeAtHome(e)
 	}
 	return usualMode(f.Kind == directory)
+}
+
+func modeAtHome(file *home.Entry) uint32 {
+	if file.Mode == 0 && file.Executable {
+		return usualFileMode | 0o111
+	}
+	return cmp.Or(file.Mode, usualFileMode) & permissions
 }
 
 // hasOwnersMode reports whether a file is one whose mode says what the program may do with it. Those elsewhere may be anybody's.
@@ -113,6 +118,9 @@ func (fs *fileSystem) chmod(f *openFile, mode uint64) error {
 		return unanswered("chmod, for more than %d files that it has not made", maxModes)
 	}
 	fs.Modes[inode], fs.ModeTimes[inode] = uint32(mode&permissions), fs.timeOfChange()
+	if abs := fs.pathOf(string(f.Name)); !isSet && fs.Files != nil && home.Within(fs.Home.Folder, abs) {
+		return fs.mark(markOf(modeMarks, abs), abs, 0)
+	}
 	return nil
 }
 

@@ -2,6 +2,8 @@ package kernel
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
@@ -16,7 +18,7 @@ type doubts struct {
 // A SecondRun is what a job in doubt keeps of its first.
 type SecondRun struct {
 	home.Doubt
-	// Outputs is a digest of their names and contents, and Order is theirs in time, which the result keeps.
+	// Outputs is a digest of their names and contents, and of the record. Order has their times, which the result keeps.
 	Outputs, Order []byte
 	// Steps is how many it took.
 	Steps uint64
@@ -24,35 +26,35 @@ type SecondRun struct {
 
 // Conclude follows an exit with status 0. It returns nil and no error if the job's files are its result.
 func (j *Job) Conclude() (*SecondRun, error) {
-	if j.Files != nil {
-		if err := j.fs.settleLinks(); err != nil {
-			return nil, err
-		} else if err := j.fs.dropUnkept(); err != nil {
-			return nil, err
-		}
+	if j.Files == nil {
+		return nil, nil
+	}
+	record, err := j.fs.describeFolder()
+	if err != nil {
+		return nil, err
+	}
+	links, err := j.fs.settleLinks()
+	if record = append(record, links...); err != nil {
+		return nil, err
+	} else if err := j.fs.dropUnkept(); err != nil {
+		return nil, err
 	}
 	doubt := j.Looks.Doubt(j.Home.Epoch())
 	if doubt == nil && j.Again == nil || j.fs.experiment != "" { // an experiment is only compared with a job that has ended well
-		return nil, j.leaveReport()
+		return nil, cmp.Or(j.fs.leaveRecord(record), j.Files.LeaveReport(j.fs.Asked))
 	}
 	outputs, order, err := j.Files.DescribeOutputs()
+	left := sha256.Sum256(append(outputs, record.Bytes()...))
 	switch {
 	case err != nil:
 		return nil, err
 	case j.Again == nil:
-		return &SecondRun{Doubt: *doubt, Outputs: outputs, Order: order}, nil
-	case doubt != nil || !bytes.Equal(outputs, j.Again.Outputs): // it can be in a new doubt only if it has taken another way
+		return &SecondRun{Doubt: *doubt, Outputs: left[:], Order: order}, nil
+	case doubt != nil || !bytes.Equal(left[:], j.Again.Outputs): // it can be in a new doubt only if it has taken another way
 		return nil, j.HeedsTimes()
 	}
-	return nil, j.Files.Reorder(j.Again.Order)
-}
-
-// leaveReport is left out after a second run, which does not know what the first has asked for.
-func (j *Job) leaveReport() error {
-	if j.Files == nil {
-		return nil
-	}
-	return j.Files.LeaveReport(j.fs.Asked)
+	// It leaves no report, since it does not know what the first run has asked for.
+	return nil, cmp.Or(j.Files.Reorder(j.Again.Order), j.fs.leaveRecord(record))
 }
 
 // HeedsTimes is the failure of a job whose second run has not ended as the first did.

@@ -23,8 +23,12 @@ type Captured struct {
 	MemoryBytes, DiskBytes uint64
 	// Written are the names of its outputs so far, and Scratch those of what it has in /tmp.
 	Written, Scratch []string
+	// Links has the targets of those that it has made or inherited, by their names.
+	Links map[string]string
 	// ReadInput says that it has read its standard input.
 	ReadInput bool
+	// UsesStreams is that of [kernel.Observed].
+	UsesStreams bool
 	// Threads is the most that it has had at once, or zero if it has started none.
 	Threads int
 	// Ranks is the most that it has had at once, or zero if it has launched none.
@@ -104,9 +108,16 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 		}
 		tick(c.Took)
 	}
-	c.MemoryBytes = m.kernel.Observed().MemoryBytes
+	c.MemoryBytes, c.UsesStreams = m.kernel.Observed().MemoryBytes, m.kernel.Observed().UsesStreams
 	c.Scratch, c.Doubt = m.kernel.LeftInScratch(), m.kernel.Looks.Doubt(r.Epoch())
-	return c, errors.Join(ctx.Err(), job.Files.EachOutput(func(name string, _ uint64, _ io.Reader) error {
+	own, err := job.Files.AllOwn()
+	c.Links = map[string]string{}
+	for _, o := range own {
+		if o.Target != "" {
+			c.Links[o.Name] = o.Target
+		}
+	}
+	return c, errors.Join(ctx.Err(), err, job.Files.EachOutput(func(name string, _ uint64, _ io.Reader) error {
 		c.Written = append(c.Written, name)
 		return nil
 	}))

@@ -1,0 +1,161 @@
+package ensemble
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+)
+
+// A job knows the name, size, mode and time of every file that the nights before the last have left. It is given their contents only if a
+// trial needs those, as with the lab's own files. Otherwise each night would send the workers the history of all the others.
+
+// earlierOutput returns the folder of a member's output of so many nights before the last, unless another has taken its place.
+func (e *execution) earlierOutput(member string, nights uint32) (dir string, saved savedOutput) {
+	s := &e.after
+	if s.older == nil {
+		s.older = []olderNight{{resolved(s.dir), s.last}}
+	}
+	for uint32(len(s.older)) <= nights {
+		next := s.older[len(s.older)-1]
+		if next.memo == nil || next.Night.After == "" {
+			return "", saved
+		}
+		before := olderNight{dir: filepath.Join(next.dir, next.Night.After)}
+		if !slices.ContainsFunc(s.older, func(n olderNight) bool { return n.dir == before.dir }) {
+			before.memo = readMemo(before.dir)
+		}
+		s.older = append(s.older, before)
+	}
+	if n := s.older[nights]; nights > 0 && (n.memo == nil || n.Folders[member].Batch == s.older[nights-1].Night.Sources[member]) {
+		if dir = filepath.Join(n.dir, member); n.memo != nil {
+			saved = n.Folders[member]
+		}
+	}
+	return dir, saved
+}
+
+// An olderNight has no memo if no exec has saved it.
+type olderNight struct {
+	dir string
+	*memo
+}
+
+// findEarlier returns the path of an inherited file, or "". Workers write the record, so it counts only if some job has had that file.
+func (e *execution) findEarlier(member string, i folder.Item) string {
+	dir, saved := e.earlierOutput(member, i.Nights)
+	local := filepath.Join(dir, i.Target)
+	if info, err := os.Stat(local); dir == "" || err != nil || !info.Mode().IsRegular() || saved.Files[i.Target] == "" && folder.StoredTime(info.ModTime()) != i.Time {
+		return ""
+	}
+	return local
+}
+
+// giveEarlier follows a trial that has lacked a file. Each member gets its own, and those whose names differ from it only in their numbers.
+func (e *execution) giveEarlier(tried Member, name string) (Member, error) {
+	had, pattern := slices.Clone(tried.Files), outside.Pattern(name)
+	for at, m := range e.members {
+		wanted := slices.DeleteFunc(slices.Clone(m.start), func(i folder.Item) bool {
+			return i.Kind != folder.Earlier || outside.Pattern(i.Name) != pattern || e.findEarlier(m.Name, i) == ""
+		})
+		room := func() int { return folder.MaxMounts - 1 - len(e.members[at].Files) }
+		isTooMany := len(wanted) > room()/2
+		if first := slices.IndexFunc(wanted, func(i folder.Item) bool { return i.Name == name }); first > 0 {
+			wanted[0], wanted[first] = wanted[first], wanted[0]
+		}
+		whole := map[uint32]bool{} // by night
+		for _, i := range wanted {
+			if whole[i.Nights] || room() <= 0 {
+				continue
+			}
+			source, local := i.Source(), e.findEarlier(m.Name, i)
+			if dir, saved := e.earlierOutput(m.Name, i.Nights); isTooMany && e.holdsOnly(dir, saved) {
+				source, local, whole[i.Nights] = strings.TrimSuffix(source, "/"+i.Target), dir, true
+			}
+			e.after.paths[local] = true
+			e.give(at, batchfile.FileFlag(source, local))
+		}
+		if m.Name == tried.Name {
+			tried = e.members[at]
+		}
+	}
+	if slices.Equal(had, tried.Files) {
+		return tried, cli.Exit(fmt.Errorf("the job %s needs %s, which a night before %s has written, but that output is not where it was saved, or the job has too many inputs", tried.Name, name, e.after.dir), cli.ExitBadInput,
+			fmt.Sprintf("Put it back, or give each member its own with `--file %s=PATTERN`. To go on without the file, add `--hide %[1]s`.", show.ShellWord(name)))
+	}
+	return tried, nil
+}
+
+// holdsOnly reports whether the lab has added nothing to a saved output.
+func (e *execution) holdsOnly(dir string, saved savedOutput) bool {
+	if e.read[dir] == nil {
+		e.givenAt(dir)
+	}
+	for name := range e.read[dir] {
+		if saved.Files[name] == "" {
+			return false
+		}
+	}
+	return e.read[dir] != nil
+}
+
+var errWorkersLink = errors.New("no trial on this machine has made that link")
+
+// checkLinks follows a trial. Two workers who collude could have written any link into last night's record. The trial
+// would read through that, and the file would be sent to them. So a link that no trial has made leads only to files that workers have had.
+func (e *execution) checkLinks(tried Member) error {
+	last, made, links := e.after.last, maps.Clone(e.Seen.Links), map[string]*home.Entry{}
+	leadsTo := func(name, target string) string { return digestOf(path.Dir(name) + "\x00" + target) }
+	for _, i := range tried.start {
+		if local := path.Join(e.Recorder.Folder, i.Name); i.IsLink() {
+			links[local] = &home.Entry{Kind: home.Link, Target: i.Target}
+		} else if i.Kind == folder.Directory {
+			links[local] = &home.Entry{Kind: home.Directory}
+		}
+	}
+	find := func(local string) (*home.Entry, error) {
+		if target, err := os.Readlink(local); err == nil && links[local] == nil {
+			return &home.Entry{Kind: home.Link, Target: target}, nil
+		}
+		return cmp.Or(links[local], &home.Entry{Kind: home.Directory}), nil
+	}
+	doubted := map[string]bool{}
+	for _, i := range tried.start {
+		if !i.IsLink() || last.Night.Links[leadsTo(i.Name, i.Target)] {
+			continue
+		} else if made[i.Name] == i.Target {
+			delete(made, i.Name)
+		}
+		end, _ := home.Follow(path.Join(e.Recorder.Folder, i.Name), true, find)
+		doubted[end], doubted["/"] = true, doubted["/"] || end == "/" || home.Within("/proc", end)
+	}
+	sent := e.Recorder.Sent()
+	for _, flag := range e.Paths[len(tried.Files):] {
+		sent = append(sent, batchfile.ParseFile(flag).Path)
+	}
+	for _, local := range sent {
+		if (doubted["/"] || folder.IsAtOrBelow(doubted, local)) && last.Manifest.Paths[local].SHA256+last.Manifest.Files[local] == "" && !e.isNamed(tried, local) {
+			return cli.Exit(fmt.Errorf("the job %s reads %s, to which a link in last night's output leads, and %w", tried.Name, local, errWorkersLink), cli.ExitBadInput,
+				fmt.Sprintf("No file is sent on the word of workers. If they may read it, add `--include %s`.", show.ShellWord(local)))
+		}
+	}
+	for name, target := range made {
+		if e.memo.Night.Links == nil {
+			e.memo.Night.Links = map[string]bool{}
+		}
+		e.memo.Night.Links[leadsTo(name, target)] = true
+	}
+	return nil
+}

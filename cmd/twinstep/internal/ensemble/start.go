@@ -1,0 +1,243 @@
+package ensemble
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/digests"
+	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/spool"
+)
+
+// At home all nights run in one folder. Here that is in three parts: the lab's folder, which no job changes, the saved output, and that output's
+// record. This file joins them into the record that a member starts from, and settles what the lab has changed in either folder meanwhile.
+
+// continueIn gives a member its start, and the files of the output that is saved in dir.
+func (e *execution) continueIn(m *Member, dir string) error {
+	held := map[string]folder.Held{}
+	record, err := spool.RecordIn(dir)
+	if info, _ := os.Stat(dir); info != nil && !info.IsDir() { // it is the output of a step function
+		err = nil
+	}
+	if err := cmp.Or(err, addHeld(held, ".", dir)); err != nil {
+		return cli.BadInput(fmt.Errorf("--after: %s: %w", dir, err))
+	}
+	if record, err = settleEdits(record, held, dir, e.after.last.Folders[m.Name].Files); err != nil {
+		return err
+	}
+	var given []batchfile.File
+	for _, flag := range m.Files {
+		given = append(given, batchfile.ParseFile(flag))
+	}
+	m.Files = nil
+	for _, f := range batchfile.WithInherited(given, dir, e.after.taken) {
+		var start folder.Record
+		if f.OutputOf != "" {
+			from, name := path.Clean(f.From), path.Clean(f.Name)
+			if start, f.Path = record.Start(held, from, name), dir; f.From != "" {
+				f.Path = hostpath.Join(dir, f.From)
+			}
+			if _, isHeld := held[from]; !isHeld && slices.ContainsFunc(start, func(i folder.Item) bool { return i.Kind != folder.Removed || i.Name != name }) {
+				m.start = append(m.start, start...) // last night has left it as it was
+				continue
+			} else if !held[from].Dir && from != name { // under that name, no later night can take it
+				start = slices.DeleteFunc(start, func(i folder.Item) bool { return i.Mode == 0 && i.Time == 0 })
+			}
+			e.after.paths[f.Path] = true
+		}
+		m.Files = append(m.Files, batchfile.FileFlag(f.Name, f.Path))
+		m.start = append(slices.DeleteFunc(m.start, overruledBy(f)), start...)
+	}
+	return e.meetLabsFolder(m, dir)
+}
+
+// addHeld follows links, as the packing of inputs does.
+func addHeld(held map[string]folder.Held, name, local string) error {
+	info, err := os.Stat(local)
+	if err != nil {
+		return err
+	} else if held[name] = (folder.Held{Dir: info.IsDir(), Executable: info.Mode()&0o100 != 0}); !info.IsDir() {
+		return nil
+	}
+	inside, err := os.ReadDir(local)
+	for i := 0; i < len(inside) && err == nil; i++ {
+		err = addHeld(held, path.Join(name, inside[i].Name()), hostpath.Join(local, inside[i].Name()))
+	}
+	return err
+}
+
+// settleEdits takes out of a record what the lab has made untrue, by changing a file of the saved output, or the copy that stands for a link.
+func settleEdits(record folder.Record, held map[string]folder.Held, dir string, saved digests.Files) (folder.Record, error) {
+	links, edited := map[string]string{}, map[string]bool{}
+	isChanged := func(name string) bool {
+		digest, _ := digests.OfFile(hostpath.Join(dir, name))
+		return saved != nil && digest != saved[name]
+	}
+	for at, i := range record {
+		if i.Kind == folder.File && i.Mode != 0 && isChanged(i.Name) {
+			record[at].Mode = 0
+		}
+		if i.Kind != folder.CopiedLink {
+			continue
+		} else if target, err := os.Readlink(hostpath.Join(dir, i.Name)); err != nil {
+			links[i.Name] = i.Target
+		} else if record[at].Target = target; !filepath.IsLocal(path.Join(path.Dir(i.Name), target)) || path.IsAbs(target) {
+			edited[i.Name] = true
+		}
+	}
+	for name, h := range held {
+		for link := name; link != "." && !h.Dir; link = path.Dir(link) {
+			if links[link] == "" || !isChanged(name) {
+				continue
+			} else if edited[link] = true; link != name {
+				return nil, cli.Exit(fmt.Errorf("--after: you have changed %s, but %s is only a copy that stands for a link to %s", hostpath.Join(dir, name), link, links[link]), cli.ExitBadInput,
+					fmt.Sprintf("Make that change where the link leads. Then remove the copy, and run `ln -s -- %s %s`.", show.ShellWord(links[link]), show.ShellWord(hostpath.Join(dir, link))))
+			}
+		}
+	}
+	return slices.DeleteFunc(record, func(i folder.Item) bool { return i.Kind == folder.CopiedLink && edited[i.Name] }), nil
+}
+
+// overruledBy picks the items under whose names a later file of the job has something.
+func overruledBy(f batchfile.File) func(folder.Item) bool {
+	if info, err := os.Stat(f.Path); err == nil && !info.IsDir() {
+		f.Name = cmp.Or(f.Name, filepath.Base(f.Path))
+	}
+	name := path.Clean(f.Name)
+	return func(i folder.Item) bool {
+		below, _ := filepath.Rel(name, i.Name)
+		if !filepath.IsLocal(below) {
+			return strings.HasPrefix(name, i.Name+"/") && i.Kind != folder.Directory && i.Kind != folder.ModeOnly
+		}
+		info, err := os.Stat(strings.TrimSuffix(f.Path+"/"+below, "/."))
+		return err == nil && !(info.IsDir() && i.Kind == folder.Directory)
+	}
+}
+
+// meetLabsFolder goes through the names that both a member's start and the lab's folder may have.
+func (e *execution) meetLabsFolder(m *Member, dir string) error {
+	start := m.start[:0]
+	for _, i := range m.start {
+		local, saved := filepath.Join(e.Recorder.Folder, i.Name), hostpath.Join(dir, i.Target)
+		if i.Kind == folder.Earlier {
+			saved = e.findEarlier(m.Name, i)
+		}
+		if info, err := os.Stat(saved); err == nil && i.Time != 0 && (i.Kind == folder.File || i.Kind == folder.Earlier) {
+			i.Size, i.Time = uint64(info.Size()), folder.StoredTime(info.ModTime())
+		}
+		labs, err := os.Lstat(local)
+		isThere := err == nil && !e.Recorder.Hides(local) && resolved(filepath.Dir(local)) == filepath.Dir(local)
+		isNew := isThere && !e.isOurs(local) && !hostpath.IsLog(labs) && e.isNewAtHome(local, labs, i, dir)
+		switch {
+		case i.Kind == folder.Removed && (!isThere || isNew):
+			i.Kind, i.Time = folder.Withdrawn, 0
+		case i.Kind == folder.Removed:
+			i.Time = folder.StoredTime(labs.ModTime())
+		case (i.Kind == folder.Dropped || i.Kind == folder.Earlier && saved == "") && e.Recorder.Hides(local):
+			continue
+		case !isNew || i.Kind == folder.Withdrawn || labs.IsDir() && (i.Kind == folder.Directory || i.Kind == folder.ModeOnly):
+		case i.Kind == folder.ModeOnly || i.Kind == folder.Dropped:
+			continue
+		case i.Name != "stdout" && i.Name != "stderr" && !e.after.names(i.Name) && !isSame(local, saved, i):
+			return cli.Exit(fmt.Errorf("--after: you have changed your %s since the jobs of %s began, and %s has left one of its own", i.Name, e.after.dir, m.Name), cli.ExitBadInput,
+				fmt.Sprintf("To use yours, add `--file %s`. To go on with each member's own, add `--hide %s`.", show.ShellWord(ownNameFlag(i.Name, labs)), show.ShellWord(i.Name)))
+		}
+		start = append(start, i)
+	}
+	m.start = start.Sorted()
+	return nil
+}
+
+// ownNameFlag returns the value of --file that gives a job something of the lab's folder at its place there.
+func ownNameFlag(name string, info fs.FileInfo) string {
+	if info.Mode().IsRegular() && name == path.Base(name) {
+		return name
+	}
+	return name + "=" + name
+}
+
+// names reports whether --take asks for this very name.
+func (s sequel) names(name string) bool {
+	return slices.ContainsFunc(s.taken, func(flag string) bool {
+		f := batchfile.ParseFile(flag)
+		return path.Clean(cmp.Or(f.Name, f.Path)) == name
+	})
+}
+
+// isNewAtHome reports whether the lab has changed a file of its folder since last night, whose output is saved in dir.
+func (e *execution) isNewAtHome(local string, labs fs.FileInfo, i folder.Item, dir string) bool {
+	last, changed := e.after.last, labs.ModTime().UnixNano()
+	switch then, isKnown := last.Manifest.Paths[local]; {
+	case i.Kind == folder.Removed && i.Time != 0:
+		return changed != folder.RealTime(i.Time)
+	case isKnown && then.Kind == home.File:
+		return changed != then.Time || i.Kind == folder.ModeOnly && then.Executable != (labs.Mode()&0o111 != 0)
+	case isKnown && then.Kind == home.Missing:
+		return true
+	case last.Night.Began != 0:
+		return changed > last.Night.Began
+	}
+	printed, err := os.Stat(hostpath.Join(dir, "stdout"))
+	return err == nil && labs.ModTime().After(printed.ModTime())
+}
+
+// isSame reports whether the lab has at a path what a member has inherited there.
+func isSame(local, saved string, i folder.Item) bool {
+	if target, err := os.Readlink(local); err == nil || i.IsLink() {
+		return i.IsLink() && target == i.Target
+	}
+	ours, err := digests.OfFile(local)
+	theirs, _ := digests.OfFile(saved)
+	return err == nil && ours == theirs
+}
+
+// startOf returns nil if a member has nothing that a job would take for an earlier output. What --file gives is only files.
+func (e *execution) startOf(m Member) folder.Record {
+	if len(m.start) > 0 {
+		return m.start
+	}
+	for _, flag := range m.Files {
+		local := batchfile.ParseFile(flag).Path
+		if info, err := os.Stat(local); err != nil || !info.IsDir() {
+			continue
+		}
+		record, err := spool.RecordIn(local)
+		if _, isOutput := e.originOf(local, nil); isOutput || record != nil || err != nil {
+			return folder.Record{}
+		}
+	}
+	return nil
+}
+
+// findStarts records the lab's directories in which the members' starts have names, so that no job is told that those hold nothing else.
+func (e *execution) findStarts() error {
+	seen := map[string]bool{}
+	for _, m := range e.members {
+		for _, i := range m.start {
+			dir := filepath.Join(e.Recorder.Folder, i.Name)
+			if i.Kind != folder.Directory {
+				dir = filepath.Dir(dir)
+			}
+			for ; !seen[dir] && dir != e.Recorder.Folder; dir = filepath.Dir(dir) {
+				seen[dir] = true
+				if _, err := os.Lstat(dir); err != nil {
+					continue
+				} else if _, err := e.Recorder.Find(dir); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

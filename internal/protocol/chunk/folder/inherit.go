@@ -1,0 +1,154 @@
+package folder
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+)
+
+// A Lacking is the name of a file that an earlier night has left, and whose contents the job needs but was not given.
+type Lacking string
+
+// LackingWords are in the reason of every job that has failed with a [Lacking].
+const LackingWords = "which a night before the last has written"
+
+func (l Lacking) Error() string {
+	return fmt.Sprintf(`it needs %.200q, %s: give it that file, with --file or as an "output_of" that night`, string(l), LackingWords)
+}
+
+// unknown stands for the mount of a [leftover] whose bytes are those of a [Dropped] file. A job may replace those, or add to them.
+const unknown = math.MaxUint64
+
+// ErrDropped is the error of a job that needs such bytes.
+func ErrDropped(name string) error {
+	return fmt.Errorf("it needs %.200q, which --keep has left out of an earlier night's output: run that night again with a --keep for it, or --take only the other files", name)
+}
+
+// Start returns the record that the job starts from.
+func (f *Folder) Start() (start Record, err error) {
+	if e, _, err := f.input(StartName); e != nil || err != nil {
+		return recordIn(StartName, e, err)
+	}
+	for at, m := range f.mounts {
+		if m.From == "." && m.Name != "." {
+			continue
+		}
+		own, err := m.start()
+		later := &Folder{store: f.store, mounts: f.mounts[:at]}
+		for n := 0; n < len(own) && err == nil; n++ {
+			var e *entry
+			if e, _, err = later.input(own[n].Name); e == nil {
+				start = append(start, own[n])
+			}
+		}
+		if err != nil {
+			return nil, err
+		} else if len(start) > MaxItems {
+			return nil, ErrBadRecord
+		}
+	}
+	return start.Sorted(), nil
+}
+
+// start returns nil unless the mount is of an output. A single file is an input like any other, and is not handed on.
+func (m mounted) start() (Record, error) {
+	if top, err := m.find(m.From); err != nil || top != nil && top.kind == file {
+		return nil, err
+	}
+	var record Record
+	isOutput := false
+	for _, name := range []string{"stdout", LinksName, RecordName} {
+		e, err := m.find(name)
+		if e != nil && name == "stdout" {
+			isOutput = IsRank(e.time)
+		} else if e != nil || err != nil {
+			if record, err = recordIn(name, e, err); err != nil {
+				return nil, err
+			}
+			isOutput = true
+		}
+	}
+	if !isOutput {
+		return nil, nil
+	}
+	entries, err := m.all()
+	held := map[string]Held{}
+	for _, e := range entries {
+		held[e.name] = Held{e.kind == directory, e.statusIn(m.bit).Mode == Executable}
+	}
+	return record.Start(held, m.From, m.Name), err
+}
+
+func recordIn(name string, e *entry, err error) (Record, error) {
+	if err != nil || e.contents.Size() == 0 {
+		return nil, err
+	} else if e.contents.Size() > MaxRecordBytes {
+		return nil, ErrBadRecord
+	}
+	text := make([]byte, e.contents.Size())
+	if _, err := e.contents.ReadAt(text, 0); err != nil {
+		return nil, err
+	}
+	return ParseRecord(name, text)
+}
+
+// Inherit gives the job the file of a [File], [Earlier] or [Dropped] item. It is no output, and takes no disk, until the job changes it.
+func (f *Folder) Inherit(i Item, time int64, s Status) error {
+	e := &entry{name: i.Name, kind: inherited, contents: chunk.Open(f.store, chunk.Ref{Size: min(i.Size, chunk.MaxArrayBytes)}), time: time, status: s}
+	source := i.Name
+	if i.Kind == Earlier {
+		source = i.Source()
+	}
+	switch given, mount, err := f.input(source); {
+	case err != nil:
+		return err
+	case i.Kind == Dropped:
+		e.left = leftover{unknown, 0, e.contents.Size()}
+	case given != nil && given.kind == file:
+		e.contents, e.left = f.take(given, mount), leftover{mount, 0, given.contents.Size()}
+	case i.Size > 0:
+		e.kind = lacking
+	}
+	return f.put(i.Name, e)
+}
+
+// Conceal removes an input, with all that is below it.
+func (f *Folder) Conceal(name string) error {
+	if e, _, err := f.input(name); e == nil {
+		return err
+	}
+	return f.put(name, f.newEntry(name, removed))
+}
+
+// An Own is a name that the job has made, changed, removed or inherited.
+type Own struct {
+	Name string
+	Info
+	// HasUnknown says that some of its bytes are still those of a [Dropped] file.
+	IsRemoved, IsInherited, HasUnknown bool
+}
+
+// AllOwn returns them in order, scratch files included.
+func (f *Folder) AllOwn() (all []Own, err error) {
+	entries, err := f.own.all()
+	for i := 0; i < len(entries) && err == nil; i++ {
+		e := entries[i]
+		o := Own{Name: e.name, IsRemoved: e.kind == removed, IsInherited: e.isInherited(), HasUnknown: e.left.Mount == unknown && e.left.From < e.left.To}
+		if !o.IsRemoved {
+			o.Info, err = f.Stat(e.name)
+		}
+		all = append(all, o)
+	}
+	return all, err
+}
+
+func (e *entry) isInherited() bool { return e.kind == inherited || e.kind == lacking }
+
+// mayUse comes before an entry's contents are read, or become those of an output.
+func (e *entry) mayUse() error {
+	if e.kind == lacking {
+		return Lacking(e.name)
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+)
+
+// An output is only the plain files that its job wrote. A job that goes on from it must find all the rest as that job left it.
+// So an output has a record of the rest, unless there is nothing to say. It is one more plain file, which the same root covers.
+
+const (
+	// RecordName is that of the record in an output. LinksName is that of the list of links in the outputs of earlier releases.
+	RecordName, LinksName = ".twinstep-folder", ".twinstep-links"
+	// StartName is that of an input in which a submitter states the record that a job starts from. The job then heeds no output's own.
+	StartName = ".twinstep-start"
+	// EarlierName is the directory in which a job is given files of the nights before the last. See [Item.Source].
+	EarlierName = ".twinstep-earlier"
+
+	// MaxItems and MaxRecordBytes bound a record.
+	MaxItems, MaxRecordBytes = 3 * MaxEntries, 32 << 20
+)
+
+// An ItemKind is what a record says of a name.
+type ItemKind string
+
+// The kinds.
+const (
+	// Removed hides the lab's file of that Time, and a given one of that GivenTime. Zero stands for any.
+	Removed ItemKind = "removed"
+	// Withdrawn hides only the given one.
+	Withdrawn ItemKind = "withdrawn"
+	// Link leads to Target. So does CopiedLink, for which the output has a copy of what it leads to.
+	Link, CopiedLink ItemKind = "link", "copied-link"
+	// Directory is one that is empty, or has a Mode.
+	Directory ItemKind = "directory"
+	// ModeOnly gives a Mode to something that is no output.
+	ModeOnly ItemKind = "mode"
+	// File is in the output. It has the Mode or the Time that the job gave it.
+	File ItemKind = "file"
+	// Earlier is in the output of so many Nights before, as Target.
+	Earlier ItemKind = "earlier"
+	// Dropped is in no output, because the lab did not want it back.
+	Dropped ItemKind = "dropped"
+)
+
+// An Item is one line of a record.
+type Item struct {
+	Kind         ItemKind
+	Name, Target string
+	// Mode is zero for the usual one, and otherwise has [HasMode].
+	Mode uint32
+	Size uint64
+	// The times are those of [StoredTime].
+	Time, GivenTime int64
+	Nights          uint32
+}
+
+// HasMode tells a mode with no permissions from none.
+const HasMode = 0o10000
+
+// Source is the name under which a job is given an [Earlier] file, if it is.
+func (i Item) Source() string { return fmt.Sprintf("%s/%d/%s", EarlierName, i.Nights, i.Target) }
+
+// A Record has its items in the order of their names.
+type Record []Item
+
+const itemFormat = "%s %q %q %o %d %d %d %d\n"
+
+// Bytes returns the record's text.
+func (r Record) Bytes() []byte {
+	text := []byte{}
+	for _, i := range slices.Clone(r).Sorted() {
+		text = fmt.Appendf(text, itemFormat, i.Kind, i.Name, i.Target, i.Mode, i.Size, i.Time, i.GivenTime, i.Nights)
+	}
+	return text
+}
+
+// Sorted puts the items in order.
+func (r Record) Sorted() Record {
+	slices.SortStableFunc(r, func(a, b Item) int { return strings.Compare(a.Name, b.Name) })
+	return r
+}
+
+// ErrBadRecord is the refusal of a record that no job would write.
+const ErrBadRecord Error = "its record of the folder makes no sense"
+
+// ParseRecord reads the file called [RecordName], [StartName] or [LinksName], which may be hostile.
+func ParseRecord(name string, text []byte) (r Record, err error) {
+	kinds := []ItemKind{Removed, Withdrawn, Link, CopiedLink, Directory, ModeOnly, File, Earlier, Dropped}
+	for line := range bytes.Lines(text) {
+		i := Item{Kind: Link}
+		if name == LinksName {
+			_, err = fmt.Sscanf(string(line), "%q -> %q\n", &i.Name, &i.Target)
+		} else {
+			_, err = fmt.Sscanf(string(line), itemFormat, &i.Kind, &i.Name, &i.Target, &i.Mode, &i.Size, &i.Time, &i.GivenTime, &i.Nights)
+		}
+		isTarget := i.Target != "" && len(i.Target) <= MaxTargetBytes && !strings.Contains(i.Target, "\x00")
+		if err != nil || !slices.Contains(kinds, i.Kind) || !ValidName(i.Name) || len(r) == MaxItems || i.IsLink() && !isTarget || i.Kind == Earlier && !ValidName(i.Target) {
+			return nil, ErrBadRecord
+		}
+		r = append(r, i)
+	}
+	return r.Sorted(), nil
+}
+
+// IsLink reports whether the job had a link under the item's name.
+func (i Item) IsLink() bool { return i.Kind == Link || i.Kind == CopiedLink }
+
+// A Held describes a name in an output.
+type Held struct{ Dir, Executable bool }
+
+// Start turns the record of an output that holds these names into that from which a job starts, if it is given from under a name.
+func (r Record) Start(held map[string]Held, from, name string) (start Record) {
+	said, copies := map[string]Item{}, map[string]bool{}
+	for _, i := range r {
+		ours, isGiven := rebase(i.Name, from, name)
+		_, staysInside := rebase(path.Join(path.Dir(i.Name), i.Target), from, name)
+		switch h, isHeld := held[i.Name]; {
+		case !isGiven || !ValidName(ours):
+			continue
+		case i.Kind == File:
+			said[i.Name] = i
+			continue
+		case i.Kind == CopiedLink && (!isHeld || from != "." && (!staysInside || path.IsAbs(i.Target))): // only the copy has what it led to
+			continue
+		case i.Kind == CopiedLink:
+			copies[i.Name] = true
+		case isHeld && !(h.Dir && (i.Kind == Removed || i.Kind == Directory || i.Kind == ModeOnly)): // the lab has put something there
+			continue
+		}
+		i.Name = ours
+		start = append(start, i)
+	}
+	for _, theirs := range slices.Sorted(maps.Keys(held)) {
+		switch ours, isGiven := rebase(theirs, from, name); {
+		case !isGiven || !ValidName(ours):
+		case from == "." && (theirs == RecordName || theirs == LinksName) || IsAtOrBelow(copies, theirs):
+			start = append(start, Item{Kind: Withdrawn, Name: ours})
+		case held[theirs].Dir:
+			start = append(start, Item{Kind: Directory, Name: ours})
+		default:
+			i := said[theirs]
+			if i.Mode&ownerExecutes != 0 != held[theirs].Executable { // the lab has changed it since
+				i.Mode = 0
+			}
+			start = append(start, Item{Kind: File, Name: ours, Mode: i.Mode, Time: i.Time, Target: theirs})
+		}
+	}
+	return start.Sorted()
+}
+
+const ownerExecutes = 0o100
+
+// IsAtOrBelow reports whether a set has a name, or a directory above it.
+func IsAtOrBelow(set map[string]bool, name string) bool {
+	for ; name != "." && name != "/"; name = path.Dir(name) {
+		if set[name] {
+			return true
+		}
+	}
+	return false
+}
+
+// Hides reports whether a [Removed] item is about a given file with this time. One with another has been made since.
+func (i Item) Hides(givenTime int64) bool { return cmp.Or(i.GivenTime, givenTime) == givenTime }

@@ -1,0 +1,194 @@
+package kernel
+
+import (
+	"cmp"
+	"fmt"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+)
+
+// This file writes the [folder.Record] of a job that has ended well.
+
+// A mark is a scratch file that says what the job has done to a path which is not its own.
+const hidingMarks, modeMarks = "/hidden/", "/mode/"
+
+func markOf(kind, abs string) string {
+	return fmt.Sprintf("%s%x", kind, xxh3.HashString128(abs).Bytes())
+}
+
+func hidingMark(abs string) string { return markOf(hidingMarks, abs) }
+
+// mark makes one, which holds the path. Its ID is the time of the lab's file, if that is known.
+func (fs *fileSystem) mark(mark, abs string, labsTime int64) error {
+	return cmp.Or(fs.Files.Create(mark), fs.Files.WriteAt(mark, []byte(abs), 0), fs.Files.SetID(mark, uint64(labsTime)))
+}
+
+func storedTime(nanoseconds int64) int64 { return folder.StoredTime(time.Unix(0, nanoseconds)) }
+
+// unusualMode returns that of a record's item.
+func (fs *fileSystem) unusualMode(o folder.Own) uint32 {
+	f := &openFile{Kind: regular, Name: []byte(o.Name)}
+	if o.Dir {
+		f = &openFile{Kind: directory, Name: []byte(fs.pathOf(o.Name))}
+	}
+	if mode := fs.permissionsOf(f); mode != usualMode(o.Dir) {
+		return folder.HasMode | mode
+	}
+	return 0
+}
+
+// describeFolder returns all of the record but for the items of the outputs themselves, and those of links.
+func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
+	start, startErr := fs.Files.Start()
+	all, err := fs.Files.AllOwn()
+	if err = cmp.Or(startErr, err); err != nil {
+		return nil, err
+	}
+	before, hasOutput, removed := map[string]folder.Item{}, map[string]bool{}, map[string]int{}
+	for _, i := range start {
+		if i.Kind == folder.File || i.Kind == folder.Earlier || i.Kind == folder.Dropped {
+			before[i.Name] = i
+		}
+	}
+	for _, o := range all {
+		if !o.Dir && !o.IsRemoved && !o.IsInherited && o.Target == "" && !path.IsAbs(o.Name) && fs.Home.Keep.Keeps(o.Name) {
+			for dir := path.Dir(o.Name); !hasOutput[dir]; dir = path.Dir(dir) {
+				hasOutput[dir] = true
+			}
+		}
+	}
+	removal := func(name string) *folder.Item {
+		if _, known := removed[name]; !known {
+			removed[name], r = len(r), append(r, folder.Item{Kind: folder.Removed, Name: name})
+		}
+		return &r[removed[name]]
+	}
+	for _, o := range all {
+		if strings.HasPrefix(o.Name, hidingMarks) || strings.HasPrefix(o.Name, modeMarks) {
+			if i, err := fs.itemOfMark(o); err != nil {
+				return nil, err
+			} else if i.Kind == folder.Removed {
+				removal(i.Name).Time = i.Time
+			} else if i.Kind != "" {
+				r = append(r, i)
+			}
+		} else if o.IsRemoved && !strings.HasPrefix(o.Name, ".twinstep-") && !path.IsAbs(o.Name) && !fs.isBelowLink(o.Name) {
+			given, err := fs.Files.Stat(folder.AsGiven + o.Name)
+			if i := removal(o.Name); err != nil {
+				return nil, err
+			} else if before[o.Name].Kind == "" && !given.IsOutput && given.Origin != 0 {
+				i.GivenTime = given.Time
+			}
+		}
+	}
+	for _, o := range all {
+		if o.IsRemoved || o.Target != "" || path.IsAbs(o.Name) || fs.isStream(o.Name) {
+			continue
+		}
+		i, was := folder.Item{Name: o.Name, Mode: fs.unusualMode(o)}, before[o.Name]
+		switch _, hidesLabs := removed[o.Name]; {
+		case o.Dir && (o.ID != 0 || hidesLabs) && (i.Mode != 0 || !hasOutput[o.Name]), o.Dir && i.Mode != 0 && o.Status.Mode != hasMode|readOnlyDirectoryMode:
+			i.Kind = folder.Directory
+		case o.Dir:
+			continue
+		case o.IsInherited && was.Kind != folder.Dropped:
+			i.Kind, i.Target, i.Size, i.Time, i.Nights = folder.Earlier, cmp.Or(was.Target, o.Name), o.Size, storedTime(o.Time), was.Nights+1
+		case o.IsInherited || !fs.Home.Keep.Keeps(o.Name):
+			i.Kind, i.Size = folder.Dropped, o.Size
+		default: // the pack goes by the folder, which lacks a mode from before the file was the job's own
+			if mode := cmp.Or(i.Mode, usualFileMode) & permissions; (mode^o.Status.Mode)&0o100 != 0 {
+				err = cmp.Or(err, fs.Files.SetStatus(o.Name, folder.Status{Time: o.Status.Time, Mode: hasMode | mode}))
+			}
+			continue
+		}
+		r = append(r, i)
+	}
+	return r, err
+}
+
+// isBelowLink is true of the copies that an earlier output had in the place of a link.
+func (fs *fileSystem) isBelowLink(name string) bool {
+	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
+		if info, _ := fs.Files.Stat(dir); info.Target != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// itemOfMark returns one with no kind if the mark does not matter to a later job.
+func (fs *fileSystem) itemOfMark(mark folder.Own) (i folder.Item, err error) {
+	text := make([]byte, min(mark.Size, maxPathBytes))
+	if _, err := fs.Files.ReadAt(mark.Name, text, 0); err != nil {
+		return i, err
+	}
+	abs := string(text)
+	if i.Name, _ = fs.folderName(abs); !folder.ValidName(i.Name) {
+		return i, nil
+	}
+	own, err := fs.own(abs)
+	labs, findErr := fs.Home.Find(abs)
+	if err = cmp.Or(err, withoutUnasked(findErr)); err != nil {
+		return i, err
+	}
+	if strings.HasPrefix(mark.Name, hidingMarks) {
+		if (labs == nil || labs.Kind != home.Missing) && (own == nil || own.Kind == home.Directory) {
+			i.Kind, i.Time = folder.Removed, int64(mark.ID)
+		}
+		return i, nil
+	}
+	info, _ := fs.Files.Stat(i.Name)
+	_, notHidden := fs.Files.Stat(hidingMark(abs))
+	mode := fs.Modes[fs.inodeOf(abs)] & permissions
+	isAsBefore := own == nil && labs != nil && labs.Kind == home.File && mode == modeAtHome(labs)
+	if (info.Given || own == nil && notHidden != nil) && !isAsBefore {
+		i.Kind, i.Mode = folder.ModeOnly, folder.HasMode|mode
+	}
+	return i, nil
+}
+
+// leaveRecord adds the items of the outputs: the modes that a pack cannot have, and the times that are not those of a write.
+func (fs *fileSystem) leaveRecord(r folder.Record) error {
+	all, err := fs.Files.AllOwn()
+	for _, o := range all {
+		if o.Dir || o.IsRemoved || o.IsInherited || o.Target != "" || path.IsAbs(o.Name) || fs.isStream(o.Name) {
+			continue
+		} else if o.Name == folder.RecordName || o.Name == folder.LinksName || o.Name == folder.StartName {
+			return failure("it has written a file called %s, and twinstep needs that name: give the file another", o.Name)
+		}
+		i := folder.Item{Kind: folder.File, Name: o.Name}
+		if mode := fs.unusualMode(o); mode != folder.HasMode|folder.Executable {
+			i.Mode = mode
+		}
+		if o.Time < fs.clock.mm.image.Clock.Date(0) || o.Status.Time != 0 && o.Time > o.Status.Time+int64(time.Second) {
+			i.Time = storedTime(o.Time)
+		}
+		if i.Mode != 0 || i.Time != 0 {
+			r = append(r, i)
+		}
+	}
+	if len(r) == 0 || err != nil {
+		return err
+	}
+	return cmp.Or(fs.Files.Create(folder.RecordName), fs.Files.WriteAt(folder.RecordName, r.Bytes(), 0), fs.Files.SetTime(folder.RecordName, 0))
+}
+
+// checkDropped is for the exit. It fails a job that has only added to a file whose start no output has, and is to bring that back.
+func (fs *fileSystem) checkDropped(status uint8) error {
+	if status != 0 || fs.Files == nil {
+		return nil
+	}
+	all, err := fs.Files.AllOwn()
+	for _, o := range all {
+		if o.HasUnknown && !o.IsInherited && !path.IsAbs(o.Name) && fs.Home.Keep.Keeps(o.Name) {
+			return failure("%v", folder.ErrDropped(o.Name))
+		}
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package kernel
+
+import (
+	"cmp"
+	"path"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+)
+
+// A job that goes on from another's output first makes its folder what that job left. record.go writes down what this file reads.
+
+// unlistedMark is the scratch file that keeps last night's "stdout" or "stderr" out of listings. At home there is no such file.
+const unlistedMark = "/unlisted/"
+
+// resume comes before the program's first call.
+func (fs *fileSystem) resume() error {
+	start, err := fs.Files.Start()
+	err = cmp.Or(err, fs.Files.Conceal(folder.StartName), fs.Files.Conceal(folder.EarlierName))
+	for _, i := range slices.Backward(start) { // a directory's files come first
+		if (i.Kind == folder.Removed || i.Kind == folder.Withdrawn) && err == nil {
+			err = fs.removeAgain(i)
+		}
+	}
+	for _, i := range start {
+		if err == nil {
+			err = fs.restore(i)
+		}
+	}
+	if refusal, refused := err.(folder.Error); refused {
+		return failure("it cannot go on from the earlier output that it was given: %v", refusal)
+	}
+	return answerForHome(err)
+}
+
+func (fs *fileSystem) removeAgain(i folder.Item) error {
+	given, err := fs.Files.Stat(i.Name)
+	if err == nil && given.Given && (given.Dir || i.Hides(given.Time)) {
+		err = fs.Files.Remove(i.Name)
+	}
+	if _, refused := err.(folder.Error); err != nil && !refused {
+		return err
+	} else if i.Kind == folder.Withdrawn {
+		return nil
+	}
+	abs := fs.pathOf(i.Name)
+	if e := fs.Home.At(abs); e != nil && e.Kind != home.Missing && i.Time != 0 && e.Time != folder.RealTime(i.Time) {
+		return nil // the lab has made it again
+	}
+	return fs.mark(hidingMark(abs), abs, i.Time)
+}
+
+func (fs *fileSystem) restore(i folder.Item) error {
+	abs := fs.pathOf(i.Name)
+	var status folder.Status
+	if i.Mode != 0 {
+		status.Mode = hasMode | i.Mode&permissions
+	}
+	switch {
+	case i.Kind == folder.Withdrawn:
+		return nil
+	case fs.isStream(i.Name):
+		return fs.Files.Create(unlistedMark + i.Name)
+	case i.Kind == folder.Removed: // a listing heeds the mark only in a directory of the job's
+		if parent, err := fs.captured(path.Dir(abs)); err != nil || parent.Kind != home.Directory {
+			return withoutUnasked(err)
+		}
+		return fs.makeParents(abs)
+	case i.Kind == folder.ModeOnly:
+		return fs.chmod(&openFile{Kind: library, Name: []byte(abs)}, uint64(i.Mode))
+	}
+	if err := fs.makeParents(abs); err != nil {
+		return err
+	}
+	info, err := fs.Files.Stat(i.Name)
+	switch isFree := err == folder.ErrNotExist; {
+	case err != nil && !isFree:
+		return err
+	case i.Kind == folder.Directory && isFree:
+		if err := fs.Files.Mkdir(i.Name); err != nil {
+			return err
+		}
+		return cmp.Or(fs.Files.SetTime(i.Name, fs.Home.Began), fs.Files.SetID(i.Name, inodeAt(abs)), fs.Files.SetStatus(i.Name, status))
+	case info.Dir != (i.Kind == folder.Directory): // it is given something else there
+		return nil
+	case info.Dir:
+		return cmp.Or(fs.keepTime(i.Name), fs.Files.SetID(i.Name, inodeAt(abs)), fs.Files.SetStatus(i.Name, cmp.Or(status, info.Status)))
+	case i.IsLink():
+		return cmp.Or(fs.Files.Symlink(i.Name, i.Target), fs.Files.SetTime(i.Name, fs.Home.Began))
+	case i.Kind != folder.File:
+		return fs.Files.Inherit(i, folder.RealTime(cmp.Or(i.Time, fs.Home.Began)), status)
+	case isFree || !info.Given:
+		return nil
+	}
+	changed := folder.RealTime(i.Time)
+	if i.Time == 0 {
+		info.IsOutput = true // though it may be the lab's copy of one
+		changed, _ = fs.Home.TimeOf(abs, info)
+	}
+	return fs.Files.Inherit(i, changed, cmp.Or(status, info.Status))
+}
+
+func withoutUnasked(err error) error {
+	if _, unasked := err.(home.Unasked); unasked {
+		return nil
+	}
+	return err
+}
+
+// isUnlisted reports whether a name at the top of the folder is only that of last night's stream.
+func (fs *fileSystem) isUnlisted(name string) bool {
+	if !fs.isStream(name) {
+		return false
+	}
+	_, err := fs.Files.Stat(unlistedMark + name)
+	return err == nil
+}
