@@ -72,10 +72,10 @@ func (c *Client) Submit(ctx context.Context, batch string, jobs []Job, options *
 		blobs:   map[[sha256.Size]byte]sender{},
 	}
 	s.requestBytes = proto.Size(s.request)
-	batches, gatheredBytes := spreader{}, uint64(0)
+	batches, gatheredBytes := newSpreader(), uint64(0)
 	for i, job := range jobs {
 		var err error
-		if job.Files, err = batches.spread(ctx, c, i, job.Files); err != nil {
+		if job.Files, err = batches.spread(ctx, c, i, job); err != nil {
 			return nil, err
 		} else if len(job.Files) > folder.MaxMounts {
 			gatheredBytes += bytesPerGathered * uint64(len(job.Files))

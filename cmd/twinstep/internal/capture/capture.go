@@ -63,6 +63,8 @@ type capturing struct {
 	// With mayFail, a program is made even of a trial that fails. That failure is kept.
 	FromFile, MayFail bool
 	failure           error
+	// typed is the command as the lab gave it, up to a job's own arguments.
+	typed []string
 	// triedArguments are those of all the trials.
 	triedArguments []string
 	// leftInScratch is what any of the trials has left in /tmp. Once one has, no job fails for that.
@@ -114,7 +116,7 @@ func (c *Check) CommandOf(file string) []string {
 	return command
 }
 
-// Begin finds the command's executable. It returns the command without an mpirun that would start only one rank.
+// Begin finds the command's executable. With --function, it returns the command without an mpirun that would start only one rank.
 func (c *Check) Begin(command []string) ([]string, error) {
 	if err := c.Programs.NoJail(); err != nil {
 		return nil, cli.Exit(fmt.Errorf("%w: %w", sandbox.ErrNoBuild, err), cli.ExitBadInput, NativeHint)
@@ -122,16 +124,19 @@ func (c *Check) Begin(command []string) ([]string, error) {
 	if len(c.Arguments) > 0 {
 		return nil, cli.BadInput(errors.New("a command needs no --arg: its arguments follow it"))
 	}
-	words := len(command)
-	if command = mpi.WithoutLauncher(command); c.Limits.Function != "" && mpi.IsLauncher(command[0]) {
+	typed := command
+	if c.Limits.Function != "" {
+		command = mpi.WithoutLauncher(command)
+	}
+	if c.typed = typed[:len(typed)-len(command)+1]; c.Limits.Function != "" && mpi.IsLauncher(command[0]) {
 		return nil, cli.BadInput(errors.New("--function counts the calls of one process, and not those of several ranks: leave it out"))
 	}
 	variables, err := c.namedVariables()
 	if err != nil {
 		return nil, cli.BadInput(err)
 	}
-	if len(command) < words {
-		variables = append(variables, mpi.LauncherVariable)
+	if len(c.typed) > 1 {
+		variables = append(variables, mpi.VariablesOfOneRank(typed[0])...)
 	}
 	options := home.Options{MaxBytes: maxCapturedBytes, MaxInputBytes: c.MaxInputBytes, Hidden: c.networkSettings()}
 	if c.image != "" {

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/mpi"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -35,6 +37,8 @@ const confinedHint = "The run outside may not write in your own folder, so a mod
 type Comparison struct {
 	// MaxSteps ends a run in the jail, as it ends a job.
 	MaxSteps uint64
+	// Agreed are the files that both runs have written alike.
+	Agreed digests.Files
 
 	trial     Trial
 	tried     *whole.Trial
@@ -83,6 +87,10 @@ func (c *Check) Comparison(say func(format string, args ...any)) *Comparison {
 	q.native = outside.Job{Home: build.Home, Root: c.Recorder.Root, HasMPI: c.Recorder.ReplacedMPI, Cores: int(c.Limits.jobsCores()), Args: c.Arguments, Unconfined: c.unconfined}
 	q.native.Start, q.native.UsesStreams = c.Start, c.Seen.UsesStreams || !c.Seen.Exited
 	q.native.Env = slices.Concat([]string{"OMP_WAIT_POLICY=passive"}, env, []string{"PYTHONDONTWRITEBYTECODE=1"}, build.Home.Variables)
+	if q.native.Typed = c.typed; len(c.typed) > 1 {
+		ofRank := mpi.VariablesOfOneRank(c.typed[0]) // which the lab's own launcher sets
+		q.native.HasMPI, q.native.Env = true, slices.DeleteFunc(q.native.Env, func(v string) bool { return slices.Contains(ofRank, v) })
+	}
 	return q
 }
 
@@ -102,8 +110,9 @@ func (c *Check) CanCompare() error {
 
 // compare is for a short job.
 func (c *Check) compare(ctx context.Context, runner sandbox.Runner, job trace.Job) error {
-	err := c.Comparison(c.Say).rehearse(ctx, runner, job, c.jailOnly)
-	c.compared = err == nil && !c.jailOnly
+	q := c.Comparison(c.Say)
+	err := q.rehearse(ctx, runner, job, c.jailOnly)
+	c.compared, c.Agreed = err == nil && !c.jailOnly, q.Agreed
 	return err
 }
 
@@ -243,7 +252,7 @@ func (q *Comparison) judge(ctx context.Context) error {
 		return err
 	}
 	files, differences, err := outside.Compare([2]string{q.folder(jailed), q.folder(bare)}, q.native.Home.Keep)
-	if err != nil {
+	if err = cmp.Or(err, q.noteAgreed(differences)); err != nil {
 		return err
 	}
 	if len(differences) == 0 {

@@ -35,6 +35,9 @@ type Trial struct {
 	Steps            uint64
 	// Start, unless it is nil, is the record of the folder that the job starts in.
 	Start folder.Record
+	// These are zero, unless it is to have the clock and the chance of a job of a batch.
+	seed      uint64
+	submitted uint32
 	// inputOfFile is read only once, since the file may be a pipe, or be changed.
 	inputOfFile map[string][]byte
 }
@@ -50,7 +53,7 @@ func (t *Trial) AddFlags(command *cobra.Command) {
 
 // job returns the job with its input and files, and the disk that has those.
 func (t *Trial) job() (job trace.Job, disk *spool.Spool, err error) {
-	spec, disk := &pb.Spec{Steps: t.Steps, Args: t.Arguments}, spool.New("", nil)
+	spec, disk := &pb.Spec{Steps: t.Steps, Args: t.Arguments, Seed: t.seed, Submitted: t.submitted}, spool.New("", nil)
 	job = trace.Job{Task: &pb.Task{Spec: spec}, Disk: disk, Cores: int(t.Limits.jobsCores())}
 	if job.Input, err = t.ReadInput(); err != nil {
 		return job, nil, err

@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
+	"github.com/twinstep/twinstep/internal/storage/digests"
 )
 
 // A Check is what `program check` and `program add` do with an unmodified executable.
@@ -37,6 +38,8 @@ type Check struct {
 	mayDiffer []string
 	// compared says that a run outside the jail has given the same files, or others for harmless causes.
 	compared bool
+	// Agreed is that of its [Comparison].
+	Agreed digests.Files
 	// isPostponed says that the job is short, but that its rehearsal and comparison were too slow to wait for.
 	isPostponed bool
 	// tried is what the last fitting has measured. If that isRecalled, it may have been on another member.

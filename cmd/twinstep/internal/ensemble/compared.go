@@ -15,16 +15,20 @@ import (
 
 // A comparison is one that runs beside the batch. Its other fields may be read once ended is closed.
 type comparison struct {
-	stop  func()
-	ended chan struct{}
-	said  []string
-	err   error
+	stop   func()
+	ended  chan struct{}
+	said   []string
+	err    error
+	agreed agreed
 }
 
 // noteTrial follows the first trial of a run.
 func (e *execution) noteTrial() {
 	e.noteNewVariables()
 	e.memo.Uncompared, e.memo.Uncopied = e.memo.Uncompared && !e.Compared(), ""
+	if e.Compared() && e.memo.Batches[e.current] == "" {
+		e.memo.Agreed = agreed{e.current, e.Agreed}
+	}
 	if e.MayMissVariables() {
 		e.memo.Uncopied = e.WithheldDigest(e.memo.Command)
 	}
@@ -51,7 +55,7 @@ func (e *execution) compareBeside(ctx context.Context) error {
 		terminal.Note("To compare its files, one member runs to its end here too, in the jail and outside, while the workers run the batch.")
 	}
 	ctx, stop := context.WithCancel(ctx)
-	c := &comparison{stop: stop, ended: make(chan struct{})}
+	c := &comparison{stop: stop, ended: make(chan struct{}), agreed: agreed{Member: e.current}}
 	e.comparison = c
 	q := e.Comparison(func(format string, args ...any) { c.said = append(c.said, fmt.Sprintf(format, args...)) })
 	q.MaxSteps = e.bound
@@ -60,6 +64,7 @@ func (e *execution) compareBeside(ctx context.Context) error {
 		if c.err = q.Run(ctx); c.err != nil && ctx.Err() == nil && !c.failedInJail() {
 			e.abort(errCompared)
 		}
+		c.agreed.Files = q.Agreed
 	}()
 	return nil
 }
@@ -87,7 +92,9 @@ func (e *execution) awaitComparison() {
 	for _, line := range c.said {
 		terminal.Note("%s", line)
 	}
-	c.said, e.memo.Uncompared = nil, c.err != nil
+	if c.said, e.memo.Uncompared = nil, c.err != nil; c.err == nil {
+		e.memo.Agreed = c.agreed
+	}
 }
 
 // lacksShortComparison is for a command that is ending early. Short members are not worth saving uncompared.

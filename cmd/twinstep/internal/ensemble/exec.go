@@ -84,6 +84,8 @@ type execution struct {
 	mixedInput string
 	// tried are the members that have run here, and curedBy the files that only later ones than the first have read.
 	tried, curedBy []string
+	// current is the member whose job is the one that is tried.
+	current string
 	// named has, by member, the files of the program that its own arguments name.
 	named map[string][]string
 	// owners has, for a file that a trial has read because an argument of its own names it, that member.
@@ -237,6 +239,9 @@ func (e *execution) plan(command []string) (err error) {
 	}
 	for _, m := range e.members {
 		e.isMember[m.Name] = true
+		if err := e.Recorder.CheckPath(m.Variables); err != nil {
+			return cli.BadInput(err)
+		}
 	}
 	if _, err := e.ReadInput(); err != nil { // while a signal can still end the wait for a pipe
 		return err
@@ -315,6 +320,9 @@ func (e *execution) run(ctx context.Context, c *client.Client) error {
 	}
 	if err == nil {
 		_, err = e.checkOrigins(ctx, c, true)
+	}
+	if err == nil {
+		err = e.compareAccepted(ctx, c)
 	}
 	if err == nil {
 		err = e.finish()

@@ -19,6 +19,9 @@ func (e *execution) runLocally(ctx context.Context) error {
 	terminal.Note(warning)
 	e.local, e.memo.Batch = true, ""
 	maps.DeleteFunc(e.memo.Batches, func(name, batch string) bool { return e.memo.Folders[name].Batch != batch || !e.isIntact(name) })
+	if len(e.disagreements()) > 0 { // only its cluster could have explained those
+		delete(e.memo.Batches, e.memo.Agreed.Member)
+	}
 	if len(e.memo.Batches) > 0 {
 		if err := e.confirmEarlier(ctx, nil); !e.giveUp(err) && err != nil {
 			return err

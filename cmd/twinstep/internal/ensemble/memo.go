@@ -54,7 +54,8 @@ type memo struct {
 	// LastSecond is the last in which one of their jobs begins. The jobs of a later batch begin after it.
 	LastSecond uint32 `json:"last_second,omitzero"`
 	// Uncompared is set until a member has given the same files in the jail and outside. See compared.go.
-	Uncompared bool `json:"uncompared,omitzero"`
+	Uncompared bool   `json:"uncompared,omitzero"`
+	Agreed     agreed `json:"agreed,omitzero"`
 	// Earlier says that a release whose jobs gave no reports has submitted some. Unconfirmed is set until their outputs have been checked.
 	Earlier     bool `json:"earlier,omitzero"`
 	Unconfirmed bool `json:"unconfirmed,omitzero"`

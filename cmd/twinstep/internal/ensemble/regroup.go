@@ -60,6 +60,9 @@ func (e *execution) regroup(command string) {
 	m := e.memo
 	if m.Command != command {
 		maps.DeleteFunc(m.Batches, func(name, _ string) bool { return m.Lineup.Members[name] != e.lineup.Members[name] })
+		if m.Batches[m.Agreed.Member] == "" {
+			m.Agreed = agreed{}
+		}
 		terminal.Note("The members have changed. Of %d, %d stay as they were, and do not run again.", len(e.members), len(m.Batches))
 	}
 	m.Command, m.Lineup = command, e.lineup

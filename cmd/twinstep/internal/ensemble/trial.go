@@ -75,7 +75,7 @@ func (e *execution) captureMember(ctx context.Context, tried Member, patience ti
 // become makes a member's job the one that is tried.
 func (e *execution) become(m Member) {
 	e.Arguments, e.Paths, e.InputFile = m.Args, slices.Clone(m.Files), m.InputFile
-	e.Start = e.startOf(m)
+	e.current, e.Start = m.Name, e.startOf(m)
 	e.Recorder.Variables = append(e.sharedVariables(), m.Variables...)
 	if e.Given("input") {
 		e.Input = m.Input

@@ -49,6 +49,7 @@ func confine(writable []string) error {
 		}
 	}
 	allow(changes, writable...)
+	allow(unix.LANDLOCK_ACCESS_FS_WRITE_FILE|unix.LANDLOCK_ACCESS_FS_TRUNCATE, writable...) // a plain file takes no other rule
 	allow(unix.LANDLOCK_ACCESS_FS_WRITE_FILE, "/dev/null", "/dev/zero", "/dev/random", "/dev/urandom")
 	unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) // without which the next call fails
 	if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, rules, 0, 0); errno != 0 {

@@ -30,6 +30,8 @@ type Job struct {
 	Home *home.Tree
 	// Root is the software that the lab has named, if any.
 	Root home.Root
+	// Typed, if set, is the command as the lab gave it. Linux then finds what it stands for, whatever Home has made of it.
+	Typed []string
 	// Args follow those of the command.
 	Args, Env []string
 	Stdin     []byte
@@ -103,7 +105,7 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 		j.Env = append(slices.Clip(j.Env), "HOME="+folder)
 	}
 	j.Env = append(slices.Clip(j.Env), "PWD="+folder, "TMPDIR="+scratch)
-	writable := []string{root, scratch, "/tmp"}
+	writable := []string{root, scratch, "/tmp", dir + ".stdout", dir + ".stderr"} // a script opens those two again, as /dev/stdout
 	if !home.Within(sharedMemory, j.Home.Folder) {
 		writable = append(writable, sharedMemory)
 	}
@@ -230,6 +232,9 @@ func (j Job) runIn(ctx context.Context, dir, prefix string, writable []string) (
 	if cmd.Args, cmd.Env, cmd.Dir = slices.Concat(j.Home.Args, j.Args), j.Env, dir; strings.Contains(cmd.Args[0], "/") {
 		cmd.Path = cmd.Args[0]
 	}
+	if j.runsAsTyped(dir) {
+		cmd.Path, cmd.Args = starter, slices.Concat([]string{starter, "--"}, j.Typed, j.Args)
+	}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
 	if j.Home.InputIsPipe(j.Stdin) {
 		cmd.Stdin = bytes.NewReader(j.Stdin)
@@ -244,6 +249,24 @@ func (j Job) runIn(ctx context.Context, dir, prefix string, writable []string) (
 		return 0, fmt.Errorf("%w%s", err, lastWords(stderr))
 	}
 	return took, nil
+}
+
+// starter looks for a command in the job's own PATH.
+const starter = "/usr/bin/env"
+
+// runsAsTyped is false in an image, which may have no starter, and for a script that only its interpreter could run.
+func (j Job) runsAsTyped(dir string) bool {
+	if _, err := os.Stat(starter); err != nil || len(j.Typed) == 0 || j.Root.HostPath(starter) != starter || strings.Contains(j.Typed[0], "=") {
+		return false
+	}
+	command := j.Typed[len(j.Typed)-1]
+	if !strings.Contains(command, "/") {
+		return true
+	} else if !filepath.IsAbs(command) {
+		command = hostpath.Join(dir, command)
+	}
+	_, err := exec.LookPath(command)
+	return err == nil
 }
 
 func lastWords(stderr *os.File) string {

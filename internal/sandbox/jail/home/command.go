@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"cmp"
 	"debug/elf"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ func NewRecorder(command string, session *Session, variables []string, options O
 	if folder == "/" || IsMadeUp(folder) {
 		return nil, fmt.Errorf("a job cannot run in %s: go to another directory", folder)
 	}
-	r := &Recorder{Options: options, OldOutputs: map[string]bool{}, opened: map[string]bool{}, links: map[string]string{}, hooked: map[string]Hook{}}
+	r := &Recorder{Options: options, OldOutputs: map[string]bool{}, opened: map[string]bool{}, links: map[string]string{}, byPath: map[string]string{}, hooked: map[string]Hook{}}
 	r.Tree = &Tree{Folder: folder, Began: time.Now().UnixNano(), Session: session, Variables: variables, StackBytes: raisedStackBytes(), Entries: map[string]*Entry{}, Programs: map[string]*Program{}}
 	r.recorder = r
 	for _, dir := range []string{folder, scratchDirectory, SharedMemory} { // those that a job can write to
@@ -79,6 +80,10 @@ func workingFolder() (string, error) {
 // onJobsPath returns where a job's shell would find a command, or "".
 func (r *Recorder) onJobsPath(command string) string {
 	dirs, _ := r.variable("PATH")
+	return r.lookInTree(dirs, command)
+}
+
+func (r *Recorder) lookInTree(dirs, command string) string {
 	for _, dir := range filepath.SplitList(dirs) {
 		if !path.IsAbs(dir) {
 			continue
@@ -90,16 +95,23 @@ func (r *Recorder) onJobsPath(command string) string {
 }
 
 // onPath gives a command its whole path.
-func (r *Recorder) onPath(command string) (string, error) {
+func (r *Recorder) onPath(command string) (found string, err error) {
 	if strings.Contains(command, "/") {
 		return command, nil
 	} else if r.Root.Dir != "" {
 		if found := r.onJobsPath(command); found != "" {
+			r.byPath[command] = found
 			return found, nil
 		}
 		return "", fmt.Errorf("%s is not in the PATH that a job has with %s", command, r.Root.Dir)
 	}
-	found, err := exec.LookPath(command)
+	if dirs, _ := r.variable("PATH"); slices.Contains(r.Variables, "PATH="+dirs) {
+		if r.byPath[command] = lookIn(dirs, command); r.byPath[command] == "" {
+			return "", fmt.Errorf("%s is not in the PATH that the job is given. %s", command, aboutOtherBuilds)
+		}
+		return r.byPath[command], nil
+	}
+	found, err = exec.LookPath(command)
 	switch _, here := os.Stat(command); {
 	case errors.Is(err, exec.ErrDot):
 		return "./" + path.Clean(found), nil
@@ -109,6 +121,38 @@ func (r *Recorder) onPath(command string) (string, error) {
 		return "", fmt.Errorf("%s is not in your PATH", command)
 	}
 	return found, nil
+}
+
+const aboutOtherBuilds = "If PATH is to give each member its own, put `env` before the command, and --include them all"
+
+// lookIn returns where a shell with this PATH would find a command, or "".
+func lookIn(dirs, command string) string {
+	for dir := range strings.SplitSeq(dirs, ":") {
+		if found, err := exec.LookPath(strings.TrimSuffix(cmp.Or(dir, "."), "/") + "/" + command); err == nil {
+			return found
+		}
+	}
+	return ""
+}
+
+// CheckPath refuses a job with these variables of its own, if their PATH leads to another command or interpreter than the program's.
+func (r *Recorder) CheckPath(variables []string) error {
+	for _, variable := range variables {
+		dirs, isPath := strings.CutPrefix(variable, "PATH=")
+		for command, found := range r.byPath {
+			if isPath && r.lookUp(dirs, command) != found {
+				return fmt.Errorf("with PATH=%.200s, %s is not %s, which all members would run. %s", dirs, command, found, aboutOtherBuilds)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Recorder) lookUp(dirs, command string) string {
+	if r.Root.Dir != "" {
+		return r.lookInTree(dirs, command)
+	}
+	return lookIn(dirs, command)
 }
 
 // startOf returns enough of a file to tell what it is.

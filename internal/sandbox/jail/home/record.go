@@ -60,6 +60,8 @@ type Recorder struct {
 	sentBytes     uint64
 	// links says where each link that the trial has met leads in the end.
 	links map[string]string
+	// byPath says where a PATH that the lab has named leads, for the command and its interpreters.
+	byPath map[string]string
 }
 
 // AsSent returns the tree as a job has it. To ask that adds no entry, which after [Recorder.NoteUnsent] would make a directory seem empty.

@@ -25,7 +25,9 @@ func (j *Job) processID() uint32 {
 
 // set has the n-th job of a batch begin in the n-th second after its submission, as a queue could have started it. Many a model
 // seeds itself from the clock's whole seconds. No job begins before its trial.
-func (c *clock) set() {
+func (c *clock) set() { image.SetShift(c.mm.memory, c.shift()) }
+
+func (c *clock) shift() uint64 {
 	const second = int64(time.Second)
 	const fractions = uint64(second) * 9 / 10 // the first readings of the clock must not reach the next job's second
 	trial := c.mm.image.Clock.Date(0) / second
@@ -34,7 +36,7 @@ func (c *clock) set() {
 	if c.Seed != 0 {
 		shift += uint64(uint32(c.Seed)-1)*uint64(second) + xxh3.HashSeed([]byte("clock"), c.Seed)%fractions
 	}
-	image.SetShift(c.mm.memory, shift)
+	return shift
 }
 
 // start sets the clock of a new address space, whose process has had this much of the processor's time.

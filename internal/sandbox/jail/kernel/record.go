@@ -166,7 +166,7 @@ func (fs *fileSystem) leaveRecord(r folder.Record) error {
 		if mode := fs.unusualMode(o); mode != folder.HasMode|folder.Executable {
 			i.Mode = mode
 		}
-		if o.Time < fs.clock.mm.image.Clock.Date(0) || o.Status.Time != 0 && o.Time > o.Status.Time+int64(time.Second) {
+		if o.Time < fs.clock.mm.image.Clock.Date(fs.clock.shift()) || o.Status.Time != 0 && o.Time > o.Status.Time+int64(time.Second) {
 			i.Time = storedTime(o.Time)
 		}
 		if i.Mode != 0 || i.Time != 0 {

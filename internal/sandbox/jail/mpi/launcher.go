@@ -2,6 +2,8 @@ package mpi
 
 import (
 	"bytes"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -16,7 +18,7 @@ func IsLauncher(path string) bool { return launcherName.MatchString(filepath.Bas
 // replaceLauncher tells the two apart by the names of their variables and libraries.
 func replaceLauncher(executable []byte) (replacement []byte, ok bool) {
 	switch {
-	case bytes.Contains(executable, []byte("HYDRA_")):
+	case isOfMPICH(executable):
 		return ourFile("mpirun-mpich"), true
 	case bytes.Contains(executable, []byte("libopen-rte")), bytes.Contains(executable, []byte("OMPI_")):
 		return ourFile("mpirun-openmpi"), true
@@ -27,7 +29,18 @@ func replaceLauncher(executable []byte) (replacement []byte, ok bool) {
 // LauncherVariable is given to a command whose launcher was dropped. Our library then fails it where the launcher would.
 const LauncherVariable = "TWINSTEP_MPI_LAUNCHER=1"
 
-// WithoutLauncher turns "mpirun -np 1 ./model" into "./model", which saves a process, and lets --function name
+// VariablesOfOneRank returns what a command gets in place of a launcher that was dropped. They are those of library/mpirun.c.
+func VariablesOfOneRank(launcher string) []string {
+	path, _ := exec.LookPath(launcher)
+	if executable, _ := os.ReadFile(path); isOfMPICH(executable) {
+		return []string{LauncherVariable, "PMI_RANK=0", "MPI_LOCALRANKID=0", "PMI_SIZE=1", "MPI_LOCALNRANKS=1"}
+	}
+	return []string{LauncherVariable, "OMPI_COMM_WORLD_RANK=0", "OMPI_COMM_WORLD_LOCAL_RANK=0", "OMPI_COMM_WORLD_NODE_RANK=0", "PMIX_RANK=0", "OMPI_COMM_WORLD_SIZE=1", "OMPI_COMM_WORLD_LOCAL_SIZE=1"}
+}
+
+func isOfMPICH(launcher []byte) bool { return bytes.Contains(launcher, []byte("HYDRA_")) }
+
+// WithoutLauncher turns "mpirun -np 1 ./model" into "./model", which lets --function name
 // a function of the model. It leaves other commands as they are.
 func WithoutLauncher(command []string) []string {
 	if len(command) > 3 && IsLauncher(command[0]) && slices.Contains([]string{"-n", "-np", "--np"}, command[1]) && command[2] == "1" &&
