@@ -80,10 +80,14 @@ func (c *Client) samplesOf(ctx context.Context, program, pattern string) ([]stri
 		return nil, nil
 	}
 	name, digest, _ := strings.Cut(program, "@")
+	lab, err := c.Lab(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for p, err := range c.Programs(ctx) {
 		if err != nil {
 			return nil, err
-		} else if p.Name != name && labs.Short(p.Name) != name || !strings.HasPrefix(hex.EncodeToString(p.Digest), digest) || p.Bundle == nil {
+		} else if labs.Lab(lab).FullName(p.Name) != labs.Lab(lab).FullName(name) || !strings.HasPrefix(hex.EncodeToString(p.Digest), digest) || p.Bundle == nil {
 			continue
 		}
 		file, err := c.Fetch(ctx, &pb.Content{Sha256: p.Digest, Size: p.Bundle.Size})

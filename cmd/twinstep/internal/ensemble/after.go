@@ -96,6 +96,7 @@ func (e *execution) cells() map[string]map[string]string {
 			cells[column][m.Name] = digestOf(m.values[at])[:digits]
 		}
 	}
+	delete(cells, "{name}") // which is the place itself
 	return cells
 }
 
