@@ -198,6 +198,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The programs that a trial never reaches](looking-ahead.md) | Each command of a script is started by itself. Letting the script run on would have sent data. |
 | [No output is a link](links.md) | A link to what the job wrote comes back as a copy. |
 | [Large software is a second blob](large-software.md) | A conda environment of 5 GiB runs, and a second program with it fetches nothing. |
+| [The lab's machine shows through where an image has nothing](beside-an-image.md) | Four ways to a wrong or lost result with exit 0 had this one cause. |
 | [A job gets the lab's session](the-labs-session.md) | A long model had used 1.0 for the lab's 2.5, and exited 0. |
 | [No file is sent on a guess](no-guessed-files.md) | A guess had sent a file that nobody read or named. |
 | [Clocks run forward](clocks-run-forward.md) | After a trial at 20:00, 29,200 of 40,000 jobs had begun before it. |

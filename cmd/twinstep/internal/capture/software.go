@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,13 +19,30 @@ import (
 
 // findRoot reads --root.
 func (c *capturing) findRoot() (home.Root, error) {
-	var bound []string
-	for _, path := range c.included {
-		bound = append(bound, hostpath.Names(path)...)
+	return home.NewRoot(c.root, c.image != "", c.included)
+}
+
+// A single is the value of a flag that must not be repeated, since the first would be dropped.
+type single string
+
+func (s *single) String() string { return string(*s) }
+func (s *single) Type() string   { return "string" }
+
+func (s *single) Set(value string) error {
+	if *s != "" && string(*s) != value {
+		return fmt.Errorf("a job has only one, and %s is given too: send other software with --include, and name its commands by their paths", *s)
 	}
-	root, err := home.NewRoot(c.root, bound)
-	root.IsImage = root.IsImage || c.image != ""
-	return root, err
+	*s = single(value)
+	return nil
+}
+
+func (c *Check) unnamedBesideImage() (reason, hint string) {
+	unnamed := c.Recorder.UnnamedBesideImage(c.included)
+	if len(unnamed) == 0 {
+		return "", ""
+	}
+	return fmt.Sprintf("it reads these, which your machine has and the image lacks: %.2000s", strings.Join(unnamed, ", ")),
+		fmt.Sprintf("Give `%s` if workers may read that. With `--hide PATH` the command finds nothing at a path.", flagFor("--include", unnamed))
 }
 
 // unpackImage makes --image the root, and returns those of its variables that may travel.
@@ -95,7 +113,10 @@ func (c *Check) announceRoot() {
 	}
 	c.Say("They will also be sent all of %s (%s), once each.", root.Dir, humanize.IBytes(c.Limits.software.Content.Size))
 	if root.IsImage {
-		c.Say("A job has that in the place of /, but for its folder, /tmp and what --include names.")
+		c.Say("A job has that in the place of /, but for its folder, /tmp, your time zone and what --include names.")
+	}
+	if own := slices.DeleteFunc(slices.Clone(c.included), func(path string) bool { return !root.Supplies(hostpath.Names(path)[0]) }); len(own) > 0 {
+		c.Say("These are included from the image, and not from your machine: %.1000s.", strings.Join(own, ", "))
 	}
 	if len(c.keptBack) > 0 {
 		c.Say("These files in it look like keys or tokens, and stay here: %.1000s.", strings.Join(c.keptBack, ", "))

@@ -135,7 +135,7 @@ func (e *execution) changeSince(b manifest, excused func(path string) bool) (cha
 
 // namesIn returns those names of a directory, as it is now, whose paths are picked.
 func (e *execution) namesIn(dir string, picks func(path string) bool) (names []string) {
-	inside, _ := os.ReadDir(dir)
+	inside, _ := os.ReadDir(e.Recorder.HostPath(dir))
 	for _, entry := range inside {
 		if path := filepath.Join(dir, entry.Name()); !e.Recorder.Hides(path) && picks(path) {
 			names = append(names, entry.Name())
@@ -176,7 +176,7 @@ func (e *execution) extendManifest() error {
 		return changedMeanwhile(r.Root.Dir)
 	}
 	for path, entry := range r.Entries {
-		if r.Root.Has(path) && !entry.Sent { // the root's digest leaves out only contents
+		if r.IsInDigest(path, entry) && !entry.Sent { // the root's digest leaves out only contents
 			continue
 		}
 		fact := entry.Fact()
@@ -192,7 +192,7 @@ func (e *execution) extendManifest() error {
 		}
 	}
 	for dir, entry := range r.Entries {
-		if entry.Kind == home.Directory && !e.isOutput(dir) && !r.Root.Has(dir) && (entry.Names != nil || home.Within(r.Folder, dir)) {
+		if entry.Kind == home.Directory && !e.isOutput(dir) && !r.DigestCovers(dir) && (entry.Names != nil || home.Within(r.Folder, dir)) {
 			if err := e.extendNames(dir, entry.Names != nil); err != nil {
 				return err
 			}

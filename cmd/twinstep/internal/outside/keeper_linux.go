@@ -36,6 +36,8 @@ type kept struct {
 	OneCore, HasMPI bool
 	Timeout         time.Duration
 	Cores           int
+	// StandIns are the texts that a job has in place of some files of its image.
+	StandIns map[string][]byte
 }
 
 // An outcome is what it writes to its fourth descriptor.
@@ -52,8 +54,10 @@ func (o outcome) Unwrap() error { return o.Errno }
 
 // runKept returns how long a command would take on a worker's cores. It keeps what it makes at paths that begin with prefix.
 func (j Job) runKept(cmd *exec.Cmd, writable []string, prefix string) (time.Duration, error) {
-	run := kept{j.Root, cmd.Dir, j.Home.Folder, prefix + "view", cmd.Path, nil, writable, j.OneCore, j.HasMPI, j.Timeout, max(j.Cores, 1)}
-	run.Root.Bound = append(slices.Clip(run.Root.Bound), "/proc", "/sys", path.Dir(prefix))
+	run := kept{j.Root, cmd.Dir, j.Home.Folder, prefix + "view", cmd.Path, nil, writable, j.OneCore, j.HasMPI, j.Timeout, max(j.Cores, 1), nil}
+	if j.Root.IsImage {
+		run.Root.View, run.StandIns = j.view(path.Dir(prefix)), j.Home.UsersAndGroups()
+	}
 	text, _ := json.Marshal(run)
 	said, err := os.Create(prefix + "outcome")
 	if err != nil {

@@ -111,6 +111,8 @@ type Tree struct {
 	Entries map[string]*Entry `json:"entries"`
 	// Roots are the directories that are stored, by path.
 	Roots map[string]*Entry `json:"roots,omitzero"`
+	// BesideImage has, in order, the checksums of [View.Beside]. A job must not be told that those are missing.
+	BesideImage []uint32 `json:"beside_image,omitzero"`
 	// Unsent has, in order, the checksums of the paths in Folder, and at the top of /tmp and of Homes, that exist but have no entry.
 	// Each path ends in a slash, unless it is that of a plain file.
 	// Every other path in Folder is taken as missing, because jobs choose names that the trial never used.
@@ -158,6 +160,8 @@ type Tree struct {
 	shelf    *shelf    // nil but in a job
 	// inScratch tells which of Unsent are outside the folder. It does not travel.
 	inScratch map[uint32]bool
+	// unstored are the directories of the root whose names are not stored, such as other disks. It does not travel.
+	unstored []string
 }
 
 // NameOf returns what a job's report and a receipt call a path: its way from the folder, or all of it if it is outside that.
@@ -265,6 +269,9 @@ func (t *Tree) Find(name string) (*Entry, error) {
 	if e := t.At(name); e != nil {
 		return e, nil
 	} else if siblings, err := t.storedIn(path.Dir(name)); siblings != nil && name != "/" || err != nil {
+		if _, found := slices.BinarySearch(t.BesideImage, checksum(name)); found && err == nil {
+			return nil, Unasked(name)
+		}
 		return missing, err
 	}
 	if t.recorder != nil {

@@ -23,12 +23,11 @@ type Root struct {
 	Dir string
 	// IsImage says that it is the job's "/". Otherwise it is an environment, whose files have its path written into them, and it stays there.
 	IsImage bool
-	// Bound are the paths at which a job has the lab's own files, though it has an image.
-	Bound []string
+	View
 }
 
-// NewRoot tells an environment of conda or Python from an unpacked image. A job has the included paths beside an image.
-func NewRoot(given string, included []string) (Root, error) {
+// NewRoot tells an environment of conda or Python from an unpacked image, unless it is known to be one. A job has the included paths beside an image.
+func NewRoot(given string, isImage bool, included []string) (Root, error) {
 	dir, err := filepath.Abs(given)
 	if err == nil {
 		dir, err = filepath.EvalSymlinks(dir)
@@ -47,7 +46,11 @@ func NewRoot(given string, included []string) (Root, error) {
 		_, err := os.Lstat(path.Join(dir, name))
 		return err == nil
 	}
-	return Root{dir, !has("conda-meta") && !has("pyvenv.cfg"), append([]string{folder, scratchDirectory, "/dev"}, included...)}, err
+	root := Root{Dir: dir, IsImage: isImage || !has("conda-meta") && !has("pyvenv.cfg")}
+	if root.IsImage && err == nil {
+		root.layOut(folder, included)
+	}
+	return root, err
 }
 
 // top returns where a job has the root.
@@ -58,22 +61,9 @@ func (root Root) top() string {
 	return root.Dir
 }
 
-// HostPath returns where the lab's machine has what a job finds at a path, which has no link before its last element.
-func (root Root) HostPath(name string) string {
-	if !root.IsImage || slices.ContainsFunc(root.Bound, func(bound string) bool { return Within(bound, name) }) {
-		return name
-	}
-	return path.Join(root.Dir, name)
-}
-
 // Has reports whether a job finds one of the root's files at a path.
 func (root Root) Has(name string) bool {
 	return root.Dir != "" && Within(root.Dir, root.HostPath(name))
-}
-
-// leadsToBound reports whether a job has a directory at a path of the image, whatever that has there.
-func (root Root) leadsToBound(name string) bool {
-	return root.HostPath(name) != name && slices.ContainsFunc(root.Bound, func(bound string) bool { return Within(name, bound) })
 }
 
 // A Packer makes the pack of a program's software.
@@ -86,6 +76,12 @@ type Packer interface {
 // Store gives a packer all that is stored, and sets [Tree.Roots]. It returns the files of the root that it has kept back as secrets.
 func (r *Recorder) Store(p Packer) (secrets []string, err error) {
 	w := &rootWalk{Recorder: r, packer: p, added: map[chunk.Ref]bool{}}
+	if r.unstored = nil; r.IsImage {
+		r.noteBeside()
+		for _, name := range r.zoneFiles() { // which a job may read at any time, like the image's own files
+			r.Include(name)
+		}
+	}
 	if r.Root.Dir != "" {
 		w.top, err = os.Stat(r.Root.Dir)
 		r.Roots = map[string]*Entry{r.Root.top(): {Kind: Directory}}
@@ -116,6 +112,17 @@ func (r *Recorder) RootDigest() string {
 	return ""
 }
 
+// DigestCovers reports whether [Recorder.RootDigest] changes with the names in a directory, and with all that stat says of them.
+func (r *Recorder) DigestCovers(dir string) bool {
+	return r.Root.Has(dir) && !slices.ContainsFunc(r.unstored, func(top string) bool { return Within(top, dir) })
+}
+
+// IsInDigest does the same for one path, but for a file's contents.
+func (r *Recorder) IsInDigest(name string, e *Entry) bool {
+	mayAppear := e.Kind == Missing && slices.Contains(r.Shared, path.Dir(name))
+	return r.Root.Has(name) && r.DigestCovers(path.Dir(name)) && !mayAppear
+}
+
 type rootWalk struct {
 	*Recorder
 	packer  Packer
@@ -130,6 +137,11 @@ var installersNotes = regexp.MustCompile(`/(conda-meta/[^/]+|pkgs/urls(\.txt)?|r
 	`(de)?activate\.d/[^/]+|\.singularity\.d/.+|etc/apt/(auth\.conf|sources\.list).*|etc/environment|\.git/.+|\.\w+_history)$`)
 
 func (w *rootWalk) storeDirectory(name string, dir *Entry) error {
+	defer func() {
+		if dir.Stored == nil {
+			w.unstored = append(w.unstored, name)
+		}
+	}()
 	inside, err := w.readDir(name)
 	if err != nil || len(inside) > maxNames || slices.ContainsFunc(inside, func(e fs.DirEntry) bool { return !utf8.ValidString(e.Name()) }) {
 		return nil // a job that looks inside fails by name
@@ -145,7 +157,9 @@ func (w *rootWalk) storeDirectory(name string, dir *Entry) error {
 			continue
 		case !w.Root.Has(full) && e.Kind == Directory: // such as /tmp, which changes all day
 			e.Time = 0
-		case !w.Root.Has(full) || IsMadeUp(full) || e.Kind == Directory && !onOneDevice(info, w.top):
+		case !w.Root.Has(full) || IsMadeUp(full):
+		case e.Kind == Directory && !onOneDevice(info, w.top):
+			w.unstored = append(w.unstored, full)
 		case e.Kind == Directory:
 			err = w.storeDirectory(full, e)
 		case e.Kind == File && info.Mode().IsRegular():
@@ -185,40 +199,4 @@ func (w *rootWalk) storeFile(name string, e *Entry) (err error) {
 		e.Sent, e.Size, e.Stored = true, contents.Size, bytes.Clone(contents.Root[:])
 	}
 	return err
-}
-
-// readDir lists a directory as a job has it.
-func (r *Recorder) readDir(name string) (inside []fs.DirEntry, err error) {
-	host := r.HostPath(name)
-	if !r.Root.leadsToBound(name) {
-		return os.ReadDir(host)
-	} else if r.Root.isDirectory(name) {
-		inside, err = os.ReadDir(host)
-	}
-	for _, bound := range r.Root.Bound {
-		for ; bound != "/"; bound = path.Dir(bound) {
-			if info, missing := os.Lstat(bound); missing == nil && path.Dir(bound) == name {
-				inside = append(slices.DeleteFunc(inside, func(e fs.DirEntry) bool { return e.Name() == info.Name() }), fs.FileInfoToDirEntry(info))
-			}
-		}
-	}
-	return inside, err
-}
-
-// isDirectory reports whether an image has one at a path, with no link on the way. This machine would follow that out of the image.
-func (root Root) isDirectory(name string) bool {
-	info, err := os.Lstat(path.Join(root.Dir, name))
-	return err == nil && info.IsDir() && (name == "/" || root.isDirectory(path.Dir(name)))
-}
-
-// lstat describes what a job has at a path, whose parent is a directory to the job.
-func (root Root) lstat(name string) (fs.FileInfo, error) {
-	switch host, dir := root.HostPath(name), path.Dir(name); {
-	case root.leadsToBound(name) && !root.isDirectory(name):
-		return os.Lstat(root.Dir)
-	case host != name && root.leadsToBound(dir) && !root.isDirectory(dir):
-		return nil, fs.ErrNotExist
-	default:
-		return os.Lstat(host)
-	}
 }

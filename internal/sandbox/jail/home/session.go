@@ -71,9 +71,9 @@ func (t *Tree) variable(name string) (string, bool) {
 func (t *Tree) zoneFiles() []string {
 	zone, isSet := t.variable("TZ")
 	dir, _ := t.variable("TZDIR")
-	switch zone, dir = strings.TrimPrefix(zone, ":"), cmp.Or(dir, "/usr/share/zoneinfo"); {
+	switch zone, dir = strings.TrimPrefix(zone, ":"), cmp.Or(dir, zoneDirectory); {
 	case !isSet:
-		return []string{"/etc/localtime"}
+		return []string{localZone}
 	case path.IsAbs(zone):
 		return []string{zone}
 	case strings.Contains(zone, ","): // it spells its rules out

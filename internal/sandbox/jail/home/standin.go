@@ -20,6 +20,17 @@ func (r *Recorder) standIn(name string) ([]byte, bool) {
 	return nil, false
 }
 
+// UsersAndGroups returns, by path, the texts of those two lists, if the trial has met them.
+func (t *Tree) UsersAndGroups() map[string][]byte {
+	texts := map[string][]byte{}
+	for _, name := range []string{UsersFile, groupsFile} {
+		if e := t.Entries[name]; e != nil && e.Sent {
+			texts[name] = []byte(ownLineOf(name))
+		}
+	}
+	return texts
+}
+
 // dateStandIn is for any file that has just been described.
 func dateStandIn(name string, e *Entry) {
 	if name == UsersFile || name == groupsFile {

@@ -40,7 +40,7 @@ func storedEnvironment(t *testing.T) (*Recorder, *memoryPacker) {
 		os.MkdirAll(filepath.Dir(dir+"/"+name), 0o777)
 		os.WriteFile(dir+"/"+name, []byte(text), 0o666)
 	}
-	root, err := NewRoot(dir, nil)
+	root, err := NewRoot(dir, false, nil)
 	r, recorderErr := NewRecorder("/bin/sh", nil, nil, Options{Root: root, Hidden: []string{root.Dir + "/share/hidden"}})
 	if err := errors.Join(err, recorderErr); err != nil {
 		t.Fatal(err)

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+// This model of an image goes on without an input that is missing, and without a result that it cannot write.
+const lenientModel = `mkdir -p ../image/{etc,usr/bin,var/tmp}; echo root:x:0:0:of-the-image::/bin/sh >../image/etc/passwd; echo of-the-image >../image/etc/localtime
+cc -w -static -o ../image/usr/bin/wind -xc - <<'END'
+#include <stdio.h>
+int main(int count, char **arg) {
+	FILE *file = fopen(arg[1], count > 2 ? arg[2] : "r");
+	if (!file) puts("default");
+	for (int c = 0; file && c != '\n' && (c = getc(file)) != EOF;) putchar(c);
+}
+END`
+
+// imageDesk returns the start of a command that runs in that image, and a directory of the lab's data, which is not in /tmp.
+func imageDesk(t *testing.T) (d *desk, exec, data string) {
+	d = newDesk(t).staffed()
+	data, err := os.MkdirTemp("/var/tmp", "twinstep-")
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(data) })
+	d.sh(0, lenientModel)
+	d.sh(0, "cd "+data+"; echo calm >wind1; echo storm >wind2")
+	if exec = "twinstep exec --root ../image "; d.start("unshare --map-root-user --mount true").status() != 0 {
+		exec += "--jail-only "
+	}
+	return d, exec + "--out ", data
+}
+
+func TestAJobInAnImageIsNotToldThatTheLabsDataIsMissing(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	d.sh(0, exec+"pattern --include '"+data+"/wind{1..2}' -- wind '"+data+"/wind{1..2}'")
+	d.has("pattern/2/stdout", "storm\n")
+	d.sh(0, "mkdir inputs; ln -s "+data+"/wind? inputs; "+exec+"linked --include inputs -- wind 'inputs/wind{1..2}'")
+	d.has("linked/2/stdout", "storm\n")
+	d.sh(0, `echo gale | tee wind3 wind4; ln -s "$PWD" `+data+"/project; "+exec+"through -- wind '"+data+"/project/wind{3..4}'")
+	d.has("through/4/stdout", "gale\n")
+	// Only the second member, which has no trial at first, asks for the lab's file.
+	if said := d.start(exec + "late -- wind '{none," + data + "/wind2}'"); said.status() == 0 || !strings.Contains(said.printed.String(), "--include "+data+"/wind2") {
+		t.Errorf("a file that is not included:\n%s", &said.printed)
+	}
+}
+
+func TestNoFileBesideAnImageTravelsUnnamedAndNoResultIsLostThere(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	if said := d.sh(2, "echo for-the-lab-alone >"+data+"/notes; "+exec+"read -- wind "+data+"/notes"); !strings.Contains(said, "--include "+data+"/notes") {
+		t.Error(said)
+	}
+	d.clusterLacks("for-the-lab-alone")
+	if said := d.sh(2, exec+"written -- wind "+data+"/result w"); !strings.Contains(said, "--may-lose "+data) {
+		t.Error(said)
+	}
+}
+
+func TestAJobInAnImageHasTheLabsZoneAndUser(t *testing.T) {
+	d, exec, _ := imageDesk(t)
+	d.sh(0, exec+"runs -- wind '/etc/{passwd,localtime}'")
+	d.sh(0, "! grep of-the-image runs/passwd/stdout && (head -1 /etc/localtime || echo default) | cmp - runs/localtime/stdout")
+}
+
+func TestToIncludeAFileOfAnImageDoesNotTakeItAway(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	d.sh(0, "echo ours >"+data+"/lib2.so; mkdir ../image"+data+"; echo ice | tee ../image"+data+"/lib{1,2}.so")
+	d.sh(0, exec+"runs --include "+data+"/lib1.so --include "+data+"/lib2.so -- wind '"+data+"/lib{1..2}.so'")
+	d.has("runs/1/stdout", "ice\n")
+	d.has("runs/2/stdout", "ice\n")
+}
+
+// A name that is not UTF-8 keeps a directory from being stored, as another disk does.
+func TestARepeatSeesANewFileInAPartOfARootThatIsNotStored(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `mkdir -p ../venv/data/obs; touch ../venv/pyvenv.cfg ../venv/data/obs/1 ../venv/data/$'\xff'`)
+	const command = execInto + "runs --root ../venv --clean-env -- bash -c 'cd ../venv/data/obs; echo *'"
+	d.sh(0, command)
+	d.sh(0, "touch ../venv/data/obs/2; "+command)
+	d.sh(0, "grep -rx '1 2' runs")
+}

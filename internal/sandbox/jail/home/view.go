@@ -1,0 +1,222 @@
+package home
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	securejoin "github.com/cyphar/filepath-securejoin"
+
+	"github.com/twinstep/twinstep/internal/storage/hostpath"
+)
+
+// An image takes the place of the lab's installed software, and not of its data. A job that was told that the lab's /mnt/wind is
+// missing would run on its defaults, and one that wrote there would lose a result unnoticed. So where the image has nothing, the
+// lab's machine shows through, with all the guards of a job that has no image. Only what the lab has named there may travel.
+
+// A View says at which paths a job with an image has the lab's machine. Each list is in order.
+type View struct {
+	// Bound are those whose files may travel, whatever the image has there.
+	Bound []string
+	// Beside are the lab's other paths that the image lacks. Shared are the image's directories in which those have been looked for.
+	Beside, Shared []string
+	// Emptied are the directories among those in which the lab's installed software keeps its packages and settings.
+	Emptied []string
+}
+
+var (
+	// systemPlaces are the image's alone, even if it has nothing there.
+	systemPlaces = regexp.MustCompile(`^/(bin|boot|dev|etc|lib(32|64|x32)?|nix|proc|run|sbin|snap|sys|usr|var/(cache|lib|lock|log|run))$`)
+	libraryPaths = regexp.MustCompile(`^(/usr|/usr/local|/opt/[^/]+)?/lib(64)?(/|$)|/(site|dist)-packages(/|$)|\.so(\.[\d.]+)?$`)
+)
+
+const localZone, zoneDirectory = "/etc/localtime", "/usr/share/zoneinfo"
+
+// layOut makes the view of an image.
+func (root *Root) layOut(folder string, included []string) {
+	root.Bound = append([]string{folder, scratchDirectory, "/dev"}, hostpath.Names(localZone)...)
+	if !root.reaches(zoneDirectory) {
+		included = append(slices.Clip(included), zoneDirectory)
+	}
+	for _, given := range included {
+		if names := hostpath.Names(given); !root.Supplies(names[0]) && exists(names[0]) {
+			root.Bound = append(root.Bound, names...)
+		}
+	}
+	slices.Sort(root.Bound)
+	root.findBeside("/")
+	for _, dir := range slices.Concat(hostpath.Names("."), Homes()) { // which may be in a place of the system's, or in one that cannot be listed
+		var first string
+		for ; !systemPlaces.MatchString(dir) && !root.reaches(dir); dir = path.Dir(dir) {
+			first = dir
+		}
+		if first != "" && root.isDirectory(dir) {
+			root.Beside = append(root.Beside, first)
+		}
+	}
+	slices.Sort(root.Beside)
+	slices.Sort(root.Shared)
+	for _, dir := range Homes() {
+		ofR, _ := filepath.Glob(dir + "/R/x86_64-*")
+		for _, name := range append(ofR, dir+"/.cache", dir+"/.config", dir+"/.local") {
+			if info, err := os.Lstat(name); err == nil && info.IsDir() && root.IsUnnamed(name) && !root.IsAboveBound(name) {
+				root.Emptied = append(root.Emptied, name)
+				slices.Sort(root.Emptied)
+			}
+		}
+	}
+}
+
+func exists(name string) bool {
+	_, err := os.Lstat(name)
+	return err == nil || hidesNames(err)
+}
+
+// reaches reports whether a path leads to anything in the image alone.
+func (root Root) reaches(name string) bool {
+	end, err := securejoin.SecureJoin(root.Dir, name)
+	return name == "/" || err == nil && exists(end)
+}
+
+// Supplies reports whether an included path means the image's own file. A job can load one of the image's libraries only if a
+// trial has, or if it is included, and the lab's build of that library would not belong with the others.
+func (root Root) Supplies(name string) bool {
+	return root.IsImage && root.Has(name) && root.reaches(name) && (!exists(name) || libraryPaths.MatchString(name))
+}
+
+// findBeside goes through a directory that the image and the lab both have. One that is empty in the image is there to be mounted on.
+func (root *Root) findBeside(dir string) {
+	root.Shared = append(root.Shared, dir)
+	inside, _ := os.ReadDir(dir)
+	for _, entry := range inside {
+		name := path.Join(dir, entry.Name())
+		if systemPlaces.MatchString(name) || isAtOrBelow(root.Bound, name) {
+			continue
+		} else if !exists(root.Dir + name) {
+			root.Beside = append(root.Beside, name)
+		}
+		if !root.isDirectory(name) {
+			continue
+		}
+		if images, _ := os.ReadDir(root.Dir + name); len(images) == 0 && name != "/var" {
+			root.Beside = append(root.Beside, name)
+		} else if info, err := os.Stat(name); err == nil && info.IsDir() && !exists(root.Dir+name+"/bin") { // two installations do not mix
+			root.findBeside(name)
+		}
+	}
+}
+
+// isAtOrBelow takes paths that are in order.
+func isAtOrBelow(tops []string, name string) bool {
+	for ; ; name = path.Dir(name) {
+		if _, found := slices.BinarySearch(tops, name); found || name == path.Dir(name) {
+			return found
+		}
+	}
+}
+
+// IsUnnamed reports whether a path is the lab's though a job has an image, and may not travel.
+func (v View) IsUnnamed(name string) bool {
+	return isAtOrBelow(v.Beside, name) && !isAtOrBelow(v.Bound, name) && !isAtOrBelow(v.Emptied, name)
+}
+
+// IsAboveBound reports whether a path is bound, or is on the way to one that is.
+func (v View) IsAboveBound(name string) bool {
+	return slices.ContainsFunc(v.Bound, func(bound string) bool { return Within(name, bound) })
+}
+
+// HostPath returns where the lab's machine has what a job finds at a path, which has no link before its last element.
+func (root Root) HostPath(name string) string {
+	if !root.IsImage || isAtOrBelow(root.Bound, name) || root.IsUnnamed(name) {
+		return name
+	}
+	return path.Join(root.Dir, name)
+}
+
+// leadsToBound reports whether a job has a directory at a path of the image, whatever that has there.
+func (root Root) leadsToBound(name string) bool {
+	return root.HostPath(name) != name && (root.IsAboveBound(name) || slices.Contains(root.Emptied, name))
+}
+
+// noteBeside fills in [Tree.BesideImage].
+func (r *Recorder) noteBeside() {
+	r.BesideImage = nil
+	for _, name := range r.Beside {
+		if !r.Hides(name) {
+			r.BesideImage = append(r.BesideImage, checksum(name))
+		}
+	}
+	slices.Sort(r.BesideImage)
+}
+
+// UnnamedBesideImage returns the lab's files that a trial in an image has read, and the directories that it has listed, unless they are
+// named. A link in an included directory names its target. It also returns the lab's data that such a link cannot reach, for the image.
+func (r *Recorder) UnnamedBesideImage(included []string) (unnamed []string) {
+	var named []string
+	for _, given := range included {
+		named = append(named, hostpath.Names(given)...)
+	}
+	for known := -1; known < len(named); {
+		known = len(named)
+		tops := slices.Sorted(slices.Values(named))
+		for link, end := range r.links {
+			if isAtOrBelow(tops, link) && !isAtOrBelow(tops, end) {
+				named = append(named, end)
+			}
+		}
+	}
+	slices.Sort(named)
+	for name, e := range r.Entries {
+		if (e.Sent || len(e.Names) > 0) && r.IsUnnamed(name) && !isAtOrBelow(named, name) {
+			unnamed = append(unnamed, name)
+		}
+	}
+	for _, end := range r.links {
+		if r.HostPath(end) != end && !r.Hides(end) && !libraryPaths.MatchString(end) && !r.Root.reaches(end) {
+			if info, err := os.Stat(end); err == nil && !IsMadeUp(end) && (info.IsDir() || info.Mode()&0o111 == 0) {
+				unnamed = append(unnamed, end)
+			}
+		}
+	}
+	slices.Sort(unnamed)
+	return slices.Compact(unnamed)
+}
+
+// readDir lists a directory as a job has it.
+func (r *Recorder) readDir(name string) (inside []fs.DirEntry, err error) {
+	host := r.HostPath(name)
+	if !r.Root.leadsToBound(name) {
+		return os.ReadDir(host)
+	} else if r.Root.isDirectory(name) {
+		inside, err = os.ReadDir(host)
+	}
+	for _, bound := range r.Root.Bound {
+		for ; bound != "/"; bound = path.Dir(bound) {
+			if info, missing := os.Lstat(bound); missing == nil && path.Dir(bound) == name {
+				inside = append(slices.DeleteFunc(inside, func(e fs.DirEntry) bool { return e.Name() == info.Name() }), fs.FileInfoToDirEntry(info))
+			}
+		}
+	}
+	return inside, err
+}
+
+// isDirectory reports whether an image has one at a path, with no link on the way. This machine would follow that out of the image.
+func (root Root) isDirectory(name string) bool {
+	info, err := os.Lstat(path.Join(root.Dir, name))
+	return err == nil && info.IsDir() && (name == "/" || root.isDirectory(path.Dir(name)))
+}
+
+// lstat describes what a job has at a path, whose parent is a directory to the job.
+func (root Root) lstat(name string) (fs.FileInfo, error) {
+	switch host, dir := root.HostPath(name), path.Dir(name); {
+	case root.leadsToBound(name) && !root.isDirectory(name):
+		return os.Lstat(root.Dir)
+	case host != name && root.leadsToBound(dir) && !root.isDirectory(dir):
+		return nil, fs.ErrNotExist
+	default:
+		return os.Lstat(host)
+	}
+}
