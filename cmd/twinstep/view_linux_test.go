@@ -53,8 +53,10 @@ func TestNoFileBesideAnImageTravelsUnnamedAndNoResultIsLostThere(t *testing.T) {
 		t.Error(said)
 	}
 	d.clusterLacks("for-the-lab-alone")
-	if said := d.sh(2, exec+"written -- wind "+data+"/result w"); !strings.Contains(said, "--may-lose "+data) {
-		t.Error(said)
+	for _, before := range []string{"", "mkdir -p ../image" + data + "/its-own; "} {
+		if said := d.sh(2, before+exec+"written -- wind "+data+"/result w"); !strings.Contains(said, "--may-lose "+data) {
+			t.Error(said)
+		}
 	}
 }
 

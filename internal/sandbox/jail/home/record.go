@@ -184,8 +184,10 @@ func (r *Recorder) describe(name string) (*Entry, fs.FileInfo, error) {
 	return e, info, nil
 }
 
-// isWritable takes an image to be read-only, as it is in Apptainer.
-func (r *Recorder) isWritable(name string) bool { return r.HostPath(name) == name && isWritable(name) }
+// isWritable takes an image to be read-only, as it is in Apptainer. But a directory that the lab has too, such as /root, may be meant for results.
+func (r *Recorder) isWritable(name string) bool {
+	return (r.HostPath(name) == name || name != "/" && slices.Contains(r.Shared, name)) && isWritable(name)
+}
 
 func isReadable(name string) bool {
 	file, err := os.Open(name)
