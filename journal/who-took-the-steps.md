@@ -54,6 +54,22 @@ All four were found by reading the change.
 An heir that started at step 0 still counts as resting on its leaver, so a finding on the leaver costs it a run. A refuted lie in a recall now costs one run for each result of its worker.
 The ledger has three new fields, and a conversion that reads every job once.
 
+## A test that passed by luck
+
+The scenario `bad-hardware` failed after the change: its one night took 1.68 times as long as a sound one, where the limit was 1.4. We first suspected the new recalls. Then we played ten seeds on both versions.
+
+| seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before: times as long | 1.21 | 1.28 | 1.19 | 1.38 | 1.13 | 1.59 | 1.59 | 1.80 | 1.60 | 1.79 | 1.46 |
+| flips | 8 | 11 | 7 | 13 | 5 | 25 | 14 | 18 | 11 | 15 | 12.7 |
+| after: times as long | 1.68 | 1.42 | 1.40 | 1.52 | 1.31 | 1.25 | 1.30 | 1.76 | 1.42 | 1.31 | 1.44 |
+| flips | 12 | 13 | 12 | 15 | 7 | 8 | 11 | 19 | 11 | 7 | 11.5 |
+
+So the limit did not hold before either. Any change to who runs what deals other flips, and the test mostly measured their number. Each flip added 3.6% to the night before, and adds 3.8% now.
+
+The test now plays three nights, and limits what a flip costs to 5%. That is the old 1.4, for the eight flips that a night's own runs are expected to bring. It no longer bounds the length of any one night.
+The old test had once made us [keep a convict's confirmations](bugs/core2-1-exposed-confirmer.md), which [proved to be a hole](reinstating.md).
+
 ## What is left
 
 - A worker that is refuted and gets no verdict is not barred, since silence is no fault. Its later runs vouch. A cheat has the same from a new name, and a faulty machine is convicted the first time that it answers.

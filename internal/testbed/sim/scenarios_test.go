@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -322,11 +323,13 @@ var scenarios = []scenario{
 }
 
 // badHardware has no attacker, but any run on any machine may flip a bit. Each flip convicts a machine
-// until the operator reinstates it, has its latest results run again, and may put its party in doubt.
+// until the operator reinstates it, has its results run again, and may put its party in doubt.
 // The report takes all of these machines for hostile, so the night is compared with one that has no flips.
-func badHardware(t *testing.T, n *Night) {
-	// A flip recalls 256 results, so the recalls alone add a quarter to the runs.
-	const flipsPerRun, mostSlowdown = 0.001, 1.4
+//
+// One night has from 5 to 25 flips, by chance. So the limit is on what each costs, over several nights: those that
+// two runs of every job are expected to bring may make the night 1.4 times as long. See journal/who-took-the-steps.md.
+func badHardware(t *testing.T, _ *Night) {
+	const flipsPerRun, mostSlowdown, nights = 0.001, 1.4, 3
 	play := func(n *Night, kind string) Report {
 		for i, w := range n.AddLabFleet(smallSlots) {
 			w.Down() // a machine takes its player when it starts
@@ -344,11 +347,24 @@ func badHardware(t *testing.T, n *Night) {
 		})
 		return finish(t, n, 16*time.Hour)
 	}
-	sound, r := play(New(*seed), ledgertest.Honest), play(n, ledgertest.Flip)
-	slowdown := float64(r.Took) / float64(sound.Took)
-	t.Logf("%d results were recalled, and the night took %.2f times as long", ledger.ReadBatch(n.Store, "night").Recalls, slowdown)
-	if wantUnharmed(t, r, math.Inf(1)); r.Fortunes().Outputs.Lost == 0 || r.WrongUnflagged+r.WrongFlagged > 0 || slowdown > mostSlowdown {
-		t.Errorf("want some flips, none of them accepted, and a night at most %.1f times as long", mostSlowdown)
+	var sound, faulty [nights]Report
+	var playing sync.WaitGroup
+	for i := range uint64(nights) {
+		playing.Go(func() { sound[i] = play(New(*seed+i), ledgertest.Honest) })
+		playing.Go(func() { faulty[i] = play(New(*seed+i), ledgertest.Flip) })
+	}
+	playing.Wait()
+	var added, flips float64
+	for i, r := range faulty {
+		if wantUnharmed(t, r, math.Inf(1)); r.Fortunes().Outputs.Lost == 0 || r.WrongUnflagged+r.WrongFlagged > 0 {
+			t.Error("want some flips, and none of them accepted")
+		}
+		added, flips = added+float64(r.Took)/float64(sound[i].Took)-1, flips+float64(r.Fortunes().Outputs.Lost)
+	}
+	expectedFlips := 2 * float64(smallNight().Jobs) * flipsPerRun
+	slowdown := 1 + expectedFlips*added/flips
+	if t.Logf("%.0f flips make a night %.2f times as long", expectedFlips, slowdown); slowdown > mostSlowdown {
+		t.Errorf("want at most %.1f", mostSlowdown)
 	}
 }
 
