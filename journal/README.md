@@ -38,6 +38,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Doubt passes down a chain of nights, and survives a drop](chains.md) | All 24 wrong results got an alarm, where 16 had none. |
 | [The rules of one run are a package of their own](game.md) | 852 lines to read, and the same 1,340 ledgers from the same seeds. |
 | [One table says what a finding costs](trust-table.md) | 14 rows, and the same 1,340 ledgers. |
+| [One file says who took a root's steps](who-took-the-steps.md) | A new search failed in 40 of 49 cases, and now in none. |
 | [A drift marks its worker for a number of results](drift-marks.md) | A fifth of the night takes 1.12 times the ideal, against 1.41. |
 | [Suspension only on a verdict](suspension.md) | The same wrong outputs in 25 attacks. A replay for every doubted owner lost, at a ratio of 1.44. |
 | [A new key does not inherit attempts](key-changes.md) | Without the rule, a stolen token gets an honest root refuted. |
