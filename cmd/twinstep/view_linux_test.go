@@ -17,14 +17,20 @@ int main(int count, char **arg) {
 }
 END`
 
-// imageDesk returns the start of a command that runs in that image, and a directory of the lab's data, which is not in /tmp.
-func imageDesk(t *testing.T) (d *desk, exec, data string) {
-	d = newDesk(t).staffed()
+// dataDirectory makes one that is not in /tmp, which every job has.
+func (d *desk) dataDirectory() string {
 	data, err := os.MkdirTemp("/var/tmp", "twinstep-")
 	if err != nil {
-		t.Skip(err)
+		d.t.Skip(err)
 	}
-	t.Cleanup(func() { os.RemoveAll(data) })
+	d.t.Cleanup(func() { os.RemoveAll(data) })
+	return data
+}
+
+// imageDesk returns the start of a command that runs in that image, and a directory of the lab's data.
+func imageDesk(t *testing.T) (d *desk, exec, data string) {
+	d = newDesk(t).staffed()
+	data = d.dataDirectory()
 	d.sh(0, lenientModel)
 	d.sh(0, "cd "+data+"; echo calm >wind1; echo storm >wind2")
 	if exec = "twinstep exec --root ../image "; d.start("unshare --map-root-user --mount true").status() != 0 {
@@ -72,6 +78,8 @@ func TestToIncludeAFileOfAnImageDoesNotTakeItAway(t *testing.T) {
 	d.sh(0, exec+"runs --include "+data+"/lib1.so --include "+data+"/lib2.so -- wind '"+data+"/lib{1..2}.so'")
 	d.has("runs/1/stdout", "ice\n")
 	d.has("runs/2/stdout", "ice\n")
+	d.sh(0, "echo old | tee ../image"+data+"/wind{1,2}; "+exec+"data --include '"+data+"/wind{1..2}' -- wind '"+data+"/wind{1..2}'")
+	d.has("data/2/stdout", "storm\n")
 }
 
 // A name that is not UTF-8 keeps a directory from being stored, as another disk does.
@@ -82,4 +90,15 @@ func TestARepeatSeesANewFileInAPartOfARootThatIsNotStored(t *testing.T) {
 	d.sh(0, command)
 	d.sh(0, "touch ../venv/data/obs/2; "+command)
 	d.sh(0, "grep -rx '1 2' runs")
+}
+
+func TestWithARootTheCommandIsTheOneThatAShellWouldRun(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `mkdir ../venv ../plots ../old new; touch ../{venv,plots}/pyvenv.cfg
+		for dir in new ../old; do printf '#!/bin/sh\necho %s\n' $dir >$dir/ocean; chmod +x $dir/ocean; done`)
+	d.sh(0, `PATH=./new:$PWD/../old:$PATH twinstep exec --clean-env --out runs --root ../venv -- ocean '{1..2}'`)
+	d.has("runs/2/stdout", "new\n")
+	if said := d.sh(2, execInto+"two --root ../venv --root ../plots -- true"); !strings.Contains(said, "only one") {
+		t.Error(said)
+	}
 }

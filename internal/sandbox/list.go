@@ -100,12 +100,12 @@ func others(t *home.Tree) (files []File) {
 	for _, name := range slices.Sorted(maps.Keys(t.Entries)) {
 		f := File{Name: strings.ReplaceAll(t.NameOf(name), "*", `\*`)} // a bare star is a listing
 		switch e := t.Entries[name]; {
+		case e.Kind == home.Forbidden || e.Unreadable && !implied[name]:
+			f.Other = "a path that may not be looked at"
 		case e.Kind == home.File && !e.Sent:
 			f.Other = fmt.Sprintf(receipt.AnUnreadFile, e.Size)
 		case e.Kind == home.Link && !isUsualLink(t, name):
 			f.Other = receipt.ALinkTo + e.Target
-		case e.Kind == home.Forbidden:
-			f.Other = "a path that may not be looked at"
 		case e.Kind == home.Directory && e.Listing() != nil:
 			names, _ := json.Marshal(e.Listing()) // in order
 			f.Name, f.Other = path.Join(f.Name, "*"), fmt.Sprintf("a list of %d names, %.16x", len(e.Listing()), sha256.Sum256(names))

@@ -14,11 +14,11 @@ The image's view was made before the pattern was written out, so the path with t
 
 ## Fix
 
-[The lab's machine shows through where the image has nothing](../beside-an-image.md).
+[The lab's machine shows through where the image has nothing](../beside-an-image.md). That alone left the case in which the image has files of those names too, so `exec` now also writes the patterns out before it makes the view.
 
 ## Test
 
-`TestAJobInAnImageIsNotToldThatTheLabsDataIsMissing` in `cmd/twinstep` fails without the fix. The tester's script passes.
+`TestAJobInAnImageIsNotToldThatTheLabsDataIsMissing` in `cmd/twinstep` fails without the first part, and `TestToIncludeAFileOfAnImageDoesNotTakeItAway` without the second. The tester's script passes.
 
 ## Cost
 

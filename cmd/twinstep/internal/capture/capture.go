@@ -79,8 +79,8 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&c.hidden, "hide", nil, "never send `PATH`: the command finds nothing there (repeatable)")
 	command.Flags().StringArrayVar(&c.kept.Needed, "keep", nil, "bring back only stdout, stderr and the files that match this `GLOB`, such as '*.nc' (repeatable)")
 	command.Flags().StringArrayVar(&c.kept.Optional, "keep-if-there", nil, "the same for a `GLOB` that only some jobs' files match (repeatable)")
-	command.Flags().StringVar(&c.root, "root", "", "send all the software in `DIR`: a conda or Python environment, or an unpacked image")
-	command.Flags().StringVar(&c.image, "image", "", "run the command in the container image in this `FILE`, from docker save or podman save --format oci-archive")
+	command.Flags().Var((*single)(&c.root), "root", "send all the software in `DIR`: a conda or Python environment, or an unpacked image")
+	command.Flags().Var((*single)(&c.image), "image", "run the command in the container image in this `FILE`, from docker save or podman save --format oci-archive")
 	command.MarkFlagsMutuallyExclusive("root", "image")
 	// Lets a model run that copies its environment, as those in Go and Perl do. It is off because a variable that the lab forgets is then
 	// missing with no error. Turn it on once --env names all that the model needs. See journal/the-labs-session.md.
@@ -116,7 +116,15 @@ func (c *Check) CommandOf(file string) []string {
 	return command
 }
 
-// Begin finds the command's executable. With --function, it returns the command without an mpirun that would start only one rank.
+// AsRun returns the command that jobs run. With --function, that lacks an mpirun which would start only one rank.
+func (c *Check) AsRun(command []string) []string {
+	if c.Limits.Function != "" {
+		return mpi.WithoutLauncher(command)
+	}
+	return command
+}
+
+// Begin finds the command's executable, and returns [Check.AsRun]. The patterns of --include must have been written out.
 func (c *Check) Begin(command []string) ([]string, error) {
 	if err := c.Programs.NoJail(); err != nil {
 		return nil, cli.Exit(fmt.Errorf("%w: %w", sandbox.ErrNoBuild, err), cli.ExitBadInput, NativeHint)
@@ -125,9 +133,7 @@ func (c *Check) Begin(command []string) ([]string, error) {
 		return nil, cli.BadInput(errors.New("a command needs no --arg: its arguments follow it"))
 	}
 	typed := command
-	if c.Limits.Function != "" {
-		command = mpi.WithoutLauncher(command)
-	}
+	command = c.AsRun(command)
 	if c.typed = typed[:len(typed)-len(command)+1]; c.Limits.Function != "" && mpi.IsLauncher(command[0]) {
 		return nil, cli.BadInput(errors.New("--function counts the calls of one process, and not those of several ranks: leave it out"))
 	}
@@ -159,7 +165,7 @@ func (c *Check) Begin(command []string) ([]string, error) {
 		return nil, Refused(cli.BadInput(err))
 	}
 	c.Recorder.Inherited, c.Recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
-	c.Recorder.MayCopyVariables, c.Recorder.Keep = c.CleanEnv, c.kept
+	c.Recorder.MayCopyVariables, c.Recorder.Keep, c.Recorder.Losable = c.CleanEnv, c.kept, c.losablePlaces()
 	if err := c.Recorder.Keep.Check(); err != nil {
 		return nil, cli.BadInput(fmt.Errorf("--keep: %w", err))
 	}

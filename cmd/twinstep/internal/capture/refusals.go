@@ -103,7 +103,7 @@ func (c *Check) lostWrites() (reason, hint string) {
 			lost = append(lost, name)
 		}
 	}
-	if lost = slices.DeleteFunc(lost, c.mayLose); len(lost) == 0 {
+	if lost = slices.DeleteFunc(lost, tree.MayLose); len(lost) == 0 {
 		return "", ""
 	}
 	var dirs []string
@@ -118,15 +118,23 @@ func (c *Check) lostWrites() (reason, hint string) {
 		fmt.Sprintf("%s If those files are no results, give `%s`.", hint, flagFor("--may-lose", slices.Compact(slices.Sorted(slices.Values(dirs)))))
 }
 
-// isCache is true of the places in which installed software keeps what it can make again.
+// isCache is true of the places among its own files in which installed software keeps what it can make again.
 func isCache(name string) bool {
-	isAtHome := slices.ContainsFunc(home.Homes(), func(dir string) bool { return home.Within(dir+"/.cache", name) })
-	named := os.Getenv("XDG_CACHE_HOME")
-	return isAtHome || home.Package(name) != "" || strings.Contains(name+"/", "/__pycache__/") || home.Within("/var/cache", name) || filepath.IsAbs(named) && home.Within(named, name)
+	return home.Package(name) != "" || strings.Contains(name+"/", "/__pycache__/")
 }
 
-func (c *capturing) mayLose(name string) bool {
-	return slices.ContainsFunc(c.losable, func(given string) bool {
-		return slices.ContainsFunc(hostpath.Names(given), func(dir string) bool { return home.Within(dir, name) })
-	})
+// losablePlaces returns [home.Tree.Losable].
+func (c *capturing) losablePlaces() []string {
+	places := []string{"/var/cache"}
+	for _, dir := range home.Homes() {
+		places = append(places, dir+"/.cache")
+	}
+	if named := os.Getenv("XDG_CACHE_HOME"); filepath.IsAbs(named) {
+		places = append(places, filepath.Clean(named))
+	}
+	for _, given := range c.losable {
+		places = append(places, hostpath.Names(given)...)
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
 }

@@ -215,15 +215,12 @@ what is in the way, and the members of earlier commands, move into a hidden fold
 }
 
 // plan finds the command, its members, and what an earlier run of it has left.
-func (e *execution) plan(command []string) (err error) {
+func (e *execution) plan(typed []string) error {
 	e.dir = hostpath.Clean(e.dir)
 	if err := outputs.CheckOutputFolder(e.dir); err != nil {
 		return cli.BadInput(fmt.Errorf("--out: %w", err))
 	}
-	command, err = e.Begin(command)
-	if err != nil {
-		return err
-	}
+	command := e.AsRun(typed)
 	if _, err := e.options(); err != nil {
 		return err
 	}
@@ -232,6 +229,9 @@ func (e *execution) plan(command []string) (err error) {
 		if err := e.expand(t); err != nil {
 			return err
 		}
+	}
+	if _, err := e.Begin(typed); err != nil {
+		return err
 	}
 	e.realDir, e.pin = resolved(e.dir), e.cluster()
 	if err := e.inherit(); err != nil {

@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -59,13 +60,22 @@ func reproduce(to, from string, e *home.Entry, root string, tree *home.Tree) err
 	case e.Target != "":
 		return os.Symlink(e.Target, to)
 	case e.Sent:
-		if err := copyAll(to, from); err != nil || !e.Executable {
-			return err
-		}
-		return os.Chmod(to, 0o777)
+		return cmp.Or(copyAll(to, from), copyMode(to, e))
 	}
-	// The job has not read it, so only its name and size matter.
-	return errors.Join(os.WriteFile(to, nil, 0o666), os.Truncate(to, int64(e.Size)))
+	// The job has not read it, so only its name, size and mode matter.
+	return errors.Join(os.WriteFile(to, nil, 0o666), os.Truncate(to, int64(e.Size)), copyMode(to, e))
+}
+
+func copyMode(to string, file *home.Entry) error {
+	switch {
+	case file.Unreadable:
+		return os.Chmod(to, 0)
+	case file.Mode != 0:
+		return os.Chmod(to, fs.FileMode(file.Mode).Perm())
+	case file.Executable:
+		return os.Chmod(to, 0o755)
+	}
+	return nil
 }
 
 // linkTheRest is for a directory of inputs in the place of a link. It adds what else that link leads to.

@@ -109,7 +109,7 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 	if !home.Within(sharedMemory, j.Home.Folder) {
 		writable = append(writable, sharedMemory)
 	}
-	j.setReadOnly(folder, inputs, 0o555)
+	j.setDirectoryModes(folder, inputs, j.modeAtHome)
 	labs, links := j.labsFiles(), linksIn(folder)
 	maps.DeleteFunc(links, func(path string, _ fs.FileInfo) bool { return inheritedLinks[path] != nil })
 	took, err := j.runIn(ctx, folder, dir+".", writable)
@@ -118,7 +118,7 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 			err = fmt.Errorf("it has changed your own %s, and not its copy of that", path) // and must not be run again
 		}
 	}
-	j.setReadOnly(folder, inputs, 0o755) // or they could not be removed
+	j.setDirectoryModes(folder, inputs, func(string) fs.FileMode { return 0o755 }) // or they could not be removed
 	for path, before := range inputs {
 		if after, err := os.Lstat(path); err == nil && os.SameFile(before, after) && after.ModTime().Equal(before.ModTime()) {
 			os.Chtimes(path, untouched, untouched)
@@ -163,16 +163,31 @@ func (j Job) setTimes(folder string) (map[string]fs.FileInfo, error) {
 	})
 }
 
-// setReadOnly gives a mode to the copies of the directories that a job may not write to. One in which it is given a file is not among them.
-func (j Job) setReadOnly(folder string, copies map[string]fs.FileInfo, mode fs.FileMode) {
+// modeAtHome returns the mode with which the owner of a directory's copy may do what the lab may do with the real one.
+func (j Job) modeAtHome(dir string) fs.FileMode {
+	e, mode := j.Home.Entries[dir], fs.FileMode(0o755)
+	if e.ReadOnly {
+		mode &^= 0o222
+	}
+	if e.Unreadable {
+		mode &^= 0o444
+	}
+	if _, err := os.Lstat(dir + "/."); errors.Is(err, fs.ErrPermission) {
+		mode &^= 0o111
+	}
+	return mode
+}
+
+// setDirectoryModes is for the copies of the directories that a job may not write to or list. One in which it is given a file is not among them.
+func (j Job) setDirectoryModes(folder string, copies map[string]fs.FileInfo, modeOf func(dir string) fs.FileMode) {
 	for path, before := range copies {
 		name := path[len(folder):]
 		hasInput := func(in Input) bool { return home.Within(name, filepath.Join("/", in.Name)) }
-		if e := j.Home.Entries[j.Home.Folder+name]; e == nil || !e.ReadOnly || !before.IsDir() || j.sourceOf(name) != "" || slices.ContainsFunc(j.Inputs, hasInput) {
+		if e := j.Home.Entries[j.Home.Folder+name]; e == nil || !e.ReadOnly && !e.Unreadable || !before.IsDir() || j.sourceOf(name) != "" || slices.ContainsFunc(j.Inputs, hasInput) {
 			continue
 		}
 		if now, err := os.Lstat(path); err == nil && now.IsDir() && os.SameFile(before, now) {
-			os.Chmod(path, mode)
+			os.Chmod(path, modeOf(j.Home.Folder+name))
 		}
 	}
 }

@@ -31,10 +31,7 @@ func (r *Recorder) Ahead(command string) *Recorder {
 
 // mayStartAhead keeps the lab's own binaries at home. One that is installed lies in a directory called bin, outside the folder.
 func (r *Recorder) mayStartAhead(command string) bool {
-	if !path.IsAbs(command) {
-		command = r.Folder + "/" + command
-	}
-	real, e, err := r.locate(command)
+	real, e, err := r.locate(r.fromFolder(command))
 	return err == nil && (e.Sent || r.Root.Has(real) || strings.HasSuffix(path.Dir(command), "bin") && !Within(r.Folder, real))
 }
 

@@ -69,7 +69,7 @@ func (t *Tree) Check() error {
 }
 
 func (e *Entry) isSound() bool {
-	if e == nil || e.Stored != nil && (len(e.Stored) != len(chunk.Digest{}) || e.Size > chunk.MaxArrayBytes) {
+	if e == nil || e.Unreadable && (e.Sent || e.Listing() != nil) || e.Stored != nil && (len(e.Stored) != len(chunk.Digest{}) || e.Size > chunk.MaxArrayBytes) {
 		return false
 	}
 	return Missing <= e.Kind && e.Kind <= Link && (e.Sent || !e.Library) && (e.Kind == File || !e.Sent) && len(e.Target) < MaxPathBytes && (e.Kind == Link) == (e.Target != "")

@@ -77,6 +77,14 @@ func workingFolder() (string, error) {
 	return filepath.EvalSymlinks(folder)
 }
 
+// fromFolder makes a path absolute, and leaves its links and dots alone.
+func (t *Tree) fromFolder(name string) string {
+	if path.IsAbs(name) {
+		return name
+	}
+	return t.Folder + "/" + name
+}
+
 // onJobsPath returns where a job's shell would find a command, or "".
 func (r *Recorder) onJobsPath(command string) string {
 	dirs, _ := r.variable("PATH")
@@ -85,10 +93,9 @@ func (r *Recorder) onJobsPath(command string) string {
 
 func (r *Recorder) lookInTree(dirs, command string) string {
 	for _, dir := range filepath.SplitList(dirs) {
-		if !path.IsAbs(dir) {
-			continue
-		} else if _, e, err := r.locate(dir + "/" + command); err == nil && e.Executable {
-			return path.Join(dir, command)
+		found := strings.TrimSuffix(cmp.Or(dir, "."), "/") + "/" + command
+		if _, e, err := r.locate(r.fromFolder(found)); err == nil && e.Executable {
+			return found
 		}
 	}
 	return ""
@@ -164,14 +171,11 @@ func (r *Recorder) startOf(name string) ([]byte, error) {
 
 // contents returns the real path of a file, and its start.
 func (r *Recorder) contents(given string) (name string, data []byte, err error) {
-	if name = given; !path.IsAbs(name) {
-		name = r.Folder + "/" + name
-	}
-	name, e, err := r.locate(name)
+	name, e, err := r.locate(r.fromFolder(given))
 	if err != nil {
 		return "", nil, err
 	}
-	if e.Kind != File {
+	if e.Kind != File || e.Unreadable {
 		return "", nil, fmt.Errorf("there is no file %s that you can read", given)
 	}
 	data, err = r.startOf(name)

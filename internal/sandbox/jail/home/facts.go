@@ -16,6 +16,7 @@ type Fact struct {
 	Executable bool   `json:"executable,omitzero"`
 	Mode       uint32 `json:"mode,omitzero"`
 	ReadOnly   bool   `json:"read_only,omitzero"`
+	Unreadable bool   `json:"unreadable,omitzero"`
 	Target     string `json:"target,omitzero"`
 	// SHA256 is that of the bytes that travel, if any do.
 	SHA256 string `json:"sha256,omitzero"`
@@ -24,9 +25,9 @@ type Fact struct {
 // Fact returns what the entry says.
 func (e *Entry) Fact() Fact {
 	if e.Kind != File {
-		return Fact{Kind: e.Kind, ReadOnly: e.ReadOnly, Target: e.Target}
+		return Fact{Kind: e.Kind, ReadOnly: e.ReadOnly, Unreadable: e.Unreadable, Target: e.Target}
 	}
-	f := Fact{Kind: File, Size: e.Size, Time: e.Time, Executable: e.Executable, Mode: e.Mode, ReadOnly: e.ReadOnly}
+	f := Fact{Kind: File, Size: e.Size, Time: e.Time, Executable: e.Executable, Mode: e.Mode, ReadOnly: e.ReadOnly, Unreadable: e.Unreadable}
 	if e.Stored != nil || e.Sent && e.sha256 != nil {
 		f.SHA256 = fmt.Sprintf("%x", e.sha256)
 	} else if e.Sent {

@@ -44,6 +44,9 @@ type Entry struct {
 	Mode uint32 `json:"mode,omitzero"`
 	// ReadOnly says that the lab may not write to a directory, or to a file outside the folder.
 	ReadOnly bool `json:"read_only,omitzero"`
+	// Unreadable says that it may not open a file, or list a directory. Foreign says that it may not change the mode of a read-only directory.
+	Unreadable bool `json:"unreadable,omitzero"`
+	Foreign    bool `json:"foreign,omitzero"`
 	// Sent says that the file's Data travels, and Library that it is loaded as code.
 	Sent    bool   `json:"sent,omitzero"`
 	Library bool   `json:"library,omitzero"`
@@ -127,6 +130,8 @@ type Tree struct {
 	Script string `json:"script,omitzero"`
 	// Refused are, in order, the paths outside Folder and /tmp that the trial has tried to change.
 	Refused []string `json:"refused,omitzero"`
+	// Losable are, in order, the places that hold no results: caches, and what --may-lose names. A job may try to change any path there.
+	Losable []string `json:"losable,omitzero"`
 	// InputWithheld says that the command had a standard input, so a job that is given none must not be told that it is empty.
 	InputWithheld bool `json:"input_withheld,omitzero"`
 	// Input says what the trial's standard input was. It is empty if there was none.
@@ -328,6 +333,9 @@ func (t *Tree) Refuse(name string) bool {
 	return known
 }
 
+// MayLose reports whether a path is in one of [Tree.Losable].
+func (t *Tree) MayLose(name string) bool { return isAtOrBelow(t.Losable, name) }
+
 // MayLeaveScratch is told that the program ends with data in a scratch directory, and reports whether the trial did so too.
 func (t *Tree) MayLeaveScratch() bool {
 	if t.recorder != nil {
@@ -343,6 +351,8 @@ func (t *Tree) List(name string) (map[string]Kind, error) {
 		return nil, Unasked("~/")
 	case e == nil || e.Kind != Directory:
 		return nil, nil
+	case e.Unreadable:
+		return nil, Obstacle(Forbidden)
 	case e.Names != nil:
 		return e.Listing(), nil
 	case t.recorder != nil:

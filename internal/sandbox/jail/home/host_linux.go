@@ -22,6 +22,8 @@ func raisedStackBytes() uint64 {
 
 func isWritable(name string) bool { return unix.Access(name, unix.W_OK) == nil }
 
+func isOwn(info fs.FileInfo) bool { return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() }
+
 // sharedInode returns [Entry.Inode] and [Entry.Links].
 func sharedInode(info fs.FileInfo) (inode, links uint64) {
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Nlink > 1 {

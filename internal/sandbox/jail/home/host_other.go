@@ -14,3 +14,5 @@ func sharedInode(fs.FileInfo) (_, _ uint64) { return 0, 0 }
 func InheritedDescriptors() []uint32 { return nil }
 
 func onOneDevice(_, _ fs.FileInfo) bool { return true }
+
+func isOwn(fs.FileInfo) bool { return true }

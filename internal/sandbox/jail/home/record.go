@@ -158,6 +158,8 @@ func (r *Recorder) describe(name string) (*Entry, fs.FileInfo, error) {
 		e.Kind, e.Time = Directory, info.ModTime().UnixNano()
 		// A folder that the lab cannot write to at all is only the source of a job's.
 		e.ReadOnly = !r.isWritable(name) && (!Within(r.Folder, name) || isWritable(r.Folder))
+		e.Foreign = e.ReadOnly && (r.HostPath(name) != name || !isOwn(info))
+		e.Unreadable = !r.leadsToBound(name) && isUnreadable(r.HostPath(name))
 	case info.Mode()&fs.ModeSymlink != 0:
 		e.Kind, e.Time = Link, info.ModTime().UnixNano()
 		if e.Target, err = os.Readlink(r.HostPath(name)); err != nil {
@@ -174,9 +176,7 @@ func (r *Recorder) describe(name string) (*Entry, fs.FileInfo, error) {
 			e.ReadOnly = !r.isWritable(name)
 		}
 		e.IsPipe = info.Mode()&fs.ModeNamedPipe != 0
-		if info.Mode().IsRegular() && !isReadable(r.HostPath(name)) {
-			e = &Entry{Kind: Forbidden}
-		}
+		e.Unreadable = info.Mode().IsRegular() && isUnreadable(r.HostPath(name))
 	}
 	if e.Kind == File {
 		dateStandIn(name, e)
@@ -186,13 +186,13 @@ func (r *Recorder) describe(name string) (*Entry, fs.FileInfo, error) {
 
 // isWritable takes an image to be read-only, as it is in Apptainer. But a directory that the lab has too, such as /root, may be meant for results.
 func (r *Recorder) isWritable(name string) bool {
-	return (r.HostPath(name) == name || name != "/" && slices.Contains(r.Shared, name)) && isWritable(name)
+	return (r.HostPath(name) == name || slices.Contains(r.Shared, name)) && isWritable(name)
 }
 
-func isReadable(name string) bool {
+func isUnreadable(name string) bool {
 	file, err := os.Open(name)
 	file.Close()
-	return err == nil
+	return errors.Is(err, fs.ErrPermission)
 }
 
 const largeInRoot = 1 << 20
@@ -323,7 +323,7 @@ func (r *Recorder) Include(name string) error { return r.include(name, map[strin
 
 func (r *Recorder) include(name string, seen map[string]bool) error {
 	name, e, err := r.locate(name)
-	if err != nil || seen[name] {
+	if err != nil || seen[name] || e.Unreadable {
 		return err
 	}
 	switch seen[name] = true; e.Kind {

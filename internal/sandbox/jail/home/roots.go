@@ -162,7 +162,7 @@ func (w *rootWalk) storeDirectory(name string, dir *Entry) error {
 			w.unstored = append(w.unstored, full)
 		case e.Kind == Directory:
 			err = w.storeDirectory(full, e)
-		case e.Kind == File && info.Mode().IsRegular():
+		case e.Kind == File && info.Mode().IsRegular() && !e.Unreadable:
 			err = w.storeFile(full, e)
 		}
 		if entries[found.Name()] = e; err != nil {

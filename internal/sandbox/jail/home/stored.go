@@ -99,6 +99,8 @@ func (t *Tree) Send(name string) (*Entry, error) {
 	switch e := t.At(name); {
 	case e != nil && e.Sent:
 		return e, nil
+	case e != nil && e.Unreadable:
+		return nil, Obstacle(Forbidden)
 	case e != nil && e.Kind == File && t.recorder != nil:
 		return e, t.recorder.send(name)
 	}

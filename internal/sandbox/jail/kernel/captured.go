@@ -258,7 +258,7 @@ func (fs *fileSystem) takeOver(abs string, fate contents) error {
 	switch {
 	case e.Kind == home.Directory:
 		return cmp.Or(fs.Files.Mkdir(name), fs.Files.SetTime(name, e.Time))
-	case e.Kind == home.Forbidden:
+	case e.Kind == home.Forbidden || e.Unreadable && fate != removed:
 		return failure("it changed %.100q, which the lab itself may not read", abs)
 	case (fate == discarded || fate == edited) && fs.Home.OtherName(abs) != "":
 		return failure("it changed %.100q, which is also %.100q by a hard link, and a job has two files for those: make one a copy", abs, fs.Home.OtherName(abs))
@@ -373,7 +373,7 @@ func (fs *fileSystem) mayChange(abs string) error {
 	switch {
 	case fs.Files == nil || home.IsMadeUp(abs):
 		return denied
-	case !canHold && fs.Home.Refuse(abs):
+	case !canHold && (fs.Home.MayLose(abs) || fs.Home.Refuse(abs)):
 		return denied
 	case !canHold, isLabs && !fs.Home.Refuse(path.Dir(abs)):
 		return wroteOutside(abs)

@@ -67,7 +67,6 @@ func (fc *fsContext) link(from, addr, toFrom, toAddr uint64, follow bool) error 
 
 // openLink is for O_NOFOLLOW. glibc's lchmod opens a link itself, only to learn that it is one.
 func (fc *fsContext) openLink(from, addr, flags uint64) (uint64, error) {
-	const onlyPath = 0x20_0000
 	if flags&onlyDirectory != 0 {
 		return 0, notDirectory
 	} else if flags&onlyPath == 0 {

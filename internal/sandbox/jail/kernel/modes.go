@@ -83,6 +83,17 @@ func (fs *fileSystem) isReadOnly(abs string) bool {
 	return len(fs.Modes) == 0 || fs.Modes[fs.inodeOf(abs)]&ownerWrites == 0
 }
 
+// isUnreadable reports whether the lab itself may not open a file or a directory.
+func (fs *fileSystem) isUnreadable(f *openFile) bool {
+	if f.Kind != library && f.Kind != directory {
+		return false
+	} else if e := fs.Home.At(string(f.Name)); e == nil || !e.Unreadable {
+		return false
+	}
+	own, _ := fs.own(string(f.Name))
+	return own == nil
+}
+
 // permits takes the bits of access: 4 to read, 2 to write and 1 to execute.
 func (fs *fileSystem) permits(f *openFile, wanted uint32) bool {
 	const toOwner, execute = 6, 1
@@ -106,6 +117,9 @@ func (fs *fileSystem) chmod(f *openFile, mode uint64) error {
 	}
 	if f.Kind != regular && f.Kind != library && f.Kind != directory || fs.isStream(string(f.Name)) {
 		return nil
+	}
+	if e := fs.Home.At(string(f.Name)); f.Kind == directory && e != nil && e.Foreign {
+		return notPermitted
 	}
 	if fs.Modes == nil || fs.ModeTimes == nil {
 		fs.Modes, fs.ModeTimes = map[uint64]uint32{}, map[uint64]int64{}

@@ -21,6 +21,9 @@ type fsContext struct {
 // Whether a link at the end of a path is followed.
 const followLink, keepLink = true, false
 
+// onlyPath is the flag O_PATH.
+const onlyPath = 0x20_0000
+
 // resolve reads a path from the program's memory, and makes it absolute and clean.
 func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 	name, err := fc.process.text(addr)
@@ -138,6 +141,8 @@ func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {
 	// Fortran opens its inputs with O_CREAT too. Only if the file is emptied does it not matter whether the lab has one.
 	if _, unasked := err.(home.Unasked); unasked && inFolder && flags&(create|truncate|exclusive) == create|truncate && fc.fs.Home.IsReplaceable(abs) {
 		err = noSuchFile
+	} else if unasked && !inFolder && flags&(create|exclusive) == create|exclusive && (fc.fs.Home.MayLose(abs) || fc.fs.isReadOnly(path.Dir(abs))) {
+		return 0, denied // a temporary file, which it cannot make whether or not the lab has one of that name
 	} else if flags&create != 0 {
 		err = fc.fs.orFree(abs, err)
 	}
@@ -159,6 +164,8 @@ func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {
 		return 0, exists
 	case flags&onlyDirectory != 0 && f.Kind != directory:
 		return 0, notDirectory
+	case flags&onlyPath == 0 && fc.fs.isUnreadable(f):
+		return 0, denied
 	case fc.fs.hasOwnersMode(f) && !fc.fs.permits(f, [...]uint32{readOnly: 4, writeOnly: 2, readAndWrite: 6, accessModes: 6}[flags&accessModes]):
 		return 0, denied
 	case fc.fs.isFifo(f):
@@ -244,7 +251,7 @@ func (fc *fsContext) stat(from, addr, to uint64, follow bool) error {
 
 // access agrees with stat about what can be executed.
 func (fc *fsContext) access(from, addr, mode uint64) error {
-	const execute, write = 1, 2
+	const execute, write, read = 1, 2, 4
 	if spelled, _ := fc.process.text(addr); strings.HasPrefix(spelled, home.PythonAsks) {
 		return fc.process.answerPython(spelled[len(home.PythonAsks):])
 	}
@@ -253,7 +260,7 @@ func (fc *fsContext) access(from, addr, mode uint64) error {
 	if err == nil && mode&write != 0 && string(f.Name) == "/var/tmp" && fc.fs.Home.Folder != "/var/tmp" {
 		return denied
 	}
-	if err == nil && mode&write != 0 && fc.fs.isReadOnly(string(f.Name)) {
+	if err == nil && (mode&write != 0 && fc.fs.isReadOnly(string(f.Name)) || mode&(read|write) != 0 && fc.fs.isUnreadable(f)) {
 		return denied
 	}
 	if err == nil && fc.fs.hasOwnersMode(f) && fc.fs.permits(f, uint32(mode&7)) {
