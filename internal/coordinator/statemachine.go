@@ -27,6 +27,9 @@ func (m *stateMachine) Load(r replica.Reader) error {
 	for c := range ledger.ReadBlobs(r) {
 		m.blobSync.Want(c)
 	}
+	for c := range ledger.ReadEvidenceBlobs(r) {
+		m.blobSync.WantEvidence(c)
+	}
 	m.fleet.WakeAll()
 	m.verifier.Restock()
 	return nil
@@ -46,7 +49,9 @@ func (m *stateMachine) Apply(w replica.Writer, e replica.Entry) []byte {
 	}
 	changes := m.record.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: &proposal})
 	for _, c := range changes.Blobs {
-		if c.Named {
+		if c.Evidence {
+			m.blobSync.WantEvidence(c.Content)
+		} else if c.Named {
 			m.blobSync.Want(c.Content)
 		} else {
 			m.blobSync.Forget(c.Content)

@@ -113,7 +113,7 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 			continue
 		}
 		job.Spec = trace.WholeRun(job.Spec) // a retry starts at step 0
-		if !ledger.InputsKept(b, job) {
+		if !ledger.InputsKept(r, job) {
 			return plan, errDropped("large inputs or the program", b)
 		}
 		// A copy of a wrong output gives way to that output, and so to its retry.

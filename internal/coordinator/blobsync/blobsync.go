@@ -101,7 +101,7 @@ func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, outages
 			return nil, err
 		}
 		d.cluster.UseBucket(bucket)
-		d.cluster.EraOf, d.cluster.Staying = d.eraOf, d.staying
+		d.cluster.EraOf, d.cluster.Staying, d.cluster.Irreplaceable = d.eraOf, d.staying, d.isEvidence
 	}
 	d.openGate(bucket)
 	return d, nil
@@ -113,6 +113,14 @@ func (d *Syncer) Run(ctx context.Context) error { return d.cluster.Run(ctx) }
 // Want is for a blob that the ledger has begun to name.
 func (d *Syncer) Want(c *pb.Content) { d.cluster.Want(content.Digest(c)) }
 
+// WantEvidence is for a blob that a verdict needs.
+func (d *Syncer) WantEvidence(c *pb.Content) { d.cluster.WantBesideBucket(content.Digest(c)) }
+
+func (d *Syncer) isEvidence(digest blob.Digest) (is bool) {
+	d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { is = ledger.IsEvidence(r, digest[:]) })
+	return is
+}
+
 // Forget is for a blob that the ledger has ceased to name.
 func (d *Syncer) Forget(c *pb.Content) {
 	d.cluster.Forget(content.Digest(c))
@@ -122,8 +130,8 @@ func (d *Syncer) Forget(c *pb.Content) {
 // Missing counts the blobs that are wanted and not here yet.
 func (d *Syncer) Missing() int { return d.cluster.Missing() }
 
-// Fetching is [blob.Cluster.Fetching].
-func (d *Syncer) Fetching() bool { return d.cluster.Fetching() }
+// Fetching is [blob.Cluster.Fetching]. With a bucket, a node needs no copy of its own to serve.
+func (d *Syncer) Fetching() bool { return !d.inBucket && d.cluster.Fetching() }
 
 // ForNodes serves other nodes. They are told only what this one holds, or two
 // that lacked a blob would ask each other for ever.

@@ -46,7 +46,7 @@ func (d *Syncer) Settle(ctx context.Context) {
 	if !d.inBucket {
 		d.watchCopies(ctx, d.cluster.Wanted())
 	} else if d.fillBucket(ctx); ctx.Err() == nil {
-		d.watchCopies(ctx, nil)
+		d.watchCopies(ctx, d.cluster.Wanted())
 	}
 }
 

@@ -213,7 +213,7 @@ func (g gatherer) believes(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 		w := g.Record(taker.Worker)
 		if trust.Discredited(w, g.records[w.Id].owner, job) || g.unchecked[w.Id] {
 			believed = false
-		} else if trust.Lapsed(w, job, taker) && ledger.InputsKept(ledger.ReadBatchByID(g.store, job.Batch), job) {
+		} else if trust.Lapsed(w, job, taker) && ledger.Checkable(g.store, job) {
 			believed, g.lapsed[w.Id] = false, true
 		}
 	}

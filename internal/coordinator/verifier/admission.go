@@ -181,7 +181,7 @@ func (b *Verifier) sampleJobs(r *rand.Rand) map[string]*sample {
 			for i, from := uint32(0), r.Uint32N(batch.Jobs); ledger.Working(batch.Batch) && i < batch.Jobs && slices.ContainsFunc(batch.Programs, lacking); i++ {
 				job := ledger.ReadJob(store, ledger.JobID{Batch: batch.Id, Index: (from + i) % batch.Jobs})
 				spec, program := trace.WholeRun(job.Spec), string(job.Spec.Program)
-				if l.Parked(spec) || !ledger.InputsKept(batch.Batch, job) {
+				if l.Parked(spec) || !ledger.InputsKept(store, job) {
 					break // the next draw may do better, and a search could read the whole batch
 				}
 				if other := samples[program]; other == nil || resources.DataBytes(spec) < resources.DataBytes(other.spec) {

@@ -177,6 +177,7 @@ func (t *tx) close(job *ledgerpb.Job) {
 	delete(t.jobs, IDOf(job))
 	t.store.Delete(openJobs.key().job(IDOf(job)))
 	t.freeStart(job)
+	t.returnInputs(job)
 }
 
 // Spent reports whether an attempt's trace can no longer help its job to a result.

@@ -25,6 +25,8 @@ var conversions = []struct {
 	{func(from format.Numbers) bool { return from.Data < 3 }, gradeDriftMarks},
 	{func(from format.Numbers) bool { return from.Data < 3 }, doubtOwnersThatALabHadSuspended},
 	{func(from format.Numbers) bool { return from.Data < 6 }, recordWhoTookTheSteps},
+	{func(from format.Numbers) bool { return from.Data < 6 }, markEarlierEvidence},
+	{func(from format.Numbers) bool { return from.Data < 6 }, markPrunedJobs},
 }
 
 // fillInWhatTheFirstReleaseLacked takes for each new field the value with which recalls reach furthest.

@@ -217,6 +217,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 		for _, state := range evidenceContent(ruling) {
 			t.useBlob(state, t.batches[h.Job.Batch].Name)
 		}
+		t.keepEvidence(h, ruling.Evidence)
 		t.findFault(h)
 	} else {
 		if q := referee.SpotCheck(h.Job.Spec, ruling.Step, t.rand.Uint64()); q != nil {

@@ -5,21 +5,50 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A drop gives up a batch's outputs at once, and its inputs, outlines and temporary programs only when no
-// recall can need them any more. So a drop never shields a wrong result, on which later
-// jobs may have been built. No job's record changes. During a backup, all this may wait (pin.go).
+// A drop gives up a batch's outputs at once, and its inputs and temporary programs a day later, once no recall needs them.
+// A result can still be checked after that, for as long as other records name all that its job needs. So a drop never
+// shields a wrong result that could be found. No result changes. During a backup, all this may wait (pin.go).
 
 // prunedPerEntry keeps an entry of a drop as short as one of a submission.
 const prunedPerEntry = 256
 
-// InputsKept reports whether a job of b can still be run.
-func InputsKept(b *ledgerpb.Batch, job *ledgerpb.Job) bool {
-	return RunOf(job).Index >= b.PrunedInputs || len(content.InputBlobs(job.Spec))+len(b.Temporary) == 0
+// InputsKept reports whether a job can still be run from its first step. The start of a later leg can be computed again.
+func InputsKept(r Reader, job *ledgerpb.Job) bool {
+	return !job.Pruned || !slices.ContainsFunc(neededBy(job), func(c *pb.Content) bool { return ReadBlob(r, c.Sha256) == nil })
+}
+
+func neededBy(job *ledgerpb.Job) []*pb.Content { return content.Blobs(trace.WholeRun(job.Spec)) }
+
+// Checkable reports whether a new run of a job could also be judged. Without the outlines, the referee could
+// not tell a wrong result from a wrong replay. An older job is judged by its output alone.
+func Checkable(r Reader, job *ledgerpb.Job) bool {
+	return (!job.OutlinesGone || Older(job)) && InputsKept(r, job)
+}
+
+// borrowInputs is for a recall that opens. The batch that keeps the job's inputs may be dropped before it ends.
+func (t *tx) borrowInputs(job *ledgerpb.Job) {
+	if job.Pruned && !job.BorrowsInputs && Checkable(t.store, job) {
+		job.BorrowsInputs, job.InputsGone = true, false
+		for _, c := range neededBy(job) {
+			t.useBlob(c, t.batches[job.Batch].Name)
+		}
+	}
+}
+
+// returnInputs is for a job that closes.
+func (t *tx) returnInputs(job *ledgerpb.Job) {
+	if job.BorrowsInputs && !recallPending(job) {
+		job.BorrowsInputs = false
+		for _, c := range neededBy(job) {
+			t.releaseBlob(c)
+		}
+	}
 }
 
 // NextDrop returns a dropped batch that has more blobs to give up now, or zero.
@@ -87,13 +116,13 @@ func (t *tx) drop(c *ledgerpb.Drop) {
 	case b.PrunedOutputs < b.Jobs:
 		t.prune(b, &b.PrunedOutputs, func(job *ledgerpb.Job) []*pb.Content { return []*pb.Content{job.Result.GetOutput()} })
 	case b.PrunedInputs < b.Jobs && beyondRecall(t.store, b, t.nowMs):
-		first := b.PrunedInputs
-		t.prune(b, &b.PrunedInputs, t.unneededInputs)
-		if t.pruneOutlines(b, first); b.PrunedInputs == b.Jobs {
-			t.store.Delete(dropping.key().u32(b.Id))
+		if t.prune(b, &b.PrunedInputs, t.giveUpInputs); b.PrunedInputs == b.Jobs {
 			t.store.DeleteRange(claims.key().u32(b.Id), claims.key().u32(b.Id).end())
 			t.removeTemporary(b)
+			t.pruneOutlines(t.batchRecord(b.Id))
 		}
+	case b.PrunedInputs == b.Jobs && b.PrunedOutlines < b.Started && beyondRecall(t.store, b, t.nowMs):
+		t.pruneOutlines(b)
 	}
 }
 
@@ -110,32 +139,71 @@ func (t *tx) prune(b *ledgerpb.Batch, next *uint32, blobsOf func(*ledgerpb.Job) 
 	}
 }
 
-// pruneOutlines follows the pruning of inputs. A job with a small input can be run again at any time, so it keeps its
-// outlines. Without them, the referee could not tell a wrong result from a wrong replay.
-func (t *tx) pruneOutlines(b *ledgerpb.Batch, first uint32) {
-	for index := first; index < b.PrunedInputs; index++ {
-		for _, job := range t.legsUpTo(t.findJob(JobID{b.Id, index})) {
-			for _, a := range job.Attempts {
-				if game.Committed(a) && !InputsKept(b, job) {
-					t.store.Delete(outlineKey(job, game.CommitmentOf(a)))
+// giveUpInputs marks each leg of a job as pruned, and returns what those have named.
+func (t *tx) giveUpInputs(job *ledgerpb.Job) []*pb.Content {
+	inputs := content.InputBlobs(trace.WholeRun(job.Spec))
+	for _, leg := range t.legsUpTo(job) {
+		if !leg.StartFreed {
+			inputs = append(inputs, leg.Spec.Leg.GetStart())
+		}
+		t.amend(leg, markPruned)
+	}
+	return inputs
+}
+
+func markPruned(job *ledgerpb.Job) {
+	job.Pruned, job.StartFreed = true, content.IsBlob(job.Spec.GetLeg().GetStart())
+}
+
+// amend changes a job that findJob returned, without opening it. Its stored record may lack the result that a reader is shown.
+func (t *tx) amend(job *ledgerpb.Job, change func(*ledgerpb.Job)) {
+	stored := get[ledgerpb.Job](t.store, jobs.key().job(IDOf(job)))
+	change(job)
+	change(stored)
+	put(t.store, jobs.key().job(IDOf(job)), stored)
+}
+
+// pruneOutlines deletes those of the next few jobs that cannot be run again. It comes last, since jobs of one batch share inputs.
+func (t *tx) pruneOutlines(b *ledgerpb.Batch) {
+	t.prune(b, &b.PrunedOutlines, func(job *ledgerpb.Job) []*pb.Content {
+		if job.Index < b.Started && !InputsKept(t.store, job) {
+			for _, leg := range t.legsUpTo(job) {
+				for _, a := range leg.Attempts {
+					if game.Committed(a) {
+						t.store.Delete(outlineKey(leg, game.CommitmentOf(a)))
+					}
 				}
+				t.amend(leg, func(leg *ledgerpb.Job) { leg.OutlinesGone = true })
 			}
 		}
+		return nil
+	})
+	if b.PrunedOutlines >= b.Started {
+		t.store.Delete(dropping.key().u32(b.Id))
 	}
 }
 
-func (t *tx) unneededInputs(job *ledgerpb.Job) (inputs []*pb.Content) {
-	for _, m := range job.Spec.Files {
-		inputs = append(inputs, m.Pack)
-	}
-	faulted := false
-	for _, leg := range t.legsUpTo(job) {
-		if faulted = faulted || slices.ContainsFunc(leg.Attempts, game.AtFault); !leg.StartFreed {
-			inputs = append(inputs, leg.Spec.Leg.GetStart())
+// markPrunedJobs converts what earlier releases have pruned. They deleted the outlines of each job that had any blob,
+// or whose batch had a temporary program. They never released the software of a job's program.
+func markPrunedJobs(u *upgrade) {
+	var b *ledgerpb.Batch
+	convertEach(u, jobs, func(w Writer, _ key, job *ledgerpb.Job) {
+		if b.GetId() != job.Batch {
+			b = ReadBatchByID(w, job.Batch)
 		}
-	}
-	if !faulted { // or its evidence needs the input
-		inputs = append(inputs, job.Spec.Input)
-	}
-	return inputs
+		if job.Pruned || RunOf(job).Index >= b.GetPrunedInputs() {
+			return
+		}
+		markPruned(job)
+		job.OutlinesGone = len(content.InputBlobs(job.Spec))+len(b.Temporary) > 0
+		digest := job.Spec.GetBundle().GetSoftware().GetSha256()
+		if use := get[ledgerpb.BlobUse](w, blobs.key().bytes(digest)); use == nil || IsEarlierLeg(job) {
+			return
+		} else if use.Uses--; use.Uses > 0 {
+			put(w, blobs.key().bytes(digest), use)
+		} else {
+			w.Delete(blobs.key().bytes(digest))
+			w.Delete(lostBlobs.key().bytes(digest))
+		}
+	})
 }

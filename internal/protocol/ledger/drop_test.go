@@ -69,7 +69,7 @@ func TestATemporaryProgramGoesWithTheLastBatchThatRunsIt(t *testing.T) {
 	program := &pb.Program{Name: "exec", Digest: fmt.Appendf(nil, "%032d", 1), Bundle: &pb.Bundle{Size: content.MaxInlineBytes + 1}, Temporary: true}
 	do(Command(program))
 	for _, name := range []string{"first", "second"} {
-		stage := Stage(name, nil, &pb.Spec{Steps: 1, Program: program.Digest, Input: content.Of(nil)})
+		stage := Stage(name, nil, &pb.Spec{Steps: 1, Program: program.Digest, Bundle: program.Bundle, Input: content.Of(nil)})
 		stage.Batch.Temporary = []*pb.Program{program}
 		do(Command(stage))
 	}
@@ -84,8 +84,8 @@ func TestATemporaryProgramGoesWithTheLastBatchThatRunsIt(t *testing.T) {
 		nowMs += dayMs
 		do(Command(&ledgerpb.Tick{ClockMs: nowMs}))
 		do(drop, drop)
-		if b := ledger.ReadBatchByID(store, id); ledger.InputsKept(b, ledger.ReadJob(store, ledger.JobID{Batch: id})) {
-			t.Errorf("an audit would try to run batch %d", id)
+		if kept := ledger.InputsKept(store, ledger.ReadJob(store, ledger.JobID{Batch: id})); kept != (id == 1) { // which the second keeps for it
+			t.Errorf("batch %d can be run: %v", id, kept)
 		}
 	}
 	if ledger.ReadBlob(store, program.Digest) != nil || ledger.ReadVersions(store, "exec") != nil {
@@ -112,7 +112,7 @@ func TestADroppedResultIsStillRecalledAndItsAlarmReachesWhatWasBuiltOnIt(t *test
 	}
 }
 
-// dropALie has colluders win batch 2, whose program goes with it. Batch 3 is built on that, and batch 2 is dropped.
+// dropALie has colluders win batch 2, whose input goes with it. Batch 3 is built on that, and batch 2 is dropped.
 func dropALie(t *testing.T) (m *mill, eve, mal *ledger.Worker, prune func() bool) {
 	return dropANight(t, colluder)
 }
@@ -122,6 +122,7 @@ func dropANight(t *testing.T, both Player) (m *mill, eve, mal *ledger.Worker, pr
 	eve, mal = m.join("eve", "e", both), m.join("mal", "m", both)
 	mon := Stage("mon", nil, Spec(Lasting, 9, 400))
 	mon.Batch.Temporary = []*pb.Program{{Name: "exec", Digest: fmt.Appendf(nil, "%032d", 1), Bundle: &pb.Bundle{}, Temporary: true}}
+	mon.Jobs[0].Spec.Files = []*pb.Mount{{Pack: blobNamed("forcing")}}
 	m.do(mon.Batch.Temporary[0])
 	m.do(mon)
 	m.again(2, eve, mal)
@@ -130,7 +131,7 @@ func dropANight(t *testing.T, both Player) (m *mill, eve, mal *ledger.Worker, pr
 	m.do(&ledgerpb.Drop{Batch: 2})
 	return m, eve, mal, func() bool {
 		m.do(&ledgerpb.Drop{Batch: 2})
-		return !ledger.InputsKept(ledger.ReadBatchByID(m.Store, 2), m.job(2))
+		return !ledger.InputsKept(m.Store, m.job(2))
 	}
 }
 

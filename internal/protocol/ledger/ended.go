@@ -64,7 +64,7 @@ func (t *tx) maySeekOpponent(job *ledgerpb.Job) bool {
 
 // replayable is recallable, or that a job ran rightly and only inherited its alarm. The start of such a leg may be gone for good.
 func (t *tx) replayable(job *ledgerpb.Job) bool {
-	return t.recallable(job) || game.Agreed(job) && !game.Overturned(job) && job.Spec.Leg == nil && InputsKept(t.batchRecord(job.Batch), job)
+	return t.recallable(job) || game.Agreed(job) && !game.Overturned(job) && job.Spec.Leg == nil && Checkable(t.store, job)
 }
 
 func (t *tx) lacksOpponent(job *ledgerpb.Job) bool {

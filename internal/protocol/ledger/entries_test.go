@@ -204,6 +204,8 @@ func playRandomEntries(t *testing.T, seed uint64, watchers ...func(Store, ledger
 			y.jobs++
 			stage := Stage(fmt.Sprint("won", y.jobs), nil, AsExecutable(Spec(Lasting, uint16(y.jobs), 400), 400, 400))
 			stage.Batch.Temporary = []*pb.Program{{Name: "exec", Digest: blobNamed("exec").Sha256, Bundle: &pb.Bundle{}, Temporary: true}}
+			input := blobNamed(fmt.Sprint("forcing", y.jobs)) // which goes with the batch
+			input.Inline, stage.Jobs[0].Spec.Input = stage.Jobs[0].Spec.Input.Inline, input
 			y.do(stage.Batch.Temporary[0])
 			y.do(stage)
 			for _, w := range ws[:2] {

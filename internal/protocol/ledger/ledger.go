@@ -96,6 +96,8 @@ type Changes struct {
 type BlobChange struct {
 	*pb.Content
 	Named bool
+	// Evidence says instead that a verdict has come to need it.
+	Evidence bool
 }
 
 // Load rebuilds the ledger from a store, which may be empty.

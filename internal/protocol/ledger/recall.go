@@ -78,11 +78,12 @@ func countAfresh(job *ledgerpb.Job) {
 }
 
 func (t *tx) recallable(job *ledgerpb.Job) bool {
-	return game.Agreed(job) && !job.Alarm && InputsKept(t.batchRecord(job.Batch), job)
+	return game.Agreed(job) && !job.Alarm && Checkable(t.store, job)
 }
 
 func (t *tx) openRecall(job *ledgerpb.Job) {
 	t.reopen(job)
+	t.borrowInputs(job)
 	for _, a := range job.Attempts {
 		if w := t.Worker(a.Worker); game.Trusted(a) && !trust.StillReplay(w.Worker, job, a) {
 			w.demote(a)

@@ -8,7 +8,7 @@ import (
 )
 
 // The output of an earlier leg is kept as an input of the next: its start. A run keeps the start of its latest leg, those
-// of the legs that are open, and a few more that are evenly spaced. The others are freed.
+// of the legs that are open, and a few more that are evenly spaced. The others are freed, and a drop frees them all.
 //
 // The recall of a leg whose start is freed waits, while the leg before is recalled as if its output were lost. So the run
 // is computed again from the last start that is kept, one leg at a time. Anybody may do that, since each output must have
@@ -24,10 +24,10 @@ func spacing(latest uint32) uint32 {
 
 // freeStart is for a leg that has closed.
 func (t *tx) freeStart(leg *ledgerpb.Job) {
-	if !IsEarlierLeg(leg) || leg.StartFreed || !content.IsBlob(leg.Spec.Leg.Start) || !InputsKept(t.batchRecord(leg.Batch), leg) {
+	if leg.StartFreed || !content.IsBlob(leg.Spec.Leg.GetStart()) {
 		return
 	}
-	if (leg.Spec.Leg.Number-1)%spacing(t.findJob(RunOf(leg)).Spec.Leg.Number) != 0 {
+	if leg.Pruned || IsEarlierLeg(leg) && (leg.Spec.Leg.Number-1)%spacing(t.findJob(RunOf(leg)).Spec.Leg.Number) != 0 {
 		leg.StartFreed = true
 		t.releaseBlob(leg.Spec.Leg.Start)
 	}

@@ -178,7 +178,7 @@ func (t *tx) useBlob(c *pb.Content, name string) {
 	use := get[ledgerpb.BlobUse](t.store, k)
 	if use == nil {
 		use = &ledgerpb.BlobUse{Size: c.Size}
-		t.blobs = append(t.blobs, BlobChange{c, true})
+		t.blobs = append(t.blobs, BlobChange{Content: c, Named: true})
 	}
 	use.Uses++
 	if lab := labs.Of(name); lab != labs.All && !slices.Contains(use.Labs, string(lab)) {
@@ -208,7 +208,7 @@ func (t *tx) releaseBlob(c *pb.Content) {
 		put(t.store, k, use)
 	} else {
 		t.store.Delete(k)
-		t.blobs = append(t.blobs, BlobChange{c, false})
+		t.blobs = append(t.blobs, BlobChange{Content: c})
 		t.setLost(c.Sha256, false) // nobody misses it now
 	}
 }

@@ -108,3 +108,22 @@ func TestAnObjectThatReplacesALostOneGoesWithItsRecord(t *testing.T) {
 		t.Error("the object has outlived the drop")
 	}
 }
+
+func TestANodeKeepsEvidenceBesideTheBucketAndMendsItsObject(t *testing.T) {
+	b := newSample(1, 1000)
+	c, bucket := inBucket(newStore(t), 0)
+	all := func(Digest) bool { return true }
+	c.store.Named, c.Irreplaceable = all, all
+	must(t, c.putObject(t.Context(), b.digest, Era{}, b.size, strings.NewReader(string(b.data))))
+	c.WantBesideBucket(b.digest)
+	c.repairNext(t.Context())
+	c.dropCached()
+	must(t, c.Sweep(t.Context(), all, time.Now().Add(time.Hour)))
+	o, _, err := c.NewestObject(t.Context(), b.digest)
+	must(t, err)
+	clear(bucket.objects[o.Key].data)
+	c.checkObject(t.Context(), b.digest, o)
+	if mended, err := c.hasSoundObject(t.Context(), b.digest); !mended {
+		t.Error("the only copy has rotted", err)
+	}
+}

@@ -34,6 +34,8 @@ type Cluster struct {
 	Tidy func(context.Context) bool
 	// Staying, if it is set before use, reports whether hours may pass between the spreading of a blob and its naming.
 	Staying func(Digest) bool
+	// Irreplaceable, if it is set before use, reports whether this node keeps its copy of a blob though the bucket has one.
+	Irreplaceable func(Digest) bool
 	// Clear logs that the copies of some blobs are about to be deleted. It returns those of which the ledger has agreed. No
 	// entry will name one of them until it has been spread again. Set it before a sweep, if there is a ledger.
 	Clear func(context.Context, []Digest) (map[Digest]bool, error)
@@ -65,7 +67,8 @@ type Cluster struct {
 func NewCluster(store *Store, peers []string, client *http.Client, log *slog.Logger) *Cluster {
 	c := &Cluster{
 		store: store, peers: peers, client: client, log: log,
-		EraOf: func(Digest) Era { return Era{} }, Clear: clearAll, process: rand.Text(),
+		EraOf: func(Digest) Era { return Era{} }, Clear: clearAll,
+		Irreplaceable: func(Digest) bool { return false }, process: rand.Text(),
 		flights: map[Digest]*flight{},
 		wants:   map[Digest]*want{},
 		wake:    notify.New(),

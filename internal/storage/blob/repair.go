@@ -47,6 +47,13 @@ func (c *Cluster) Want(d Digest) {
 	}
 }
 
+// WantBesideBucket is [Cluster.Want] for a blob that is [Cluster.Irreplaceable]. A lack of room for it does not stop the node.
+func (c *Cluster) WantBesideBucket(d Digest) {
+	if c.bucket != nil && !c.store.Has(d) {
+		c.add(d, false)
+	}
+}
+
 // replace is told of every copy that the store finds corrupt.
 func (c *Cluster) replace(d Digest) {
 	c.log.Warn("a blob was corrupt on disk; fetching another copy", "blob", hex.EncodeToString(d[:]))

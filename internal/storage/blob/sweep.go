@@ -19,7 +19,7 @@ func (c *Cluster) Sweep(ctx context.Context, keep func(Digest) bool, cutoff time
 	wanted := func(d Digest) bool { return ctx.Err() != nil || keep(d) }
 	var failure error
 	inBucket := func(d Digest) bool {
-		if c.bucket == nil || failure != nil || ctx.Err() != nil {
+		if c.bucket == nil || failure != nil || ctx.Err() != nil || c.Irreplaceable(d) {
 			return false
 		}
 		failure = c.handOver(ctx, d)
@@ -91,6 +91,9 @@ func (c *Cluster) dropCached() (dropped bool) {
 			return false
 		}
 		d, stored := c.oldestFirst[0].digest, c.oldestFirst[0].stored
+		if c.Irreplaceable(d) {
+			continue
+		}
 		young := time.Since(stored) < youngAge && !s.Named(d)
 		dropped, _ = s.remove(d, s.path(d), standing{
 			leased: func() bool { return young || datedAfter(s.path(d), stored) || s.room.isHeld(d) || s.IsLoose(d) },

@@ -131,5 +131,5 @@ func passesAsSound(store ledger.Reader, job *ledgerpb.Job) bool {
 	}
 	b := ledger.ReadBatchByID(store, job.Batch)
 	waits, _ := ledger.ReadBacklog(store, b)
-	return ledger.InputsKept(b, job) && !((waits || b.Accepted == 0) && ledger.InBacklog(store)(job))
+	return ledger.Checkable(store, job) && !((waits || b.Accepted == 0) && ledger.InBacklog(store)(job))
 }

@@ -3818,7 +3818,9 @@ type BlobUse struct {
 	Size  uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	Uses  uint64                 `protobuf:"varint,2,opt,name=uses,proto3" json:"uses,omitempty"`
 	// The labs whose records have named it. They may read it.
-	Labs          []string `protobuf:"bytes,70,rep,name=labs,proto3" json:"labs,omitempty"`
+	Labs []string `protobuf:"bytes,70,rep,name=labs,proto3" json:"labs,omitempty"`
+	// The evidence of a verdict needs it. That counts as one use, which never ends.
+	Evidence      bool `protobuf:"varint,820,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3872,6 +3874,13 @@ func (x *BlobUse) GetLabs() []string {
 		return x.Labs
 	}
 	return nil
+}
+
+func (x *BlobUse) GetEvidence() bool {
+	if x != nil {
+		return x.Evidence
+	}
+	return false
 }
 
 // Clearing is kept for each blob that a node has set out to delete.
@@ -4258,11 +4267,12 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\n" +
 	"Statements\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x16\n" +
-	"\x06format\x18\x02 \x01(\tR\x06format\"E\n" +
+	"\x06format\x18\x02 \x01(\tR\x06format\"b\n" +
 	"\aBlobUse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04uses\x18\x02 \x01(\x04R\x04uses\x12\x12\n" +
-	"\x04labs\x18F \x03(\tR\x04labs\":\n" +
+	"\x04labs\x18F \x03(\tR\x04labs\x12\x1b\n" +
+	"\bevidence\x18\xb4\x06 \x01(\bR\bevidence\":\n" +
 	"\bClearing\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x18\n" +
 	"\acleared\x18\x02 \x01(\bR\acleared\"<\n" +

@@ -142,6 +142,8 @@ type Batch struct {
 	DroppedMs     int64  `protobuf:"varint,18,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
 	PrunedOutputs uint32 `protobuf:"varint,19,opt,name=pruned_outputs,json=prunedOutputs,proto3" json:"pruned_outputs,omitempty"`
 	PrunedInputs  uint32 `protobuf:"varint,110,opt,name=pruned_inputs,json=prunedInputs,proto3" json:"pruned_inputs,omitempty"`
+	// After that, this many have had their outlines deleted, unless they can still be run.
+	PrunedOutlines uint32 `protobuf:"varint,820,opt,name=pruned_outlines,json=prunedOutlines,proto3" json:"pruned_outlines,omitempty"`
 	// Some of its jobs use the outputs of earlier ones.
 	BuiltOnOthers bool `protobuf:"varint,111,opt,name=built_on_others,json=builtOnOthers,proto3" json:"built_on_others,omitempty"`
 	// The first of its accepted jobs that has left an earlier output unread, or that job's ancestor which did, as BATCH/JOB.
@@ -387,6 +389,13 @@ func (x *Batch) GetPrunedInputs() uint32 {
 	return 0
 }
 
+func (x *Batch) GetPrunedOutlines() uint32 {
+	if x != nil {
+		return x.PrunedOutlines
+	}
+	return 0
+}
+
 func (x *Batch) GetBuiltOnOthers() bool {
 	if x != nil {
 		return x.BuiltOnOthers
@@ -544,6 +553,11 @@ type Job struct {
 	LegOf *uint32 `protobuf:"varint,601,opt,name=leg_of,json=legOf,proto3,oneof" json:"leg_of,omitempty"`
 	// The store has let go of the state that this leg starts from.
 	StartFreed bool `protobuf:"varint,602,opt,name=start_freed,json=startFreed,proto3" json:"start_freed,omitempty"`
+	// A drop has released its inputs. It can be run only while other records name them.
+	Pruned bool `protobuf:"varint,820,opt,name=pruned,proto3" json:"pruned,omitempty"`
+	// It is pruned, but names its inputs and its program again until its recall ends.
+	BorrowsInputs bool `protobuf:"varint,821,opt,name=borrows_inputs,json=borrowsInputs,proto3" json:"borrows_inputs,omitempty"`
+	OutlinesGone  bool `protobuf:"varint,822,opt,name=outlines_gone,json=outlinesGone,proto3" json:"outlines_gone,omitempty"`
 	// The recall of the next leg waits for this one's output, which was let go.
 	OutputWanted bool `protobuf:"varint,603,opt,name=output_wanted,json=outputWanted,proto3" json:"output_wanted,omitempty"`
 	// An upgrade has changed the jail since the leg before was run.
@@ -865,6 +879,27 @@ func (x *Job) GetLegOf() uint32 {
 func (x *Job) GetStartFreed() bool {
 	if x != nil {
 		return x.StartFreed
+	}
+	return false
+}
+
+func (x *Job) GetPruned() bool {
+	if x != nil {
+		return x.Pruned
+	}
+	return false
+}
+
+func (x *Job) GetBorrowsInputs() bool {
+	if x != nil {
+		return x.BorrowsInputs
+	}
+	return false
+}
+
+func (x *Job) GetOutlinesGone() bool {
+	if x != nil {
+		return x.OutlinesGone
 	}
 	return false
 }
@@ -2778,7 +2813,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x9f\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc9\n" +
 	"\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2812,7 +2847,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"dropped_ms\x18\x12 \x01(\x03R\tdroppedMs\x12%\n" +
 	"\x0epruned_outputs\x18\x13 \x01(\rR\rprunedOutputs\x12#\n" +
-	"\rpruned_inputs\x18n \x01(\rR\fprunedInputs\x12&\n" +
+	"\rpruned_inputs\x18n \x01(\rR\fprunedInputs\x12(\n" +
+	"\x0fpruned_outlines\x18\xb4\x06 \x01(\rR\x0eprunedOutlines\x12&\n" +
 	"\x0fbuilt_on_others\x18o \x01(\bR\rbuiltOnOthers\x12\x1c\n" +
 	"\tunread_by\x18\xd5\x02 \x01(\tR\bunreadBy\x12\x19\n" +
 	"\bretry_of\x18p \x01(\rR\aretryOf\x12\x16\n" +
@@ -2825,7 +2861,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x13\n" +
 	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsB\x16\n" +
-	"\x14_unstarted_statement\"\x89\r\n" +
+	"\x14_unstarted_statement\"\xf0\r\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2874,7 +2910,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bleg_plan\x18\xd8\x04 \x01(\v2\x18.twinstep.ledger.LegPlanR\alegPlan\x12\x1b\n" +
 	"\x06leg_of\x18\xd9\x04 \x01(\rH\x02R\x05legOf\x88\x01\x01\x12 \n" +
 	"\vstart_freed\x18\xda\x04 \x01(\bR\n" +
-	"startFreed\x12$\n" +
+	"startFreed\x12\x17\n" +
+	"\x06pruned\x18\xb4\x06 \x01(\bR\x06pruned\x12&\n" +
+	"\x0eborrows_inputs\x18\xb5\x06 \x01(\bR\rborrowsInputs\x12$\n" +
+	"\routlines_gone\x18\xb6\x06 \x01(\bR\foutlinesGone\x12$\n" +
 	"\routput_wanted\x18\xdb\x04 \x01(\bR\foutputWanted\x12 \n" +
 	"\vstart_older\x18\xdc\x04 \x01(\bR\n" +
 	"startOlderB\x14\n" +

@@ -1,0 +1,117 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func TestADroppedLieIsFoundWhileAnotherBatchKeepsItsInput(t *testing.T) {
+	m, _, _, prune := dropALie(t)
+	other := Spec(Lasting, 4, 400)
+	other.Files = []*pb.Mount{{Pack: blobNamed("forcing")}}
+	m.do(Stage("wed", nil, other))
+	m.do(&ledgerpb.Stop{Batch: 4})
+	m.pass(25 * time.Hour)
+	prune()
+	m.audit(2)
+	if m.dropAll(4); !m.names("forcing") {
+		t.Fatal("the input has gone, and the audit needs it:", Describe(m.job(2)))
+	}
+	m.again(2, m.join(ledger.Referee, "pool", truthful))
+	if !m.job(2).Alarm || !m.job(3).Alarm || m.names("forcing") {
+		t.Error("the input is kept:", m.names("forcing"), Describe(m.job(2)))
+	}
+}
+
+func TestADroppedLieInALaterLegIsFoundFromTheFirstLeg(t *testing.T) {
+	y := newYard(t)
+	y.StartBytes = 1 << 20
+	inThird := Player{Kind: Lie, Step: 25}
+	eve, mal, pool := y.join("eve", "e", inThird), y.join("mal", "m", inThird), y.join(ledger.Referee, "pool", truthful)
+	y.do(Stage("mon", &pb.BatchOptions{LegSteps: 10}, Spec(Lasting, 1, 30)))
+	for range 3 {
+		y.again(1, eve, mal)
+	}
+	blobs := func() int { return len(slices.Collect(ledger.ReadBlobs(y.Store))) }
+	if y.dropAll(1); blobs() != 0 {
+		t.Fatal("the drop has left starts")
+	}
+	y.audit(1)
+	for _, index := range []uint32{1, 2, 0} { // the legs, in order
+		if id := (ledger.JobID{Batch: 1, Index: index}); y.Job(id) != nil {
+			y.finish(y.Job(id), pool)
+		}
+	}
+	if !y.job(1).Alarm || blobs() != 0 {
+		t.Error(blobs(), "starts are kept:", Describe(y.job(1)))
+	}
+}
+
+func TestAProgramsSoftwareStaysExactlyAsLongAsTheProgram(t *testing.T) {
+	for _, temporary := range []bool{false, true} {
+		y := unaudited(t)
+		program := &pb.Program{Name: "p", Digest: blobNamed("p").Sha256, Bundle: &pb.Bundle{Size: blobNamed("p").Size, Software: blobNamed("root")}, Temporary: temporary}
+		stage := Stage("mon", nil, &pb.Spec{Steps: 1, Program: program.Digest, Bundle: program.Bundle})
+		if y.do(program); temporary {
+			stage.Batch.Temporary = []*pb.Program{program}
+		}
+		y.do(stage)
+		y.do(&ledgerpb.Stop{Batch: 1})
+		if y.dropAll(1); y.names("root") == temporary {
+			t.Error("the software is kept, and its program is temporary:", temporary)
+		}
+		if ledger.Checkable(y.Store, y.job(1)) == temporary {
+			t.Error("the job can be run, and its program is temporary:", temporary)
+		}
+	}
+}
+
+func TestAVerdictFromBeforeAnUpgradeKeepsItsInputThroughADrop(t *testing.T) {
+	for _, marked := range []bool{true, false} {
+		y := unaudited(t)
+		spec := Spec(Lasting, 1, 400)
+		spec.Input = &pb.Content{Sha256: blobNamed("input").Sha256, Size: blobNamed("input").Size, Inline: spec.Input.Inline}
+		y.finish(y.open(nil, spec), y.join("north", "n", truthful), y.join("rogue", "r", liar))
+		if y.upgrade(); !marked { // as the releases did that had data format 5
+			amend(y.Store, 'x', func(use *ledgerpb.BlobUse) { *use = ledgerpb.BlobUse{Size: use.Size, Uses: 1} })
+			y.upgradeFromData5()
+		}
+		y.do(&ledgerpb.Stop{Batch: 1})
+		if y.dropAll(1); ledger.ReadEvidence(y.Store, 1) == nil || !y.names("input") {
+			t.Error("the evidence has lost its input; it was marked:", marked)
+		}
+	}
+}
+
+func (y *yard) upgradeFromData5() {
+	from := format.Current
+	from.Data = 5
+	amend(y.Store, '#', func(c *ledgerpb.Counters) { c.UpgradedTo = "" })
+	if err := ledger.Upgrade(from, func(change func(ledger.Writer)) error { change(y.Store); return nil }); err != nil {
+		y.t.Fatal(err)
+	}
+	y.Ledger = ledger.Load(y.Store)
+}
+
+func TestAnUpgradeReleasesTheSoftwareOfEachPrunedJobOnce(t *testing.T) {
+	y := unaudited(t)
+	for batch, name := range []string{"mon", "tue"} {
+		y.do(Stage(name, nil, &pb.Spec{Steps: 1, Bundle: &pb.Bundle{Software: blobNamed("root")}}))
+		y.do(&ledgerpb.Stop{Batch: uint32(batch + 1)})
+	}
+	amend(y.Store, 'b', func(b *ledgerpb.Batch) { b.PrunedInputs = 2 - b.Id })
+	y.upgradeFromData5()
+	if y.upgradeFromData5(); !y.names("root") {
+		t.Fatal("the second batch has lost it")
+	}
+	if y.dropAll(2); y.names("root") {
+		t.Error("it stays for ever")
+	}
+}

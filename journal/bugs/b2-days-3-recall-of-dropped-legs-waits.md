@@ -1,0 +1,25 @@
+# The recall of a dropped run in legs waited beside idle workers
+
+Ids: b2-days-3
+State: fixed
+Found by: an independent test of what happens after a day, on 88c8937c
+
+## How it showed
+
+A machine that had run the first leg was convicted a day after the drop. No other machine was ever admitted to the program, and later nights waited.
+
+## Cause
+
+An admission test was set only if the latest leg had its start. The test begins at step 0.
+
+## Fix
+
+One rule now says whether a dropped job can be run: all the blobs that it needs from its first step are still named, by whatever record. See [days-7](b2-days-7-drop-shields-a-lie.md).
+
+## Test
+
+`TestADroppedLieInALaterLegIsFoundFromTheFirstLeg` in `internal/protocol/ledger` fails without the fix. The tester's script passes. Only the script goes through the admission.
+
+## Cost
+
+None.

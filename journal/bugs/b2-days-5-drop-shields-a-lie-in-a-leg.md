@@ -1,0 +1,26 @@
+# A drop shielded a lie in a later leg
+
+Ids: b2-days-5
+State: fixed
+Found by: an independent test of what happens after a day, on 88c8937c
+
+## How it showed
+
+As in days-7, for a job with no input whose second leg was wrong.
+
+## Cause
+
+A leg's start counted as an input, though it can be computed again.
+
+## Fix
+
+One rule now says whether a dropped job can be run: all the blobs that it needs from its first step are still named, by whatever record. See [days-7](b2-days-7-drop-shields-a-lie.md).
+A drop marks each start as freed, so a recall computes it from the first leg. It is freed again afterwards. An upgrade marks those of batches that were pruned before.
+
+## Test
+
+`TestADroppedLieInALaterLegIsFoundFromTheFirstLeg` in `internal/protocol/ledger` fails without the fix. The tester's script passes.
+
+## Cost
+
+The recall of a dropped leg runs all the legs before it.
