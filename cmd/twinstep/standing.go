@@ -52,6 +52,8 @@ func workerActions(a *cli.App) []*cobra.Command {
 			"Jobs that leaned on it look for another worker. Accepted results stand: see `twinstep audit`.", ""),
 		action(pb.Action_ACTION_REINSTATE, "Lift a drain, a quarantine or a conviction",
 			"The worker gets work again, with no suspicion. Its faults stay on record,\nand the results that they have recalled are still checked.", "reinstated"),
+		action(pb.Action_ACTION_VOUCH, "Let a worker's dropped results stand, though it was found wrong",
+			"A result whose inputs a drop has deleted cannot be checked. If one of its workers is found wrong,\nit is blocked, with all that was built on it. This ends that on your word, as after a flipped bit.\nIt ends no other recall, and reinstates nobody. A later fault blocks those results again.", "vouched for"),
 		action(pb.Action_ACTION_TRUST, "Use a worker for trusted replays, and for nothing else",
 			"Its runs overrule any other worker's, so trust only what you control. The trust ends\nif its key changes, or if it is convicted, quarantined, or refuted in mid-run.", "trusted"),
 		action(pb.Action_ACTION_UNTRUST, "Make a trusted worker an ordinary one",

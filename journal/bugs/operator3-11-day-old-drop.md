@@ -2,7 +2,7 @@
 
 Ids: operator3-11
 
-State: open, but fixed where each voucher is convicted or has a suspended owner
+State: fixed. What is called left below was fixed as [b2-known-10](b2-known-10-dropped-lie-of-one-convict.md).
 
 Found by: an independent tester of the operator's tools, on 00d50eb
 

@@ -69,7 +69,7 @@ func (s Operator) TakeAction(ctx context.Context, req *pb.TakeActionRequest) (re
 		err = errors.New("a worker that is barred cannot be trusted")
 	case req.Action == pb.Action_ACTION_UNTRUST && w.Trusted:
 		err = errors.New("the coordinators' own pool is always trusted; drain or quarantine it instead")
-	case req.Action == pb.Action_ACTION_REINSTATE && w.Faults != c.Faults:
+	case (req.Action == pb.Action_ACTION_REINSTATE || req.Action == pb.Action_ACTION_VOUCH) && w.Faults != c.Faults:
 		err = errors.New("the worker was found at fault again just now; look at its verdicts first")
 	default:
 		return &pb.TakeActionResponse{Worker: publicWorker(w)}, nil

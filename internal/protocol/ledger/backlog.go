@@ -162,12 +162,17 @@ func (l *Ledger) dueBacklog(r Reader) *ledgerpb.Backlog {
 		due := l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !slices.ContainsFunc(l.Batches(), hasWork)
 		// Recalls whose inputs are gone never end by themselves. So they hold up only the backlogs that could add very many more.
 		w := l.Worker(b.Worker)
-		mayAdd := l.Owner(w.Owner).GetSuspended() || w.Doubted() || l.Invited(w.Party())
+		mayAdd := l.Owner(w.Owner).GetSuspended() || w.Doubted() || l.Invited(w.Party()) || w.VouchedBefore == 0 && isBeyondChecks(r, b.Next)
 		if due && (!full() || !mayAdd && !fullOfRuns() || !endedBefore(ReadBatchByID(r, newestBatch(b.Next)), b.NightMs) && !fullOfTonight()) {
 			return b
 		}
 	}
 	return nil
+}
+
+func isBeyondChecks(r Reader, v *ledgerpb.Voucher) bool {
+	job := ReadJob(r, JobID{v.Batch, v.Index})
+	return job != nil && !Checkable(r, job)
 }
 
 func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {

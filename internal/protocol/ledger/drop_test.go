@@ -11,7 +11,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -165,7 +164,7 @@ func TestADropWaitsForABacklogThatMayReachItsBatch(t *testing.T) {
 	}
 }
 
-func TestWhatWasBuiltOnADroppedResultOfSuspendedOwnersIsHeldUntilOneIsReinstated(t *testing.T) {
+func TestWhatWasBuiltOnADroppedResultOfSuspendedOwnersIsHeldUntilTheOperatorVouches(t *testing.T) {
 	m, eve, mal, prune := dropALie(t)
 	if m.pass(25 * time.Hour); !prune() {
 		t.Fatal("the inputs are kept")
@@ -177,7 +176,8 @@ func TestWhatWasBuiltOnADroppedResultOfSuspendedOwnersIsHeldUntilOneIsReinstated
 		t.Fatal(Describe(m.job(2)))
 	}
 	m.Ledger = ledger.Load(m.Store)
-	if m.do(&ledgerpb.SetOwner{Name: "mal", Suspended: new(false)}); m.holds(2, report.Blocked)+m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 || m.job(2).Alarm {
+	m.do(&ledgerpb.SetOwner{Name: "mal", Suspended: new(false)})
+	if m.vouch(eve, mal); m.holds(2, report.Blocked)+m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 || m.job(2).Alarm {
 		t.Error(Describe(m.job(2)))
 	}
 }
@@ -195,7 +195,8 @@ func TestADroppedResultIsHeldIfItsOwnersAreDoubted(t *testing.T) {
 		if m.exposeInIce(); m.holds(2, report.Blocked) != want {
 			t.Error(lab, Describe(m.job(2)))
 		}
-		if m.do(&ledgerpb.SetOwner{Name: "north", Suspended: new(false)}); m.holds(2, report.Blocked) != 0 {
+		m.do(&ledgerpb.SetOwner{Name: "north", Suspended: new(false)})
+		if m.vouch(m.WorkerNamed("north", "a"), m.WorkerNamed("south", "b")); m.holds(2, report.Blocked) != 0 {
 			t.Error("it is still held in", lab)
 		}
 	}
@@ -246,7 +247,7 @@ func TestDroppedResultsThatAreHeldKeepNoOtherConvictsLieFromItsAlarm(t *testing.
 	}
 }
 
-func TestWhatWasBuiltOnADroppedResultOfTwoConvictsIsHeldUntilOneIsReinstated(t *testing.T) {
+func TestWhatWasBuiltOnADroppedResultOfTwoConvictsIsHeldUntilTheOperatorVouches(t *testing.T) {
 	m, eve, mal, prune := dropALie(t)
 	m.pass(25 * time.Hour)
 	prune()
@@ -254,7 +255,9 @@ func TestWhatWasBuiltOnADroppedResultOfTwoConvictsIsHeldUntilOneIsReinstated(t *
 	if m.work(mal, 1); m.holds(3, report.Blocked) != 1 {
 		t.Fatal(Describe(m.job(2)))
 	}
-	if m.measure(eve, pb.Action_ACTION_REINSTATE); m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 {
+	m.measure(eve, pb.Action_ACTION_REINSTATE)
+	m.vouch(eve)
+	if m.vouch(mal); m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 {
 		t.Error(Describe(m.job(2)))
 	}
 }
@@ -280,31 +283,40 @@ func TestWhatWasBuiltOnADroppedResultOfAConvictAndASuspendedOwnerIsHeld(t *testi
 		} else {
 			m.do(&ledgerpb.SetOwner{Name: "mal", Suspended: new(false)})
 		}
-		if m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 {
+		if m.vouch(eve, mal); m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 {
 			t.Error(convictFirst, Describe(m.job(2)))
 		}
 	}
 }
 
-func TestOneFlippedBitHoldsUpNoChainWhoseOldNightsWereDropped(t *testing.T) {
-	m, eve, _, prune := dropANight(t, truthful)
+func TestTheOperatorsWordFreesAChainThatOneFlippedBitHasHeld(t *testing.T) {
+	m, eve, mal, prune := dropANight(t, truthful)
 	m.pass(25 * time.Hour)
 	prune()
-	m.Cast(m.Horizon(), Player{Kind: Flip, Step: 200})
-	m.work(eve, 1)
-	if m.want(eve, "convicted"); m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 {
-		t.Error("a right output is held:", Describe(m.job(2)))
+	for range 2 { // a new fault ends that word
+		m.Cast(m.Horizon(), Player{Kind: Flip, Step: 200})
+		m.work(eve, 1)
+		if m.measure(mal, pb.Action_ACTION_VOUCH); m.holds(3, report.Blocked) != 1 {
+			t.Fatal("nobody has vouched for the convict:", Describe(m.job(2)))
+		}
+		m.measure(eve, pb.Action_ACTION_VOUCH)
+		if m.want(eve, "convicted"); m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 {
+			t.Error("a right output is held:", Describe(m.job(2)))
+		}
+		m.measure(eve, pb.Action_ACTION_REINSTATE)
 	}
 }
 
-func TestKnownBugWhatWasBuiltOnADroppedLieOfOneConvictIsNotHeld(t *testing.T) {
-	known.Failing(t, "operator3-11")
+func TestWhatWasBuiltOnADroppedLieOfOneConvictIsHeldThoughItIsReinstated(t *testing.T) {
 	m, eve, _, prune := dropALie(t)
 	m.pass(25 * time.Hour)
 	prune()
 	m.work(eve, 1)
 	if m.want(eve, "convicted"); m.holds(3, report.Blocked)+m.holds(3, report.Open) == 0 {
 		t.Error("nothing holds the next night")
+	}
+	if m.measure(eve, pb.Action_ACTION_REINSTATE); m.holds(3, report.Blocked) != 1 {
+		t.Error("a repair has ended the hold")
 	}
 }
 
@@ -326,7 +338,7 @@ func TestADroppedLieIsHeldIfAColluderIsConvictedUnderALaterName(t *testing.T) {
 	}
 }
 
-func TestReinstatingEitherNameOfAConvictEndsTheHoldOfADroppedResult(t *testing.T) {
+func TestVouchingForEitherNameOfAConvictEndsTheHoldOfADroppedResult(t *testing.T) {
 	for name := range 2 {
 		m, eve, mal, prune := dropALie(t)
 		m.pass(25 * time.Hour)
@@ -340,7 +352,7 @@ func TestReinstatingEitherNameOfAConvictEndsTheHoldOfADroppedResult(t *testing.T
 			t.Fatal(Describe(m.job(2)))
 		}
 		m.Ledger = ledger.Load(m.Store)
-		if m.measure([]*ledger.Worker{mal, later}[name], pb.Action_ACTION_REINSTATE); m.job(2).Recall != pb.Recall_RECALL_UNSPECIFIED {
+		if m.vouch(eve, []*ledger.Worker{mal, later}[name]); m.job(2).Recall != pb.Recall_RECALL_UNSPECIFIED {
 			t.Error(name, Describe(m.job(2)))
 		}
 	}
@@ -378,8 +390,9 @@ func TestTheReportSaysWhatEndsTheHoldOfADroppedResult(t *testing.T) {
 	}
 }
 
-func TestKnownBugTheHoldsOfTwoConvictsHaveNoBound(t *testing.T) {
-	known.Failing(t, "operator3-11")
+func TestTheHoldsOfTwoConvictsHaveABound(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
 	const dropped = 9000 // over twice what a backlog recalls at once
 	m := newMill(t, 3)
 	eve, mal := m.join("eve", "e", truthful), m.join("mal", "m", truthful)
@@ -407,5 +420,22 @@ func TestKnownBugTheHoldsOfTwoConvictsHaveNoBound(t *testing.T) {
 	}
 	if held := m.holds(2, report.Blocked); held >= dropped {
 		t.Errorf("%d are held at once", held)
+	}
+	m.vouch(eve, mal)
+	for range 10 {
+		m.leaderRecallsMore()
+	}
+	if held := m.holds(2, report.Blocked) + m.holds(2, report.Open); held > 0 {
+		t.Errorf("%d are held though the operator has vouched", held)
+	}
+}
+
+// vouch is for the workers of batch 2, which must be held until then.
+func (m *mill) vouch(workers ...*ledger.Worker) {
+	if m.t.Helper(); m.holds(2, report.Blocked) == 0 {
+		m.t.Error("the hold has ended, and nobody has vouched")
+	}
+	for _, w := range workers {
+		m.measure(w, pb.Action_ACTION_VOUCH)
 	}
 }

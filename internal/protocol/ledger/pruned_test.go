@@ -115,3 +115,25 @@ func TestAnUpgradeReleasesTheSoftwareOfEachPrunedJobOnce(t *testing.T) {
 		t.Error("it stays for ever")
 	}
 }
+
+func TestAConvictionHasEachLegOfADroppedRunCheckedInTurn(t *testing.T) {
+	y := newYard(t)
+	y.StartBytes = 1 << 20
+	ada, bob := y.join("ada", "a", truthful), y.join("bob", "b", truthful)
+	y.jobs++
+	y.do(Stage("mon", &pb.BatchOptions{LegSteps: 10}, Spec(Lasting, 1, 30)))
+	for range 3 {
+		y.again(1, ada, bob)
+	}
+	y.dropAll(1)
+	y.Cast(y.Horizon(), liar)
+	y.finish(y.open(nil, Spec(Lasting, 2, 400)), ada, bob)
+	y.want(ada, "convicted")
+	cy := y.join("cy", "c", truthful)
+	for _, index := range []uint32{1, 2, 0} {
+		y.finish(y.Job(ledger.JobID{Batch: 1, Index: index}), cy)
+	}
+	if y.job(1).Recall != pb.Recall_RECALL_CONFIRMED {
+		t.Error(Describe(y.job(1)))
+	}
+}

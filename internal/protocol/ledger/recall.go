@@ -45,9 +45,8 @@ func (t *tx) recall(job *ledgerpb.Job) {
 		job.Yields = false
 		t.reopen(job)
 	}
-	// A job whose inputs are gone can never be cleared. So it is recalled only if nobody's word is left for it,
-	// or else one flipped bit would hold up a chain of nights for ever.
-	gone := game.Agreed(job) && !job.Alarm && !t.recallable(job) && t.fleet().RestsOnNobody(job) && !game.Overturned(job)
+	// A job whose inputs are gone can never be cleared, so its recall waits for the operator.
+	gone := game.Agreed(job) && !job.Alarm && !t.recallable(job) && t.fleet().NeedsVouching(job) && !game.Overturned(job)
 	// A job may inherit an alarm while it is audited. If its replay then differs, only this lets the audit end.
 	if (t.recallable(job) || gone || job.Audited && Recalled(job)) && !job.Doubted && !t.clearedAlready(job) {
 		job.Doubted, job.InputsGone = true, gone
@@ -127,9 +126,9 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 	}
 }
 
-// believedAgain reports whether the operator has taken back a suspension or a conviction on which a recall that cannot be run rests.
+// believedAgain reports whether the operator has answered the doubts on which a recall that cannot be run rests.
 func (l *Ledger) believedAgain(job *ledgerpb.Job) bool {
-	return job.InputsGone && !l.fleet().RestsOnNobody(job)
+	return job.InputsGone && !l.fleet().NeedsVouching(job)
 }
 
 func (l *Ledger) hasReason(job *ledgerpb.Job) bool {

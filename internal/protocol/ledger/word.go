@@ -54,6 +54,10 @@ func (t *tx) raise(w *Worker, horizon *uint64, to uint64) {
 
 // doubtRuns is for a worker that is found wrong. It reaches every run that the worker has been given, in jobs with no result too.
 func (t *tx) doubtRuns(w *Worker) {
+	if w.VouchedBefore != 0 {
+		w.VouchedBefore = 0
+		t.dirtyWorkers.add(w)
+	}
 	if t.raise(w, &w.SoundFrom, t.Horizon()); w.Trusted {
 		t.review(w.Id)
 	}
@@ -71,6 +75,11 @@ func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 		// The leader cannot tell whether it could run these, since nobody is tested on the program of a blocked recall.
 		for _, id := range ReadGivenUp(t.store) {
 			t.takeUpAgain(id)
+		}
+	}
+	if c.Action == pb.Action_ACTION_VOUCH && w.Faults == c.Faults {
+		for _, m := range append(w.OtherNamesEver(), w.Member) {
+			t.raise(t.Worker(m.Id), &m.VouchedBefore, t.Horizon())
 		}
 	}
 	if c.Action == pb.Action_ACTION_REINSTATE && w.Faults == c.Faults {

@@ -178,9 +178,16 @@ func (f Fleet) RestsOnColluders(job *game.Job) bool {
 	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool { return !f.mayHaveColluded(name) })
 }
 
-// RestsOnNobody is the narrower case in which each of those owners is accused or a volunteer, or each run has a machine that is convicted
+// NeedsVouching reports whether a result that cannot be run again must be held. One lie looks just like one flipped bit
+// then, so one machine that is found wrong is enough. Only the operator can say that its old results may stand.
+func (f Fleet) NeedsVouching(job *game.Job) bool {
+	takers := slices.DeleteFunc(game.TakersOfResult(job), func(a *game.Attempt) bool { return a.Id < f.Record(a.Worker).VouchedBefore })
+	return slices.ContainsFunc(takers, func(a *game.Attempt) bool { return a.Id < f.Record(a.Worker).SoundFrom }) || len(takers) > 0 && f.restsOnNobody(job)
+}
+
+// restsOnNobody reports whether each owner that vouched is accused or a volunteer, or each run has a machine that is convicted
 // or has an accused owner. The operator can end that at any time.
-func (f Fleet) RestsOnNobody(job *game.Job) bool {
+func (f Fleet) restsOnNobody(job *game.Job) bool {
 	soundOwner := func(name string) bool { return !roster.Accused(f.Owner(name)) && !f.volunteer(name) }
 	found := func(a *game.Attempt) bool {
 		return f.Member(a.Worker).ConvictedUnderAnyName() || roster.Accused(f.Owner(f.Member(a.Worker).Owner))

@@ -124,12 +124,16 @@ func (au *Auditor) checkRestsOn(store ledger.Reader, job *ledgerpb.Job) error {
 	return fmt.Errorf("a machine behind attempt %d is found out, and its output passes as sound, in %s", tainted.Id, Describe(job))
 }
 
-// passesAsSound lets off a result that a drop has made impossible to run again.
+// passesAsSound lets off a result that cannot be run again, once the operator has vouched for one of its machines.
 func passesAsSound(store ledger.Reader, job *ledgerpb.Job) bool {
 	if job.Alarm || job.Recall == pb.Recall_RECALL_OPEN || job.Recall == pb.Recall_RECALL_BLOCKED {
 		return false
 	}
+	vouched := func(a *ledgerpb.Attempt) bool { return a.Id < ledger.ReadWorker(store, a.Worker).VouchedBefore }
+	if !ledger.Checkable(store, job) && slices.ContainsFunc(job.Attempts, vouched) {
+		return false
+	}
 	b := ledger.ReadBatchByID(store, job.Batch)
 	waits, _ := ledger.ReadBacklog(store, b)
-	return ledger.Checkable(store, job) && !((waits || b.Accepted == 0) && ledger.InBacklog(store)(job))
+	return !((waits || b.Accepted == 0) && ledger.InBacklog(store)(job))
 }

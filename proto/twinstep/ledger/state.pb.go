@@ -1906,6 +1906,8 @@ type Worker struct {
 	BelievedFrom uint64 `protobuf:"varint,194,opt,name=believed_from,json=believedFrom,proto3" json:"believed_from,omitempty"`
 	// It has been found wrong since its attempts below this id, so all that rests on them is recalled.
 	SoundFrom uint64 `protobuf:"varint,800,opt,name=sound_from,json=soundFrom,proto3" json:"sound_from,omitempty"`
+	// The operator vouches for its attempts below this id, where no recall can check them.
+	VouchedBefore uint64 `protobuf:"varint,820,opt,name=vouched_before,json=vouchedBefore,proto3" json:"vouched_before,omitempty"`
 	// Its latest voucher when a wrong result of its own last had all of them recalled.
 	Searched *Voucher `protobuf:"bytes,250,opt,name=searched,proto3" json:"searched,omitempty"`
 	// Accepted jobs that it vouched for.
@@ -2099,6 +2101,13 @@ func (x *Worker) GetBelievedFrom() uint64 {
 func (x *Worker) GetSoundFrom() uint64 {
 	if x != nil {
 		return x.SoundFrom
+	}
+	return 0
+}
+
+func (x *Worker) GetVouchedBefore() uint64 {
+	if x != nil {
+		return x.VouchedBefore
 	}
 	return 0
 }
@@ -3028,7 +3037,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\ahurried\x18\x81\x05 \x01(\bR\ahurried\x12\x1d\n" +
 	"\twitnesses\x18\x88\x04 \x03(\x04R\twitnesses\x12\x19\n" +
 	"\aaccuses\x18\x89\x04 \x01(\x04R\aaccusesB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xcd\b\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xf5\b\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3053,7 +3062,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\rconfirms_from\x18\xc1\x01 \x01(\x04R\fconfirmsFrom\x12$\n" +
 	"\rbelieved_from\x18\xc2\x01 \x01(\x04R\fbelievedFrom\x12\x1e\n" +
 	"\n" +
-	"sound_from\x18\xa0\x06 \x01(\x04R\tsoundFrom\x125\n" +
+	"sound_from\x18\xa0\x06 \x01(\x04R\tsoundFrom\x12&\n" +
+	"\x0evouched_before\x18\xb4\x06 \x01(\x04R\rvouchedBefore\x125\n" +
 	"\bsearched\x18\xfa\x01 \x01(\v2\x18.twinstep.ledger.VoucherR\bsearched\x12\x18\n" +
 	"\avouched\x18\t \x01(\x04R\avouched\x12\x16\n" +
 	"\x06faults\x18\n" +

@@ -324,6 +324,8 @@ const (
 	Action_ACTION_REINSTATE Action = 3
 	Action_ACTION_TRUST     Action = 4
 	Action_ACTION_UNTRUST   Action = 5
+	// Lets those of its results stand that cannot be checked, because a drop has deleted their inputs. A later fault ends that.
+	Action_ACTION_VOUCH Action = 6
 )
 
 // Enum value maps for Action.
@@ -335,6 +337,7 @@ var (
 		3: "ACTION_REINSTATE",
 		4: "ACTION_TRUST",
 		5: "ACTION_UNTRUST",
+		6: "ACTION_VOUCH",
 	}
 	Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -343,6 +346,7 @@ var (
 		"ACTION_REINSTATE":   3,
 		"ACTION_TRUST":       4,
 		"ACTION_UNTRUST":     5,
+		"ACTION_VOUCH":       6,
 	}
 )
 
@@ -2738,14 +2742,15 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x10HOLD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eHOLD_CONVICTED\x10\x01\x12\x10\n" +
 	"\fHOLD_DRAINED\x10\x02\x12\x14\n" +
-	"\x10HOLD_QUARANTINED\x10\x03*\x85\x01\n" +
+	"\x10HOLD_QUARANTINED\x10\x03*\x97\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x15\n" +
 	"\x11ACTION_QUARANTINE\x10\x02\x12\x14\n" +
 	"\x10ACTION_REINSTATE\x10\x03\x12\x10\n" +
 	"\fACTION_TRUST\x10\x04\x12\x12\n" +
-	"\x0eACTION_UNTRUST\x10\x05*x\n" +
+	"\x0eACTION_UNTRUST\x10\x05\x12\x10\n" +
+	"\fACTION_VOUCH\x10\x06*x\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROLE_OPERATOR\x10\x01\x12\x12\n" +
