@@ -24,3 +24,8 @@ A drop marks each start as freed, so a recall computes it from the first leg. It
 ## Cost
 
 The recall of a dropped leg runs all the legs before it.
+
+## A first attempt that failed
+
+No rule had met a *latest* leg without its start. The script of days-3 stopped the node: a review of recalls had read the legs' records, and opening the latest, which has the lowest index, made the others stale.
+The latest leg would also have waited for ever for the start that a refuted leg had given it. `TestAConvictionHasEachLegOfADroppedRunCheckedInTurn` and `TestEveryRecallOfADroppedRunInLegsEndsAndLeavesNoStart` came of that.

@@ -166,6 +166,10 @@ func (t *tx) alarmLaterLegs(wrong *ledgerpb.Job, alarm *pb.Alarm) {
 			t.openRecall(leg) // which ends it
 		}
 	}
+	if latest := t.findJob(RunOf(wrong)); latest.StartFreed && recallPending(latest) { // no right run will give its start
+		latest.Doubted, latest.Audited = false, false
+		t.openRecall(latest)
+	}
 }
 
 // legDeadEnd is deadEnd for the reasons that only legs have.

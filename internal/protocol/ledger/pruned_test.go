@@ -1,6 +1,9 @@
 package ledger_test
 
 import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -135,5 +138,53 @@ func TestAConvictionHasEachLegOfADroppedRunCheckedInTurn(t *testing.T) {
 	}
 	if y.job(1).Recall != pb.Recall_RECALL_CONFIRMED {
 		t.Error(Describe(y.job(1)))
+	}
+}
+
+func TestEveryRecallOfADroppedRunInLegsEndsAndLeavesNoStart(t *testing.T) {
+	for seed := range uint64(30) {
+		r, y := rand.New(rand.NewPCG(seed, 0)), newYard(t)
+		y.StartBytes, y.jobs = 1<<20, 1
+		pair := []Player{truthful, {Kind: Lie, Step: 5 + 10*r.IntN(4)}}[seed%2]
+		workers := []*ledger.Worker{y.join("eve", "e", pair), y.join("mal", "m", pair), y.join(ledger.Referee, "pool", truthful)}
+		y.do(Stage("mon", &pb.BatchOptions{LegSteps: 10}, Spec(Lasting, 1, 40)))
+		for range 4 {
+			y.again(1, workers[:2]...)
+		}
+		y.dropAll(1)
+		run := func(index uint32, w *ledger.Worker) {
+			if job := y.Job(ledger.JobID{Batch: 1, Index: index}); job != nil {
+				y.finish(job, w)
+			}
+		}
+		for range 40 {
+			switch w := workers[r.IntN(len(workers))]; r.IntN(12) {
+			case 0:
+				y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{r.Uint32N(4)}})
+			case 1:
+				y.do(&ledgerpb.Stop{Batch: 1, Recalls: true})
+			case 2:
+				workers = append(workers, y.join(fmt.Sprint("owner", len(workers)), "w", truthful))
+			case 3:
+				y.measure(w, []pb.Action{pb.Action_ACTION_DRAIN, pb.Action_ACTION_REINSTATE}[r.IntN(2)])
+			case 4:
+				if job := y.open(nil, Spec(Lasting, 2, 400)); !w.Trusted && y.MayWork(w) {
+					y.Cast(y.Horizon(), liar)
+					y.finish(job, w, workers[2])
+				}
+			default:
+				run(r.Uint32N(4), w)
+			}
+		}
+		y.measure(workers[2], pb.Action_ACTION_REINSTATE)
+		y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0, 1, 2, 3}})
+		for index := range uint32(40) {
+			run(index%4, workers[2])
+		}
+		if len(maps.Collect(ledger.ReadPendingRecalls(y.Store, 1)))+len(slices.Collect(ledger.ReadBlobs(y.Store))) > 0 || y.job(1).Alarm != (seed%2 == 1) {
+			for _, leg := range ledger.ReadLegs(y.Store, y.job(1)) {
+				t.Error("seed", seed, Describe(leg), leg.StartFreed, leg.OutputWanted)
+			}
+		}
 	}
 }

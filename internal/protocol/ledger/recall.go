@@ -189,15 +189,15 @@ func (t *tx) cancelAudits(batch uint32) {
 // reviewRecalls follows a change in who may work, or in what is lost. It settles again
 // each recall that now lacks something else, which may block it or open it.
 func (t *tx) reviewRecalls() {
-	var stale []*ledgerpb.Job // the store cannot be written while it is scanned
+	var stale []JobID // the store cannot be written while it is scanned
 	for id, was := range ReadPendingRecalls(t.store, 0) {
 		job := t.findJob(id)
 		if lacks := t.recallLacks(job); was.Blocked != (lacks == Need{}) || was.Replay != lacks.Replay || was.AwaitsStart != t.awaitsStart(job) || t.believedAgain(job) {
-			stale = append(stale, job)
+			stale = append(stale, id)
 		}
 	}
-	for _, job := range stale {
-		t.openRecall(job)
+	for _, id := range stale {
+		t.openRecall(t.findJob(id)) // afresh, since the recall of one leg may have opened another
 	}
 }
 
