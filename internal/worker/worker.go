@@ -124,7 +124,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if len(cfg.Token.Nodes) == 0 {
 		return errors.New("the token names no coordinator")
 	}
-	unlock, err := lockDir(cfg)
+	unlock, err := claimDir(cfg)
 	if err != nil {
 		return err
 	}
