@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 )
 
 const standardInput = "the standard input"
@@ -61,12 +63,19 @@ func (r *Receipt) manifests(picks func(name, digest string) bool) iter.Seq2[Entr
 		// isFile has the names of all its files, and of the directories above them.
 		isFile map[string]bool
 		listed bool
+		// record is the digest of its record of a folder, if a job heeds that.
+		record string
 	}
 	cache := map[source]*known{}
 	read := func(s source) *known {
 		if cache[s] == nil {
 			files, listed := r.filesOf(s)
-			cache[s] = &known{files, map[string]bool{}, listed || s.as == ""}
+			cache[s] = &known{files, map[string]bool{}, listed || s.as == "", ""}
+			for name, digest := range r.Files[s.key].files() {
+				if _, isOneFile := files[s.as]; name == folder.RecordName && !isOneFile && (s.from != "." || s.as == ".") {
+					cache[s].record = digest
+				}
+			}
 			for _, name := range append(slices.Collect(maps.Keys(files)), s.as) {
 				for _, above := range withParents(name) {
 					_, cache[s].isFile[above] = files[above]
@@ -94,6 +103,12 @@ func (r *Receipt) manifests(picks func(name, digest string) bool) iter.Seq2[Entr
 					return taken || slices.ContainsFunc(withParents(name), func(above string) bool { return later.isFile[above] })
 				})
 				maps.Copy(files, later.picked)
+			}
+			// A record can hide a file, or put a link in its place. So it counts even if the job cannot read it.
+			for _, s := range sourcesOf(e) {
+				if digest := read(s).record; digest != "" && files != nil && files[folder.RecordName].digest != digest && picks(folder.RecordName+"-"+digest, digest) {
+					files[folder.RecordName+"-"+digest] = file{digest: digest}
+				}
 			}
 			if !yield(e, files) {
 				return

@@ -20,7 +20,7 @@ type sequel struct {
 	taken []string
 	// leftOut are the members that have no folder there.
 	leftOut []string
-	// last is the memo in dir. It is an empty one if no exec has saved that.
+	// last is the memo in dir. It is an empty one if no command has saved that.
 	last *memo
 	// paths are those of the files and directories that members inherit.
 	paths map[string]bool
@@ -53,7 +53,7 @@ func (e *execution) inherit() error {
 	case resolved(s.dir) == resolved(e.dir):
 		return cli.BadInput(errors.New("--after and --out name one folder: give each night its own"))
 	}
-	if s.last, s.paths = readMemo(s.dir), map[string]bool{}; s.last == nil {
+	if s.last, s.paths = readSaved(s.dir), map[string]bool{}; s.last == nil {
 		s.last = new(memo)
 	}
 	e.night.After, _ = filepath.Rel(resolved(e.dir), resolved(s.dir))

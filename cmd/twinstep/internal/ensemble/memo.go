@@ -383,13 +383,8 @@ func (m *memo) membersOf(batch string) (names []string) {
 // isIntact reports whether a member's folder still has the files that were saved there. The lab may have added others.
 func (e *execution) isIntact(name string) bool {
 	saved := e.memo.Folders[name]
-	for file, want := range saved.Files {
-		if got, err := digests.OfFile(filepath.Join(e.dir, name, file)); err != nil || got != want {
-			return false
-		}
-	}
 	info, err := os.Stat(filepath.Join(e.dir, name))
-	return err == nil && info.IsDir() && saved.Files != nil
+	return err == nil && info.IsDir() && saved.Files != nil && hasFiles(filepath.Join(e.dir, name), saved.Files)
 }
 
 // has reports whether a job's output has no alarm, and is in its folder.

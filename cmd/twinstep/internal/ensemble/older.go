@@ -35,7 +35,7 @@ func (e *execution) earlierOutput(member string, nights uint32) (dir string, sav
 		}
 		before := olderNight{dir: filepath.Join(next.dir, next.Night.After)}
 		if !slices.ContainsFunc(s.older, func(n olderNight) bool { return n.dir == before.dir }) {
-			before.memo = readMemo(before.dir)
+			before.memo = readSaved(before.dir)
 		}
 		s.older = append(s.older, before)
 	}
@@ -47,7 +47,7 @@ func (e *execution) earlierOutput(member string, nights uint32) (dir string, sav
 	return dir, saved
 }
 
-// An olderNight has no memo if no exec has saved it.
+// An olderNight has no memo if no command has saved it.
 type olderNight struct {
 	dir string
 	*memo

@@ -24,7 +24,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/spool"
 )
 
-// An origin says that an input is, unchanged, part of an output that an exec has saved. A job
+// An origin says that an input is, unchanged, part of an output that a command has saved. A job
 // gets that part from the cluster, which then passes on any alarm or recall.
 type origin struct {
 	batch, job string
@@ -58,7 +58,7 @@ func (e *execution) originOf(local string, files digests.Files) (o origin, ok bo
 	real := resolved(local)
 	for below, dir := real, filepath.Dir(real); dir != below; below, dir = dir, filepath.Dir(dir) {
 		if _, looked := e.memos[dir]; !looked {
-			e.memos[dir] = readMemo(dir)
+			e.memos[dir] = readSaved(dir)
 			e.mixed[dir] = e.memos[dir].isReplacing()
 		}
 		if e.memos[dir] == nil {

@@ -34,8 +34,8 @@ func (f *Folder) Start() (start Record, err error) {
 		if m.From == "." && m.Name != "." {
 			continue
 		}
-		own, err := m.start()
 		later := &Folder{store: f.store, mounts: f.mounts[:at]}
+		own, err := m.start(later)
 		for n := 0; n < len(own) && err == nil; n++ {
 			var e *entry
 			if e, _, err = later.input(own[n].Name); e == nil {
@@ -52,7 +52,7 @@ func (f *Folder) Start() (start Record, err error) {
 }
 
 // start returns nil unless the mount is of an output. A single file is an input like any other, and is not handed on.
-func (m mounted) start() (Record, error) {
+func (m mounted) start(later *Folder) (Record, error) {
 	if top, err := m.find(m.From); err != nil || top != nil && top.kind == file {
 		return nil, err
 	}
@@ -60,6 +60,9 @@ func (m mounted) start() (Record, error) {
 	isOutput := false
 	for _, name := range []string{"stdout", LinksName, RecordName} {
 		e, err := m.find(name)
+		if other, _, _ := later.input(name); name == LinksName && (other != nil || m.From != ".") { // no receipt would show it
+			continue
+		}
 		if e != nil && name == "stdout" {
 			isOutput = IsRank(e.time)
 		} else if e != nil || err != nil {

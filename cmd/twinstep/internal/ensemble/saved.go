@@ -1,0 +1,42 @@
+package ensemble
+
+import (
+	"path/filepath"
+
+	"github.com/twinstep/twinstep/internal/protocol/labs"
+	"github.com/twinstep/twinstep/internal/storage/digests"
+	"github.com/twinstep/twinstep/internal/storage/saved"
+)
+
+// readSaved is [readMemo] for a folder whose outputs are to be inputs. It adds those that other commands have saved there.
+func readSaved(dir string) *memo {
+	m := readMemo(dir)
+	outputs, _ := saved.Read(dir)
+	if m == nil && len(outputs) > 0 {
+		m = &memo{Batches: map[string]string{}, Folders: map[string]savedOutput{}}
+	}
+	for name, o := range outputs {
+		ours, isMember := m.Folders[name]
+		switch batch := labs.Short(o.Batch); {
+		case o.Files == nil && ours.Batch != batch: // it is awaited, as if by an exec that was interrupted
+			m.Batches[name], m.Folders[name] = batch, savedOutput{}
+		case o.Files == nil || isMember && (ours.Batch == batch || !hasFiles(filepath.Join(dir, name), o.Files)):
+		default:
+			m.Folders[name] = savedOutput{Cluster: o.Cluster, Batch: batch, Files: o.Files, Lab: new(labs.Of(o.Batch))}
+			if m.Batches[name] == ours.Batch {
+				m.Batches[name] = batch
+			}
+		}
+	}
+	return m
+}
+
+// hasFiles reports whether a folder has these files. It may have others too.
+func hasFiles(dir string, files digests.Files) bool {
+	for file, want := range files {
+		if got, err := digests.OfFile(filepath.Join(dir, file)); err != nil || got != want {
+			return false
+		}
+	}
+	return true
+}
