@@ -102,3 +102,20 @@ func TestWithARootTheCommandIsTheOneThatAShellWouldRun(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+func TestTheComparisonInAnImageChangesNoFileOfTheLabs(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	for _, out := range []string{"beside", "included --include " + data} {
+		d.start(exec + out + " --may-lose " + data + " -- wind " + data + "/wind1 w").status()
+		if d.start("cd "+data+"; grep calm wind1 || ! echo calm >wind1").status() != 0 {
+			t.Errorf("--out %s has emptied the lab's file", out)
+		}
+	}
+	d.has("included/job/stdout", "default\n")
+}
+
+func TestWhatIsHiddenBesideAnImageIsMissingInTheComparisonToo(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	d.sh(0, exec+"runs --hide "+data+"/wind1 -- wind "+data+"/wind1")
+	d.has("runs/job/stdout", "default\n")
+}

@@ -42,7 +42,7 @@ func (c *Check) unnamedBesideImage() (reason, hint string) {
 		return "", ""
 	}
 	return fmt.Sprintf("it reads these, which your machine has and the image lacks: %.2000s", strings.Join(unnamed, ", ")),
-		fmt.Sprintf("Give `%s` if workers may read that. With `--hide PATH` the command finds nothing at a path.", flagFor("--include", unnamed))
+		fmt.Sprintf("Give `%s` if workers may read that, and all that is below it. With `--hide PATH` the command finds nothing at a path.", flagFor("--include", unnamed))
 }
 
 // unpackImage makes --image the root, and returns those of its variables that may travel.

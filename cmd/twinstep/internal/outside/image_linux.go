@@ -23,7 +23,25 @@ func (j Job) view(own string) (v home.View) {
 		return j.Home.Entries[name] != nil && j.Home.Entries[name].Kind != home.Missing
 	}
 	v.Emptied = slices.DeleteFunc(slices.Clone(j.Root.Emptied), func(name string) bool { return !isMet(name) || v.IsAboveBound(name) })
-	v.Bound = append(v.Bound, slices.DeleteFunc(slices.Clone(j.Root.Beside), func(name string) bool { return !isMet(name) })...)
+	// A directory that holds something hidden is bound name by name.
+	holdsHidden := map[string]bool{}
+	for name := range j.Home.Entries {
+		if isMet(name) || !j.Root.IsUnnamed(name) {
+			continue
+		} else if _, err := os.Lstat(name); err == nil {
+			for dir := path.Dir(name); j.Root.IsUnnamed(dir); dir = path.Dir(dir) {
+				holdsHidden[dir] = true
+			}
+		}
+	}
+	for name := range j.Home.Entries {
+		switch dir := path.Dir(name); {
+		case holdsHidden[name]:
+			v.Shared = append(v.Shared, name)
+		case isMet(name) && j.Root.IsUnnamed(name) && (holdsHidden[dir] || !j.Root.IsUnnamed(dir)):
+			v.Bound = append(v.Bound, name)
+		}
+	}
 	return v
 }
 
@@ -39,13 +57,17 @@ func (run kept) enterImage() error {
 	}
 	var err error
 	for _, dir := range run.Root.Emptied {
-		err = cmp.Or(err, unix.Mount("none", run.View+dir, "tmpfs", unix.MS_RDONLY, ""))
+		err = cmp.Or(err, unix.Mount("none", run.View+dir, "tmpfs", 0, "mode=555"))
 	}
 	for name, text := range run.StandIns {
 		file := run.View + "." + path.Base(name)
 		err = cmp.Or(err, os.WriteFile(file, text, 0o644), unix.Mount(file, run.View+name, "", unix.MS_BIND, ""))
 	}
-	return cmp.Or(err, unix.Chroot(run.View), os.Chdir("/"))
+	// Landlock goes by the directories above a mount, even beyond a chroot. If the view stayed in /tmp, all of it would be writable.
+	if err = cmp.Or(err, unix.Mount(run.View, run.View, "", unix.MS_BIND|unix.MS_REC, ""), os.Chdir(run.View)); err != nil {
+		return err
+	}
+	return cmp.Or(unix.Mount(".", "/", "", unix.MS_MOVE, ""), unix.Chroot("."), os.Chdir("/"))
 }
 
 // merge makes a directory of the view that is on the way to a bound path. It has the rest of the image's, if that has one there.
@@ -57,7 +79,8 @@ func (run kept) merge(dir string, isInImage bool) error {
 			names = append(names, path.Join(dir, entry.Name()))
 		}
 	}
-	for _, bound := range run.Root.Bound {
+	ways := slices.Concat(run.Root.Bound, run.Root.Shared, run.Root.Emptied)
+	for _, bound := range ways {
 		for ; bound != "/"; bound = path.Dir(bound) {
 			if path.Dir(bound) == dir {
 				names = append(names, bound)
@@ -69,7 +92,7 @@ func (run kept) merge(dir string, isInImage bool) error {
 		switch info, missing := os.Lstat(run.Root.Dir + name); {
 		case slices.Contains(run.Root.Bound, name):
 			err = errors.Join(err, bind(run.View+name, name))
-		case run.Root.IsAboveBound(name):
+		case slices.ContainsFunc(ways, func(end string) bool { return home.Within(name, end) }):
 			err = errors.Join(err, run.merge(name, isInImage && missing == nil && info.IsDir()))
 		default:
 			err = errors.Join(err, bind(run.View+name, run.Root.Dir+name))

@@ -169,8 +169,9 @@ func (r *Recorder) UnnamedBesideImage(included []string) (unnamed []string) {
 		}
 	}
 	slices.Sort(named)
+	homes := Homes() // whose own names are guarded by [Recorder.UnnamedAtHome]
 	for name, e := range r.Entries {
-		if (e.Sent || len(e.Names) > 0) && r.IsUnnamed(name) && !isAtOrBelow(named, name) {
+		if (e.Sent || len(e.Names) > 0 && !slices.Contains(homes, name)) && r.IsUnnamed(name) && !isAtOrBelow(named, name) {
 			unnamed = append(unnamed, name)
 		}
 	}
