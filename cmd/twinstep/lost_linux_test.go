@@ -312,7 +312,7 @@ func TestALostMachinesHeirStartsAgainIfTheSharedCheckpointsAreForged(t *testing.
 	l, shared := newLoss(t, 1, false), t.TempDir()
 	first, startHeir := l.spotFleet("--shared", shared)
 	first.Kill()
-	files, err := filepath.Glob(filepath.Join(shared, "*", strings.Repeat("?", 64)))
+	files, err := filepath.Glob(filepath.Join(shared, "*", strings.Repeat("?", 64)+".*"))
 	l.must(err)
 	for _, path := range files {
 		data, err := os.ReadFile(path)
