@@ -67,7 +67,7 @@ type capturing struct {
 	typed []string
 	// triedArguments are those of all the trials.
 	triedArguments []string
-	// leftInScratch is what any of the trials has left in /tmp. Once one has, no job fails for that.
+	// leftInScratch is what any of the trials has left in /tmp.
 	leftInScratch []string
 	// TookInput says that our own standard input has been read.
 	TookInput bool

@@ -93,7 +93,7 @@ func (c *Check) lostWrites() (reason, hint string) {
 		e, dir := tree.Entries[name], tree.Entries[filepath.Dir(name)]
 		switch {
 		case isScratch && (c.Seen.Exited && !tree.LeavesScratch || e != nil && e.Kind == home.Directory): // it has cleared up, or the file is listed too
-		case dir != nil && dir.ReadOnly, isCache(name): // at home it fails too, or is made again
+		case dir != nil && dir.ReadOnly, home.IsCache(name): // at home it fails too, or is made again
 		default:
 			lost = append(lost, name)
 		}
@@ -116,11 +116,6 @@ func (c *Check) lostWrites() (reason, hint string) {
 	}
 	return fmt.Sprintf("it writes outside its folder, and that would be lost: %.2000s", strings.Join(lost, ", ")),
 		fmt.Sprintf("%s If those files are no results, give `%s`.", hint, flagFor("--may-lose", slices.Compact(slices.Sorted(slices.Values(dirs)))))
-}
-
-// isCache is true of the places among its own files in which installed software keeps what it can make again.
-func isCache(name string) bool {
-	return home.Package(name) != "" || strings.Contains(name+"/", "/__pycache__/")
 }
 
 // losablePlaces returns [home.Tree.Losable].

@@ -288,11 +288,11 @@ func (f *Folder) list(dir string, withRemoved bool) ([]string, error) {
 	return names, nil
 }
 
-// FirstWithData returns the first of the job's own files below these directories that is not empty, or "".
-func (f *Folder) FirstWithData(dirs ...string) (string, error) {
+// FirstWithData returns the first of the job's own files below these directories that is neither empty nor spared, or "".
+func (f *Folder) FirstWithData(spared func(name string) bool, dirs ...string) (string, error) {
 	entries, err := f.own.all()
 	for _, e := range entries {
-		if e.kind == file && e.contents.Size() > 0 && slices.ContainsFunc(dirs, func(dir string) bool { return strings.HasPrefix(e.name, dir+"/") }) {
+		if e.kind == file && e.contents.Size() > 0 && slices.ContainsFunc(dirs, func(dir string) bool { return strings.HasPrefix(e.name, dir+"/") }) && !spared(e.name) {
 			return e.name, nil
 		}
 	}

@@ -336,12 +336,19 @@ func (t *Tree) Refuse(name string) bool {
 // MayLose reports whether a path is in one of [Tree.Losable].
 func (t *Tree) MayLose(name string) bool { return isAtOrBelow(t.Losable, name) }
 
-// MayLeaveScratch is told that the program ends with data in a scratch directory, and reports whether the trial did so too.
-func (t *Tree) MayLeaveScratch() bool {
+// MayLeaveScratch is told that the program ends with data in a file of a scratch directory, and reports whether that is no result.
+// The programs of earlier releases have no [Tree.Losable], and allow every file or none.
+func (t *Tree) MayLeaveScratch(name string) bool {
 	if t.recorder != nil {
 		t.LeavesScratch = true
+		return true
 	}
-	return t.LeavesScratch
+	return t.MayLose(name) || t.LeavesScratch && (t.Losable == nil || IsCache(name))
+}
+
+// IsCache is true of the places in which installed software keeps what it can make again.
+func IsCache(name string) bool {
+	return Package(name) != "" || strings.Contains(name+"/", "/__pycache__/")
 }
 
 // List returns what a directory holds.

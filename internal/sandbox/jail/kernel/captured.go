@@ -365,7 +365,7 @@ func (fs *fileSystem) needTails() (err error) {
 }
 
 // mayChange returns nil for a path in the job's folder, and for a scratch file. A directory that the lab has in /tmp may be
-// meant for results, and what a job writes there is lost. So it may do that only if the trial did, and the lab has been warned.
+// meant for results, and what a job writes there is lost. So it may do that only where the lab has allowed that.
 func (fs *fileSystem) mayChange(abs string) error {
 	_, canHold := fs.folderName(abs)
 	dir := fs.Home.At(path.Dir(abs))
@@ -404,8 +404,8 @@ func (fs *fileSystem) checkScratch(status uint8) error {
 	if status != 0 || fs.Files == nil || fs.Home.Began == 0 {
 		return nil
 	}
-	name, err := fs.Files.FirstWithData(scratchDirectory, home.SharedMemory)
-	if name == "" || fs.Home.MayLeaveScratch() {
+	name, err := fs.Files.FirstWithData(fs.Home.MayLeaveScratch, scratchDirectory, home.SharedMemory)
+	if name == "" {
 		return err
 	}
 	return failure("it left %.100q behind, %s, and that file would be lost: have it write its outputs in its own folder, and remove its scratch files", name, home.UnaskedWords)

@@ -136,6 +136,18 @@ func TestAJobLeavesDataInScratchOnlyIfItsTrialDid(t *testing.T) {
 	}
 }
 
+func TestLeaveToLoseOnePathInScratchCoversNoOther(t *testing.T) {
+	for path, allowed := range map[string]bool{"/tmp/lock": true, "/tmp/locked": false, "/dev/shm/lock": false} {
+		k := capturedKernel(t, scratchTree)
+		json.Unmarshal([]byte(`{"leaves_scratch": true, "losable": ["/tmp/lock"]}`), k.fs.Home)
+		file, _ := call(k, "creat", at(k, path))
+		call(k, "write", file, pathAddr("a"), 1)
+		if _, err := call(k, "exit_group", 0); strings.Contains(err.Error(), home.UnaskedWords) == allowed {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+}
+
 func TestFlockKeepsAnotherThreadWaiting(t *testing.T) {
 	const exclude, doNotWait = 2, 4
 	k := withThreads(t, 2)
