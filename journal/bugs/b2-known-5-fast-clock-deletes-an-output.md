@@ -17,10 +17,12 @@ A clock that is behind did the same, since a negative age passed for young. 693f
 
 [The log orders deleting and naming](../clearing.md), with a bucket and without. An object that the ledger has given up is not reused. Each deletion has a line in the node's log.
 
+The same clock made a node take a backup's pin for ended, and delete what that backup still needed. A node must now also see the pin go without a renewal for 15 minutes.
+
 ## Test
 
 `TestNoOrderOfASweepAndAnEntryLosesANamedBlob` in `internal/coordinator/blobsync` lost the blob in 10 of its 16 cases before the fix. It replaces the test of the ten minutes for which the ledger's answer was believed.
-`TestAnOutputThatWasClearedOnItsWayIsAskedForAgainAtNoCostToItsWorker` has the ledger's side. The tester's script passes.
+`TestAnOutputThatWasClearedOnItsWayIsAskedForAgainAtNoCostToItsWorker` has the ledger's side. `TestANodeWhoseClockIsAheadRespectsABackupsPin` fails without the fix. The tester's script passes.
 
 ## Cost
 

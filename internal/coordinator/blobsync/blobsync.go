@@ -60,7 +60,8 @@ type Syncer struct {
 	suspects  sync.Map // the digests of blobs that may be lost, and since when
 	suspected notify.Notifier
 
-	tidying tidying
+	tidying  tidying
+	pinsSeen pinsSeen
 
 	settled    atomic.Bool
 	holdsLost  atomic.Bool

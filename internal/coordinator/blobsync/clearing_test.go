@@ -3,6 +3,7 @@ package blobsync
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -77,4 +78,21 @@ func TestNoOrderOfASweepAndAnEntryLosesANamedBlob(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANodeWhoseClockIsAheadRespectsABackupsPin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newSyncer(t, "a:1") // whose ledger is years behind its clock
+		table := d.ledger.(emptyLedger).table
+		for range 3 {
+			table.NowMs += pinLifetime.Milliseconds() / 2
+			if err := d.proposePin(t.Context(), pinName{2, 1}, pinLifetime); err != nil || !d.keeps(blob.Digest{}) {
+				t.Fatal("it would delete what the backup needs", err)
+			}
+			time.Sleep(pinLifetime / 2)
+		}
+		if time.Sleep(pinLifetime); d.keeps(blob.Digest{}) {
+			t.Error("a pin that nobody renews lasts for ever")
+		}
+	})
 }

@@ -70,7 +70,7 @@ func (d *Syncer) keeps(digest blob.Digest) (keep bool) {
 		return true
 	}
 	d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
-		if keep = ledger.ReadBlob(r, digest[:]) != nil; !keep && ledger.Pinned(r, time.Now().UnixMilli()) {
+		if keep = ledger.ReadBlob(r, digest[:]) != nil; !keep && d.pinned(r) {
 			keep = true
 			d.freed.Notify() // so that the blob is deleted soon after the backup ends
 		}

@@ -3,6 +3,8 @@ package blobsync
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/notify"
@@ -23,6 +25,25 @@ const (
 type pinName struct {
 	holder uint32
 	backup uint64
+}
+
+// pinsSeen is how the ledger's pins stood at the latest look, and since when.
+type pinsSeen struct {
+	sync.Mutex
+	endsMs []int64
+	since  time.Time
+}
+
+// pinned reports whether any pin lasts. The date of a pin's end is by the leader's clock, and
+// this node's may be ahead. So it must also have seen for itself that nobody renews the pin.
+func (d *Syncer) pinned(r ledger.Reader) bool {
+	seen := &d.pinsSeen
+	seen.Lock()
+	defer seen.Unlock()
+	if endsMs := ledger.ReadPinEnds(r); !slices.Equal(endsMs, seen.endsMs) {
+		seen.endsMs, seen.since = endsMs, time.Now()
+	}
+	return len(seen.endsMs) > 0 && time.Since(seen.since) < pinLifetime || ledger.Pinned(r, time.Now().UnixMilli())
 }
 
 // Pin keeps every node from deleting any blob, until unpin is called. If the caller has given

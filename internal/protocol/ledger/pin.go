@@ -28,12 +28,17 @@ const endedPinMs = 60 * 60 * 1000
 
 // Pinned reports whether a backup may still need blobs that the ledger no longer names.
 func Pinned(r Reader, nowMs int64) bool {
+	return slices.ContainsFunc(ReadPinEnds(r), func(endMs int64) bool { return nowMs < endMs })
+}
+
+// ReadPinEnds returns when each pin ends, unless its holder has ended it.
+func ReadPinEnds(r Reader) (endsMs []int64) {
 	for _, end := range r.Scan(pins.key(), pins.key().end()) {
-		if nowMs < pinEndMs(end) {
-			return true
+		if pinEndMs(end) != 0 {
+			endsMs = append(endsMs, pinEndMs(end))
 		}
 	}
-	return false
+	return endsMs
 }
 
 // ReadPins returns when each of a node's pins ends, by its backup.
