@@ -19,7 +19,6 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/rollback"
 	"github.com/twinstep/twinstep/internal/network/identity"
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/durable"
 )
@@ -46,7 +45,7 @@ and no token.
 
 --replace is a real restore. Stop every node first. Then start that node on DIR, and the
 others on empty directories. Whatever happened after the backup is forgotten. Tokens that
-were revoked since stay revoked. If no machine and no bucket can say which those are,
+were revoked since stay revoked. If there is no bucket, and most machines are new,
 all tokens end, and the one that this command prints is the operator's.
 
 --rehearse makes a separate cluster with a copy of the data, and writes its configuration
@@ -111,20 +110,13 @@ func (r restoration) unpack(ctx context.Context, o coordinator.RestoreOptions) (
 }
 
 func (r restoration) replace(ctx context.Context) error {
-	var ended []string
-	m, err := r.unpack(ctx, coordinator.RestoreOptions{Config: r.cfg, Amend: func(m client.Manifest, w ledger.Writer) (err error) {
-		ended, err = revokeAgain(w, m)
-		return err
-	}})
+	m, err := r.unpack(ctx, coordinator.RestoreOptions{Config: r.cfg, List: ownList})
 	if err != nil {
 		return err
 	}
-	if ended != nil {
-		r.Out.Line("Ended %s again, by your own list of revocations.", terminal.Count(len(ended), "token"))
-	}
 	r.Out.Line("Start one node on %s, and every other on an empty directory.", r.dataDir)
 	path := filepath.Join(r.dataDir, rollback.OperatorFile)
-	r.Out.Line("Tokens work as before, if a node's machine or the bucket has kept the list of revoked ones. Otherwise all end")
+	r.Out.Line("Tokens work as before, if most nodes' machines or the bucket have kept the list of revoked ones. Otherwise all end")
 	r.Out.Line("at that start. Then run `twinstep owner readmit` with the new operator's token, which will be in %s.", path)
 
 	operator := identity.Token{Nodes: m.Nodes, Secret: identity.NewSecret()}

@@ -236,7 +236,7 @@ func TestARevocationReachesABucketThatReplacesNothingAndAFailedWriteIsTold(t *te
 	s.awaitStatus("cannot copy its notes") // which it can store only once
 
 	bucket.refusesPuts.Store(true)
-	if output := s.twinstep("token", "revoke", "--owner", "west"); !strings.Contains(output, "the bucket has not taken the revocation") {
+	if output, err := s.try("token", "revoke", "--owner", "west", "--timeout", "3s"); err == nil || !strings.Contains(output, "the bucket has not taken the revocation") {
 		t.Errorf("it says only: %s", output)
 	}
 	bucket.refusesPuts.Store(false)

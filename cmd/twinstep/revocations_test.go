@@ -154,3 +154,52 @@ func TestACallThatWasHeldBackGetsNoAnswerAfterItsTokenHasExpired(t *testing.T) {
 		t.Errorf("it was answered with %s", answer.Status)
 	}
 }
+
+func TestARestoreOnTheOneMachineThatMissedARevocationEndsEveryToken(t *testing.T) {
+	s := newIdleSite(t, 3)
+	east := s.joinToken("east")
+	s.twinstep("backup", "backup.tar")
+	s.must(s.Coordinators[0].Restart()) // so that its notes reach the backup
+	s.healthy()
+	s.Coordinators[0].Kill()
+	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"))
+	s.onEveryNode((*local.Process).Wipe)
+	if lists, _ := filepath.Glob(filepath.Join(s.dir, "config", "*.revoked")); len(lists) != 2 {
+		t.Errorf("the revocation was confirmed with the lists %v", lists)
+	}
+	lost, _ := filepath.Glob(filepath.Join(s.dir, "config", "node-[23].*.*"))
+	for _, path := range lost {
+		s.must(os.Remove(path))
+	}
+	s.restore("backup.tar", false)
+	s.expectRefused(east, "owner readmit")
+}
+
+func TestARestoreAddsOnlyTheOperatorsOfTheLatestLedger(t *testing.T) {
+	s := newIdleSite(t, 1)
+	operator := func(name string) string {
+		token, err := s.Client.CreateToken(t.Context(), pb.Role_ROLE_OPERATOR, name, 0)
+		s.must(err)
+		return token
+	}
+	operator("student")
+	operator("colleague")
+	s.twinstep("token", "revoke", s.idOf("student"))
+	s.twinstep("backup", "backup.tar")
+	contractor := operator("contractor")
+	s.twinstep("token", "revoke", s.idOf("student")) // so that the user's list has the contractor
+	s.restore("backup.tar", false)
+	s.must(s.Client.RevokeToken(t.Context(), s.idOf("colleague")))
+	s.expectRefused(s.restore("backup.tar", false), "does not know")
+
+	s.twinstep("token", "revoke", s.idOf("colleague"))
+	s.restore("backup.tar", false)
+	s.expectRefused(contractor, "does not know")
+}
+
+func TestARealNodeRefusesTheRestoredBackupOfAnotherCluster(t *testing.T) {
+	s, other := newIdleSite(t, 1), startSite(t, 1)
+	other.twinstep("backup", filepath.Join(s.dir, "backup.tar"))
+	s.restore("backup.tar", false)
+	s.awaitStop(s.stranger(), "another cluster's backup")
+}

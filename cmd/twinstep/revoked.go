@@ -16,7 +16,6 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/coordinator/rollback"
 	"github.com/twinstep/twinstep/internal/network/identity"
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/durable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -24,7 +23,7 @@ import (
 // Whoever revokes a token keeps the records of all tokens in a file, in case the machines that are left have missed it. See [rollback.List].
 
 // readTokens returns the cluster's pin, and the records.
-func readTokens(path string) (pin string, tokens []*pb.Token, _ error) {
+func readTokens(path string) (pin string, tokens rollback.List, _ error) {
 	text, err := os.ReadFile(path)
 	if err == nil {
 		if pin, tokens, err = rollback.ParseList(text); err != nil {
@@ -44,7 +43,7 @@ func rememberRevoked(ctx context.Context, c *client.Client, id string) {
 // saveTokens adds what the cluster lists to the file. id is the token or the owner that was just revoked, which may be the caller's own.
 func saveTokens(ctx context.Context, c *client.Client, id string) error {
 	var denied error
-	listed := rollback.List{}
+	listed := map[string]*pb.Token{}
 	for t, err := range c.Tokens(ctx) {
 		if errors.Is(err, client.ErrDenied) {
 			denied = err
@@ -52,7 +51,7 @@ func saveTokens(ctx context.Context, c *client.Client, id string) error {
 		} else if err != nil {
 			return err
 		}
-		listed.Add(t)
+		listed[t.Id] = t
 	}
 	path := cli.StateFile(c.Pin(), rollback.ListSuffix)
 	if path == "" {
@@ -66,33 +65,32 @@ func saveTokens(ctx context.Context, c *client.Client, id string) error {
 	if _, err := lock.TryLockContext(ctx, 10*time.Millisecond); err != nil {
 		return err
 	}
-	_, tokens, err := readTokens(path)
+	_, kept, err := readTokens(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	byID := rollback.List{}
-	byID.Add(tokens...)
 	if denied != nil {
-		if byID[id].GetRole() != pb.Role_ROLE_OPERATOR {
+		if kept.Token(id).GetRole() != pb.Role_ROLE_OPERATOR {
 			return denied
 		}
-		byID[id].Revoked = true
+		kept.Token(id).Revoked = true
 	}
+	var tokens []*pb.Token
 	for _, t := range listed {
 		// A volunteer is listed as revoked for as long as its invitation is, but another invitation brings it back.
 		if !listed[t.Invitation].GetRevoked() || t.Id == id || t.Holder == id {
-			byID.Add(t)
+			tokens = append(tokens, t)
 		}
 	}
-	text, err := byID.Format(c.Pin())
+	text, err := kept.Then(rollback.NewList(rollback.EpochOf(c.Mark()), tokens...)).Format(c.Pin())
 	if err != nil {
 		return err
 	}
 	return errors.Join(durable.Replace(path, text, 0o600), durable.SyncDir(filepath.Dir(path)))
 }
 
-// revokeAgain ends the tokens that this user's own file shows as ended, and returns their ids.
-func revokeAgain(w ledger.Writer, m client.Manifest) ([]string, error) {
+// ownList returns the text of this user's list for a backup's cluster.
+func ownList(m client.Manifest) ([]byte, error) {
 	pin, err := identity.ParsePin(m.CA)
 	if err != nil {
 		return nil, err
@@ -108,8 +106,8 @@ func revokeAgain(w ledger.Writer, m client.Manifest) ([]string, error) {
 		case of != pin.String(): // its operators would be let in
 			return nil, cli.BadInput(fmt.Errorf("%s is of another cluster than the backup", path))
 		default:
-			list.Add(tokens...)
+			list = rollback.Join(list, tokens)
 		}
 	}
-	return list.Amend(w), nil
+	return list.Format(pin)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/blobsync"
 	"github.com/twinstep/twinstep/internal/network/identity"
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/backup"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
@@ -90,8 +89,8 @@ func TestARefusedRestoreLeavesNoNoteOfABucket(t *testing.T) {
 	must(r.Backup(r.ctx, path))
 	file := must(os.Open(path))
 	defer file.Close()
-	_, err := coordinator.Restore(r.ctx, dir, file, coordinator.RestoreOptions{Amend: func(backup.Manifest, ledger.Writer) error {
-		return errors.Join(blobsync.NoteBucket(filepath.Join(dir, "blobs")), errors.New("refused")) // as a restore into a bucket has done by now
+	_, err := coordinator.Restore(r.ctx, dir, file, coordinator.RestoreOptions{List: func(backup.Manifest) ([]byte, error) {
+		return nil, errors.Join(blobsync.NoteBucket(filepath.Join(dir, "blobs")), errors.New("refused")) // as a restore into a bucket has done by now
 	}})
 	if left := must(os.ReadDir(dir)); err == nil || len(left) > 0 {
 		t.Errorf("after %v, the next restore would find %v", err, left)

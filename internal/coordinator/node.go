@@ -70,6 +70,7 @@ type node struct {
 
 	outages outage.Tracker
 	readyAt ledger.Progress // set before the record is ready
+	noted   atomic.Uint64   // the index of the log that the list of revoked tokens covers
 
 	guard    *auth.Guard
 	judge    *rollback.Judge
@@ -157,7 +158,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	_, noLedger := os.Stat(filepath.Join(dataDir, ledgerDir))
 	n.monitor.CertificateEnds = time.Now().Add(identity.NodeLifetime)
 	replicaConfig.SeenOverrides, replicaConfig.Notebook, replicaConfig.Watch = n.judge.SeenOverrides(), n.notes, peerWatch{n.judge, n.record}
-	replicaConfig.Kept, replicaConfig.AmendRestored = n.revoked.Text(), n.revoked.Amend
+	replicaConfig.Kept, replicaConfig.KeptUpTo, replicaConfig.AmendRestored = n.revoked.Text(), n.noted.Load, n.revoked.Amend
 	n.record.replica, err = replica.Open(replicaConfig, (*stateMachine)(n))
 	if err != nil {
 		return err
@@ -250,7 +251,9 @@ func (n *node) begin(ctx context.Context) error {
 		return err
 	}
 	n.revoked.DropUnusedOperator()
-	_ = n.record.replica.Note(false) // if it fails, so does each answer
+	if n.revoked.Save() == nil { // if either fails, so does each answer
+		_ = n.record.replica.Note(false)
+	}
 	n.readyAt = n.progress()
 	return nil
 }

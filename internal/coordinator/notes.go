@@ -13,14 +13,13 @@ import (
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
 
 const (
 	noteGap = time.Second
-	// A revocation must not wait for a bucket that is down, so after this it is copied there in the background.
-	shelvePatience = 2 * time.Second
+	// After this, a call that waits for the bucket fails, and says why.
+	shelvePatience = 5 * time.Second
 	// Providers charge for each object that is stored, and for each listing.
 	bucketNoteGap  = 5 * time.Second
 	bucketWatchGap = 10 * time.Second
@@ -33,10 +32,41 @@ func (n *node) progress() (at ledger.Progress) {
 
 // note puts what this node has applied in its notes. wrote says that a caller is about to be told of a write.
 func (n *node) note(wrote bool) error {
-	if !n.record.Ready() {
-		return nil // it has shown nobody anything
+	// The list goes first, since a restore trusts it as far as the note reaches. It does not wait for the node's blobs, since revocations wait for it.
+	ready, status := n.record.Ready(), n.record.Status()
+	if !ready && status.State == replica.Recovering {
+		return nil
 	}
-	return errors.Join(n.record.replica.Note(wrote || n.progress() != n.readyAt), n.revoked.Save())
+	err := n.revoked.Save()
+	if err == nil && ready { // until then it has shown nobody anything
+		err = n.record.replica.Note(wrote || n.progress() != n.readyAt)
+	}
+	if err == nil {
+		n.noted.Store(status.Applied)
+	}
+	return err
+}
+
+// awaitMostNotes returns once a majority of the machines have noted all that this node has applied.
+func (n *node) awaitMostNotes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
+	defer cancel()
+	return n.record.replica.AwaitKept(ctx, n.record.Status().Applied)
+}
+
+// spreadList returns once every restore that keeps any token must find this node's revocations.
+func (n *node) spreadList(ctx context.Context) error {
+	if err := n.awaitMostNotes(ctx); err != nil {
+		return fmt.Errorf("most nodes have not noted the revocation: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, shelvePatience)
+	defer cancel()
+	// The list is for a restore, and the milestone for old images of the machines.
+	if err := errors.Join(n.revoked.Shelve(ctx), n.notes.ShelveMilestone(ctx, n.judge)); err != nil {
+		n.outages.Failed(outage.Shelving, err)
+		return fmt.Errorf("the bucket has not taken the revocation: %w", err)
+	}
+	return nil
 }
 
 // noteAnswers holds each answer back until the notes cover all that it shows.
@@ -51,14 +81,12 @@ func (n *node) noteAnswers() connect.HandlerOption {
 			if err := n.note(isWrite(procedure)); err != nil {
 				return nil, apierror.Unavailable("node %d: %w", n.cfg.Node, err)
 			}
-			if revocation, ok := response.Any().(*pb.RevokeTokensResponse); ok {
-				ctx, cancel := context.WithTimeout(ctx, shelvePatience)
-				defer cancel()
-				// The list is for a restore, and the milestone for old images of the machines.
-				if err := errors.Join(n.revoked.Shelve(ctx), n.notes.ShelveMilestone(ctx, n.judge)); err != nil {
-					revocation.Warning = fmt.Sprintf("the bucket has not taken the revocation, so a restore on new machines could undo it; "+
-						"make a backup now, or wait until `twinstep cluster status` shows no trouble with the bucket: %v", err)
-					n.outages.Failed(outage.Shelving, err)
+			switch procedure {
+			case api.OperatorServiceEndBackupProcedure:
+				_ = n.awaitMostNotes(ctx) // or else a restore straight after a crash ends every token
+			case api.OperatorServiceRevokeTokensProcedure:
+				if err := n.spreadList(ctx); err != nil {
+					return nil, apierror.Unavailable("the token no longer works, but a restore could undo that, so revoke it again: %w", err)
 				}
 			}
 			return response, nil
@@ -72,7 +100,7 @@ func isWrite(procedure string) bool {
 
 // keepNotes also notes what other nodes have confirmed, so that the notes of any one machine are enough.
 func (n *node) keepNotes(ctx context.Context) {
-	for failing := false; notify.Sleep(ctx, noteGap); {
+	for failing := false; n.revoked.AwaitChange(ctx, noteGap); {
 		err := n.note(false)
 		if err != nil && !failing {
 			n.log.Error("this node answers no call until it can write its notes", "error", err)
@@ -100,13 +128,18 @@ func (n *node) keepShelved(ctx context.Context) {
 // keepBucketNote has the leader copy its note to the bucket. No answer waits for that.
 func (n *node) keepBucketNote(ctx context.Context) {
 	n.whileLeadingWithBucket(ctx, bucketNoteGap, func() {
-		n.outages.Watch(ctx, outage.Shelving, 0, func() error { return n.notes.Shelve(ctx, n.judge, n.record.replica.NoteText) })
+		n.outages.Watch(ctx, outage.Shelving, 0, func() error {
+			if err := n.revoked.Shelve(ctx); err != nil { // a restore takes a bucket that has a note for one that has the lists
+				return err
+			}
+			return n.notes.Shelve(ctx, n.judge, n.record.replica.NoteText)
+		})
 	})
 }
 
 // watchBucket leaves it to the probe of the bucket to tell of an outage.
 func (n *node) watchBucket(ctx context.Context) {
-	n.whileLeadingWithBucket(ctx, bucketWatchGap, func() { n.notes.WatchOthers(ctx, n.judge) })
+	n.whileLeadingWithBucket(ctx, bucketWatchGap, func() { n.notes.Watch(ctx, n.judge) })
 }
 
 func (n *node) whileLeadingWithBucket(ctx context.Context, gap time.Duration, do func()) {

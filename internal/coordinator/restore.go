@@ -30,8 +30,8 @@ type RestoreOptions struct {
 	Config *config.Config
 	// Rehearsal says that Config has a CA of its own. No node of another CA will start on the directory.
 	Rehearsal bool
-	// Amend may change the ledger once the backup has been checked, and before any node can start on it.
-	Amend func(backup.Manifest, ledger.Writer) error
+	// List is the one that the user has kept, which the first start joins to the others.
+	List func(backup.Manifest) ([]byte, error)
 }
 
 // Restore turns a backup into the directory of one node, any one, of a cluster
@@ -55,7 +55,8 @@ func Restore(ctx context.Context, dataDir string, from io.Reader, o RestoreOptio
 		err = finishRestore(dataDir, manifest, o)
 	}
 	if err != nil {
-		left := errors.Join(os.RemoveAll(filepath.Join(dataDir, rollback.OriginFile)), os.RemoveAll(filepath.Join(dataDir, ledgerDir)), blobsync.RemoveAll(filepath.Join(dataDir, blobsDir)))
+		left := errors.Join(os.RemoveAll(filepath.Join(dataDir, rollback.OriginFile)), os.RemoveAll(filepath.Join(dataDir, rollback.UsersListFile)),
+			os.RemoveAll(filepath.Join(dataDir, ledgerDir)), blobsync.RemoveAll(filepath.Join(dataDir, blobsDir)))
 		if left != nil {
 			return manifest, errors.Join(err, left)
 		}
@@ -68,20 +69,30 @@ func finishRestore(dataDir string, m backup.Manifest, o RestoreOptions) error {
 	if err := replica.Convert(dir, m.Format, convertLedger); err != nil {
 		return err
 	}
+	// Under another CA, a node would take the directory for a rehearsal's, and list all of its tokens as revoked.
+	cluster := m.CA
 	if o.Rehearsal {
-		if err := replica.Reserve(dir, o.Config.CA.Pin().String()); err != nil {
-			return err
-		}
+		cluster = o.Config.CA.Pin().String()
 	} else if o.Config != nil && m.CA != o.Config.CA.Pin().String() {
 		return fmt.Errorf("%w: the backup is of another cluster than the configuration", config.ErrBad)
 	}
-	if o.Amend != nil {
-		var amended error
-		if err := replica.Amend(dir, func(w replica.Writer) { amended = o.Amend(m, w) }); err != nil || amended != nil {
-			return cmp.Or(amended, err)
+	if err := replica.Reserve(dir, cluster); err != nil {
+		return err
+	}
+	if o.List != nil {
+		text, err := o.List(m)
+		if err == nil {
+			err = durable.Create(filepath.Join(dataDir, rollback.UsersListFile), text, 0o600)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	source := m.Point()
+	// The earliest manifests do not count commands.
+	if err := replica.Amend(dir, func(w replica.Writer) { source.Commands = ledger.ReadProgress(w).Asked }); err != nil {
+		return err
+	}
 	source.Epoch = rollback.NextEpoch(m.Epoch)
 	if err := replica.SetSource(dir, source.Text()); err != nil {
 		return err

@@ -16,7 +16,7 @@ within 90 serving 1 2 3 4 5 && ts token create --role submitter --name anna >ann
 anna() { ocean "$1.jsonl" 2 $RANDOM; XDG_STATE_HOME=$scratch/anna TWINSTEP_TOKEN=$(cat anna.token) "${there[@]}" timeout 90 twinstep submit "$1.jsonl" --batch "$1" >/dev/null 2>&1; }
 anna first && ts backup night.tar >/dev/null || unsure "no backup"
 ip link set here down; stop 3; echo '10.9.0.1 node1 node2 node3 node4 node5' >hosts
-mkdir new; cp keys/{*.conf,node-3.*.note} new; ts restore night.tar --replace --data r3 >/dev/null || unsure "no restore"
+mkdir new; cp keys/{*.conf,node-?.*.note} new; ts restore night.tar --replace --data r3 >/dev/null || unsure "no restore"
 for n in 1 2 3 4 5; do twinstep coordinator --config new/node-$n.conf --data r$n >r$n.log 2>&1 & done
 within 90 serving 1 2 3 4 5 && write second || unsure "no restored cluster"
 back() { "${there[@]}" twinstep cluster status 2>/dev/null | grep -qE "^ *$1 +[^ ]+ +(leader|follower)"; }

@@ -14,7 +14,7 @@ anna() { XDG_STATE_HOME=$scratch/anna TWINSTEP_TOKEN=$(cat anna.token) "$@"; }
 anna write first && ts backup night.tar >/dev/null || unsure "no backup"
 ip link set here down; stop 3
 leads() { lost=$(there twinstep cluster status 2>/dev/null | awk '$3 == "leader" { print $1 }'); [ -n "$lost" ]; }; within 60 leads || unsure "no leader"
-moved=$((3 - lost)); mv keys old-keys; mkdir keys; cp old-keys/{*.conf,*.token,*.pem,node-3.*.note} keys
+moved=$((3 - lost)); mv keys old-keys; mkdir keys; cp old-keys/{*.conf,*.token,*.pem,node-?.*.note} keys
 at=(1 2 3); at[moved - 1]=4; ts cluster nodes keys "$(addresses "${at[@]}")" >/dev/null || unsure "no move"
 [ -z "${CONTROL:-}" ] || { at[lost - 1]=5; ts cluster nodes keys "$(addresses "${at[@]}")" >/dev/null; }
 export TWINSTEP_TOKEN=$(cat keys/admin.token); ts restore night.tar --replace --data r3 >/dev/null || unsure "no restore"

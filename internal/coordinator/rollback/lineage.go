@@ -40,13 +40,17 @@ const (
 func NextEpoch(known int64) int64 { return max(time.Now().UnixMilli(), known+1) }
 
 func (j *Judge) readLineage() error {
-	sources, err := j.ledger.Sources()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.lineage.restores = backup.ParsePoints(sources)
-	for i, p := range j.lineage.restores {
-		if j.lineage.epoch = max(j.lineage.epoch, p.Epoch); i == 0 {
-			j.lineage.restoredAt = ledger.Progress{Asked: p.Commands, Statements: p.Statements}
+	return j.lineage.readRestores(j.ledger)
+}
+
+func (l *lineage) readRestores(of Ledger) error {
+	sources, err := of.Sources()
+	l.restores = backup.ParsePoints(sources)
+	for i, p := range l.restores {
+		if l.epoch = max(l.epoch, p.Epoch); i == 0 {
+			l.restoredAt = ledger.Progress{Asked: p.Commands, Statements: p.Statements}
 		}
 	}
 	return err

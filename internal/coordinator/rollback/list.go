@@ -5,62 +5,93 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/roster"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // ListSuffix ends the name of a list's file.
 const ListSuffix = ".revoked"
 
-// A List lets a revocation outlive the ledger that it was made in. It has, by id, the record of each token that gives it the earliest end.
-// Records hold no secret. Each node keeps a list off its disk and in the bucket, and so does whoever runs `token revoke`.
-type List map[string]*pb.Token
+// A List lets a revocation outlive the ledger that it was made in. It has the tokens that have ended in any ledger, and the
+// operators of the latest. Records hold no secret. Each node keeps a list off its disk and in the bucket, and so does whoever
+// runs `token revoke`. The zero list is empty.
+type List struct {
+	tokens map[string]*pb.Token // by id
+	// rank is one more than the epoch of the operators' ledger. Earlier releases mixed those of all ledgers, so theirs have none.
+	rank int64
+}
 
-// Add keeps of two records the one that ends sooner.
-func (l List) Add(tokens ...*pb.Token) {
+// NewList takes the records of a ledger of some epoch.
+func NewList(epoch int64, tokens ...*pb.Token) List {
+	l := List{map[string]*pb.Token{}, epoch + 1}
 	for _, t := range tokens {
-		old := l[t.Id]
-		if old == nil || !old.Revoked && (t.Revoked || t.ExpiresMs != 0 && (old.ExpiresMs == 0 || t.ExpiresMs < old.ExpiresMs)) {
-			l[t.Id] = t
+		l.tokens[t.Id] = t
+	}
+	return l
+}
+
+// Join gives the same list in whatever order, and however often, lists are joined.
+func Join(lists ...List) List {
+	all := List{tokens: map[string]*pb.Token{}}
+	for _, l := range lists {
+		all.rank = max(all.rank, l.rank)
+	}
+	for _, l := range lists {
+		for id, t := range l.tokens {
+			forgotten := t.Role == pb.Role_ROLE_OPERATOR && !t.Revoked && (l.rank == 0 || l.rank < all.rank)
+			if old := all.tokens[id]; !forgotten && (old == nil || endsSooner(t, old)) {
+				all.tokens[id] = t
+			}
 		}
 	}
+	return all
 }
 
-// Sorted is in the order of the ids.
-func (l List) Sorted() []*pb.Token {
-	return slices.SortedFunc(maps.Values(l), func(a, b *pb.Token) int { return cmp.Compare(a.Id, b.Id) })
+// Then joins a list to one that is known to be later, even if its epoch is lower, as when a restore has been taken back.
+func (l List) Then(later List) List {
+	if l.rank > later.rank {
+		l.rank = 0
+	}
+	return Join(l, later)
 }
 
-// Format returns a list's file: the cluster's pin on the first line, and then the records.
+func endsSooner(t, old *pb.Token) bool {
+	return !old.Revoked && (t.Revoked || t.ExpiresMs != 0 && (old.ExpiresMs == 0 || t.ExpiresMs < old.ExpiresMs))
+}
+
+// Token returns the record that has an id, or nil.
+func (l List) Token(id string) *pb.Token { return l.tokens[id] }
+
+func (l List) sorted() []*pb.Token {
+	return slices.SortedFunc(maps.Values(l.tokens), func(a, b *pb.Token) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+func (l List) endsAny() bool {
+	for _, t := range l.tokens {
+		if t.Revoked || t.Role == pb.Role_ROLE_INVITATION && t.ExpiresMs != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Format returns a list's file: the cluster's pin on the first line, and then the records. The
+// rank is in the place of the next page, where a release that the operator goes back to ignores it.
 func (l List) Format(cluster identity.Pin) ([]byte, error) {
-	text, err := protojson.Marshal(&pb.ListTokensResponse{Tokens: l.Sorted()})
+	text, err := protojson.Marshal(&pb.ListTokensResponse{Tokens: l.sorted(), NextPage: strconv.AppendInt(nil, l.rank, 10)})
 	return fmt.Appendf(nil, "%s\n%s\n", cluster, text), err
 }
 
 // ParseList undoes [List.Format].
-func ParseList(text []byte) (pin string, _ []*pb.Token, _ error) {
+func ParseList(text []byte) (pin string, _ List, _ error) {
 	var kept pb.ListTokensResponse
 	pin, records, _ := strings.Cut(string(text), "\n")
 	err := protojson.Unmarshal([]byte(records), &kept)
-	return strings.TrimSpace(pin), kept.Tokens, err
-}
-
-// Amend ends the listed tokens in a restored ledger that is not running yet, and returns the ids of those that were valid.
-func (l List) Amend(w ledger.Writer) (ids []string) {
-	commands := ledger.Load(w).ToRevokeAgain(l.Sorted())
-	apply(w, commands...)
-	after := ledger.Load(w)
-	for _, c := range commands {
-		if t := after.TokenByID(c.GetRevokeTokens().GetId()); t != nil && (t.Revoked || roster.Expired(t, time.Now().UnixMilli())) {
-			ids = append(ids, t.Id)
-		}
-	}
-	return ids
+	rank, _ := strconv.ParseInt(string(kept.NextPage), 10, 64) // earlier releases wrote none
+	return strings.TrimSpace(pin), NewList(rank-1, kept.Tokens...), err
 }

@@ -80,13 +80,22 @@ func (j *Judge) sign() (signed string, wrote bool) {
 
 // open fails for whatever no node of this cluster has signed.
 func (j *Judge) open(signed string) (m milestone, ok bool) {
+	m, text, tag := split(signed)
+	return m, hmac.Equal(tag, mac(j.key, text)) && m.History != ""
+}
+
+// EpochOf is for the holder of a milestone, who cannot check it.
+func EpochOf(signed string) int64 {
+	m, _, _ := split(signed)
+	return m.Epoch
+}
+
+func split(signed string) (m milestone, text, tag []byte) {
 	data, err := base64.RawURLEncoding.DecodeString(signed[strings.LastIndex(signed, ".")+1:])
-	if err != nil || len(data) < sha256.Size {
-		return m, false
+	if err != nil || len(data) < sha256.Size || json.Unmarshal(data[sha256.Size:], &m) != nil {
+		return milestone{}, nil, nil
 	}
-	text := data[sha256.Size:]
-	ok = hmac.Equal(data[:sha256.Size], mac(j.key, text)) && json.Unmarshal(text, &m) == nil && m.History != ""
-	return m, ok
+	return m, data[sha256.Size:], data[:sha256.Size]
 }
 
 func mac(key []byte, parts ...[]byte) []byte {

@@ -61,8 +61,8 @@ func OpenNotebook(ctx context.Context, cfg *config.Config, dataDir string, log *
 	}
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
-	texts, err := b.shelf.all(ctx, everyName)
-	if b.shelved, b.checked = values(texts), err == nil; err != nil {
+	texts, err := b.shelf.all(ctx)
+	if b.shelved, b.checked = signedOnes(texts), err == nil; err != nil {
 		log.Warn("cannot read the bucket's note of what is confirmed, so this start goes by the machines' own", "error", err)
 	}
 	return b, nil
@@ -88,7 +88,7 @@ func (b *Notebook) Shelved(except string) (milestones []string) {
 // Shelve copies the replica's note to the bucket, which the cluster must have. Only one goroutine may call it.
 func (b *Notebook) Shelve(ctx context.Context, j *Judge, note func() []byte) error {
 	if !b.checked { // the note that this one replaces may be the last proof of a loss
-		if err := b.check(ctx, j, everyName); err != nil {
+		if err := b.Watch(ctx, j); err != nil {
 			return err
 		}
 		b.checked = true
@@ -114,20 +114,13 @@ func (b *Notebook) ShelveMilestone(ctx context.Context, j *Judge) error {
 	})
 }
 
-// WatchOthers judges the bucket's notes of other histories. A majority that was out of reach during a restore may learn of it nowhere else.
-func (b *Notebook) WatchOthers(ctx context.Context, j *Judge) error {
-	return b.check(ctx, j, func(name string) bool { return historyOf(name) != j.ledger.History() })
-}
-
-func (b *Notebook) check(ctx context.Context, j *Judge, wanted func(name string) bool) error {
-	texts, err := b.shelf.all(ctx, wanted)
-	if err != nil { // if the bucket is up, and a note still cannot be read, that must not keep a new one out for ever
-		if _, err := b.shelf.all(ctx, func(string) bool { return false }); err != nil {
-			return err
-		}
-		texts, _ = b.shelf.all(ctx, wanted)
+// Watch judges the bucket's notes. A majority that was out of reach during a restore may learn of it nowhere else.
+func (b *Notebook) Watch(ctx context.Context, j *Judge) error {
+	texts, err := b.shelf.all(ctx)
+	if err != nil {
+		return err
 	}
-	for _, n := range parseBucketNotes(values(texts)) {
+	for _, n := range parseBucketNotes(signedOnes(texts)) {
 		if err := j.Check(ctx, n.Proofs.Latest); err != nil {
 			return err
 		}

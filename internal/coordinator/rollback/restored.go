@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,8 +28,10 @@ const (
 	// OriginFile has the history of the backup. Earlier releases wrote only that. The second line has the pin of its CA,
 	// and the third says whether that history was a restored one in which nothing had happened yet.
 	OriginFile = "restored-from"
-	// OperatorFile has the token that becomes an operator's if the first start has to end another operator's. Otherwise it is deleted.
+	// OperatorFile has the token that becomes an operator's if the first start has to end every other that lasts. Otherwise it is deleted.
 	OperatorFile = "operator.token"
+	// UsersListFile has the [List] of the user who made the restore.
+	UsersListFile = "user" + ListSuffix
 )
 
 // Origin returns the text of an [OriginFile].
@@ -38,13 +40,12 @@ func Origin(m backup.Manifest) []byte {
 	return fmt.Appendf(nil, "%s\n%s\n%t", m.History, m.CA, unused)
 }
 
-// Amend is how a restored ledger learns which histories it replaces, and which tokens were revoked after its backup.
-//
-// A list covers that time only if its machine's notes reach the backup, or it is the bucket's. If there is no such list, any
-// token may have been revoked, so all end. They also end under another CA, as in a rehearsal, whose configuration has an operator.
+// Amend is how a restored ledger learns which histories it replaces, and which tokens survive (survive.go).
+// All end under another CA, as in a rehearsal, whose configuration has an operator.
 func (k *Revocations) Amend(ctx context.Context, backupIndex uint64, memories []replica.Memory) (a replica.Amendment, _ error) {
-	text, err := os.ReadFile(filepath.Join(k.dir, OriginFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	text, err := k.readIfThere(OriginFile)
+	usersList, listErr := k.readIfThere(UsersListFile)
+	if err := errors.Join(err, listErr); err != nil {
 		return a, err
 	}
 	origin, rest, _ := strings.Cut(string(text), "\n")
@@ -52,71 +53,78 @@ func (k *Revocations) Amend(ctx context.Context, backupIndex uint64, memories []
 	if unused == "true" { // the notes name such a history, but have no index of it
 		backupIndex = 0
 	}
-	shelved, err := k.recallBucket(ctx)
+	list, histories, whole, err := k.recallBucket(ctx)
 	if err != nil {
 		return a, err
 	}
-	list, survives := List{}, false
-	for _, m := range append(memories, shelved...) {
-		sound := k.addText(list, m.Kept)
-		for history, index := range m.Reached {
-			survives = survives || sound && index >= backupIndex && (history == origin || origin == "")
-			a.Replaces = append(a.Replaces, history)
+	a.Replaces = slices.Clone(histories)
+	k.addText(&list, usersList)
+	var sound []replica.Memory
+	for _, m := range memories {
+		if k.addText(&list, m.Kept) {
+			sound = append(sound, m)
 		}
+		a.Replaces = slices.AppendSeq(a.Replaces, maps.Keys(m.Reached))
 	}
-	if pin != "" && pin != k.cfg.CA.Pin().String() {
-		a.Change = func(w replica.Writer) {
-			list.Amend(w)
-			apply(w, endTokens(k.cfg.Admin().SecretDigest))
-		}
-		return a, nil
+	complete := whole && slices.Contains(histories, origin) || areMajority(sound, origin, backupIndex)
+
+	operator, rehearsal := k.cfg.Admin(), pin != "" && pin != k.cfg.CA.Pin().String()
+	if !rehearsal {
+		operator, err = k.newOperator()
 	}
-	operator, err := k.newOperator()
 	a.Change = func(w replica.Writer) {
-		ids := list.Amend(w)
-		if ids != nil {
+		view := func(f func(*ledger.Ledger, ledger.Reader)) { f(ledger.Load(w), w) }
+		write := func(commands ...*ledgerpb.Command) error { apply(w, commands...); return nil }
+		if ids, _ := k.endAgain(list, view, write, func() (*pb.Token, error) { return operator, nil }); ids != nil {
 			k.log.Warn("ended again the tokens that were revoked after the backup", "ids", ids)
 		}
-		l := ledger.Load(w)
-		if !survives {
+		if rehearsal {
+			apply(w, endTokens(operator.SecretDigest))
+		} else if !complete {
 			// The first operator token is valid without a record, so it needs one to be revoked.
 			apply(w, addToken(operator), addToken(k.cfg.Admin()), endTokens(operator.SecretDigest))
-			k.log.Warn("no list of revoked tokens has survived, so every token has ended; run `twinstep owner readmit` with the new operator's",
-				"token_file", filepath.Join(k.dir, OperatorFile))
-		} else if slices.ContainsFunc(ids, func(id string) bool { return l.TokenByID(id).Role == pb.Role_ROLE_OPERATOR }) {
-			apply(w, addToken(operator))
+			k.log.Warn("too few lists of revoked tokens have survived, so every token has ended; run `twinstep owner readmit` with the new operator's",
+				"token_file", k.operatorPath())
 		}
 	}
 	return a, err
 }
 
-// recallBucket returns a memory for each note and each list there. It waits for the bucket, unless the operator has given data up.
-func (k *Revocations) recallBucket(ctx context.Context) (memories []replica.Memory, _ error) {
+func (k *Revocations) readIfThere(name string) ([]byte, error) {
+	text, err := os.ReadFile(filepath.Join(k.dir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return text, err
+}
+
+// recallBucket joins the lists there, and says whether it could read all. It also returns the histories that have
+// stored anything. It waits for the bucket, unless the operator has given data up.
+func (k *Revocations) recallBucket(ctx context.Context) (list List, histories []string, whole bool, _ error) {
 	for warned := false; k.shelf != nil; warned = true {
-		notes, notesErr := k.notes.shelf.all(ctx, everyName)
-		lists, err := k.shelf.all(ctx, everyName)
-		if err == nil && (notesErr == nil || warned) || len(k.cfg.Lost) > 0 {
-			for name, text := range lists {
-				notes[name] = nil
-				memories = append(memories, replica.Memory{Kept: text})
+		notes, notesErr := k.notes.shelf.names(ctx)
+		lists, err := k.shelf.all(ctx)
+		if err = errors.Join(err, notesErr); err == nil || len(k.cfg.Lost) > 0 {
+			whole = err == nil
+			for _, text := range lists {
+				whole = text != nil && k.addText(&list, text) && whole
 			}
-			if err != nil { // the list that matters may be among those that were not read
-				break
-			}
-			for name := range notes {
-				memories = append(memories, replica.Memory{Reached: map[string]uint64{historyOf(name): math.MaxUint64}})
+			for _, name := range slices.AppendSeq(notes, maps.Keys(lists)) {
+				histories = append(histories, historyOf(name))
 			}
 			break
 		}
 		if !warned {
-			k.log.Warn("waiting for the bucket, which may list tokens that were revoked after the backup; --lost goes on without it", "error", errors.Join(err, notesErr))
+			k.log.Warn("waiting for the bucket, which may list tokens that were revoked after the backup; --lost goes on without it", "error", err)
 		}
 		if !notify.Sleep(ctx, retryGap) {
-			return nil, context.Cause(ctx)
+			return list, nil, false, context.Cause(ctx)
 		}
 	}
-	return memories, nil
+	return list, histories, whole, nil
 }
+
+func (k *Revocations) operatorPath() string { return filepath.Join(k.dir, OperatorFile) }
 
 // newOperator returns the record of the token in the [OperatorFile], and gives that token the addresses that the cluster has now.
 func (k *Revocations) newOperator() (*pb.Token, error) {
@@ -127,11 +135,11 @@ func (k *Revocations) newOperator() (*pb.Token, error) {
 	token.Pin, token.Nodes = k.cfg.CA.Pin(), k.cfg.Nodes
 	digest := token.Secret.Digest()
 	return &pb.Token{SecretDigest: digest[:], Role: pb.Role_ROLE_OPERATOR, Holder: "restore"},
-		errors.Join(durable.Replace(filepath.Join(k.dir, OperatorFile), []byte(token.String()+"\n"), 0o600), durable.SyncDir(k.dir))
+		errors.Join(durable.Replace(k.operatorPath(), []byte(token.String()+"\n"), 0o600), durable.SyncDir(k.dir))
 }
 
 func (k *Revocations) readOperator() (identity.Token, error) {
-	text, _ := os.ReadFile(filepath.Join(k.dir, OperatorFile)) // no text is no token
+	text, _ := os.ReadFile(k.operatorPath()) // no text is no token
 	return identity.ParseToken(string(text))
 }
 
@@ -141,7 +149,7 @@ func (k *Revocations) DropUnusedOperator() {
 	digest := token.Secret.Digest()
 	k.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		if err == nil && l.Token(digest[:]) == nil {
-			_ = os.Remove(filepath.Join(k.dir, OperatorFile)) // it opens nothing
+			_ = os.Remove(k.operatorPath()) // it opens nothing
 		}
 	})
 }

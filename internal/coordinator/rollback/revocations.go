@@ -6,12 +6,13 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
-	"maps"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -33,26 +34,29 @@ type Revocations struct {
 	log    *slog.Logger
 
 	changes atomic.Uint64 // counts what may have changed the ledger's tokens
+	changed notify.Notifier
+	atStart List
 
-	mu    sync.Mutex
-	list  List
-	text  []byte // the list as it is on the disk
-	saved uint64 // the changes that it covers
+	mu      sync.Mutex
+	lineage lineage
+	list    List
+	text    []byte // the list as it is on the disk
+	saved   uint64 // the changes that it covers
 }
 
 // OpenRevocations joins the node's lists from all its folders. A damaged one is begun again from the ledger.
 func OpenRevocations(cfg *config.Config, dataDir string, notes *Notebook, l Ledger, log *slog.Logger) (k *Revocations, err error) {
-	k = &Revocations{cfg: cfg, dir: dataDir, ledger: l, notes: notes, log: log, list: List{}}
+	k = &Revocations{cfg: cfg, dir: dataDir, ledger: l, notes: notes, log: log, changed: notify.New()}
 	texts, err := notes.ReadFiles(ListSuffix)
 	if err != nil {
 		return nil, err
 	}
 	for _, text := range texts {
-		if !k.addText(k.list, text) {
+		if !k.addText(&k.list, text) {
 			k.text = text // so that a restore does not take this machine for one that saw no revocation
 		}
 	}
-	if len(k.list) > 0 {
+	if k.atStart = k.list; len(k.list.tokens) > 0 {
 		if k.text, err = k.list.Format(cfg.CA.Pin()); err != nil {
 			return nil, err
 		}
@@ -65,10 +69,10 @@ func OpenRevocations(cfg *config.Config, dataDir string, notes *Notebook, l Ledg
 	return k, err
 }
 
-func (k *Revocations) addText(to List, text []byte) (sound bool) {
-	pin, tokens, err := ParseList(text)
+func (k *Revocations) addText(to *List, text []byte) (sound bool) {
+	pin, list, err := ParseList(text)
 	if sound = len(text) == 0 || err == nil && pin == k.cfg.CA.Pin().String(); sound {
-		to.Add(tokens...)
+		*to = Join(*to, list)
 	} else {
 		k.log.Error("a list of revoked tokens is damaged, and is left out", "error", err)
 	}
@@ -83,11 +87,19 @@ func (k *Revocations) Text() []byte {
 }
 
 // Changed says that the ledger has been loaded, or that its tokens may have changed.
-func (k *Revocations) Changed() { k.changes.Add(1) }
+func (k *Revocations) Changed() {
+	k.changes.Add(1)
+	k.changed.Notify()
+}
 
-// ChangesTokens reports whether a command may change what a list holds.
+// AwaitChange is for the one loop that saves the list. It waits for at most d, and reports whether ctx is still live.
+func (k *Revocations) AwaitChange(ctx context.Context, d time.Duration) bool {
+	return k.changed.Wait(ctx, d)
+}
+
+// ChangesTokens reports whether a command may change what a list holds. A pin may be a new epoch, or a backup that the notes must reach.
 func ChangesTokens(c *ledgerpb.Command) bool {
-	return c.GetRevokeTokens() != nil || isListed(c.GetAddToken())
+	return c.GetRevokeTokens() != nil || isListed(c.GetAddToken()) || c.GetPin() != nil
 }
 
 // isListed takes in invitations, which can be closed, and operators, who may have to replace a revoked one.
@@ -99,41 +111,41 @@ func isListed(t *pb.Token) bool {
 func (k *Revocations) Save() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	changes := k.changes.Load()
-	if changes == k.saved {
-		return nil
+	if changes := k.changes.Load(); changes != k.saved {
+		if err := k.save(); err != nil {
+			return fmt.Errorf("cannot note the revoked tokens: %w", err)
+		}
+		k.saved = changes
 	}
-	// What has ended stays listed. An operator who is valid only in another ledger does not.
-	list := maps.Clone(k.list)
-	maps.DeleteFunc(list, func(_ string, t *pb.Token) bool { return t.Role == pb.Role_ROLE_OPERATOR && !t.Revoked })
+	return nil
+}
+
+func (k *Revocations) save() error {
+	if err := k.lineage.readRestores(k.ledger); err != nil {
+		return err
+	}
+	var tokens []*pb.Token
 	k.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+		k.lineage.readChoices(r)
 		for _, t := range ledger.ReadTokens(r, nil) {
 			if isListed(t) {
-				list.Add(t)
+				tokens = append(tokens, t)
 			}
 		}
 	})
+	list := k.list.Then(NewList(k.lineage.epoch, tokens...))
 	if list.endsAny() {
 		text, err := list.Format(k.cfg.CA.Pin())
 		if err == nil && !bytes.Equal(bytes.TrimSpace(text), bytes.TrimSpace(k.text)) {
 			err = k.notes.WriteFile(ListSuffix, text)
 		}
 		if err != nil {
-			return fmt.Errorf("cannot note the revoked tokens: %w", err)
+			return err
 		}
 		k.text = text
 	}
-	k.list, k.saved = list, changes
+	k.list = list
 	return nil
-}
-
-func (l List) endsAny() bool {
-	for _, t := range l {
-		if t.Revoked || t.Role == pb.Role_ROLE_INVITATION && t.ExpiresMs != 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // Shelve copies the saved list to the bucket, if there is one, and it lacks that. Each version has
@@ -148,28 +160,27 @@ func (k *Revocations) Shelve(ctx context.Context) error {
 	})
 }
 
-// RevokeAgain ends, through the log, the tokens that this node's list, or one of this history in the bucket, shows as ended.
+// RevokeAgain ends, through the log, the tokens that this node's list, or one in the bucket, shows as ended.
 // It is for a ledger that has given up writes.
 func (k *Revocations) RevokeAgain(ctx context.Context) error {
-	k.mu.Lock()
-	list := maps.Clone(k.list)
-	k.mu.Unlock()
+	list := k.atStart
 	if k.shelf != nil {
 		reading, cancel := context.WithTimeout(ctx, bucketPatience)
 		defer cancel()
-		texts, err := k.shelf.all(reading, func(name string) bool { return historyOf(name) == k.ledger.History() })
+		texts, err := k.shelf.all(reading)
 		if err != nil {
 			k.log.Warn("cannot read the bucket's lists of revoked tokens; revoke again those that only the lost nodes knew of", "error", err)
 		}
-		for _, text := range texts {
-			k.addText(list, text)
+		for name, text := range texts {
+			if historyOf(name) == k.ledger.History() {
+				k.addText(&list, text)
+			}
 		}
 	}
-	tokens := list.Sorted()
-	var commands []*ledgerpb.Command
-	k.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { commands = l.ToRevokeAgain(tokens) })
-	if commands == nil {
-		return nil
-	}
-	return k.ledger.ProposeNow(ctx, commands...)
+	write := func(commands ...*ledgerpb.Command) error { return k.ledger.ProposeNow(ctx, commands...) }
+	_, err := k.endAgain(list, k.ledger.View, write, func() (*pb.Token, error) {
+		_ = os.Remove(k.operatorPath()) // if it is there, its token is among the revoked
+		return k.newOperator()
+	})
+	return err
 }

@@ -6,19 +6,25 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/blob/s3"
 )
 
 const (
 	readTimeout  = time.Minute
 	maxTextBytes = 256 << 20
+	readsAtOnce  = 16
 )
 
 // A shelf keeps small texts of one kind in the bucket, where they outlive every machine. They are
@@ -77,32 +83,67 @@ func historyOf(name string) string {
 	return history
 }
 
-func everyName(string) bool { return true }
-
-// all returns texts by name, and leaves out what no node has signed. With an error, it returns those that it could read.
-func (s *shelf) all(ctx context.Context, wanted func(name string) bool) (texts map[string][]byte, failed error) {
+func (s *shelf) names(ctx context.Context) (names []string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	texts = map[string][]byte{}
 	for o, err := range s.bucket.List(ctx, s.prefix) {
 		if err != nil {
-			return texts, err
+			return names, err
 		}
-		name := strings.TrimPrefix(o.Key, s.prefix)
-		if !wanted(name) {
-			continue
-		}
-		var signed []byte
-		body, err := s.bucket.Get(ctx, o.Key, 0)
-		if err == nil {
-			signed, err = io.ReadAll(io.LimitReader(body, maxTextBytes))
-			body.Close()
-		}
-		if failed = errors.Join(failed, err); len(signed) > sha256.Size && hmac.Equal(signed[:sha256.Size], s.mac(name, signed[sha256.Size:])) {
-			texts[name] = signed[sha256.Size:]
-		}
+		names = append(names, strings.TrimPrefix(o.Key, s.prefix))
 	}
-	return texts, failed
+	return names, nil
 }
 
-func values(texts map[string][]byte) [][]byte { return slices.Collect(maps.Values(texts)) }
+// all returns the texts by name, with nil for one that no node has signed. It fails unless it
+// has read every one, since any may be the one that matters. It then returns those that it has read.
+func (s *shelf) all(ctx context.Context) (map[string][]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	texts, gone := map[string][]byte{}, map[string]bool{}
+	for {
+		names, err := s.names(ctx)
+		names = slices.DeleteFunc(names, func(name string) bool { return gone[name] || texts[name] != nil })
+		goneBefore := len(gone)
+		var reading errgroup.Group
+		reading.SetLimit(readsAtOnce)
+		for _, name := range names {
+			reading.Go(func() error {
+				text, err := s.get(ctx, name)
+				mu.Lock()
+				defer mu.Unlock()
+				if errors.Is(err, s3.ErrGone) {
+					gone[name] = true
+				} else if err != nil {
+					return fmt.Errorf("%s%s: %w", s.prefix, name, err)
+				} else {
+					texts[name] = text
+				}
+				return nil
+			})
+		}
+		// A text that has gone was replaced by one that the listing may lack.
+		if err = errors.Join(err, reading.Wait()); err != nil || len(gone) == goneBefore {
+			return texts, err
+		}
+	}
+}
+
+func (s *shelf) get(ctx context.Context, name string) ([]byte, error) {
+	body, err := s.bucket.Get(ctx, s.prefix+name, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	signed, err := io.ReadAll(io.LimitReader(body, maxTextBytes))
+	if err != nil || len(signed) <= sha256.Size || !hmac.Equal(signed[:sha256.Size], s.mac(name, signed[sha256.Size:])) {
+		return nil, err
+	}
+	return signed[sha256.Size:], nil
+}
+
+// signedOnes takes what [shelf.all] returns.
+func signedOnes(texts map[string][]byte) [][]byte {
+	return slices.DeleteFunc(slices.Collect(maps.Values(texts)), func(text []byte) bool { return text == nil })
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
 )
 
@@ -106,7 +107,18 @@ func (r *Replica) HasReplaced(history string) (found bool, _ error) {
 // A Memory is what one machine has kept off its disk.
 type Memory struct {
 	Reached map[string]uint64 // the last index that its notes have of each history
+	Nodes   map[string]int    // the most nodes that it knows each history, or the present one, to have had
 	Kept    []byte            // see [Config]
+}
+
+// AwaitKept returns once this node and enough others to make a majority have come to a [Config.KeptUpTo].
+func (r *Replica) AwaitKept(ctx context.Context, upTo uint64) error {
+	for !r.someReport(ctx, r.majority()-1, func(peer report) bool { return peer.KeptUpTo >= upTo }) {
+		if !notify.Sleep(ctx, retryPause) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
 }
 
 // An Amendment is what a restored ledger learns at its first start.
@@ -134,7 +146,7 @@ func (r *Replica) amendRestored(reports map[int]report) error {
 	r.unreadable = r.disk.State.Update(r.disk.State.Applied(), func(w *store.Writer) {
 		amendment.Change(w)
 		for _, history := range amendment.Replaces {
-			if !w.HasRestore(history) {
+			if history != "" && !w.HasRestore(history) {
 				w.AddRestore(history, nil)
 			}
 		}

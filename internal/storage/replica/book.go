@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
@@ -92,21 +93,30 @@ func (b book) of(history string) note {
 	return note{}
 }
 
-// reached returns the last index that the book's machine has confirmed in each history that it has run.
-func (b book) reached() map[string]uint64 {
-	all := map[string]uint64{}
+// memory returns what the book's machine knows of each history that it has run.
+func (b book) memory() Memory {
+	m, present := Memory{Reached: map[string]uint64{}, Nodes: map[string]int{}}, 0
 	for _, n := range b.notes {
-		all[n.History] = n.Committed.Index
-		if _, noted := all[n.Chosen]; n.Chosen != "" && !noted {
-			all[n.Chosen] = 0
+		present = max(present, n.Nodes)
+	}
+	add := func(history string, index uint64, nodes int) {
+		if history != "" {
+			m.Reached[history], m.Nodes[history] = max(m.Reached[history], index), max(m.Nodes[history], nodes, present)
 		}
+	}
+	for _, n := range b.notes {
+		add(n.History, n.Committed.Index, n.Nodes)
+		add(n.Chosen, 0, n.Nodes)
 	}
 	for _, w := range b.waivers {
-		if w.History != "" {
-			all[w.History] = max(all[w.History], w.UpTo.Index)
-		}
+		add(w.History, w.UpTo.Index, w.Nodes)
 	}
-	return all
+	// The earliest backups name no history. Theirs is the founded one, unless the machine began with --lost, which may have founded another.
+	founded := slices.DeleteFunc(slices.Collect(maps.Keys(m.Reached)), WasRestored)
+	if len(founded) == 1 && !slices.ContainsFunc(b.waivers, func(w waiver) bool { return w.History == "" }) {
+		m.Reached[""], m.Nodes[""] = m.Reached[founded[0]], m.Nodes[founded[0]]
+	}
+	return m
 }
 
 // waivedTerm returns the latest term that was given up in a history. A lone node leaves out those of a cluster, as [judge] says.

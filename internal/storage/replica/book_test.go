@@ -163,3 +163,22 @@ func TestANoteOfAnEarlierBuildIsRead(t *testing.T) {
 		t.Errorf("got %+v", b)
 	}
 }
+
+func TestOnlyAMachineThatRanTheFirstLedgerRemembersABackupThatNamesNoHistory(t *testing.T) {
+	ran := func(b book, history string, lost bool) book {
+		return b.ruled("1", ruling{}, history, lost).with("2", note{History: history, Committed: store.Position{Term: 1, Index: 9}, Nodes: 1})
+	}
+	for name, c := range map[string]struct {
+		book
+		reached uint64
+	}{
+		"upgraded":              {ran(book{}, "A", false), 9},
+		"upgraded and restored": {ran(ran(book{}, "A", false), restoredPrefix+"B", false), 9},
+		"only restored":         {ran(book{}, restoredPrefix+"B", false), 0},
+		"founded anew":          {ran(book{}, "B", true), 0},
+	} {
+		if reached := c.memory().Reached[""]; reached != c.reached {
+			t.Errorf("a machine that was %s has reached %d", name, reached)
+		}
+	}
+}

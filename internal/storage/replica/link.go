@@ -89,6 +89,7 @@ type report struct {
 	WaivedTerm uint64 // the log goes on above it, so that no waiver names what comes later
 	Founded    bool   // see [Config]
 	HasBucket  bool   // likewise
+	KeptUpTo   uint64 // likewise
 	Memory     Memory // only until its log is used
 
 	Voting     bool // it is past the gate, and Raft is running
@@ -119,7 +120,11 @@ func (r *Replica) report() report {
 	own.Used = own.Last.Index > id.Origin
 	own.Restored = id.Origin > 0 && !own.Used
 	if !own.Used {
-		own.Memory = Memory{Reached: r.noting.reached, Kept: r.cfg.Kept}
+		own.Memory = r.noting.memory
+		own.Memory.Kept = r.cfg.Kept
+	}
+	if r.cfg.KeptUpTo != nil {
+		own.KeptUpTo = r.cfg.KeptUpTo()
 	}
 	if e != nil {
 		state := e.State()

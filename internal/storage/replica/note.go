@@ -26,8 +26,8 @@ type noting struct {
 	mu      sync.Mutex // a report must not wait for an fsync
 	book    book       // its slices are never changed
 
-	own, others [][]byte          // what the notebook had at the start
-	reached     map[string]uint64 // by its own texts
+	own, others [][]byte // what the notebook had at the start
+	memory      Memory   // by its own texts
 }
 
 func (r *Replica) noted() book {
@@ -42,7 +42,7 @@ func (r *Replica) loadNote() error {
 	}
 	own, others, err := r.cfg.Notebook.Read()
 	ran, _ := readBooks(own, nil, "")
-	r.noting.reached = ran.reached()
+	r.noting.memory = ran.memory()
 	r.noting.own, r.noting.others = own, others
 	var damaged bool
 	if r.noting.book, damaged = readBooks(own, others, r.History()); damaged {

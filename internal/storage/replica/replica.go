@@ -75,6 +75,8 @@ type Config struct {
 	// that is set, with the memory of every node that is not lost. It makes the change before anything can read the state.
 	Kept          []byte
 	AmendRestored func(ctx context.Context, backupIndex uint64, memories []Memory) (Amendment, error)
+	// KeptUpTo, if set, returns the index of the log that this machine's memory covers by now. It must not block.
+	KeptUpTo func() uint64
 
 	// Watch may be nil.
 	Watch Watch
@@ -225,7 +227,7 @@ func (r *Replica) claimDisk() error {
 	}
 	switch {
 	case id.Node == 0 && id.Cluster != "" && id.Cluster != cfg.Cluster:
-		return fmt.Errorf("%s is a rehearsal's, and opens only with the configuration that was made with it", cfg.Dir)
+		return fmt.Errorf("%s is a rehearsal's, or was restored from another cluster's backup, and opens only with that one's configuration", cfg.Dir)
 	case id.Node == 0:
 	case id.Cluster != cfg.Cluster:
 		return fmt.Errorf("%s belongs to another cluster: give this node its own directory, or an empty one", cfg.Dir)

@@ -26,9 +26,14 @@ func (r *Replica) meetCaller(q *request) (milestone string, rival bool) {
 
 // PeerServes reports whether another node of this history serves users.
 func (r *Replica) PeerServes(ctx context.Context) bool {
-	return r.holdsForSome(ctx, 1, func(ctx context.Context, l *link) bool {
+	return r.someReport(ctx, 1, func(peer report) bool { return peer.Serving })
+}
+
+// someReport reports whether so many other nodes of this history say something.
+func (r *Replica) someReport(ctx context.Context, needed int, says func(report) bool) bool {
+	return r.holdsForSome(ctx, needed, func(ctx context.Context, l *link) bool {
 		answer, err := l.report.do(ctx)
-		return err == nil && answer.Report.Serving && answer.Report.History == r.History()
+		return err == nil && answer.Report.History == r.History() && says(answer.Report)
 	})
 }
 
