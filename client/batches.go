@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/labs"
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -27,9 +28,7 @@ func Settled(b *pb.Batch) bool { return Ended(b) >= b.Jobs && b.OpenRecalls == 0
 
 // Whole reports whether every output of a batch can be used: each job is accepted, and
 // none has an alarm, a lost output, or a recall that is open or blocked.
-func Whole(b *pb.Batch) bool {
-	return b.Accepted == b.Jobs && b.Alarms+b.LostOutputs+b.OpenRecalls+b.BlockedRecalls == 0
-}
+func Whole(b *pb.Batch) bool { return usable.OfBatch(b) == usable.Yes }
 
 // Batches yields every batch.
 func (c *Client) Batches(ctx context.Context) iter.Seq2[*pb.Batch, error] {

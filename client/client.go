@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,6 +128,11 @@ func (c *Client) CheckVersion() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return format.Rules.Check("the cluster", c.commitment)
+}
+
+// HasHeard reports whether any node has answered this client, if only to refuse.
+func (c *Client) HasHeard() bool {
+	return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.header.Load() != nil })
 }
 
 // Addresses returns the cluster's addresses, as a node last told them or as the token has

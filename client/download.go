@@ -3,66 +3,27 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"iter"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/durable"
+	"github.com/twinstep/twinstep/internal/storage/saved"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const parallelSaves = 8
-
-// An IncompleteError ends a download in which some jobs had no output to save, or
-// one that may yet get an alarm. All the other outputs have been saved.
-type IncompleteError struct {
-	Jobs        int // in the batch
-	Unended     int
-	NotAccepted int
-	// Failed counts those of them whose program failed, and would fail again. FirstFailed names one.
-	Failed      int
-	FirstFailed string
-	// Alarmed outputs have been shown to be wrong. Recalled ones were saved, but they or
-	// what they were built on are being checked again. Blocked ones were saved too, and wait
-	// for a check that cannot be made at present.
-	Alarmed, Recalled, Blocked int
-	// Lost outputs are on no node. The cluster computes them again if it can.
-	Lost int
-
-	// Stale counts the files that had the name of a job, and were not its output.
-	// They were moved into StaleDir.
-	Stale    int
-	StaleDir string
-}
-
-func (e *IncompleteError) Error() string {
-	var parts []string
-	if missing := e.Unended + e.NotAccepted; missing > 0 {
-		parts = append(parts, fmt.Sprintf("%d of %d outputs are missing: %d not ended, %d not accepted", missing, e.Jobs, e.Unended, e.NotAccepted))
-	}
-	if e.Alarmed > 0 {
-		parts = append(parts, fmt.Sprintf("%d of %d outputs have an alarm, and are wrong", e.Alarmed, e.Jobs))
-	}
-	if e.Recalled > 0 {
-		parts = append(parts, fmt.Sprintf("%d of %d outputs are recalled, and may yet prove wrong", e.Recalled, e.Jobs))
-	}
-	if e.Blocked > 0 {
-		parts = append(parts, fmt.Sprintf("%d of %d outputs wait for a recall that cannot be made at present, and may be wrong", e.Blocked, e.Jobs))
-	}
-	if e.Lost > 0 {
-		parts = append(parts, fmt.Sprintf("%d of %d outputs are lost from storage", e.Lost, e.Jobs))
-	}
-	return strings.Join(parts, "; ")
-}
 
 // Download is [Client.Results] that also saves each accepted output as dir/NAME,
 // checked against its digest, before it yields the job. It creates dir if need be.
@@ -72,18 +33,28 @@ func (e *IncompleteError) Error() string {
 // [*IncompleteError]. A file that has a job's name and is not its output, perhaps from last
 // night, would pass for that, so it is moved into a hidden folder in dir. Nothing is deleted.
 //
-// If a download is killed, the next one into that folder goes on with what it had fetched.
+// The hidden file .twinstep-outputs in dir says where each folder has come from.
+//
+// If a download is killed or interrupted, the next one into that folder goes on with what it had fetched.
 func (c *Client) Download(ctx context.Context, batch, dir string) iter.Seq2[*pb.JobResult, error] {
 	return c.DownloadAfter(ctx, batch, dir, func(context.Context) error { return nil })
 }
 
 // HasOutput reports whether a job has an output to save. That may still be recalled.
-func HasOutput(r *pb.JobResult) bool { return accepted(r) && !r.Lost && !r.Alarm }
+func HasOutput(r *pb.JobResult) bool { return usable.Of(r).HasOutput() }
 
 func (c *Client) download(ctx context.Context, batch string, to *Folder, from *hoard) iter.Seq2[*pb.JobResult, error] {
 	return each(func(yield func([]*pb.JobResult, error) bool) {
-		var missing IncompleteError
-		saved := map[string]recall{}
+		b, err := c.Batch(ctx, batch)
+		if err == nil && b.DroppedMs != 0 {
+			err = c.clearDropped(ctx, batch, to)
+		}
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		missing, handed := new(IncompleteError), map[string]usable.Answer{}
+		origin := saved.Output{Cluster: hex.EncodeToString(c.token.Pin[:]), Batch: b.Name}
 		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, Unended: true}) {
 			var ended []*pb.JobResult
 			if err == nil {
@@ -93,40 +64,54 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 				err = c.maySave(ctx)
 			}
 			if err == nil {
-				err = c.auditMisfit(ctx, batch, to.save(ctx, jobs, from))
+				err = c.auditMisfit(ctx, batch, to.save(ctx, origin, jobs, from))
 			}
 			if err == nil {
 				ended, err = missing.note(jobs, to)
 			}
 			for _, job := range ended {
 				if HasOutput(job) {
-					saved[job.Name] = recallOf(job)
+					handed[job.Name] = usable.Of(job)
 				}
 			}
 			if !yield(ended, err) || err != nil {
 				return
 			}
 		}
-		doubted, err := c.doubtedSince(ctx, batch, saved)
+		doubted, err := c.doubtedSince(ctx, batch, handed)
 		if err == nil {
 			for _, job := range doubted { // it is counted anew
-				missing.Jobs--
-				switch saved[job.Name] {
-				case openRecall:
-					missing.Recalled--
-				case blockedRecall:
-					missing.Blocked--
-				}
+				missing.add(handed[job.Name], -1)
 			}
 			_, err = missing.note(doubted, to)
 		}
-		if err != nil {
+		missing.Stale, missing.StaleDir = to.Stale, to.StaleDir
+		if err = cmp.Or(err, missing.orNil()); err != nil {
 			yield(nil, err)
-		} else if !missing.isEmpty() {
-			missing.Stale, missing.StaleDir = to.Stale, to.StaleDir
-			yield(nil, &missing)
 		}
 	})
+}
+
+// clearDropped moves aside those outputs of a dropped batch that have an alarm, and returns an [*IncompleteError] if there is any.
+// It leaves all else, since the lab's copies are the last.
+func (c *Client) clearDropped(ctx context.Context, batch string, in *Folder) error {
+	missing := new(IncompleteError)
+	var wrong []*pb.JobResult
+	for job, err := range c.allJobs(ctx, batch) {
+		if err != nil {
+			return err
+		} else if usable.Of(job) == usable.Alarmed {
+			wrong = append(wrong, job)
+		} else {
+			missing.Jobs++
+		}
+	}
+	if err := cmp.Or(checkNames(wrong), c.maySave(ctx)); err != nil {
+		return err
+	}
+	_, err := missing.note(wrong, in)
+	missing.Stale, missing.StaleDir = in.Stale, in.StaleDir
+	return cmp.Or(err, missing.orNil())
 }
 
 type outputError struct {
@@ -149,37 +134,6 @@ func (c *Client) auditMisfit(ctx context.Context, batch string, err error) error
 	return fmt.Errorf("%w, so its workers may have colluded, and it is now being audited: wait for the batch", err)
 }
 
-// A recall is what was known against an output when it was handed over.
-type recall int
-
-const (
-	noRecall recall = iota + 1
-	openRecall
-	blockedRecall
-)
-
-func recallOf(job *pb.JobResult) recall {
-	switch {
-	case job.RecallBlocked:
-		return blockedRecall
-	case job.Recalled:
-		return openRecall
-	}
-	return noRecall
-}
-
-// doubtedSince returns those of some jobs that now have an alarm, or a new recall. To fetch their outputs can have taken an hour.
-func (c *Client) doubtedSince(ctx context.Context, batch string, handed map[string]recall) (doubted []*pb.JobResult, err error) {
-	for job, err := range c.Results(ctx, batch) {
-		if err != nil {
-			return nil, err
-		} else if before, ok := handed[job.Name]; ok && job.Alarm || before == noRecall && recallOf(job) != noRecall {
-			doubted = append(doubted, job)
-		}
-	}
-	return doubted, nil
-}
-
 func (c *Client) maySave(ctx context.Context) error {
 	if c.BeforeSaving == nil {
 		return nil
@@ -197,39 +151,15 @@ func checkNames(jobs []*pb.JobResult) error {
 	return nil
 }
 
-func (e *IncompleteError) count(job *pb.JobResult) {
-	e.Jobs++
-	switch {
-	case job.Result == nil:
-		e.Unended++
-	case !accepted(job):
-		if e.NotAccepted++; content.Failed(job.Result) && !job.Alarm {
-			e.Failed, e.FirstFailed = e.Failed+1, cmp.Or(e.FirstFailed, job.Name)
-		}
-	case job.Alarm:
-		e.Alarmed++
-	case job.Lost:
-		e.Lost++
-	case job.RecallBlocked:
-		e.Blocked++
-	case job.Recalled:
-		e.Recalled++
-	}
-}
-
-func (e *IncompleteError) isEmpty() bool {
-	return e.Unended+e.NotAccepted+e.Alarmed+e.Recalled+e.Blocked+e.Lost == 0
-}
-
 // note counts the jobs that have no output, and clears their names in the folder. It
 // returns the jobs that have ended.
 func (e *IncompleteError) note(jobs []*pb.JobResult, in *Folder) (ended []*pb.JobResult, err error) {
 	for _, job := range jobs {
-		if e.count(job); job.Result != nil {
+		if e.count(job, usable.Of(job)); job.Result != nil {
 			ended = append(ended, job)
 		}
 		// The lab's copy of a lost output may be the last.
-		if HasOutput(job) || in.skips(job) || accepted(job) && !job.Alarm && holds(filepath.Join(in.Path, job.Name), job.Result) {
+		if HasOutput(job) || in.skips(job) || usable.Of(job) == usable.Lost && holds(filepath.Join(in.Path, job.Name), job.Result) {
 			continue
 		}
 		if err := in.MoveAside(job.Name); err != nil {
@@ -240,36 +170,55 @@ func (e *IncompleteError) note(jobs []*pb.JobResult, in *Folder) (ended []*pb.Jo
 }
 
 // save puts the outputs of some jobs on the disk. The cluster's copies may be dropped as soon as it has returned.
-func (f *Folder) save(ctx context.Context, jobs []*pb.JobResult, from *hoard) error {
+func (f *Folder) save(ctx context.Context, origin saved.Output, jobs []*pb.JobResult, from *hoard) error {
 	defer from.meter.pause()
-	for _, r := range jobs {
-		if HasOutput(r) && !f.skips(r) {
-			from.meter.add(0, blobBytes(r.Result))
-		}
-	}
 	var mu sync.Mutex
-	var saved []string
-	err := saveAll(ctx, jobs, f.Path, func(ctx context.Context, r *pb.JobResult) error {
+	var names []string
+	var lacking []*pb.JobResult
+	var record []saved.Output
+	// The first look records a folder before it appears, so that no crash leaves one without its origin.
+	look := func(r *pb.JobResult) bool {
+		path := filepath.Join(f.Path, r.Name)
+		stamp := digests.StampOf(path)
+		files, isThere := filesAt(path, r.Result)
+		mu.Lock()
+		defer mu.Unlock()
+		if origin.Name, origin.Files = r.Name, nil; isThere {
+			f.stamps.Store(path, stamp)
+			origin.Files, names = files, append(names, r.Name) // also if it was there, since whoever wrote it may have been killed
+		}
+		if r.Result.Files != nil {
+			record = append(record, origin)
+		}
+		return isThere
+	}
+	err := saveAll(ctx, jobs, f.Path, func(_ context.Context, r *pb.JobResult) error {
 		if f.skips(r) {
 			return nil
-		}
-		if path := filepath.Join(f.Path, r.Name); !holds(path, r.Result) {
-			// Another download into this folder may get there first.
-			if err := from.deliver(ctx, r.Result, path, func() error { return f.makeRoomFor(r) }); err != nil && !holds(path, r.Result) {
-				return err
-			}
-		} else {
+		} else if from.meter.add(0, blobBytes(r.Result)); look(r) {
 			from.meter.add(blobBytes(r.Result), 0)
+			return nil
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		saved = append(saved, r.Name) // also if it was there, since whoever wrote it may have been killed
+		lacking = append(lacking, r)
 		return nil
 	})
-	if err != nil {
+	if err = cmp.Or(err, saved.Add(f.Path, record...)); err != nil {
 		return err
 	}
-	return durable.SyncTrees(f.Path, saved...)
+	record = nil
+	err = saveAll(ctx, lacking, f.Path, func(ctx context.Context, r *pb.JobResult) error {
+		err := from.deliver(ctx, r.Result, filepath.Join(f.Path, r.Name), func() error { return f.makeRoomFor(r) })
+		if look(r) { // another download into this folder may have got there first
+			return nil
+		}
+		return cmp.Or(err, errors.New("something has changed it while it was being saved"))
+	})
+	if err = cmp.Or(err, saved.Add(f.Path, record...)); err != nil {
+		return err
+	}
+	return durable.SyncTrees(f.Path, names...)
 }
 
 func saveAll(ctx context.Context, results []*pb.JobResult, dir string, save func(context.Context, *pb.JobResult) error) error {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"iter"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -26,14 +28,19 @@ const gapsPerList, leastListGap, longestListGap = 100, time.Second, 5 * time.Min
 // an hour to download, and this way only the last few are left when it ends. An accepted output may
 // yet get an alarm, so they stay in a hidden folder in dir until the wait is over.
 func (c *Client) DownloadAfter(ctx context.Context, batch, dir string, wait func(context.Context) error) iter.Seq2[*pb.JobResult, error] {
-	return c.DownloadTo(ctx, batch, &Folder{Path: hostpath.Clean(dir)}, wait)
+	return c.DownloadTo(ctx, batch, &Folder{Path: dir}, wait)
 }
 
 // DownloadTo is [Client.DownloadAfter] into a [Folder].
 func (c *Client) DownloadTo(ctx context.Context, batch string, to *Folder, wait func(context.Context) error) iter.Seq2[*pb.JobResult, error] {
 	return func(yield func(*pb.JobResult, error) bool) {
-		h := c.newHoard(to.Path)
-		defer func() { h.remove() }()
+		to.Path = hostpath.Clean(to.Path)
+		h, isCutOff := c.newHoard(to.Path), false
+		defer func() { h.release(isCutOff || ctx.Err() != nil) }()
+		pass := func(r *pb.JobResult, err error) bool {
+			isCutOff = errors.Is(err, ErrUnavailable)
+			return yield(r, err)
+		}
 
 		var fetching sync.WaitGroup
 		waiting, stop := context.WithCancel(ctx)
@@ -42,11 +49,11 @@ func (c *Client) DownloadTo(ctx context.Context, batch string, to *Folder, wait 
 		stop()
 		fetching.Wait()
 		if err != nil {
-			yield(nil, err)
+			pass(nil, err)
 			return
 		}
 		h.meter = c.newMeter("downloading")
-		c.download(ctx, batch, to, h)(yield)
+		c.download(ctx, batch, to, h)(pass)
 	}
 }
 
@@ -54,17 +61,17 @@ func (c *Client) DownloadTo(ctx context.Context, batch string, to *Folder, wait 
 type hoard struct {
 	saver
 	open    func() error // makes the folder, or takes over that of a download that was killed
-	remove  func()
-	checked sync.Map // the paths of the outputs that this process has put there
+	release func(keep bool)
+	stamps  sync.Map // by their paths, of the outputs that this process has put there
 }
 
 func (c *Client) newHoard(dir string) *hoard {
 	const name = "download"
-	h := &hoard{saver: saver{Client: c}, remove: func() {}}
+	h := &hoard{saver: saver{Client: c}, release: func(bool) {}}
 	h.open = sync.OnceValue(func() error {
-		drafts, remove, err := workspace.Open(dir, name)
+		drafts, release, err := workspace.Open(dir, name)
 		if err == nil {
-			h.drafts, h.remove = drafts, remove
+			h.drafts, h.release = drafts, release
 		}
 		return err
 	})
@@ -78,10 +85,10 @@ func (h *hoard) pathOf(r *pb.Result) string {
 	return filepath.Join(h.drafts, hex.EncodeToString(r.Output.GetSha256()))
 }
 
-// has reads what an earlier process has left, since that was not synced.
+// has reads the output again. It may have lain there all night, within reach of whatever tidies the lab's disk.
 func (h *hoard) has(r *pb.Result) bool {
-	_, checked := h.checked.Load(h.pathOf(r))
-	return checked || holds(h.pathOf(r), r)
+	stamp, isOurs := h.stamps.Load(h.pathOf(r))
+	return (!isOurs || stamp == digests.StampOf(h.pathOf(r))) && holds(h.pathOf(r), r)
 }
 
 // deliver is [saver.saveOutput] for an output that may be in the hoard.
@@ -90,7 +97,6 @@ func (h *hoard) deliver(ctx context.Context, r *pb.Result, path string, makeRoom
 		return err
 	}
 	if content.IsBlob(r.Output) && h.has(r) && makeRoom() == nil && os.Rename(h.pathOf(r), path) == nil {
-		h.checked.Delete(h.pathOf(r))
 		h.meter.add(blobBytes(r), 0)
 		return nil
 	}
@@ -117,7 +123,7 @@ func (h *hoard) fetchEarly(ctx context.Context, batch string, to *Folder) {
 				return nil
 			}
 			if path := h.pathOf(r.Result); h.has(r.Result) || h.saveOutput(ctx, r.Result, path, func() error { return os.RemoveAll(path) }) == nil {
-				h.checked.Store(path, true)
+				h.stamps.Store(path, digests.StampOf(path))
 			}
 			return nil
 		})

@@ -24,6 +24,7 @@ type Folder struct {
 	Stale    int
 	StaleDir string
 	moving   sync.Mutex
+	stamps   sync.Map // by their paths, of the outputs as they were saved
 }
 
 func (f *Folder) skips(r *pb.JobResult) bool { return f.Skip != nil && f.Skip(r) }
@@ -57,21 +58,37 @@ func (f *Folder) makeRoomFor(r *pb.JobResult) error {
 	return f.MoveAside(r.Name)
 }
 
+// HasChanged reports whether something has changed or removed an output since it was saved.
+func (f *Folder) HasChanged() bool {
+	for path, stamp := range f.stamps.Range {
+		if stamp != digests.StampOf(path.(string)) {
+			return true
+		}
+	}
+	return false
+}
+
 // holds reports whether a path has exactly this output, and nothing else.
 func holds(path string, r *pb.Result) bool {
+	_, ok := filesAt(path, r)
+	return ok
+}
+
+// filesAt is [holds] that also returns the files, if the output is a folder.
+func filesAt(path string, r *pb.Result) (_ digests.Files, ok bool) {
 	info, err := os.Lstat(path)
 	switch {
 	case err != nil:
-		return false
+		return nil, false
 	case r.Files == nil:
 		if !info.Mode().IsRegular() || uint64(info.Size()) != r.Output.GetSize() {
-			return false
+			return nil, false
 		}
 		digest, err := digests.OfFile(path)
-		return err == nil && digest == hex.EncodeToString(r.Output.GetSha256())
+		return nil, err == nil && digest == hex.EncodeToString(r.Output.GetSha256())
 	}
 	files, err := digests.OfFolder(path)
-	return err == nil && files.Listing() == hex.EncodeToString(r.Files.Sha256)
+	return files, err == nil && files.Listing() == hex.EncodeToString(r.Files.Sha256)
 }
 
 // removeIfEmpty makes room for a folder, or else refuses to.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -40,16 +42,20 @@ type Selection struct {
 }
 
 func (s Selection) has(r *pb.JobResult) bool {
-	if s.Failed {
-		return content.Failed(r.Result) && r.Result.Files != nil && !r.Alarm
+	switch answer := usable.Of(r); {
+	case s.Failed:
+		return answer == usable.NotAccepted && content.Failed(r.Result) && r.Result.Files != nil
+	case s.AsTheyCome:
+		return answer.HasOutput()
+	default:
+		return answer.IsSound() || s.WithAlarms && accepted(r)
 	}
-	return accepted(r) && (s.WithAlarms && !s.AsTheyCome || !r.Alarm) && !(s.AsTheyCome && r.Lost)
 }
 
 // SelectOutputs is [Client.Outputs] with a selection.
 func (c *Client) SelectOutputs(ctx context.Context, batch string, s Selection) iter.Seq2[Output, error] {
 	return func(yield func(Output, error) bool) {
-		h := handing{c, batch, s, map[string]recall{}, yield}
+		h := handing{c, batch, s, map[string]usable.Answer{}, yield}
 		all := h.listed
 		if s.AsTheyCome {
 			all = h.asTheyCome
@@ -65,7 +71,7 @@ type handing struct {
 	*Client
 	batch string
 	Selection
-	handed map[string]recall
+	handed map[string]usable.Answer
 	yield  func(Output, error) bool
 }
 
@@ -82,7 +88,7 @@ func (h handing) handNew(ctx context.Context) error {
 		}
 		for _, r := range page {
 			if accepted(r) && r.Alarm && h.Selection == (Selection{}) && h.Warned != nil {
-				h.Warned("the output of " + r.Name + " has an alarm, and is left out")
+				h.Warned("the output of " + r.Name + " has an alarm, and is left out (batch " + h.batch + ")")
 			}
 			if !h.has(r) || h.handed[r.Name] != 0 {
 				continue
@@ -99,7 +105,7 @@ func (h handing) handNew(ctx context.Context) error {
 			} else if !h.yield(output, nil) {
 				return errEnough
 			} else if !r.Alarm {
-				h.handed[r.Name] = recallOf(r)
+				h.handed[r.Name] = usable.OfCopy(r)
 			}
 		}
 	}
@@ -110,16 +116,7 @@ func (h handing) listed(ctx context.Context) error {
 	if err := h.handNew(ctx); err != nil {
 		return err
 	}
-	doubted, err := h.doubtedSince(ctx, h.batch, h.handed)
-	if err != nil || len(doubted) == 0 {
-		return err
-	}
-	missing := new(IncompleteError)
-	for _, job := range doubted {
-		missing.count(job)
-	}
-	missing.Jobs = len(h.handed)
-	return missing
+	return h.checkSince(ctx, h.batch, h.handed)
 }
 
 func (h handing) asTheyCome(ctx context.Context) error {
@@ -130,7 +127,8 @@ func (h handing) asTheyCome(ctx context.Context) error {
 		if err == nil && (Settled(b) || b.Paused != "" || time.Now().After(next)) {
 			if int(b.Accepted) > len(h.handed) {
 				err = h.handNew(ctx)
-			} else if !Settled(b) {
+			}
+			if err == nil && !Settled(b) {
 				err = h.checkNotParked(ctx, b.Name)
 			}
 			next = time.Now().Add(max(maxWatchInterval/2, time.Duration(b.Accepted)*restPerJob))
@@ -140,15 +138,12 @@ func (h handing) asTheyCome(ctx context.Context) error {
 		}
 	}
 	missing := new(IncompleteError)
-	for job, err := range each(h.resultPages(ctx, &pb.ListResultsRequest{Batch: h.batch, Unended: true})) {
+	for job, err := range h.allJobs(ctx, h.batch) {
 		if err != nil {
 			return err
 		}
 		job.Lost = HasOutput(job) && h.handed[job.Name] == 0 || job.Lost
-		missing.count(job)
+		missing.count(job, usable.Of(job))
 	}
-	if err := h.maySave(ctx); err != nil || missing.isEmpty() {
-		return err
-	}
-	return missing
+	return cmp.Or(h.maySave(ctx), missing.orNil())
 }

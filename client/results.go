@@ -23,12 +23,16 @@ func (c *Client) Results(ctx context.Context, batch string) iter.Seq2[*pb.JobRes
 
 // WriteOutput writes one job's output, once it has been checked against its digest. That of
 // an executable is a tar archive. If the executable failed, it has the files that were
-// written until then. WriteOutput refuses an output that has an alarm.
+// written until then. WriteOutput refuses an output that has an alarm. If the one that it has written is recalled, it returns an [*IncompleteError].
 func (c *Client) WriteOutput(ctx context.Context, w io.Writer, batch, job string) error {
-	return c.readOutput(ctx, batch, job, 0, func(_ *pb.Result, output io.Reader) error {
+	err := c.readOutput(ctx, batch, job, 0, func(_ *pb.Result, output io.Reader) error {
 		_, err := io.Copy(w, output)
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return c.CheckUsable(ctx, batch, job)
 }
 
 func (c *Client) readOutput(ctx context.Context, batch, job string, leg uint32, use func(*pb.Result, io.Reader) error) error {
@@ -75,11 +79,11 @@ func (c *Client) SaveLeg(ctx context.Context, batch, job string, leg uint32, pat
 	s := &saver{Client: c, meter: c.newMeter("downloading")}
 	defer s.meter.pause()
 	if output := r.Job.GetResult().GetOutput(); content.IsBlob(output) {
-		var remove func()
-		if s.drafts, remove, err = workspace.Open(filepath.Dir(path), "output"); err != nil {
+		var release func(keep bool)
+		if s.drafts, release, err = workspace.Open(filepath.Dir(path), "output"); err != nil {
 			return err
 		}
-		defer remove()
+		defer func() { release(ctx.Err() != nil) }()
 		s.meter.add(0, int64(output.Size))
 	}
 	if err := s.saveOutput(ctx, r.Job.GetResult(), path, makeRoom); err != nil {
@@ -88,23 +92,7 @@ func (c *Client) SaveLeg(ctx context.Context, batch, job string, leg uint32, pat
 	if err := durable.SyncTrees(filepath.Dir(path), filepath.Base(path)); err != nil {
 		return err
 	}
-	// Only the list knows of a recall of something that the job was built on.
-	for listed, err := range c.Results(ctx, batch) {
-		switch {
-		case err != nil:
-			return err
-		case listed.Name != job:
-		case listed.Alarm:
-			return &IncompleteError{Jobs: 1, Alarmed: 1}
-		case listed.RecallBlocked:
-			return &IncompleteError{Jobs: 1, Blocked: 1}
-		case listed.Recalled:
-			return &IncompleteError{Jobs: 1, Recalled: 1}
-		default:
-			return nil
-		}
-	}
-	return nil
+	return c.CheckUsable(ctx, batch, job)
 }
 
 func (c *Client) resultPages(ctx context.Context, request *pb.ListResultsRequest) iter.Seq2[[]*pb.JobResult, error] {

@@ -18,6 +18,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -112,6 +113,7 @@ func download(t testing.TB, c *Client, dir string) (map[string]string, error) {
 		data, _ := os.ReadFile(filepath.Join(dir, entry.Name()))
 		files[entry.Name()] = string(data)
 	}
+	delete(files, workspace.RecordName)
 	return files, failed
 }
 

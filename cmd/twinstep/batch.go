@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/draw"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -38,7 +39,7 @@ from colluders than the batch has.
 With --out it also waits, and saves the outputs as "twinstep results --out" does. It exits
 0 only once DIR has every job's output, no recall is open and there is no alarm. If it is
 interrupted, the same command carries on, so a workflow engine can run it as one step.
-A new DIR appears only once the download has ended.
+A new DIR appears only once it is whole. On exit 3, the outputs are in DIR.incomplete-* instead.
 
 The file ("-" for standard input) has one job per line. "input" is text that only
 the program reads. "input_file" names a file instead, relative to the batch file.
@@ -71,7 +72,7 @@ A file named .csv or .tsv has a column for each field. For a table of parameters
 				return cli.BadInput(fmt.Errorf("--out: %w", err))
 			}
 		}
-		b, err := submitFile(ctx, c, args[0], name, options)
+		b, err := submitFile(ctx, c, args[0], name, dir, options)
 		if err != nil {
 			return cli.WithHint(err, client.ErrExists, "Choose another name for --batch, or see `twinstep status %s`.", name)
 		}
@@ -131,7 +132,7 @@ func submitted(ctx context.Context, a *cli.App, command *cobra.Command, c *clien
 	return nil
 }
 
-func submitFile(ctx context.Context, c *client.Client, path, name string, options *pb.BatchOptions) (*pb.Batch, error) {
+func submitFile(ctx context.Context, c *client.Client, path, name, out string, options *pb.BatchOptions) (*pb.Batch, error) {
 	file, err := cli.OpenInput(path)
 	if err != nil {
 		return nil, err
@@ -164,6 +165,14 @@ func submitFile(ctx context.Context, c *client.Client, path, name string, option
 	}
 	defer terminal.Waiting("submitting " + terminal.Count(len(jobs), "job"))()
 	b, err := c.Submit(ctx, name, jobs, options)
+	if errors.Is(err, client.ErrExists) && out != "" { // the same command may since have made that folder, inside one that the jobs are given
+		for _, job := range jobs {
+			for i := range job.Files {
+				job.Files[i].Without = out
+			}
+		}
+		b, err = c.Submit(ctx, name, jobs, options)
+	}
 	if refused, ok := errors.AsType[*client.JobError](err); ok {
 		return nil, &batchfile.Error{File: path, Line: lines[refused.Index].Line, Err: errors.New(refused.Reason)}
 	}
@@ -238,12 +247,12 @@ func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Cl
 	} else if b.Paused == "" {
 		a.Out.Line("%s ended after %s: %s.", b.Name, terminal.Between(b.SubmittedMs, b.EndedMs), show.Tally(b))
 	}
-	switch {
-	case err != nil || client.Whole(b):
+	switch answer := usable.OfBatch(b); {
+	case err != nil || answer == usable.Yes:
 		return err
 	case b.Paused != "":
 		return outputs.Paused(b)
-	case b.Alarms > 0:
+	case answer == usable.Alarmed:
 		return alarmed(b.Alarms, cli.ExitNotAccepted,
 			fmt.Sprintf("`twinstep alarms %s` names the jobs and who vouched, and `twinstep retry %[1]s` runs them again.", b.Name))
 	case b.Accepted < b.Jobs:

@@ -41,7 +41,7 @@ func init() {
 
 func main() {
 	a := cli.NewApp()
-	os.Exit(a.Run(rootCommand(a)))
+	os.Exit(bridge.WithStatus(func() int { return a.Run(rootCommand(a)) }))
 }
 
 func rootCommand(a *cli.App) *cobra.Command {
@@ -72,7 +72,8 @@ worker at fault, with evidence that anyone can check.`,
 	heading("To run your model:",
 		drills.Demo(), insist(ensemble.Command(a)), watch(statusCommand(a)), insist(waitCommand(a)), insist(logsCommand(a)), insist(jobCommand(a)), insist(resultsCommand(a)), dashboardCommand(a))
 	heading("To write and steer batches:",
-		programCommand(a), sweepCommand(a), watch(submitCommand(a)), pauseCommand(a), resumeCommand(a), cancelCommand(a), watch(retryCommand(a)), runCommand(a))
+		programCommand(a), watch(sweepCommand(a)), watch(submitCommand(a)), watch(pauseCommand(a)), watch(resumeCommand(a)), watch(cancelCommand(a)),
+		watch(retryCommand(a)), insist(runCommand(a)))
 	heading("To check results:",
 		insist(reportCommand(a)), receiptCommand(a), verifyCommand(a), verdictsCommand(a), evidenceCommand(a), insist(auditCommand(a)), insist(alarmsCommand(a)), checkpointCommand(a))
 	heading("To lend a machine:", workerCommand(a), accountsCommand(a))

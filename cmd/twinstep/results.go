@@ -3,11 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -18,9 +16,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/storage/durable"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
-	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -54,25 +50,27 @@ the disk before the command ends.`,
 		if dir == "" {
 			return show.Results.Print(a.Out, c.Results(ctx, args[0]))
 		}
-		return download(ctx, a, c, args[0], hostpath.Clean(dir), dir, func(context.Context) error { return nil })
+		ctx, stop := cli.Interruptible(ctx) // to leave no partial file
+		defer stop()
+		folder := &client.Folder{Path: hostpath.Clean(dir)}
+		if err := outputs.TakeUpIncomplete(ctx, c, args[0], folder.Path); err != nil {
+			return err
+		}
+		return download(ctx, a, c, args[0], folder, dir, func(context.Context) error { return nil })
 	})
 }
 
 // awaitOutputs waits for a batch and saves its outputs. It waits again if a result
-// has been recalled in between, or the download is the first to find an output lost.
+// has been recalled in between, or the download is the first to find an output lost. It fetches again what has gone from a new folder before that has its name.
 func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, dir string) (err error) {
-	// To a workflow engine, a folder that a killed command has left is a finished step.
-	draft := dir
-	if _, err := os.Stat(dir); err != nil {
-		// It is named after dir, so that the same command goes on with it after a kill.
-		name := sha256.Sum256([]byte(filepath.Base(dir)))
-		hidden, remove, err := workspace.Open(filepath.Dir(filepath.Clean(dir)), fmt.Sprintf("%x", name[:8]))
-		if err != nil {
-			return err
-		}
-		defer remove()
-		draft = filepath.Join(hidden, fmt.Sprintf("%x-%d", sha256.Sum256([]byte(b.Name)), b.SubmittedMs)) // but not with another batch's
+	ctx, stop := cli.Interruptible(ctx)
+	defer stop()
+	draft, release, err := outputs.OpenDraft(dir, b)
+	if err != nil {
+		return err
 	}
+	keep := true // what it has fetched, for the same command
+	defer func() { release(keep) }()
 	outputs.SitOutOutages(command, c)
 	wait := func(ctx context.Context) (err error) {
 		if b, err = outputs.Follow(ctx, c, b); err == nil && b.Paused != "" {
@@ -80,33 +78,36 @@ func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *cl
 		}
 		return err
 	}
-	for recalled := true; recalled; {
-		err = download(ctx, a, c, b.Name, draft, dir, wait)
+	for again := true; again; {
+		folder := &client.Folder{Path: draft}
+		err = download(ctx, a, c, b.Name, folder, dir, wait)
 		missing, incomplete := errors.AsType[*client.IncompleteError](err)
 		if err != nil && !incomplete {
 			return err
 		}
-		recalled = incomplete && (missing.Recalled > 0 || missing.Lost > int(b.LostOutputs))
+		again = incomplete && (missing.Recalled > 0 || missing.Lost > int(b.LostOutputs)) || draft != dir && folder.HasChanged()
 	}
-	if draft != dir {
-		return cmp.Or(os.Rename(draft, dir), durable.SyncTrees(dir), err)
+	if _, absent := os.Stat(dir); err != nil && absent != nil {
+		defer terminal.Note("The batch is not whole, so %s is called %s. `twinstep results %s --out %[1]s` renames it.", show.ShellWord(dir), outputs.Incomplete(dir, b), b.Name)
+		dir = outputs.Incomplete(dir, b)
 	}
-	return err
+	failed := outputs.Publish(ctx, draft, dir)
+	keep = failed != nil
+	return cmp.Or(failed, err)
 }
 
-// download saves a batch's outputs in dir, which people will know as shownDir, once wait has returned.
-func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, shownDir string, wait func(context.Context) error) error {
-	ctx, stop := cli.Interruptible(ctx) // to leave no partial file
-	defer stop()
+// download saves a batch's outputs in a folder, which people will know as shownDir, once wait has returned.
+func download(ctx context.Context, a *cli.App, c *client.Client, batch string, folder *client.Folder, shownDir string, wait func(context.Context) error) error {
 	var missing *client.IncompleteError
-	ours, folder, unlock := map[string]bool{}, &client.Folder{Path: dir}, func() {}
+	ours, dir, unlock := map[string]bool{}, folder.Path, func() {}
 	defer func() { unlock() }()
 	defer outputs.NoteMoved(folder)
-	ready := func(ctx context.Context) error {
+	var b *pb.Batch
+	ready := func(ctx context.Context) (err error) {
 		if err := wait(ctx); err != nil {
 			return err
 		}
-		if _, err := c.Batch(ctx, batch); err != nil { // a mistyped name makes no folder
+		if b, err = c.Batch(ctx, batch); err != nil { // a mistyped name makes no folder
 			return err
 		}
 		if err := cli.BeforeSaving(ctx, c); err != nil {
@@ -129,7 +130,11 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, sho
 	if err := show.Downloads(a.Out, results, shownDir); err != nil {
 		return err
 	}
-	warnOfOtherFiles(dir, batch, ours)
+	if b.DroppedMs == 0 {
+		warnOfOtherFiles(dir, batch, ours)
+	} else {
+		terminal.Note("The outputs of %s have been dropped, so none can be downloaded.", batch)
+	}
 	if missing == nil {
 		return nil
 	}

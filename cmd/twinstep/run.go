@@ -98,7 +98,8 @@ func runCommand(a *cli.App) *cobra.Command {
 		Long: `Fetches a job's program and input, runs it here to its end or to --steps, and prints
 the SHA-256 of that state. It exits 1 if the cluster accepted another output. For an
 executable it prints the SHA-256 of its files' listing, as results does. If an
-executable fails, --out gets the files that it wrote until then.
+executable fails, --out gets the files that it wrote until then. It exits 3 if the job has an
+alarm or a recall, since a replay cannot show that the job's inputs were right.
 
 With --program it runs a job of your own, and needs no cluster.`,
 		Example: `  twinstep run mon m00001
@@ -192,13 +193,24 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 	switch {
 	case err == nil && content.Failed(found.Job.Result) && spec.Steps >= found.Job.Result.GetFailedStep():
 		return cli.Exit(errors.New("the job has run to its end here, but the cluster says that it fails"), cli.ExitFailed, hint)
-	case err != nil || accepted == nil:
+	case err != nil:
 		return err
-	case digest != hex.EncodeToString(accepted):
+	case accepted != nil && digest != hex.EncodeToString(accepted):
 		return cli.Exit(fmt.Errorf("the cluster accepted another output, %x", accepted), cli.ExitFailed, hint)
 	}
-	terminal.Note("That is the output that the cluster accepted.")
-	return nil
+	if accepted != nil {
+		terminal.Note("That is the output that the cluster accepted.")
+	}
+	// A replay takes the job's inputs as they were, so it cannot show that those were right.
+	err = c.CheckUsable(ctx, batch, name)
+	if doubt, ok := errors.AsType[*client.IncompleteError](err); ok && doubt.Alarmed > 0 {
+		return cli.Exit(fmt.Errorf("%s/%s has an alarm, so do not use what this has computed", batch, name), cli.ExitNotAccepted,
+			fmt.Sprintf("`twinstep alarms %s` says where the alarm began, and `twinstep retry %[1]s` runs the job from sound inputs.", batch))
+	} else if ok {
+		return cli.Exit(fmt.Errorf("%s/%s, or an output that it was built on, is recalled, and may yet prove wrong", batch, name), cli.ExitNotAccepted,
+			fmt.Sprintf("`twinstep wait %s` says whether it can be used.", batch))
+	}
+	return err
 }
 
 // walk runs a job, and prints and returns the digest of its output.

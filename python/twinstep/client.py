@@ -4,7 +4,6 @@ import csv
 import json
 import os
 import tempfile
-import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -12,7 +11,7 @@ from typing import Any
 from . import ensemble
 from .errors import Incomplete, Invalid
 from .jobs import Job, describe
-from .program import Program
+from .program import Program, warn
 from .progress import Progress
 from .records import Batch, Result
 
@@ -90,7 +89,7 @@ class Client:
         self._submitted[batch] = self._submitted[stored["batch"]["name"]] = stored["submitted_ms"]
         kept = {key: float((stored["options"] or {}).get(key, 0)) for key in options}
         if ignored := [f"{key} {kept[key]:.15g}, not {asked}" for key, asked in options.items() if kept[key] != asked]:
-            warnings.warn(f"{batch} already existed, and keeps {'; '.join(ignored)}: submit under another name", stacklevel=2)
+            warn(f"{batch} already existed, and keeps {'; '.join(ignored)}: submit under another name")
         return Batch(**stored["batch"])
 
     def status(self, batch: str) -> Batch:
@@ -177,7 +176,7 @@ class Client:
         if "missing" in saved and not partial:
             raise Incomplete(f"{batch}: {saved['missing']}")
         if saved.get("recalled"):
-            warnings.warn(f"{saved['recalled']} outputs of {batch} are recalled, and may yet prove wrong", stacklevel=2)
+            warn(f"{saved['recalled']} outputs of {batch} are recalled, and may yet prove wrong")
         return [Path(directory, name) for name in saved["names"]]
 
     # grid gains a dimension for each parameter. It is off because not every batch is a grid; turn it on for a full sweep. The gain was not

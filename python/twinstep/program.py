@@ -4,6 +4,7 @@ import collections
 import contextlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -17,6 +18,7 @@ from . import errors
 _BRIDGE_VERSION = 1
 _LINES_IN_ERROR = 5
 _LONGEST_TIMEOUT_S = 1e9
+_ENDING = re.compile(rb"twinstep has ended with status (\d+)\n")
 _ERROR_OF_STATUS = {2: errors.Invalid, 3: errors.Incomplete}
 
 
@@ -44,7 +46,7 @@ class Program:
                 if "error" in reply:
                     raise getattr(errors, reply["error"])(reply["text"])
                 if "warning" in reply:
-                    warnings.warn(reply["warning"], stacklevel=3)
+                    warn(reply["warning"])
                     continue
                 if "sizes" in reply:
                     reply["item"]["parts"] = parts = [replies.read(size) for size in reply["sizes"]]
@@ -61,11 +63,12 @@ class Program:
 
     @contextlib.contextmanager
     def _start(self, arguments: Sequence[str], stdin: int) -> Iterator[tuple["subprocess.Popen[bytes]", IO[bytes]]]:
-        environment = {name: value for name, value in os.environ.items() if name != "TWINSTEP"} | {"TWINSTEP_TOKEN": self._token}
+        environment = {name: value for name, value in os.environ.items() if name != "TWINSTEP"} | {"TWINSTEP_TOKEN": self._token, "TWINSTEP_SAY_STATUS": "1"}
         process = subprocess.Popen([self._path, *arguments], stdin=stdin, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=environment)
         assert process.stdout and process.stderr
         said: collections.deque[str] = collections.deque(maxlen=_LINES_IN_ERROR)
-        relay = threading.Thread(target=_relay, args=(process.stderr, said), daemon=True)
+        statuses: list[int] = []
+        relay = threading.Thread(target=_relay, args=(process.stderr, said, statuses), daemon=True)
         relay.start()
         try:
             yield process, process.stdout
@@ -79,14 +82,27 @@ class Program:
                 if process.stdin:
                     process.stdin.close()
         relay.join()
-        if status != 0:
+        if status == 0 and not statuses:  # wait() also gives 0 if it cannot tell
+            raise errors.Error("the twinstep program was killed, or is of an earlier release than this package")
+        if status := status or statuses[-1]:
             raise _ERROR_OF_STATUS.get(status, errors.Error)("".join(said).rpartition("twinstep: ")[2].strip() or f"twinstep ended with status {status}")
 
 
-def _relay(notes: IO[bytes], said: collections.deque[str]) -> None:
+def warn(text: str) -> None:
+    """Warns at the caller's line, each time. warnings.warn would show a text only once, though the next output that it is about is another."""
+    frame = sys._getframe()
+    while frame.f_back and frame.f_globals.get("__package__") == __package__:
+        frame = frame.f_back
+    warnings.warn_explicit(text, UserWarning, frame.f_code.co_filename, frame.f_lineno, frame.f_globals.get("__name__", "<string>"))
+
+
+def _relay(notes: IO[bytes], said: collections.deque[str], statuses: list[int]) -> None:
     """A notebook shows only what goes through sys.stderr."""
     with notes:
         for line in notes:
+            if ending := _ENDING.search(line):
+                statuses.append(int(ending[1]))
+                continue
             said.append(line.decode(errors="replace"))
             print(said[-1], end="", file=sys.stderr, flush=True)
 

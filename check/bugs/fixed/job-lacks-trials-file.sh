@@ -19,7 +19,7 @@ cat >"$scratch/jobs" <<END
 {"name": "file", "program": "file", "args": ["$name"]}
 {"name": "folder", "program": "folder", "args": ["$name"], "files": [{"name": "input/seed", "text": "7"}]}
 END
-ts submit "$scratch/jobs" --batch mon --out "$scratch/out"; [ $? = 0 ] || [ -d "$scratch/out" ] || unsure "submit failed"
+mkdir "$scratch/out"; ts submit "$scratch/jobs" --batch mon --out "$scratch/out" || [ $? = 3 ] || unsure "submit failed"
 wrong=$(cd "$scratch/out" && grep -lx defaults ./*/stdout 2>/dev/null | xargs)
 [ -z "$wrong" ] || { echo "BUG: accepted on the model's defaults: $wrong"; exit 1; }
 ts results mon --json; [ "$(grep -c 'its trial never did\|params' "$scratch/log")" = 2 ] || unsure "they failed for another reason"

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -70,20 +71,20 @@ func (e explainer) unended() uint32 { return e.batch.Jobs - e.batch.Accepted - e
 func (e explainer) lost() uint32 { return e.batch.BothWrong + e.batch.Unresolved }
 
 func (e explainer) answer() (Answer, string, Line) {
-	switch b := e.batch; {
-	case b.Alarms > 0:
+	switch b, answer := e.batch, usable.OfBatch(e.batch); {
+	case answer == usable.Alarmed:
 		return No, fmt.Sprintf("No, because %s wrong.", count(b.Alarms, "accepted output is", "accepted outputs are")), Line{
 			Text: "Delete any copy of what is listed under Alarms, and whatever you made from it. Then run it again.", Command: e.command("retry"),
 		}
 	case b.Paused != "":
 		return NotYet, "Not yet. The batch is paused.", Line{Text: "It was paused because " + strings.TrimSuffix(b.Paused, ".") + ".", Command: e.command("resume")}
-	case e.unended() > 0:
+	case answer == usable.Unended:
 		return NotYet, fmt.Sprintf("Not yet. %s not ended.", count(e.unended(), "job has", "jobs have")),
 			Line{Text: "No accepted output has been found wrong so far.", Command: e.command("wait")}
-	case b.OpenRecalls > 0:
+	case answer == usable.Recalled:
 		return NotYet, fmt.Sprintf("Not yet. %s for a recall.", count(b.OpenRecalls, "result waits", "results wait")),
 			Line{Text: "Recalls are further runs of accepted jobs, and checks that outlive a stop. They are explained below.", Command: e.command("wait")}
-	case b.BlockedRecalls > b.LostOutputs:
+	case answer == usable.Blocked:
 		return CheckFirst, fmt.Sprintf("Check %s first.", count(b.BlockedRecalls-b.LostOutputs, "result", "results")), Line{
 			Text: "Their recall cannot be made at present. It goes on by itself once a third party has a worker. An audit also settles it. " +
 				"If a drop has deleted a job's inputs, neither can help: reinstate one of its workers, and its owner if that is suspended, once you believe it. " +
@@ -116,13 +117,13 @@ func (e explainer) answer() (Answer, string, Line) {
 				e.BuiltOnUnread.FirstJob, e.BuiltOnUnread.Reason),
 			Command: "twinstep report " + batch,
 		}
-	case b.LostOutputs > 0:
+	case answer == usable.Lost:
 		return Partly, fmt.Sprintf("Partly. %s lost.", count(b.LostOutputs, "output is", "outputs are")), Line{
 			Text: "Nothing is known against any result, but a lost output cannot be computed again while an input or the program is lost too. " +
 				"Submit the same file again, or add the same program again, to upload it.",
 			Command: e.command("results"),
 		}
-	case e.lost() > 0:
+	case answer == usable.NotAccepted:
 		next := Line{Text: fmt.Sprintf("The %s be used.", count(b.Accepted, "accepted result can", "accepted results can")), Command: e.command("retry")}
 		if b.Failed == e.lost() {
 			next.Text, next.Command = next.Text+" A job that failed would fail in the same way again. Its log may say why.", e.command("logs", "JOB")

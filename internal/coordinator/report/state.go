@@ -5,28 +5,28 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // State is the one word that `status` and the dashboard have for a batch.
 func State(b *pb.Batch) string {
-	ended := b.Accepted+b.BothWrong+b.Unresolved == b.Jobs
-	switch {
-	case b.Alarms > 0:
+	switch answer := usable.OfBatch(b); {
+	case answer == usable.Alarmed:
 		return "alarm"
-	case b.OpenRecalls > 0 && ended:
+	case answer == usable.Recalled:
 		return "rechecking"
-	case b.BlockedRecalls+b.LostOutputs > 0 && ended:
+	case answer == usable.Blocked, answer == usable.Lost:
 		return "blocked"
 	case b.DroppedMs != 0:
 		return "dropped"
-	case b.Accepted == b.Jobs:
+	case answer == usable.Yes:
 		return "done"
 	case b.Paused != "":
 		return "paused"
 	case b.Stopped != "":
 		return "stopped"
-	case ended:
+	case answer == usable.NotAccepted:
 		return "incomplete"
 	case b.Started == 0:
 		return "queued"

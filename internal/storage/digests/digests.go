@@ -63,3 +63,16 @@ func OfFolder(dir string) (Files, error) {
 		return err
 	})
 }
+
+// StampOf returns a digest of the names, sizes, modes and times at or below a path. It reads no file.
+func StampOf(path string) (stamp [sha256.Size]byte) {
+	hash := sha256.New()
+	filepath.Walk(path, func(name string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			fmt.Fprintln(hash, name, info.Size(), info.Mode(), info.ModTime().UnixNano())
+		}
+		return nil
+	})
+	hash.Sum(stamp[:0])
+	return stamp
+}

@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -27,7 +28,7 @@ const maxSearchBytes = 128 << 20
 // job, one file of it, or a folder with the output of each job under its name.
 //
 // The names in the path count wherever they mean something to the receipt. Otherwise two jobs' outputs
-// could change places, and each would pass for the other. A file that has been renamed is found by its digest.
+// could change places, and each would pass for the other. A file that has been renamed is found by its digest, unless it is empty.
 //
 // Every file must be a regular one. A link or a named pipe can give the accepted bytes to
 // this check, and other bytes to the program that reads it next.
@@ -180,7 +181,12 @@ func (r *Receipt) checkOneFile(local, whole string, jobs []Entry) (Match, error)
 		}
 	}
 	match := Match{Path: local, SHA256: hex.EncodeToString(f.digest)}
+	// Any file that has failed to arrive is like any empty output, so only its name can say which it is.
+	isEmpty := [sha256.Size]byte(f.digest) == sha256.Sum256(nil)
 	for _, c := range likeliest {
+		if isEmpty && !strings.HasSuffix(whole, "/"+path.Base(cmp.Or(c.name, c.Job))) {
+			continue
+		}
 		if c.digest == match.SHA256 && c.Objection() == nil {
 			if match.Is, match.Jobs = c.describe(), []string{c.Job}; c.name != "" {
 				match.Is = fmt.Sprintf("the file %s in %s", c.name, match.Is)
@@ -194,6 +200,9 @@ func (r *Receipt) checkOneFile(local, whole string, jobs []Entry) (Match, error)
 			match.Resembles = anotherJobAmong(names, c.Entry, jobs)
 			return match, nil
 		}
+	}
+	if isEmpty {
+		doubt += "; it is empty"
 	}
 	switch {
 	case likeliest == nil || likeliest[0].Job != likeliest[len(likeliest)-1].Job:

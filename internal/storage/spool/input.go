@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	"github.com/twinstep/twinstep/internal/storage/piece"
 	"github.com/twinstep/twinstep/internal/storage/secret"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -199,6 +200,9 @@ func (p *packer) addDir(name, local string) error {
 	}
 	p.catalogue.AddDir(name)
 	for _, entry := range inside {
+		if workspace.IsBookkeeping(entry.Name()) {
+			continue
+		}
 		if err := p.addPath(path.Join(name, entry.Name()), hostpath.Join(local, entry.Name())); err != nil {
 			return err
 		}

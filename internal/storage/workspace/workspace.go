@@ -1,10 +1,11 @@
 // Package workspace gives a command a hidden folder for what it has not finished. The command removes
-// that when it ends. If it is killed, the next one takes the folder over, and can go on with what is there.
+// that when it ends. If it is killed or interrupted, the next one takes the folder over, and can go on with what is there.
 package workspace
 
 import (
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,12 +15,16 @@ import (
 	"github.com/gofrs/flock"
 )
 
-const lockName = ".twinstep-lock"
+const (
+	// LockName is that of the file by which a folder is locked.
+	LockName = ".twinstep-lock"
+	// RecordName is that of the file which says where the outputs in a folder have come from.
+	RecordName = ".twinstep-outputs"
+	// IncompleteMark is in the name of a folder that lacks some of a batch's outputs.
+	IncompleteMark = ".incomplete-"
+)
 
-// RecordName is that of the file which says where the outputs in a folder have come from.
-const RecordName = ".twinstep-outputs"
-
-var bookkeeping = regexp.MustCompile(`^\.(stale-\d+|partial-(\d+|(\w+-)?[A-Z2-7]{26})|twinstep-(lock|outputs|exec\.json)(\.new-\w+)?)$`)
+var bookkeeping = regexp.MustCompile(`^\.(stale-\d+|partial-(\d+|(\w+-)?[A-Z2-7]{26})|twinstep-(lock|outputs|exec\.json)(\.new-\w+)?)$|\.incomplete-[0-9a-f]{8}$`)
 
 // IsBookkeeping reports whether a name is one that twinstep makes beside outputs. No job is given those,
 // since they hold outputs that are wrong, old or unfinished. A name that only begins alike is the lab's own.
@@ -28,35 +33,41 @@ func IsBookkeeping(name string) bool { return bookkeeping.MatchString(name) }
 // ErrInUse means that another process has locked a folder.
 var ErrInUse = errors.New("another twinstep command is saving its outputs there")
 
-// Open returns a folder in dir that no other process is using. It is one that a killed command has left under this name, if there is any.
-func Open(dir, name string) (path string, remove func(), err error) {
+// Open returns a folder in dir that no other process is using. It is one that an earlier command has left under this name, if there is any.
+// release removes it, and all abandoned ones of its name. With keep, it leaves a folder that has any file for the next command.
+func Open(dir, name string) (path string, release func(keep bool), err error) {
 	prefix := ".partial-" + name + "-"
-	if path, unlock := abandoned(dir, prefix); unlock != nil {
-		return path, remover(dir, prefix, path, unlock), nil
-	}
-	for err = ErrInUse; err == ErrInUse; { // another command may find it before it is locked
-		var unlock func()
+	path, unlock := abandoned(dir, prefix)
+	for unlock == nil { // another command may find it before it is locked
 		path = filepath.Join(dir, prefix+rand.Text())
-		if unlock, err = Lock(path); err == nil {
-			return path, remover(dir, prefix, path, unlock), nil
+		if unlock, err = Lock(path); err != nil && err != ErrInUse {
+			return "", nil, err
 		}
 	}
-	return "", nil, err
-}
-
-// remover removes a folder, and all abandoned ones of its name.
-func remover(dir, prefix, path string, unlock func()) func() {
-	return func() {
+	return path, func(keep bool) {
+		if keep && hasFiles(path) {
+			unlock()
+			return
+		}
 		for unlock != nil {
 			os.RemoveAll(path)
 			unlock()
-			os.Remove(filepath.Join(path, lockName)) // Windows removes no file that is open
+			os.Remove(filepath.Join(path, LockName)) // Windows removes no file that is open
 			if os.Remove(path); exists(path) {
 				return
 			}
 			path, unlock = abandoned(dir, prefix)
 		}
-	}
+	}, nil
+}
+
+func hasFiles(dir string) bool {
+	return fs.ErrExist == filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && entry.Name() != LockName {
+			return fs.ErrExist
+		}
+		return nil
+	})
 }
 
 func exists(path string) bool {
@@ -81,13 +92,13 @@ func abandoned(dir, prefix string) (path string, unlock func()) {
 func Lock(dir string) (unlock func(), err error) {
 	unlock, err = lock(dir)
 	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.ENOLCK) { // as on Lustre, unless it is mounted with locks
-		return func() { os.Remove(filepath.Join(dir, lockName)) }, nil
+		return func() { os.Remove(filepath.Join(dir, LockName)) }, nil
 	}
 	return unlock, err
 }
 
 func lock(dir string) (unlock func(), err error) {
-	path := filepath.Join(dir, lockName)
+	path := filepath.Join(dir, LockName)
 	for {
 		if err := os.MkdirAll(dir, 0o777); err != nil {
 			return nil, err

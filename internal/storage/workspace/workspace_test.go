@@ -13,7 +13,7 @@ func TestOnlyAnAbandonedFolderIsTakenOver(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return path, remove
+		return path, func() { remove(false) }
 	}
 	live, removeLive := open()
 	for _, left := range []string{".partial-a-0", ".partial-a-1", ".partial-b-0"} {

@@ -111,3 +111,16 @@ func (s session) checkHistory(ctx context.Context) error {
 	_, err := cli.CheckHistory(ctx, s.cluster)
 	return err
 }
+
+// WithStatus runs the whole program, and returns its exit status. For the Python client it also prints that as its last words,
+// since a process that ignores SIGCHLD, or reaps every child, is told that each has exited 0.
+func WithStatus(run func() int) int {
+	const variable = "TWINSTEP_SAY_STATUS"
+	_, isAsked := os.LookupEnv(variable)
+	os.Unsetenv(variable) // it is meant for no child, and no job
+	status := run()
+	if isAsked {
+		fmt.Fprintf(os.Stderr, "twinstep has ended with status %d\n", status)
+	}
+	return status
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -155,11 +156,11 @@ func (s session) outputs(ctx context.Context) error {
 	s.cluster.Warned = func(warning string) { s.warn("%s", warning) }
 	for o, err := range s.cluster.SelectOutputs(ctx, s.Batch, s.Selection) {
 		if errors.As(err, new(*client.IncompleteError)) && !s.Selection.AsTheyCome {
-			return s.warn("since they were handed over, %v", err)
+			return s.warn("since those of %s were handed over, %v", s.Batch, err)
 		} else if err != nil {
 			return err
 		} else if o.Recalled {
-			s.warn("the output of %s is recalled, and may yet prove wrong", o.Job)
+			s.warn("the output of %s is recalled, and may yet prove wrong (batch %s)", o.Job, s.Batch)
 		}
 		names, sizes := slices.Sorted(maps.Keys(o.Files)), []int{len(o.Data)}
 		for _, name := range names {
@@ -179,6 +180,10 @@ func (s session) outputs(ctx context.Context) error {
 
 // download sends the paths that have an output, and what else there is to say. Python knows whether that is an error.
 func (s session) download(ctx context.Context) error {
+	s.Directory = hostpath.Clean(s.Directory)
+	if err := outputs.TakeUpIncomplete(ctx, s.cluster, s.Batch, s.Directory); err != nil {
+		return err
+	}
 	unlock, err := outputs.AwaitFolder(ctx, s.Directory)
 	if err != nil {
 		return err

@@ -25,7 +25,7 @@ import (
 const RewrittenHint = "Results and alarms that you have seen may be gone or different. This is expected only if the operator has restored " +
 	"an older backup. If so, run `twinstep checkpoint --accept`, audit again whatever had an alarm, and download the recent results again."
 
-// watchTimeout bounds what a check adds to a command.
+// watchTimeout bounds a check that is made although no node may answer.
 const watchTimeout = 2 * time.Second
 
 // WatchHistory makes a command that was built with [App.Remote] check the cluster's history once it
@@ -62,21 +62,25 @@ func (a *App) watchHistory(command *cobra.Command, c *client.Client, run func() 
 	}
 	// The first check keeps outputs from being handed over. It is brief, since a mistake
 	// in the input must be told at once even if no node answers.
-	var before error
-	if insists && recall(c).checkpoint != nil {
-		if before = check(watchTimeout / 2); before == errNotAccepted {
-			return before
-		}
+	hasSeen := recall(c).checkpoint != nil
+	if insists && hasSeen && check(watchTimeout/2) == errNotAccepted {
+		return errNotAccepted
 	}
 	err := run()
-	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, context.Canceled) || explain(err).status == ExitBadInput {
+	if !c.HasHeard() {
 		return err // it has shown no result
 	}
-	if before != nil && err == nil && !errors.Is(before, client.ErrDenied) {
-		return check(c.Timeout + watchTimeout) // nothing has been checked yet
+	// Silence is no pass. And a refusal can name an alarm, which must be remembered.
+	timeout := watchTimeout
+	if !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, context.Canceled) {
+		timeout += c.Timeout
 	}
-	if check(watchTimeout) == errNotAccepted && insists {
-		return errNotAccepted
+	switch failed := check(timeout); {
+	case !insists || failed == nil || errors.Is(failed, client.ErrDenied):
+	case failed == errNotAccepted:
+		return failed
+	case err == nil:
+		return fmt.Errorf("the cluster's history could not be checked: %w", failed)
 	}
 	return err
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -164,6 +165,24 @@ func (e *execution) settle(ctx context.Context, c *client.Client) error {
 	return cli.Exit(fmt.Errorf("the outputs in %s keep being changed or recalled", e.dir), cli.ExitNotAccepted, "The same command carries on.")
 }
 
+// lastLook asks once more whether every output can be used, since the checks that follow settle can last as long as a member.
+func (e *execution) lastLook(ctx context.Context, c *client.Client) error {
+	for _, name := range e.memo.batches() {
+		if e.local && !e.announced[name] {
+			continue
+		}
+		if err := c.CheckUsable(ctx, name, e.memo.membersOf(name)...); errors.As(err, new(*client.IncompleteError)) {
+			if err := e.settle(ctx, c); err != nil || len(e.unassigned()) == 0 {
+				return err
+			}
+			return e.lastShortfall()
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // isSaved reports whether all the members of a batch have their outputs, here and in no doubt.
 func (e *execution) isSaved(ctx context.Context, c *client.Client, b *pb.Batch) (bool, error) {
 	done := terminal.Waiting("checking the saved outputs")
@@ -176,7 +195,7 @@ func (e *execution) isSaved(ctx context.Context, c *client.Client, b *pb.Batch) 
 		} else if e.memo.Batches[r.Name] != name {
 			continue
 		}
-		if results = append(results, r); r.Recalled || e.memo.Folders[r.Name].Batch != name || !e.has(r) {
+		if results = append(results, r); usable.OfCopy(r) != usable.Yes || e.memo.Folders[r.Name].Batch != name || !e.has(r) {
 			return false, nil
 		}
 	}
@@ -236,7 +255,7 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 	}
 	ended, curable, blocked := map[string]*pb.JobResult{}, map[string]bool{}, false
 	for _, r := range results {
-		if ended[r.Name], blocked = r, blocked || r.RecallBlocked && !r.Alarm; !orders.stopped && e.isCurable(r.Result) {
+		if ended[r.Name], blocked = r, blocked || usable.OfCopy(r) == usable.Blocked; !orders.stopped && e.isCurable(r.Result) {
 			curable[r.Name] = true
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/internal/protocol/asked"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -184,5 +185,5 @@ func (e *execution) changesWithEachRun(path string) bool {
 	if info, err := os.Lstat(path); err != nil || !info.IsDir() {
 		return false
 	}
-	return len(e.namesIn(path, func(inside string) bool { return isBookkeeping(filepath.Base(inside)) || isLog(inside) })) > 0
+	return len(e.namesIn(path, func(inside string) bool { return workspace.IsBookkeeping(filepath.Base(inside)) || isLog(inside) })) > 0
 }

@@ -325,6 +325,9 @@ func (e *execution) run(ctx context.Context, c *client.Client) error {
 		err = e.compareAccepted(ctx, c)
 	}
 	if err == nil {
+		err = e.lastLook(ctx, c)
+	}
+	if err == nil {
 		err = e.finish()
 	}
 	return err

@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 // A manifest is all that the jobs of an exec were given or told of the lab's machine. Their outputs count only while it is true,
@@ -154,7 +155,7 @@ func (e *execution) otherNames(dir string, known *knownNames, names []string) (p
 		case isKnown || e.isOurs(path):
 		case isLog(path):
 			known.Has[key] = false
-		case known.Listed || !isBookkeeping(name):
+		case known.Listed || !workspace.IsBookkeeping(name):
 			paths = append(paths, path)
 		}
 	}
@@ -290,7 +291,7 @@ func (e *execution) addGiven(files digests.Files, times io.Writer, name, local s
 	}
 	for i := 0; i < len(inside) && err == nil; i++ {
 		next := filepath.Join(real, inside[i].Name())
-		if !isLog(next) && !isBookkeeping(e.nameInDir(next)) && !(withoutOurs && e.isOutput(next)) {
+		if !isLog(next) && !workspace.IsBookkeeping(inside[i].Name()) && !(withoutOurs && e.isOutput(next)) {
 			err = e.addGiven(files, times, path.Join(name, inside[i].Name()), next, withoutOurs)
 		}
 	}
@@ -299,15 +300,11 @@ func (e *execution) addGiven(files digests.Files, times io.Writer, name, local s
 
 // isOurs reports whether this command makes or changes a path, which has no link before its last element.
 func (e *execution) isOurs(path string) bool {
-	return home.Within(path, e.realDir) || isBookkeeping(e.nameInDir(path)) || e.isOutput(path)
+	return home.Within(path, e.realDir) || workspace.IsBookkeeping(e.nameInDir(path)) || e.isOutput(path)
 }
 
 // isOutput reports whether a path is in the folder of one of the members.
 func (e *execution) isOutput(path string) bool { return e.isMember[e.nameInDir(path)] }
-
-func isBookkeeping(name string) bool {
-	return slices.ContainsFunc([]string{".twinstep-", ".partial-", ".stale-"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-}
 
 // nameInDir returns the name in --out below which a path lies, or "".
 func (e *execution) nameInDir(path string) string {

@@ -14,11 +14,17 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/storage/saved"
 	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 // LockFolder makes a folder of outputs, and keeps other commands from saving in it until unlock is called or the process ends.
-func LockFolder(dir string) (unlock func(), err error) { return workspace.Lock(dir) }
+func LockFolder(dir string) (unlock func(), err error) {
+	if unlock, err = workspace.Lock(dir); err == nil {
+		_ = saved.Tidy(dir) // a longer record says the same
+	}
+	return unlock, err
+}
 
 // AwaitFolder is lockFolder that waits for its turn.
 func AwaitFolder(ctx context.Context, dir string) (unlock func(), err error) {

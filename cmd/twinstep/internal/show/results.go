@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -15,14 +16,14 @@ func outcome(r *pb.Result) string { return terminal.Word(r.GetOutcome(), "OUTCOM
 
 // standingOf is a job's outcome, unless something has happened to its output since.
 func standingOf(job *pb.JobResult) string {
-	switch {
-	case job.Alarm:
+	switch usable.Of(job) {
+	case usable.Alarmed:
 		return "alarm"
-	case job.Lost:
+	case usable.Lost:
 		return "lost"
-	case job.RecallBlocked:
+	case usable.Blocked:
 		return "blocked"
-	case job.Recalled:
+	case usable.Recalled:
 		return "recalled"
 	}
 	return outcome(job.Result)
@@ -89,7 +90,7 @@ func Downloads(out *terminal.Output, results iter.Seq2[*pb.JobResult, error], di
 		if err != nil {
 			return err
 		}
-		if r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !r.Lost && !r.Alarm {
+		if usable.Of(r).HasOutput() {
 			saved++
 		}
 		if standingOf(r) != "accepted" {
