@@ -8,7 +8,7 @@ import (
 )
 
 // Pebble takes damage near the end of its write-ahead log or its manifest for a
-// write that a crash cut short, and silently drops it. In a cluster, that only makes
+// write that a crash cut short, and silently drops it. Unless later writes remain (serial.go), that makes
 // the disk an old one, which the vote gate allows for. A node on its own would forget
 // confirmed writes. So it notes the index of its last entry in a file outside Pebble.
 //

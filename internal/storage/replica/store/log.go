@@ -14,13 +14,13 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// Keys in the log's database. Entries sort last, so that their tables never
-// overlap and Pebble moves them down without rewriting them.
+// Keys in the log's database. Entries sort last.
 const (
-	identityKey = "a"
-	termKey     = "b"
-	seatsKey    = "c"
-	entryPrefix = 'e'
+	identityKey  = "a"
+	termKey      = "b"
+	seatsKey     = "c"
+	serialPrefix = 'd'
+	entryPrefix  = 'e'
 )
 
 // An entry is stored as term, time, type and the length of its extensions,
@@ -34,6 +34,7 @@ type Log struct {
 	db   *pebble.DB
 
 	writing  sync.Mutex
+	serial   uint64 // of the last write
 	timing   timing
 	tail     tail
 	first    atomic.Uint64 // 0 while the log is empty
@@ -56,7 +57,10 @@ func openLog(d *Disk) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{disk: d, db: db}
-	if err := errors.Join(l.loadBounds(), l.loadIdentity(), l.loadSeats()); err != nil {
+	if err = errors.Join(l.loadBounds(), l.loadIdentity(), l.loadSeats()); err == nil {
+		err = l.loadSerial()
+	}
+	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return l, nil
@@ -232,7 +236,7 @@ func (l *Log) write(fill func(*pebble.Batch) error) {
 	l.timing.begin()
 	defer l.timing.end()
 	batch := l.db.NewBatch()
-	err := errors.Join(l.disk.Err(), fill(batch))
+	err := errors.Join(l.disk.Err(), fill(batch), l.number(batch))
 	if err == nil {
 		err = errors.Join(batch.Commit(pebble.Sync), batch.Close())
 	}
