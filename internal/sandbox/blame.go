@@ -16,7 +16,11 @@ import (
 // Examine blames a worker only for a step that is wrong by the build that it was
 // granted. Builds that disagree are the lab's doing, so that is drift.
 func (g *guest) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {
-	ours, err := g.buildFor(&pb.Task{Spec: c.Job.Task.Spec})
+	by := &pb.Task{Spec: c.Job.Task.Spec}
+	if c.Ask.GetQuestion().GetKind() == pb.QuestionKind_QUESTION_KIND_SPOT_CHECK { // it judges only the worker, whose root has lost already
+		by = c.Job.Task
+	}
+	ours, err := g.buildFor(by)
 	if err != nil {
 		return nil, nil, err
 	}

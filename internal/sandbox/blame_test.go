@@ -364,3 +364,13 @@ func TestAHostileErrorFunctionGetsNoHonestWorkerConvicted(t *testing.T) {
 		t.Error("the program has never forged a mark")
 	}
 }
+
+func TestASpotCheckIsMadeWithTheWorkersOwnBuild(t *testing.T) {
+	l := discordant(t)
+	native := l.machine()
+	job := l.job(native, "nothing", 100)
+	byModule := l.run(l.on(Config{WasmOnly: true}), job)
+	if f := byModule.finding(native, referee.SpotCheck(job.Task.Spec, 1, 0)); f.FailedCheck != nil {
+		t.Errorf("the module's honest steps %v count as garbage", f.FailedCheck)
+	}
+}
