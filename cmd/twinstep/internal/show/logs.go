@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"regexp"
 	"strings"
@@ -23,6 +24,7 @@ type Logs struct {
 
 	said, origin string            // the latest origin, and the latest that came with text
 	shown        map[string]uint64 // the bytes of each stream, from that origin
+	verified     map[string]uint64 // where the verified text that has been shown ends
 }
 
 // Print shows what is new in a log.
@@ -32,7 +34,10 @@ func (l *Logs) Print(log *client.Log) error {
 		terminal.Note("%s", log.Origin)
 	}
 	if log.Origin != l.origin && (!log.InLegs || l.shown == nil) && len(log.Stdout.GetData())+len(log.Stderr.GetData()) > 0 {
-		l.origin, l.shown = log.Origin, map[string]uint64{}
+		if l.verified == nil {
+			l.verified = map[string]uint64{}
+		}
+		l.origin, l.shown = log.Origin, maps.Clone(l.verified)
 	}
 	l.stream(l.Out, "stdout", log.Stdout, log.Verified)
 	l.Out.Flush()
@@ -51,6 +56,9 @@ func (l *Logs) stream(w io.Writer, name string, tail *pb.Tail, verified bool) {
 	}
 	if skipped := from - l.shown[name]; skipped > 0 {
 		terminal.Note("(%s of %s left out)", terminal.Count(skipped, "byte"), name)
+	}
+	if verified && l.shown[name] == l.verified[name] {
+		l.verified[name] = from + uint64(len(data))
 	}
 	l.shown[name] = from + uint64(len(data))
 	text, mark := client.Printable(data), unverifiedMark
