@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -29,6 +30,7 @@ import (
 type fake struct {
 	twinstepv1connect.UnimplementedLabServiceHandler
 	twinstepv1connect.UnimplementedOperatorServiceHandler
+	twinstepv1connect.UnimplementedOverviewServiceHandler
 
 	server *httptest.Server
 	store  *blob.Store
@@ -43,6 +45,8 @@ type fake struct {
 	refuse   func(ctx context.Context) error // runs before each call of the lab's API
 	results  []*pb.JobResult
 	batch    *pb.Batch
+	leg      *pb.Result
+	parked   []string
 	pageSize int
 	audited  []string
 	blobs    http.Handler
@@ -99,6 +103,7 @@ func newFake(t testing.TB, ca *identity.CA) *fake {
 	mux := http.NewServeMux()
 	mux.Handle(twinstepv1connect.NewLabServiceHandler(f))
 	mux.Handle(twinstepv1connect.NewOperatorServiceHandler(f))
+	mux.Handle(twinstepv1connect.NewOverviewServiceHandler(f))
 	mux.HandleFunc(transfer.PathPrefix, func(w http.ResponseWriter, r *http.Request) { f.blobs.ServeHTTP(w, r) })
 
 	var config *tls.Config
@@ -201,11 +206,20 @@ func (f *fake) ListResults(ctx context.Context, r *pb.ListResultsRequest) (*pb.L
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	results := slices.DeleteFunc(slices.Clone(f.results), func(job *pb.JobResult) bool { return job.Result == nil && !r.Unended })
 	from := len(r.Page) * f.pageSize // a page's token is its number, in unary
-	if to := from + f.pageSize; to < len(f.results) {
-		return proto.CloneOf(&pb.ListResultsResponse{Results: f.results[from:to], NextPage: append(r.Page, 1)}), nil
+	if to := from + f.pageSize; to < len(results) {
+		return proto.CloneOf(&pb.ListResultsResponse{Results: results[from:to], NextPage: append(r.Page, 1)}), nil
 	}
-	return proto.CloneOf(&pb.ListResultsResponse{Results: f.results[from:]}), nil
+	return proto.CloneOf(&pb.ListResultsResponse{Results: results[from:]}), nil
+}
+
+func (f *fake) GetJob(context.Context, *pb.GetJobRequest) (*pb.GetJobResponse, error) {
+	return &pb.GetJobResponse{Job: &pb.Job{Result: f.leg}}, nil
+}
+
+func (f *fake) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
+	return &pb.ListWaitsResponse{Parked: f.parked}, nil
 }
 
 // accept adds an accepted job with this output.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/twinstep/twinstep/internal/storage/digests"
@@ -24,6 +25,7 @@ type Folder struct {
 	Stale    int
 	StaleDir string
 	moving   sync.Mutex
+	moved    sync.Map // where each name has gone
 	stamps   sync.Map // by their paths, of the outputs as they were saved
 }
 
@@ -44,7 +46,30 @@ func (f *Folder) MoveAside(name string) (err error) {
 		}
 	}
 	f.Stale++
+	f.moved.Store(name, filepath.Join(f.StaleDir, name))
 	return os.Rename(path, filepath.Join(f.StaleDir, name))
+}
+
+// BringBackAdded returns to an output's folder all that was moved aside with it and has a name that the output lacks.
+func (f *Folder) BringBackAdded(name string) error {
+	aside, wasMoved := f.moved.Load(name)
+	if !wasMoved {
+		return nil
+	}
+	return filepath.WalkDir(aside.(string), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		back := filepath.Join(f.Path, name, strings.TrimPrefix(path, aside.(string)))
+		there, err := os.Lstat(back)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = os.Rename(path, back)
+		}
+		if err == nil && entry.IsDir() && (there == nil || !there.IsDir()) {
+			return fs.SkipDir
+		}
+		return err
+	})
 }
 
 // makeRoomFor frees a job's name, unless its output has that by now.

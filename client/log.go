@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -21,7 +22,7 @@ const maxLogBytes = 4 << 20
 type Log struct {
 	// Origin is a sentence that says where the text is from, or why there is none.
 	Origin string
-	// Verified text is from the job's output. Any other is one worker's word, and may be made up.
+	// Verified text is from the job's output, and that is not recalled. Any other may be made up.
 	Verified bool
 	// Final says that there is no use in asking again.
 	Final bool
@@ -72,7 +73,7 @@ func (c *Client) Printed(ctx context.Context, batch, name string) (*pb.Printed, 
 
 func (c *Client) verifiedLog(ctx context.Context, batch, name string, leg uint32) (*Log, error) {
 	log := &Log{Verified: true, Final: true, Stdout: new(pb.Tail), Stderr: new(pb.Tail)}
-	return log, c.readOutput(ctx, batch, name, leg, func(r *pb.Result, output io.Reader) error {
+	err := c.readOutput(ctx, batch, name, leg, func(r *pb.Result, output io.Reader) error {
 		log.Origin = fmt.Sprintf("This is from its output, on which %s agree.", strings.Join(r.Owners, " and "))
 		if content.Failed(r) {
 			log.Origin += " It has no result: " + r.Reason + "."
@@ -86,6 +87,13 @@ func (c *Client) verifiedLog(ctx context.Context, batch, name string, leg uint32
 			return err
 		})
 	})
+	if err == nil {
+		err = c.CheckUsable(ctx, batch, name)
+	}
+	if doubt, ok := errors.AsType[*IncompleteError](err); ok && doubt.Alarmed == 0 {
+		log.Verified, log.Origin, err = false, log.Origin+" It is recalled, and may yet prove wrong.", nil
+	}
+	return log, err
 }
 
 type tailWriter struct{ *pb.Tail }

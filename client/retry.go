@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/labs"
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -100,9 +101,7 @@ type Run struct {
 }
 
 // IsSound reports whether the job has an accepted output with no alarm.
-func (r Run) IsSound() bool {
-	return r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !r.Alarm
-}
+func (r Run) IsSound() bool { return usable.Of(r.JobResult).IsSound() }
 
 // mayBeBettered also holds for a blocked result, since a retry takes those that an upgrade has blocked.
 func (r Run) mayBeBettered() bool { return !r.IsSound() || r.RecallBlocked }

@@ -50,8 +50,10 @@ type Job struct {
 	Variables []string
 	// BuiltOn are jobs, as BATCH/JOB, whose outputs have gone into this one in some other way, such as with its
 	// program. It inherits their alarms and recalls, but cannot be retried on their new outputs.
-	// BATCH/ stands for all of a batch's jobs, though not for an alarm that one of them has already.
+	// BATCH/ stands for all of a batch's jobs. It is refused if one of them has an alarm already, unless AlarmsLeftOut covers that.
 	BuiltOn []string
+	// AlarmsLeftOut has, for a BATCH/ of BuiltOn, the count of its alarms when the caller made sure that it uses none of those outputs.
+	AlarmsLeftOut map[string]uint32
 }
 
 // Submit durably stores all of the jobs as a batch, or none. options may be nil.
@@ -181,7 +183,7 @@ func (s *submission) add(job Job) error {
 		}
 	}
 	for _, source := range job.BuiltOn {
-		message.Copied = append(message.Copied, &pb.Mount{OutputOf: source})
+		message.Copied = append(message.Copied, &pb.Mount{OutputOf: source, AlarmsLeftOut: job.AlarmsLeftOut[source]})
 	}
 	const tagBytes = 1
 	if s.requestBytes += tagBytes + protowire.SizeBytes(proto.Size(message)); s.requestBytes > batchfile.MaxRequestBytes {

@@ -284,6 +284,11 @@ class Files(Case):
             (lab / "runs/notes").mkdir(exist_ok=True)
         with contextlib.redirect_stderr(io.StringIO()):
             self.assertRaisesRegex(twinstep.Invalid, "wnid", client.map, ["/bin/echo", "{wnid}"], rows, "other")
+            usual = signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # wait() then gives 0 for any child
+            try:
+                self.assertRaisesRegex(twinstep.Invalid, "wnid", client.map, ["/bin/echo", "{wnid}"], rows, "runs")
+            finally:
+                signal.signal(signal.SIGCHLD, usual)
             for cell in (None, " a", float("nan")):
                 self.assertRaisesRegex(twinstep.Invalid, "row 2", client.map, ["/bin/echo", "{k}"], [{"k": 1}, {"k": cell}], "other")
             program = client.add_program("echo", ["/bin/echo", "1"])
@@ -393,6 +398,11 @@ class Recalls(Case):
         self.assertWarnsRegex(UserWarning, "since they were handed over", list, outputs)
         with self.assertWarnsRegex(UserWarning, "is recalled"):
             self.assertEqual(len(list(client.outputs("doubted"))), 2)
+        with warnings.catch_warnings(record=True) as shown:
+            warnings.simplefilter("default")
+            for _ in range(2):
+                list(client.outputs("doubted"))
+        self.assertEqual(len([w for w in shown if "is recalled" in str(w.message)]), 4)
         with self.assertWarnsRegex(UserWarning, "are recalled"):
             self.assertEqual(len(client.download("doubted", own.dir / "out", partial=True)), 2)
         self.assertRaises(twinstep.Incomplete, client.download, "doubted", own.dir / "out")

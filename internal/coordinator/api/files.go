@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -193,9 +192,7 @@ func (c *fileChecker) checkCopied(job *pb.NewJob) (err error) {
 
 // indexOfCopy finds the uploaded file that an item of copied is about.
 func indexOfCopy(files []*pb.Mount, copied *pb.Mount) int {
-	return slices.IndexFunc(files, func(m *pb.Mount) bool {
-		return m.OutputOf == "" && m.Name == copied.Name && bytes.Equal(m.Root, copied.Root)
-	})
+	return slices.IndexFunc(files, func(m *pb.Mount) bool { return ledger.IsCopy(m, copied) })
 }
 
 // findSource returns the job that a mount names, if anything may be built on it. It adds the lab to that name.
@@ -210,7 +207,8 @@ func (c *fileChecker) findSource(r ledger.Reader, m *pb.Mount, mayBeBatch bool) 
 		err = fmt.Errorf("%s has no output, because it has not been accepted", m.OutputOf)
 	case job.Result.Files == nil:
 		err = fmt.Errorf("the output of %s is a state, and has no files", m.OutputOf)
-	case !c.repeat && ledger.Alarmed(r, ledger.IDOf(job)):
+	}
+	if err == nil && !c.repeat && !ledger.MayBuildOn(r, m) {
 		err = fmt.Errorf("the output of %s has an alarm, so nothing may be built on it", m.OutputOf)
 	}
 	return b, job, err

@@ -125,7 +125,7 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 		}
 		var copied []*pb.Mount
 		for _, c := range job.Copied {
-			if batch, source := ledger.ReadSource(r, c); !lacking.spoilt(source) && !(job.Alarm && ledger.IsWholeBatch(c) && alarmedSince(r, batch, b.SubmittedMs)) {
+			if _, source := ledger.ReadSource(r, c); !lacking.spoilt(source) && ledger.MayBuildOn(r, c) {
 				copied = append(copied, c)
 			} else if i := indexOfCopy(job.Spec.Files, c); i >= 0 {
 				job.Spec.Files[i] = c
@@ -199,13 +199,4 @@ func (u unrepeated) spoilt(job *ledgerpb.Job) bool {
 
 func (u unrepeated) sound(job *ledgerpb.Job) bool {
 	return job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !u.spoilt(job)
-}
-
-func alarmedSince(r ledger.Reader, b *ledgerpb.Batch, ms int64) bool {
-	for _, alarm := range ledger.ReadAlarms(r, b, nil) {
-		if alarm.RaisedMs >= ms {
-			return true
-		}
-	}
-	return false
 }

@@ -72,8 +72,13 @@ func (x *Recalls) In(b *ledgerpb.Batch) BatchRecalls {
 		in.sources = x.inherited()[b.Id].sources
 	}
 	for id, recall := range ledger.ReadPendingRecalls(x.store, b.Id) {
-		id = id.Or(recall.LegOf)
-		in.Holds[id.Index] = max(in.Holds[id.Index], holdOf(recall))
+		run := id.Or(recall.LegOf)
+		in.Holds[run.Index] = max(in.Holds[run.Index], holdOn(x.store, id, recall))
+	}
+	if !ledger.Running(b) && b.OpenDisputes > 0 && b.Accepted > 0 { // a verdict may recall results that the lab is about to use
+		for _, index := range ledger.ReadHearings(x.store, b.Id) {
+			in.Holds[index] = Open
+		}
 	}
 	if b.Unresolved > 0 { // a check that outlives its job may yet recall other jobs' results
 		for _, job := range ledger.FindJobs(x.store, b, pb.JobFilter_JOB_FILTER_OPEN, nil) {
@@ -106,6 +111,14 @@ func (in BatchRecalls) Count(hold Hold) (n uint32) {
 // Sources names the earlier batches from which jobs have inherited their holds.
 func (x *Recalls) Sources(in BatchRecalls) []string { return batchNames(x.store, in.sources) }
 
+// holdOn counts a recall as open while what it lacks is being computed again.
+func holdOn(r ledger.Reader, id ledger.JobID, recall *ledgerpb.PendingRecall) Hold {
+	if recall.Blocked && ledger.ReadRebuilding(r, ledger.ReadJob(r, id)) {
+		return Open
+	}
+	return holdOf(recall)
+}
+
 func holdOf(recall *ledgerpb.PendingRecall) Hold {
 	if recall.Blocked {
 		return Blocked
@@ -121,14 +134,15 @@ func inheritedHolds(r ledger.Reader) map[uint32]BatchRecalls {
 		if !recall.Checking {
 			continue
 		}
-		walk := walks[holdOf(recall)]
+		hold := holdOn(r, source, recall)
+		walk := walks[hold]
 		for queue := walk.Users(r, source.Or(recall.LegOf)); len(queue) > 0; queue = queue[1:] {
 			id := queue[0]
 			if batches[id.Batch].Holds == nil {
 				batches[id.Batch] = BatchRecalls{Holds: map[uint32]Hold{}, sources: map[uint32]bool{}}
 			}
-			if in := batches[id.Batch]; in.Holds[id.Index] < holdOf(recall) {
-				in.Holds[id.Index], in.sources[source.Batch] = holdOf(recall), true
+			if in := batches[id.Batch]; in.Holds[id.Index] < hold {
+				in.Holds[id.Index], in.sources[source.Batch] = hold, true
 				queue = append(queue, walk.Users(r, id)...)
 			}
 		}

@@ -130,11 +130,23 @@ func (t *tx) sources(job *ledgerpb.StagedJob) (ids []JobID) {
 	return ids
 }
 
-// Unread returns an earlier job's output that an accepted job was given and never read, or nil.
+// IsCopy reports whether an input is the uploaded file that an item of copied is about.
+func IsCopy(m, copied *pb.Mount) bool {
+	return m.OutputOf == "" && m.Name == copied.Name && bytes.Equal(m.Root, copied.Root)
+}
+
+// Unread returns an earlier job's output that an accepted job was given, from the cluster or as the lab's copy, and never read, or nil.
 func Unread(job *ledgerpb.Job) *pb.Mount {
 	for i, m := range job.GetSpec().GetFiles() {
-		if m.OutputOf != "" && job.Result.GetFiles().GetMountsRead()&(1<<i) == 0 {
+		if job.Result.GetFiles().GetMountsRead()&(1<<i) != 0 {
+			continue
+		} else if m.OutputOf != "" {
 			return m
+		}
+		for _, c := range job.Copied {
+			if IsCopy(m, c) {
+				return c
+			}
 		}
 	}
 	return nil
@@ -170,8 +182,21 @@ func (t *tx) unfounded(job *ledgerpb.StagedJob) bool {
 	gone := func(m *pb.Mount) bool {
 		return m.OutputOf != "" && content.IsBlob(m.Pack) && ReadBlob(t.store, m.Pack.Sha256) == nil
 	}
-	alarmed := func(id JobID) bool { return Alarmed(t.store, id) }
-	return slices.ContainsFunc(job.Spec.GetFiles(), gone) || slices.ContainsFunc(t.sources(job), alarmed)
+	wrong := func(m *pb.Mount) bool { return !MayBuildOn(t.store, m) }
+	return slices.ContainsFunc(job.Spec.GetFiles(), gone) || slices.ContainsFunc(slices.Concat(job.Spec.GetFiles(), job.Copied), wrong)
+}
+
+// MayBuildOn reports whether a new job may have an input or a copy, as far as alarms go. Later alarms are passed on to the job.
+// So each earlier one must either refuse it, or be one that the submitter has seen and left out of its copy of a batch.
+func MayBuildOn(r Reader, m *pb.Mount) bool {
+	if m.OutputOf == "" {
+		return true
+	}
+	b, source := ReadSource(r, m)
+	if IsWholeBatch(m) {
+		return b.GetAlarms() <= m.AlarmsLeftOut
+	}
+	return source == nil || !Alarmed(r, IDOf(source))
 }
 
 // ReadAlarms lists the alarms on b, or on every batch if b is nil.

@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -59,6 +60,40 @@ func TestAnAlarmReachesEveryJobThatWasBuiltOnTheOutput(t *testing.T) {
 	for name, spec := range map[string]*pb.Spec{"alarmed": builtOn("tue/tue0"), "gone": gone, "sound": builtOn("tue/tue1")} {
 		if y.do(Stage(name, nil, spec)); (ledger.ReadBatch(y.Store, name) != nil) != (name == "sound") {
 			t.Errorf("the batch that is built on what is %s was wrongly taken or refused", name)
+		}
+	}
+}
+
+func TestACopyOfAWholeBatchMustHaveLeftOutItsEarlierAlarms(t *testing.T) {
+	y := newYard(t)
+	a, b, pool := y.join("bonnie", "b", Player{Kind: Lie, Step: 2500}), y.join("clyde", "c", Player{Kind: Lie, Step: 2500}), y.join(ledger.Referee, "pool", truthful)
+	y.do(Stage("mon", nil, Spec(Lasting, 1, 5000)))
+	y.Do(y.Grant(monday, 0))
+	y.finish(y.Job(monday), a, b)
+	y.audit(1)
+	y.finish(y.Job(monday), pool)
+	isTaken := func(name string, copied *pb.Mount) bool {
+		stage := Stage(name, nil, Spec(Lasting, 2, 50))
+		stage.Jobs[0].Copied = []*pb.Mount{copied}
+		y.do(stage)
+		return ledger.ReadBatch(y.Store, name) != nil
+	}
+	if isTaken("unaware", &pb.Mount{OutputOf: "mon/"}) {
+		t.Error("a copy that may hold the wrong output was taken")
+	}
+	if !isTaken("aware", &pb.Mount{OutputOf: "mon/", AlarmsLeftOut: 1}) {
+		t.Error("a copy without the wrong output was refused")
+	}
+}
+
+func TestTheLabsCopyOfAnOutputCountsAsUnreadToo(t *testing.T) {
+	job := &ledgerpb.Job{
+		Spec:   &pb.Spec{Files: []*pb.Mount{{Name: "table", Root: []byte{1}}, {Name: "restart", Root: []byte{2}}}},
+		Copied: []*pb.Mount{{Name: "restart", Root: []byte{2}, OutputOf: "mon/a"}},
+	}
+	for read, want := range map[uint64]string{0b01: "mon/a", 0b10: ""} {
+		if job.Result = (&pb.Result{Files: &pb.Files{MountsRead: read}}); ledger.Unread(job).GetOutputOf() != want {
+			t.Errorf("after reading %b, it has left %v unread", read, ledger.Unread(job))
 		}
 	}
 }

@@ -74,10 +74,6 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 	if b == nil || c.First != b.Staged || len(c.Jobs) > int(b.Jobs-b.Staged) {
 		return
 	}
-	// An alarm that has come in the middle of the submission would miss the later jobs that name its batch.
-	if b.Alarms > 0 && slices.ContainsFunc(c.Jobs, func(job *ledgerpb.StagedJob) bool { return slices.ContainsFunc(job.Copied, IsWholeBatch) }) {
-		return
-	}
 	for _, staged := range c.Jobs {
 		job := &ledgerpb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, RunMs: staged.RunMs, Copied: staged.Copied, BuiltOnUnread: t.unreadAncestor(staged)}
 		if job.Spec.GetSubmitted() != 0 && job.Spec.Submitted < b.ClockSecond { // an earlier try completes a later one

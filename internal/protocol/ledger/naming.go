@@ -118,6 +118,20 @@ func (t *tx) named(witness Held, ruling *pb.Ruling) {
 	}
 }
 
+// ReadHearings returns the indexes of a batch's jobs in which a verdict is on its way: a witness has been
+// called, or a dispute is moving. One in which a side is overdue may never move again.
+func ReadHearings(r Reader, batch uint32) (indexes []uint32) {
+	for at := range scanIndex(r, openJobs.key().u32(batch), nil) {
+		job := ReadJob(r, JobID{batch, decodeID(at)})
+		if slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+			return game.Questioned(a) && a.Purpose == game.Naming || game.DisputeOf(job, a) != nil && game.CanDeliver(job, a)
+		}) {
+			indexes = append(indexes, RunOf(job).Index)
+		}
+	}
+	return indexes
+}
+
 // Accused returns [referee.Case.Accused] for the answer to a question. No worker may see it, since claims give their root away.
 func (l *Ledger) Accused(r Reader, ask *pb.Ask) *pb.Evidence {
 	witness, ok := l.Attempt(ask.Attempt)

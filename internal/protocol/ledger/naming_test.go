@@ -223,3 +223,15 @@ func TestALieThatLeftTheOutputRightIsNamedWhenARecallFindsIt(t *testing.T) {
 		t.Error(Describe(q.job(1)))
 	}
 }
+
+func TestTheLabIsToldToWaitUntilASilentLiarsHearingHasEnded(t *testing.T) {
+	q := newInquest(t)
+	eve := q.join("eve", "e", liar)
+	replay := q.give(q.wiped(eve), q.pool)
+	if q.Do(q.Run(replay)); eve.Faults != 0 || q.allClear() {
+		t.Error("before the verdict:", Describe(replay.Job))
+	}
+	if q.answerAll(replay.Job); eve.Faults != 1 || !q.allClear() {
+		t.Error("after the verdict:", Describe(replay.Job))
+	}
+}

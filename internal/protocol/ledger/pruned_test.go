@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -186,5 +187,24 @@ func TestEveryRecallOfADroppedRunInLegsEndsAndLeavesNoStart(t *testing.T) {
 				t.Error("seed", seed, Describe(leg), leg.StartFreed, leg.OutputWanted)
 			}
 		}
+	}
+}
+
+func TestWhatIsBuiltOnALegWaitsWhileItsStartIsComputedAgain(t *testing.T) {
+	y := newYard(t)
+	y.StartBytes, y.jobs = 1<<20, 1
+	ada, bob, _ := y.join("ada", "a", truthful), y.join("bob", "b", truthful), y.join(ledger.Referee, "pool", truthful)
+	y.do(Stage("mon", &pb.BatchOptions{LegSteps: 10}, Spec(Lasting, 1, 40)))
+	for range 4 {
+		y.again(1, ada, bob)
+	}
+	y.do(Stage("tue", nil, builtOn("mon/mon0")))
+	y.dropAll(1)
+	y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{3}})
+	if leg := ledger.ReadJob(y.Store, ledger.JobID{Batch: 1, Index: 3}); leg.Recall != pb.Recall_RECALL_BLOCKED {
+		t.Fatal("its start was kept:", Describe(leg))
+	}
+	if in := report.NewRecalls(y.Store).In(ledger.ReadBatch(y.Store, "tue")); in.Count(report.Open) != 1 || in.Count(report.Blocked) != 0 {
+		t.Error("the holds are", in.Holds)
 	}
 }

@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -63,6 +64,21 @@ func TestAFileInASubfolderMustBeThatOfTheJobThatItsPathNames(t *testing.T) {
 		must(0, os.WriteFile(path, []byte("m8"), 0o666))
 		if err := check(r, path); (err == nil) != passes {
 			t.Errorf("%s got %v", name, err)
+		}
+	}
+}
+
+func TestAnEmptyFileIsKnownOnlyByItsName(t *testing.T) {
+	line := fmt.Sprintf("%x  stderr", sha256.Sum256(nil))
+	listing, dir := sha256.Sum256([]byte(line+"\n")), t.TempDir()
+	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: &pb.Files{Sha256: listing[:]}}
+	r := &Receipt{Cover: Cover{Files: map[string]Listing{fmt.Sprintf("%x", listing): {line}}}}
+	r.Entries = []Entry{{Statement: statement.OfResult("mon", "m7", &pb.Spec{Input: content.Of(nil)}, result)}}
+	for name, passes := range map[string]bool{"sst.nc": false, "m7/sst.nc": false, "stderr": true, "m7/stderr": true} {
+		path := filepath.Join(dir, name)
+		must(0, errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.WriteFile(path, nil, 0o666)))
+		if err := check(r, path); (err == nil) != passes {
+			t.Errorf("an empty %s got %v", name, err)
 		}
 	}
 }

@@ -343,7 +343,10 @@ type Mount struct {
 	ChangedNs int64 `protobuf:"varint,230,opt,name=changed_ns,json=changedNs,proto3" json:"changed_ns,omitempty"`
 	// Where the submitter has the pack's files: the CRC-32 (IEEE) of that absolute path, with no link in it. By this a job tells one of the
 	// lab's own files, given at its own path, from another of the same size and time. Zero means that it came from no path.
-	Origin        uint32 `protobuf:"fixed32,231,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint32 `protobuf:"fixed32,231,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Only in an item of copied that names a whole batch: how many alarms that batch had when
+	// the submitter made sure that the copy holds no output with an alarm.
+	AlarmsLeftOut uint32 `protobuf:"varint,860,opt,name=alarms_left_out,json=alarmsLeftOut,proto3" json:"alarms_left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +426,13 @@ func (x *Mount) GetChangedNs() int64 {
 func (x *Mount) GetOrigin() uint32 {
 	if x != nil {
 		return x.Origin
+	}
+	return 0
+}
+
+func (x *Mount) GetAlarmsLeftOut() uint32 {
+	if x != nil {
+		return x.AlarmsLeftOut
 	}
 	return 0
 }
@@ -1019,7 +1029,7 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05whole\x18\x03 \x01(\x04R\x05whole\x12*\n" +
 	"\x05start\x18\x04 \x01(\v2\x14.twinstep.v1.ContentR\x05start\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\fR\x05state\"\xc3\x01\n" +
+	"\x05state\x18\x05 \x01(\fR\x05state\"\xec\x01\n" +
 	"\x05Mount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04pack\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x04pack\x12\x12\n" +
@@ -1028,7 +1038,8 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\toutput_of\x18\x05 \x01(\tR\boutputOf\x12\x1e\n" +
 	"\n" +
 	"changed_ns\x18\xe6\x01 \x01(\x03R\tchangedNs\x12\x17\n" +
-	"\x06origin\x18\xe7\x01 \x01(\aR\x06origin\"\x96\x01\n" +
+	"\x06origin\x18\xe7\x01 \x01(\aR\x06origin\x12'\n" +
+	"\x0falarms_left_out\x18\xdc\x06 \x01(\rR\ralarmsLeftOut\"\x96\x01\n" +
 	"\x05Files\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x14\n" +

@@ -100,7 +100,8 @@ type NewJob struct {
 	// and the output_of and from that it was copied from. Alarms and recalls are then passed on, also if that
 	// output has been dropped. Nobody checks a copy, so this is no part of the job's spec or its receipt.
 	// An item with only output_of is for a copy that is somewhere else, such as in the program.
-	// That may be BATCH/, for a job that inherits every recall and every later alarm of a batch.
+	// That may be BATCH/, for a job that inherits every recall and every later alarm of a batch. It is refused
+	// if that batch already has more alarms than the item's alarms_left_out.
 	Copied []*Mount `protobuf:"bytes,8,rep,name=copied,proto3" json:"copied,omitempty"`
 	// As in a Spec.
 	Variables []string `protobuf:"bytes,240,rep,name=variables,proto3" json:"variables,omitempty"`

@@ -156,7 +156,7 @@ func (s session) outputs(ctx context.Context) error {
 	s.cluster.Warned = func(warning string) { s.warn("%s", warning) }
 	for o, err := range s.cluster.SelectOutputs(ctx, s.Batch, s.Selection) {
 		if errors.As(err, new(*client.IncompleteError)) && !s.Selection.AsTheyCome {
-			return s.warn("since those of %s were handed over, %v", s.Batch, err)
+			return s.warn("since they were handed over, %v (batch %s)", err, s.Batch)
 		} else if err != nil {
 			return err
 		} else if o.Recalled {

@@ -31,6 +31,10 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 	members := slices.DeleteFunc(e.unassigned(), func(m Member) bool { return !e.due[m.Name] })
 	clear(e.due)
 	defer terminal.Waiting("submitting " + terminal.Count(len(members), "job"))()
+	alarms, err := e.countAlarms(ctx, c)
+	if err != nil {
+		return err
+	}
 	usable, err := e.checkOrigins(ctx, c, false)
 	if err != nil {
 		return err
@@ -73,7 +77,7 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 			}
 			jobs = append(jobs, client.Job{
 				Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Steps: e.bound, RunTime: m.RunTime,
-				Args: m.Args, Variables: m.Variables, Input: input, Files: files, BuiltOn: builtOn,
+				Args: m.Args, Variables: m.Variables, Input: input, Files: files, BuiltOn: builtOn, AlarmsLeftOut: alarms,
 			})
 		}
 		options, _ := e.options() // they have been checked
@@ -100,6 +104,22 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 		terminal.Note("To watch one, run `twinstep logs %s %s --follow` in another terminal.", b.Name, show.ShellWord(members[0].Name))
 	}
 	return nil
+}
+
+// countAlarms returns, by BATCH/, how many alarms the inputs' batches have. It comes before checkOrigins, which then rules out each of those.
+func (e *execution) countAlarms(ctx context.Context, c *client.Client) (map[string]uint32, error) {
+	e.noteProgramOrigins()
+	alarms := map[string]uint32{}
+	for _, o := range slices.Concat(slices.Collect(maps.Values(e.origins))...) {
+		if _, known := alarms[o.batch+"/"]; !known {
+			b, err := c.Batch(ctx, o.batch)
+			if err != nil && !errors.Is(err, client.ErrNotFound) {
+				return nil, err
+			}
+			alarms[o.batch+"/"] = b.GetAlarms()
+		}
+	}
+	return alarms, nil
 }
 
 // batchPrefix begins the name of each of the command's batches.
@@ -407,6 +427,11 @@ func (e *execution) noteSaved(batch string, r *pb.JobResult, in *client.Folder) 
 		if files, err = digests.OfFolder(filepath.Join(e.dir, r.Name)); err != nil || !isSound(r) || files.Listing() != hex.EncodeToString(r.Result.Files.GetSha256()) {
 			e.memo.Folders[r.Name] = savedOutput{}
 			return in.MoveAside(r.Name)
+		}
+	}
+	if maps.Equal(files, e.memo.Folders[r.Name].Files) { // the same output, fetched again because a file of it had gone
+		if err := in.BringBackAdded(r.Name); err != nil {
+			return err
 		}
 	}
 	e.noteReport(r)

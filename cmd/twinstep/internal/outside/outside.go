@@ -22,6 +22,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 // A Job is one run of an executable.
@@ -305,7 +306,9 @@ func copyAll(to, from string) error {
 	if inside, err := source.ReadDir(0); err == nil {
 		err = os.MkdirAll(to, 0o777)
 		for _, entry := range inside {
-			err = errors.Join(err, copyAll(filepath.Join(to, entry.Name()), hostpath.Join(from, entry.Name())))
+			if !workspace.IsBookkeeping(entry.Name()) {
+				err = errors.Join(err, copyAll(filepath.Join(to, entry.Name()), hostpath.Join(from, entry.Name())))
+			}
 		}
 		return err
 	}
