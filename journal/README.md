@@ -180,6 +180,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Keep the default TLS handshake](tls-handshake.md) | The best alternative saves a quarter of 1.08 ms. |
 | [Walk a batch file's lines by hand](batch-files.md) | 111 ms for 40,000 lines, against 360. |
 | [Ask a program for many sizes at once](state-sizes.md) | 40,000 jobs are submitted in 3.3 s, against 5.8. |
+| [One answer to "may this output be used?"](usable.md) | Four copies of the rule, and three of "may a job be built on it?", had let recalled and alarmed outputs through. |
 | [Download outputs while the batch runs](early-download.md) | By argument: 400 GB take 53 minutes at 1 Gbit/s. |
 | [Time a probe while the batch runs](drifting-hosts.md) | By argument: the hosts' speed moves by a third within minutes. |
 | [Measure the target nights in miniature](miniatures.md) | With ample trusted slots, real runs had 1.081 and 1.070, and the simulator 1.072 and 1.071. |

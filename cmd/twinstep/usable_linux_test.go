@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -25,7 +26,9 @@ func TestANewFolderGetsItsNameOnlyOnceItIsWhole(t *testing.T) {
 
 func TestNoJobIsGivenWhatTwinstepKeepsBesideOutputs(t *testing.T) {
 	d := newDesk(t).staffed()
-	d.sh(0, execInto+"runs -- ./model '{1..2}' && "+execInto+"runs -- ./model '{1..1}' && test -e runs/.stale-*/2 && echo own >runs/.stale-notes")
+	d.sh(0, execInto+"runs -- ./model '{1..2}'")
+	d.sh(0, execInto+"runs -- ./model '{1..1}'")
+	d.sh(0, "test -e runs/.stale-*/2 && echo own >runs/.stale-notes")
 	d.sh(0, "twinstep exec --clean-env --out ../mean --literal --file in=runs -- sh -c 'echo in/.[a-z]* in/*'")
 	if got := d.sh(0, "cat ../mean/*/stdout"); got != "in/.stale-notes in/1\n" {
 		t.Error("the job had", got)
@@ -47,7 +50,8 @@ func TestTheSameSubmitFindsItsBatchThoughItHasWrittenAmongItsInputs(t *testing.T
 func TestARepeatedExecLeavesTheLabsFilesBesideAnOutputThatItFetchesAgain(t *testing.T) {
 	d := newDesk(t).staffed()
 	const command = execInto + "runs -- ./model '{1..2}'"
-	d.sh(0, command+" && mkdir runs/2/plots && echo mine >runs/2/plots/notes && rm runs/2/result.txt && "+command)
+	d.sh(0, command)
+	d.sh(0, "mkdir runs/2/plots && echo mine >runs/2/plots/notes && rm runs/2/result.txt && "+command)
 	d.has("runs/2/plots/notes", "mine\n")
 	d.has("runs/2/result.txt", "seed=2\n")
 }
@@ -71,4 +75,28 @@ func TestNoCommandPassesAnOutputWithAnAlarm(t *testing.T) {
 			t.Errorf("%s\nexited %d:\n%s", c.line, run.status(), &run.printed)
 		}
 	}
+}
+
+func TestExecLooksAgainAfterAComparisonThatOutlastsItsDownload(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.until("the referee is drained", func() bool { return d.start("twinstep workers drain referee/node-1").status() == 0 })
+	// Only outside the jail does time really pass, so only there does this last until it is ended.
+	d.sh(0, `echo 'void end(int s) { _exit(0); } int main() { signal(SIGUSR1, end); sleep(600); }' | cc -w -include signal.h -include unistd.h -o naps -xc -`)
+	d.sh(0, "twinstep exec --clean-env --jail-only --out runs -- ./naps")
+	repeat := d.start("exec twinstep exec --clean-env --out runs -- ./naps 2>../said")
+	napping := ""
+	d.until("it compares", func() bool {
+		const search = `below() { for p in $(cat /proc/$1/task/*/children); do grep -qx naps /proc/$p/comm && echo $p; below $p; done; }; below %d 2>/dev/null`
+		napping = d.sh(0, fmt.Sprintf(search, repeat.Process.Pid))
+		return napping != ""
+	})
+	d.start("exec twinstep audit " + d.lastBatch().Name)
+	d.until("the output is recalled", func() bool { return d.lastBatch().OpenRecalls > 0 })
+	d.sh(0, "kill -USR1 "+napping)
+	d.until("it has looked", func() bool { return strings.Contains(d.read("../said"), "Carrying on") || repeat.hasEnded() })
+	if repeat.hasEnded() {
+		t.Fatal("it has not waited for the recall:", d.read("../said"))
+	}
+	d.sh(0, "twinstep workers reinstate referee/node-1")
+	repeat.exits(0)
 }

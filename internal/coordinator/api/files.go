@@ -107,6 +107,7 @@ func (c *fileChecker) check(m *pb.Mount, willBeGathered bool) (err error) {
 			return fmt.Errorf(`%.80q cannot be the name of an input: write it like "data" or "forcing/wind.bin"`, name)
 		}
 	}
+	m.AlarmsLeftOut = 0 // it is no part of a spec
 	if m.OutputOf != "" {
 		c.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { err = c.fillFromOutput(r, m) })
 		defer c.copies.leaveOut(m, func(r ledger.Reader) []byte {

@@ -16,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/asked"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 // The reader says what a job is meant to call each of their files. Nothing here works that out from where a file lies.
@@ -24,6 +25,7 @@ import (
 //
 // A path may be NAME=PATH, and must then have been given under that name. Any other is meant to be called as it is written.
 func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
+	isBookkeeping := map[string]bool{} // only earlier releases gave those files to jobs along with their directory
 	for _, local := range paths {
 		name, rest, named := strings.Cut(local, "=")
 		if _, err := os.Stat(local); err == nil || !named {
@@ -37,6 +39,7 @@ func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
 			}
 			m, err := matchOf(local, name, info)
 			m.isBare = !named
+			isBookkeeping[local] = slices.ContainsFunc(strings.Split(filepath.ToSlash(strings.TrimPrefix(local, rest)), "/"), workspace.IsBookkeeping)
 			matches = append(matches, m)
 			return err
 		}); err != nil {
@@ -67,14 +70,16 @@ func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
 				matches[i].Jobs = append(matches[i].Jobs, jobs[m.SHA256][name]...)
 			}
 		}
-		if uses == nil && names != nil {
+		if uses == nil && isBookkeeping[m.Path] {
+			continue
+		} else if uses == nil && names != nil {
 			return nil, fmt.Errorf("no job had %s as %s, but one had it as %s", m.Path, m.name, names[0])
 		} else if uses == nil {
 			return nil, fmt.Errorf("%s, whose SHA-256 is %s, is not an input of any job in the receipt%s", m.Path, m.SHA256, doubt)
 		}
 		matches[i].Is = "an input of " + strings.Join(uses, ", and of ")
 	}
-	return matches, nil
+	return slices.DeleteFunc(matches, func(m Match) bool { return m.Is == "" }), nil
 }
 
 func matchOf(local, name string, info fs.FileInfo) (Match, error) {

@@ -194,15 +194,12 @@ func (p *packer) addPath(name, local string) error {
 }
 
 func (p *packer) addDir(name, local string) error {
-	inside, err := os.ReadDir(local)
+	inside, err := workspace.ReadInputs(local)
 	if err != nil {
 		return err
 	}
 	p.catalogue.AddDir(name)
 	for _, entry := range inside {
-		if workspace.IsBookkeeping(entry.Name()) {
-			continue
-		}
 		if err := p.addPath(path.Join(name, entry.Name()), hostpath.Join(local, entry.Name())); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -29,6 +30,12 @@ var bookkeeping = regexp.MustCompile(`^\.(stale-\d+|partial-(\d+|(\w+-)?[A-Z2-7]
 // IsBookkeeping reports whether a name is one that twinstep makes beside outputs. No job is given those,
 // since they hold outputs that are wrong, old or unfinished. A name that only begins alike is the lab's own.
 func IsBookkeeping(name string) bool { return bookkeeping.MatchString(name) }
+
+// ReadInputs lists what a job is given of a directory.
+func ReadInputs(dir string) ([]fs.DirEntry, error) {
+	entries, err := os.ReadDir(dir)
+	return slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return IsBookkeeping(e.Name()) }), err
+}
 
 // ErrInUse means that another process has locked a folder.
 var ErrInUse = errors.New("another twinstep command is saving its outputs there")

@@ -31,6 +31,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 const (
@@ -214,7 +215,7 @@ func (c *Check) CaptureCommand(ctx context.Context, command []string) error {
 // appendNames adds the name under which a job is given a path, and all the names below that. A job can do without Python's cache.
 func appendNames(names []string, name, given string) []string {
 	names = append(names, name)
-	inside, _ := os.ReadDir(given)
+	inside, _ := workspace.ReadInputs(given)
 	for _, entry := range inside {
 		if entry.Name() != "__pycache__" {
 			names = appendNames(names, filepath.Join(name, entry.Name()), hostpath.Join(given, entry.Name()))

@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	"github.com/twinstep/twinstep/internal/storage/secret"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 // eachGiven visits the files that a job is given apart from the program, by their paths without links.
@@ -36,7 +37,7 @@ func eachFile(path string, visit func(path string, size uint64) error) error {
 		return err
 	}
 	if info.IsDir() {
-		inside, err := os.ReadDir(path)
+		inside, err := workspace.ReadInputs(path)
 		for i := 0; i < len(inside) && err == nil; i++ {
 			err = eachFile(hostpath.Join(path, inside[i].Name()), visit)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -152,7 +153,7 @@ func (e *execution) findDirectories(name, given string) error {
 	if err != nil || entry.Kind != home.Directory {
 		return err
 	}
-	inside, err := os.ReadDir(given)
+	inside, err := workspace.ReadInputs(given)
 	for i := 0; i < len(inside) && err == nil; i++ {
 		err = e.findDirectories(filepath.Join(name, inside[i].Name()), given+"/"+inside[i].Name())
 	}
@@ -165,7 +166,7 @@ func (e *execution) noteGiven(name, given string) {
 		e.Recorder.NoteGiven(name, info)
 		return
 	}
-	inside, _ := os.ReadDir(given)
+	inside, _ := workspace.ReadInputs(given)
 	for _, entry := range inside {
 		e.noteGiven(filepath.Join(name, entry.Name()), given+"/"+entry.Name())
 	}
