@@ -153,7 +153,7 @@ func TestTheBucketShowsThatWholeMachinesAreOldImagesOrNew(t *testing.T) {
 			s.startEveryNode()
 			s.awaitRefusal(c.why)
 
-			bucket.refusesPuts.Store(true) // so the old note stays
+			bucket.keepsOld.Store(true) // so the old note stays
 			s.startEveryNode("--lost", "1,2,3"[:2*c.nodes-1])
 			s.must(s.write(s.stranger()))
 			s.onEveryNode(func(node *local.Process) error { node.Kill(); return nil })
@@ -178,9 +178,8 @@ func TestALoneNodeThatIsRestoredAtANewAddressKeepsTheListInItsStateFolder(t *tes
 	s.expectRevoked(at(s, east, addresses[0]), true)
 }
 
-// restoredBeside restores a cluster of three while its first two nodes run on. The third keeps its address if inReach is set.
-func restoredBeside(t *testing.T, inReach bool) *site {
-	s := newSite(t, 3)
+// restoreBeside restores a cluster of three while its first two nodes run on. The third keeps its address if inReach is set.
+func (s *site) restoreBeside(inReach bool) *site {
 	s.north.Kill()
 	s.south.Kill()
 	s.twinstep("backup", "backup.tar")
@@ -196,7 +195,7 @@ func restoredBeside(t *testing.T, inReach bool) *site {
 	}
 	for _, name := range []string{"node-3", "node-1", "node-2"} {
 		node := local.Command("twinstep", filepath.Join(s.dir, "new", name), "", "coordinator", "--config", filepath.Join(s.dir, "new", name+".conf"))
-		if t.Cleanup(node.Kill); name == "node-3" {
+		if s.t.Cleanup(node.Kill); name == "node-3" {
 			s.twinstep("restore", "backup.tar", "--replace", "--data", node.Disk())
 		}
 		s.must(node.Start())
@@ -204,9 +203,9 @@ func restoredBeside(t *testing.T, inReach bool) *site {
 	return s
 }
 
-func TestKnownBugAMajorityThatReachesNoRestoredNodeConfirmsAWrite(t *testing.T) {
+func TestKnownBugAMajorityThatReachesNoRestoredNodeConfirmsAWriteIfThereIsNoBucket(t *testing.T) {
 	known.Failing(t, "operator3-12")
-	s := restoredBeside(t, false)
+	s := newSite(t, 3).restoreBeside(false)
 	s.twinstep("owner", "add", "east", "--slots", "1", "--token-file", filepath.Join("new", "admin.token"))
 	if s.write(s.stranger()) == nil {
 		t.Error("it confirmed a write that the restored cluster will never have")
@@ -215,7 +214,7 @@ func TestKnownBugAMajorityThatReachesNoRestoredNodeConfirmsAWrite(t *testing.T) 
 
 func TestAMajorityThatMissedARestoreStopsWhenItReachesTheRestoredNode(t *testing.T) {
 	long.Test(t)
-	s := restoredBeside(t, true)
+	s := newSite(t, 3).restoreBeside(true)
 	err := s.Until(t.Context(), "an old node to stop", func() (bool, error) { return false, nil })
 	if !strings.Contains(err.Error(), "another ledger") {
 		t.Fatal(err)
@@ -394,19 +393,20 @@ func showAnImageTheMarkOfARestore(t *testing.T, restart bool) {
 	}
 }
 
-func TestKnownBugAnImageFromBeforeARestoreServesANewCallerIfThereIsNoBucket(t *testing.T) {
-	known.Failing(t, "operator3-19")
+func TestAnImageFromBeforeARestoreServesNoNewCaller(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
+	s.north.Kill()
+	s.south.Kill()
 	s.must(s.write(s.Client))
 	s.twinstep("backup", "backup.tar")
 	takeBack := s.restoreAside("backup.tar")
 	s.must(s.write(s.stranger()))
 	takeBack()
 	s.must(s.loseNotes())
+	s.useDefaultWait()
 	s.startEveryNode()
-	if s.write(s.stranger()) == nil {
-		t.Error("it confirmed a write on a disk that lacks a confirmed one")
-	}
+	s.expectClosed("for the workers")
 }
 
 // The restored cluster has the address of node 3, but does not run that node.
@@ -451,7 +451,11 @@ func TestABucketThatWasDownAtTheStartShowsLaterThatTheMachinesAreOldImages(t *te
 			startWithoutBucket := func(flags ...string) {
 				bucket.down.Store(true)
 				s.startEveryNode(flags...)
-				s.must(s.write(s.stranger()))
+				if flags == nil {
+					s.expectClosed("for the bucket")
+				} else {
+					s.twinstep("status")
+				}
 				bucket.down.Store(false)
 			}
 			kill := func(node *local.Process) error { node.Kill(); return nil }
@@ -467,6 +471,7 @@ func TestABucketThatWasDownAtTheStartShowsLaterThatTheMachinesAreOldImages(t *te
 			before := bucket.note()
 			startWithoutBucket("--lost", lost)
 			s.must(s.Until(t.Context(), "a new note", func() (bool, error) { return bucket.note() != before, nil }))
+			s.must(s.write(s.stranger()))
 		})
 	}
 }

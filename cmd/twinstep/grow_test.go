@@ -9,7 +9,6 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 )
@@ -105,11 +104,19 @@ func TestACopyOfTheLoneNodeConfirmsNothingToThoseWhoKnowThatTheClusterHasGrown(t
 	s.awaitBehind(proof)
 }
 
-func TestKnownBugACopyOfTheLoneNodeConfirmsAWriteOfACallerWhoNeverSawTheGrownCluster(t *testing.T) {
-	known.Failing(t, "known-26")
-	s, _, startCopy := grown(t)
-	startCopy()
-	if s.write(s.stranger()) == nil {
-		t.Error("it confirmed a write that the cluster will never have")
-	}
+func TestACopyOfTheLoneNodeConfirmsNoWriteOfACallerWhoNeverSawTheGrownCluster(t *testing.T) {
+	long.Test(t)
+	s := newSite(t, 1)
+	s.run("alone", smallSide)
+	s.useDefaultWait()
+	putBack := s.takeImages()
+	addresses, err := local.FreeAddresses(2)
+	s.must(err)
+	s.growOnto(addresses)
+	s.run("grown", smallSide)
+	s.north.Kill()
+	s.south.Kill()
+	putBack()
+	s.must(s.Coordinators[0].Start())
+	s.expectClosed("for the workers")
 }

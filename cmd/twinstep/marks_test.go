@@ -11,7 +11,6 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -165,17 +164,16 @@ func TestThreeNodesThatAllHaveOldOrEmptyDisksConfirmNothingUntilTheOperatorDecid
 	}
 }
 
-func TestKnownBugAnOldImageOfTheWholeMachineConfirmsAWriteOfANewCaller(t *testing.T) {
-	known.Failing(t, "known-44")
+func TestAnOldImageOfTheWholeMachineConfirmsNoWriteOfANewCaller(t *testing.T) {
+	long.Test(t)
 	s := rolledBack(t)
+	s.useDefaultWait()
 	s.must(s.loseNotes(), s.Coordinators[0].Start())
-	if s.write(s.stranger()) == nil {
-		t.Error("it confirmed a write on a disk that lacks a confirmed batch")
-	}
+	s.expectClosed("for the workers")
 }
 
-func TestKnownBugAnOldImageOfTheWholeMachineBringsARevokedTokenBack(t *testing.T) {
-	known.Failing(t, "known-44")
+func TestAnOldImageOfTheWholeMachineBringsNoRevokedTokenBack(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.north.Kill()
 	s.south.Kill()
@@ -184,8 +182,9 @@ func TestKnownBugAnOldImageOfTheWholeMachineBringsARevokedTokenBack(t *testing.T
 	s.startEveryNode()
 	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"))
 	node.Kill()
+	s.useDefaultWait()
 	s.must(node.RollBack(), s.loseNotes(), node.Start())
-	if _, err := s.try("verdicts", "--token", token); err == nil {
+	if _, err := s.try("verdicts", "--token", token, "--timeout", "7s"); err == nil {
 		t.Error("the revoked token works")
 	}
 }

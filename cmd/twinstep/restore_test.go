@@ -397,13 +397,10 @@ func TestTheBucketShowsAtOnceThatOldImagesLackARevocation(t *testing.T) {
 			east, bucket := s.joinToken("east"), s.giveBucket()
 			bucket.keepsOld.Store(true)
 			s.startEveryNode()
-			s.awaitBucketNotes(bucket, 1, "History")
+			s.awaitBucketNotes(bucket, 1, "Index") // the leader's
 			s.onEveryNode(func(node *local.Process) error { node.Kill(); return node.CopyDisk() })
 			s.startEveryNode()
-			for warned := true; warned; { // a busy machine may take longer than a revocation waits
-				s.Client.Warned, warned = func(string) { warned = true }, false
-				s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"))
-			}
+			s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"))
 			s.onEveryNode(func(node *local.Process) error { node.Kill(); return nil })
 			s.onEveryNode((*local.Process).RollBack)
 			s.must(s.loseNotes())

@@ -4,20 +4,18 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/rollback"
 	"github.com/twinstep/twinstep/internal/network/identity"
-	"github.com/twinstep/twinstep/internal/notify"
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
 
 // checkMilestone refuses every request once a caller has shown that this node's disk is old or empty.
 func (n *node) checkMilestone(r *http.Request) error {
+	n.hearWitness(r)
 	if r.URL.Path == twinstepv1connect.OperatorServiceGetNodeProcedure && (len(n.cfg.Nodes) > 1 || !n.record.Ready()) {
 		return nil // it may still say what it is waiting for
 	}
@@ -46,44 +44,6 @@ func (n *node) giveMilestones() connect.HandlerOption {
 			return response, err
 		}
 	}))
-}
-
-// openToUsers follows a start. If every machine is an old image, only the workers may know, so after a start of all nodes they
-// are heard first. A worker is present only once its milestone has passed. newDisk says that the node started on an empty one.
-func (n *node) openToUsers(ctx context.Context, newDisk bool) {
-	const gap = 20 * time.Millisecond
-	for !n.record.Ready() {
-		if !notify.Sleep(ctx, gap) {
-			return
-		}
-	}
-	defer n.record.open.Store(true)
-	if n.cfg.LostMajority() {
-		return
-	}
-	wait := n.cfg.StartWait()
-	if founded := newDisk && n.readyAt == (ledger.Progress{}); founded {
-		wait = n.cfg.FoundingWait(time.Now())
-	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	for !n.record.replica.PeerServes(ctx) && !n.everyWorkerIsPresent(ctx) && notify.Sleep(ctx, 5*gap) {
-	}
-}
-
-// everyWorkerIsPresent is false for a ledger that knows of none, since that may be from before they enrolled.
-func (n *node) everyWorkerIsPresent(ctx context.Context) (all bool) {
-	present, _ := n.leader.Present(ctx) // without a leader, none is
-	n.record.View(func(l *ledger.Ledger, _ ledger.Reader) {
-		for id := uint32(1); l.Worker(id) != nil; id++ {
-			if w := l.Worker(id); w.Owner != ledger.Referee && !w.Removed && !w.Revoked() {
-				if _, all = present[id]; !all {
-					return
-				}
-			}
-		}
-	})
-	return all
 }
 
 // A peerWatch is the node in its role as the [replica.Watch].

@@ -26,7 +26,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -72,6 +71,8 @@ type node struct {
 	readyAt ledger.Progress // set before the record is ready
 	noted   atomic.Uint64   // the index of the log that the list of revoked tokens covers
 
+	bucketRead, witnessed atomic.Bool // see opening.go
+
 	guard    *auth.Guard
 	judge    *rollback.Judge
 	notes    *rollback.Notebook
@@ -105,7 +106,7 @@ func assemble(ctx context.Context, cfg *config.Config, dataDir string, programs 
 	if n.issuer, err = receipt.NewIssuer(cfg.CA); err != nil {
 		return nil, err
 	}
-	n.guard = auth.NewGuard(openRecord{n.record}, cfg.AdminDigest)
+	n.guard = auth.NewGuard(openRecord{n.record, monitor.WhyClosed(cfg)}, cfg.AdminDigest)
 	n.verifier = verifier.New(programs, n.blobSync, n.record, &n.outages, log)
 	n.fleet = fleet.New(cfg, n.record, n.verifier, &n.outages, log)
 	n.fleet.Milestone = n.judge.Milestone
@@ -155,10 +156,10 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	if err != nil {
 		return err
 	}
-	_, noLedger := os.Stat(filepath.Join(dataDir, ledgerDir))
 	n.monitor.CertificateEnds = time.Now().Add(identity.NodeLifetime)
 	replicaConfig.SeenOverrides, replicaConfig.Notebook, replicaConfig.Watch = n.judge.SeenOverrides(), n.notes, peerWatch{n.judge, n.record}
 	replicaConfig.Kept, replicaConfig.KeptUpTo, replicaConfig.AmendRestored = n.revoked.Text(), n.noted.Load, n.revoked.Amend
+	replicaConfig.Sealed = n.notes.Sealed()
 	n.record.replica, err = replica.Open(replicaConfig, (*stateMachine)(n))
 	if err != nil {
 		return err
@@ -175,7 +176,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 		n.fleet.DrainOutbox, n.fleet.GiveTurns, n.fleet.PaceHandshakes, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.TendPins, n.blobSync.ProbeBucket,
 		n.blobSync.Gate().Run,
 		n.leader.PruneDropped, n.leader.KeepChronicle, n.blobSync.ReportLosses, n.blobSync.Settle, n.monitor.LogEvents, n.monitor.TellReadiness,
-		func(ctx context.Context) { n.openToUsers(ctx, noLedger != nil) },
+		n.openToUsers, n.greetBucket,
 		func(ctx context.Context) { n.outages.Run(ctx, log) },
 		n.leader.RelayHeartbeats, n.keepNotes, n.keepShelved, n.keepBucketNote, n.watchBucket,
 		func(ctx context.Context) { n.leader.TimeBatches(ctx, n.verifier.Time) },

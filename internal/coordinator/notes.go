@@ -1,8 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
+	"github.com/twinstep/twinstep/internal/coordinator/rollback"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
@@ -18,8 +19,8 @@ import (
 
 const (
 	noteGap = time.Second
-	// After this, a call that waits for the bucket fails, and says why.
-	shelvePatience = 5 * time.Second
+	// After these times without the bucket, a write fails and says why, and a read is answered.
+	fencePatience, coverPatience = 20 * time.Second, 2 * time.Second
 	// Providers charge for each object that is stored, and for each listing.
 	bucketNoteGap  = 5 * time.Second
 	bucketWatchGap = 10 * time.Second
@@ -54,17 +55,41 @@ func (n *node) awaitMostNotes(ctx context.Context) error {
 	return n.record.replica.AwaitKept(ctx, n.record.Status().Applied)
 }
 
-// spreadList returns once every restore that keeps any token must find this node's revocations.
-func (n *node) spreadList(ctx context.Context) error {
-	if err := n.awaitMostNotes(ctx); err != nil {
-		return fmt.Errorf("most nodes have not noted the revocation: %w", err)
+// shelve has the bucket take the node's list, and then a note. A restore takes a bucket that has a note for one that has the lists.
+func (n *node) shelve(ctx context.Context, patience time.Duration, note func(context.Context, *rollback.Judge) error) error {
+	return n.outages.Watch(ctx, outage.Shelving, 0, func() error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if err := n.revoked.Shelve(ctx); err != nil {
+			return err
+		}
+		return note(ctx, n.judge)
+	})
+}
+
+// confirm returns once all that the answer to a call shows would be missed on old disks.
+func (n *node) confirm(ctx context.Context, procedure string) error {
+	if err := n.note(isWrite(procedure)); err != nil {
+		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, shelvePatience)
-	defer cancel()
-	// The list is for a restore, and the milestone for old images of the machines.
-	if err := errors.Join(n.revoked.Shelve(ctx), n.notes.ShelveMilestone(ctx, n.judge)); err != nil {
-		n.outages.Failed(outage.Shelving, err)
-		return fmt.Errorf("the bucket has not taken the revocation: %w", err)
+	what := "write"
+	switch procedure {
+	case api.OperatorServiceEndBackupProcedure:
+		_ = n.awaitMostNotes(ctx) // or else a restore straight after a crash ends every token
+	case api.OperatorServiceRevokeTokensProcedure:
+		what = "revocation"
+		if err := n.awaitMostNotes(ctx); err != nil {
+			return fmt.Errorf("most nodes have not noted the revocation, so a restore could undo it; repeat it: %w", err)
+		}
+	}
+	switch {
+	case n.cfg.Bucket == nil, procedure == api.FleetServiceEnrolProcedure:
+	case isWrite(procedure):
+		if err := n.shelve(ctx, fencePatience, n.notes.Fence); err != nil {
+			return cmp.Or(n.judge.Err(), fmt.Errorf("the bucket has not taken the %s, so it is in effect but not confirmed; repeat it when the bucket is back: %w", what, err))
+		}
+	case !n.outages.Any(outage.Shelving): // outcomes can be computed again, so reads go on without the bucket
+		_ = n.shelve(ctx, coverPatience, n.notes.Cover)
 	}
 	return nil
 }
@@ -78,16 +103,8 @@ func (n *node) noteAnswers() connect.HandlerOption {
 			if err != nil || procedure == api.OperatorServiceGetNodeProcedure {
 				return response, err
 			}
-			if err := n.note(isWrite(procedure)); err != nil {
+			if err := n.confirm(ctx, procedure); err != nil {
 				return nil, apierror.Unavailable("node %d: %w", n.cfg.Node, err)
-			}
-			switch procedure {
-			case api.OperatorServiceEndBackupProcedure:
-				_ = n.awaitMostNotes(ctx) // or else a restore straight after a crash ends every token
-			case api.OperatorServiceRevokeTokensProcedure:
-				if err := n.spreadList(ctx); err != nil {
-					return nil, apierror.Unavailable("the token no longer works, but a restore could undo that, so revoke it again: %w", err)
-				}
 			}
 			return response, nil
 		}
@@ -128,11 +145,8 @@ func (n *node) keepShelved(ctx context.Context) {
 // keepBucketNote has the leader copy its note to the bucket. No answer waits for that.
 func (n *node) keepBucketNote(ctx context.Context) {
 	n.whileLeadingWithBucket(ctx, bucketNoteGap, func() {
-		n.outages.Watch(ctx, outage.Shelving, 0, func() error {
-			if err := n.revoked.Shelve(ctx); err != nil { // a restore takes a bucket that has a note for one that has the lists
-				return err
-			}
-			return n.notes.Shelve(ctx, n.judge, n.record.replica.NoteText)
+		n.shelve(ctx, time.Minute, func(ctx context.Context, j *rollback.Judge) error {
+			return n.notes.Shelve(ctx, j, n.record.replica.NoteText)
 		})
 	})
 }

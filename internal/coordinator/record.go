@@ -99,14 +99,17 @@ func (r *record) Sync(ctx context.Context) error {
 }
 
 // An openRecord is the record as the guard has it: no token is served until the node is open. See [node.openToUsers].
-type openRecord struct{ *record }
+type openRecord struct {
+	*record
+	whyClosed string
+}
 
 func (r openRecord) CatchUp(ctx context.Context) error {
 	switch {
 	case r.Open():
 		return r.record.CatchUp(ctx)
 	case r.Ready():
-		return apierror.Unavailable("node %d has just started, and waits a few seconds for the workers to show that its disk is not old", r.node)
+		return apierror.Unavailable("node %d has started, and is %s", r.node, r.whyClosed)
 	}
 	return r.errCatchingUp()
 }

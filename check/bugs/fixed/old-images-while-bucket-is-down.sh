@@ -64,12 +64,13 @@ END
 export AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=testtest AWS_REGION=us-east-1
 bucket() { mkdir -p bucket; python3 s3.py bucket 9000 & pid[s3]=$!; within 10 bash -c ': </dev/tcp/127.0.0.1/9000' 2>/dev/null || unsure "no store"; }
 newcomer() { rm -rf "$XDG_STATE_HOME"; }
-# Old images of whole machines start while the bucket is down, and confirm more writes than they lack. They are down when it comes back. CONTROL=1: they are up. NODES=3 has three.
+# Old images of whole machines start while the bucket is down, and are asked for more writes than they lack. They are down when it comes back. CONTROL=1: they are up. NODES=3 has three.
 bucket; init "${NODES:-1}" --bucket http://127.0.0.1:9000/lab; all=$(seq "$nodes"); start_all; write mon || unsure "no write"
 sleep 1; stop $all; mkdir image; cp -a keys n? image
 start_all; write tue || unsure "no write"; sleep 8; stop $all; crash s3
-rm -r keys n?; cp -a image/* .; newcomer; start_all
-for i in $(seq "${WRITES:-20}"); do write "wed$i" || unsure "no write on the images"; done
+rm -r keys n?; cp -a image/* .; newcomer; rm n?.log; for n in $all; do start "$n"; done
+within 60 grep -qs 'ready to serve' n1.log || unsure "the images did not start"
+for i in $(seq "${WRITES:-20}"); do limit=1 write "wed$i" && bug "the images confirm a write while the bucket is down"; done
 if [ -n "${CONTROL:-}" ]; then bucket; else stop $all; bucket; for n in $all; do start "$n"; done; fi
 caught() { grep -q 'old cop' n?.log || ts cluster status 2>&1 | grep -q 'disks are old'; }
 limit=5 within 40 caught && fine "the bucket has shown that the disks are old"

@@ -48,6 +48,15 @@ func (g *Guard) Ended(r *http.Request) error {
 	return whyEnded(g.token(secret))
 }
 
+// WorkingToken returns the record of a request's token, or nil if it has ended, as far as this node knows.
+func (g *Guard) WorkingToken(r *http.Request) *pb.Token {
+	secret, _ := bearerSecret(r)
+	if token := g.token(secret); whyEnded(token) == nil {
+		return token
+	}
+	return nil
+}
+
 // Ended is [Guard.Ended] for a call that [Guard.Procedures] has let through. It is nil for one that needs no token.
 func Ended(ctx context.Context) error {
 	if c, _ := ctx.Value(callerKey{}).(Caller); c.ended != nil {

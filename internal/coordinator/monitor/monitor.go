@@ -70,7 +70,7 @@ func (m *Monitor) Describe() *pb.GetNodeResponse {
 	switch unsettled := m.Blobs.Unsettled(); {
 	case !m.Ledger.Ready():
 	case !m.Ledger.Open():
-		resp.WaitingBecause = awaitingWorkers
+		resp.WaitingBecause = WhyClosed(m.Config)
 	case unsettled != "":
 		resp.WaitingBecause = unsettled
 	case status.State == replica.Leader:

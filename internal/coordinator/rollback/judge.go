@@ -171,6 +171,12 @@ func (j *Judge) Check(ctx context.Context, signed string) error {
 	return j.judge(m)
 }
 
+// BearsOut reports whether this is a milestone of the cluster, and shows nothing that the ledger lacks. It stops no node.
+func (j *Judge) BearsOut(signed string) bool {
+	m, ok := j.open(signed)
+	return ok && j.ledger.Ready() && j.lacks(m) == ""
+}
+
 // Meet takes the milestone of a running node of another history. Unless that was given up, this node stops.
 func (j *Judge) Meet(signed string) {
 	m, ok := j.open(signed)
@@ -214,7 +220,7 @@ func (j *Judge) lacks(m milestone) (why string) {
 		return "" // it is from before the cluster grew, and the operator gave that era up
 	case m.History != j.ledger.History():
 		return j.lacksHistory(m, it)
-	case j.lone() && m.Era == "" && m.BeganMs > j.era.BeganMs:
+	case j.lone() && m.Era == "" && (m.Wrote && m.Epoch >= own.epoch || m.BeganMs > j.era.BeganMs): // earlier releases gave only the time
 		return "it is a copy from before the cluster grew"
 	case j.lone() && m.Era != j.era.ID && m.Epoch <= own.epoch, j.ledger.Status().Overrides > m.Overrides && !j.lone():
 		return "" // the operator has given data up since

@@ -2,26 +2,34 @@ package rollback
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/storage/offdisk"
 )
 
-// A start must not wait for a bucket that is down.
+// The gate does not wait for a bucket that is down. Users do.
 const startPatience = 10 * time.Second
 
-// A Notebook is a node's notes, and the bucket's copy for each history. That copy is a little late, but no image of the machines rolls it back.
+// A Notebook is a node's notes, and those in the bucket, which no image of the machines rolls back. There, each
+// history has a copy of its leader's note, for the gate, and each node has one that covers its answers (fence.go).
 type Notebook struct {
 	*offdisk.Notes
 	shelf   *shelf   // nil without a bucket
-	extra   *shelf   // the same, for [Notebook.ShelveMilestone]
+	answers *shelf   // the same, for [Notebook.Cover]
 	shelved [][]byte // what that had at the start
-	checked bool     // the milestone of the node's own history there has been judged
+
+	first   atomic.Pointer[sighting] // nil until the notes there have been judged
+	wrote   atomic.Bool              // this run has come to confirm a write
+	tidying sync.Once
+
+	fencesBegun atomic.Uint64
+	fencePassed uint64 // the latest of them, in the turn of answers
 }
 
 // A bucketNote has the fields of the replica's note, and a milestone for the nodes that are past the gate.
@@ -30,6 +38,10 @@ type bucketNote struct {
 	Committed json.RawMessage
 	Nodes     int
 	Proofs    struct{ Latest string }
+	// Claim is the milestone of a restored ledger that has confirmed nothing yet.
+	Claim string `json:",omitempty"`
+	// TookBack has the epochs, by history, of the claims in spite of which this ledger has been started, and has written.
+	TookBack map[string]int64 `json:",omitempty"`
 }
 
 func parseBucketNotes(texts [][]byte) (notes []bucketNote) {
@@ -56,14 +68,14 @@ func OpenNotebook(ctx context.Context, cfg *config.Config, dataDir string, log *
 	if b.shelf, err = openShelf(cfg, "note."); err != nil || b.shelf == nil {
 		return b, err
 	}
-	if b.extra, err = openShelf(cfg, "note."); err != nil {
+	if b.answers, err = openShelf(cfg, "note."); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	texts, err := b.shelf.all(ctx)
-	if b.shelved, b.checked = signedOnes(texts), err == nil; err != nil {
-		log.Warn("cannot read the bucket's note of what is confirmed, so this start goes by the machines' own", "error", err)
+	if b.shelved = signedOnes(texts); err != nil {
+		log.Warn("cannot read the bucket's note of what is confirmed", "error", err)
 	}
 	return b, nil
 }
@@ -87,11 +99,8 @@ func (b *Notebook) Shelved(except string) (milestones []string) {
 
 // Shelve copies the replica's note to the bucket, which the cluster must have. Only one goroutine may call it.
 func (b *Notebook) Shelve(ctx context.Context, j *Judge, note func() []byte) error {
-	if !b.checked { // the note that this one replaces may be the last proof of a loss
-		if err := b.Watch(ctx, j); err != nil {
-			return err
-		}
-		b.checked = true
+	if err := b.watchOnce(ctx, j); err != nil { // the note that this one replaces may be the last proof of a loss
+		return err
 	}
 	return b.shelf.put(ctx, func() (string, []byte) {
 		n := parseBucketNotes([][]byte{note()})[0]
@@ -99,31 +108,4 @@ func (b *Notebook) Shelve(ctx context.Context, j *Judge, note func() []byte) err
 		text, _ := json.Marshal(n) // it has just been parsed
 		return n.History, text
 	})
-}
-
-// ShelveMilestone is for a write that cannot wait for the leader's next note. It stores a note that has only the milestone, under a new key.
-func (b *Notebook) ShelveMilestone(ctx context.Context, j *Judge) error {
-	if b.extra == nil {
-		return nil
-	}
-	return b.extra.put(ctx, func() (string, []byte) {
-		n := bucketNote{History: j.ledger.History()}
-		n.Proofs.Latest = j.Milestone()
-		text, _ := json.Marshal(n) // it has only plain fields
-		return n.History + "." + rand.Text(), text
-	})
-}
-
-// Watch judges the bucket's notes. A majority that was out of reach during a restore may learn of it nowhere else.
-func (b *Notebook) Watch(ctx context.Context, j *Judge) error {
-	texts, err := b.shelf.all(ctx)
-	if err != nil {
-		return err
-	}
-	for _, n := range parseBucketNotes(signedOnes(texts)) {
-		if err := j.Check(ctx, n.Proofs.Latest); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -37,6 +37,7 @@ type shelf struct {
 	turn   chan struct{} // guards what was stored last
 	name   string
 	stored []byte
+	failed bool // a put since then, which may yet arrive
 }
 
 // openShelf returns nil without a bucket. The prefix begins each key, and no blob's.
@@ -56,24 +57,36 @@ func (s *shelf) mac(name string, text []byte) []byte {
 
 // put stores what latest returns, unless it stored the same the last time. The text must cover that one, which is deleted if it has another name.
 func (s *shelf) put(ctx context.Context, latest func() (name string, text []byte)) error {
+	return s.inTurn(ctx, func() error {
+		name, text := latest()
+		return s.store(ctx, name, text)
+	})
+}
+
+func (s *shelf) inTurn(ctx context.Context, do func() error) error {
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
+		return do()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	name, text := latest()
+}
+
+// store needs the turn.
+func (s *shelf) store(ctx context.Context, name string, text []byte) error {
 	if bytes.Equal(text, s.stored) {
 		return nil
 	}
 	signed := append(s.mac(name, text), text...)
 	if err := s.bucket.Put(ctx, s.prefix+name, int64(len(signed)), bytes.NewReader(signed)); err != nil {
+		s.failed = true
 		return err
 	}
 	if s.name != "" && s.name != name {
 		_ = s.bucket.Delete(ctx, s.prefix+s.name) // if it stays, it only takes room
 	}
-	s.name, s.stored = name, text
+	s.name, s.stored, s.failed = name, text, false
 	return nil
 }
 

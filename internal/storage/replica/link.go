@@ -90,6 +90,7 @@ type report struct {
 	Founded    bool   // see [Config]
 	HasBucket  bool   // likewise
 	KeptUpTo   uint64 // likewise
+	NoImage    bool   // see [Replica.FewMayBeImages]
 	Memory     Memory // only until its log is used
 
 	Voting     bool // it is past the gate, and Raft is running
@@ -114,7 +115,7 @@ func (r *Replica) report() report {
 	if len(r.cfg.Override) >= r.majority() {
 		own.WaivedTerm = max(own.WaivedTerm, r.cfg.SeenOverrides*overrideTerms)
 	}
-	own.Founded, own.HasBucket = r.cfg.Founded, r.cfg.HasBucket
+	own.Founded, own.HasBucket, own.NoImage = r.cfg.Founded, r.cfg.HasBucket, r.isNoImage()
 	own.Serving = r.cfg.Watch != nil && r.cfg.Watch.Serving()
 	own.WrittenBy = writtenBy(id, own.Last)
 	own.Used = own.Last.Index > id.Origin

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -28,6 +29,7 @@ type noting struct {
 
 	own, others [][]byte // what the notebook had at the start
 	memory      Memory   // by its own texts
+	beganUnused bool
 }
 
 func (r *Replica) noted() book {
@@ -36,7 +38,22 @@ func (r *Replica) noted() book {
 	return r.noting.book
 }
 
+// BeganUnused reports whether this start was on an empty disk, or on one that had just been restored.
+func (r *Replica) BeganUnused() bool { return r.noting.beganUnused }
+
+// FewMayBeImages reports whether a majority of the machines are known to be no old images.
+func (r *Replica) FewMayBeImages(ctx context.Context) bool {
+	needed := r.majority()
+	if r.isNoImage() {
+		needed--
+	}
+	return r.someReport(ctx, needed, func(peer report) bool { return peer.NoImage })
+}
+
+func (r *Replica) isNoImage() bool { return r.cfg.Sealed || r.noting.beganUnused }
+
 func (r *Replica) loadNote() error {
+	r.noting.beganUnused = r.disk.Log.Last().Index <= r.disk.Log.Identity().Origin
 	if r.cfg.Notebook == nil {
 		return nil
 	}

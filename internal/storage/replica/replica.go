@@ -65,6 +65,8 @@ type Config struct {
 
 	// Notebook, if set, is where [Replica.Note] writes.
 	Notebook Notebook
+	// Sealed says that the notebook is known to be no old copy.
+	Sealed bool
 	// Founded says that empty disks are lost ones, whatever the notebook holds.
 	Founded bool
 

@@ -1,0 +1,116 @@
+package coordinator
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/coordinator/monitor"
+	"github.com/twinstep/twinstep/internal/coordinator/outage"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/replica"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
+)
+
+// After a start of all nodes, every machine may be an old image. So users wait until something speaks for the
+// ledger: the bucket, the machines' seals, the fleet or the operator. Time alone never does, unless the operator
+// has set one. It only gives more workers the chance to prove the ledger old. See journal/no-timer-says-current.md.
+
+func (n *node) openToUsers(ctx context.Context) {
+	const gap = 20 * time.Millisecond
+	own, sealed := n.record.replica, n.notes.Sealed()
+	for ready := false; !ready; ready = n.record.Ready() {
+		if own.BeganUnused() && n.record.Status().State != replica.Recovering { // its blobs may take hours, and the next start finds a used disk
+			n.notes.Seal()
+		}
+		if !notify.Sleep(ctx, gap) {
+			return
+		}
+	}
+	began, wait := time.Now(), n.cfg.StartWait()
+	founding := n.readyAt == (ledger.Progress{}) && began.Before(n.cfg.FoundBy)
+	if founding && own.BeganUnused() {
+		wait = n.cfg.FoundingWait(began)
+	}
+	needsBucket := n.cfg.Bucket != nil && !(len(n.cfg.Lost) > 0 && own.BeganUnused())
+	mayOpen := func() bool {
+		if n.cfg.LostMajority() || own.PeerServes(ctx) {
+			return true
+		}
+		some, all := n.workersPresent(ctx)
+		switch {
+		case !all && time.Since(began) < wait:
+			return false
+		case needsBucket && !n.bucketRead.Load():
+			return sealed && own.FewMayBeImages(ctx)
+		}
+		return some || founding || n.witnessed.Load() || n.cfg.StartWaitMs > 0 || own.FewMayBeImages(ctx)
+	}
+	for warned := false; !mayOpen(); {
+		if !warned && time.Since(began) > wait+time.Second {
+			warned = true
+			n.log.Warn(monitor.WhyClosed(n.cfg))
+		}
+		if !notify.Sleep(ctx, min(gap+time.Since(began)/10, 5*gap)) {
+			return
+		}
+	}
+	n.notes.Seal()
+	n.record.open.Store(true)
+}
+
+// greetBucket ends once the bucket's notes have been judged.
+func (n *node) greetBucket(ctx context.Context) {
+	for gap := time.Duration(0); n.cfg.Bucket != nil && notify.Sleep(ctx, gap); {
+		if gap = 20 * time.Millisecond; !n.record.Ready() {
+			continue
+		}
+		known, err := n.notes.Greet(ctx, n.judge)
+		if err == nil {
+			n.witnessed.CompareAndSwap(false, known)
+			n.bucketRead.Store(true)
+			return
+		}
+		n.outages.Failed(outage.Shelving, err)
+		gap = noteGap
+	}
+}
+
+// hearWitness looks for an operator who has a milestone. A worker that enrols for an owner who has had workers
+// has none, but counts too, since a fleet of containers loses its disks in a power cut.
+func (n *node) hearWitness(r *http.Request) {
+	if n.record.Open() || !n.record.Ready() {
+		return
+	}
+	token, heard := n.guard.WorkingToken(r), false
+	switch {
+	case token.GetRole() == pb.Role_ROLE_OPERATOR:
+		heard = n.judge.BearsOut(r.Header.Get(identity.MarkHeader))
+	case token != nil && r.URL.Path == twinstepv1connect.FleetServiceEnrolProcedure:
+		n.record.View(func(l *ledger.Ledger, _ ledger.Reader) {
+			for id := uint32(1); !heard && l.Worker(id) != nil; id++ {
+				heard = l.IsTokenOf(token, l.Worker(id).Party())
+			}
+		})
+	}
+	n.witnessed.CompareAndSwap(false, heard)
+}
+
+// workersPresent is false twice for a ledger that knows of none, since that may be from before they enrolled.
+// A worker is present only once its milestone has passed.
+func (n *node) workersPresent(ctx context.Context) (some, all bool) {
+	present, _ := n.leader.Present(ctx) // without a leader, none is
+	missing := false
+	n.record.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		for id := uint32(1); l.Worker(id) != nil && !(some && missing); id++ {
+			if w := l.Worker(id); w.Owner != ledger.Referee && !w.Removed && !w.Revoked() {
+				_, here := present[id]
+				some, missing = some || here, missing || !here
+			}
+		}
+	})
+	return some, some && !missing
+}

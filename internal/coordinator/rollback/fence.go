@@ -1,0 +1,144 @@
+package rollback
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Before a node confirms a write, it stores its milestone in the bucket, and then judges every note there. So of two ledgers
+// that have parted, the one that stores its note later sees the other's, and stops before it confirms anything. That holds for
+// an old image, for a copy that runs beside the cluster, and for a majority that has missed a restore. It needs no
+// clock, but the store must list and give an object as soon as it has taken it. See journal/no-timer-says-current.md.
+
+var errGarbled = errors.New("the bucket gives other bytes for the objects note.* than it was given")
+
+// A sighting is what the bucket had when this run first read it.
+type sighting struct {
+	names []string
+	// A start in spite of a claim is how the operator takes a restore back. These are their epochs, by history.
+	claims map[string]int64
+}
+
+// Cover returns once the bucket has a note of all that this node has applied.
+func (b *Notebook) Cover(ctx context.Context, j *Judge) error {
+	return b.answers.inTurn(ctx, func() error { return b.cover(ctx, j) })
+}
+
+func (b *Notebook) cover(ctx context.Context, j *Judge) error {
+	n, s := bucketNote{History: j.ledger.History()}, b.answers
+	switch signed, wrote := j.sign(); {
+	case signed == "":
+		return nil
+	case wrote:
+		n.Proofs.Latest = signed
+	default:
+		n.Claim = signed
+	}
+	if b.wrote.Load() {
+		n.TookBack = b.first.Load().claims
+	}
+	text, _ := json.Marshal(n) // it has only plain fields
+	// A key has one writer, and is given up at its first failure: that put may arrive late, or the store may replace nothing.
+	if s.name != "" && !s.failed && s.store(ctx, s.name, text) == nil {
+		return nil
+	}
+	return s.store(ctx, ownPrefix(j)+rand.Text(), text)
+}
+
+func ownPrefix(j *Judge) string { return fmt.Sprintf("%s.%d.", j.ledger.History(), j.cfg.Node) }
+
+// Fence returns nil if the node may confirm the writes that it had applied before the call.
+func (b *Notebook) Fence(ctx context.Context, j *Judge) error {
+	if err := b.watchOnce(ctx, j); err != nil {
+		return err
+	}
+	b.wrote.Store(true)
+	s, before := b.answers, b.fencesBegun.Load()
+	return s.inTurn(ctx, func() error {
+		if b.fencePassed > before { // so callers share a round
+			return nil
+		}
+		round := b.fencesBegun.Add(1)
+		if err := b.cover(ctx, j); err != nil {
+			return err
+		}
+		texts, err := b.watch(ctx, j)
+		if own, read := texts[s.name]; s.name != "" && own == nil && (read || err == nil) {
+			s.stored, err = nil, errGarbled
+		}
+		if err == nil {
+			b.fencePassed = round
+			b.tidying.Do(func() { b.tidy(ctx, j) })
+		}
+		return err
+	})
+}
+
+// tidy deletes the notes of this node's earlier runs, which its new one covers.
+func (b *Notebook) tidy(ctx context.Context, j *Judge) {
+	for _, name := range b.first.Load().names {
+		if s := b.answers; s.name != "" && name != s.name && strings.HasPrefix(name, ownPrefix(j)) && s.bucket.Delete(ctx, s.prefix+name) != nil {
+			return // they only take room
+		}
+	}
+}
+
+// Watch judges every note in the bucket.
+func (b *Notebook) Watch(ctx context.Context, j *Judge) error {
+	_, err := b.watch(ctx, j)
+	return err
+}
+
+func (b *Notebook) watchOnce(ctx context.Context, j *Judge) error {
+	if b.first.Load() != nil {
+		return nil
+	}
+	return b.Watch(ctx, j)
+}
+
+func (b *Notebook) watch(ctx context.Context, j *Judge) (map[string][]byte, error) {
+	texts, err := b.shelf.all(ctx)
+	notes := parseBucketNotes(signedOnes(texts))
+	if err == nil && len(texts) > 0 && len(notes) == 0 {
+		err = errGarbled
+	}
+	if err != nil {
+		return texts, err
+	}
+	now := &sighting{names: slices.Collect(maps.Keys(texts)), claims: map[string]int64{}}
+	for _, n := range notes {
+		if epoch, named := n.TookBack[j.ledger.History()]; named && j.readChoices().epoch <= epoch {
+			j.stop(fmt.Errorf("%w: this restore was taken back, and the cluster has confirmed writes in another ledger since", ErrBehind))
+		}
+		if claim, ok := j.open(n.Claim); ok && claim.History != j.ledger.History() && !j.hasGivenUp(claim) {
+			now.claims[claim.History] = max(now.claims[claim.History], claim.Epoch)
+			if first := b.first.Load(); first != nil && first.claims[claim.History] < claim.Epoch {
+				j.Meet(n.Claim)
+			}
+		}
+		if err := j.Check(ctx, n.Proofs.Latest); err != nil {
+			return texts, err
+		}
+	}
+	b.first.CompareAndSwap(nil, now)
+	return texts, nil
+}
+
+// Greet is for a node that has just become ready. It judges the bucket's notes, and stakes the claim of a restored ledger.
+// It reports whether the bucket knew this history, and so has shown that the ledger is current.
+func (b *Notebook) Greet(ctx context.Context, j *Judge) (known bool, _ error) {
+	if err := b.watchOnce(ctx, j); err != nil {
+		return false, err
+	}
+	known = slices.ContainsFunc(b.first.Load().names, func(name string) bool { return historyOf(name) == j.ledger.History() })
+	if j.Milestone() == "" {
+		return known, b.Cover(ctx, j)
+	}
+	return known, nil
+}

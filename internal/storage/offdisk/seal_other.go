@@ -1,0 +1,5 @@
+//go:build !linux
+
+package offdisk
+
+func sealOf(string) string { return "" }
