@@ -161,6 +161,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [What a release stored opens in every later one](stored-data.md) | 200,000 jobs are converted in about 3 s. |
 | [A restore says what it is](restore-says-what-it-is.md) | Guessing from addresses had left eight bugs open. |
 | [Which tokens survive a restore](tokens-after-a-restore.md) | Three ways of merging lists had let dead tokens work. |
+| [No timer says that a ledger is current](no-timer-says-current.md) | Old machines confirmed writes once 5 s had passed. |
 | [No log ever holds two versions](upgrades.md) | By argument: replicas could otherwise part in silence. |
 | [Every write of a node asks one budget of disk](one-budget-of-disk.md) | One audit could stop all three nodes. |
 

@@ -163,3 +163,43 @@ func TestKnownBugEmptyMachinesFoundASecondLedgerOnTheFirstDayIfThereIsNoBucket(t
 	s.startEveryNode()
 	s.expectClosed("")
 }
+
+func TestEmptyMachinesServeNobodyUntilTheyHaveReadTheBucket(t *testing.T) {
+	long.Test(t)
+	s, bucket := idleSiteWithBackup(t, 1)
+	s.must(s.Coordinators[0].Wipe(), s.loseNotes())
+	bucket.down.Store(true)
+	s.startEveryNode()
+	s.expectClosed("for the bucket")
+	bucket.down.Store(false)
+	s.awaitStop(s.stranger(), "began on empty disks")
+}
+
+func TestKnownBugALostMajorityForgetsARevocationIfThereIsNoBucket(t *testing.T) {
+	known.Failing(t, "b2-known-34")
+	s := newIdleSite(t, 3)
+	east := s.joinToken("east")
+	s.must(s.Coordinators[2].Restart())
+	s.healthy()
+	s.Coordinators[2].Kill()
+	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"), s.Coordinators[0].Wipe(), s.Coordinators[1].Wipe(), s.loseNotes())
+	s.startEveryNode("--lost", "1,2")
+	s.expectRefused(east, "refused the token")
+}
+
+func TestKnownBugOldImagesLackOutcomesThatWereReadWhileTheBucketWasDown(t *testing.T) {
+	known.Failing(t, "b2-known-1")
+	s, bucket := idleSiteWithBackup(t, 1)
+	b := s.submit(&s.witness, "monday", 1, smallSide)
+	putBack := s.takeImages()
+	bucket.refusesPuts.Store(true)
+	s.startEveryNode()
+	s.must(s.north.Start(), s.south.Start())
+	s.await(b)
+	s.north.Kill()
+	s.south.Kill()
+	putBack()
+	bucket.refusesPuts.Store(false)
+	s.startEveryNode()
+	s.expectClosed("")
+}

@@ -201,5 +201,7 @@ func TestARealNodeRefusesTheRestoredBackupOfAnotherCluster(t *testing.T) {
 	s, other := newIdleSite(t, 1), startSite(t, 1)
 	other.twinstep("backup", filepath.Join(s.dir, "backup.tar"))
 	s.restore("backup.tar", false)
-	s.awaitStop(s.stranger(), "another cluster's backup")
+	if _, err := s.Healthy(t.Context()); err == nil || !strings.Contains(err.Error(), "another cluster's backup") {
+		t.Errorf("its start ended with %v", err)
+	}
 }

@@ -1,7 +1,7 @@
 # A restore revived a token that its one surviving machine had not seen revoked
 
 Ids: b2-known-34
-State: fixed
+State: fixed for a restore; open for a lost majority with no bucket
 Found by: an independent test of the known limits, on 88c8937c
 
 ## How it showed
@@ -21,6 +21,7 @@ A start with `--lost` for a majority still forgets a revocation that only the lo
 ## Test
 
 `TestARestoreOnTheOneMachineThatMissedARevocationEndsEveryToken` in `cmd/twinstep` fails without the fix. It also showed that only one of the two running nodes had the list when the revocation was confirmed. The tester's script passes.
+`TestKnownBugALostMajorityForgetsARevocationIfThereIsNoBucket` shows what is left.
 
 ## Cost
 

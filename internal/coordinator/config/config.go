@@ -64,7 +64,8 @@ type Config struct {
 	// A worker that has been offline for this long is removed until it returns. Unset, it is an hour.
 	WorkerExpiryMs int64 `json:"worker_expiry_ms,omitempty"`
 
-	// After a start of all nodes, users wait at most this long for the workers to show their milestones. Unset, it is 5 s.
+	// After a start of all nodes, users wait at most this long for the workers to show their milestones, so old images may serve
+	// them. Unset, they wait 5 s for all workers, and then until something speaks for the ledger.
 	StartWaitMs int64 `json:"start_wait_ms,omitempty"`
 
 	// Bucket, if set, keeps the blobs, in place of a majority of the nodes' disks.

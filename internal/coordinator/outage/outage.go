@@ -47,7 +47,7 @@ var Storing = Task{verb: "store large outputs"}
 // Noting is writing the notes that a node keeps off its disk. Without that it answers no call.
 var Noting = Task{verb: "write its notes"}
 
-// Shelving is copying the notes and the revoked tokens to the bucket. No job waits for that.
+// Shelving is copying the notes and the revoked tokens to the bucket. No job waits for that, but each write does.
 var Shelving = Task{verb: "copy its notes and revocations to the bucket"}
 
 // Fetching is getting a copy of a blob that the ledger names.
