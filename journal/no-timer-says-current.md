@@ -43,6 +43,7 @@ With no bucket, empty machines read the same bytes at their first start as after
 
 None was built, so this stays open. The last is the cheapest.
 
-## A wrong guess
+## Wrong guesses
 
-We thought that a failed write could simply be refused while the bucket is down. But the note has to follow the write, so the write is in effect by then. The error says so.
+- We thought that an operator who upgrades has a milestone. 7d183a9 gave none, so its cluster stayed closed. That upgrade now counts as the operator's word.
+- We thought that a failed write could simply be refused while the bucket is down. But the note has to follow the write, so the write is in effect by then. The error says so.

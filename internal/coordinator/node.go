@@ -159,7 +159,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	n.monitor.CertificateEnds = time.Now().Add(identity.NodeLifetime)
 	replicaConfig.SeenOverrides, replicaConfig.Notebook, replicaConfig.Watch = n.judge.SeenOverrides(), n.notes, peerWatch{n.judge, n.record}
 	replicaConfig.Kept, replicaConfig.KeptUpTo, replicaConfig.AmendRestored = n.revoked.Text(), n.noted.Load, n.revoked.Amend
-	replicaConfig.Sealed = n.notes.Sealed()
+	replicaConfig.Sealed, replicaConfig.Convert = n.notes.Sealed(), n.upgrade
 	n.record.replica, err = replica.Open(replicaConfig, (*stateMachine)(n))
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -22,11 +23,12 @@ import (
 func (n *node) openToUsers(ctx context.Context) {
 	const gap = 20 * time.Millisecond
 	own, sealed := n.record.replica, n.notes.Sealed()
-	for ready := false; !ready; ready = n.record.Ready() {
+	for ready := false; !ready; {
+		ready = n.record.Ready()
 		if own.BeganUnused() && n.record.Status().State != replica.Recovering { // its blobs may take hours, and the next start finds a used disk
 			n.notes.Seal()
 		}
-		if !notify.Sleep(ctx, gap) {
+		if !ready && !notify.Sleep(ctx, gap) {
 			return
 		}
 	}
@@ -60,6 +62,12 @@ func (n *node) openToUsers(ctx context.Context) {
 	}
 	n.notes.Seal()
 	n.record.open.Store(true)
+}
+
+// upgrade is [convertLedger] at a start. The first release gave nobody a milestone, so there the upgrade itself is the operator's word.
+func (n *node) upgrade(from format.Numbers, update func(func(replica.Writer)) error) error {
+	n.witnessed.Store(from == format.Releases[0])
+	return convertLedger(from, update)
 }
 
 // greetBucket ends once the bucket's notes have been judged.
