@@ -36,7 +36,7 @@ type File struct {
 	// From picks one file or directory of that output. Together with Path, the two say what that is
 	// a copy of, so that alarms and recalls are passed on although the output has been dropped.
 	OutputOf, From string
-	// Time, if set, dates an output that stays in the cluster. Its files follow that, at most a second apart, in the order in which they were written.
+	// Time, if set, dates an output that stays in the cluster. Its files follow that, a second apart, in the order in which they were written.
 	Time time.Time
 }
 

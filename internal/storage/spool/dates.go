@@ -27,8 +27,8 @@ func sealOf(ages map[string]folder.Label) time.Duration {
 	return 1 + time.Duration(sum.Sum32())%(sealUnit-1)
 }
 
-// OwnTimes returns the times that a job has given to files of the output in a directory.
-func OwnTimes(dir string) map[string]time.Time {
+// ownTimes returns the times that a job has given to files of the output in a directory.
+func ownTimes(dir string) map[string]time.Time {
 	times := map[string]time.Time{}
 	record, _ := RecordIn(dir) // one that makes no sense is refused when a job is to go on from it
 	for _, i := range record {
@@ -39,50 +39,77 @@ func OwnTimes(dir string) map[string]time.Time {
 	return times
 }
 
-// Date gives the files of an output their own times, or else times that follow from their ranks. The last is then of now.
+// Date gives the files of an output their own times, or else times a second apart in the order of their ranks. The last is then of now.
 // A file system that cannot set times has no order to lose.
 func Date(dir string, labels map[string]folder.Label) {
-	last, own, ages := time.Duration(0), OwnTimes(dir), map[string]folder.Label{}
-	for _, l := range labels {
-		last = max(last, l.Rank)
-	}
-	for name, l := range labels {
-		if l.Rank = last - cmp.Or(l.Rank, last); !own[name].IsZero() {
-			l.Rank = 0
-		}
-		ages[name] = l
-	}
 	now := time.Now()
 	if made, err := os.Stat(dir); err == nil && now.Sub(made.ModTime()).Abs() < time.Second {
 		now = made.ModTime() // by a coarser clock, which dates whatever the lab writes next
 	}
-	now = now.Truncate(sealUnit).Add(sealOf(ages) - sealUnit)
+	dateBetween(dir, labels, time.Time{}, now.Add(-sealUnit))
+}
+
+// DateAfter moves the times that [Date] has given closer together, if some are not after this one.
+func DateAfter(dir string, names []string, floor time.Time) {
+	if d := DatesIn(dir, names); d.newest.After(floor.Add(2*sealUnit)) && d.newest.Sub(floor) < time.Duration(len(names))*time.Second {
+		dateBetween(dir, d.labels, floor, d.newest)
+	}
+}
+
+func dateBetween(dir string, labels map[string]folder.Label, floor, now time.Time) {
+	last, own, ages := time.Second, ownTimes(dir), map[string]folder.Label{}
+	for _, l := range labels {
+		last = max(last, l.Rank)
+	}
+	now = now.Truncate(sealUnit)
+	apart := min(time.Second, now.Sub(floor)/(last/time.Second))
+	for name, l := range labels {
+		if l.Rank = (last - cmp.Or(l.Rank, last)) / time.Second * apart; !own[name].IsZero() {
+			l.Rank = 0
+		}
+		ages[name] = l
+	}
+	now = now.Add(sealOf(ages))
 	for name, age := range ages {
 		os.Chtimes(filepath.Join(dir, filepath.FromSlash(name)), time.Time{}, cmp.Or(own[name], now.Add(-age.Rank)))
 	}
 }
 
-// TimeOfMount returns that with which a job finds an output's files as [Date] has left them in a directory.
-// It returns zero if their times or modes have changed since.
-func TimeOfMount(dir string, names []string) time.Time {
-	var newest time.Time
-	own, infos, ranks := OwnTimes(dir), map[string]os.FileInfo{}, map[int64]bool{}
+// Dates are those of a saved output.
+type Dates struct {
+	// OfMount has, for each file, the time of a mount of the cluster's copy that dates it as it is here.
+	OfMount map[string]time.Time
+
+	labels map[string]folder.Label
+	newest time.Time
+}
+
+// DatesIn returns none if the files' times or modes are not as [Date] has left them.
+func DatesIn(dir string, names []string) Dates {
+	d := Dates{OfMount: map[string]time.Time{}, labels: map[string]folder.Label{}}
+	own, infos, ages := ownTimes(dir), map[string]os.FileInfo{}, map[string]folder.Label{}
+	var times []int64
 	for _, name := range names {
 		info, err := os.Stat(filepath.Join(dir, filepath.FromSlash(name)))
 		if err != nil {
-			return time.Time{}
-		} else if infos[name] = info; info.ModTime().After(newest) {
-			newest = info.ModTime()
+			return Dates{}
+		} else if infos[name] = info; info.ModTime().After(d.newest) && own[name].IsZero() {
+			d.newest = info.ModTime()
 		}
-		ranks[info.ModTime().UnixNano()] = true
+		if changed := info.ModTime().UnixNano(); changed != 0 { // which has no rank
+			times = append(times, changed)
+		}
 	}
-	delete(ranks, 0)
-	ages := map[string]folder.Label{}
+	times = slices.Compact(slices.Sorted(slices.Values(times)))
 	for name, info := range infos {
-		ages[name] = folder.Label{Rank: cmp.Or(own[name], newest).Sub(info.ModTime()), Executable: info.Mode()&0o100 != 0}
+		before, _ := slices.BinarySearch(times, info.ModTime().UnixNano()+1)
+		l := folder.Label{Rank: time.Duration(before) * time.Second, Executable: info.Mode()&0o100 != 0}
+		d.labels[name], d.OfMount[name] = l, info.ModTime().Add(-l.Rank)
+		l.Rank = cmp.Or(own[name], d.newest).Sub(info.ModTime())
+		ages[name] = l
 	}
-	if newest.Sub(newest.Truncate(sealUnit)) != sealOf(ages) {
-		return time.Time{}
+	if d.newest.Sub(d.newest.Truncate(sealUnit)) != sealOf(ages) {
+		return Dates{}
 	}
-	return newest.Add(-time.Duration(len(ranks)) * time.Second)
+	return d
 }

@@ -354,7 +354,8 @@ func (e *execution) complete(ctx context.Context, c *client.Client) error {
 			return err
 		}
 		e.curable, e.dueIfCured = map[string]bool{}, map[string]bool{}
-		if err := e.settle(ctx, c); err != nil {
+		err := e.settle(ctx, c)
+		if e.dateOutputs(); err != nil {
 			return err
 		}
 		needsCure := len(e.curable) > 0 && cures < maxCures

@@ -31,7 +31,8 @@ type Member struct {
 	// patterns are those of the template that make jobs, and values what they stand for here.
 	patterns, values []string
 	// start is the record of the folder in which it goes on, with --after.
-	start folder.Record
+	start     folder.Record
+	startText []byte
 }
 
 // Only returns the one member of a command that is taken literally.

@@ -224,11 +224,11 @@ type linker struct {
 	linked   int
 	unlinked string
 	// dates are by the folder of a saved output.
-	dates map[string]dates
+	dates map[string]map[string]time.Time
 }
 
 func (e *execution) newLinker(usable map[string]bool, plain bool) *linker {
-	l := &linker{execution: e, usable: usable, plain: plain, fixed: slices.Clone(e.described), dates: map[string]dates{}}
+	l := &linker{execution: e, usable: usable, plain: plain, fixed: slices.Clone(e.described), dates: map[string]map[string]time.Time{}}
 	for _, local := range e.Recorder.Sent() {
 		switch entry := e.Recorder.Entries[local]; {
 		case len(e.origins[local]) == 0:
@@ -247,7 +247,7 @@ func (l *linker) inputsOf(m Member, size int) (files []client.File, builtOn []st
 	const maxPairs, maxPerJob = 100_000, 512
 	l.builtOn = nil
 	if files = l.filesOf(m); l.startOf(m) != nil {
-		files = append(files, client.File{Name: folder.StartName, Data: m.start.Bytes()})
+		files = append(files, client.File{Name: folder.StartName, Data: m.startText})
 	}
 	l.notePlain(l.inputPath(m))
 	count := min(len(l.fixed), maxPerJob, max(maxPairs/size, len(l.fixed)/size+1))
@@ -356,23 +356,30 @@ func (l *linker) links(name, local string) (files []client.File) {
 // timeOf returns the time with which the cluster's copy of an output is as the lab's is, whose part is at local.
 // It returns zero if no time would do. The job must then get the lab's own copy, as the trial did.
 func (l *linker) timeOf(o origin, local string) time.Time {
-	d, known := l.dates[o.dir]
-	if !known {
-		d = dates{spool.TimeOfMount(o.dir, slices.Collect(maps.Keys(o.saved.Files))), spool.OwnTimes(o.dir)}
-		l.dates[o.dir] = d
+	if _, known := l.dates[o.dir]; !known {
+		l.dates[o.dir] = spool.DatesIn(o.dir, slices.Collect(maps.Keys(o.saved.Files))).OfMount
 	}
-	for name := range d.own {
-		if !l.after.paths[local] && (o.from == "." || home.Within(o.from, name)) { // only a member's start has such a time
-			return time.Time{}
-		}
+	ofMount, fitsAll := timeOfPart(l.dates[o.dir], o.from)
+	if !fitsAll && !l.after.paths[local] { // a member's start has the times of what it inherits
+		return time.Time{}
 	}
-	return d.ofMount
+	return ofMount
 }
 
-// dates are those of a saved output.
-type dates struct {
-	ofMount time.Time
-	own     map[string]time.Time
+// timeOfPart returns the latest of the times that a mount needs for the files at or below a name, and whether they all need that one.
+func timeOfPart(ofMount map[string]time.Time, from string) (latest time.Time, fitsAll bool) {
+	if one, isFile := ofMount[from]; isFile {
+		ofMount = map[string]time.Time{from: one}
+	}
+	times := map[int64]bool{}
+	for name, t := range ofMount {
+		if from == "." || home.Within(from, name) {
+			if times[t.UnixNano()] = true; t.After(latest) {
+				latest = t
+			}
+		}
+	}
+	return latest, len(times) == 1 && latest.Unix() > folder.MaxEntries
 }
 
 func (l *linker) warn() {

@@ -1,11 +1,15 @@
 package ensemble
 
 import (
+	"maps"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/saved"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 )
 
 // readSaved is [readMemo] for a folder whose outputs are to be inputs. It adds those that other commands have saved there.
@@ -39,4 +43,13 @@ func hasFiles(dir string, files digests.Files) bool {
 		}
 	}
 	return true
+}
+
+// dateOutputs sees to it that no file which this run has saved is older than the inputs that it was made from.
+func (e *execution) dateOutputs() {
+	for name, o := range e.memo.Folders {
+		if e.announced[o.Batch] && e.memo.Night.Began != 0 {
+			spool.DateAfter(filepath.Join(e.dir, name), slices.Collect(maps.Keys(o.Files)), time.Unix(0, e.memo.Night.Began))
+		}
+	}
 }

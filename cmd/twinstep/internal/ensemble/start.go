@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -33,6 +34,7 @@ func (e *execution) continueIn(m *Member, dir string) error {
 	if err := cmp.Or(err, addHeld(held, ".", dir)); err != nil {
 		return cli.BadInput(fmt.Errorf("--after: %s: %w", dir, err))
 	}
+	whole, ofMount := slices.Clone(record), spool.DatesIn(dir, slices.Collect(maps.Keys(e.after.last.Folders[m.Name].Files))).OfMount
 	if record, err = settleEdits(record, held, dir, e.after.last.Folders[m.Name].Files); err != nil {
 		return err
 	}
@@ -54,12 +56,21 @@ func (e *execution) continueIn(m *Member, dir string) error {
 			} else if !held[from].Dir && from != name { // under that name, no later night can take it
 				start = slices.DeleteFunc(start, func(i folder.Item) bool { return i.Mode == 0 && i.Time == 0 })
 			}
+			if _, fitsAll := timeOfPart(ofMount, from); !fitsAll && len(ofMount) > 0 { // the cluster's copy has other times
+				for at, i := range start {
+					if info, err := os.Stat(hostpath.Join(dir, i.Target)); err == nil && i.Kind == folder.File {
+						start[at].Time = folder.StoredTime(info.ModTime())
+					}
+				}
+			}
 			e.after.paths[f.Path] = true
 		}
 		m.Files = append(m.Files, batchfile.FileFlag(f.Name, f.Path))
 		m.start = append(slices.DeleteFunc(m.start, overruledBy(f)), start...)
 	}
-	return e.meetLabsFolder(m, dir)
+	err = e.meetLabsFolder(m, dir)
+	m.startText = m.start.Shortened(whole).Bytes()
+	return err
 }
 
 // addHeld follows links, as the packing of inputs does.

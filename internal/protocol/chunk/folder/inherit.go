@@ -3,6 +3,8 @@ package folder
 import (
 	"fmt"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 )
@@ -25,10 +27,18 @@ func ErrDropped(name string) error {
 	return fmt.Errorf("it needs %.200q, which --keep has left out of an earlier night's output: run that night again with a --keep for it, or --take only the other files", name)
 }
 
-// Start returns the record that the job starts from.
-func (f *Folder) Start() (start Record, err error) {
+// Start returns the record that the job starts from. It takes the times of the lab's own files.
+func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 	if e, _, err := f.input(StartName); e != nil || err != nil {
-		return recordIn(StartName, e, err)
+		if start, err = recordIn(StartName, e, err); !slices.ContainsFunc(start, Item.isRest) {
+			return start, err
+		}
+		e, _, err = f.input(RecordName)
+		given, err := recordIn(RecordName, e, err)
+		if start = start.completed(given); len(start) > MaxItems {
+			return nil, ErrBadRecord
+		}
+		return start, err
 	}
 	for at, m := range f.mounts {
 		if m.From == "." && m.Name != "." {
@@ -36,6 +46,9 @@ func (f *Folder) Start() (start Record, err error) {
 		}
 		later := &Folder{store: f.store, mounts: f.mounts[:at]}
 		own, err := m.start(later)
+		if len(own) > 0 && err == nil {
+			err = f.dateAfterInputs(m, own, labsTimes)
+		}
 		for n := 0; n < len(own) && err == nil; n++ {
 			var e *entry
 			if e, _, err = later.input(own[n].Name); e == nil {
@@ -83,8 +96,37 @@ func (m mounted) start(later *Folder) (Record, error) {
 	return record.Start(held, m.From, m.Name), err
 }
 
+// dateAfterInputs is for an output of many files, whose seconds reach back before its job began. Whatever else
+// was made before that job ended must be older than they are, so it moves them closer together.
+func (f *Folder) dateAfterInputs(m mounted, own Record, others []int64) error {
+	others, end := slices.Clone(others), m.Time
+	for _, other := range f.mounts {
+		entries, err := other.all()
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if e.kind == file && other.bit == m.bit {
+				end += int64(time.Second)
+			} else if e.kind == file && other.Root != m.Root && !IsRank(e.time) {
+				others = append(others, other.dated(e).time)
+			}
+		}
+	}
+	for _, i := range own {
+		others = append(others, i.Time)
+	}
+	floor := slices.Max(append(slices.DeleteFunc(others, func(t int64) bool { return t >= end }), m.Time))
+	for n, i := range own {
+		if e, _ := m.find(i.Target); i.Kind == File && i.Time == 0 && floor > m.Time && m.Time != 0 && e != nil && IsRank(e.time) { // every bucket is loaded
+			own[n].Time = floor + (end-floor)/((end-m.Time)/int64(time.Second))*(e.time/int64(time.Second))
+		}
+	}
+	return nil
+}
+
 func recordIn(name string, e *entry, err error) (Record, error) {
-	if err != nil || e.contents.Size() == 0 {
+	if err != nil || e == nil || e.contents.Size() == 0 {
 		return nil, err
 	} else if e.contents.Size() > MaxRecordBytes {
 		return nil, ErrBadRecord

@@ -46,6 +46,8 @@ const (
 	Earlier ItemKind = "earlier"
 	// Dropped is in no output, because the lab did not want it back.
 	Dropped ItemKind = "dropped"
+	// Rest, in a start, stands for those Earlier items of the given record whose names have no other item.
+	Rest ItemKind = "rest"
 )
 
 // An Item is one line of a record.
@@ -87,11 +89,11 @@ func (r Record) Sorted() Record {
 }
 
 // ErrBadRecord is the refusal of a record that no job would write.
-const ErrBadRecord Error = "its record of the folder makes no sense"
+const ErrBadRecord Error = "its record of the folder makes no sense, or has too many names: remove that file, or --take only what the job needs"
 
 // ParseRecord reads the file called [RecordName], [StartName] or [LinksName], which may be hostile.
 func ParseRecord(name string, text []byte) (r Record, err error) {
-	kinds := []ItemKind{Removed, Withdrawn, Link, CopiedLink, Directory, ModeOnly, File, Earlier, Dropped}
+	kinds := []ItemKind{Removed, Withdrawn, Link, CopiedLink, Directory, ModeOnly, File, Earlier, Dropped, Rest}
 	for line := range bytes.Lines(text) {
 		i := Item{Kind: Link}
 		if name == LinksName {
@@ -153,6 +155,37 @@ func (r Record) Start(held map[string]Held, from, name string) (start Record) {
 	}
 	return start.Sorted()
 }
+
+// Shortened returns a start that says the same to a job which is given this record. A night may have thousands of jobs, each with a long history.
+func (r Record) Shortened(given Record) Record {
+	count, has, omitted := map[string]int{}, map[Item]bool{}, map[Item]bool{}
+	for _, i := range r {
+		count[i.Name], has[i] = count[i.Name]+1, true
+	}
+	for _, i := range given {
+		if i.Kind == Earlier && count[i.Name] == 0 {
+			return r
+		} else if i.Kind == Earlier && count[i.Name] == 1 && has[i] {
+			omitted[i] = true
+		}
+	}
+	if len(omitted) == 0 || !has[Item{Kind: Withdrawn, Name: RecordName}] { // which shows that the job has that very record
+		return r
+	}
+	return append(slices.DeleteFunc(slices.Clone(r), func(i Item) bool { return omitted[i] }), Item{Kind: Rest, Name: RecordName})
+}
+
+// completed is the reverse of [Record.Shortened].
+func (r Record) completed(given Record) Record {
+	named := map[string]bool{}
+	for _, i := range r {
+		named[i.Name] = true
+	}
+	given = slices.DeleteFunc(given, func(i Item) bool { return i.Kind != Earlier || named[i.Name] })
+	return append(slices.DeleteFunc(r, Item.isRest), given...).Sorted()
+}
+
+func (i Item) isRest() bool { return i.Kind == Rest }
 
 const ownerExecutes = 0o100
 

@@ -124,9 +124,8 @@ func (f *Folder) Reorder(order []byte) error {
 
 // A Label is what an output's pack says of a file, besides its name and contents.
 type Label struct {
-	// Rank keeps the order in which the files were last changed, for a job that goes on from its newest restart file. The last has as many seconds
-	// as there are ranks. Two lie as far apart as on the job's clock, but at most a second, so none reaches back before the job began.
-	// It is zero for a file with no time.
+	// Rank numbers the files in seconds from 1, in the order in which they were last changed, for a job that goes on from its
+	// newest restart file. It is zero for a file with no time. The times themselves are not real.
 	Rank       time.Duration
 	Executable bool
 }
@@ -139,11 +138,8 @@ func (f *Folder) Labels() (map[string]Label, error) {
 		ranks[e.time] = 0
 	}
 	delete(ranks, 0)
-	times, rank := slices.Sorted(maps.Keys(ranks)), time.Duration(len(ranks))*time.Second
-	for i, changed := range slices.Backward(times) {
-		if ranks[changed] = rank; i > 0 {
-			rank -= max(time.Duration(min(uint64(changed-times[i-1]), uint64(time.Second))).Truncate(time.Microsecond), time.Microsecond)
-		}
+	for i, changed := range slices.Sorted(maps.Keys(ranks)) {
+		ranks[changed] = time.Duration(i+1) * time.Second
 	}
 	labels := map[string]Label{}
 	for _, e := range entries {

@@ -190,9 +190,8 @@ func archive(disk Disk, each func(folder.Visitor) error, labels map[string]folde
 	return c, &pb.Files{Root: root, Sha256: listed.hash.Sum(nil), Count: listed.count, Size: listed.size}, err
 }
 
-// headerOf puts the microseconds of a rank in a field that a plain file does not use. A time with a fraction would triple the header.
 func headerOf(name string, size uint64, l folder.Label) *tar.Header {
-	h := &tar.Header{Name: name, Size: int64(size), Mode: 0o644, ModTime: time.Unix(int64(l.Rank/time.Second), 0), Devminor: (l.Rank % time.Second).Microseconds()}
+	h := &tar.Header{Name: name, Size: int64(size), Mode: 0o644, ModTime: time.Unix(0, int64(l.Rank))}
 	if l.Executable {
 		h.Mode = folder.Executable
 	}
@@ -201,7 +200,7 @@ func headerOf(name string, size uint64, l folder.Label) *tar.Header {
 
 func labelIn(h *tar.Header) folder.Label {
 	l := folder.Label{Executable: h.Mode == folder.Executable}
-	if rank := h.ModTime.Add(time.Duration(h.Devminor) * time.Microsecond).UnixNano(); folder.IsRank(rank) {
+	if rank := h.ModTime.Truncate(time.Second).UnixNano(); folder.IsRank(rank) {
 		l.Rank = time.Duration(rank)
 	}
 	return l

@@ -16,7 +16,13 @@ const unlistedMark = "/unlisted/"
 
 // resume comes before the program's first call.
 func (fs *fileSystem) resume() error {
-	start, err := fs.Files.Start()
+	var times []int64
+	for _, e := range fs.Home.Entries {
+		if e.Kind == home.File {
+			times = append(times, e.Time)
+		}
+	}
+	start, err := fs.Files.Start(times...)
 	err = cmp.Or(err, fs.Files.Conceal(folder.StartName), fs.Files.Conceal(folder.EarlierName))
 	for _, i := range slices.Backward(start) { // a directory's files come first
 		if (i.Kind == folder.Removed || i.Kind == folder.Withdrawn) && err == nil {
