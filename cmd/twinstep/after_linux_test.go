@@ -44,6 +44,7 @@ func TestARemovedRestartStaysRemovedUntilTheLabMakesItAgain(t *testing.T) {
 	d.sh(0, "twinstep sweep m '{1..2}' --as-args | twinstep submit - --batch mon --wait")
 	d.sh(0, "twinstep sweep m '{1..2}' --as-args --after mon --take restart | twinstep submit - --batch tue --out ../tue")
 	d.has("../tue/2/stdout", "restart/1\n")
+	d.sh(0, "pin=$(twinstep receipt tue 2>&1 >../receipt); twinstep verify ../receipt --ca ${pin##* } --file run.sh --json | grep -F .twinstep-folder-")
 	d.sh(0, compared+"n1"+members+" && "+compared+"n2 --after n1 --take restart"+members)
 	d.has("n2/2/stdout", "restart/1\n")
 	d.sh(0, "echo new >restart/0; "+compared+"n3 --after n2"+members)
@@ -90,6 +91,11 @@ func TestManyOutputsAreAllNewerThanTheInputAndStayInTheCluster(t *testing.T) {
 	if d.must(err); job.Job.Spec.Files[0].OutputOf == "" {
 		t.Error("the lab's copy was uploaded")
 	}
+	d.sh(0, "twinstep program add m --clean-env -- ./run.sh && twinstep sweep m '{1..1}' | twinstep submit - --batch mon --wait")
+	d.sh(0, "twinstep sweep m '{1..1}' --after mon | twinstep submit - --batch tue --out ../tue")
+	d.sh(0, "twinstep sweep m '{1..1}' --after mon --take restart | twinstep submit - --batch taken --out ../taken")
+	d.has("../tue/1/stdout", "warm\n")
+	d.has("../taken/1/stdout", "warm\n")
 }
 
 func TestAFileThatKeepHasDroppedIsNotTakenForMissing(t *testing.T) {
@@ -144,6 +150,12 @@ func TestTheRunOutsideMayOpenItsStreamsAgain(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.script("run.sh", "echo warning >>/dev/stderr")
 	d.sh(0, `export TMPDIR=$(mktemp -d /var/tmp/twinstep-XXXXXX); trap 'rm -r $TMPDIR' EXIT; `+compared+"runs -- ./run.sh") // it may write all of /tmp
+}
+
+func TestTheRunOutsideHasALinkThatTheJobOnlyLists(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "mkdir in; echo >in/a; ln -s a in/b; "+compared+"runs -- find in -type f")
+	d.has("runs/job/stdout", "in/a\n")
 }
 
 func TestAGatheringJobIsRefusedIfItsProgramHasSamplesOfThatName(t *testing.T) {

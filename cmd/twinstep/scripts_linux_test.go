@@ -47,7 +47,8 @@ chmod +x run.sh`
 func (d *desk) equalsNative(member int) {
 	d.t.Helper()
 	d.sh(0, fmt.Sprintf(`mkdir ../native%d; cp box run.sh input.nml.in ../native%[1]d; cd ../native%[1]d
-./run.sh %[1]d >stdout 2>stderr; rm box run.sh input.nml.in; diff -r . ../lab/runs/%[1]d`, member))
+./run.sh %[1]d >stdout 2>stderr; rm box run.sh input.nml.in
+echo 'copied-link "latest" "sst.txt.gz" 0 0 0 0 0' >.twinstep-folder; diff -r . ../lab/runs/%[1]d`, member))
 }
 
 // clusterLacks fails if any file of the nodes or the workers has a text. They are running, so a file may go while it is searched for.

@@ -96,13 +96,22 @@ func DatesIn(dir string, names []string) Dates {
 		} else if infos[name] = info; info.ModTime().After(d.newest) && own[name].IsZero() {
 			d.newest = info.ModTime()
 		}
-		if changed := info.ModTime().UnixNano(); changed != 0 { // which has no rank
-			times = append(times, changed)
+	}
+	// A time that the job gave a file is from before it began, though the seconds of the others may reach back further.
+	placeOf := func(name string) int64 {
+		if changed := infos[name].ModTime(); own[name].IsZero() || changed.After(d.newest) {
+			return changed.UnixNano()
+		}
+		return own[name].UnixNano() - d.newest.UnixNano()
+	}
+	for name, info := range infos {
+		if info.ModTime().UnixNano() != 0 { // which has no rank
+			times = append(times, placeOf(name))
 		}
 	}
 	times = slices.Compact(slices.Sorted(slices.Values(times)))
 	for name, info := range infos {
-		before, _ := slices.BinarySearch(times, info.ModTime().UnixNano()+1)
+		before, _ := slices.BinarySearch(times, placeOf(name)+1)
 		l := folder.Label{Rank: time.Duration(before) * time.Second, Executable: info.Mode()&0o100 != 0}
 		d.labels[name], d.OfMount[name] = l, info.ModTime().Add(-l.Rank)
 		l.Rank = cmp.Or(own[name], d.newest).Sub(info.ModTime())

@@ -59,6 +59,8 @@ func reproduce(to, from string, e *home.Entry, root string, tree *home.Tree) err
 		return os.Symlink(root+e.Target, to)
 	case e.Target != "":
 		return os.Symlink(e.Target, to)
+	case e.Kind == home.Link: // the job has only listed it
+		return os.Symlink(from, to)
 	case e.Sent:
 		return cmp.Or(copyAll(to, from), copyMode(to, e))
 	}

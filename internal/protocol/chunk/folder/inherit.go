@@ -41,13 +41,17 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 		return start, err
 	}
 	for at, m := range f.mounts {
-		if m.From == "." && m.Name != "." {
+		isAlike := func(other mounted) bool { return other.From == m.From && other.Name != m.Name && other.Root != m.Root }
+		if m.Name != "." && (m.From == "." || slices.ContainsFunc(f.mounts, isAlike)) { // the job gathers those, and goes on from none
 			continue
 		}
 		later := &Folder{store: f.store, mounts: f.mounts[:at]}
 		own, err := m.start(later)
 		if len(own) > 0 && err == nil {
 			err = f.dateAfterInputs(m, own, labsTimes)
+		}
+		if len(own) == 1 && own[0] == (Item{Kind: File, Name: m.Name, Target: m.From}) {
+			own = nil // a single file is an input like any other, and is not handed on
 		}
 		for n := 0; n < len(own) && err == nil; n++ {
 			var e *entry
@@ -64,11 +68,8 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 	return start.Sorted(), nil
 }
 
-// start returns nil unless the mount is of an output. A single file is an input like any other, and is not handed on.
+// start returns nil unless the mount is of an output.
 func (m mounted) start(later *Folder) (Record, error) {
-	if top, err := m.find(m.From); err != nil || top != nil && top.kind == file {
-		return nil, err
-	}
 	var record Record
 	isOutput := false
 	for _, name := range []string{"stdout", LinksName, RecordName} {
@@ -101,6 +102,9 @@ func (m mounted) start(later *Folder) (Record, error) {
 func (f *Folder) dateAfterInputs(m mounted, own Record, others []int64) error {
 	others, end := slices.Clone(others), m.Time
 	for _, other := range f.mounts {
+		if other.bit != m.bit && (other.Root == m.Root || other.Origin == 0) { // it is no file of the lab's
+			continue
+		}
 		entries, err := other.all()
 		if err != nil {
 			return err
@@ -108,7 +112,7 @@ func (f *Folder) dateAfterInputs(m mounted, own Record, others []int64) error {
 		for _, e := range entries {
 			if e.kind == file && other.bit == m.bit {
 				end += int64(time.Second)
-			} else if e.kind == file && other.Root != m.Root && !IsRank(e.time) {
+			} else if e.kind == file && !IsRank(e.time) {
 				others = append(others, other.dated(e).time)
 			}
 		}

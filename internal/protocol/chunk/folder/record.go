@@ -119,16 +119,18 @@ type Held struct{ Dir, Executable bool }
 // Start turns the record of an output that holds these names into that from which a job starts, if it is given from under a name.
 func (r Record) Start(held map[string]Held, from, name string) (start Record) {
 	said, copies := map[string]Item{}, map[string]bool{}
+	top, isOneFile := held[from]
+	isOneFile = isOneFile && !top.Dir
 	for _, i := range r {
 		ours, isGiven := rebase(i.Name, from, name)
 		_, staysInside := rebase(path.Join(path.Dir(i.Name), i.Target), from, name)
 		switch h, isHeld := held[i.Name]; {
-		case !isGiven || !ValidName(ours):
+		case !isGiven || !ValidName(ours) || isOneFile && i.Name != from:
 			continue
 		case i.Kind == File:
 			said[i.Name] = i
 			continue
-		case i.Kind == CopiedLink && (!isHeld || from != "." && (!staysInside || path.IsAbs(i.Target))): // only the copy has what it led to
+		case i.Kind == CopiedLink && (!isHeld || from != "." && (i.Name == from || !staysInside || path.IsAbs(i.Target))): // only the copy has what it led to
 			continue
 		case i.Kind == CopiedLink:
 			copies[i.Name] = true

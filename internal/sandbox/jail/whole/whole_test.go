@@ -111,8 +111,11 @@ func TestItWritesWhatItWouldOutsideTheJail(t *testing.T) {
 				t.Errorf("with %s it wrote %q, and outside %q", flags, read(t, m, name), want)
 			}
 		}
-		if names, _ := m.Files().List("."); strings.Join(names, " ") != "out series stderr stdout" {
+		if names, _ := m.Files().List("."); strings.Join(names, " ") != ".twinstep-folder out series stderr stdout" {
 			t.Errorf("it left %q", names)
+		}
+		if got := read(t, m, ".twinstep-folder"); got != "directory \"out\" \"\" 10700 0 0 0 0\nfile \"out/log\" \"\" 10600 0 0 0 0\n" {
+			t.Errorf("its record is %q", got)
 		}
 	}
 }

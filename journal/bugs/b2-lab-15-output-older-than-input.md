@@ -1,0 +1,25 @@
+# A restart was dated minutes before the namelist that it was made from
+
+Ids: b2-lab-15
+State: fixed
+Found by: an independent test of a lab's week of work, on 88c8937c
+
+## How it showed
+
+After 300 other files, `[ restart -nt input.nml ]` was false, and night 2 started cold.
+
+## Cause
+
+An output's files were dated a second apart, back from the download, with no floor.
+
+## Fix
+
+`exec` moves the files that it saves closer together, so that all are later than its trial. A job that goes on from the cluster's copy does the same, with the newest of the lab's files as the floor. The first fix took the gaps from the job's clock. That can be a hundred times slower than a real one, so restarts that were written half a minute apart could share a second. `newest_restart.txtar` failed, and it was undone.
+
+## Test
+
+`TestManyOutputsAreAllNewerThanTheInputAndStayInTheCluster`, in `cmd/twinstep`, failed without the fix. The tester's script passes.
+
+## Cost
+
+A job that writes more files than it takes seconds has several in one second, as at home. A folder that `results --out` saves is still dated a second apart.
