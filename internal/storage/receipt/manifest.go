@@ -52,6 +52,14 @@ func (r *Receipt) filesOf(s source) (files manifest, listed bool) {
 			files[path.Join(s.as, below)] = file{digest, runnable[name]}
 		}
 	}
+	// A job heeds the record of an output from which it takes a directory. That can hide a file, or put a link in its place.
+	if _, isOneFile := files[s.as]; s.from != "." && !isOneFile {
+		for name, digest := range listing.files() {
+			if name == folder.RecordName {
+				files[name+"-"+digest] = file{digest: digest}
+			}
+		}
+	}
 	return files, listed
 }
 
@@ -63,19 +71,12 @@ func (r *Receipt) manifests(picks func(name, digest string) bool) iter.Seq2[Entr
 		// isFile has the names of all its files, and of the directories above them.
 		isFile map[string]bool
 		listed bool
-		// record is the digest of its record of a folder, if a job heeds that.
-		record string
 	}
 	cache := map[source]*known{}
 	read := func(s source) *known {
 		if cache[s] == nil {
 			files, listed := r.filesOf(s)
-			cache[s] = &known{files, map[string]bool{}, listed || s.as == "", ""}
-			for name, digest := range r.Files[s.key].files() {
-				if _, isOneFile := files[s.as]; name == folder.RecordName && !isOneFile && (s.from != "." || s.as == ".") {
-					cache[s].record = digest
-				}
-			}
+			cache[s] = &known{files, map[string]bool{}, listed || s.as == ""}
 			for _, name := range append(slices.Collect(maps.Keys(files)), s.as) {
 				for _, above := range withParents(name) {
 					_, cache[s].isFile[above] = files[above]
@@ -103,12 +104,6 @@ func (r *Receipt) manifests(picks func(name, digest string) bool) iter.Seq2[Entr
 					return taken || slices.ContainsFunc(withParents(name), func(above string) bool { return later.isFile[above] })
 				})
 				maps.Copy(files, later.picked)
-			}
-			// A record can hide a file, or put a link in its place. So it counts even if the job cannot read it.
-			for _, s := range sourcesOf(e) {
-				if digest := read(s).record; digest != "" && files != nil && files[folder.RecordName].digest != digest && picks(folder.RecordName+"-"+digest, digest) {
-					files[folder.RecordName+"-"+digest] = file{digest: digest}
-				}
 			}
 			if !yield(e, files) {
 				return

@@ -23,6 +23,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/asked"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/durable"
@@ -393,7 +394,7 @@ func (e *execution) has(r *pb.JobResult) bool {
 }
 
 func isSound(r *pb.JobResult) bool {
-	return r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !r.Alarm
+	return r != nil && usable.Of(r).IsSound()
 }
 
 // unassigned returns the members that no batch runs.

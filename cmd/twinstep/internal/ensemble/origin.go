@@ -192,7 +192,7 @@ func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bo
 			case local == "":
 			case r.Alarm:
 				return nil, cli.Exit(fmt.Errorf("%s comes from the output of %s/%s, which has an alarm, and is wrong", local, batch, r.Name),
-					cli.ExitNotAccepted, "Repeat the exec that saved it, until that exits 0. Then repeat this one.")
+					cli.ExitNotAccepted, "Repeat the exec that saved it, until that exits 0. If another command saved it, `retry` its batch, and save that with `results --out`. Then repeat this one.")
 			case !isSound(r) || in.saved.Files.Listing() != hex.EncodeToString(r.Result.Files.GetSha256()):
 				return nil, cli.Exit(fmt.Errorf("%s was saved from %s/%s, but is not the output that the cluster has accepted", local, batch, r.Name), cli.ExitNotAccepted, afterRestore)
 			case r.Recalled && atEnd:

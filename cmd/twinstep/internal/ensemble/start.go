@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	"github.com/twinstep/twinstep/internal/storage/spool"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 // At home all nights run in one folder. Here that is in three parts: the lab's folder, which no job changes, the saved output, and that output's
@@ -81,7 +82,7 @@ func addHeld(held map[string]folder.Held, name, local string) error {
 	} else if held[name] = (folder.Held{Dir: info.IsDir(), Executable: info.Mode()&0o100 != 0}); !info.IsDir() {
 		return nil
 	}
-	inside, err := os.ReadDir(local)
+	inside, err := workspace.ReadInputs(local)
 	for i := 0; i < len(inside) && err == nil; i++ {
 		err = addHeld(held, path.Join(name, inside[i].Name()), hostpath.Join(local, inside[i].Name()))
 	}
