@@ -24,6 +24,8 @@ the lab's names that the image lacks, or has as an empty directory. It leaves ou
 in the image. `~/.local` and its likes look empty, or the image's Python would import the lab's packages.
 A job has checksums of the noted names, and fails by name if it asks for one that no trial did.
 
+The first version let the comparison write to all that showed through, by an older bug that only included paths had met (b2-images-14).
+
 ## What it costs
 
 - Workers learn what a trial learned by `stat` of the lab's paths, as they do without an image.

@@ -60,3 +60,19 @@ END`)
 		d.sh(0, d.humbly()+"twinstep exec --jail-only --out theirs -- ./plot "+data+"/theirs '{1..2}'")
 	}
 }
+
+func TestAJobCannotWriteAFileOfItsFolderThatTheLabCannot(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "touch log; chown 4242 log || chmod 444 log")
+	if os.Geteuid() == 0 && d.start("test -O log").status() == 0 {
+		t.Skip("root cannot give a file away here, and may write all of its own")
+	}
+	d.sh(0, d.humbly()+"twinstep exec --clean-env --out runs -- bash -c 'echo more >>log || echo refused'")
+	d.has("runs/job/stdout", "refused\n")
+}
+
+func TestTheComparisonClearsUpAfterAModelThatSealsADirectory(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "mkdir ../tmp; TMPDIR="+d.root+"/tmp "+d.humbly()+"twinstep exec --clean-env --out runs -- bash -c 'mkdir out; echo 1 >out/a; chmod 555 out'")
+	d.sh(0, "chmod -R u+w runs ../tmp; ! ls -d ../tmp/twinstep-check-*")
+}

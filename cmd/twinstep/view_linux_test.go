@@ -119,3 +119,11 @@ func TestWhatIsHiddenBesideAnImageIsMissingInTheComparisonToo(t *testing.T) {
 	d.sh(0, exec+"runs --hide "+data+"/wind1 -- wind "+data+"/wind1")
 	d.has("runs/job/stdout", "default\n")
 }
+
+func TestAJobMayBeGivenAFileInsideARootOfItsFolder(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "mkdir -p venv/etc; touch venv/pyvenv.cfg; echo usual | tee venv/etc/{grid,tides}; echo given >../tides")
+	d.sh(0, "twinstep exec --out runs --root venv --file venv/etc/tides=../tides -- cat venv/etc/grid venv/etc/tides")
+	d.has("runs/job/stdout", "usual\ngiven\n")
+	d.has("venv/etc/tides", "usual\n")
+}

@@ -191,7 +191,18 @@ func (q *Comparison) prepare() (release func(), err error) {
 	}
 	dir, err := os.MkdirTemp("", "twinstep-check-")
 	q.dir = dir
-	return func() { os.RemoveAll(dir) }, err
+	return func() { removeSealed(dir) }, err
+}
+
+// removeSealed removes a directory, even if a model has left read-only ones in it.
+func removeSealed(dir string) {
+	filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			os.Chmod(path, 0o700)
+		}
+		return nil
+	})
+	os.RemoveAll(dir)
 }
 
 // announce says what is about to run with no jail.

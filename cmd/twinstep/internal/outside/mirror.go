@@ -28,8 +28,8 @@ func mirror(root string, tree *home.Tree, software home.Root, hidden, replaced m
 		switch {
 		case home.Within(name, tree.Folder) || e.Kind == home.Missing || e.Kind == home.Forbidden || isGone(name):
 		case software.Has(name) && home.Within(tree.Folder, name):
-			if name == software.Dir {
-				failures = append(failures, os.Symlink(name, to))
+			if name == software.Dir && os.Symlink(name, to) != nil { // an input is inside it
+				failures = append(failures, linkTheRest(to, name))
 			}
 		case home.Within(tree.Folder, name):
 			failures = append(failures, reproduce(to, name, e, root, tree))
@@ -69,15 +69,13 @@ func reproduce(to, from string, e *home.Entry, root string, tree *home.Tree) err
 }
 
 func copyMode(to string, file *home.Entry) error {
-	switch {
-	case file.Unreadable:
-		return os.Chmod(to, 0)
-	case file.Mode != 0:
-		return os.Chmod(to, fs.FileMode(file.Mode).Perm())
-	case file.Executable:
-		return os.Chmod(to, 0o755)
+	mode := fs.FileMode(file.Permissions()).Perm()
+	if file.Unreadable {
+		mode = 0
+	} else if file.ReadOnly {
+		mode &^= 0o222
 	}
-	return nil
+	return os.Chmod(to, mode)
 }
 
 // linkTheRest is for a directory of inputs in the place of a link. It adds what else that link leads to.

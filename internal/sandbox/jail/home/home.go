@@ -42,7 +42,7 @@ type Entry struct {
 	Executable bool   `json:"executable,omitzero"`
 	// Mode has the permissions of a file in the folder, unless they are the usual ones.
 	Mode uint32 `json:"mode,omitzero"`
-	// ReadOnly says that the lab may not write to a directory, or to a file outside the folder.
+	// ReadOnly says that the lab may not write to a directory, or to a file. For its own files in the folder, Mode says that.
 	ReadOnly bool `json:"read_only,omitzero"`
 	// Unreadable says that it may not open a file, or list a directory. Foreign says that it may not change the mode of a read-only directory.
 	Unreadable bool `json:"unreadable,omitzero"`
@@ -85,6 +85,14 @@ func (e *Entry) Listing() map[string]Kind {
 		names[string(name)] = max(kind, names[string(name)]) // in any order, though a submitter may spell a name twice
 	}
 	return names
+}
+
+// Permissions returns a file's mode.
+func (e *Entry) Permissions() uint32 {
+	if e.Mode == 0 && e.Executable {
+		return 0o755
+	}
+	return cmp.Or(e.Mode, 0o644) & 0o7777
 }
 
 func (e *Entry) kindOf(name string) Kind {

@@ -169,6 +169,7 @@ func (r *Recorder) describe(name string) (*Entry, fs.FileInfo, error) {
 		e = &Entry{Kind: File, Size: uint64(info.Size()), Time: info.ModTime().UnixNano(), Executable: info.Mode()&0o111 != 0}
 		if Within(r.Folder, name) {
 			e.Inode, e.Links = sharedInode(info)
+			e.ReadOnly = !isOwn(info) && !isWritable(name) && isWritable(r.Folder)
 			if mode := uint32(info.Mode().Perm()); mode != 0o644 && mode != 0o755 {
 				e.Mode = mode
 			}

@@ -53,16 +53,9 @@ func (fs *fileSystem) permissionsOf(f *openFile) uint32 {
 		return folder.Executable
 	}
 	if e := fs.Home.At(string(f.Name)); f.Kind == library && e != nil {
-		return modeAtHome(e)
+		return e.Permissions()
 	}
 	return usualMode(f.Kind == directory)
-}
-
-func modeAtHome(file *home.Entry) uint32 {
-	if file.Mode == 0 && file.Executable {
-		return usualFileMode | 0o111
-	}
-	return cmp.Or(file.Mode, usualFileMode) & permissions
 }
 
 // hasOwnersMode reports whether a file is one whose mode says what the program may do with it. Those elsewhere may be anybody's.

@@ -146,7 +146,7 @@ func (fs *fileSystem) itemOfMark(mark folder.Own) (i folder.Item, err error) {
 	info, _ := fs.Files.Stat(i.Name)
 	_, notHidden := fs.Files.Stat(hidingMark(abs))
 	mode := fs.Modes[fs.inodeOf(abs)] & permissions
-	isAsBefore := own == nil && labs != nil && labs.Kind == home.File && mode == modeAtHome(labs)
+	isAsBefore := own == nil && labs != nil && labs.Kind == home.File && mode == labs.Permissions()
 	if (info.Given || own == nil && notHidden != nil) && !isAsBefore {
 		i.Kind, i.Mode = folder.ModeOnly, folder.HasMode|mode
 	}
