@@ -59,7 +59,8 @@ func (c *Check) copiedVariables() (reason, hint string) {
 
 func (c *Check) unnamedAtHome() (reason, hint string) {
 	unnamed := c.Recorder.UnnamedAtHome(slices.Concat(c.triedArguments, c.Arguments), c.variablesOfEnv(), c.included)
-	if len(unnamed) == 0 {
+	beside := c.Recorder.UnnamedBesideImage(c.included) // which have their own reason
+	if unnamed = slices.DeleteFunc(unnamed, func(name string) bool { return slices.Contains(beside, name) }); len(unnamed) == 0 {
 		return "", ""
 	}
 	hint = "Give `--env HOME` to send all that it reads there."
