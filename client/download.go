@@ -158,8 +158,8 @@ func (e *IncompleteError) note(jobs []*pb.JobResult, in *Folder) (ended []*pb.Jo
 		if e.count(job, usable.Of(job)); job.Result != nil {
 			ended = append(ended, job)
 		}
-		// The lab's copy of a lost output may be the last.
-		if HasOutput(job) || in.skips(job) || usable.Of(job) == usable.Lost && holds(filepath.Join(in.Path, job.Name), job.Result) {
+		// The lab's copy of a lost output may be the last, and one that was not repeated may be right.
+		if answer := usable.Of(job); HasOutput(job) || in.skips(job) || (answer == usable.Lost || answer == usable.Unrepeated) && holds(filepath.Join(in.Path, job.Name), job.Result) {
 			continue
 		}
 		if err := in.MoveAside(job.Name); err != nil {

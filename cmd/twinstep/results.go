@@ -139,7 +139,7 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch string, f
 		return nil
 	}
 	hint := outputs.AfterFailures(batch, missing.FirstFailed, missing.Failed, missing.NotAccepted+missing.Alarmed-missing.Failed)
-	if missing.Blocked > 0 {
+	if missing.Blocked+missing.Unrepeated > 0 {
 		hint = fmt.Sprintf("`twinstep report %s` says what to do.", batch)
 	}
 	if missing.Unended+missing.Recalled+missing.Lost > 0 {

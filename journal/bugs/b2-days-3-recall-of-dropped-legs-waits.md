@@ -16,6 +16,9 @@ An admission test was set only if the latest leg had its start. The test begins 
 
 One rule now says whether a dropped job can be run: all the blobs that it needs from its first step are still named, by whatever record. See [days-7](b2-days-7-drop-shields-a-lie.md).
 
+The script then passed, but with `wait` exiting 3. While a leg was run only to give the next its start, later nights were called blocked. They now count as being checked.
+`TestAConvictionHasEachLegOfADroppedRunCheckedInTurn` fails without that.
+
 ## Test
 
 `TestADroppedLieInALaterLegIsFoundFromTheFirstLeg` in `internal/protocol/ledger` fails without the fix. The tester's script passes. Only the script goes through the admission.

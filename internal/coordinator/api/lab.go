@@ -140,6 +140,7 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 			result := &pb.JobResult{
 				Name: job.Name, Result: job.Result, Alarm: job.Alarm,
 				Recalled: hold != report.Free, RecallBlocked: hold == report.Blocked, Lost: recalls.Lost[job.Index],
+				ReplayDiffered: hold != report.Free && slices.ContainsFunc(ledger.ReadLegs(r, job), (*ledgerpb.Job).GetReplayDiffered),
 			}
 			if first := ledger.ReadFirstLeg(r, job); len(first.Attempts) > 0 {
 				result.StartedMs = first.Attempts[0].GrantedMs

@@ -87,7 +87,7 @@ func (e explainer) answer() (Answer, string, Line) {
 	case answer == usable.Blocked:
 		return CheckFirst, fmt.Sprintf("Check %s first.", count(b.BlockedRecalls-b.LostOutputs, "result", "results")), Line{
 			Text: "Their recall cannot be made at present. It goes on by itself once a third party has a worker. An audit also settles it. " +
-				"If a drop has deleted a job's inputs, neither can help: reinstate one of its workers, and its owner if that is suspended, once you believe it. " +
+				"If a drop has deleted a job's inputs, neither can help: once you believe it, run `twinstep workers vouch` for each of its workers that is in doubt. To reinstate one is not enough. " +
 				"If a job was accepted before an upgrade and gives another output since, nobody is blamed: `twinstep retry` runs it as a new job.",
 			Command: "twinstep audit " + append(b.RecalledSources, b.Name)[0],
 		}

@@ -385,7 +385,7 @@ func TestTheReportSaysWhatEndsTheHoldOfADroppedResult(t *testing.T) {
 	m.work(mal, 1)
 	r := report.Gather(m.Store, ledger.ReadBatchByID(m.Store, 3))
 	r.Batch = &pb.Batch{Name: "tue", Jobs: 1, Accepted: 1, BlockedRecalls: m.holds(3, report.Blocked)}
-	if next := report.Explain(r).Next; !strings.Contains(next.Text+next.Command, "reinstate") {
+	if next := report.Explain(r).Next; !strings.Contains(next.Text+next.Command, "workers vouch") {
 		t.Errorf("it advises %+v", next)
 	}
 }

@@ -109,7 +109,7 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 		return
 	}
 	again := game.Delivered(job, h.Attempt, f)
-	if !sameAcrossRules(again, job.Result) {
+	if job.ReplayDiffered = !sameAcrossRules(again, job.Result); job.ReplayDiffered {
 		// The accepted output may be a lie, so cancelling an audit must not make it pass for a good one.
 		job.Doubted, job.Unrepeated, job.AuditUnasked = true, true, false
 		h.Error = "the job was accepted before an upgrade, and gives another output since"

@@ -129,13 +129,20 @@ func TestAConvictionHasEachLegOfADroppedRunCheckedInTurn(t *testing.T) {
 	for range 3 {
 		y.again(1, ada, bob)
 	}
+	y.jobs++
+	y.do(Stage("tue", nil, builtOn("mon/mon0")))
 	y.dropAll(1)
 	y.Cast(y.Horizon(), liar)
 	y.finish(y.open(nil, Spec(Lasting, 2, 400)), ada, bob)
 	y.want(ada, "convicted")
 	cy := y.join("cy", "c", truthful)
 	for _, index := range []uint32{1, 2, 0} {
-		y.finish(y.Job(ledger.JobID{Batch: 1, Index: index}), cy)
+		leg := y.Job(ledger.JobID{Batch: 1, Index: index})
+		y.Do(y.Run(y.give(leg, cy)))
+		if report.NewRecalls(y.Store).In(ledger.ReadBatchByID(y.Store, 2)).Count(report.Blocked) > 0 {
+			t.Error("the next night is called blocked while a start is on its way")
+		}
+		y.finish(leg)
 	}
 	if y.job(1).Recall != pb.Recall_RECALL_CONFIRMED {
 		t.Error(Describe(y.job(1)))

@@ -112,12 +112,12 @@ func TestAnOlderJobThatGivesAnotherOutputIsBlockedAndBlamesNobody(t *testing.T) 
 	y.audit(1)
 	y.replayOlder(1, pool, newRules)
 	y.do(&ledgerpb.Stop{Batch: 1, Recalls: true}) // it may be a wrong result, so this must not clear it
-	if job := y.job(1); job.Recall != pb.Recall_RECALL_BLOCKED || !job.Unrepeated || job.Alarm || !proto.Equal(job.Result, result) {
+	if job := y.job(1); job.Recall != pb.Recall_RECALL_BLOCKED || !job.Unrepeated || !job.ReplayDiffered || job.Alarm || !proto.Equal(job.Result, result) {
 		t.Fatal(Describe(job))
 	}
 	y.wantNoBlame()
 	y.audit(1) // the replay may have flipped a bit
-	if job := y.replayOlder(1, pool, truthful); job.Recall != pb.Recall_RECALL_CONFIRMED {
+	if job := y.replayOlder(1, pool, truthful); job.Recall != pb.Recall_RECALL_CONFIRMED || job.ReplayDiffered {
 		t.Error(Describe(job))
 	}
 }

@@ -15,6 +15,8 @@ const (
 	Blocked
 	// Lost means that no node has the output. It may be in doubt too.
 	Lost
+	// Unrepeated means that a trusted replay after an upgrade has given another output. Either may be the right one.
+	Unrepeated
 	NotAccepted
 	Unended
 	// Alarmed means that the output, or one that it was built on, has been shown to be wrong.
@@ -30,6 +32,8 @@ func Of(job *pb.JobResult) Answer {
 		return Unended
 	case job.Result.Outcome != pb.Outcome_OUTCOME_ACCEPTED:
 		return NotAccepted
+	case job.ReplayDiffered:
+		return Unrepeated
 	case job.Lost:
 		return Lost
 	}

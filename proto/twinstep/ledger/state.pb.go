@@ -558,6 +558,8 @@ type Job struct {
 	// It is pruned, but names its inputs and its program again until its recall ends.
 	BorrowsInputs bool `protobuf:"varint,821,opt,name=borrows_inputs,json=borrowsInputs,proto3" json:"borrows_inputs,omitempty"`
 	OutlinesGone  bool `protobuf:"varint,822,opt,name=outlines_gone,json=outlinesGone,proto3" json:"outlines_gone,omitempty"`
+	// It is older, and the latest replay that delivered an output delivered another.
+	ReplayDiffered bool `protobuf:"varint,823,opt,name=replay_differed,json=replayDiffered,proto3" json:"replay_differed,omitempty"`
 	// The recall of the next leg waits for this one's output, which was let go.
 	OutputWanted bool `protobuf:"varint,603,opt,name=output_wanted,json=outputWanted,proto3" json:"output_wanted,omitempty"`
 	// An upgrade has changed the jail since the leg before was run.
@@ -900,6 +902,13 @@ func (x *Job) GetBorrowsInputs() bool {
 func (x *Job) GetOutlinesGone() bool {
 	if x != nil {
 		return x.OutlinesGone
+	}
+	return false
+}
+
+func (x *Job) GetReplayDiffered() bool {
+	if x != nil {
+		return x.ReplayDiffered
 	}
 	return false
 }
@@ -2870,7 +2879,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x13\n" +
 	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsB\x16\n" +
-	"\x14_unstarted_statement\"\xf0\r\n" +
+	"\x14_unstarted_statement\"\x9a\x0e\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2922,7 +2931,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"startFreed\x12\x17\n" +
 	"\x06pruned\x18\xb4\x06 \x01(\bR\x06pruned\x12&\n" +
 	"\x0eborrows_inputs\x18\xb5\x06 \x01(\bR\rborrowsInputs\x12$\n" +
-	"\routlines_gone\x18\xb6\x06 \x01(\bR\foutlinesGone\x12$\n" +
+	"\routlines_gone\x18\xb6\x06 \x01(\bR\foutlinesGone\x12(\n" +
+	"\x0freplay_differed\x18\xb7\x06 \x01(\bR\x0ereplayDiffered\x12$\n" +
 	"\routput_wanted\x18\xdb\x04 \x01(\bR\foutputWanted\x12 \n" +
 	"\vstart_older\x18\xdc\x04 \x01(\bR\n" +
 	"startOlderB\x14\n" +

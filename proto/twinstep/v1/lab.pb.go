@@ -1006,6 +1006,8 @@ type JobResult struct {
 	Recalled bool `protobuf:"varint,61,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// It is recalled, and none of those recalls can be made at present.
 	RecallBlocked bool `protobuf:"varint,110,opt,name=recall_blocked,json=recallBlocked,proto3" json:"recall_blocked,omitempty"`
+	// It was accepted before an upgrade, and its latest trusted replay has given another output. It is recalled too.
+	ReplayDiffered bool `protobuf:"varint,820,opt,name=replay_differed,json=replayDiffered,proto3" json:"replay_differed,omitempty"`
 	// No node has the output. It is computed again if that is possible.
 	Lost          bool `protobuf:"varint,111,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1080,6 +1082,13 @@ func (x *JobResult) GetRecalled() bool {
 func (x *JobResult) GetRecallBlocked() bool {
 	if x != nil {
 		return x.RecallBlocked
+	}
+	return false
+}
+
+func (x *JobResult) GetReplayDiffered() bool {
+	if x != nil {
+		return x.ReplayDiffered
 	}
 	return false
 }
@@ -2668,7 +2677,7 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x0falarmed_outputs\x18< \x01(\bR\x0ealarmedOutputs\"d\n" +
 	"\x13ListResultsResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.twinstep.v1.JobResultR\aresults\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xd8\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x82\x02\n" +
 	"\tJobResult\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12\x1d\n" +
@@ -2676,7 +2685,8 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"started_ms\x18\x03 \x01(\x03R\tstartedMs\x12\x14\n" +
 	"\x05alarm\x18< \x01(\bR\x05alarm\x12\x1a\n" +
 	"\brecalled\x18= \x01(\bR\brecalled\x12%\n" +
-	"\x0erecall_blocked\x18n \x01(\bR\rrecallBlocked\x12\x12\n" +
+	"\x0erecall_blocked\x18n \x01(\bR\rrecallBlocked\x12(\n" +
+	"\x0freplay_differed\x18\xb4\x06 \x01(\bR\x0ereplayDiffered\x12\x12\n" +
 	"\x04lost\x18o \x01(\bR\x04lost\"o\n" +
 	"\x13ListVerdictsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +

@@ -340,7 +340,7 @@ func (e *execution) lack(b *pb.Batch, missing *client.IncompleteError) error {
 // lastShortfall is that of the last batch which had one, unless other batches have since changed the count.
 func (e *execution) lastShortfall() error {
 	lacking := e.unassigned()
-	if m, ok := errors.AsType[*client.IncompleteError](e.shortfall); !ok || m.Alarmed+m.Recalled+m.Blocked+m.Lost > 0 || m.Unended+m.NotAccepted == len(lacking) {
+	if m, ok := errors.AsType[*client.IncompleteError](e.shortfall); !ok || m.Alarmed+m.Recalled+m.Blocked+m.Unrepeated+m.Lost > 0 || m.Unended+m.NotAccepted == len(lacking) {
 		return e.shortfall
 	}
 	return cli.Exit(fmt.Errorf("%d of %d outputs are missing, such as that of %s", len(lacking), len(e.isMember), lacking[0].Name), cli.ExitNotAccepted,

@@ -21,7 +21,7 @@ func standingOf(job *pb.JobResult) string {
 		return "alarm"
 	case usable.Lost:
 		return "lost"
-	case usable.Blocked:
+	case usable.Blocked, usable.Unrepeated:
 		return "blocked"
 	case usable.Recalled:
 		return "recalled"

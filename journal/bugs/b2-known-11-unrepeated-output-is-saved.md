@@ -1,0 +1,28 @@
+# An output from before an upgrade was saved, though its replay had given another
+
+Ids: b2-known-11
+State: the saving is fixed; the missing alarm and verdict are open
+Found by: an independent reading of the known bugs, on 88c8937c
+
+## How it showed
+
+Colluders had a wrong result accepted before an upgrade. A trusted replay afterwards gave another output. `results --out` still saved the first among the good ones, and exited 3.
+
+## Cause
+
+The difference may be the new jail's doing, so the result is only blocked. Clients could not tell that from a recall that has yet to be run.
+
+## Fix
+
+The job's record and its listing now say that a replay has differed. Downloads of a batch leave that output out. A copy that the lab has stays, and `job --out` still saves it, since it may be right.
+
+**What is left.** There is no alarm, since only the earlier release could show which output is right. Outputs that were built on it are saved as blocked. A replay that differed under an earlier release counts only after a new audit.
+An upgrade still ends open disputes with no verdict. To refuse the conversion meanwhile was not built: a backup with an open dispute would then not open in a later release.
+
+## Test
+
+`TestAnOutputWhoseReplayHasDifferedIsNotSaved` in `client` fails if `usable.Of` ignores the new field. `TestAnOlderJobThatGivesAnotherOutputIsBlockedAndBlamesNobody` checks that the ledger sets and clears it. It was not tried on real processes.
+
+## Cost
+
+A right output that a new jail computes differently must be fetched by itself, or run again.
