@@ -59,6 +59,11 @@ func (d *Syncer) tidy(ctx context.Context) bool {
 		if t.hope = d.cluster.HasSpare(); t.hope {
 			_ = d.cluster.Sweep(ctx, d.keeps, d.cluster.Cutoff(began, OrphanAge)) // the next inventory warns
 		}
+		// Hints go when their jobs end. The blob that does not fit may be one, or may fit once they have gone.
+		_ = d.ledger.Browse(func(r ledger.Reader) error {
+			t.hope = t.hope || len(ledger.ReadHintBlobs(r)) > 0
+			return nil
+		})
 		t.until = time.Now().Add(10 * time.Since(synced))
 	}
 	return t.hope
