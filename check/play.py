@@ -34,11 +34,13 @@ def main(binary, folder, seed, name):
     if not first:
         Record(Path(folder)).add("not-staged", why="RELEASES names no folder with that release")
         return
-    w = World(first, Path(folder), size, int(seed), name.endswith("+control"), *arguments.pop("init_flags", ()))
+    init_flags = arguments.pop("init_flags", ())
+    w = World(first, Path(folder), size, int(seed), name.endswith("+control"), *init_flags)
     w.binary = binary
     w.record.add("scenario", name=name, seed=int(seed))
     try:
-        w.cluster.leader()
+        if "--bucket" not in init_flags:  # such a cluster waits for its store, which the scenario starts
+            w.cluster.leader()
         play(w, **arguments)
     except NotStaged as error:
         w.record.add("not-staged", why=str(error))

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -69,7 +70,7 @@ func (b *Notebook) Fence(ctx context.Context, j *Judge) error {
 			return err
 		}
 		texts, err := b.watch(ctx, j)
-		if own, read := texts[s.name]; s.name != "" && own == nil && (read || err == nil) {
+		if err == nil && !bytes.Equal(texts[s.name], s.stored) {
 			s.stored, err = nil, errGarbled
 		}
 		if err == nil {

@@ -28,8 +28,8 @@ import (
 
 // A pail is a bucket in memory. Only its reads may be concurrent.
 type pail struct {
-	objects          map[string][]byte
-	down, unreadable bool
+	objects                     map[string][]byte
+	down, unreadable, forgetful bool
 }
 
 var errSlowDown = errors.New("503 SlowDown")
@@ -45,7 +45,9 @@ func (p *pail) Put(_ context.Context, key string, size int64, data io.ReaderAt) 
 	if p.down {
 		return errSlowDown
 	}
-	p.objects[key], err = io.ReadAll(io.NewSectionReader(data, 0, size))
+	if !p.forgetful {
+		p.objects[key], err = io.ReadAll(io.NewSectionReader(data, 0, size))
+	}
 	return err
 }
 
@@ -261,5 +263,15 @@ func TestANoteThatCannotBeReadIsNeitherPassedOverNorReplaced(t *testing.T) {
 	bucket.unreadable = false
 	if err := shelve(&image); !errors.Is(err, ErrBehind) {
 		t.Errorf("once it is well: %v", err)
+	}
+}
+
+func TestNoWriteIsConfirmedOnANoteThatTheBucketHasNotKept(t *testing.T) {
+	w, bucket := found(t, 3), &pail{objects: map[string][]byte{}}
+	notes := &Notebook{shelf: bucket.shelf("note."), answers: bucket.shelf("note.")}
+	for _, bucket.forgetful = range []bool{true, false, true, false} {
+		if err := notes.Fence(t.Context(), w.write().Judge); (err != nil) != bucket.forgetful {
+			t.Errorf("with a bucket that forgets (%v): %v", bucket.forgetful, err)
+		}
 	}
 }
