@@ -80,15 +80,15 @@ func TestNoCommandPassesAnOutputWithAnAlarm(t *testing.T) {
 func TestExecLooksAgainAfterAComparisonThatOutlastsItsDownload(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.until("the referee is drained", func() bool { return d.start("twinstep workers drain referee/node-1").status() == 0 })
-	// Only outside the jail does time really pass, so only there does this last until it is ended.
-	d.sh(0, `echo 'void end(int s) { _exit(0); } int main() { signal(SIGUSR1, end); sleep(600); }' | cc -w -include signal.h -include unistd.h -o naps -xc -`)
+	// It outlasts its trial, so its comparison comes later. Only outside the jail does a sleep take time.
+	d.sh(0, `echo 'void end(int s) { _exit(0); } int main() { signal(SIGUSR1, end); for (volatile long i = 0; i < 1L << 30; i++); sleep(600); }' | cc -w -include signal.h -include unistd.h -o naps -xc -`)
 	d.sh(0, "twinstep exec --clean-env --jail-only --out runs -- ./naps")
-	repeat := d.start("exec twinstep exec --clean-env --out runs -- ./naps 2>../said")
+	repeat := d.start("exec twinstep exec --clean-env --trial-time 100ms --out runs -- ./naps 2>../said")
 	napping := ""
 	d.until("it compares", func() bool {
 		const search = `below() { for p in $(cat /proc/$1/task/*/children); do grep -qx naps /proc/$p/comm && echo $p; below $p; done; }; below %d 2>/dev/null`
 		napping = d.sh(0, fmt.Sprintf(search, repeat.Process.Pid))
-		return napping != ""
+		return napping != "" && strings.Contains(d.read("../said"), "Waiting for the comparison")
 	})
 	d.start("exec twinstep audit " + d.lastBatch().Name)
 	d.until("the output is recalled", func() bool { return d.lastBatch().OpenRecalls > 0 })

@@ -19,6 +19,7 @@ Its last call asks about the outputs again. If one is in doubt, it waits for the
 ## Test
 
 `TestExecLooksAgainAfterAComparisonThatOutlastsItsDownload` in `cmd/twinstep` fails on 88c8937c. The script that first showed the bug passes.
+The first version of the test passed on 88c8937c too: its program was so short that the comparison came before the download.
 
 ## Cost
 

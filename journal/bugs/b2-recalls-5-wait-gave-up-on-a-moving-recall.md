@@ -18,7 +18,7 @@ A recall counts as open while what it lacks is being computed again, for its own
 
 ## Test
 
-`TestWhatIsBuiltOnALegWaitsWhileItsStartIsComputedAgain` in `internal/protocol/ledger` fails on 88c8937c. The script that first showed the bug passes.
+`TestWhatIsBuiltOnALegWaitsWhileItsStartIsComputedAgain` in `internal/protocol/ledger` fails without the fix. The script that first showed the bug passes.
 
 ## Cost
 
