@@ -18,7 +18,7 @@ a lifetime for the ledger's answer. A node two hours ahead [still deleted](bugs/
 ## Why it is safe
 
 A sweep lists its copies, and then logs `Clear`. The ledger marks the blobs that are not named at that place in the log, and counts their clearings.
-The sweep deletes only those, and only the copies that it listed. On a node's disk, a copy whose date has changed since is another copy.
+The sweep deletes only those, and only the copies that it listed. On a node's disk, a copy that has been confirmed since counts as another. At first its date showed that. But the chaos drill keeps backdating files, and so kept them from being deleted. It is now a mark in memory.
 
 A command that brings a marked blob is void. `Stored` takes the mark away, but only if its node read the present count before it began to store.
 So those copies are younger than every listing that a `Clear` has followed. An object has the count in its key, and nobody relies on one with a lower count.

@@ -84,7 +84,12 @@ func (d *Syncer) keeps(digest blob.Digest) (keep bool) {
 }
 
 // clear is [blob.Cluster.Clear].
-func (d *Syncer) clear(ctx context.Context, digests []blob.Digest) (map[blob.Digest]bool, error) {
+func (d *Syncer) clear(ctx context.Context, digests []blob.Digest) (_ map[blob.Digest]bool, err error) {
+	defer func() {
+		if err != nil {
+			d.freed.Notify() // an election must not put the sweep off for long
+		}
+	}()
 	// Whichever Clear raises these counts then comes after the caller has looked at its copies.
 	if err := d.ledger.Sync(ctx); err != nil {
 		return nil, err

@@ -41,6 +41,7 @@ func (s *Store) remove(d Digest, path string, copy standing) (bool, error) {
 	}
 	err := os.Remove(path)
 	if !s.Has(d) {
+		s.unconfirmed.Delete(d)
 		s.room.end(s.room.stakeOf(d))
 	}
 	if errors.Is(err, fs.ErrNotExist) {

@@ -81,11 +81,13 @@ func datedAfter(path string, cutoff time.Time) bool {
 	return err != nil || info.ModTime().After(cutoff)
 }
 
-func dateOf(path string) time.Time {
-	if info, err := os.Stat(path); err == nil {
-		return info.ModTime()
+// watch returns a test of whether the copy of d has been stored or confirmed since.
+func (s *Store) watch(d Digest) (confirmed func() bool) {
+	mark, _ := s.unconfirmed.LoadOrStore(d, new(int))
+	return func() bool {
+		now, _ := s.unconfirmed.Load(d)
+		return now != mark
 	}
-	return time.Time{}
 }
 
 // hold leases the copy of d to a reader, as between its fetch and its opening.

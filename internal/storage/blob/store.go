@@ -75,6 +75,8 @@ type Store struct {
 	uploads uploads
 	room    room
 	dates   dates
+	// unconfirmed has a mark for each copy that a sweep is about to delete. See [Store.watch].
+	unconfirmed sync.Map
 
 	// After a failed fsync the kernel may drop the data and report success the
 	// next time, so the first failure ends all acknowledgements.
@@ -286,6 +288,7 @@ func (s *Store) acknowledge(asker Origin, d Digest) error {
 	now := time.Now()
 	s.dates.note(now)
 	s.names[d[0]].Lock()
+	s.unconfirmed.Delete(d)
 	err := os.Chtimes(s.path(d), time.Time{}, now)
 	if asker == (Origin{}) {
 		s.room.end(s.room.stakeOf(d))

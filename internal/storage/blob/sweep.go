@@ -39,11 +39,11 @@ func (c *Cluster) Sweep(ctx context.Context, keep func(Digest) bool, cutoff time
 				continue
 			}
 			path, k := s.path(d)+entry.Name()[len(name):], s.room.stakeOf(d)
-			seen := dateOf(path)
+			confirmed := func() bool { return false }
 			file := standing{
 				// A submission names its first file only after its last has come.
 				leased: func() bool {
-					return datedAfter(path, cutoff) || !dateOf(path).Equal(seen) || s.room.isHeld(d) || k != nil && uploading[k.Origin]
+					return datedAfter(path, cutoff) || confirmed() || s.room.isHeld(d) || k != nil && uploading[k.Origin]
 				},
 				wanted: wanted(d),
 				spare:  func() bool { return corrupt && s.Has(d) || !corrupt && inBucket(d) },
@@ -58,6 +58,7 @@ func (c *Cluster) Sweep(ctx context.Context, keep func(Digest) bool, cutoff time
 			if file.wanted || corrupt || c.bucket != nil || s.IsLoose(d) { // so no entry to come counts on it
 				first = cmp.Or(first, remove())
 			} else if file.mayGo() {
+				confirmed = s.watch(d)
 				first = cmp.Or(first, unused.add(d, remove))
 			}
 		}
