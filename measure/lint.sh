@@ -10,6 +10,6 @@ MYPYPATH=measure:check mypy --strict --scripts-are-modules --cache-dir /dev/null
 scenarios=(check/everything.py check/legs.py check/lost.py check/ranks.py check/restores.py check/small.py check/standing.py check/summary.py check/upgrades.py)
 pyflakes3 "${scenarios[@]}"
 MYPYPATH=check mypy --strict --allow-untyped-calls --allow-untyped-decorators --follow-imports silent --cache-dir /dev/null "${scenarios[@]}"
-pyflakes3 python
+pyflakes3 python check/bugs
 mypy --strict --allow-untyped-calls --follow-imports silent --cache-dir /dev/null python/twinstep/{client,jobs,program,progress,records}.py
 python3 -B -m unittest discover --start-directory measure

@@ -1,4 +1,4 @@
-// Package bugs has scripts that show bugs on real processes: the open ones here, and the others in fixed/.
+// Package bugs has scripts that show bugs on real processes: the open ones here and in open/, and the others in fixed/.
 // preamble/common.sh says how to run one, and what its exit status means.
 package bugs
 
@@ -32,6 +32,23 @@ func TestKnownBugScripts(t *testing.T) {
 	}
 }
 
+// Each folder of open/ has the finds of one independent test.
+// Together they take long, and some need what check/releases.sh builds to be on the PATH.
+func TestKnownBugFinds(t *testing.T) {
+	if os.Getenv("TWINSTEP_THOROUGH") == "" {
+		t.Skip("set TWINSTEP_THOROUGH to play them")
+	}
+	scripts, _ := filepath.Glob("open/*/[0-9]*.sh")
+	for _, script := range scripts {
+		id := filepath.Base(filepath.Dir(script)) + "-" + strings.TrimSuffix(filepath.Base(script), ".sh")
+		t.Run(id, func(t *testing.T) {
+			t.Parallel()
+			known.Failing(t, "b2-"+id)
+			play(t, script, t.Skipf)
+		})
+	}
+}
+
 // The bugs of the scripts in fixed/ must not come back. Their other tests stop short of real processes.
 func TestScriptsOfFixedBugs(t *testing.T) {
 	if os.Getenv("TWINSTEP_THOROUGH") == "" {
@@ -59,7 +76,7 @@ func play(t *testing.T, script string, cannotTell func(format string, args ...an
 	// With process ids of its own, a script can signal nothing else, and nothing that it starts outlives it.
 	run := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-c", `"$0"; exit`, "check/bugs/"+script)
 	run.Dir = project
-	run.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "PYTHONDONTWRITEBYTECODE=1")
+	run.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "TWINSTEP="+bin+"/twinstep", "PYTHONDONTWRITEBYTECODE=1")
 	printed, err := run.CombinedOutput()
 	switch {
 	case run.ProcessState.ExitCode() == 1:
