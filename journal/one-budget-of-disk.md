@@ -20,6 +20,6 @@ Only the last was built.
 `Store.allow` is the one rule. `quota.File` asks it for spools, traces and snapshots. That type hides `ReadFrom`, with which `io.Copy` would pass the budget by.
 
 Temporary packs may use half of the reserve, as blobs from other nodes may. Otherwise a disk that is full of accepted outputs would keep the referee from making evidence.
-Replays leave all of it, because a trace can stay for hours, and a node stops if it has no room for a blob that its ledger names.
+At first replays had to leave all of it, and could push out uploads. Both were mistakes ([b2-inputs-9](bugs/b2-inputs-9-replay-that-fits-waits.md), [b2-inputs-10](bugs/b2-inputs-10-replay-pushes-out-an-upload.md)). They now share the budget of temporary packs.
 
 The node's worker makes no copy of an input. A hard link would have been a smaller change, but it keeps the bytes on the disk after the node has deleted its own name for them to make room.

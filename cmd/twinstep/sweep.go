@@ -85,7 +85,7 @@ ended or are not in that batch, and names each on standard error.`,
 			return cli.BadInput(errors.New("the input has nothing to vary: write a range as {1..100}, or a list as {50,100} with no spaces"))
 		}
 		for _, word := range slices.Concat(arguments, paths, taken, []string{asFile}) {
-			if sweep.IsMeantIn(word) {
+			if sweep.IsMeantIn(word, table) {
 				return cli.BadInput(fmt.Errorf("every job would get the same %q, since sweep varies only INPUT: for arguments add --as-args, and for files use exec", word))
 			}
 		}

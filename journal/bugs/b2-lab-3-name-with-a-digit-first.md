@@ -15,7 +15,7 @@ Headings and braces each had their own idea of a name.
 ## Fix
 
 One set of characters makes both. Braces with only digits stay text, for regular expressions, unless a column has that name.
-Braces that hold a heading as it was typed, or a near miss of a pattern, are refused with what to write. Braces after a `$` are always the shell's, so `${1//,/_}` is no longer taken for a list.
+Braces that hold a heading as it was typed, or a near miss of a pattern, are refused with what to write. Braces after a `$` are the shell's, unless they hold only numbers, so `${1//,/_}` is no longer taken for a list.
 
 ## Test
 
@@ -23,7 +23,7 @@ Braces that hold a heading as it was typed, or a near miss of a pattern, are ref
 
 ## Cost
 
-A command whose argument really is `x={1, 2}` now needs `--literal`, or doubled braces. A list inside other text, such as `a[] = {1, 2};`, passes as before.
+A command whose argument really is `x={1, 2}` now needs `--literal`, or a cell of a table. A list inside other text, such as `a[] = {1, 2};`, passes as before.
 
 ## What else was tried or weighed
 

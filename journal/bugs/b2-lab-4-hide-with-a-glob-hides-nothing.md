@@ -15,7 +15,7 @@ The text was taken for a path, and nothing asked whether it named anything.
 ## Fix
 
 `--hide` takes braces, globs and `~`. A glob with no slash holds at any depth of the folder, as for `--keep`.
-If a `--hide` names nothing, and a file or directory of that name would be sent from elsewhere, the command is refused with the flag to write.
+A `--hide` that names nothing is refused.
 
 ## Test
 
@@ -27,4 +27,4 @@ None.
 
 ## What else was tried or weighed
 
-To refuse every `--hide` that names nothing would catch a misspelled name too. But it would break a script that hides a file which only some nights have. So a misspelled name still hides nothing, and shows only in the list of what is sent.
+The first fix refused only if a file of the same name would be sent from elsewhere, to spare scripts that hide a file which only some nights have. That argument did not hold: see b2-inputs-3 and b2-inputs-4.

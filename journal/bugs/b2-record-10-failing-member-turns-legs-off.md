@@ -14,7 +14,7 @@ Only the first job was timed. A failure gave a step of no length, which counted 
 
 ## Fix
 
-The node tries up to 16 jobs, spread evenly over the batch, until one gives a length. If none does and there are more, it refuses the batch, and says to give the leg in steps.
+The node tries up to 16 jobs, from all over the batch, until one gives a length. If none does and there are more, it refuses the batch, and says to give the leg in steps.
 
 ## Test
 

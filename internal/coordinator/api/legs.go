@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -69,9 +70,11 @@ type timedJob struct {
 func (s Lab) timeSteps(ctx context.Context, lab labs.Lab, digest []byte, jobs []*ledgerpb.StagedJob, copies copies) (timedJob, error) {
 	const mostTried = 16
 	jobs = slices.DeleteFunc(slices.Clone(jobs), func(job *ledgerpb.StagedJob) bool { return !bytes.Equal(job.Spec.Program, digest) })
+	// Equal strides could all meet one value of a sweep. The first job stays first.
+	rand.New(rand.NewPCG(0, 0)).Shuffle(len(jobs)-1, func(i, j int) { jobs[i+1], jobs[j+1] = jobs[j+1], jobs[i+1] })
 	tried := min(len(jobs), mostTried)
 	for i := range tried {
-		filled, err := copies.fill(s.Ledger, jobs[i*len(jobs)/tried:][:1])
+		filled, err := copies.fill(s.Ledger, jobs[i:i+1])
 		if err != nil {
 			return timedJob{}, err
 		}

@@ -268,8 +268,10 @@ func (d *Syncer) Spool(ctx context.Context) *spool.Spool {
 	return disk
 }
 
-// AllowReplay is [blob.Store.AllowReplay].
-func (d *Syncer) AllowReplay(bytes int) (done func(), err error) { return d.store.AllowReplay(bytes) }
+// AllowTemporary is [blob.Store.AllowTemporary].
+func (d *Syncer) AllowTemporary(bytes int) (done func(), err error) {
+	return d.store.AllowTemporary(bytes)
+}
 
 // Spread returns once c, if it is a blob, is durable on a majority or in the bucket.
 func (d *Syncer) Spread(ctx context.Context, c *pb.Content) error {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -59,14 +60,24 @@ func (d *Syncer) tidy(ctx context.Context) bool {
 		if t.hope = d.cluster.HasSpare(); t.hope {
 			_ = d.cluster.Sweep(ctx, d.keeps, d.cluster.Cutoff(began, OrphanAge)) // the next inventory warns
 		}
-		// Hints go when their jobs end. The blob that does not fit may be one, or may fit once they have gone.
-		_ = d.ledger.Browse(func(r ledger.Reader) error {
-			t.hope = t.hope || len(ledger.ReadHintBlobs(r)) > 0
-			return nil
-		})
+		t.hope = t.hope || d.keepsForOpenJobs()
 		t.until = time.Now().Add(10 * time.Since(synced))
 	}
 	return t.hope
+}
+
+// keepsForOpenJobs reports whether there are hints, or traces of this node's replays. Those go when their jobs close,
+// and a blob that does not fit may be one, or may fit then.
+func (d *Syncer) keepsForOpenJobs() (keeps bool) {
+	d.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		own := l.WorkerNamed(ledger.Referee, config.PoolName(int(d.node)))
+		keeps = own != nil && len(own.Held) > 0
+	})
+	_ = d.ledger.Browse(func(r ledger.Reader) error {
+		keeps = keeps || len(ledger.ReadHintBlobs(r)) > 0
+		return nil
+	})
+	return keeps
 }
 
 // keeps reports whether the ledger names a blob, or is about to, or a backup that is being written may need it.

@@ -27,7 +27,7 @@ import (
 type Blobs interface {
 	OpenBlob(context.Context, *pb.Content) (*os.File, error)
 	Write(*pb.Content, io.Reader) error
-	AllowReplay(bytes int) (done func(), err error)
+	AllowTemporary(bytes int) (done func(), err error)
 }
 
 // RunReplays is this node's share of the pool for trusted replays. It is an
@@ -62,7 +62,7 @@ func (f *Fleet) RunReplays(ctx context.Context, dir string, blobs Blobs) error {
 	err = worker.RunOn(ctx, worker.Config{
 		Name: up.peer.Name, Dir: dir, Slots: f.cfg.PoolSlots(), Log: f.log.With("in", "replays"),
 		Programs: f.cfg.Programs, MemoryBytes: config.PoolMemoryBytes() + worker.OwnBytes,
-		Room: blobs.AllowReplay, InPlace: blobs.OpenBlob,
+		Room: blobs.AllowTemporary, InPlace: blobs.OpenBlob,
 	}, key, up)
 	if ctx.Err() != nil {
 		return nil

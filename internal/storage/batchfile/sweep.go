@@ -73,13 +73,11 @@ func NewSweep(words []string, inStep int, table *Table) (*Sweep, error) {
 			return nil, err
 		}
 	}
-	used, words, varies := map[string]bool{}, slices.Clone(words), table != nil || slices.ContainsFunc(words, HasPattern)
-	for i, word := range words {
-		word, err := withoutNearMisses(word, table, varies)
-		if err != nil {
+	used := map[string]bool{}
+	for _, word := range words {
+		if err := refuseNearMisses(word, table); err != nil {
 			return nil, err
 		}
-		words[i] = word
 		for _, at := range s.findBraces(word) {
 			if at[6] >= 0 {
 				used[word[at[6]:at[7]]] = true
@@ -113,7 +111,8 @@ func (s *Sweep) findBraces(word string) [][]int {
 	return slices.DeleteFunc(braces().FindAllStringSubmatchIndex(word, -1), func(at []int) bool {
 		name, _, _ := strings.Cut(strings.Trim(word[at[0]:at[1]], "{}"), ":")
 		_, known := s.named[name]
-		return at[4] < 0 && strings.HasSuffix(word[:at[0]], "$") || !known && strings.Trim(name, "0123456789-") == ""
+		isShells := at[4] < 0 && strings.HasSuffix(word[:at[0]], "$") && !looseList().MatchString(name) && !looseRange().MatchString(name)
+		return isShells || !known && strings.Trim(name, "0123456789-") == ""
 	})
 }
 
@@ -346,8 +345,11 @@ func ExpandPaths(patterns []string) (paths []string, err error) {
 	return paths, nil
 }
 
-// IsMeantIn reports whether a word that is not the sweep's has one of its names or patterns, or a range.
-func (s *Sweep) IsMeantIn(word string) bool {
+// IsMeantIn reports whether a word that is not the sweep's has one of its names or patterns, or a range. Beside a table, any name counts.
+func (s *Sweep) IsMeantIn(word string, table *Table) bool {
+	if table != nil && (HasName(word) || formatted().MatchString(word) || refuseNearMisses(word, table) != nil) {
+		return true
+	}
 	return slices.ContainsFunc(s.findBraces(word), func(at []int) bool {
 		if at[6] >= 0 {
 			_, known := s.named[word[at[6]:at[7]]]

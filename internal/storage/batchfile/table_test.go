@@ -154,7 +154,7 @@ func TestEveryHeadingGivesANameThatIsFilledIn(t *testing.T) {
 	for word, want := range map[string]string{
 		"{10m_wind} {wind_speed} {2020:02} {-x}": "1→1 2 03 4 ",
 		"{10m_wind} [0-9]{3} {{3}} {{2020}} {}":  "1→1 [0-9]{3} {{3}} {2020} {} ",
-		"{2020} ${wind.speed} {{wind.speed}}":    "1→3 ${wind.speed} {wind.speed} ",
+		"{2020} ${wind.speed} {{wind.speed}}":    "1→3 ${wind.speed} {{wind.speed}} ",
 		"{10m_wnd}":                              "{10m_wnd} is none of the names",
 		"{2020} {10m wind}":                      "write {10m_wind}",
 		"{wind.speed}":                           "write {wind_speed}",
@@ -172,7 +172,8 @@ func TestANearMissOfAPatternIsNotPassedOnAsText(t *testing.T) {
 		"s={1..2} w={0.5, 1e3} x": "write {0.5,1e3}",
 		"in_{0..15:5}.nc":         "write {0..15..5}",
 		"{1 .. 3}":                "write {1..3}",
-		"{1..1} w={{50, 100}}":    "1→1 w={50, 100} ",
+		"{1..1} w={{50, 100}}":    "1→1 w={{50, 100}} ",
+		"${10,20}":                "10→$10 20→$20 ",
 		"{1..1} a[] = {1, 2};":    "1→1 a[] = {1, 2}; ",
 		"{1..1} ${1//,/_} ${x,,}": "1→1 ${1//,/_} ${x,,} ",
 	} {

@@ -21,14 +21,11 @@ func (s *Store) allow(from Origin, bytes int) (done func(), err error) {
 	return done, nil
 }
 
-// AllowTemporary is the budget of the packs that the referee and submissions write, and may then store as blobs.
-func (s *Store) AllowTemporary(bytes int) (done func(), err error) { return s.allow(Origin{}, bytes) }
+// temporary is the origin of what the node writes for a while. It may never fit, and is then tried again and again, so it pushes out no upload that is in use.
+var temporary = Origin{Party: "this node's temporary files"}
 
-// AllowReplay is the budget of the node's own worker. It leaves all the reserve, since its traces
-// stay until their jobs close, and must not keep out a blob that the ledger names.
-func (s *Store) AllowReplay(bytes int) (done func(), err error) {
-	return s.allow(Origin{Party: "this node's replays"}, bytes)
-}
+// AllowTemporary is the budget of gatherings, the referee and trusted replays.
+func (s *Store) AllowTemporary(bytes int) (done func(), err error) { return s.allow(temporary, bytes) }
 
 // removeCorrupt makes room for a sound copy of d by deleting the one that was set aside, and reports whether it did.
 // That may be the last there is, so it goes only once this node has itself read a sound one elsewhere.

@@ -37,12 +37,20 @@ func TestTemporaryFilesAndReplaysLeaveTheLedgersReserve(t *testing.T) {
 	f, err := os.CreateTemp(s.DraftsDir(), "")
 	must(t, err)
 	defer f.Close()
-	for i, budget := range []quota.Budget{s.AllowReplay, s.AllowTemporary} {
-		for err = nil; err == nil && free() > 0; {
-			_, err = io.CopyN(quota.File{File: f, Budget: budget}, rand.Reader, unit)
-		}
-		if wantError(t, err, ErrFull); free() != []int64{4, 2}[i] {
-			t.Errorf("budget %d has left %d units free", i, free())
-		}
+	for err == nil && free() > 0 {
+		_, err = io.CopyN(quota.File{File: f, Budget: s.AllowTemporary}, rand.Reader, unit)
+	}
+	if wantError(t, err, ErrFull); free() != 2 {
+		t.Errorf("it has left %d units free", free())
+	}
+}
+
+func TestATemporaryFileThatDoesNotFitPushesNoUploadOut(t *testing.T) {
+	s, b := newStore(t), newSample(1, unit)
+	shrink(s)
+	must(t, send(s, "lab", b))
+	_, err := s.AllowTemporary(20 * unit)
+	if wantError(t, err, ErrFull); !holds(s, b) {
+		t.Error("the lab's upload is gone")
 	}
 }

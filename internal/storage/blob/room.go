@@ -82,7 +82,7 @@ func (r *room) init(dir string) {
 func (r *room) enough(from Origin) bool {
 	free, total := r.measure()
 	reserve := min(total/4, maxReserveBytes)
-	if from == (Origin{}) {
+	if from == (Origin{}) || from == temporary {
 		reserve /= 2
 	}
 	return total <= 0 || free-r.writing.Load() >= reserve
@@ -146,7 +146,7 @@ func (r *room) victim(from Origin) (_ *stake, _ *draft, _ Digest) {
 			chosen = oldest
 			break
 		}
-		if h.bytes > most {
+		if h.bytes > most && from != temporary {
 			chosen, most = oldest, h.bytes
 		}
 	}

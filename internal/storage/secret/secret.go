@@ -19,7 +19,7 @@ var secretPlaces = strings.Fields(`
 	.ssh/ .gnupg/ .aws/ .azure/ .kube/ .docker/ .globus/ .password-store/ .config/gcloud/ .config/gh/ .config/rclone/ .local/share/keyrings/
 	etc/ssl/private/ run/secrets/
 	.netrc .pgpass .pypirc .npmrc .git-credentials .s3cfg .boto .cdsapirc .ecmwfapirc .urs_cookies .vault-token .Xauthority .env
-	id_rsa id_dsa id_ecdsa id_ed25519 ssh_host_*_key krb5cc_* x509up_u* *.keytab *.p12 *.pfx *.kdbx *.token etc/shadow etc/gshadow`)
+	id_rsa id_dsa id_ecdsa id_ed25519 ssh_host_*_key krb5cc_* x509up_u* *.keytab *.pfx *.kdbx *.token etc/shadow etc/gshadow`)
 
 // secretTexts each begin with fixed words, which can be searched for quickly. The rest tells
 // a secret from the source code that parses one. They are compiled only when the words are found.
@@ -68,6 +68,10 @@ func InAll(contents io.Reader) (why string, err error) {
 }
 
 func secretText(data []byte, isCode bool) string {
+	// PKCS #12 is a sequence, whose length takes one or three bytes, and then its version. The name *.p12 may be rank 12's.
+	if len(data) > 8 && (string(data[:2]) == "\x30\x82" && string(data[4:8]) == "\x02\x01\x03\x30" || string(data[:6]) == "\x30\x80\x02\x01\x03\x30") {
+		return "holds a private key"
+	}
 	texts := secretTexts
 	if isCode {
 		texts = texts[:1] // libraries such as GnuTLS hold keys for their self-tests
@@ -89,7 +93,7 @@ func secretText(data []byte, isCode bool) string {
 var (
 	// Some words are parts of harmless ones, such as TOKENIZER and SECRETION.
 	secretName       = regexp.MustCompile(`PASSW(OR)?D|PASSPHRASE|CREDENTIAL|(API|ACCESS|PRIVATE|SECRET)_?KEY|(TOKEN|SECRETS?)($|_)|^(MYSQL_PWD|SSHPASS)$`)
-	addressWithLogin = regexp.MustCompile(`://[^/\s:@]*:[^/\s@]+@`)
+	addressWithLogin = regexp.MustCompile(`://[^/\s:@"']*:[^/\s@"]+@`)
 )
 
 // Variable says why a variable, as NAME=VALUE, must not be sent, or returns "".

@@ -25,6 +25,8 @@ func TestCredentialsAreToldFromWhatOnlyMentionsThem(t *testing.T) {
 		{"/lib/libgnutls.so", "\x7fELF" + header + "\n" + body, false},
 		{"/lab/model", "\x7fELF twinstep1_" + strings.Repeat("a", 120), true},
 		{"/lab/release.key", "PRIVATE+KEY+releases+0123abcd+" + body, true},
+		{"/lab/restart.p12", "rank 12", false},
+		{"/lab/login.p12", "\x30\x82\x09\xf1\x02\x01\x03\x30\x82", true},
 		{"/lab/notes", "a token starts with twinstep1_", false},
 		{"/lab/settings", "aws_secret_access_key = " + body, true},
 	} {
@@ -33,6 +35,7 @@ func TestCredentialsAreToldFromWhatOnlyMentionsThem(t *testing.T) {
 		}
 	}
 	for variable, secret := range map[string]bool{
+		`A={"source":"http://data.example","contact":"ann@lab.example"}`: false, "A=ftp://ann:x@data.example": true,
 		"PGPASSWORD=a": true, "CDSAPI_KEY=a": true, "AUTHTOKEN=a": true, "MYSQL_PWD=a": true, "SECRETION=1": false, "LOW_PASS=1": false,
 		"HF_TOKEN=a": true, "cds_api_key=a": true, "TOKENIZERS_PARALLELISM=0": false, "A=ghp_" + strings.Repeat("a", 36): true,
 	} {

@@ -47,8 +47,7 @@ type capturing struct {
 	kept                                 home.Keep
 	root, image                          string
 	listAll                              bool
-	// idleHides are the values of --hide that name nothing.
-	idleHides []string
+	hiddenIfThere                        []string
 	// keptBack are the files of the root that look like secrets.
 	keptBack []string
 	// secretsOfImage are the names of its variables that look like secrets. They are withheld.
@@ -78,6 +77,7 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&c.variables, "env", nil, "give the command this variable, as `NAME[=VALUE]` (repeatable)")
 	command.Flags().StringArrayVar(&c.included, "include", nil, "also send the file or directory at `PATH`, though the trial does not read it (repeatable)")
 	command.Flags().StringArrayVar(&c.hidden, "hide", nil, "never send `PATH`: the command finds nothing there (repeatable)")
+	command.Flags().StringArrayVar(&c.hiddenIfThere, "hide-if-there", nil, "the same for a `PATH` that may not exist (repeatable)")
 	command.Flags().StringArrayVar(&c.kept.Needed, "keep", nil, "bring back only stdout, stderr and the files that match this `GLOB`, such as '*.nc' (repeatable)")
 	command.Flags().StringArrayVar(&c.kept.Optional, "keep-if-there", nil, "the same for a `GLOB` that only some jobs' files match (repeatable)")
 	command.Flags().Var((*single)(&c.root), "root", "send all the software in `DIR`: a conda or Python environment, or an unpacked image")
@@ -101,7 +101,7 @@ func (c *Check) CommandIn(cmd *cobra.Command, args []string, names int) (before,
 		return nil, nil, cli.BadInput(fmt.Errorf("the usage is: %s", cmd.UseLine()))
 	case c.Limits.Function != "":
 		return args[:names], c.CommandOf(args[names]), nil
-	case slices.ContainsFunc([]string{"env", "clean-env", "include", "hide", "keep", "keep-if-there", "root", "image", "may-lose", "all"}, cmd.Flags().Changed):
+	case slices.ContainsFunc([]string{"env", "clean-env", "include", "hide", "hide-if-there", "keep", "keep-if-there", "root", "image", "may-lose", "all"}, cmd.Flags().Changed):
 		return nil, nil, cli.BadInput(errors.New("--env, --clean-env, --include, --hide, --keep, --root, --image, --may-lose and --all go with a command, after --"))
 	}
 	return args, nil, nil

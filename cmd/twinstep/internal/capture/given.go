@@ -2,7 +2,6 @@ package capture
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -84,8 +83,6 @@ func (c *capturing) CheckNames(flag, path string) error {
 	for _, name := range hostpath.Names(path) {
 		if c.Recorder != nil && c.Recorder.Hides(name) {
 			return fmt.Errorf("%s would send %s, which --hide withholds: name the other files one by one", flag, name)
-		} else if reason := c.missedByHide(name); reason != "" {
-			return errors.New(reason)
 		}
 	}
 	return nil

@@ -1,7 +1,10 @@
 package capture
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/user"
 	"path/filepath"
@@ -14,33 +17,59 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 )
 
-// hide reads --hide. That takes braces as --include does, globs as --keep does, and a ~ that the shell has left.
+// hide reads --hide and --hide-if-there. They take braces as --include does, globs as --keep does, and a ~ that the shell has left.
 func (c *capturing) hide(o *home.Options) error {
-	patterns, err := batchfile.ExpandPaths(c.hidden)
-	if err != nil {
-		return err
-	}
-	for _, pattern := range patterns {
-		paths := []string{pattern}
-		if _, err := os.Lstat(pattern); err != nil {
-			if paths, err = pathsMeantBy(pattern, o); err != nil {
-				return fmt.Errorf("%s: %w", pattern, err)
-			}
+	for i, given := range slices.Concat(c.hidden, c.hiddenIfThere) {
+		patterns, err := batchfile.ExpandPaths([]string{given})
+		namesSomething := false
+		for _, pattern := range patterns {
+			found, failure := hidePattern(pattern, o)
+			namesSomething, err = namesSomething || found, cmp.Or(err, failure)
 		}
-		for _, path := range paths {
-			o.Hidden = append(o.Hidden, hiddenBy(path)...)
-		}
-		inImage := o.Root.Glob(paths[0])
-		o.Hidden = append(o.Hidden, inImage...)
-		if _, err := os.Lstat(paths[len(paths)-1]); err != nil && len(inImage) == 0 {
-			c.idleHides = append(c.idleHides, pattern)
+		if err != nil {
+			return fmt.Errorf("%s: %w", given, err)
+		} else if !namesSomething && i < len(c.hidden) { // the file that was meant would be sent
+			return fmt.Errorf("%s names nothing: check its spelling, or write `--hide-if-there %s`", given, show.ShellWord(given))
 		}
 	}
 	return nil
 }
 
+func hidePattern(pattern string, o *home.Options) (found bool, err error) {
+	paths, names := []string{pattern}, len(o.HiddenNames)
+	if _, err := os.Lstat(pattern); err != nil {
+		if paths, err = pathsMeantBy(strings.ReplaceAll(pattern, "[!", "[^"), o); err != nil {
+			return false, err
+		}
+	}
+	for _, path := range paths {
+		o.Hidden = append(o.Hidden, hiddenBy(path)...)
+	}
+	inImage := o.Root.Glob(paths[0])
+	o.Hidden = append(o.Hidden, inImage...)
+	_, err = os.Lstat(paths[len(paths)-1])
+	return !errors.Is(err, fs.ErrNotExist) || len(inImage) > 0 || slices.ContainsFunc(o.HiddenNames[names:], isNameBelow), nil
+}
+
+// isNameBelow reports whether a glob matches a name in the folder, or in a directory that has a link there.
+func isNameBelow(glob string) (found bool) {
+	_ = filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.Type().IsRegular() {
+			if matches, _ := fs.Glob(os.DirFS(path), glob); len(matches) > 0 {
+				found = true
+				return fs.SkipAll
+			}
+		}
+		return nil
+	})
+	return found
+}
+
 // pathsMeantBy returns a pattern that is no file's name, with its ~ written out, and then all that it matches.
 func pathsMeantBy(pattern string, o *home.Options) ([]string, error) {
+	if strings.Contains(pattern, "**") {
+		return nil, errors.New("** is not understood: a glob with no slash, such as 'obs_*.csv', holds at any depth")
+	}
 	if first, rest, _ := strings.Cut(pattern, "/"); first == "~" {
 		pattern = filepath.Join(os.Getenv("HOME"), rest)
 	} else if u, err := user.Lookup(strings.TrimPrefix(first, "~")); err == nil && strings.HasPrefix(first, "~") {
@@ -56,26 +85,4 @@ func pathsMeantBy(pattern string, o *home.Options) ([]string, error) {
 func hiddenBy(path string) []string {
 	folder := hostpath.Names(".")
 	return append(slices.DeleteFunc(hostpath.Names(path), func(name string) bool { return home.Within(name, folder[len(folder)-1]) }), RealPath(path))
-}
-
-// missedByHide gives a reason if a --hide that names nothing was probably meant for a path that would be sent.
-// Such a flag is otherwise harmless: a script may hide a file that only some nights have.
-func (c *capturing) missedByHide(path string) (reason string) {
-	for _, pattern := range c.idleHides {
-		for at := path; at != filepath.Dir(at) && !home.Within(at, c.Recorder.Folder); at = filepath.Dir(at) {
-			if alike, _ := filepath.Match(strings.ToLower(filepath.Base(pattern)), strings.ToLower(filepath.Base(at))); alike {
-				return fmt.Sprintf("--hide %s names nothing, and %s would be sent: write `--hide %s`, or leave the flag out", pattern, path, show.ShellWord(at))
-			}
-		}
-	}
-	return ""
-}
-
-func (c *Check) idleHide() (reason, hint string) {
-	for _, path := range c.Recorder.Sent() {
-		if reason := c.missedByHide(path); reason != "" && home.Package(path) == "" {
-			return reason, "Nothing was sent."
-		}
-	}
-	return "", ""
 }

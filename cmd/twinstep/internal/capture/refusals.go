@@ -18,7 +18,7 @@ import (
 // not named, or a result could be lost. The error has every such reason, so that the next command can answer them all.
 func (c *Check) Refuse() error {
 	var reasons, hints []string
-	for _, check := range []func() (reason, hint string){c.readVariables, c.copiedVariables, c.unnamedAtHome, c.unnamedBesideImage, c.idleHide, c.lostWrites} {
+	for _, check := range []func() (reason, hint string){c.readVariables, c.copiedVariables, c.unnamedAtHome, c.unnamedBesideImage, c.lostWrites} {
 		if reason, hint := check(); reason != "" {
 			reasons, hints = append(reasons, reason), append(hints, hint)
 		}

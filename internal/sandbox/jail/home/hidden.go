@@ -15,6 +15,9 @@ import (
 // Hides reports whether the program is to find nothing at a path.
 func (r *Recorder) Hides(name string) bool {
 	below, inFolder := strings.CutPrefix(name, strings.TrimSuffix(r.Folder, "/")+"/")
+	if len(r.HiddenNames) > 0 && !inFolder && Package(name) == "" && !Within(name, r.Folder) { // a link in the folder may lead there
+		below, inFolder = path.Base(name), true
+	}
 	return slices.ContainsFunc(r.Hidden, func(hidden string) bool { return Within(hidden, name) }) ||
 		inFolder && slices.ContainsFunc(r.HiddenNames, func(glob string) bool { return fits(glob, below) })
 }

@@ -1,0 +1,25 @@
+# `--hide 'obs_*.csv'` sent a file in a linked directory
+
+Ids: b2-inputs-1
+State: fixed
+Found by: an independent attempt to break the fixes of submissions, privacy and tables, on 7144e851
+
+## How it showed
+
+The folder had a link to a scratch disk, and workers read a matching file there.
+
+## Cause
+
+The glob held only below the folder's real path.
+
+## Fix
+
+It holds for every file of the lab's own.
+
+## Test
+
+`private.txtar` in `cmd/twinstep` has the case, and failed first.
+
+## Cost
+
+It also hides such a name outside the folder.
