@@ -78,7 +78,7 @@ def expect_outputs(w: World, batch: str, out: Path, whole: bool) -> None:
     truth = {path.name: digest(path) for path in (w.jobs.folder / "truth" / batch).iterdir()}
     w.expect("D112", f"outputs of {batch} that were saved wrong", [name for name in saved if saved[name] != truth[name]], [])
     if whole:
-        w.expect("D117", f"what a download of {batch} that exited 0 has left", sorted(path.name for path in out.iterdir()), sorted(truth))
+        w.expect("D117", f"what a download of {batch} that exited 0 has left", sorted({path.name for path in out.iterdir()} - {".twinstep-outputs"}), sorted(truth))
     shutil.rmtree(out, ignore_errors=True)
 
 

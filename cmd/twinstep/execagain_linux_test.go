@@ -57,8 +57,10 @@ func TestNoCommandGoesOnFromAnOutputThatAnInterruptedRunDidNotRecord(t *testing.
 	d.sh(0, "cp runs/.twinstep-exec.json ../memo; twinstep workers reinstate ada; twinstep workers reinstate bob")
 	run.exits(0)
 	d.sh(0, `sed 's/"folders":/"saving":true,&/' ../memo >runs/.twinstep-exec.json`)
-	if said := d.sh(3, next); !strings.Contains(said, "interrupted") {
-		t.Error(said)
+	for _, interrupt := range []string{`sed -i '/"files":{/d'`, "rm"} { // this release, and an earlier one
+		if said := d.sh(3, interrupt+" runs/.twinstep-outputs; "+next); !strings.Contains(said, "interrupted") {
+			t.Error(said)
+		}
 	}
 	d.sh(0, first+" && "+next)
 }
@@ -298,8 +300,8 @@ func TestNoExecGoesOnFromAnOutputThatTheClusterDoesNotVouchFor(t *testing.T) {
 	d := newDesk(t).staffed()
 	const first, next = execInto + "runs -- ./model '{1..2}'", execInto + "../next --file 'last=runs/{1..2}/result.txt' -- ./model day last"
 	for _, restore := range []string{
-		`sed -i 's/"exec-model-/"exec-forgotten-/g' runs/.twinstep-exec.json`,
-		`sed -i "s/$(sha256sum <runs/2/result.txt | cut -c-64)/$(echo wrong | sha256sum | cut -c-64)/" runs/.twinstep-exec.json; echo wrong >runs/2/result.txt`,
+		`sed -i 's/exec-model-/exec-forgotten-/g' runs/.twinstep-{exec.json,outputs}`,
+		`sed -i "s/$(sha256sum <runs/2/result.txt | cut -c-64)/$(echo wrong | sha256sum | cut -c-64)/" runs/.twinstep-{exec.json,outputs}; echo wrong >runs/2/result.txt`,
 	} {
 		d.sh(0, first)
 		if run := d.start(restore + "; " + next); run.status() != 3 || !strings.Contains(run.printed.String(), "restore") {
@@ -320,7 +322,7 @@ func TestAChainOfExecsIsNotCutByAnotherToken(t *testing.T) {
 			t.Errorf("%sprinted %s", token, said)
 		}
 	}
-	d.sh(3, ocean+`rm -r ../next; sed -i 's/"exec-model-/"exec-forgotten-/g' runs/.twinstep-exec.json; `+next)
+	d.sh(3, ocean+`rm -r ../next; sed -i 's/exec-model-/exec-forgotten-/g' runs/.twinstep-{exec.json,outputs}; `+next)
 	d.sh(0, first)
 	if said := d.sh(3, ocean+next); !strings.Contains(said, "token") {
 		t.Error(said)

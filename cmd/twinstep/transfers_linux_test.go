@@ -88,7 +88,7 @@ func TestKillsInTheMiddleOfTransfersLoseNothingAndLeaveNothing(t *testing.T) {
 		want, _ := os.ReadFile(filepath.Join(s.dir, "out"))
 		for _, folder := range []string{"runs", "aside/runs", "restored"} {
 			got, err := os.ReadFile(filepath.Join(s.dir, folder, fmt.Sprint(i), "out"))
-			if all, _ := os.ReadDir(filepath.Join(s.dir, folder)); err != nil || !bytes.Equal(got, want) || len(all) != jobs {
+			if all, _ := os.ReadDir(filepath.Join(s.dir, folder)); err != nil || !bytes.Equal(got, want) || len(all) != jobs+1 { // with the record of their origins
 				t.Errorf("%s has %d entries, or another output of job %d: %v", folder, len(all), i, err)
 			}
 		}

@@ -17,6 +17,9 @@ Only `exec` noted where its outputs had come from.
 Every download records each folder's cluster, batch and files in `.twinstep-outputs`, which `exec` reads. A line is synced before the folder appears, so no crash leaves one with no origin.
 The record only grows during a download. To write it whole for each page would take time that grows with the square of the batch, and a file for each job would add 40,000 files a night.
 
+The first try left the old batch in the record when a repeated `exec` got the same output from a new one, and so downloaded nothing.
+`TestAChainOfExecsIsNotCutByAnotherToken` showed that, and `exec` now records those folders too.
+
 ## Test
 
 `TestNoCommandPassesAnOutputWithAnAlarm` in `cmd/twinstep` fails on 88c8937c. The script that first showed the bug passes.

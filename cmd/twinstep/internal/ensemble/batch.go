@@ -23,6 +23,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/usable"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
+	"github.com/twinstep/twinstep/internal/storage/saved"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -403,6 +404,7 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 		}
 		outputs = c.Results(ctx, name)
 	}
+	var adopted []saved.Output // folders that the download has skipped, since an earlier batch gave the same
 	for r, err := range outputs {
 		if errors.As(err, &missing) {
 			break
@@ -412,9 +414,15 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 			continue
 		}
 		results = append(results, r)
+		before := e.memo.Folders[r.Name]
 		if err := e.noteSaved(b.Name, r, to); err != nil {
 			return nil, nil, err
+		} else if now := e.memo.Folders[r.Name]; now.Files != nil && now.Batch != before.Batch && maps.Equal(now.Files, before.Files) {
+			adopted = append(adopted, saved.Output{Name: r.Name, Cluster: e.pin, Batch: b.Name, Files: now.Files})
 		}
+	}
+	if err := saved.Add(e.dir, adopted...); err != nil {
+		return nil, nil, err
 	}
 	return results, missing, e.remember()
 }
