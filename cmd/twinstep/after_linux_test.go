@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
 const compared = "twinstep exec --clean-env --out "
@@ -180,4 +182,20 @@ func TestTheAcceptedOutputMustHaveTheFilesThatWereCompared(t *testing.T) {
 	d := rigged(t, "true", command+"; echo $? >../status")
 	d.has("../status", "3\n")
 	d.says(3, command, "than its runs on this machine")
+}
+
+func TestKnownBugADownloadedOutputIsOlderThanItsInput(t *testing.T) {
+	known.Failing(t, "b2-lab-15b")
+	d := newDesk(t).staffed()
+	d.script("run.sh", "cat nml >restart; for i in $(seq 300); do echo >diag$i; done")
+	d.sh(0, "touch -d '1 minute ago' nml; twinstep program add m --clean-env -- ./run.sh && twinstep sweep m '{1..1}' | twinstep submit - --batch mon --out mon")
+	d.sh(0, "[ mon/1/restart -nt nml ]")
+}
+
+func TestKnownBugASweepGoesOnFromANeighboursRow(t *testing.T) {
+	known.Failing(t, "b2-lab-8b")
+	d := newDesk(t).staffed()
+	const sweep = "twinstep sweep m '{seed}' --as-args --table ../t.csv"
+	d.sh(0, `printf 'seed\n7\n8\n' >../t.csv; twinstep program add m --jail-only -- ./model 1 && `+sweep+" | twinstep submit - --batch mon --wait")
+	d.sh(2, `printf 'seed\n8\n' >../t.csv; `+sweep+" --after mon")
 }
