@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -18,7 +19,11 @@ import (
 const (
 	project       = "../.."
 	scriptTimeout = 8 * time.Minute
+	sawItsBug     = "the script saw its bug"
 )
+
+// Bash and Python exit with 1 after errors of their own too, so a script must also say that it saw its bug.
+var finding = regexp.MustCompile(`(?m)^(BUG|FAIL): `)
 
 func TestKnownBugScripts(t *testing.T) {
 	scripts, _ := filepath.Glob("*.sh")
@@ -26,8 +31,8 @@ func TestKnownBugScripts(t *testing.T) {
 		id := strings.TrimSuffix(script, ".sh")
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()
-			known.Failing(t, id)
-			play(t, script, t.Skipf)
+			known.Failing(t, id, sawItsBug)
+			play(t, script)
 		})
 	}
 }
@@ -43,8 +48,8 @@ func TestKnownBugFinds(t *testing.T) {
 		id := filepath.Base(filepath.Dir(script)) + "-" + strings.TrimSuffix(filepath.Base(script), ".sh")
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()
-			known.Failing(t, "b2-"+id)
-			play(t, script, t.Skipf)
+			known.Failing(t, "b2-"+id, sawItsBug)
+			play(t, script)
 		})
 	}
 }
@@ -58,12 +63,12 @@ func TestScriptsOfFixedBugs(t *testing.T) {
 	for _, script := range scripts {
 		t.Run(strings.TrimSuffix(filepath.Base(script), ".sh"), func(t *testing.T) {
 			t.Parallel()
-			play(t, script, t.Errorf) // a script that no longer reaches its case guards nothing
+			play(t, script)
 		})
 	}
 }
 
-func play(t *testing.T, script string, cannotTell func(format string, args ...any)) {
+func play(t *testing.T, script string) {
 	if runtime.GOOS != "linux" || os.Geteuid() != 0 {
 		t.Skip("the scripts need root on Linux")
 	}
@@ -79,9 +84,9 @@ func play(t *testing.T, script string, cannotTell func(format string, args ...an
 	run.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "TWINSTEP="+bin+"/twinstep", "PYTHONDONTWRITEBYTECODE=1")
 	printed, err := run.CombinedOutput()
 	switch {
-	case run.ProcessState.ExitCode() == 1:
-		t.Errorf("%s", printed)
-	case err != nil:
-		cannotTell("the script could not tell (%v):\n%s", err, printed)
+	case run.ProcessState.ExitCode() == 1 && finding.Match(printed):
+		t.Errorf("%s:\n%s", sawItsBug, printed)
+	case err != nil: // a script that no longer reaches its case shows nothing, and guards nothing
+		t.Errorf("the script could not tell (%v):\n%s", err, printed)
 	}
 }

@@ -204,7 +204,7 @@ func (s *site) restoreBeside(inReach bool) *site {
 }
 
 func TestKnownBugAMajorityThatReachesNoRestoredNodeConfirmsAWriteIfThereIsNoBucket(t *testing.T) {
-	known.Failing(t, "operator3-12")
+	known.Failing(t, "operator3-12", "it confirmed a write")
 	s := newSite(t, 3).restoreBeside(false)
 	s.twinstep("owner", "add", "east", "--slots", "1", "--token-file", filepath.Join("new", "admin.token"))
 	if s.write(s.stranger()) == nil {

@@ -141,7 +141,7 @@ func TestARestoreThatWasTakenBackConfirmsNothingOnceTheOldLedgerHas(t *testing.T
 }
 
 func TestKnownBugAWorkerThatIsAsOldAsTheImagesLetsThemServeIfThereIsNoBucket(t *testing.T) {
-	known.Failing(t, "b2-known-1")
+	known.Failing(t, "b2-known-1", "a write was confirmed on a ledger that may be old")
 	s := newSite(t, 1)
 	s.useDefaultWait()
 	s.north.Kill()
@@ -156,7 +156,7 @@ func TestKnownBugAWorkerThatIsAsOldAsTheImagesLetsThemServeIfThereIsNoBucket(t *
 }
 
 func TestKnownBugEmptyMachinesFoundASecondLedgerOnTheFirstDayIfThereIsNoBucket(t *testing.T) {
-	known.Failing(t, "b2-known-2")
+	known.Failing(t, "b2-known-2", "a write was confirmed on a ledger that may be old")
 	s := newIdleSite(t, 1)
 	s.useDefaultWait()
 	s.must(s.write(s.Client), s.Coordinators[0].Wipe(), s.loseNotes())
@@ -176,7 +176,7 @@ func TestEmptyMachinesServeNobodyUntilTheyHaveReadTheBucket(t *testing.T) {
 }
 
 func TestKnownBugALostMajorityForgetsARevocationIfThereIsNoBucket(t *testing.T) {
-	known.Failing(t, "b2-known-34")
+	known.Failing(t, "b2-known-34", "a token that should be refused gets")
 	s := newIdleSite(t, 3)
 	east := s.joinToken("east")
 	s.must(s.Coordinators[2].Restart())
@@ -188,7 +188,7 @@ func TestKnownBugALostMajorityForgetsARevocationIfThereIsNoBucket(t *testing.T) 
 }
 
 func TestKnownBugOldImagesLackOutcomesThatWereReadWhileTheBucketWasDown(t *testing.T) {
-	known.Failing(t, "b2-known-1")
+	known.Failing(t, "b2-known-1", "a write was confirmed on a ledger that may be old")
 	s, bucket := idleSiteWithBackup(t, 1)
 	b := s.submit(&s.witness, "monday", 1, smallSide)
 	putBack := s.takeImages()

@@ -62,7 +62,7 @@ func TestACopyThatCannotBringALostDirectoryBackIsRefusedWithTheWayOut(t *testing
 }
 
 func TestKnownBugALostDirectoryIsBroughtBackByACopyWithOtherTimes(t *testing.T) {
-	known.Failing(t, "clients-15")
+	known.Failing(t, "clients-15", "these files have other times")
 	if err := submitCopyOfLostInput(t, "."); err != nil {
 		t.Error(err)
 	}

@@ -58,16 +58,16 @@ func TestWorkersThatWereSeenToDriftAlikeAreNotEnough(t *testing.T) {
 }
 
 func TestKnownBugTwoWorkersThatDriftAlikeForTheFirstTimeAreBelieved(t *testing.T) {
-	known.Failing(t, "known-19")
+	known.Failing(t, "known-19", "a drifted root is accepted")
 	y := newYard(t)
 	job := y.play(Lasting, y.join("ada", "a", Player{Kind: Drift, Step: 200}), y.join("bob", "b", Player{Kind: Drift, Step: 200}))
 	if root, _ := Replay(job.Spec); game.Agreed(job) && !bytes.Equal(job.Result.Root, root) {
-		t.Error(Describe(job))
+		t.Error("a drifted root is accepted:", Describe(job))
 	}
 }
 
 func TestKnownBugAnHonestDriftPutsItsPartyInDoubt(t *testing.T) {
-	known.Failing(t, "protocol-6")
+	known.Failing(t, "protocol-6", "an honest party is in doubt")
 	m := newMill(t, 1)
 	if m.expose("east", Drift); m.PartyOf("east").InDoubt() {
 		t.Error("an honest party is in doubt")
@@ -75,10 +75,10 @@ func TestKnownBugAnHonestDriftPutsItsPartyInDoubt(t *testing.T) {
 }
 
 func TestKnownBugASilentLiarIsNeverNamedInAStepFunction(t *testing.T) {
-	known.Failing(t, "known-27")
+	known.Failing(t, "known-27", "the liar has no verdict")
 	m := newMill(t, 1)
 	if job := m.work(m.join("eve", "e", Player{Kind: Mute, Step: 200}), 1); job.Attempts[0].Verdict == 0 {
-		t.Error(Describe(job))
+		t.Error("the liar has no verdict:", Describe(job))
 	}
 }
 
@@ -130,12 +130,12 @@ func TestOnePartysWordRaisesNoFalseAlarm(t *testing.T) {
 }
 
 func TestKnownBugWithNoTrustedWorkerAnAlarmCanBeFalse(t *testing.T) {
-	known.Failing(t, "known-34")
+	known.Failing(t, "known-34", "a right output has an alarm")
 	p := newPlot(t, Forgetful)
 	p.catchBonnie()
 	p.measure(p.pool, pb.Action_ACTION_DRAIN)
 	if job := p.again(1, p.join("buck", "third", Player{Kind: Fail, Step: 300})); job.Alarm {
-		t.Error(Describe(job))
+		t.Error("a right output has an alarm:", Describe(job))
 	}
 }
 
@@ -271,7 +271,7 @@ func TestASilentColludersAccompliceIsAskedForTheSameStretch(t *testing.T) {
 }
 
 func TestKnownBugColludersArePaidForTheLengthThatTheyClaim(t *testing.T) {
-	known.Failing(t, "known-37")
+	known.Failing(t, "known-37", "is paid as one of")
 	const steps = 20
 	y, liar := newYard(t), Player{Kind: Unending, Step: steps}
 	job := y.finish(y.open(nil, AsExecutable(Spec(Lasting, 1, steps), nearBound, steps)), y.join("bonnie", "b", liar), y.join("clyde", "c", liar))
@@ -327,27 +327,27 @@ func TestAnAuditSuspendsNoDriftersThatWereNeverInADispute(t *testing.T) {
 }
 
 func TestKnownBugAWorkerThatVanishesEndsAJobThatNobodyCanReplay(t *testing.T) {
-	known.Failing(t, "promises-1")
+	known.Failing(t, "promises-1", "the job is unresolved")
 	a := newAmbush(t)
 	a.timeOut()
 	if a.do(&ledgerpb.GiveUp{Batch: 1, After: 2}); a.job.Result.GetOutcome() == pb.Outcome_OUTCOME_UNRESOLVED {
-		t.Error(Describe(a.job))
+		t.Error("the job is unresolved:", Describe(a.job))
 	}
 }
 
 func TestKnownBugADriftThatAnAuditFindsGetsNoVerdict(t *testing.T) {
-	known.Failing(t, "checker-1")
+	known.Failing(t, "checker-1", "the drift has no verdict")
 	s := newSlope(t)
 	s.play(Lasting, s.ada, s.bob)
 	if job := s.again(s.audit(1), s.pool); job.Attempts[0].VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT {
-		t.Error(Describe(job))
+		t.Error("the drift has no verdict:", Describe(job))
 	}
 }
 
 func TestKnownBugALieThatIsFoundAfterAcceptanceIsNeverNamedInAStepFunction(t *testing.T) {
-	known.Failing(t, "checker-1")
+	known.Failing(t, "checker-1", "the liar has no verdict")
 	p := newPlot(t, Lasting)
 	if job := p.again(p.audit(1), p.pool); job.Attempts[0].Verdict == 0 {
-		t.Error(Describe(job))
+		t.Error("the liar has no verdict:", Describe(job))
 	}
 }

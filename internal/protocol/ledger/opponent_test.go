@@ -106,10 +106,10 @@ func TestALiarInARecallIsNamedThoughItsOpponentIsLost(t *testing.T) {
 }
 
 func TestKnownBugALiarIsNotNamedIfItsOpponentsAreLostAndNoReplayCanBeHad(t *testing.T) {
-	known.Failing(t, "checker5-1")
+	known.Failing(t, "checker5-1", "the liar has no verdict")
 	s := newStandoff(t)
 	if s.lead(20*time.Minute, s.ram, s.join("south", "s", truthful)); s.ram.Faults == 0 {
-		t.Error(Describe(s.job(1)))
+		t.Error("the liar has no verdict:", Describe(s.job(1)))
 	}
 }
 

@@ -80,7 +80,7 @@ func TestAJobThatNoMachineCanFinishRecallsNoOldResults(t *testing.T) {
 
 // A program that only sometimes misbehaves leaves the same record as a liar that keeps silent.
 func TestKnownBugAHostileStepFunctionHasAnHonestWorkersWholePastRecalled(t *testing.T) {
-	known.Failing(t, "break-ledger2-1")
+	known.Failing(t, "break-ledger2-1", "its old result is")
 	m, ada, pool, job := frame(t)
 	m.finish(job, pool)
 	m.wantUnharmed(ada, job)

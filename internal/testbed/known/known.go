@@ -2,6 +2,7 @@
 package known
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
@@ -14,12 +15,13 @@ import (
 // Setting this variable takes the mark off, so that a test fails as any other would.
 const unmarked = "TWINSTEP_SHOW_BUGS"
 
-// Failing must be the first call of a test that shows the open bug with this id.
+// Failing must be the first call of a test that shows the open bug with this id. The symptom is some words that the test
+// prints only when it sees that bug, so that a broken set-up does not pass for it.
 //
-// It runs the test in a process of its own, so that a panic or a hang is a failure like any other, and
+// It runs the test in a process of its own, so that a panic or a hang cannot stop the other tests, and
 // then skips the caller with a line that says what happened. It never fails the caller, because
 // a bug that depends on timing may not show in every run. `.ci/run` prints those lines.
-func Failing(t *testing.T, id string) {
+func Failing(t *testing.T, id string, symptom ...string) {
 	t.Helper()
 	// Setting this shows the test's real failure. It is off so that an open bug cannot fail CI; turn it on while you fix one. The gain was
 	// not measured. No journal entry is about it.
@@ -35,13 +37,15 @@ func Failing(t *testing.T, id string) {
 	test := exec.Command(self, "-test.v", "-test.timeout=10m", "-test.run="+only)
 	test.Env = append(os.Environ(), unmarked+"=1")
 	printed, err := test.CombinedOutput()
-	t.Skipf("known bug %s %s\n%s", id, outcome(t.Name(), string(printed), err != nil), printed)
+	t.Skipf("known bug %s %s\n%s", id, outcome(t.Name(), strings.Join(symptom, " "), string(printed), err != nil), printed)
 }
 
-func outcome(test, printed string, failed bool) string {
+func outcome(test, symptom, printed string, failed bool) string {
 	switch {
-	case failed:
+	case failed && symptom != "" && strings.Contains(printed, symptom):
 		return "still shows"
+	case failed:
+		return fmt.Sprintf("FAILED IN ANOTHER WAY, so it was not tested: its test never said %q", symptom)
 	case strings.Contains(printed, "--- PASS: "+test+" "):
 		return "NO LONGER SHOWS: if it is fixed, take the mark off its test, and its row out of docs/known-issues.md"
 	default:

@@ -14,13 +14,15 @@ func TestMarked(t *testing.T) {
 		return // the next test runs this one
 	}
 	for name, body := range map[string]func(*testing.T){
-		"fails":  func(t *testing.T) { t.Error("wrong") },
-		"panics": func(*testing.T) { panic("wrong") },
-		"passes": func(*testing.T) {},
-		"skips":  func(t *testing.T) { t.SkipNow() },
+		"fails":    func(t *testing.T) { t.Error("wrong") },
+		"panics":   func(*testing.T) { panic("wrong") },
+		"stumbles": func(t *testing.T) { t.Fatal("no port is free") },
+		"crashes":  func(*testing.T) { panic("no port is free") },
+		"passes":   func(t *testing.T) { t.Log("wrong") },
+		"skips":    func(t *testing.T) { t.SkipNow() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			Failing(t, name)
+			Failing(t, name, "wrong")
 			body(t)
 		})
 	}
@@ -33,7 +35,10 @@ func TestAMarkedTestRunsAndSaysWhenItStopsFailing(t *testing.T) {
 	if err != nil {
 		t.Errorf("a marked test failed its package: %v", err)
 	}
-	for _, want := range []string{"fails still shows", "panics still shows", "passes NO LONGER SHOWS", "skips WAS NOT TESTED"} {
+	for _, want := range []string{
+		"fails still shows", "panics still shows", "passes NO LONGER SHOWS", "skips WAS NOT TESTED",
+		"stumbles FAILED IN ANOTHER WAY", "crashes FAILED IN ANOTHER WAY",
+	} {
 		if !strings.Contains(string(printed), "known bug "+want) {
 			t.Errorf("%q is not in:\n%s", want, printed)
 		}

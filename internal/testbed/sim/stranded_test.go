@@ -54,8 +54,8 @@ func TestABatchThatCannotBeCheckedFillsOnlyOneTinyDisk(t *testing.T) {
 }
 
 func TestKnownBugSeveralStrandedBatchesFillEveryTinyDisk(t *testing.T) {
-	known.Failing(t, "leads-2")
+	known.Failing(t, "leads-2", "the next batch never ends")
 	if n := besideStranded(2, "second"); n.Took("after") == Forever {
-		t.Errorf("status gives the reasons %q", n.waits())
+		t.Errorf("the next batch never ends, and status gives the reasons %q", n.waits())
 	}
 }

@@ -317,7 +317,7 @@ func TestAClockThatDoesNotExistIsRefused(t *testing.T) {
 }
 
 func TestKnownBugALabsFileHasNoCtimeOfItsOwn(t *testing.T) {
-	known.Failing(t, "known-18")
+	known.Failing(t, "known-18", "it is the time of its contents")
 	t.Chdir(t.TempDir())
 	must(0, errors.Join(os.WriteFile("a", nil, 0o644), os.Chtimes("a", time.Time{}, time.Unix(1e9, 0))))
 	k := newKernel(t)
@@ -329,7 +329,7 @@ func TestKnownBugALabsFileHasNoCtimeOfItsOwn(t *testing.T) {
 }
 
 func TestKnownBugAGivenFileIsNeverReadOnly(t *testing.T) {
-	known.Failing(t, "known-18")
+	known.Failing(t, "known-18", "a job is given the same")
 	local := filepath.Join(t.TempDir(), "a")
 	must(0, os.WriteFile(local, []byte("data"), 0o644))
 	writable := must(spool.InputOfPath(local)).Content.Sha256

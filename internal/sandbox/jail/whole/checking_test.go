@@ -165,7 +165,7 @@ func TestAProgramThatAsksForTheX87sExceptionsGetsNoUndefinedCodes(t *testing.T) 
 
 // Processors differ in this instruction, and all workers must agree. So the jail cannot agree with every lab's own.
 func TestKnownBugAnApproximateInstructionGivesOtherDigitsThanAtHome(t *testing.T) {
-	known.Failing(t, "known-7")
+	known.Failing(t, "known-7", `" at home`)
 	m := start(t, compileThreaded(t, "testdata/hides.c"), newJob(chunk.Map{}, "reciprocal"))
 	must(0, finish(m))
 	atHome := string(must(exec.Command(jailtest.Compile(t, "testdata/hides.c"), "reciprocal").Output()))

@@ -45,7 +45,7 @@ func TestAStackThatMayHoldCodeCanBeMadeReadOnly(t *testing.T) {
 }
 
 func TestKnownBugAStackThatMayHoldCodeCannotBeClosed(t *testing.T) {
-	known.Failing(t, "break-jail2-5")
+	known.Failing(t, "break-jail2-5", `"closed stack": <nil>`)
 	wantRare(t, map[string]string{"closed stack": crash}, "-Wl,-z,execstack")
 }
 
@@ -74,6 +74,6 @@ func TestAFileCanChangeBeneathPrivatePagesThatAreNotInDoubt(t *testing.T) {
 }
 
 func TestKnownBugAPrivateMappingMissesAWriteThatIsNotYetStored(t *testing.T) {
-	known.Failing(t, "break-jail2-5")
+	known.Failing(t, "break-jail2-5", `"unsynced": it printed`)
 	wantRare(t, map[string]string{"unsynced": "7 1"})
 }
