@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 )
@@ -28,6 +29,23 @@ func buildNextVersion(t *testing.T, dir string) string {
 func TestAWorkerFollowsItsClusterOnlyToWhatItsKeyHasSignedAndBackAgain(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
+	followAndReturn(t, func(string) {})
+}
+
+func TestKnownBugAFollowerThatWaitsForAReleaseIsCalledStopped(t *testing.T) {
+	known.Failing(t, "b2-known-65", "it runs, and is called stopped")
+	followAndReturn(t, func(data string) {
+		said, _ := exec.Command("twinstep", "worker", "status", "--json", "--data", data).CombinedOutput()
+		if strings.Contains(string(said), `"state":"stopped"`) {
+			t.Fatalf("it runs, and is called stopped: %s", said)
+		} else if !strings.Contains(string(said), `"state":`) {
+			t.Fatalf("%s", said)
+		}
+	})
+}
+
+// followAndReturn calls whileWaiting with the follower's directory, once that has refused a release.
+func followAndReturn(t *testing.T, whileWaiting func(data string)) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -69,6 +87,7 @@ func TestAWorkerFollowsItsClusterOnlyToWhatItsKeyHasSignedAndBackAgain(t *testin
 	await("connected to the cluster", 1)
 	install(next)
 	await("not signed with the key", 1)
+	whileWaiting(follower.Disk())
 	run("release", "sign", next, "--key", dir+"/operator.key", "--out", releases)
 	await("connected to the cluster", 2)
 	install(installed)

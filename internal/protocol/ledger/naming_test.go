@@ -82,13 +82,7 @@ func TestALiarIsNamedWhileItsAnswerIsStillOverdue(t *testing.T) {
 		}
 		for _, w := range others {
 			q.Do(q.Run(q.give(job, w)))
-			q.do(&ledgerpb.Bypass{Attempt: lie.Id, Serial: lie.Serial})
-			for i := 1; i < len(job.Attempts); i++ {
-				if a := job.Attempts[i]; game.Awaited(a) {
-					q.Do(q.Answer(ledger.Held{Attempt: a, Job: job}))
-					i = 0
-				}
-			}
+			q.answerAllBut(lie)
 			if game.Agreed(job) && eve.Faults == 0 && q.allClear() {
 				t.Fatal("its batch is whole before the verdict:", Describe(job))
 			}
@@ -233,5 +227,17 @@ func TestTheLabIsToldToWaitUntilASilentLiarsHearingHasEnded(t *testing.T) {
 	}
 	if q.answerAll(replay.Job); eve.Faults != 1 || !q.allClear() {
 		t.Error("after the verdict:", Describe(replay.Job))
+	}
+}
+
+// answerAllBut lets the answer of a job's first attempt become overdue, and has the others give theirs.
+func (q inquest) answerAllBut(lie ledger.Held) {
+	job := lie.Job
+	q.do(&ledgerpb.Bypass{Attempt: lie.Id, Serial: lie.Serial})
+	for i := 1; i < len(job.Attempts); i++ {
+		if a := job.Attempts[i]; game.Awaited(a) {
+			q.Do(q.Answer(ledger.Held{Attempt: a, Job: job}))
+			i = 0
+		}
 	}
 }

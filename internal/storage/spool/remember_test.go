@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/testbed/known"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -33,5 +34,14 @@ func TestALargeFileIsPackedAgainOnlyIfItHasChanged(t *testing.T) {
 	}
 	if write(1); bytes.Equal(mount().Sha256, first.Sha256) {
 		t.Error("its change was missed")
+	}
+}
+
+func TestKnownBugALargeDirectoryIsPackedForEachTrial(t *testing.T) {
+	known.Failing(t, "b2-known-49", "it was packed again")
+	dir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, "winds.nc"), make([]byte, rememberedBytes), 0o600))
+	if first := must(New("", nil).Mount("", dir)); must(New("", nil).Mount("", dir)).Pack != first.Pack {
+		t.Error("it was packed again")
 	}
 }

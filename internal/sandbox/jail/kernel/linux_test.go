@@ -449,3 +449,12 @@ func TestAPollThatLooksForOpenDescriptorsFindsTheLabs(t *testing.T) {
 		t.Error(watches, err)
 	}
 }
+
+func TestKnownBugTheLinkToTheWorkingDirectoryIsFollowedAgainstTheFlag(t *testing.T) {
+	known.Failing(t, "b2-known-25", "O_NOFOLLOW has opened it")
+	const noFollow = 0x2_0000
+	k := capturedKernel(t, labTree)
+	if result, err := call(k, "open", at(k, ownDirectory), noFollow); err == nil && int64(result) >= 0 {
+		t.Error("O_NOFOLLOW has opened it")
+	}
+}

@@ -1,0 +1,105 @@
+package ledger_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/testbed/known"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func TestKnownBugAnOverdueLiarIsNamedAfterTheLabWasToldThatAllIsClear(t *testing.T) {
+	known.Failing(t, "b2-known-7", "the verdict came after the batch was whole")
+	q := newInquest(t)
+	eve, job := q.join("eve", "e", liar), q.open(nil, Spec(Lasting, 1, 400))
+	lie := q.give(job, eve)
+	q.Do(q.Run(lie))
+	for _, w := range []*ledger.Worker{q.north, q.south, q.pool} {
+		q.Do(q.Run(q.give(job, w)))
+		q.answerAllBut(lie)
+	}
+	if !game.Agreed(job) {
+		t.Fatal(Describe(job))
+	}
+	toldEarly := eve.Faults == 0 && q.allClear()
+	if q.answerAll(job); toldEarly && eve.Faults > 0 {
+		t.Error("the verdict came after the batch was whole:", Describe(job))
+	}
+}
+
+func TestKnownBugAWrongResultFromBeforeAnUpgradeGetsNoAlarm(t *testing.T) {
+	known.Failing(t, "b2-known-11", "the lie has no alarm")
+	y := unaudited(t)
+	y.play(Lasting, y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder))
+	pool := y.upgrade(y.join(ledger.Referee, "pool", truthful))[0]
+	if job := y.replayOlder(y.audit(1), pool, truthful); !job.Alarm {
+		t.Error("the lie has no alarm:", Describe(job))
+	}
+}
+
+func TestKnownBugAnUpgradeEndsADisputeWithNoVerdict(t *testing.T) {
+	known.Failing(t, "b2-known-11", "the liar has no verdict")
+	y := unaudited(t)
+	eve, north := y.join("eve", "e", liar), y.join("north", "n", truthful)
+	if job := y.commit(y.start(north, eve)); len(job.Disputes) != 1 {
+		t.Fatal(Describe(job))
+	}
+	y.drain(y.upgrade(north, y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful))...)
+	if job := y.job(1); !game.Agreed(job) {
+		t.Fatal(Describe(job))
+	} else if y.Worker(eve.Id).Faults == 0 {
+		t.Error("the liar has no verdict:", Describe(job))
+	}
+}
+
+func TestKnownBugALateTrueRootCastsNoDoubtOnWhatATrustedWorkerConfirmed(t *testing.T) {
+	known.Failing(t, "b2-known-14", "the wrong result still passes")
+	y := unaudited(t)
+	job := y.finish(y.open(&pb.BatchOptions{}, Spec(Lasting, 1, 400)), y.join("bonnie", "b", colluder))
+	honest := y.give(job, y.join("north", "n", truthful))
+	trueRoot := y.Run(honest)
+	y.do(TimeOut(honest.Id))
+	y.finish(job, y.join(ledger.Referee, "bad", colluder))
+	if root, _ := Replay(job.Spec); !game.Agreed(job) || bytes.Equal(job.Result.Root, root) {
+		t.Fatal(Describe(job))
+	}
+	if y.Do(trueRoot); y.job(1).Recall == pb.Recall_RECALL_UNSPECIFIED {
+		t.Error("the wrong result still passes:", Describe(y.job(1)))
+	}
+}
+
+func TestKnownBugACancelledJobRunsOnPastAFalsePrefix(t *testing.T) {
+	known.Failing(t, "b2-known-47", "the replay goes on")
+	l := &loss{yard: newYard(t)}
+	l.Keyed = true
+	job := l.open(&pb.BatchOptions{}, Spec(Lasting, 1, 400))
+	l.do(l.Leave(l.give(job, l.seat("south", liar)), earlySections))
+	l.do(TimeOut(l.give(job, l.seat("north", truthful)).Id))
+	l.do(&ledgerpb.CancelJob{Batch: 1})
+	replay := l.give(job, l.seat(ledger.Referee, truthful))
+	layout, _ := trace.LayoutOf(job.Spec)
+	if far := len(layout.Sections()) - 1; !game.HasCheckedEnough(job, replay.Attempt, l.Leave(replay, far).Prefix.Outline) {
+		t.Errorf("the replay goes on after %d sections, though only %d were signed", far, earlySections)
+	}
+}
+
+func TestKnownBugASilentLiarIsNotNamedLateInALongRun(t *testing.T) {
+	known.Failing(t, "b2-known-61", "the lie at step 90000 has no verdict")
+	for _, step := range []int{200, 90_000} {
+		q := newInquest(t)
+		eve, job := q.join("eve", "e", Player{Kind: Lie, Step: step}), q.open(nil, AsExecutable(Spec(Lasting, 1, 100_000), 100_000, 100_000))
+		lie := q.give(job, eve)
+		q.Do(q.Run(lie))
+		q.LoseTrace(lie.Id)
+		if q.drain(q.north, q.south, q.pool); !game.Agreed(job) {
+			t.Fatal(Describe(job))
+		} else if eve.Faults == 0 {
+			t.Fatalf("the lie at step %d has no verdict: %s", step, Describe(job))
+		}
+	}
+}
