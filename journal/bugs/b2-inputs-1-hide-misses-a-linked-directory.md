@@ -22,4 +22,4 @@ It holds for every file of the lab's own.
 
 ## Cost
 
-It also hides such a name outside the folder.
+It also hides such a name outside the folder. The run outside the jail still sees a hidden file behind a link, so the comparison fails if the model reads it. Nothing is sent then, but the script that showed the bug cannot tell.

@@ -47,7 +47,7 @@ func TestASubmissionHoldsNoCopyOfTheOutputsThatItUses(t *testing.T) {
 	checker := lab.newFileChecker(t.Context(), "tue")
 	checker.glance = func() *spool.Spool { return new(spool.Spool) }
 	next := func() *pb.NewJob {
-		return &pb.NewJob{Files: []*pb.Mount{{Name: ".", From: ".", OutputOf: "mon/" + source.Name}}}
+		return &pb.NewJob{Files: []*pb.Mount{{Name: ".", From: ".", OutputOf: "mon/" + source.Name, AlarmsLeftOut: 1}}}
 	}
 	var jobs []*ledgerpb.StagedJob
 	for i := range 3 {
@@ -64,6 +64,8 @@ func TestASubmissionHoldsNoCopyOfTheOutputsThatItUses(t *testing.T) {
 	for _, job := range ledger.ReadJobs(table.Store, batch, nil) {
 		if !content.Valid(job.Spec.Files[0].Pack) {
 			t.Errorf("%s was logged without its input", job.Name)
+		} else if job.Spec.Files[0].AlarmsLeftOut != 0 {
+			t.Errorf("the spec of %s has a field that nobody signs", job.Name)
 		}
 	}
 	if checker.copiedBytes = maxCopiedBytes; checker.give(newSpec(), next()) == nil {

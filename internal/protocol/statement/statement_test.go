@@ -73,6 +73,7 @@ func TestAStatementHasEveryFieldOfASpec(t *testing.T) {
 	if back := specOf(spec).proto(); !proto.Equal(back, spec) {
 		t.Errorf("%v came back as %v", spec, back)
 	}
+	spec.Files[0].AlarmsLeftOut = 1 // only an item of copied has that, and no spec
 	for _, part := range []proto.Message{spec, spec.Layout, spec.Files[0], spec.Bundle, spec.Leg} {
 		m, set := part.ProtoReflect(), 0
 		m.Range(func(protoreflect.FieldDescriptor, protoreflect.Value) bool { set++; return true })

@@ -110,7 +110,8 @@ func alterWhatIsSigned(t *testing.T, layout *pb.Layout, bundle *pb.Bundle) {
 	// Inline bytes are checked against their digest, an outline against its root,
 	// and a run's time, the reason for a failure and an excuse are only hints.
 	// An opened state is proved by its prefix, and an heir signs for the whole run.
-	unsigned := []protoreflect.Name{"inline", "outline", "claims", "run_us", "trace_mib", "failure", "excuse", "opened", "inherits"}
+	// Only an item of copied has a count of alarms, and that is no part of a task.
+	unsigned := []protoreflect.Name{"inline", "outline", "claims", "run_us", "trace_mib", "failure", "excuse", "opened", "inherits", "alarms_left_out"}
 	for _, test := range []struct {
 		name     string
 		messages []proto.Message
