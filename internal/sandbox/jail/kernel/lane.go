@@ -17,7 +17,8 @@ import (
 //   - calls sched_yield, runs a pause instruction, or goes round a spin (see package image), or
 //   - has made callsInTurn system calls, or read a clock as often, since it may be polling.
 //
-// Each of those is something that the program does. In a long run, the end of a step can end a turn too (see [Lane.Work]).
+// Each of those is something that the program does. In a long run, the end of a step can end a turn too (see [Lane.Work]),
+// and so it can in a loop that changes nothing.
 // Steps fall alike on every machine, so even a program with races has one result.
 
 const (
@@ -330,6 +331,18 @@ func (l *Lane) MayBeInterrupted() bool {
 	hasSignal := func(t *thread) bool { return len(t.Pending) > 0 }
 	return len(l.job.lanes) > 1 || (len(l.processes) > 1 || len(l.running.Timers) > 0) && l.firstTimeout() != never ||
 		slices.ContainsFunc(l.processes, isOtherReady) || slices.ContainsFunc(l.running.group.Threads, hasSignal)
+}
+
+// AwaitOtherThread is for a running thread that only repeats itself. It reports whether another could run in its place.
+// If all others wait, the clock first moves on to the time at which one stops waiting.
+func (l *Lane) AwaitOtherThread() bool {
+	ready := 0
+	for _, t := range l.running.group.Threads {
+		if t.Wait == nil {
+			ready++
+		}
+	}
+	return ready > 1 || l.skipToTimeout(false)
 }
 
 // MindsTime reports whether the program could tell that time has passed.

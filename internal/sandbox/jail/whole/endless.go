@@ -11,7 +11,7 @@ import (
 
 // A program that is in a state for the second time can never end. The steps of such a loop end at several places
 // in it, so one state is watched for some steps. Whole states are compared only if their registers are the same,
-// which is rare in useful work.
+// which is rare in useful work. If another thread could end the loop, that one gets a turn.
 
 const stepsPerWatch = 16
 
@@ -35,6 +35,13 @@ func (m *instance) settleUnlessEndless(steps uint64) error {
 	image.PassTime(m.lane.running, kept.Progress.Passed)
 	m.lane.running.gait = keptGait
 	if m.setHeader(kept); now == m.Watched {
+		if m.lane.kernel.AwaitOtherThread() {
+			m.Watched = watched{Registers: now.Registers}
+			if err := m.interrupt(true); err != nil {
+				return err
+			}
+			return m.settle()
+		}
 		return &jail.Failure{Reason: "it is in a loop that can never end, in " + m.lane.running.function() + m.lane.kernel.Running().Advice()}
 	}
 	m.Watched = now

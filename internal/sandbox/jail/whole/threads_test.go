@@ -24,11 +24,11 @@ func compileThreaded(t *testing.T, source string, flags ...string) *Program {
 }
 
 // requireSameStates takes each step twice: in a process that has run the job from its start, and in a new one.
-func requireSameStates(t *testing.T, first, second *Program) {
+func requireSameStates(t *testing.T, first, second *Program, args ...string) {
 	t.Helper()
 	store := chunk.Map{}
-	for m := start(t, first, newJob(store)); !m.Exited; {
-		restored := start(t, second, newJob(store))
+	for m := start(t, first, newJob(store, args...)); !m.Exited; {
+		restored := start(t, second, newJob(store, args...))
 		if err := errors.Join(restored.Restore(bytes.NewReader(save(t, m))), step(restored), step(m)); err != nil {
 			t.Fatal(err)
 		}
@@ -90,6 +90,18 @@ func TestThreadsThatCannotFinishSayWhy(t *testing.T) {
 		if _, ok := errors.AsType[*jail.Failure](err); !ok || errors.Is(err, program.ErrUnrepeatable) || !regexp.MustCompile(reason).MatchString(err.Error()) {
 			t.Errorf("%s: got %v, want %q", deed, err, reason)
 		}
+	}
+}
+
+func TestALoopThatAnotherThreadEndsIsNotEndless(t *testing.T) {
+	named := compileThreaded(t, "testdata/stuck.c")
+	p := must(Load(&Build{Files: named.build.Files, Home: named.build.Home, Pace: quickPace}, memoryBytes, time.Hour))
+	for _, deed := range []string{"woken", "woken late"} {
+		_, inTrial := p.Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob(chunk.Map{}, deed)) }, time.Hour)
+		if err := errors.Join(inTrial, finish(start(t, p, newJob(chunk.Map{}, deed)))); err != nil {
+			t.Fatal(deed, err)
+		}
+		requireSameStates(t, p, p, deed)
 	}
 }
 

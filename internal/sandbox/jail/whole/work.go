@@ -32,7 +32,12 @@ func (m *instance) passWork() error {
 	}
 	if before <= idleInstructions {
 		return nil
-	} else if err := m.kernel.Interrupt(before/instructionsInTurn != m.Instructions/instructionsInTurn); err != nil {
+	}
+	return m.interrupt(before/instructionsInTurn != m.Instructions/instructionsInTurn)
+}
+
+func (m *instance) interrupt(endsTurn bool) error {
+	if err := m.kernel.Interrupt(endsTurn); err != nil {
 		return err
 	}
 	m.follow()

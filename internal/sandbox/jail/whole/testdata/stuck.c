@@ -46,7 +46,9 @@ static void *other(void *nothing) {
   if (is("pipe") || is("cancel")) never = read(ends[0], &nothing, 1);
   if (is("spin")) spin_on_flag();
   if (is("overflow")) recurse(80);
-  if (is("once")) never = 1;
+  if (is("calls")) pause();
+  if (is("woken late")) sleep(3);
+  if (is("once") || is("woken") || is("woken late")) never = 1;
   if (is("fork")) fork(), pause();
   return nothing;
 }
@@ -63,7 +65,7 @@ __attribute__((noipa)) void advance(void) {
   if (is("flags")) _exit(!yield_keeps_flags());
   while (is("crowd")) pthread_create(&thread, &small, (void *(*)(void *))pause, 0);
   if (is("spin")) spin_and_count();
-  if (is("calls")) spin_on_calls();
+  if (is("calls") || is("woken") || is("woken late")) spin_on_calls();
   if (is("once")) go_back_once(), _exit(never);
   if (is("cancel")) sleep(1), pthread_cancel(thread);
   pthread_join(thread, 0);
