@@ -217,12 +217,14 @@ func (fs *fileSystem) renameDirectory(abs, newAbs string) error {
 		return err
 	}
 	dirs := []string{abs}
+	var dates []directoryDates
 	for i := 0; i < len(dirs); i++ {
 		if len(dirs) > mostDirectories {
 			return unanswered("rename of the directory %.100q, which holds more than %d others", abs, mostDirectories)
 		}
 		newDir := newAbs + dirs[i][len(abs):]
 		newName, _ := fs.folderName(newDir)
+		dates = append(dates, fs.datesOf(dirs[i]))
 		names, kinds, err := fs.contentsOf(dirs[i])
 		if err == nil {
 			err = cmp.Or(fs.takeOver(newDir, removed), fs.Files.Mkdir(newName))
@@ -242,8 +244,9 @@ func (fs *fileSystem) renameDirectory(abs, newAbs string) error {
 			return err
 		}
 	}
-	for _, dir := range slices.Backward(dirs) {
-		if err := fs.removePath(dir, true); err != nil {
+	dates[0].status = fs.clock.dateOfFiles(fs.clock.now())
+	for i, dir := range slices.Backward(dirs) {
+		if err := cmp.Or(fs.removePath(dir, true), fs.setDates(newAbs+dir[len(abs):], dates[i])); err != nil {
 			return err
 		}
 	}

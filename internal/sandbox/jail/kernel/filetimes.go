@@ -84,6 +84,22 @@ func (fs *fileSystem) keepTime(name string) error {
 	return fs.Files.SetTime(name, fs.timeOfOwn(name, info))
 }
 
+// directoryDates are the times of the last changes to a directory's contents and to its status. The second is zero unless it differs.
+type directoryDates struct{ contents, status int64 }
+
+func (fs *fileSystem) datesOf(abs string) directoryDates {
+	f := &openFile{Kind: directory, Name: []byte(abs)}
+	t := fs.timeOf(f, true)
+	_, info, _ := fs.changedByJob(f)
+	return directoryDates{int64(t.Seconds*uint64(time.Second) + t.Nanoseconds), info.Status.Time}
+}
+
+func (fs *fileSystem) setDates(abs string, dates directoryDates) error {
+	name, _ := fs.folderName(abs)
+	info, err := fs.Files.Stat(name)
+	return cmp.Or(err, fs.Files.SetTime(name, dates.contents), fs.Files.SetStatus(name, folder.Status{Time: dates.status, Mode: info.Status.Mode}))
+}
+
 // setTime answers utime, utimes and utimensat. Each has a time of access, which no file has here, before that of the change.
 func (fc *fsContext) setTime(call string, from, addr, timesAddr uint64, follow bool) error {
 	const now, unchanged = 1<<30 - 1, 1<<30 - 2
