@@ -206,7 +206,9 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, p.paths.chdir(f)
 	case "getcwd":
 		dir := p.fs.asReached(p.paths.Directory)
-		if uint64(len(dir)) >= a[1] {
+		if isRemoved(dir) {
+			return 0, noSuchFile
+		} else if uint64(len(dir)) >= a[1] {
 			return 0, outOfRange
 		}
 		return uint64(len(dir)) + 1, p.mm.put(a[0], []byte(dir+"\x00"))

@@ -371,6 +371,8 @@ func (fs *fileSystem) mayChange(abs string) error {
 	dir := fs.Home.At(path.Dir(abs))
 	isLabs := dir != nil && dir.Kind == home.Directory && !home.IsScratchTop(path.Dir(abs)) && !home.Within(fs.Home.Folder, abs)
 	switch {
+	case isRemoved(abs):
+		return unanswered("chmod or utime, for the directory %.100q", asInProc(abs))
 	case fs.Files == nil || home.IsMadeUp(abs):
 		return denied
 	case !canHold && (fs.Home.MayLose(abs) || fs.Home.Refuse(abs)):

@@ -108,7 +108,13 @@ func (p *Process) findExecutable(abs, spelled string, scriptsLeft int) (executab
 	}
 	interpreter := args[0]
 	if !path.IsAbs(interpreter) {
-		interpreter = string(p.paths.Directory) + "/" + interpreter
+		dir, rest, err := p.paths.startOf(workingDirectory, interpreter)
+		if err != nil {
+			return nil, nil, err
+		} else if isRemoved(dir) {
+			return nil, nil, denied
+		}
+		interpreter = dir + "/" + rest
 	}
 	if interpreter, err = p.fs.follow(interpreter, followLink); err != nil {
 		return nil, nil, err

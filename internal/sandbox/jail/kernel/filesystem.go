@@ -163,16 +163,6 @@ func (fs *fileSystem) release(index int) error {
 	return nil
 }
 
-// isInUse reports whether a directory, or one below it, is open or is the working directory of a process.
-func (fs *fileSystem) isInUse(abs string) bool {
-	for p := range fs.processes {
-		if home.Within(abs, string(p.paths.Directory)) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(fs.opened.Files, func(f *openFile) bool { return f != nil && f.Kind == directory && home.Within(abs, string(f.Name)) })
-}
-
 func (fs *fileSystem) removePath(abs string, dir bool) error {
 	name, _ := fs.folderName(abs)
 	switch f, err := fs.find(abs); {
@@ -192,6 +182,12 @@ func (fs *fileSystem) removePath(abs string, dir bool) error {
 	}
 	if err := fs.touchParent(abs); err != nil {
 		return err
+	}
+	if dir {
+		if err := fs.Files.Remove(name); err != nil {
+			return err
+		}
+		return fs.markRemoved(abs)
 	}
 	if fs.opened.isOpen(name) {
 		return fs.unlink(name)

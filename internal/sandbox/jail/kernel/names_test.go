@@ -23,3 +23,37 @@ func TestMovedDirectoriesKeepTheirTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovedDirectoryIsEmptyAndStillLeadsUp(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	expect := func(want errno, name string, a ...uint64) {
+		t.Helper()
+		if result, err := call(k, name, a...); err != nil || errno(max(0, -int64(result))) != want {
+			t.Fatalf("%s gave %d, %v", name, int64(result), err)
+		}
+	}
+	expect(0, "mkdir", at(k, "cases"), 0o755)
+	expect(0, "mkdir", at(k, "cases/2"), 0o755)
+	expect(0, "chdir", at(k, "cases/2"))
+	open := must(call(k, "open", at(k, ".")))
+	expect(0, "rmdir", at(k, "../2"))
+	expect(0, "mkdir", at(k, "../2"), 0o755)
+	expect(0, "mkdir", at(k, "../2/new"), 0o755)
+	must(0, k.job.Restore(k.job.Save()))
+	expect(noSuchFile, "access", at(k, "new"))
+	expect(noSuchFile, "openat", open, at(k, "./new"))
+	expect(noSuchFile, "creat", at(k, "value"), 0o644)
+	expect(noSuchFile, "getcwd", scratchBuffer, 100)
+	expect(noSuchFile, "getdents64", open, scratchBuffer, 100)
+	if s := statOf(t, k, "lstat", at(k, ".")); s.Links != 0 || s.Mode&directoryMode == 0 {
+		t.Errorf("it is %+v", s)
+	}
+	for _, dir := range []string{"/lab/cases/2/new", "/lab/cases/2", "/lab/cases"} {
+		expect(0, "rmdir", at(k, dir))
+	}
+	expect(0, "access", at(k, "..//../a"))
+	expect(0, "chdir", at(k, ".."))
+	expect(noSuchFile, "getcwd", scratchBuffer, 100)
+	expect(0, "chdir", at(k, ".."))
+	expect(0, "access", at(k, "a"))
+}

@@ -36,17 +36,12 @@ func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 		return "", denied
 	case path.IsAbs(name):
 		name = fc.throughProc(name)
-	case uint32(from) == workingDirectory:
-		name = fc.throughProc(fc.bySelf("/" + fc.fs.asReached(fc.Directory) + "/" + name))
 	default:
-		f, err := fc.process.fds.file(from)
-		if err != nil {
-			return "", err
+		dir, rest, err := fc.startOf(from, name)
+		if err != nil || isRemoved(dir) {
+			return dir, err
 		}
-		if f.Kind != directory {
-			return "", notDirectory
-		}
-		name = fc.throughProc(fc.bySelf("/" + fc.fs.asReached(f.Name) + "/" + name))
+		name = fc.throughProc(fc.bySelf("/" + fc.fs.asReached([]byte(dir)) + "/" + rest))
 	}
 	if name, err = fc.fs.fromOldHome(name); err != nil {
 		return "", err
@@ -67,10 +62,24 @@ func (fc *fsContext) resolve(from, addr uint64, follow bool) (string, error) {
 	return name, err
 }
 
+// startOf returns the directory from which a relative path goes on, and the rest of the path.
+func (fc *fsContext) startOf(from uint64, name string) (dir, rest string, err error) {
+	if uint32(from) == workingDirectory {
+		return leaveRemoved(string(fc.Directory), name)
+	}
+	f, err := fc.process.fds.file(from)
+	if err != nil || f.Kind != directory {
+		return "", "", cmp.Or[error](err, notDirectory)
+	}
+	return leaveRemoved(string(f.Name), name)
+}
+
 // changeable resolves a path at which the program wants to change something.
 func (fc *fsContext) changeable(from, addr uint64, follow bool) (abs, name string, err error) {
 	if abs, err = fc.resolve(from, addr, follow); err != nil {
 		return "", "", err
+	} else if isRemoved(abs) {
+		return "", "", noSuchFile
 	}
 	if name, _ = fc.fs.folderName(abs); !follow && fc.fs.isLinkAtHome(abs) {
 		return "", "", failure("it removed or renamed the lab's link %.100q, and was given files beneath that: give it a whole directory under the link's name", name)
@@ -80,7 +89,9 @@ func (fc *fsContext) changeable(from, addr uint64, follow bool) (abs, name strin
 
 // find is [fileSystem.find], with the files of /proc and /sys, some of which describe the process that looks.
 func (fc *fsContext) find(abs string) (*openFile, error) {
-	if name, ok := fc.procDirectory(abs); ok {
+	if isRemoved(abs) {
+		return &openFile{Kind: directory, Name: []byte(abs)}, nil
+	} else if name, ok := fc.procDirectory(abs); ok {
 		return &openFile{Kind: directory, Name: []byte(name)}, nil
 	}
 	if f, err := fc.findOfOther(abs); f != nil || err != nil {

@@ -125,7 +125,7 @@ func (fc *fsContext) procLink(abs string) (target string, ok bool) {
 	case ownExecutable:
 		return fc.process.ownPath(), true
 	case ownDirectory:
-		return string(fc.Directory), true
+		return asInProc(string(fc.Directory)), true
 	case ownRoot:
 		return "/", true
 	}
@@ -150,6 +150,8 @@ func (fc *fsContext) nameInProc(f *openFile) string {
 		return ""
 	case f.Kind == regular && isUnlinked(name):
 		return fc.fs.pathOf(string(f.RemovedName)) + " (deleted)"
+	case isRemoved(name):
+		return asInProc(name)
 	case f.Kind == pipeEnd:
 		return fmt.Sprintf("pipe:[%d]", f.pipeInode())
 	case f.Kind == socketEnd:

@@ -56,6 +56,8 @@ func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 	case directory:
 		if s.Mode = directoryMode | fs.permissionsOf(f); fs.isScratchTop(string(f.Name)) {
 			s.Mode = directoryMode | 0o1777
+		} else if isRemoved(string(f.Name)) {
+			s.Links = 0
 		} else if string(f.Name) == ownDescriptors {
 			s.Mode = directoryMode | 0o500
 		} else if home.Within("/proc", string(f.Name)) {
@@ -117,6 +119,8 @@ func (p *Process) list(f *openFile, addr, size uint64) (uint64, error) {
 	const isPipe, isDirectory, isRegular, isLink = 1, 4, 8, 10
 	if f.Kind != directory {
 		return 0, notDirectory
+	} else if isRemoved(string(f.Name)) {
+		return 0, noSuchFile
 	}
 	view, err := p.mm.writable(addr, size)
 	if err != nil || f.AtEnd {
