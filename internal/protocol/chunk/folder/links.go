@@ -94,6 +94,17 @@ func (f *Folder) Names(name string) (uint64, error) {
 	return count, err
 }
 
+// NameWithID returns the first name but one that a file with this id has, or "" if there is none.
+func (f *Folder) NameWithID(id uint64, but string) (string, error) {
+	entries, err := f.own.all()
+	for _, e := range entries {
+		if e.id == id && e.name != but {
+			return e.name, err
+		}
+	}
+	return "", err
+}
+
 // CheckOneName returns an error, which is no refusal, if a change to a file would have to show under another name too.
 func (f *Folder) CheckOneName(name string) error {
 	count, err := f.Names(name)

@@ -57,3 +57,17 @@ func TestARemovedDirectoryIsEmptyAndStillLeadsUp(t *testing.T) {
 	expect(0, "chdir", at(k, ".."))
 	expect(0, "access", at(k, "a"))
 }
+
+func TestANamedPipeIsOneFileByNameAndByDescriptor(t *testing.T) {
+	k := newKernel(t)
+	must(call(k, "mknod", pathAddr("a"), pipeMode|0o640))
+	end := must(call(k, "open", pathAddr("a"), readAndWrite))
+	want, got := statOf(t, k, "stat", pathAddr("a")), statOf(t, k, "fstat", end)
+	if want.BlockSize = wholeWriteBytes; got != want {
+		t.Errorf("fstat gives %+v, and stat %+v", got, want)
+	}
+	must(call(k, "unlink", pathAddr("a")))
+	if got := statOf(t, k, "fstat", end); got.Device != want.Device || got.Inode != want.Inode || got.Links != 0 {
+		t.Errorf("once it is removed, fstat gives %+v", got)
+	}
+}

@@ -23,6 +23,7 @@ func (p *Process) describe(f *openFile, to uint64, byName bool) error {
 func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 	// Libraries size their buffers by the block size, and every call costs a stop.
 	const blockBytes, sectorBytes = 16 * image.PageBytes, 512
+	const filesDevice = uint64(kinds) + 1
 	size, err := fs.size(f)
 	if err != nil {
 		return stat{}, err
@@ -39,7 +40,7 @@ func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 		Size: size, BlockSize: blockBytes, Blocks: (size + sectorBytes - 1) / sectorBytes,
 	}
 	if f.Kind == directory || f.Kind == library || f.Kind == regular && !fs.isStream(string(f.Name)) {
-		s.Device, s.Inode = uint64(kinds)+1, fs.inodeOf(string(f.Name))
+		s.Device, s.Inode = filesDevice, fs.inodeOf(string(f.Name))
 	} else if len(f.Name) > 0 {
 		s.Inode = inodeAt(string(f.Name))
 	}
@@ -73,6 +74,14 @@ func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 		}
 	case pipeEnd:
 		s.Mode, s.Inode, s.BlockSize = pipeMode|0o600, f.pipeInode(), wholeWriteBytes
+		if inode := fs.opened.Pipes[f.Pipe].Inode; inode != 0 {
+			name, err := fs.Files.NameWithID(inode, "")
+			if s.Device, s.Inode, s.Links = filesDevice, inode, 0; name != "" && err == nil {
+				s, err = fs.statOf(&openFile{Kind: regular, Name: []byte(name)}, byName)
+				s.BlockSize = wholeWriteBytes
+			}
+			return s, err
+		}
 	case socketEnd:
 		s.Mode, s.Inode = socketMode|0o777, f.pipeInode()
 	case library:
