@@ -71,3 +71,16 @@ func TestANamedPipeIsOneFileByNameAndByDescriptor(t *testing.T) {
 		t.Errorf("once it is removed, fstat gives %+v", got)
 	}
 }
+
+func TestAPipeThatIsOpenedThroughADescriptorHasItsOwnFlags(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	must(call(k, "pipe", scratchBuffer))
+	must(call(k, "close", 4))
+	both := must(call(k, "open", at(k, "/dev/fd/3"), readAndWrite|noBlocking))
+	if n, err := call(k, "read", both, scratchBuffer, 1); errno(-n) != tryAgain {
+		t.Errorf("a read gave %d, %v", int64(n), err)
+	}
+	if n, err := call(k, "write", both, pathAddr("a"), 1); n != 1 || must(call(k, "read", 3, scratchBuffer, 9)) != 1 {
+		t.Errorf("a write gave %d, %v", int64(n), err)
+	}
+}

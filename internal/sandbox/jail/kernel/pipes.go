@@ -118,6 +118,12 @@ func (ft *fileTable) hasOtherEnd(f *openFile) bool {
 
 // closeEnd is called when a file has lost its last descriptor.
 func (ft *fileTable) closeEnd(f *openFile) {
+	isTwin := func(other *openFile) bool {
+		return other.isPipe() && other.Pipe == f.Pipe && other.Flags&accessModes == f.Flags&accessModes
+	}
+	if f.Kind == pipeEnd && ft.Pipes[f.Pipe].Inode == 0 && slices.ContainsFunc(ft.Files, isTwin) {
+		return // nobody could tell, and to wake a thread for nothing would change the order of turns
+	}
 	if ft.changed(f); !slices.ContainsFunc(ft.Files, func(other *openFile) bool { return other.isPipe() && other.Pipe == f.Pipe }) {
 		ft.Pipes[f.Pipe] = nil
 	}

@@ -49,8 +49,8 @@ func (fc *fsContext) fileAt(abs string, descriptor uint64) (*openFile, error) {
 	return nil, noSuchFile
 }
 
-// reopen opens such a path. As in Linux, a file is opened anew, with its own offset and flags. A pipe goes on from where
-// it is, and so does what the program or a rank prints.
+// reopen opens such a path. As in Linux, a file is opened anew, with its own offset and flags. A pipe gets a new end.
+// What the program or a rank prints goes on from where it is.
 func (fc *fsContext) reopen(abs string, descriptor, flags uint64) (uint64, error) {
 	f, err := fc.fileAt(abs, descriptor)
 	switch changing := flags&accessModes != readOnly; {
@@ -66,6 +66,12 @@ func (fc *fsContext) reopen(abs string, descriptor, flags uint64) (uint64, error
 		return 0, failure("it opened %.100q after it had read from its standard input, which starts a file again but not a pipe: give that input as a file", abs)
 	case f.Kind == standardInput && fc.fs.Home.Input == home.FromFile, f.Kind == directory, f.Kind == system:
 		return fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name}, 0)
+	case f.Kind == pipeEnd && !fc.process.hasFromLauncher(f):
+		isRanksInput := fc.process.lane.id != 0 && descriptor == 0 // which at home is a pipe with no name
+		if inode := fc.fs.opened.Pipes[f.Pipe].Inode; inode != 0 && !isRanksInput {
+			return fc.process.openFifo(inode, flags)
+		}
+		return fc.process.fds.addDescriptor(&openFile{Kind: pipeEnd, Pipe: f.Pipe, Flags: flags & (accessModes | noBlocking)}, 0)
 	case f.Kind == library, f.Kind == regular && !fc.fs.isStream(string(f.Name)) && !fc.process.hasFromLauncher(f):
 		n, err := fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name, RemovedName: f.RemovedName, Flags: flags & (accessModes | appendOnly)}, 0)
 		if err == nil && changing && flags&truncate != 0 {
