@@ -188,6 +188,8 @@ func (fs *fileSystem) removePath(abs string, dir bool) error {
 			return err
 		}
 		return fs.markRemoved(abs)
+	} else if err := fs.leaveName(name); err != nil {
+		return err
 	}
 	if fs.opened.isOpen(name) {
 		return fs.unlink(name)
@@ -259,6 +261,9 @@ func (fs *fileSystem) renameFile(abs, newAbs string) (err error) {
 	if err == nil {
 		err = fs.takeOver(newAbs, removed)
 	}
+	if err == nil {
+		err = fs.leaveName(newName)
+	}
 	if err == nil && fs.opened.isOpen(newName) {
 		err = fs.unlink(newName)
 	}
@@ -284,11 +289,16 @@ func (fs *fileSystem) move(name, newName string) error {
 		return err
 	}
 	fs.moveMappings(newName, "")
+	fs.moveUsers(name, newName)
+	return nil
+}
+
+// moveUsers gives a file's mappings and descriptors another name for it.
+func (fs *fileSystem) moveUsers(name, newName string) {
 	fs.moveMappings(name, newName)
 	for _, f := range fs.opened.Files {
 		if f.is(name) {
 			f.Name = []byte(newName)
 		}
 	}
-	return nil
 }

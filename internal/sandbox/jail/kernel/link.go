@@ -65,6 +65,25 @@ func (fc *fsContext) link(from, addr, toFrom, toAddr uint64, follow bool) error 
 	return cmp.Or(fc.fs.storeMapped(newName, 0, maxOffset), fc.fs.Files.Link(newName, name))
 }
 
+// leaveName comes before a name is removed or replaced. If the file has another, its mappings and descriptors go on under that.
+func (fs *fileSystem) leaveName(name string) error {
+	if count, err := fs.Files.Names(name); err == folder.ErrNotExist {
+		return nil
+	} else if err != nil || count < 2 {
+		return err
+	}
+	other, err := fs.Files.NameWithID(fs.inodeOf(name), name)
+	if err == nil && other != "" {
+		fs.moveUsers(name, other)
+	}
+	return err
+}
+
+// isSameFile is also true of two names of one file.
+func (fs *fileSystem) isSameFile(a, b string) bool {
+	return a == b || fs.inodeOf(a) == fs.inodeOf(b)
+}
+
 // openLink is for O_NOFOLLOW. glibc's lchmod opens a link itself, only to learn that it is one.
 func (fc *fsContext) openLink(from, addr, flags uint64) (uint64, error) {
 	if flags&onlyDirectory != 0 {

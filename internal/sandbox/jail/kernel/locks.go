@@ -18,10 +18,10 @@ const (
 )
 
 // isLocked reports whether another opening of the same file holds a lock that rules this one out.
-func (ft *fileTable) isLocked(f *openFile, wanted lock) bool {
-	return wanted != noLock && slices.ContainsFunc(ft.Files, func(other *openFile) bool {
+func (fs *fileSystem) isLocked(f *openFile, wanted lock) bool {
+	return wanted != noLock && slices.ContainsFunc(fs.opened.Files, func(other *openFile) bool {
 		return other != nil && other != f && other.Lock != noLock && max(other.Lock, wanted) != sharedLock &&
-			other.Kind == f.Kind && string(other.Name) == string(f.Name)
+			other.Kind == f.Kind && fs.isSameFile(string(other.Name), string(f.Name))
 	})
 }
 
@@ -35,7 +35,7 @@ func (p *Process) flock(f *openFile, operation uint32) error {
 		p.fs.opened.unlock(f) // Linux too drops the old lock first
 	}
 	switch {
-	case !p.fs.opened.isLocked(f, wanted):
+	case !p.fs.isLocked(f, wanted):
 		f.Lock = wanted
 		return nil
 	case operation&doNotWait != 0:

@@ -84,3 +84,37 @@ func TestAPipeThatIsOpenedThroughADescriptorHasItsOwnFlags(t *testing.T) {
 		t.Errorf("a write gave %d, %v", int64(n), err)
 	}
 }
+
+func TestAFileKeepsItsMappingsAndDescriptorsWhenItLosesOneOfTwoNames(t *testing.T) {
+	const readsAndWrites, shared = 3, 1
+	for how, lose := range map[string]func(*Process){
+		"unlink": func(k *Process) { must(call(k, "unlink", pathAddr("b"))) },
+		"rename": func(k *Process) { writeFile(k, "c", "other"); onTwoPaths(t, k, "rename", "c", "b") },
+	} {
+		k := newKernel(t)
+		writeFile(k, "a", "day 10")
+		file := must(call(k, "open", pathAddr("a"), readAndWrite|appendOnly))
+		mapped := must(call(k, "mmap", 0, 6, readsAndWrites, shared, file, 0))
+		onTwoPaths(t, k, "link", "a", "b")
+		lose(k)
+		must(0, k.mm.put(mapped, []byte("day 30")))
+		call(k, "munmap", mapped, 6)
+		call(k, "write", file, at(k, "!"), 1)
+		if got := readBack(k, must(call(k, "open", pathAddr("a")))); got != "day 30!" {
+			t.Errorf("after %s it holds %q", how, got)
+		}
+	}
+}
+
+func TestTwoNamesOfAFileShareItsLockAndOutlastARename(t *testing.T) {
+	const excludeAtOnce = 2 | 4
+	k := newKernel(t)
+	must(call(k, "flock", must(call(k, "creat", pathAddr("a"), 0o644)), excludeAtOnce))
+	onTwoPaths(t, k, "link", "a", "b")
+	if result, _ := call(k, "flock", must(call(k, "open", pathAddr("a"))), excludeAtOnce); errno(-result) != tryAgain {
+		t.Errorf("a second flock gave %d", int64(result))
+	}
+	if onTwoPaths(t, k, "rename", "a", "b"); must(call(k, "access", pathAddr("a"))) != 0 {
+		t.Error("a rename between its names removed one")
+	}
+}

@@ -381,6 +381,9 @@ func (fc *fsContext) rename(from, addr, toFrom, toAddr uint64) error {
 	case strings.HasSuffix(newName, "/"):
 		return notDirectory
 	}
+	if own, _ := fc.fs.own(newAbs); own != nil && fc.fs.isSameFile(abs, newAbs) {
+		return nil // Linux leaves both names
+	}
 	return fc.fs.renameFile(abs, newAbs)
 }
 
