@@ -307,6 +307,9 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		}
 		p.lane.held = heldSends{p.group.id, a[0]}
 		return 0, nil
+	case "stagger":
+		p.lane.stagger()
+		return 0, nil
 	case "prints":
 		if p.mayPrintIn(a[0]) {
 			return 1, nil

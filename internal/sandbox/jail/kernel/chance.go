@@ -39,6 +39,13 @@ func (c *clock) shift() uint64 {
 	return shift
 }
 
+// stagger puts a rank's readings a little ahead of those of the rank before it. A standstill gives all lanes one time,
+// and ranks that seed themselves from it would draw the same numbers.
+func (l *Lane) stagger() {
+	const step = 7 * time.Microsecond // so that no two ranks are a whole number of ticks apart
+	image.SetShift(l.clock.mm.memory, l.clock.shiftOfFiles()+uint64(l.rank)*uint64(step))
+}
+
 // start sets the clock of a new address space, whose process has had this much of the processor's time.
 func (c *clock) start(mm *addressSpace, spent uint64) {
 	image.CarryClock(c.mm.memory, mm.memory)

@@ -14,15 +14,19 @@ import (
 // A clock is that of a lane.
 type clock struct {
 	*Config
-	mm *addressSpace // that of the running process, which has its words
+	job *Job
+	mm  *addressSpace // that of the running process, which has its words
 }
 
 func (c *clock) now() uint64 { return image.PassTime(c.mm.memory, 0) }
 
 // dateOfFiles returns the time that a file gets, when the clock shows this.
 func (c *clock) dateOfFiles(now uint64) int64 {
-	return c.mm.image.Clock.Date(now + image.Shift(c.mm.memory))
+	return c.mm.image.Clock.Date(now + c.shiftOfFiles())
 }
+
+// shiftOfFiles is that of the first lane, so that of two changes the second is the later one, whichever ranks make them.
+func (c *clock) shiftOfFiles() uint64 { return image.Shift(c.job.lanes[0].clock.mm.memory) }
 
 // pass moves the clock on, and returns what it then shows.
 func (c *clock) pass(d time.Duration) uint64 { return image.PassTime(c.mm.memory, uint64(d)) }

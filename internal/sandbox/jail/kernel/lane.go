@@ -74,7 +74,7 @@ type Lane struct {
 
 // newLane returns one that has no process yet.
 func newLane(j *Job, id uint32) *Lane {
-	return &Lane{job: j, id: id, clock: &clock{Config: &j.Config}, CallsLeft: callsInTurn}
+	return &Lane{job: j, id: id, clock: &clock{Config: &j.Config, job: j}, CallsLeft: callsInTurn}
 }
 
 // ID stays the same while the lane lasts, and no other has it.

@@ -62,6 +62,8 @@ func nameOf(number uint64) string {
 		return "prints"
 	case number == holdCall:
 		return "hold"
+	case number == staggerCall:
+		return "stagger"
 	}
 	return "number " + strconv.FormatUint(number, 10)
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/mail"
 )
 
-// This file has the five calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
-const launchCall, rankCall, exchangeCall, printsCall, holdCall = 7400, 7401, 7402, 7403, 7404
+// This file has the six calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
+const launchCall, rankCall, exchangeCall, printsCall, holdCall, staggerCall = 7400, 7401, 7402, 7403, 7404, 7405
 
 // A world is the ranks of one launch. The job's first lane gets a world of one, when it first needs a standstill.
 type world struct {

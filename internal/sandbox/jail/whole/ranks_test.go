@@ -140,6 +140,25 @@ func TestExchangesMoveTheClock(t *testing.T) {
 	}
 }
 
+func TestRanksReadDifferentTimesAndDateTheirFilesInOrder(t *testing.T) {
+	t.Parallel()
+	f, p := captureRanks(t)
+	f.args = []string{"seeds"}
+	m := startOn(t, p, f.job(), 4, 1)
+	defer m.Close()
+	if err := finish(m); err != nil {
+		t.Fatal(err)
+	}
+	printed, seeds, dates := outputsIn(m.Files())["stdout"], map[string]bool{}, []string{}
+	for line := range strings.Lines(printed) {
+		seed, date, _ := strings.Cut(line, " ")
+		seeds[seed], dates = true, append(dates, date)
+	}
+	if len(seeds) != 4 || !slices.IsSorted(dates) {
+		t.Errorf("it printed\n%s", printed)
+	}
+}
+
 func TestRanksThatPryLearnNothingOfTheSchedule(t *testing.T) {
 	t.Parallel()
 	f, p := captureRanks(t)

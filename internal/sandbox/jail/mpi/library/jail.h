@@ -13,6 +13,8 @@ enum {
 	PRINTS_CALL,
 	/* hold(list) shows the kernel a count of 8 bytes, which that many sends follow. It goes on with those whenever no rank can move. */
 	HOLD_CALL,
+	/* stagger() makes the clocks of the caller, and of all that it starts, differ a little from those of the other ranks. */
+	STAGGER_CALL,
 };
 
 /* An exchange returns when all the awaited receives have finished, when one has, or at the latest when no rank can move. */

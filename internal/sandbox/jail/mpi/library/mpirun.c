@@ -114,7 +114,7 @@ static void set_numbers(const char *const names[], int n) {
 static _Noreturn void become_rank(int rank) {
 	struct command *c = commands;
 	for (int first = 0; rank >= first + c->ranks; c++) first += c->ranks;
-	setpgid(0, 0);
+	setpgid(0, 0), syscall(STAGGER_CALL);
 	if (rank != reader) close(0), open("/dev/null", O_RDONLY);
 	SET(rank, RANK_VARIABLES), SET(world_size, SIZE_VARIABLES), SET(c - commands, COMMAND_NUMBER);
 	for (struct variable *v = variables; v < variables + variable_count; v++)

@@ -1,8 +1,11 @@
 /* Shows what mpirun gives a rank, or ends as its argument says. With "sums" it writes results that depend on the order of a reduction. */
 #include <mpi.h>
+#include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 #define W MPI_COMM_WORLD
 enum { N = 6000 };
@@ -21,6 +24,40 @@ static void sums(FILE *out, int rank, int size) {
 	for (int i = 0; i < 7 * N; i++) fprintf(out, "%a\n", results[i / N][i % N]);
 }
 
+static volatile sig_atomic_t caught;
+static void catch(int number) { caught = number; }
+
+/* The first rank sends a signal to its launcher, and each writes which one it gets. */
+static void signals(FILE *out, int rank, int number) {
+	signal(SIGUSR1, catch), signal(SIGUSR2, catch), signal(SIGALRM, catch), signal(SIGTERM, catch), MPI_Barrier(W);
+	if (rank == 0) kill(atoi(getenv("LAUNCHER")), number);
+	while (!caught) usleep(1000);
+	fprintf(out, "signal %d\n", caught), fflush(out);
+}
+
+static void sequential(FILE *out, int rank) {
+	MPI_File file;
+	char text[32] = "";
+	MPI_File_open(W, "history", MPI_MODE_CREATE | MPI_MODE_WRONLY | MPI_MODE_SEQUENTIAL, MPI_INFO_NULL, &file);
+	MPI_File_write_ordered(file, "header ", rank == 0 ? 7 : 0, MPI_CHAR, MPI_STATUS_IGNORE);
+	MPI_File_set_view(file, MPI_DISPLACEMENT_CURRENT, MPI_CHAR, MPI_CHAR, "native", MPI_INFO_NULL);
+	MPI_File_write_ordered(file, rank == 0 ? "north " : "south ", 6, MPI_CHAR, MPI_STATUS_IGNORE);
+	MPI_File_close(&file), MPI_Barrier(W);
+	fprintf(out, "%s\n", fgets(text, sizeof text, fopen("history", "r")));
+}
+
+/* The main thread's exchange sends the message, and stays open. So once the file is there, that thread is within MPI. */
+static void *intrude(void *unused) {
+	while (access("received", F_OK)) usleep(1000);
+	return MPI_Send(NULL, 0, MPI_INT, 1, 1, W), NULL;
+}
+
+static void threads(int rank) {
+	if (rank == 1) MPI_Recv(NULL, 0, MPI_INT, 0, 0, W, MPI_STATUS_IGNORE), fopen("received", "w"), MPI_Recv(NULL, 0, MPI_INT, 0, 1, W, MPI_STATUS_IGNORE), MPI_Abort(W, 9);
+	pthread_create(&(pthread_t){0}, NULL, intrude, NULL);
+	MPI_Sendrecv(NULL, 0, MPI_INT, 1, 0, NULL, 0, MPI_INT, 1, 0, W, MPI_STATUS_IGNORE);
+}
+
 int main(int argc, char **argv) {
 	int rank, size, found, *command;
 	char name[32], line[32] = "";
@@ -28,11 +65,14 @@ int main(int argc, char **argv) {
 	if (rank == 1 && !strcmp(argv[1], "abort")) MPI_Abort(W, 7);
 	if (rank == 1 && !strcmp(argv[1], "leave")) exit(argc > 2 ? atoi(argv[2]) : 0);
 	if (!strcmp(argv[1], "window")) MPI_Win_create(line, 1, 1, MPI_INFO_NULL, W, &(MPI_Win){0});
+	if (!strcmp(argv[1], "threads")) threads(rank);
 	sprintf(name, "rank-%d", rank);
 	FILE *out = fopen(name, "w");
 	fprintf(out, "%d of %d, command %d, argument %s, drag %s, wind %s\n", rank, size, *command, argv[1], getenv("DRAG") ?: "-", getenv("WIND") ?: "-");
 	fprintf(out, "%s of %s\n", getenv("OMPI_COMM_WORLD_RANK") ?: getenv("PMI_RANK"), getenv("OMPI_COMM_WORLD_SIZE") ?: getenv("PMI_SIZE"));
 	if (!strcmp(argv[1], "sums")) sums(out, rank, size);
+	if (!strcmp(argv[1], "signal")) signals(out, rank, atoi(argv[2]));
+	if (!strcmp(argv[1], "sequential")) sequential(out, rank);
 	fclose(out), MPI_Finalize();
 	return rank == 1 && !strcmp(argv[1], "fail") ? 5 : 0;
 }

@@ -9,11 +9,12 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/random.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
-enum { LAUNCH = 7400, RANK, EXCHANGE, PRINTS, HOLD };
+enum { LAUNCH = 7400, RANK, EXCHANGE, PRINTS, HOLD, STAGGER };
 enum { SEND = 1, AWAITED = 2, PEEK = 4, DONE = 8 };
 enum { ALL, ANY, TEST };
 typedef struct { uint32_t flags; int32_t peer; uint64_t tag, mask; void *addr; uint64_t size, moved; } transfer;
@@ -138,6 +139,17 @@ static void times(void) {
 	if (rank == 0) dprintf(1, "%ld", (now() - began) / 1000);
 }
 
+// The ranks read the clock after one standstill. They then make files, from the last rank to the first.
+static void seeds(void) {
+	struct stat made;
+	syscall(STAGGER);
+	uint64_t microseconds = now() / 1000;
+	if (rank + 1 < size) receive(rank + 1, 0, 0, 0);
+	fstat(creat((char[]){'0' + rank, 0}, 0600), &made);
+	dprintf(1, "%lu %ld%09ld\n", microseconds, made.st_mtim.tv_sec, made.st_mtim.tv_nsec);
+	if (rank > 0) send(rank - 1, 0, 0, 0);
+}
+
 static uint64_t seed, seen;
 static uint64_t draw(uint64_t *state, uint64_t n) { return ((*state = compute(*state, 3)) >> 20) % n; }
 static void note(uint64_t x) { seen = compute(seen + x, 1); }
@@ -197,6 +209,7 @@ static void act(const char *what) {
 	else if (!strcmp(what, "rules")) rules();
 	else if (!strcmp(what, "holds")) holds();
 	else if (!strcmp(what, "times")) times();
+	else if (!strcmp(what, "seeds")) seeds();
 	else if (!strcmp(what, "pry")) pry();
 	else if (!strcmp(what, "wanders")) { for (long i = 0; rank == 2 && i < 60000000; i++) flag = i; ring(); }
 	else if (!strcmp(what, "lingers")) { if (!fork()) sleep(1), dprintf(open("/dev/stdout", O_WRONLY | O_TRUNC), "late\n"); }
