@@ -150,3 +150,22 @@ func TestOurMpirunStartsAndEndsRanksAsTheRealOnesDo(t *testing.T) {
 		}
 	})
 }
+
+func TestOurMpirunPassesOnSignalsAsTheRealOnesDo(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, mpi string) {
+		for _, number := range map[string][]string{"openmpi": {"10", "12", "14", "15"}, "mpich": {"10", "15"}}[mpi] {
+			var statuses []string
+			for _, launcher := range [][]string{p.real, p.ours} {
+				dir := p.TempDir()
+				_, said, err := run(p.T, dir, slices.Concat([]string{"sh", "-c", `LAUNCHER=$$ exec "$@"`, "sh"}, launcher, []string{"-n", "2", p.program, "signal", number})...)
+				if text, _ := os.ReadFile(dir + "/rank-1"); !strings.HasSuffix(string(text), "signal "+number+"\n") {
+					p.Errorf("with the signal %s to %s, a rank wrote %q: %v: %s", number, launcher, text, err, said)
+				}
+				statuses = append(statuses, fmt.Sprint(err))
+			}
+			if statuses[0] != statuses[1] {
+				p.Errorf("after the signal %s, the real one and ours end with %q", number, statuses)
+			}
+		}
+	})
+}

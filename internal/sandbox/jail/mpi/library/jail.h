@@ -46,4 +46,4 @@ struct transfer {
 
 /* A rank sends this to the launcher, to have all ranks killed. It has first written the status for the launcher to a file, which has the launcher's ID in its name. */
 #define ABORT_FILE "/tmp/twinstep-mpi-abort-%d"
-#define ABORT_SIGNAL SIGUSR1
+#define ABORT_SIGNAL 63 /* one of real time, which no script sends */

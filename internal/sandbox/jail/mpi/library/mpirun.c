@@ -133,12 +133,35 @@ static _Noreturn void become_rank(int rank) {
 static pid_t ranks[MAX_RANKS];
 static volatile sig_atomic_t aborted;
 
-/* A rank may be a script, so each has a process group. */
-static void kill_ranks(int cause) {
-	aborted = true;
+/* A rank may be a script, so each has a process group, unless it has only just begun. */
+static void pass_on(int number) {
 	for (int i = 0; i < world_size; i++)
-		if (ranks[i]) kill(-ranks[i], SIGKILL), kill(ranks[i], SIGKILL);
+		if (ranks[i] && kill(-ranks[i], number) < 0) kill(ranks[i], number);
 }
+
+static void kill_ranks(int cause) { aborted = true, pass_on(SIGKILL); }
+
+#ifdef OPEN_MPI
+/* It ends its ranks in two steps, a second apart, so that their handlers can save a restart. */
+static volatile sig_atomic_t is_ending;
+static void end_ranks(int cause) {
+	if (!is_ending) is_ending = true, alarm(1);
+}
+
+static void on_alarm(int number, siginfo_t *info, void *unused) {
+	if (info->si_code != SI_KERNEL) pass_on(number);
+	else if (aborted) pass_on(SIGKILL);
+	else aborted = true, pass_on(SIGTERM), alarm(1);
+}
+
+static void catch_signals(void) {
+	signal(SIGUSR1, pass_on), signal(SIGUSR2, pass_on), signal(SIGTERM, end_ranks), signal(SIGINT, end_ranks), signal(SIGHUP, end_ranks);
+	sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = on_alarm, .sa_flags = SA_SIGINFO | SA_RESTART}, NULL);
+}
+#else
+enum { is_ending = false };
+static void catch_signals(void) { signal(SIGUSR1, pass_on), signal(SIGALRM, pass_on), signal(SIGTERM, pass_on), signal(SIGINT, pass_on), signal(SIGQUIT, pass_on); }
+#endif
 
 /* Returns 0 if no rank has left one. */
 static int status_of_abort(void) {
@@ -160,16 +183,17 @@ static int wait_for_ranks(void) {
 			if (ranks[i] != ended) continue;
 			ranks[i] = 0, left--;
 			if (result == 0) result = WIFEXITED(status) ? WEXITSTATUS(status) : aborted ? 0 : 128 + WTERMSIG(status);
-			if (WIFSIGNALED(status)) kill_ranks(0);
+			if (WIFSIGNALED(status) && !aborted) kill_ranks(0);
 #ifdef OPEN_MPI
-			if (status != 0) alarm(1); /* it kills the others, but not at once */
+			if (status != 0) end_ranks(0);
 #endif
 		}
 	}
+	for (int i = 0; aborted && i < world_size; i++) kill(-lanes[i], SIGKILL);
 	/* A rank may have left a process behind, and the real launcher waits until nothing can print. */
 	for (int i = 0; i < world_size; i++)
 		while (!aborted && syscall(PRINTS_CALL, (long)lanes[i]) > 0) usleep(10000);
-	return aborted ? status_of_abort() ?: result ?: 1 : result;
+	return aborted ? status_of_abort() ?: result ?: 1 : result ?: is_ending;
 }
 
 int main(int count, char **words) {
@@ -178,7 +202,7 @@ int main(int count, char **words) {
 	SET(1, HAS_LAUNCHER), SET(getpid(), LAUNCHER_ID);
 	/* The ranks write straight to our streams. If those are files, Fortran would write blocks that end within lines. */
 	if (world_size > 1) setenv("GFORTRAN_UNBUFFERED_PRECONNECTED", "y", true);
-	signal(SIGCHLD, SIG_DFL), signal(ABORT_SIGNAL, kill_ranks), signal(SIGTERM, kill_ranks), signal(SIGINT, kill_ranks), signal(SIGALRM, kill_ranks);
+	signal(SIGCHLD, SIG_DFL), signal(ABORT_SIGNAL, kill_ranks), catch_signals();
 	int rank = syscall(LAUNCH_CALL, (long)world_size, ranks);
 	if (rank < 0) refuse("it runs only in a job");
 	if (rank < world_size) become_rank(rank);
