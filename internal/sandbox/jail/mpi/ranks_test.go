@@ -169,3 +169,7 @@ func TestOurMpirunPassesOnSignalsAsTheRealOnesDo(t *testing.T) {
 		}
 	})
 }
+
+func TestASequentialFileGoesOnAfterItsHeader(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, _ string) { p.compare("-n 2 PROGRAM sequential", 0) })
+}

@@ -93,6 +93,8 @@ CALL(File_get_errhandler, (MPI_File handle, MPI_Errhandler *handler), *handler =
 CALL(File_set_view, (MPI_File handle, MPI_Offset displacement, MPI_Datatype unit, MPI_Datatype layout, const char *representation, MPI_Info hints),
 	struct file *f = file(handle);
 	if (strcasecmp(representation, "native") && strcasecmp(representation, "internal")) lacks("MPI_File_set_view with a representation that is not native");
+	if (displacement == MPI_DISPLACEMENT_CURRENT) MPI_File_get_byte_offset(handle, f->shared_position, &displacement);
+	if (displacement < 0) stop("the program gave MPI_File_set_view a negative displacement");
 	keep_type(unit), keep_type(layout), MPI_Type_free(&f->unit), MPI_Type_free(&f->layout);
 	f->displacement = displacement, f->unit = unit, f->layout = layout, f->position = f->shared_position = 0)
 
