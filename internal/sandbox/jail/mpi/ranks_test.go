@@ -173,3 +173,19 @@ func TestOurMpirunPassesOnSignalsAsTheRealOnesDo(t *testing.T) {
 func TestASequentialFileGoesOnAfterItsHeader(t *testing.T) {
 	forEachMPI(t, "testdata/launched.c", func(p pair, _ string) { p.compare("-n 2 PROGRAM sequential", 0) })
 }
+
+func TestASettingOfOpenMPIIsFollowedOrHarmlessOrRefused(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, mpi string) {
+		if mpi != "openmpi" {
+			p.Skip("it has no --mca")
+		}
+		task := filepath.Join(p.TempDir(), "task")
+		if err := os.WriteFile(task, []byte("sleep 3; echo done >rank-1"), 0o644); err != nil {
+			p.Fatal(err)
+		}
+		p.compare("--mca orte_abort_on_non_zero_status 0 -n 1 false : -n 1 sh "+task, 0)
+		if _, status, said := p.launch(p.ours, "--mca orte_allowed_exit_without_sync 1 -n 2 PROGRAM one"); status == 0 || !strings.Contains(said, "orte_allowed_exit_without_sync") {
+			p.Error("it has ignored a setting: ", said)
+		}
+	})
+}

@@ -13,7 +13,7 @@
 #include <unistd.h>
 
 /* A flag is ignored if it only says where ranks run, or how their messages travel. */
-enum meaning { IGNORED, RANKS, VARIABLE, VARIABLE_OF_ALL, DIRECTORY, READER, VERSION };
+enum meaning { IGNORED, RANKS, VARIABLE, VARIABLE_OF_ALL, DIRECTORY, READER, VERSION, SETTING };
 
 static const struct flag { const char *names; enum meaning meaning; int values; } flags[] = {
 #ifdef OPEN_MPI
@@ -23,7 +23,7 @@ static const struct flag { const char *names; enum meaning meaning; int values; 
 	{" n np c ", RANKS, 1}, {" x ", VARIABLE, 1}, {" wdir wd ", DIRECTORY, 1}, {" stdin ", READER, 1}, {" V version ", VERSION},
 	{" oversubscribe nooversubscribe allow-run-as-root use-hwthread-cpus q quiet report-bindings bind-to-core bind-to-socket bycore byslot bynode ", IGNORED},
 	{" bind-to map-by rank-by cpu-set cpu-list cpus-per-proc cpus-per-rank N npernode npersocket H host hostfile machinefile ", IGNORED, 1},
-	{" mca gmca prtemca pmixmca ", IGNORED, 2},
+	{" mca gmca prtemca pmixmca ", SETTING, 2},
 #else
 #define NAME "HYDRA (MPICH)"
 #define RANK_VARIABLES "PMI_RANK", "MPI_LOCALRANKID"
@@ -73,6 +73,27 @@ static char *cut(char *word) {
 	return word;
 }
 
+/* These settings of Open MPI, and all that begin with one of them and an underscore, are ignored. */
+static const char *const harmless_settings[] = {
+	"btl", "pml", "mtl", "bml", "osc", "coll", "oob", "routed", "shmem", "smsc", "mpool", "rcache", "opal_common", "opal_cuda_support", "mpi_cuda_support", "mpi_leave_pinned", /* how messages travel */
+	"io", "fs", "fbtl", "fcoll", "sharedfp", /* which code reads and writes files */
+	"hwloc", "rmaps", "ras", "plm", "ess", "pmix", "gds", "psec", "ptl", "orte_rsh_agent", "orte_default_hostfile", "orte_keep_fqdn_hostnames", "orte_tmpdir_base", /* where ranks run, and how they get there */
+	"mpi_yield_when_idle", "mpi_paffinity_alone", "mpi_preconnect_mpi", /* speed */
+	"mpi_warn_on_fork", "mpi_show", "mpi_abort_print_stack", "opal_warn", "opal_abort_print_stack", "orte_base_help_aggregate", "orte_execute_quiet", /* its own warnings */
+	NULL,
+};
+
+static bool spares_ranks; /* when another exits with a status */
+static bool is_off(const char *value) { return value && (!strcmp(value, "0") || strchr("fFnNdD", *value ?: '1')); } /* false, no or disabled */
+
+static void read_setting(const char *flag, const char *name, const char *value) {
+	if (strstr(name, "env")) refuse("it does not have %s %.60s: set variables with -x", flag, name);
+	for (const char *const *s = harmless_settings; *s; s++)
+		if (!strncmp(name, *s, strlen(*s)) && (name[strlen(*s)] ?: '_') == '_') return;
+	if (strcmp(name, "orte_abort_on_non_zero_status")) refuse("it does not have %s %.60s: leave that out", flag, name);
+	spares_ranks = is_off(value);
+}
+
 /* Returns the words that follow the flag and its values. */
 static char **read_flag(char **words, struct command *c) {
 	char *name = *words++, *values[2] = {cut(name)};
@@ -82,7 +103,7 @@ static char **read_flag(char **words, struct command *c) {
 		if (!values[i] && !(values[i] = *words++)) refuse("%s needs a value", name);
 		if (i == 0 && sets_variable) values[1] = cut(values[0]);
 	}
-	if (f->meaning == IGNORED && f->values == 2 && strstr(values[0], "env")) refuse("it does not have %s %.60s: set variables with -x", name, values[0]);
+	if (f->meaning == SETTING) read_setting(name, values[0], values[1]);
 	if (f->meaning == VERSION) printf("twinstep's stand-in for " NAME "\n"), exit(0);
 	if (f->meaning == RANKS) c->ranks = number_in(name, values[0]);
 	if (f->meaning == DIRECTORY) c->directory = values[0];
@@ -182,6 +203,7 @@ static int wait_for_ranks(void) {
 		for (int i = 0; i < world_size; i++) {
 			if (ranks[i] != ended) continue;
 			ranks[i] = 0, left--;
+			if (spares_ranks && WIFEXITED(status)) continue;
 			if (result == 0) result = WIFEXITED(status) ? WEXITSTATUS(status) : aborted ? 0 : 128 + WTERMSIG(status);
 			if (WIFSIGNALED(status) && !aborted) kill_ranks(0);
 #ifdef OPEN_MPI
@@ -198,6 +220,9 @@ static int wait_for_ranks(void) {
 
 int main(int count, char **words) {
 	variables = calloc(count, sizeof *variables);
+#ifdef OPEN_MPI
+	spares_ranks = is_off(getenv("OMPI_MCA_orte_abort_on_non_zero_status"));
+#endif
 	read_commands(words + 1);
 	SET(1, HAS_LAUNCHER), SET(getpid(), LAUNCHER_ID);
 	/* The ranks write straight to our streams. If those are files, Fortran would write blocks that end within lines. */
