@@ -189,3 +189,11 @@ func TestASettingOfOpenMPIIsFollowedOrHarmlessOrRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoThreadsInMPIAtOnceFailByName(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, _ string) {
+		if _, status, said := p.launch(p.ours, "-n 2 PROGRAM threads"); status == 0 || !strings.Contains(said, "MPI_THREAD_MULTIPLE") {
+			p.Errorf("status %d: %s", status, said)
+		}
+	})
+}

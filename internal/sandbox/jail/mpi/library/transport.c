@@ -4,6 +4,7 @@
  * A whole exchange of halos is then one call. If the program does something else first, the kernel fetches the send.
  * A message to our own rank needs none: it stays in this file. */
 #include "library.h"
+#include <pthread.h>
 #include <stdatomic.h>
 #include <unistd.h>
 
@@ -48,12 +49,22 @@ void join_world(void) {
 	if (world_size > 1) syscall(HOLD_CALL, &held);
 }
 
+/* A thread's turn can end while it is in an exchange. If another then changed the lists, messages would be lost. */
+static _Atomic pthread_t in_exchange;
+
+static void check_alone(void) {
+	pthread_t thread = in_exchange;
+	if (thread && thread != pthread_self()) stop("two threads of a rank called it at once, which needs MPI_THREAD_MULTIPLE, and this MPI gives only MPI_THREAD_SERIALIZED");
+}
+
 static void append(struct list *list, struct part *p) {
+	check_alone();
 	p->next = NULL, *list->end = p;
 	list->end = &p->next, list->count++;
 }
 
 static struct part *take(struct list *list, struct part **link) {
+	check_alone();
 	struct part *p = *link;
 	if (!(*link = p->next)) list->end = link;
 	list->count--;
@@ -145,6 +156,7 @@ bool cancel_receive(struct request *r) {
 static void call_kernel(enum until until, bool awaits, struct transfer *peek) {
 	static struct transfer transfers[MAX_TRANSFERS];
 	struct transfer *t = transfers;
+	check_alone(), in_exchange = pthread_self();
 	EACH_LINK(receives) {
 		*t = (*link)->transfer;
 		t++->flags = awaits && (*link)->request->awaited ? AWAITED : 0;
@@ -153,6 +165,7 @@ static void call_kernel(enum until until, bool awaits, struct transfer *peek) {
 	t = mempcpy(t, held.transfers, sends.count * sizeof *t);
 	if (peek) *t++ = *peek;
 	exchange_transfers(transfers, t - transfers, until);
+	in_exchange = 0;
 	if (peek) *peek = t[-1];
 
 	/* Finishing a receive may send a receipt, so the lists are put in order first. */
