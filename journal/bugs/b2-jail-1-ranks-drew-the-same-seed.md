@@ -20,6 +20,7 @@ To do that in `launch` itself would need no new call, but could change the times
 ## Test
 
 `TestRanksReadDifferentTimesAndDateTheirFilesInOrder` in `internal/sandbox/jail/whole` fails while the call does nothing.
+The tester's script passes.
 
 ## Cost
 

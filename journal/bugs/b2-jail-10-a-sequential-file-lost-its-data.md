@@ -19,6 +19,7 @@ It stands for the byte offset of the shared position. Any other negative displac
 ## Test
 
 `TestASequentialFileGoesOnAfterItsHeader` in `internal/sandbox/jail/mpi` fails without the fix.
+The tester's script passes.
 
 ## Cost
 

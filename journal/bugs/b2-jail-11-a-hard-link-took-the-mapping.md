@@ -19,6 +19,7 @@ When a name is removed or replaced, they move to one that is left. Locks are com
 ## Test
 
 `TestAFileKeepsItsMappingsAndDescriptorsWhenItLosesOneOfTwoNames` and `TestTwoNamesOfAFileShareItsLockAndOutlastARename` in `internal/sandbox/jail/kernel` fail without the fix.
+The tester's script passes.
 
 ## Cost
 

@@ -19,6 +19,7 @@ The library notes which thread is in an exchange. If another begins one, or chan
 ## Test
 
 `TestTwoThreadsInMPIAtOnceFailByName` in `internal/sandbox/jail/mpi` fails without the fix.
+The tester's script passes.
 
 ## Cost
 

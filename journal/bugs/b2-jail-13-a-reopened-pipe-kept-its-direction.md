@@ -19,6 +19,7 @@ It makes a new end with the flags of the call. A named pipe is opened as by its 
 ## Test
 
 `TestAPipeThatIsOpenedThroughADescriptorHasItsOwnFlags` in `internal/sandbox/jail/kernel` fails without the fix.
+The tester's script passes.
 
 ## Cost
 

@@ -19,6 +19,7 @@ That setting is followed. Those on a list, which gives the reasons, are ignored.
 ## Test
 
 `TestASettingOfOpenMPIIsFollowedOrHarmlessOrRefused` in `internal/sandbox/jail/mpi` fails without the fix.
+The tester's script passes.
 
 ## Cost
 

@@ -21,6 +21,7 @@ It would have been shorter to count threads in `MayBeInterrupted`. That was not 
 
 `TestALoopThatAnotherThreadEndsIsNotEndless` in `internal/sandbox/jail/whole` fails without the fix.
 `TestASpinThatTheJailCannotSeeIsReportedWithItsPlace` demands the same words as before. Its second thread now waits for ever: it used to get no turn, and would now end before the report.
+The tester's script passes.
 
 ## Cost
 

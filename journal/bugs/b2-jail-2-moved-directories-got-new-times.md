@@ -19,6 +19,7 @@ The times of each are noted before its entries move, and set afterwards. As in L
 ## Test
 
 `TestMovedDirectoriesKeepTheirTimes` in `internal/sandbox/jail/kernel` fails without the fix.
+The tester's script passes.
 
 ## Cost
 

@@ -19,6 +19,7 @@ An abort uses a real-time signal. Seven signals were sent to each real launcher,
 ## Test
 
 `TestOurMpirunPassesOnSignalsAsTheRealOnesDo` in `internal/sandbox/jail/mpi` fails without the fix.
+The tester's script passes.
 
 ## Cost
 

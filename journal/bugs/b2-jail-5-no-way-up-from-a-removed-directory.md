@@ -19,6 +19,7 @@ To remove a directory marks its path wherever it is open or a working directory.
 ## Test
 
 `TestARemovedDirectoryIsEmptyAndStillLeadsUp` in `internal/sandbox/jail/kernel` fails without the fix.
+The tester's script passes.
 
 ## Cost
 

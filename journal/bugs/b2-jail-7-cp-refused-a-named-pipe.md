@@ -19,6 +19,7 @@ Found by: an independent test of the jail, on 88c8937c
 ## Test
 
 `TestANamedPipeIsOneFileByNameAndByDescriptor` in `internal/sandbox/jail/kernel` fails without the fix.
+The tester's script passes.
 
 ## Cost
 
