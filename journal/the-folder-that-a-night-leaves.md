@@ -35,3 +35,4 @@ builds its folder from that by separate code.
 - Of 12 seeds, 5 failed with the first version. A file that the lab had put into a saved folder was removed again or kept an old mode, and the run outside kept the mode of an input that another had replaced. Then 20 of 20 passed.
 - We took the gaps between files from the job's clock, and [had to undo that](bugs/b2-lab-15-output-older-than-input.md).
 - A record can hide a file that a receipt lists. So `verify` counts every record that a job heeds among its inputs.
+- A replay of an earlier release's job left a record, and so differed from its accepted output. A program that such a release has added now leaves and heeds none.

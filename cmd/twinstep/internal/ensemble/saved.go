@@ -24,7 +24,7 @@ func readSaved(dir string) *memo {
 		switch batch := labs.Short(o.Batch); {
 		case o.Files == nil && ours.Batch != batch: // it is awaited, as if by an exec that was interrupted
 			m.Batches[name], m.Folders[name] = batch, savedOutput{}
-		case o.Files == nil || isMember && (ours.Batch == batch || !hasFiles(filepath.Join(dir, name), o.Files)):
+		case o.Files == nil || isMember && (m.Batches[name] == batch || maps.Equal(ours.Files, o.Files) || !hasFiles(filepath.Join(dir, name), o.Files)):
 		default:
 			m.Folders[name] = savedOutput{Cluster: o.Cluster, Batch: batch, Files: o.Files, Lab: new(labs.Of(o.Batch))}
 			if m.Batches[name] == ours.Batch {

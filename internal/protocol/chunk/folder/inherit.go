@@ -50,8 +50,11 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 		if len(own) > 0 && err == nil {
 			err = f.dateAfterInputs(m, own, labsTimes)
 		}
-		if len(own) == 1 && own[0] == (Item{Kind: File, Name: m.Name, Target: m.From}) {
-			own = nil // a single file is an input like any other, and is not handed on
+		if len(own) == 1 && own[0].Kind == File && own[0].Target == m.From {
+			own[0].Target = ""                       // a single file is an input like any other, and is not handed on
+			if m.Time%int64(time.Millisecond) != 0 { // no node has chosen that: it is the time of the lab's copy, which stands
+				own = nil
+			}
 		}
 		for n := 0; n < len(own) && err == nil; n++ {
 			var e *entry

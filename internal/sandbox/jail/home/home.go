@@ -168,6 +168,8 @@ type Tree struct {
 	LeavesScratch bool `json:"leaves_scratch,omitzero"`
 	// Stamps has, in order, a checksum of the path, size and time of each file in the folder that has no entry. One in a linked folder has a [linkStamp] too.
 	Stamps []uint32 `json:"stamps,omitzero"`
+	// HasNoRecords is set in a program that was added before jobs left or heeded the record of a folder.
+	HasNoRecords bool `json:"-"`
 
 	recorder *Recorder // nil but in a trial
 	shelf    *shelf    // nil but in a job

@@ -95,7 +95,7 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 		switch _, hidesLabs := removed[o.Name]; {
 		case o.Dir && (o.ID != 0 || hidesLabs) && (i.Mode != 0 || !hasOutput[o.Name]), o.Dir && i.Mode != 0 && o.Status.Mode != hasMode|readOnlyDirectoryMode:
 			i.Kind = folder.Directory
-		case o.Dir:
+		case o.Dir, o.IsInherited && was.Kind == folder.File && was.Target == "":
 			continue
 		case o.IsInherited && was.Kind != folder.Dropped:
 			i.Kind, i.Target, i.Size, i.Time, i.Nights = folder.Earlier, cmp.Or(was.Target, o.Name), o.Size, storedTime(o.Time), was.Nights+1
@@ -155,6 +155,9 @@ func (fs *fileSystem) itemOfMark(mark folder.Own) (i folder.Item, err error) {
 
 // leaveRecord adds the items of the outputs: the modes that a pack cannot have, and the times that are not those of a write.
 func (fs *fileSystem) leaveRecord(r folder.Record) error {
+	if fs.Home.HasNoRecords {
+		return fs.listLinks(r)
+	}
 	all, err := fs.Files.AllOwn()
 	for _, o := range all {
 		if o.Dir || o.IsRemoved || o.IsInherited || o.Target != "" || path.IsAbs(o.Name) || fs.isStream(o.Name) {
@@ -177,6 +180,20 @@ func (fs *fileSystem) leaveRecord(r folder.Record) error {
 		return err
 	}
 	return cmp.Or(fs.Files.Create(folder.RecordName), fs.Files.WriteAt(folder.RecordName, r.Bytes(), 0), fs.Files.SetTime(folder.RecordName, 0))
+}
+
+// listLinks leaves what an earlier jail did, so that a replay of its job gives the accepted output.
+func (fs *fileSystem) listLinks(r folder.Record) error {
+	var listed []byte
+	for _, i := range r {
+		if i.Kind == folder.Link && fs.Home.Keep.Keeps(folder.LinksName) {
+			listed = fmt.Appendf(listed, "%q -> %q\n", i.Name, i.Target)
+		}
+	}
+	if listed == nil {
+		return nil
+	}
+	return cmp.Or(fs.Files.Create(folder.LinksName), fs.Files.WriteAt(folder.LinksName, listed, 0), fs.Files.SetTime(folder.LinksName, 0))
 }
 
 // checkDropped is for the exit. It fails a job that has only added to a file whose start no output has, and is to bring that back.

@@ -16,6 +16,9 @@ const unlistedMark = "/unlisted/"
 
 // resume comes before the program's first call.
 func (fs *fileSystem) resume() error {
+	if fs.Home.HasNoRecords {
+		return nil
+	}
 	var times []int64
 	for _, e := range fs.Home.Entries {
 		if e.Kind == home.File {

@@ -37,7 +37,7 @@ type Build struct {
 	lacksUname bool
 }
 
-const firstJailWithProcesses = 9
+const firstJailWithProcesses, firstJailWithRecords = 9, 11
 
 // The manifest is the second line of a build's file. The files of its Home follow it in order of name, or else the executable.
 type manifest struct {
@@ -82,6 +82,7 @@ func Unpack(file []byte) (*Build, error) {
 	}
 	b := &Build{Files: image.Files{Executable: take(m.Executable)}, Function: m.Function, Every: m.Every, Pace: m.Pace, lacksUname: made.Jail < firstJailWithProcesses}
 	if b.Home = m.Home; ok && b.Home != nil {
+		b.Home.HasNoRecords = made.Jail < firstJailWithRecords
 		if err := b.Home.Check(); err != nil {
 			return nil, err
 		}
