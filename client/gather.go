@@ -1,11 +1,13 @@
 package client
 
 import (
+	"archive/tar"
 	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"path"
 	"path/filepath"
@@ -25,15 +27,16 @@ const everyJob = "*"
 
 // A spreader replaces the files that name all the jobs of a batch.
 type spreader struct {
-	// runs has those jobs, in order, by the batch's name. samples are by a program and a pattern.
+	// runs has those jobs, in order, by the batch's name. samples are by a program, a pattern, a batch and a name in its outputs.
 	runs    map[string][]Run
-	samples map[[2]string][]string
+	samples map[[4]string][]string
 }
 
-func newSpreader() spreader { return spreader{map[string][]Run{}, map[[2]string][]string{}} }
+func newSpreader() spreader { return spreader{map[string][]Run{}, map[[4]string][]string{}} }
 
 func (s spreader) spread(ctx context.Context, c *Client, index int, job Job) (all []File, err error) {
 	var samples []string
+	folders := map[string]bool{} // of members, by their names
 	for _, f := range job.Files {
 		batch, isAll := strings.CutSuffix(f.OutputOf, "/"+everyJob)
 		if !isAll || f.Path != "" {
@@ -51,15 +54,18 @@ func (s spreader) spread(ctx context.Context, c *Client, index int, job Job) (al
 				return nil, err
 			}
 		}
-		key := [2]string{job.Program, pattern}
+		key := [4]string{job.Program, pattern, batch, f.From}
 		if _, known := s.samples[key]; !known {
-			if s.samples[key], err = c.samplesOf(ctx, job.Program, pattern); err != nil {
+			if s.samples[key], err = c.samplesOf(ctx, job.Program, pattern, f.From, s.runs[batch]); err != nil {
 				return nil, err
 			}
 		}
 		samples = append(samples, s.samples[key]...)
 		for _, run := range s.runs[batch] {
 			f.Name, f.OutputOf = strings.ReplaceAll(pattern, everyJob, run.Name), run.Batch+"/"+run.Name
+			if pattern == everyJob {
+				folders[f.Name] = true
+			}
 			all = append(all, f)
 		}
 	}
@@ -67,18 +73,69 @@ func (s spreader) spread(ctx context.Context, c *Client, index int, job Job) (al
 	for i := 0; i < len(all) && len(samples) > 0; i++ {
 		given[cmp.Or(all[i].Name, all[i].From, filepath.Base(all[i].Path))] = true
 	}
-	if samples = slices.DeleteFunc(samples, func(name string) bool { return given[name] }); len(samples) > 0 {
+	isGiven := func(name string) bool {
+		top, _, _ := strings.Cut(name, "/")
+		return given[name] || folders[top]
+	}
+	if samples = slices.DeleteFunc(samples, isGiven); len(samples) > 0 {
 		return nil, &JobError{index, fmt.Sprintf("its program has %.300s from its trial, which would pass for gathered outputs: "+
-			"gather under another name, or move those files out of the folder, and give them to `program add` with --file", strings.Join(samples, ", "))}
+			"gather under another name, or move those files out of the folder, and give them to `program add` with --file. If one is no sample, list it among the job's files", strings.Join(samples, ", "))}
 	}
 	return all, nil
 }
 
 // samplesOf returns those of a program's own files that a job would take for gathered ones.
-func (c *Client) samplesOf(ctx context.Context, program, pattern string) ([]string, error) {
-	if pattern == everyJob { // every name matches that, so no job can go by it
+func (c *Client) samplesOf(ctx context.Context, program, pattern, from string, runs []Run) ([]string, error) {
+	build, err := c.nativeBuild(ctx, program)
+	if err != nil || len(runs) == 0 {
+		return nil, err
+	}
+	pattern = strings.NewReplacer("[", `\[`, "?", `\?`).Replace(pattern)
+	names, read := bundle.Glob(build, pattern)
+	if pattern == everyJob { // every name matches that, so a job must go by what is in a member's folder
+		return c.placedAsIn(ctx, runs[0], from, read)
+	}
+	// With no sample of that name, the trial may have had a wider pattern. At the top of the folder, that would match the lab's other data too.
+	if len(names) == 0 && strings.Contains(pattern, "/") {
+		elements := strings.Split(pattern, "/")
+		for i, element := range elements {
+			if _, after, hasStar := strings.Cut(element, everyJob); hasStar {
+				elements[i] = everyJob + path.Ext(after)
+			}
+		}
+		_, names = bundle.Glob(build, path.Join(elements...))
+		names = slices.DeleteFunc(names, func(name string) bool { return strings.Count(name, "/") >= len(elements) })
+	}
+	return names, nil
+}
+
+// placedAsIn returns those names which, but for their first element, a run's output has below from.
+func (c *Client) placedAsIn(ctx context.Context, run Run, from string, names []string) (alike []string, err error) {
+	places := map[string][]string{}
+	for _, name := range names {
+		if _, inside, isBelow := strings.Cut(name, "/"); isBelow {
+			places[path.Join(from, inside)] = append(places[path.Join(from, inside)], name)
+		}
+	}
+	if len(places) == 0 || run.Result.GetFiles() == nil {
 		return nil, nil
 	}
+	err = c.readOutput(ctx, run.Batch, run.Name, 0, func(_ *pb.Result, output io.Reader) error {
+		for archive := tar.NewReader(output); ; {
+			header, err := archive.Next()
+			if err == io.EOF {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			alike = append(alike, places[header.Name]...)
+		}
+	})
+	return alike, err
+}
+
+// nativeBuild returns nil if there is no such program.
+func (c *Client) nativeBuild(ctx context.Context, program string) ([]byte, error) {
 	name, digest, _ := strings.Cut(program, "@")
 	lab, err := c.Lab(ctx)
 	if err != nil {
@@ -98,7 +155,7 @@ func (c *Client) samplesOf(ctx context.Context, program, pattern string) ([]stri
 		if err != nil {
 			return nil, err
 		}
-		return bundle.Glob(b.Builds[bundle.Native], strings.NewReplacer("[", `\[`, "?", `\?`).Replace(pattern)), nil
+		return b.Builds[bundle.Native], nil
 	}
 	return nil, nil // the cluster refuses the job
 }

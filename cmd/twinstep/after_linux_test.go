@@ -170,6 +170,19 @@ func TestAGatheringJobIsRefusedIfItsProgramHasSamplesOfThatName(t *testing.T) {
 	d.has("../out/all/stdout", "seed=1\nseed=2\n")
 }
 
+func TestAGatheringJobIsRefusedIfItsTrialHasReadSamplesOfAnotherName(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("mean.sh", "cat grid/mask */result.txt in/*.nc; exit 0")
+	d.sh(0, "twinstep program add m --jail-only -- ./model 1 && twinstep sweep m '{1..2}' --as-args | twinstep submit - --batch mon --wait")
+	gather := func(fields string) string {
+		return `twinstep program add mean --clean-env -- ./mean.sh && echo '{"name": "all", "program": "mean", "files": [{"output_of": "mon/*"` + fields + `}]}' | twinstep submit - --batch mean$RANDOM --out ../out`
+	}
+	d.says(2, "mkdir grid sample in; echo 0 | tee grid/mask sample/result.txt in/a.nc; "+gather(""), "has sample/result.txt from its trial")
+	d.says(2, gather(`, "from": "result.txt", "name": "in/sst_*.nc"`), "has in/a.nc from its trial")
+	d.sh(0, "rm -r sample in; "+gather(""))
+	d.has("../out/all/stdout", "0\nseed=1\nseed=2\n")
+}
+
 func TestChanceMayChangeAFileThatWasCompared(t *testing.T) {
 	d := newDesk(t).staffed()
 	// Only a job of a batch has neither the first process ID nor the variable of the run outside.
