@@ -20,8 +20,8 @@ Only the last was built.
 ## The rule
 
 An image takes the place of the lab's installed software, and not of its data. `home/view.go` walks the directories that both have, and notes
-the lab's names that the image lacks, or has as an empty directory. It leaves out `/usr`, `/etc` and their likes, and a directory that has a `bin`
-in the image. `~/.local` and its likes look empty, or the image's Python would import the lab's packages.
+the lab's names that the image lacks, or has as an empty directory. It leaves out `/usr`, `/etc` and their likes, and the software in a directory that has a `bin`
+in the image (at first all of that directory: b2-chains-8). `~/.local` and its likes look empty, or the image's Python would import the lab's packages.
 A job has checksums of the noted names, and fails by name if it asks for one that no trial did.
 
 The first version let the comparison write to all that showed through, by an older bug that only included paths had met (b2-images-14).

@@ -127,3 +127,27 @@ func TestAJobMayBeGivenAFileInsideARootOfItsFolder(t *testing.T) {
 	d.has("runs/job/stdout", "usual\ngiven\n")
 	d.has("venv/etc/tides", "usual\n")
 }
+
+func TestAnImagesProgramsHideTheLabsSoftwareButNotItsData(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	d.says(2, "mkdir -p ../image"+data+"/bin; "+exec+"runs -- wind "+data+"/wind2", "--include "+data+"/wind2")
+	d.sh(0, "mkdir "+data+"/lib; echo ours >"+data+"/lib/plugin; "+exec+"runs -- wind "+data+"/lib/plugin")
+	d.has("runs/job/stdout", "default\n")
+}
+
+func TestNoResultIsLostOnARemovableDiskBesideAnImage(t *testing.T) {
+	d, exec, _ := imageDesk(t)
+	if strings.Contains(exec, "--jail-only") {
+		t.Skip("it needs a user namespace")
+	}
+	for _, before := range []string{"", "mkdir -p ../image/run/lock; "} {
+		d.says(2, before+"unshare --map-root-user --mount sh -c 'mount -t tmpfs none /run && mkdir -p /run/media/disk && "+exec+"runs -- wind /run/media/disk/result w'", "--may-lose /run/media")
+	}
+}
+
+func TestAJobInAnImageMayIncludeMorePathsThanFitInAnArgument(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	long := data + "/" + strings.Repeat("w", 200)
+	d.sh(0, "echo gale | tee "+long+"{1..700}; "+exec+"runs --include '"+long+"{1..700}' -- wind "+long+"7")
+	d.has("runs/job/stdout", "gale\n")
+}

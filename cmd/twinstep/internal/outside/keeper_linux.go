@@ -59,12 +59,15 @@ func (j Job) runKept(cmd *exec.Cmd, writable []string, prefix string) (time.Dura
 		run.Root.View, run.StandIns = j.view(path.Dir(prefix)), j.Home.UsersAndGroups()
 	}
 	text, _ := json.Marshal(run)
+	if err := os.WriteFile(prefix+"kept", text, 0o600); err != nil { // an argument may have only 128 KiB
+		return 0, err
+	}
 	said, err := os.Create(prefix + "outcome")
 	if err != nil {
 		return 0, err
 	}
 	defer said.Close()
-	cmd.Path, cmd.Args, cmd.ExtraFiles = "/proc/self/exe", append([]string{os.Args[0], KeeperCommand, string(text)}, cmd.Args...), []*os.File{said}
+	cmd.Path, cmd.Args, cmd.ExtraFiles = "/proc/self/exe", append([]string{os.Args[0], KeeperCommand, prefix + "kept"}, cmd.Args...), []*os.File{said}
 	cmd.Cancel = func() error { return cmd.Process.Signal(unix.SIGTERM) }
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGTERM}
 	if a := cmd.SysProcAttr; j.Root.IsImage {
@@ -74,7 +77,7 @@ func (j Job) runKept(cmd *exec.Cmd, writable []string, prefix string) (time.Dura
 	}
 	runtime.LockOSThread() // that signal is sent when this thread ends
 	defer runtime.UnlockOSThread()
-	if err = cmd.Start(); err != nil && j.Root.IsImage {
+	if err = cmd.Start(); err != nil && j.Root.IsImage && !errors.Is(err, unix.E2BIG) {
 		return 0, fmt.Errorf("an image needs a user namespace, which this system does not give: %v", err)
 	} else if err != nil {
 		return 0, err
@@ -92,7 +95,11 @@ func (j Job) runKept(cmd *exec.Cmd, writable []string, prefix string) (time.Dura
 // Keep is the life of the process that was started with [KeeperCommand] and these further arguments.
 func Keep(args []string) error {
 	var run kept
-	if len(args) < 2 || json.Unmarshal([]byte(args[0]), &run) != nil {
+	var text []byte
+	if len(args) >= 2 {
+		text, _ = os.ReadFile(args[0])
+	}
+	if json.Unmarshal(text, &run) != nil {
 		return errors.New("only twinstep itself gives this command")
 	}
 	run.Args = args[1:] // which need not be UTF-8

@@ -30,10 +30,15 @@ type View struct {
 var (
 	// systemPlaces are the image's alone, even if it has nothing there.
 	systemPlaces = regexp.MustCompile(`^/(bin|boot|dev|etc|lib(32|64|x32)?|nix|proc|run|sbin|snap|sys|usr|var/(cache|lib|lock|log|run))$`)
-	libraryPaths = regexp.MustCompile(`^(/usr|/usr/local|/opt/[^/]+)?/lib(64)?(/|$)|/(site|dist)-packages(/|$)|\.so(\.[\d.]+)?$`)
+	// installedParts are so too, in a directory that has a "bin" in the image. Two installations do not mix.
+	installedParts = regexp.MustCompile(`^(s?bin|lib(32|64|x32|exec)?|include|share|etc|man|conda-meta|pyvenv\.cfg)$`)
+	libraryPaths   = regexp.MustCompile(`^(/usr|/usr/local|/opt/[^/]+)?/lib(64)?(/|$)|/(site|dist)-packages(/|$)|\.so(\.[\d.]+)?$`)
 )
 
 const localZone, zoneDirectory = "/etc/localtime", "/usr/share/zoneinfo"
+
+// removableDisks is where Fedora and its likes mount them. They hold data, though they are in one of the system's places.
+const removableDisks = "/run/media"
 
 // layOut makes the view of an image.
 func (root *Root) layOut(folder string, included []string) {
@@ -48,6 +53,9 @@ func (root *Root) layOut(folder string, included []string) {
 	}
 	slices.Sort(root.Bound)
 	root.findBeside("/")
+	if exists(removableDisks) && !isAtOrBelow(root.Bound, removableDisks) {
+		root.Beside = append(root.Beside, removableDisks)
+	}
 	for _, dir := range slices.Concat(hostpath.Names("."), Homes()) { // which may be in a place of the system's, or in one that cannot be listed
 		var first string
 		for ; !systemPlaces.MatchString(dir) && !root.reaches(dir); dir = path.Dir(dir) {
@@ -91,9 +99,10 @@ func (root Root) Supplies(name string) bool {
 func (root *Root) findBeside(dir string) {
 	root.Shared = append(root.Shared, dir)
 	inside, _ := os.ReadDir(dir)
+	isInstallation := dir != "/" && exists(root.Dir+dir+"/bin")
 	for _, entry := range inside {
 		name := path.Join(dir, entry.Name())
-		if systemPlaces.MatchString(name) || isAtOrBelow(root.Bound, name) {
+		if systemPlaces.MatchString(name) || isInstallation && installedParts.MatchString(entry.Name()) || isAtOrBelow(root.Bound, name) {
 			continue
 		} else if !exists(root.Dir + name) {
 			root.Beside = append(root.Beside, name)
@@ -103,7 +112,7 @@ func (root *Root) findBeside(dir string) {
 		}
 		if images, _ := os.ReadDir(root.Dir + name); len(images) == 0 && name != "/var" {
 			root.Beside = append(root.Beside, name)
-		} else if info, err := os.Stat(name); err == nil && info.IsDir() && !exists(root.Dir+name+"/bin") { // two installations do not mix
+		} else if info, err := os.Stat(name); err == nil && info.IsDir() {
 			root.findBeside(name)
 		}
 	}
@@ -138,7 +147,7 @@ func (root Root) HostPath(name string) string {
 
 // leadsToBound reports whether a job has a directory at a path of the image, whatever that has there.
 func (root Root) leadsToBound(name string) bool {
-	return root.HostPath(name) != name && (root.IsAboveBound(name) || slices.Contains(root.Emptied, name))
+	return root.HostPath(name) != name && (root.IsAboveBound(name) || slices.Contains(root.Emptied, name) || name == path.Dir(removableDisks) && root.IsUnnamed(removableDisks))
 }
 
 // noteBeside fills in [Tree.BesideImage].
@@ -147,6 +156,9 @@ func (r *Recorder) noteBeside() {
 	for _, name := range r.Beside {
 		if !r.Hides(name) {
 			r.BesideImage = append(r.BesideImage, checksum(name))
+		}
+		if name == removableDisks { // the image may lack the way to it
+			r.BesideImage = append(r.BesideImage, checksum(path.Dir(name)))
 		}
 	}
 	slices.Sort(r.BesideImage)
