@@ -55,10 +55,24 @@ func randomChanges(r *rand.Rand, count int) (script string) {
 	return script
 }
 
+// otherEdit returns a line with which the lab changes a name before a night, both for twinstep and in the native folders.
+func otherEdit(r *rand.Rand, night int) (name, line string) {
+	switch name = []string{"a", "b", "k"}[r.IntN(3)]; r.IntN(4) {
+	case 0: // in a directory that a job may have removed
+		return "d/n", fmt.Sprintf("if [ ! -L ../1/d ]; then for in in . ../[12]; do mkdir -p $in/d; echo %d >$in/d/n; done; fi", night)
+	case 1: // staged again, with the time that it had
+		return name, fmt.Sprintf("cp -p %s ../staged; for in in . ../[12]; do cp -p --remove-destination ../staged $in/%[1]s; done", name)
+	case 2: // prepared long ago
+		return name, fmt.Sprintf("for in in . ../[12]; do echo prepared %d >../new; touch -d @9%08[1]d ../new; mv ../new $in/%s; done", night, name)
+	}
+	// The lab's own folder has no such file, and any night may have written it.
+	return "f", `if [ ! -L ../1/f ] && [ -z "$(find ../1 -lname f)" ]; then rm -f n?/[12]/f ../[12]/f; fi`
+}
+
 // TWINSTEP_CHAINS tries that many seeds.
 func TestNightsThroughTwinstepEqualNightsInOneFolder(t *testing.T) {
 	seeds, _ := strconv.Atoi(os.Getenv("TWINSTEP_CHAINS"))
-	for seed := range max(seeds, 4) {
+	for seed := range max(seeds, 8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			d, r := newDesk(t).staffed(), rand.New(rand.NewPCG(uint64(seed), 0))
 			d.sh(0, `mkdir d; n=0; for f in a b d/a k; do echo lab >$f; touch -d "$((++n)) minutes ago" $f; done; cp -a . ../1; cp -a . ../2`)
@@ -79,11 +93,18 @@ func TestNightsThroughTwinstepEqualNightsInOneFolder(t *testing.T) {
 					command += fmt.Sprintf("--after n%d ", night-1)
 					places := []string{".", fmt.Sprintf("n%d/[12]", night-1)}[r.IntN(2)]
 					edit := fmt.Sprintf("for in in %s ../[12]; do rm -f $in/%s; echo edit %d >$in/%[2]s; done; sleep 0.02", places, edited, night)
+					if seed%8 >= 4 {
+						edited, edit = otherEdit(r, night)
+						edit += "; sleep 0.02"
+					}
 					t.Log(edit)
 					d.sh(0, edit)
 				}
 				t.Log(strings.ReplaceAll(script, describeFolder, ""))
 				if run := d.start(command + rest); run.status() != 0 {
+					if strings.Contains(edited, "/") {
+						edited += "=" + edited
+					}
 					if said := run.exits(2); !strings.Contains(said, "`--file "+edited+"`") {
 						t.Fatal(said)
 					}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
@@ -37,6 +36,8 @@ type night struct {
 	Began int64 `json:"began,omitzero"`
 	// Links has digests of the targets of the links that its trials have made. No worker has had a say in those.
 	Links map[string]bool `json:"links,omitzero"`
+	// Executable has, as MEMBER/NAME, the inherited files whose saved copies were so. That tells the lab's chmod from a job's.
+	Executable map[string]bool `json:"executable,omitempty"`
 	// Cells has a digest of each member's value in each column and pattern, if the members are named by their places in a table.
 	Cells map[string]map[string]string `json:"cells,omitzero"`
 }
@@ -44,7 +45,7 @@ type night struct {
 // inherit gives each member its earlier output, as if by --file. So alarms follow it, and a changed one runs the jobs again.
 func (e *execution) inherit() error {
 	s := &e.after
-	e.night = night{Began: e.Recorder.Began, Cells: e.cells()}
+	e.night = night{Began: e.Recorder.Began, Cells: e.cells(), Executable: map[string]bool{}}
 	switch {
 	case s.dir == "" && (len(s.taken) > 0 || e.Given("after")):
 		return cli.BadInput(errors.New("--after needs the folder of an earlier exec, and --take goes with it"))
@@ -80,60 +81,6 @@ func (e *execution) inherit() error {
 	}
 	if e.members = slices.DeleteFunc(e.members, func(m Member) bool { return m.Name == "" }); len(e.members) == 0 {
 		return cli.BadInput(fmt.Errorf("--after: %s has a folder for none of the members, such as %s", s.dir, s.leftOut[0]))
-	}
-	return nil
-}
-
-func (e *execution) cells() map[string]map[string]string {
-	if !e.byPlace {
-		return nil
-	}
-	const digits = 12
-	cells := map[string]map[string]string{}
-	for at, column := range e.members[0].patterns {
-		cells[column] = map[string]string{}
-		for _, m := range e.members {
-			cells[column][m.Name] = digestOf(m.values[at])[:digits]
-		}
-	}
-	delete(cells, "{name}") // which is the place itself
-	return cells
-}
-
-// checkRows refuses a row that had another place in the table last night, and would go on from its neighbour's files.
-// A row is known by those columns that still have some of last night's values. So a column with the date may change.
-func (e *execution) checkRows() error {
-	then, now := map[string]string{}, map[string]string{}
-	for column, cells := range e.night.Cells {
-		old, values := e.after.last.Night.Cells[column], map[string]bool{}
-		for _, value := range old {
-			values[value] = true
-		}
-		if !slices.ContainsFunc(e.members, func(m Member) bool { return values[cells[m.Name]] }) {
-			continue
-		}
-		for name, value := range old {
-			then[name] += value
-		}
-		for name, value := range cells {
-			now[name] += value
-		}
-	}
-	if e.byPlace && e.after.last.Night.Began == 0 && e.after.last.Night.Cells == nil { // an earlier release has kept only a digest of each whole member
-		then = e.after.last.Lineup.Members
-		for _, m := range e.members {
-			now[m.Name] = m.digest("")
-		}
-	}
-	places := map[string]string{}
-	for name, row := range then {
-		places[row] = max(places[row], name)
-	}
-	for _, m := range e.members {
-		if row := now[m.Name]; then[m.Name] != "" && row != then[m.Name] && places[row] != "" {
-			return cli.Exit(fmt.Errorf("--after: the row of member %s was that of member %s in %s, so it would go on from another row's files", m.Name, places[row], strings.TrimSuffix(e.after.dir, "/")),
-				cli.ExitBadInput, `Give the table a column "name", which has for each row the name of its folder there.`)
-		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -17,6 +18,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/hostpath"
 )
 
 // A job knows the name, size, mode and time of every file that the nights before the last have left. It is given their contents only if a
@@ -61,6 +63,50 @@ func (e *execution) findEarlier(member string, i folder.Item) string {
 		return ""
 	}
 	return local
+}
+
+// meetOlderFolders settles what the lab has removed in the folders of older nights, or made executable there. Last night's output is in dir.
+// A folder that has gone whole, or has no file left, was only put away. A job that needs one of its files is refused.
+func (e *execution) meetOlderFolders(m *Member, dir string) {
+	isKept, gone, needed := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for at, i := range m.start {
+		if i.Kind != folder.Earlier && i.Kind != folder.File {
+			continue
+		}
+		from, key := dir, m.Name+"/"+i.Name
+		var saved savedOutput
+		if i.Kind == folder.Earlier {
+			if from, saved = e.earlierOutput(m.Name, i.Nights); saved.Files[i.Target] == "" {
+				continue
+			}
+		}
+		if info, err := os.Stat(hostpath.Join(from, i.Target)); err == nil {
+			if info.Mode()&0o100 != 0 {
+				e.night.Executable[key] = true
+			}
+			if i.Kind == folder.Earlier && e.night.Executable[key] != e.after.last.Night.Executable[key] {
+				m.start[at].Mode = cmp.Or(i.Mode, folder.HasMode|0o644)&^0o111 | uint32(info.Mode()&0o111)
+			}
+			continue
+		} else if _, looked := isKept[from]; !looked {
+			isKept[from] = holdsFiles(from)
+		}
+		for name, target := i.Name, i.Target; isKept[from] && name != "." && !e.after.names(name); name, target = path.Dir(name), path.Dir(target) {
+			if _, err := os.Lstat(filepath.Join(from, target)); errors.Is(err, fs.ErrNotExist) {
+				gone[name] = true
+			}
+		}
+	}
+	var start folder.Record
+	for _, i := range slices.Backward(m.start.Sorted()) { // a directory's files come first
+		if !gone[i.Name] || needed[i.Name] || i.Kind != folder.Earlier && i.Kind != folder.Directory {
+			if start = append(start, i); i.Kind != folder.Removed {
+				needed[path.Dir(i.Name)] = true
+			}
+		}
+	}
+	slices.Reverse(start)
+	m.start = start
 }
 
 // giveEarlier follows a trial that has lacked a file. Each member gets its own, and those whose names differ from it only in their numbers.

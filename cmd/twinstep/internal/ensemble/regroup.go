@@ -66,5 +66,5 @@ func (e *execution) regroup(command string) {
 		terminal.Note("The members have changed. Of %d, %d stay as they were, and do not run again.", len(e.members), len(m.Batches))
 	}
 	m.Command, m.Lineup = command, e.lineup
-	m.Night.After, m.Night.Sources, m.Night.Cells = e.night.After, e.night.Sources, e.night.Cells
+	m.Night.After, m.Night.Sources, m.Night.Cells, m.Night.Executable = e.night.After, e.night.Sources, e.night.Cells, e.night.Executable
 }

@@ -3,7 +3,6 @@ package ensemble
 import (
 	"cmp"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -14,7 +13,6 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
@@ -23,7 +21,8 @@ import (
 )
 
 // At home all nights run in one folder. Here that is in three parts: the lab's folder, which no job changes, the saved output, and that output's
-// record. This file joins them into the record that a member starts from, and settles what the lab has changed in either folder meanwhile.
+// record. This file joins them into the record that a member starts from, and settles what the lab has changed in the saved output meanwhile.
+// athome.go does that for the lab's own folder, and older.go for those of older nights.
 
 // continueIn gives a member its start, and the files of the output that is saved in dir.
 func (e *execution) continueIn(m *Member, dir string) error {
@@ -69,6 +68,7 @@ func (e *execution) continueIn(m *Member, dir string) error {
 		m.Files = append(m.Files, batchfile.FileFlag(f.Name, f.Path))
 		m.start = append(slices.DeleteFunc(m.start, overruledBy(f)), start...)
 	}
+	e.meetOlderFolders(m, dir)
 	err = e.meetLabsFolder(m, dir)
 	m.startText = m.start.Shortened(whole).Bytes()
 	return err
@@ -135,83 +135,6 @@ func overruledBy(f batchfile.File) func(folder.Item) bool {
 		info, err := os.Stat(strings.TrimSuffix(f.Path+"/"+below, "/."))
 		return err == nil && !(info.IsDir() && i.Kind == folder.Directory)
 	}
-}
-
-// meetLabsFolder goes through the names that both a member's start and the lab's folder may have.
-func (e *execution) meetLabsFolder(m *Member, dir string) error {
-	start := m.start[:0]
-	for _, i := range m.start {
-		local, saved := filepath.Join(e.Recorder.Folder, i.Name), hostpath.Join(dir, i.Target)
-		if i.Kind == folder.Earlier {
-			saved = e.findEarlier(m.Name, i)
-		}
-		if info, err := os.Stat(saved); err == nil && i.Time != 0 && (i.Kind == folder.File || i.Kind == folder.Earlier) {
-			i.Size, i.Time = uint64(info.Size()), folder.StoredTime(info.ModTime())
-		}
-		labs, err := os.Lstat(local)
-		isThere := err == nil && !e.Recorder.Hides(local) && resolved(filepath.Dir(local)) == filepath.Dir(local)
-		isNew := isThere && !e.isOurs(local) && !hostpath.IsLog(labs) && e.isNewAtHome(local, labs, i, dir)
-		switch {
-		case i.Kind == folder.Removed && (!isThere || isNew):
-			i.Kind, i.Time = folder.Withdrawn, 0
-		case i.Kind == folder.Removed:
-			i.Time = folder.StoredTime(labs.ModTime())
-		case (i.Kind == folder.Dropped || i.Kind == folder.Earlier && saved == "") && e.Recorder.Hides(local):
-			continue
-		case !isNew || i.Kind == folder.Withdrawn || labs.IsDir() && (i.Kind == folder.Directory || i.Kind == folder.ModeOnly):
-		case i.Kind == folder.ModeOnly || i.Kind == folder.Dropped:
-			continue
-		case i.Name != "stdout" && i.Name != "stderr" && !e.after.names(i.Name) && !isSame(local, saved, i):
-			return cli.Exit(fmt.Errorf("--after: you have changed your %s since the jobs of %s began, and %s has left one of its own", i.Name, e.after.dir, m.Name), cli.ExitBadInput,
-				fmt.Sprintf("To use yours, add `--file %s`. To go on with each member's own, add `--hide %s`.", show.ShellWord(ownNameFlag(i.Name, labs)), show.ShellWord(i.Name)))
-		}
-		start = append(start, i)
-	}
-	m.start = start.Sorted()
-	return nil
-}
-
-// ownNameFlag returns the value of --file that gives a job something of the lab's folder at its place there.
-func ownNameFlag(name string, info fs.FileInfo) string {
-	if info.Mode().IsRegular() && name == path.Base(name) {
-		return name
-	}
-	return name + "=" + name
-}
-
-// names reports whether --take asks for this very name.
-func (s sequel) names(name string) bool {
-	return slices.ContainsFunc(s.taken, func(flag string) bool {
-		f := batchfile.ParseFile(flag)
-		return path.Clean(cmp.Or(f.Name, f.Path)) == name
-	})
-}
-
-// isNewAtHome reports whether the lab has changed a file of its folder since last night, whose output is saved in dir.
-func (e *execution) isNewAtHome(local string, labs fs.FileInfo, i folder.Item, dir string) bool {
-	last, changed := e.after.last, labs.ModTime().UnixNano()
-	switch then, isKnown := last.Manifest.Paths[local]; {
-	case i.Kind == folder.Removed && i.Time != 0:
-		return changed != folder.RealTime(i.Time)
-	case isKnown && then.Kind == home.File:
-		return changed != then.Time || i.Kind == folder.ModeOnly && then.Executable != (labs.Mode()&0o111 != 0)
-	case isKnown && then.Kind == home.Missing:
-		return true
-	case last.Night.Began != 0:
-		return changed > last.Night.Began
-	}
-	printed, err := os.Stat(hostpath.Join(dir, "stdout"))
-	return err == nil && labs.ModTime().After(printed.ModTime())
-}
-
-// isSame reports whether the lab has at a path what a member has inherited there.
-func isSame(local, saved string, i folder.Item) bool {
-	if target, err := os.Readlink(local); err == nil || i.IsLink() {
-		return i.IsLink() && target == i.Target
-	}
-	ours, err := digests.OfFile(local)
-	theirs, _ := digests.OfFile(saved)
-	return err == nil && ours == theirs
 }
 
 // startOf returns nil if a member has nothing that a job would take for an earlier output. What --file gives is only files.

@@ -49,3 +49,6 @@ func InheritedDescriptors() (inherited []uint32) {
 func onOneDevice(a, b fs.FileInfo) bool {
 	return a.Sys().(*syscall.Stat_t).Dev == b.Sys().(*syscall.Stat_t).Dev
 }
+
+// StatusTime returns when a file was last written, moved or relabelled, in nanoseconds since 1970.
+func StatusTime(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }

@@ -16,3 +16,6 @@ func InheritedDescriptors() []uint32 { return nil }
 func onOneDevice(_, _ fs.FileInfo) bool { return true }
 
 func isOwn(fs.FileInfo) bool { return true }
+
+// StatusTime knows only of writes on this system.
+func StatusTime(info fs.FileInfo) int64 { return info.ModTime().UnixNano() }
