@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/testbed/known"
 )
@@ -58,5 +59,49 @@ func TestKnownBugAKeepThatMatchesNothingIsBlamedOnTheLimits(t *testing.T) {
 		t.Fatal(said)
 	} else if strings.Contains(said, "--memory-mib") {
 		t.Error("the advice is about limits:", said)
+	}
+}
+
+func TestKnownBugANightGoesOnFromAFailedJobAmongDownloadedOutputs(t *testing.T) {
+	known.Failing(t, "b2-lab-16b", "it went on from the failed job")
+	d := newDesk(t).staffed()
+	d.script("run.sh", `[ -e restart ] && exec cat restart; echo half >restart; [ $1 != 2 ] && echo whole >restart`)
+	d.sh(0, "twinstep program add m --jail-only --clean-env -- ./run.sh 1 && mkdir ../mon")
+	d.sh(3, "twinstep sweep m --as-args '{1..2}' | twinstep submit - --batch mon --out ../mon")
+	d.sh(0, "twinstep job mon 2 --out ../mon/2; grep half ../mon/2/restart")
+	if d.start(execInto+"tue --clean-env --after ../mon --take restart -- ./run.sh '{1..2}'").status() == 0 && d.read("tue/2/stdout") == "half\n" {
+		t.Error("it went on from the failed job")
+	}
+}
+
+func TestKnownBugASweepGoesOnWithANamelistThatTheLabHasSinceEdited(t *testing.T) {
+	known.Failing(t, "b2-lab-17b", `tue/1/stdout has "dt=10 warm\n"`)
+	d := newDesk(t).staffed()
+	d.script("run.sh", "cat nml; sed -i s/cold/warm/ nml")
+	const sweep = "twinstep program add m --jail-only --clean-env -- ./run.sh && twinstep sweep m '{1..1}' "
+	d.sh(0, "echo dt=10 cold >nml; "+sweep+"| twinstep submit - --batch mon --wait")
+	d.sh(0, "echo dt=5 warm >nml; "+sweep+"--after mon | twinstep submit - --batch tue --out tue")
+	d.has("tue/1/stdout", "dt=5 warm\n")
+}
+
+func TestKnownBugHardLinksAreTwoFilesInTheNextNight(t *testing.T) {
+	known.Failing(t, "b2-known-63b", `tue/1/stdout has "day\n", not`)
+	d := newDesk(t).staffed()
+	d.script("run.sh", "echo day >>restart; [ -e latest ] || ln restart latest; cat latest")
+	d.sh(0, execInto+"mon --clean-env -- ./run.sh '{1..2}'")
+	d.sh(0, execInto+"tue --clean-env --after mon -- ./run.sh '{1..2}'")
+	d.has("tue/1/stdout", "day\nday\n")
+}
+
+func TestKnownBugARestartWaitsAgainForANodeThatWasDeclaredLost(t *testing.T) {
+	known.Failing(t, "b2-operator-7", "it waits again")
+	s := newIdleSite(t, 3)
+	s.must(s.Coordinators[2].Wipe())
+	s.Coordinators[1].Kill()
+	s.must(s.Coordinators[1].Start("--lost", "3"), s.write(s.Client), s.Coordinators[1].Stop(), s.Coordinators[1].Start())
+	c := s.stranger()
+	if c.Timeout = 7 * time.Second; s.write(c) != nil {
+		s.awaitStatus("waiting for node 3")
+		t.Error("it waits again, and nothing is served")
 	}
 }

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -101,5 +102,17 @@ func TestKnownBugASilentLiarIsNotNamedLateInALongRun(t *testing.T) {
 		} else if eve.Faults == 0 {
 			t.Fatalf("the lie at step %d has no verdict: %s", step, Describe(job))
 		}
+	}
+}
+
+func TestKnownBugALeaderWithAFastClockEndsABackupsPin(t *testing.T) {
+	known.Failing(t, "b2-known-5b", "the first backup has lost its pin")
+	y := newYard(t)
+	if y.do(&ledgerpb.Pin{Node: 1, Backup: 1, ForMs: time.Hour.Milliseconds()}); len(ledger.ReadPins(y.Store, 1)) != 1 {
+		t.Fatal("no pin was logged")
+	}
+	y.NowMs += (24 * time.Hour).Milliseconds() // a new leader is a day ahead
+	if y.do(&ledgerpb.Pin{Node: 2, Backup: 2}); len(ledger.ReadPins(y.Store, 1)) == 0 {
+		t.Error("the first backup has lost its pin, because another has ended")
 	}
 }
