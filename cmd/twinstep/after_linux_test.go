@@ -198,7 +198,7 @@ func TestTheAcceptedOutputMustHaveTheFilesThatWereCompared(t *testing.T) {
 }
 
 func TestKnownBugADownloadedOutputIsOlderThanItsInput(t *testing.T) {
-	known.Failing(t, "b2-lab-15b")
+	known.Failing(t, "b2-lab-15b", "-nt nml ]\nexited 1, not 0")
 	d := newDesk(t).staffed()
 	d.script("run.sh", "cat nml >restart; for i in $(seq 300); do echo >diag$i; done")
 	d.sh(0, "touch -d '1 minute ago' nml; twinstep program add m --clean-env -- ./run.sh && twinstep sweep m '{1..1}' | twinstep submit - --batch mon --out mon")
@@ -206,7 +206,7 @@ func TestKnownBugADownloadedOutputIsOlderThanItsInput(t *testing.T) {
 }
 
 func TestKnownBugASweepGoesOnFromANeighboursRow(t *testing.T) {
-	known.Failing(t, "b2-lab-8b")
+	known.Failing(t, "b2-lab-8b", "--after mon\nexited 0, not 2")
 	d := newDesk(t).staffed()
 	const sweep = "twinstep sweep m '{seed}' --as-args --table ../t.csv"
 	d.sh(0, `printf 'seed\n7\n8\n' >../t.csv; twinstep program add m --jail-only -- ./model 1 && `+sweep+" | twinstep submit - --batch mon --wait")

@@ -21,7 +21,7 @@ const unmarked = "TWINSTEP_SHOW_BUGS"
 // It runs the test in a process of its own, so that a panic or a hang cannot stop the other tests, and
 // then skips the caller with a line that says what happened. It never fails the caller, because
 // a bug that depends on timing may not show in every run. `.ci/run` prints those lines.
-func Failing(t *testing.T, id string, symptom ...string) {
+func Failing(t *testing.T, id, symptom string) {
 	t.Helper()
 	// Setting this shows the test's real failure. It is off so that an open bug cannot fail CI; turn it on while you fix one. The gain was
 	// not measured. No journal entry is about it.
@@ -37,12 +37,12 @@ func Failing(t *testing.T, id string, symptom ...string) {
 	test := exec.Command(self, "-test.v", "-test.timeout=10m", "-test.run="+only)
 	test.Env = append(os.Environ(), unmarked+"=1")
 	printed, err := test.CombinedOutput()
-	t.Skipf("known bug %s %s\n%s", id, outcome(t.Name(), strings.Join(symptom, " "), string(printed), err != nil), printed)
+	t.Skipf("known bug %s %s\n%s", id, outcome(t.Name(), symptom, string(printed), err != nil), printed)
 }
 
 func outcome(test, symptom, printed string, failed bool) string {
 	switch {
-	case failed && symptom != "" && strings.Contains(printed, symptom):
+	case failed && symptom != "" && strings.Contains(oneLine(printed), oneLine(symptom)):
 		return "still shows"
 	case failed:
 		return fmt.Sprintf("FAILED IN ANOTHER WAY, so it was not tested: its test never said %q", symptom)
@@ -52,3 +52,6 @@ func outcome(test, symptom, printed string, failed bool) string {
 		return "WAS NOT TESTED: its test was skipped"
 	}
 }
+
+// oneLine lets a symptom span lines, which `go test` indents.
+func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
