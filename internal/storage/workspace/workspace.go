@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/gofrs/flock"
 )
@@ -22,14 +23,24 @@ const (
 	// RecordName is that of the file which says where the outputs in a folder have come from.
 	RecordName = ".twinstep-outputs"
 	// IncompleteMark is in the name of a folder that lacks some of a batch's outputs.
-	IncompleteMark = ".incomplete-"
+	IncompleteMark = ".incomplete-twinstep-"
+	// StalePrefix begins the name of a folder into which older files are moved.
+	StalePrefix = ".stale-twinstep-"
 )
 
-var bookkeeping = regexp.MustCompile(`^\.(stale-\d+|partial-(\d+|(\w+-)?[A-Z2-7]{26})|twinstep-(lock|outputs|exec\.json)(\.new-\w+)?)$|\.incomplete-[0-9a-f]{8}$`)
+var bookkeeping = regexp.MustCompile(`^\.(?:(?:stale|partial)-(\d{5,10})|stale-twinstep-\d+|partial-(\w+-)?[A-Z2-7]{26}|twinstep-(lock|outputs|exec\.json)(\.new-\w+)?)$|\.incomplete-twinstep-[0-9a-f]{8}$`)
 
 // IsBookkeeping reports whether a name is one that twinstep makes beside outputs. No job is given those,
 // since they hold outputs that are wrong, old or unfinished. A name that only begins alike is the lab's own.
-func IsBookkeeping(name string) bool { return bookkeeping.MatchString(name) }
+func IsBookkeeping(name string) bool {
+	match := bookkeeping.FindStringSubmatch(name)
+	if match == nil || match[1] == "" {
+		return match != nil
+	}
+	// Earlier releases used a bare random number, where a lab would write a date.
+	_, notADate := time.Parse("2006010215"[:len(match[1])&^1], match[1])
+	return notADate != nil || match[1][:2] != "19" && match[1][:2] != "20"
+}
 
 // ReadInputs lists what a job is given of a directory.
 func ReadInputs(dir string) ([]fs.DirEntry, error) {
