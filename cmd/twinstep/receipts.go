@@ -121,9 +121,11 @@ func (c claims) check(r *receipt.Receipt) ([]receipt.Match, error) {
 	if err != nil {
 		return nil, cli.BadInput(fmt.Errorf("--file: %w", err))
 	}
-	inputs, err := r.CheckInputs(paths)
+	inputs, passedOver, err := r.CheckInputs(paths)
 	if err != nil {
 		return nil, err
+	} else if passedOver != nil {
+		terminal.Note("Warning: no job had these, which have the names of twinstep's own hidden files: %.2000s", fmt.Sprintf("%q", passedOver))
 	}
 	matches = append(matches, inputs...)
 	makers, wholeBatch := map[string]bool{}, false

@@ -24,7 +24,8 @@ import (
 // CheckInputs returns an error unless each file, and each file in a folder, was given to some job.
 //
 // A path may be NAME=PATH, and must then have been given under that name. Any other is meant to be called as it is written.
-func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
+// It passes over twinstep's own hidden files in a folder that has others, and returns the paths of those that no job had.
+func (r *Receipt) CheckInputs(paths []string) (matches []Match, passedOver []string, err error) {
 	isBookkeeping := map[string]bool{} // only earlier releases gave those files to jobs along with their directory
 	for _, local := range paths {
 		name, rest, named := strings.Cut(local, "=")
@@ -33,21 +34,28 @@ func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
 		} else if name == "/dev/stdin" {
 			name = standardInput
 		}
+		first := len(matches)
+		var ours []string
 		if err := walk(rest, name, nil, func(local, name string, info fs.FileInfo) error {
 			if info.IsDir() {
 				return nil
 			}
 			m, err := matchOf(local, name, info)
 			m.isBare = !named
-			isBookkeeping[local] = slices.ContainsFunc(strings.Split(filepath.ToSlash(strings.TrimPrefix(local, rest)), "/"), workspace.IsBookkeeping)
+			if slices.ContainsFunc(strings.Split(filepath.ToSlash(strings.TrimPrefix(local, rest)), "/"), isHiddenBookkeeping) {
+				ours = append(ours, local)
+			}
 			matches = append(matches, m)
 			return err
 		}); err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		for _, local := range ours {
+			isBookkeeping[local] = len(ours) < len(matches)-first
 		}
 	}
 	if matches == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	doubt, wanted, jobs := "", digestsOf(matches), map[string]map[string][]string{} // by digest and name
 	for e, files := range r.manifests(func(_, digest string) bool { return wanted[digest] }) {
@@ -71,15 +79,20 @@ func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
 			}
 		}
 		if uses == nil && isBookkeeping[m.Path] {
+			passedOver = append(passedOver, m.Path)
 			continue
 		} else if uses == nil && names != nil {
-			return nil, fmt.Errorf("no job had %s as %s, but one had it as %s", m.Path, m.name, names[0])
+			return nil, nil, fmt.Errorf("no job had %s as %s, but one had it as %s", m.Path, m.name, names[0])
 		} else if uses == nil {
-			return nil, fmt.Errorf("%s, whose SHA-256 is %s, is not an input of any job in the receipt%s", m.Path, m.SHA256, doubt)
+			return nil, nil, fmt.Errorf("%s, whose SHA-256 is %s, is not an input of any job in the receipt%s", m.Path, m.SHA256, doubt)
 		}
 		matches[i].Is = "an input of " + strings.Join(uses, ", and of ")
 	}
-	return slices.DeleteFunc(matches, func(m Match) bool { return m.Is == "" }), nil
+	return slices.DeleteFunc(matches, func(m Match) bool { return m.Is == "" }), passedOver, nil
+}
+
+func isHiddenBookkeeping(name string) bool {
+	return strings.HasPrefix(name, ".") && workspace.IsBookkeeping(name)
 }
 
 func matchOf(local, name string, info fs.FileInfo) (Match, error) {

@@ -379,7 +379,7 @@ func TestAnInputThatALaterOneHidesWasNotGiven(t *testing.T) {
 		if c.later != "" {
 			r.Files["02"] = Listing{}.With(c.later, []byte("other"))
 		}
-		if _, err := r.CheckInputs([]string{local}); err == nil {
+		if _, _, err := r.CheckInputs([]string{local}); err == nil {
 			t.Errorf("%+v passed", c)
 		}
 	}
