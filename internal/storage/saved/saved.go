@@ -21,6 +21,8 @@ import (
 // An Output is the folder of one job.
 type Output struct {
 	Name string `json:"name"`
+	// Job is set if the folder has another name than its job.
+	Job string `json:"job,omitzero"`
 	// Cluster is the pin in hex, and Batch is a full name, with its lab.
 	Cluster string `json:"cluster"`
 	Batch   string `json:"batch"`
@@ -49,11 +51,21 @@ func Add(dir string, outputs ...Output) error {
 	if len(outputs) == 0 {
 		return nil
 	}
-	file, err := os.OpenFile(hostpath.Join(dir, workspace.RecordName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	return appendTo(dir, linesOf(outputs))
+}
+
+func appendTo(dir string, lines []byte) error {
+	// In a sticky folder, Linux may refuse O_CREAT for another user's file.
+	path := hostpath.Join(dir, workspace.RecordName)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|noFollow, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND|noFollow|os.O_CREATE, 0o666)
+	}
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(linesOf(outputs))
+	share(file, dir)
+	_, err = file.Write(lines)
 	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirIfAble(dir))
 }
 
@@ -63,7 +75,10 @@ func Tidy(dir string) error {
 	if err != nil || len(outputs) == 0 {
 		return err
 	}
-	return durable.Replace(hostpath.Join(dir, workspace.RecordName), linesOf(slices.Collect(maps.Values(outputs))), 0o666)
+	if err := durable.Replace(hostpath.Join(dir, workspace.RecordName), linesOf(slices.Collect(maps.Values(outputs))), 0o666); err != nil {
+		return err
+	}
+	return appendTo(dir, nil) // which shares the new file
 }
 
 func linesOf(outputs []Output) []byte {
