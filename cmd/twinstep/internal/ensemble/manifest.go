@@ -83,8 +83,10 @@ func (e *execution) changeSince(b manifest, excused func(path string) bool) (cha
 		}
 	}
 	for _, path := range slices.Sorted(maps.Keys(b.Files)) {
-		if now, err := e.givenAt(path); err != nil || now != b.Files[path] {
+		if now, err := e.givenAt(path); err != nil || now != b.Files[path] && !e.wasGivenWithMemos(path, b.Files[path]) {
 			changed(path)
+		} else {
+			b.Files[path] = now
 		}
 	}
 	if now, err := e.RootDigest(); err != nil || now != b.Root {
@@ -262,7 +264,7 @@ func changedMeanwhile(what string) error {
 func (e *execution) givenAt(path string) (string, error) {
 	if e.read[path] == nil {
 		files, times := digests.Files{}, sha256.New()
-		if err := e.addGiven(files, times, ".", path, e.isNew || !e.isOurs(resolved(path))); err != nil {
+		if err := e.addGiven(files, times, ".", path, e.isNew || !e.isOurs(resolved(path)), false); err != nil {
 			return "", err
 		}
 		if e.read[path], e.times[path] = files, times.Sum(nil); e.origins[path] == nil {
@@ -272,8 +274,15 @@ func (e *execution) givenAt(path string) (string, error) {
 	return digestOf(e.read[path].Listing() + string(e.times[path])), nil
 }
 
+// wasGivenWithMemos reports whether a digest is what givenAt returned in earlier releases, which gave jobs the memos of other commands too.
+func (e *execution) wasGivenWithMemos(path, digest string) bool {
+	files, times := digests.Files{}, sha256.New()
+	err := e.addGiven(files, times, ".", path, e.isNew || !e.isOurs(resolved(path)), true)
+	return err == nil && digestOf(files.Listing()+string(times.Sum(nil))) == digest
+}
+
 // addGiven follows links, as the packing of inputs does. An empty directory is a name with no digest.
-func (e *execution) addGiven(files digests.Files, times io.Writer, name, local string, withoutOurs bool) (err error) {
+func (e *execution) addGiven(files digests.Files, times io.Writer, name, local string, withoutOurs, withMemos bool) (err error) {
 	if info, err := os.Stat(local); err != nil {
 		return err
 	} else if !info.IsDir() {
@@ -291,8 +300,9 @@ func (e *execution) addGiven(files digests.Files, times io.Writer, name, local s
 	}
 	for i := 0; i < len(inside) && err == nil; i++ {
 		next := filepath.Join(real, inside[i].Name())
-		if !isLog(next) && !workspace.IsBookkeeping(inside[i].Name()) && !(withoutOurs && e.isOutput(next)) {
-			err = e.addGiven(files, times, path.Join(name, inside[i].Name()), next, withoutOurs)
+		isGiven := !workspace.IsBookkeeping(inside[i].Name()) || withMemos && inside[i].Name() == memoName && real != e.realDir
+		if !isLog(next) && isGiven && !(withoutOurs && e.isOutput(next)) {
+			err = e.addGiven(files, times, path.Join(name, inside[i].Name()), next, withoutOurs, withMemos)
 		}
 	}
 	return err
