@@ -298,7 +298,7 @@ func (c *Check) Capture(ctx context.Context, patience time.Duration) (err error)
 		c.leftInScratch = slices.Compact(slices.Sorted(slices.Values(append(c.leftInScratch, c.Seen.Scratch...))))
 	}
 	if r, ok := errors.AsType[*home.Refusal](err); ok && r.TooLarge && c.MaxInputBytes > 0 && home.Within(c.Recorder.Folder, r.Path) {
-		c.Paths = append(c.Paths, c.JobFile(r.Path))
+		c.Paths, c.foundLarge = append(c.Paths, c.JobFile(r.Path)), append(c.foundLarge, r.Path)
 		return c.Capture(ctx, patience)
 	}
 	// Our own standard input is taken only if the command wants one, since it may be that of a script around us.

@@ -3,6 +3,7 @@ package capture
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,13 +13,14 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 // Refuse follows a trial. It returns an error if jobs could miss a setting, workers could get a file that the lab has
 // not named, or a result could be lost. The error has every such reason, so that the next command can answer them all.
 func (c *Check) Refuse() error {
 	var reasons, hints []string
-	for _, check := range []func() (reason, hint string){c.readVariables, c.copiedVariables, c.unnamedAtHome, c.unnamedBesideImage, c.lostWrites} {
+	for _, check := range []func() (reason, hint string){c.readVariables, c.copiedVariables, c.unnamedAtHome, c.unnamedBesideImage, c.movedAside, c.lostWrites} {
 		if reason, hint := check(); reason != "" {
 			reasons, hints = append(reasons, reason), append(hints, hint)
 		}
@@ -69,6 +71,24 @@ func (c *Check) unnamedAtHome() (reason, hint string) {
 	}
 	return fmt.Sprintf("it reads these in your home directory, whose files travel only if you name them: %.2000s", strings.Join(unnamed, ", ")),
 		hint + " With `--hide PATH` the command finds nothing at a path."
+}
+
+// movedAside is about outputs that are old, wrong or unfinished. A script that searches a folder finds those too, and no alarm follows them.
+func (c *Check) movedAside() (reason, hint string) {
+	named, found := strings.Join(slices.Concat(c.included, c.Recorder.Args, c.triedArguments, c.Arguments), " "), map[string]bool{}
+	for _, name := range slices.Concat(c.Recorder.Sent(), c.foundLarge) {
+		for dir := filepath.Dir(name); !home.Within(dir, c.Recorder.Folder) && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+			if base := filepath.Base(dir); workspace.IsBookkeeping(base) && !strings.Contains(named, base) {
+				found[dir] = true
+			}
+		}
+	}
+	if len(found) == 0 {
+		return "", ""
+	}
+	dirs := slices.Sorted(maps.Keys(found))
+	return fmt.Sprintf("it reads files in these folders, where twinstep keeps outputs that are old, have an alarm or are unfinished: %.2000s", strings.Join(dirs, ", ")),
+		fmt.Sprintf("Remove them, or give `%s`. If it is meant to read them, give `%s`.", flagFor("--hide", dirs), flagFor("--include", dirs))
 }
 
 // networkSettings returns the files in the lab's home that netCDF reads whenever it starts. A job has no network, and they may hold

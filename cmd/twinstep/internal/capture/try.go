@@ -36,6 +36,8 @@ type Check struct {
 	ForBatch bool
 	// mayDiffer are the patterns of outputs that the lab knows to differ outside the jail.
 	mayDiffer []string
+	// foundLarge are the files that a trial has read, and that are given as if by --file.
+	foundLarge []string
 	// compared says that a run outside the jail has given the same files, or others for harmless causes.
 	compared bool
 	// Agreed is that of its [Comparison].

@@ -24,6 +24,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/twinstep/twinstep/internal/storage/secret"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 // A Recorder answers a trial's questions from this machine, and keeps the answers in its tree.
@@ -319,7 +320,7 @@ func (r *Recorder) NoteLinks(name string) error {
 	return err
 }
 
-// Include records all that a program could ask about a path, and about everything below it.
+// Include records all that a program could ask about a path, and about everything below it but what twinstep keeps beside outputs.
 func (r *Recorder) Include(name string) error { return r.include(name, map[string]bool{}) }
 
 func (r *Recorder) include(name string, seen map[string]bool) error {
@@ -337,7 +338,9 @@ func (r *Recorder) include(name string, seen map[string]bool) error {
 	case Directory:
 		names, err := r.List(name)
 		for _, inside := range slices.Sorted(maps.Keys(names)) {
-			if err := r.include(path.Join(name, inside), seen); err != nil {
+			if workspace.IsBookkeeping(inside) {
+				continue
+			} else if err := r.include(path.Join(name, inside), seen); err != nil {
 				return err
 			}
 		}
