@@ -47,14 +47,14 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 	return each(func(yield func([]*pb.JobResult, error) bool) {
 		b, err := c.Batch(ctx, batch)
 		if err == nil && b.DroppedMs != 0 {
-			err = c.clearDropped(ctx, batch, to)
+			err = c.MoveAlarmedAside(ctx, b, to)
 		}
 		if err != nil {
 			yield(nil, err)
 			return
 		}
 		missing, handed := new(IncompleteError), map[string]usable.Answer{}
-		origin := saved.Output{Cluster: hex.EncodeToString(c.token.Pin[:]), Batch: b.Name}
+		origin := c.originIn(b)
 		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, Unended: true}) {
 			var ended []*pb.JobResult
 			if err == nil {
@@ -92,26 +92,41 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 	})
 }
 
-// clearDropped moves aside those outputs of a dropped batch that have an alarm, and returns an [*IncompleteError] if there is any.
-// It leaves all else, since the lab's copies are the last.
-func (c *Client) clearDropped(ctx context.Context, batch string, in *Folder) error {
+// MoveAlarmedAside moves aside those outputs of a batch that have an alarm, and returns an [*IncompleteError] if there is any.
+// It leaves all else, even under their names, since that may be the last copy of a retry's output.
+func (c *Client) MoveAlarmedAside(ctx context.Context, b *pb.Batch, in *Folder) error {
+	record, err := saved.Read(in.Path)
+	if err != nil {
+		return err
+	}
 	missing := new(IncompleteError)
 	var wrong []*pb.JobResult
-	for job, err := range c.allJobs(ctx, batch) {
+	for job, err := range c.allJobs(ctx, b.Name) {
 		if err != nil {
 			return err
-		} else if usable.Of(job) == usable.Alarmed {
+		} else if missing.Jobs++; usable.Of(job) == usable.Alarmed {
 			wrong = append(wrong, job)
-		} else {
-			missing.Jobs++
 		}
 	}
 	if err := cmp.Or(checkNames(wrong), c.maySave(ctx)); err != nil {
 		return err
 	}
-	_, err := missing.note(wrong, in)
-	missing.Stale, missing.StaleDir = in.Stale, in.StaleDir
+	for _, job := range wrong {
+		path, last := filepath.Join(in.Path, job.Name), record[job.Name]
+		isWrong := last.Batch == b.Name && last.Cluster == c.originIn(b).Cluster
+		if !last.Files.RemainIn(path) { // the record does not say what this is
+			isWrong = job.Result != nil && holds(path, job.Result)
+		}
+		if isWrong {
+			err = cmp.Or(err, in.MoveAside(job.Name))
+		}
+	}
+	missing.Alarmed, missing.Stale, missing.StaleDir = len(wrong), in.Stale, in.StaleDir
 	return cmp.Or(err, missing.orNil())
+}
+
+func (c *Client) originIn(b *pb.Batch) saved.Output {
+	return saved.Output{Cluster: hex.EncodeToString(c.token.Pin[:]), Batch: b.Name}
 }
 
 type outputError struct {
@@ -192,7 +207,11 @@ func (f *Folder) save(ctx context.Context, origin saved.Output, jobs []*pb.JobRe
 		}
 		return isThere
 	}
-	err := saveAll(ctx, jobs, f.Path, func(_ context.Context, r *pb.JobResult) error {
+	wanted, err := f.wanted(origin.Batch, jobs)
+	if err != nil {
+		return err
+	}
+	err = saveAll(ctx, wanted, f.Path, func(_ context.Context, r *pb.JobResult) error {
 		if f.skips(r) {
 			return nil
 		} else if from.meter.add(0, blobBytes(r.Result)); look(r) {
@@ -221,6 +240,25 @@ func (f *Folder) save(ctx context.Context, origin saved.Output, jobs []*pb.JobRe
 	return durable.SyncTrees(f.Path, names...)
 }
 
+// wanted returns the jobs whose outputs belong in the folder. One whose replay has differed is withheld, but may be right.
+// So what may be a copy of it, perhaps with the lab's notes in it, is never moved aside without a fresh one in its place.
+func (f *Folder) wanted(batch string, jobs []*pb.JobResult) (wanted []*pb.JobResult, err error) {
+	var record map[string]saved.Output
+	for _, r := range jobs {
+		if HasOutput(r) {
+			wanted = append(wanted, r)
+		} else if _, absent := os.Lstat(filepath.Join(f.Path, r.Name)); absent == nil && usable.Of(r) == usable.Unrepeated {
+			if record == nil {
+				record, err = saved.Read(f.Path)
+			}
+			if cmp.Or(record[r.Name].Batch, batch) == batch {
+				wanted = append(wanted, r)
+			}
+		}
+	}
+	return wanted, err
+}
+
 func saveAll(ctx context.Context, results []*pb.JobResult, dir string, save func(context.Context, *pb.JobResult) error) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
@@ -231,9 +269,6 @@ func saveAll(ctx context.Context, results []*pb.JobResult, dir string, save func
 		group.Go(func() error {
 			for i := taken.Add(1) - 1; i < int64(len(results)) && ctx.Err() == nil; i = taken.Add(1) - 1 {
 				r := results[i]
-				if !HasOutput(r) {
-					continue
-				}
 				if err := save(ctx, r); errors.Is(err, ErrLost) {
 					r.Lost = true // this download is the first to find that out
 				} else if err != nil {

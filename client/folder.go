@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/twinstep/twinstep/internal/storage/digests"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -41,7 +42,7 @@ func (f *Folder) MoveAside(name string) (err error) {
 	defer f.moving.Unlock()
 	// A rename would replace a file that was moved earlier under the same name.
 	if _, taken := os.Lstat(filepath.Join(f.StaleDir, name)); f.StaleDir == "" || taken == nil {
-		if f.StaleDir, err = os.MkdirTemp(f.Path, ".stale-"); err != nil {
+		if f.StaleDir, err = os.MkdirTemp(f.Path, workspace.StalePrefix); err != nil {
 			return err
 		}
 	}
@@ -51,9 +52,10 @@ func (f *Folder) MoveAside(name string) (err error) {
 }
 
 // BringBackAdded returns to an output's folder all that was moved aside with it and has a name that the output lacks.
-func (f *Folder) BringBackAdded(name string) error {
+// It does so only if what was moved aside is the rest of that output, whose files have these digests in hex.
+func (f *Folder) BringBackAdded(name string, files map[string]string) error {
 	aside, wasMoved := f.moved.Load(name)
-	if !wasMoved {
+	if !wasMoved || !digests.Files(files).RemainIn(aside.(string)) {
 		return nil
 	}
 	return filepath.WalkDir(aside.(string), func(path string, entry fs.DirEntry, err error) error {

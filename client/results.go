@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/durable"
+	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/saved"
 	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -92,7 +95,29 @@ func (c *Client) SaveLeg(ctx context.Context, batch, job string, leg uint32, pat
 	if err := durable.SyncTrees(filepath.Dir(path), filepath.Base(path)); err != nil {
 		return err
 	}
+	if result := r.Job.GetResult(); leg == 0 && result.GetFiles() != nil && result.Outcome == pb.Outcome_OUTCOME_ACCEPTED {
+		if err := c.record(ctx, batch, job, result, path); err != nil {
+			return err
+		}
+	}
 	return c.CheckUsable(ctx, batch, job)
+}
+
+// record notes the origin of a folder beside it.
+func (c *Client) record(ctx context.Context, batch, job string, r *pb.Result, path string) error {
+	b, err := c.Batch(ctx, batch)
+	if err != nil {
+		return err
+	}
+	origin, isThere := c.originIn(b), false
+	path = hostpath.Clean(path)
+	if origin.Name = filepath.Base(path); origin.Name != job {
+		origin.Job = job
+	}
+	if origin.Files, isThere = filesAt(path, r); !isThere {
+		return fmt.Errorf("something has changed %s while it was being saved", path)
+	}
+	return saved.Add(filepath.Dir(path), origin)
 }
 
 func (c *Client) resultPages(ctx context.Context, request *pb.ListResultsRequest) iter.Seq2[[]*pb.JobResult, error] {

@@ -27,7 +27,7 @@ type IncompleteError struct {
 	Alarmed, Recalled, Blocked int
 	// Lost outputs are on no node. The cluster computes them again if it can.
 	Lost int
-	// Unrepeated outputs were not saved: they are from before an upgrade, and a trusted replay has given another since.
+	// Unrepeated outputs were saved only in place of an earlier copy: they are from before an upgrade, and a trusted replay has given another since.
 	Unrepeated int
 
 	// Stale counts the files that had the name of a job, and were not its output.
@@ -51,7 +51,7 @@ func (e *IncompleteError) Error() string {
 		parts = append(parts, fmt.Sprintf("%d of %d outputs wait for a recall that cannot be made at present, and may be wrong", e.Blocked, e.Jobs))
 	}
 	if e.Unrepeated > 0 {
-		parts = append(parts, fmt.Sprintf("%d of %d outputs are withheld: they are from before an upgrade, and a replay has given another", e.Unrepeated, e.Jobs))
+		parts = append(parts, fmt.Sprintf("%d of %d outputs are withheld, or saved only in place of an earlier copy: they are from before an upgrade, and a replay has given another", e.Unrepeated, e.Jobs))
 	}
 	if e.Lost > 0 {
 		parts = append(parts, fmt.Sprintf("%d of %d outputs are lost from storage", e.Lost, e.Jobs))

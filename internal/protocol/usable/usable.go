@@ -76,4 +76,4 @@ func OfBatch(b *pb.Batch) Answer {
 func (a Answer) HasOutput() bool { return a == Yes || a == Recalled || a == Blocked }
 
 // IsSound reports whether an output was accepted, and has no alarm.
-func (a Answer) IsSound() bool { return a.HasOutput() || a == Lost }
+func (a Answer) IsSound() bool { return a.HasOutput() || a == Lost || a == Unrepeated }

@@ -4,6 +4,7 @@ package digests
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -24,6 +25,18 @@ func (f Files) Listing() string {
 		fmt.Fprintf(hash, "%s  %s\n", f[name], name)
 	}
 	return hex.EncodeToString(hash.Sum(nil))
+}
+
+// RemainIn reports whether a folder has some of these files, and nothing else under any of their names.
+func (f Files) RemainIn(dir string) (some bool) {
+	for name, want := range f {
+		if got, err := OfFile(filepath.Join(dir, name)); err == nil && got == want {
+			some = true
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return false
+		}
+	}
+	return some
 }
 
 const bufferBytes = 32 << 10

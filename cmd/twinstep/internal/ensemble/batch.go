@@ -381,7 +381,8 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 	defer outputs.NoteMoved(to)
 	done := func() {}
 	defer func() { done() }()
-	ready := func(ctx context.Context) error {
+	var record map[string]saved.Output // as it was before the download
+	ready := func(ctx context.Context) (err error) {
 		if err := wait(ctx); err != nil {
 			return err
 		}
@@ -391,6 +392,9 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 		} else if err := e.confirmEarlier(ctx, c); err != nil {
 			return err
 		} else if err := cli.BeforeSaving(ctx, c); err != nil {
+			return err
+		}
+		if record, err = saved.Read(e.dir); err != nil {
 			return err
 		}
 		done()
@@ -415,7 +419,7 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 		}
 		results = append(results, r)
 		before := e.memo.Folders[r.Name]
-		if err := e.noteSaved(b.Name, r, to); err != nil {
+		if err := e.noteSaved(b.Name, r, to, record[r.Name]); err != nil {
 			return nil, nil, err
 		} else if now := e.memo.Folders[r.Name]; now.Files != nil && now.Batch != before.Batch && maps.Equal(now.Files, before.Files) {
 			adopted = append(adopted, saved.Output{Name: r.Name, Cluster: e.pin, Batch: b.Name, Files: now.Files})
@@ -428,7 +432,8 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 }
 
 // noteSaved records what a job's folder holds if that is its output, and otherwise moves it aside.
-func (e *execution) noteSaved(batch string, r *pb.JobResult, in *client.Folder) error {
+// The folder's record had said last of it, or nothing.
+func (e *execution) noteSaved(batch string, r *pb.JobResult, in *client.Folder, last saved.Output) error {
 	files := e.memo.Folders[r.Name].Files
 	if !e.has(r) {
 		var err error
@@ -437,8 +442,9 @@ func (e *execution) noteSaved(batch string, r *pb.JobResult, in *client.Folder) 
 			return in.MoveAside(r.Name)
 		}
 	}
-	if maps.Equal(files, e.memo.Folders[r.Name].Files) { // the same output, fetched again because a file of it had gone
-		if err := in.BringBackAdded(r.Name); err != nil {
+	// It may be the same output, fetched again because a file of it had gone.
+	if maps.Equal(files, e.memo.Folders[r.Name].Files) && (last.Name == "" || maps.Equal(files, last.Files)) {
+		if err := in.BringBackAdded(r.Name, files); err != nil {
 			return err
 		}
 	}

@@ -72,6 +72,8 @@ type savedOutput struct {
 	Cluster string        `json:"cluster,omitzero"`
 	Batch   string        `json:"batch,omitzero"`
 	Files   digests.Files `json:"files,omitzero"`
+	// job is set if the folder has another name than its job.
+	job string
 	// Lab is that of the batch. It is nil in an older memo.
 	Lab *labs.Lab `json:"lab,omitzero"`
 }

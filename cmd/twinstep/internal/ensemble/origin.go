@@ -58,7 +58,7 @@ func (e *execution) originOf(local string, files digests.Files) (o origin, ok bo
 	real := resolved(local)
 	for below, dir := real, filepath.Dir(real); dir != below; below, dir = dir, filepath.Dir(dir) {
 		if _, looked := e.memos[dir]; !looked {
-			e.memos[dir] = readSaved(dir)
+			e.memos[dir] = readOrigins(dir)
 			e.mixed[dir] = e.memos[dir].isReplacing()
 		}
 		if e.memos[dir] == nil {
@@ -75,7 +75,7 @@ func (e *execution) originOf(local string, files digests.Files) (o origin, ok bo
 				part[inside] = digest
 			}
 		}
-		if o.batch, o.saved = saved.Batch, saved; saved.Lab != nil {
+		if o.batch, o.job, o.saved = saved.Batch, cmp.Or(saved.job, o.job), saved; saved.Lab != nil {
 			o.batch = saved.Lab.FullName(saved.Batch) // tonight's token may be one for every lab
 		}
 		if saved.Cluster != "" && saved.Cluster == e.pin && (files == nil || len(part) > 0 && maps.Equal(part, files)) {

@@ -13,9 +13,21 @@ import (
 )
 
 // readSaved is [readMemo] for a folder whose outputs are to be inputs. It adds those that other commands have saved there.
+// One that has another name than its job is no member.
 func readSaved(dir string) *memo {
-	m := readMemo(dir)
 	outputs, _ := saved.Read(dir)
+	maps.DeleteFunc(outputs, func(_ string, o saved.Output) bool { return o.Job != "" })
+	return readMemoWith(dir, outputs)
+}
+
+// readOrigins is [readSaved] with every output, whatever its name.
+func readOrigins(dir string) *memo {
+	outputs, _ := saved.Read(dir)
+	return readMemoWith(dir, outputs)
+}
+
+func readMemoWith(dir string, outputs map[string]saved.Output) *memo {
+	m := readMemo(dir)
 	if m == nil && len(outputs) > 0 {
 		m = &memo{Batches: map[string]string{}, Folders: map[string]savedOutput{}}
 	}
@@ -26,7 +38,7 @@ func readSaved(dir string) *memo {
 			m.Batches[name], m.Folders[name] = batch, savedOutput{}
 		case o.Files == nil || isMember && (m.Batches[name] == batch || maps.Equal(ours.Files, o.Files) || !hasFiles(filepath.Join(dir, name), o.Files)):
 		default:
-			m.Folders[name] = savedOutput{Cluster: o.Cluster, Batch: batch, Files: o.Files, Lab: new(labs.Of(o.Batch))}
+			m.Folders[name] = savedOutput{Cluster: o.Cluster, Batch: batch, Files: o.Files, Lab: new(labs.Of(o.Batch)), job: o.Job}
 			if m.Batches[name] == ours.Batch {
 				m.Batches[name] = batch
 			}

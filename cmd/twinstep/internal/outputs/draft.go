@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -110,6 +111,12 @@ func TakeUpIncomplete(ctx context.Context, c *client.Client, batch, dir string) 
 	for ; b != nil; b = byID[b.RetryOf] {
 		if left := Incomplete(dir, b); exists(left) {
 			terminal.Note("Going on with %s, which becomes %s.", left, dir)
+			in := &client.Folder{Path: left}
+			if err := c.MoveAlarmedAside(ctx, b, in); errors.As(err, new(*client.IncompleteError)) {
+				terminal.Note("Warning: in %s, %v. They are moved aside, so %s lacks them until you save their retry there.", b.Name, err, dir)
+			} else if err != nil {
+				return err
+			}
 			return Publish(ctx, left, dir)
 		}
 	}
