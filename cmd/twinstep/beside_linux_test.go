@@ -46,11 +46,12 @@ func TestAnExecThatAnEarlierReleaseGaveAnotherOnesRecordIsNotRunAgain(t *testing
 
 func TestATrialSendsNothingThatTwinstepKeepsBesideOutputsUnlessItIsNamed(t *testing.T) {
 	d := newDesk(t).staffed()
-	d.sh(0, execInto+"runs -- ./model '{1..2}' && "+execInto+"runs -- ./model '{1..1}'")
+	d.sh(0, execInto+"runs -- ./model '{1..2}'")
+	d.sh(0, execInto+"runs -- ./model '{1..1}'")
 	if said := d.sh(0, "twinstep exec --clean-env --all --out ../one --include runs -- cat runs/1/result.txt 2>&1"); strings.Contains(said, "runs/.") {
 		t.Error("it said:", said)
 	}
-	const flags, gather = "twinstep exec --clean-env --literal --out ../mean ", ` -- sh -c 'cat $(find runs -name result.txt | sort)' >&2 && cat ../mean/*/stdout`
+	const flags, gather = "twinstep exec --clean-env --literal --out ../mean ", ` -- sh -c 'cat $(find runs -name result.txt | sort)' >../said 2>&1 && cat ../mean/*/stdout`
 	d.sh(2, flags+gather)
 	for flag, want := range map[string]string{"--hide": "seed=1\n", "--include": "seed=2\nseed=1\n"} {
 		if got := d.sh(0, flags+flag+" runs/.stale-*"+gather); got != want {

@@ -15,6 +15,7 @@ The difference may be the new jail's doing, so the result is only blocked. Clien
 ## Fix
 
 The job's record and its listing now say that a replay has differed. Downloads of a batch leave that output out. A copy that the lab has stays, and `job --out` still saves it, since it may be right.
+The first form of this fix caused b2-downloads-5 and b2-downloads-9.
 
 **What is left.** There is no alarm, since only the earlier release could show which output is right. Outputs that were built on it are saved as blocked. A replay that differed under an earlier release counts only after a new audit.
 An upgrade still ends open disputes with no verdict. To refuse the conversion meanwhile was not built: a backup with an open dispute would then not open in a later release.
