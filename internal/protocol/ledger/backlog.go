@@ -108,15 +108,17 @@ func (t *tx) voidReplay(h Held) bool {
 func (t *tx) reviewBacklogs() {
 	// Others have finished the job, and no verdict can say that this build only differs from the one that decides.
 	unspared := func(h Held) bool {
-		return unjudged(h) && game.Agreed(h.Job) && platform.Decides(h.Platform, h.Job.Spec)
+		return game.Agreed(h.Job) && platform.Decides(h.Platform, h.Job.Spec)
 	}
 	for _, b := range slices.Clone(t.counters.Backlogs) {
-		switch w := t.Worker(b.Worker); {
-		case !b.Provisional:
-		case slices.ContainsFunc(w.Held, unspared):
-			h := w.Held[slices.IndexFunc(w.Held, unspared)]
-			t.recallOf(w, t.penaltyOf(trust.Unjudged, h).Worker, h)
-		case !w.awaitsVerdict():
+		if !b.Provisional {
+			continue
+		}
+		w := t.Worker(b.Worker)
+		waiting := w.unjudged()
+		if i := slices.IndexFunc(waiting, unspared); i >= 0 {
+			t.recallOf(w, t.penaltyOf(trust.Unjudged, waiting[i]).Worker, waiting[i])
+		} else if len(waiting) == 0 {
 			t.takeBacklog(w.Id)
 		}
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -117,8 +118,24 @@ func wasChecked(h Held) bool { return trust.WasChecked(h.Job, h.Attempt) }
 
 func unjudged(h Held) bool { return trust.AwaitsVerdict(h.Job, h.Attempt) }
 
-// awaitsVerdict reports whether a worker has such an attempt. It may still work, but its word alone settles nothing.
-func (w *Worker) awaitsVerdict() bool { return slices.ContainsFunc(w.Held, unjudged) }
+// unjudged returns a worker's attempts that await a verdict, oldest first. Those that it has left count too, though it does not hold them.
+func (w *Worker) unjudged() (all []Held) {
+	if w.ConfirmsFrom == 0 { // it has never been exposed
+		return nil
+	}
+	for _, job := range w.jobs {
+		for _, a := range job.Attempts {
+			if h := (Held{a, job}); a.Worker == w.Id && unjudged(h) {
+				all = append(all, h)
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b Held) int { return cmp.Compare(a.Id, b.Id) })
+	return all
+}
+
+// awaitsVerdict reports whether it has any. It may still work, but its word alone settles nothing.
+func (w *Worker) awaitsVerdict() bool { return len(w.unjudged()) > 0 }
 
 // expose is for an attempt that is at fault, or wrong in steps that the checks before acceptance do not re-run.
 func (t *tx) expose(h Held) {

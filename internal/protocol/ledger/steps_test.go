@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -187,5 +188,34 @@ func TestASilentLiarIsNamedThoughAnHeirHadItsRootFirst(t *testing.T) {
 	e.LoseTrace(whole.Id)
 	if e.drain(e.machine("", truthful), pool); liar.Faults != 1 {
 		t.Error(Describe(e.job))
+	}
+}
+
+func TestAResultIsRecalledIfItsMachineWasRefutedInARunThatItHadLeft(t *testing.T) {
+	e := newEcho(t, "cloud", false)
+	e.culpritStarts()
+	other := e.in(e.finish(e.another(), e.machine("", truthful)))
+	other.play(moves((*echo).culpritStarts, (*echo).leaves))
+	if e.finish(other.job); !other.run.Exposed || other.run.Released {
+		t.Fatal("the prefix does not await a verdict in", Describe(other.job))
+	}
+	if e.play(theEnd); !e.job.Doubted {
+		t.Error(Describe(e.job))
+	}
+}
+
+func TestAPrefixThatIsRefutedInARecallHoldsTheResultsOfItsMachine(t *testing.T) {
+	e := newEcho(t, "cloud", false)
+	e.play(moves((*echo).culpritStarts), theEnd)
+	job := e.recalled(e.finish(e.another(), e.machine("", truthful)), truthful)
+	other := e.in(job)
+	other.play(moves((*echo).culpritStarts, (*echo).leaves))
+	left := other.run
+	other.grantTo(e.machine("", truthful), 0)
+	e.machine(ledger.Referee, truthful)
+	e.audit(job.Batch) // which keeps the job open after that run
+	e.finish(job)
+	if held, _ := ledger.ReadBacklog(e.Store, ledger.ReadBatchByID(e.Store, 1)); !left.Exposed || left.Released || !held {
+		t.Error(held, Describe(job))
 	}
 }
