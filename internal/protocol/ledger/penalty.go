@@ -162,15 +162,19 @@ func (t *tx) findFault(h Held) {
 	}
 }
 
-// findDrift follows a drift verdict. It marks the root's other holders too, but only once that root is
-// refuted: two accomplices can stage a verdict on the true root.
+// findDrift follows a drift verdict. It marks the other machines that took the root's wrong steps too, but only once that
+// root is refuted: two accomplices can stage a verdict on the true root.
 func (t *tx) findDrift(h Held, ruling *pb.Ruling) {
 	step := &pb.Steps{First: ruling.Step, Last: ruling.Step}
 	t.edit.Drifted(t.Worker(h.Worker).Member, h.Job.Spec.Program)
 	if !ruling.BuildsDiffer { // which is the program's doing
 		for _, a := range h.Job.Attempts {
+			culprit := game.Culprit(h.Job, a)
 			if a == h.Attempt || a.Refuted != nil && a.Verdict == 0 && !game.Differ(a, h.Attempt) {
-				t.find(trust.OfDrift(h.Job.Spec, step, a.Refuted), Held{a, h.Job})
+				t.find(trust.OfDrift(h.Job.Spec, step, a.Refuted), Held{culprit, h.Job})
+			}
+			if a == h.Attempt && culprit.Worker != a.Worker { // the verdict is on a step of its own
+				t.find(trust.OfDrift(h.Job.Spec, step), h)
 			}
 		}
 		if h.Exposed {

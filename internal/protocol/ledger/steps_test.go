@@ -219,3 +219,18 @@ func TestAPrefixThatIsRefutedInARecallHoldsTheResultsOfItsMachine(t *testing.T) 
 		t.Error(held, Describe(job))
 	}
 }
+
+func TestADriftVerdictAfterARefutationMarksTheLeaverAndNotItsHeir(t *testing.T) {
+	e := newEstate(t, earlyDrift(1), false)
+	leaver := e.Worker(e.run.Worker)
+	e.heirStarts()
+	heir, checker := e.run, e.machine("", earlyDrift(1))
+	e.commits()
+	if e.finish(e.job, checker); heir.Refuted == nil || checker.Drifts != 0 {
+		t.Fatal(Describe(e.job))
+	}
+	e.finish(e.job, e.machine("", truthful))
+	if checker.Drifts != 1 || trust.HasDrifted(e.Worker(heir.Worker).Worker) || !trust.HasDrifted(leaver.Worker) {
+		t.Error(Describe(e.job))
+	}
+}
