@@ -25,6 +25,7 @@ var conversions = []struct {
 	{func(from format.Numbers) bool { return from.Data < 3 }, gradeDriftMarks},
 	{func(from format.Numbers) bool { return from.Data < 3 }, doubtOwnersThatALabHadSuspended},
 	{func(from format.Numbers) bool { return from.Data < 6 }, recordWhoTookTheSteps},
+	{func(from format.Numbers) bool { return from.Data < 6 }, recordWhoWasFoundWrong},
 	{func(from format.Numbers) bool { return from.Data < 6 }, markEarlierEvidence},
 	{func(from format.Numbers) bool { return from.Data < 6 }, markPrunedJobs},
 }
@@ -121,8 +122,8 @@ func doubtOwnersThatALabHadSuspended(u *upgrade) {
 	})
 }
 
-// recordWhoTookTheSteps is for releases that did not say how much an heir had inherited, kept no list of the results
-// of the referee's own workers, and did not note when a worker was found wrong.
+// recordWhoTookTheSteps is for releases that did not say how much an heir had inherited, and kept no list of the results
+// of the referee's own workers.
 func recordWhoTookTheSteps(u *upgrade) {
 	now := &ledgerpb.Moment{Statements: u.counters.Statements, ClockMs: u.counters.ClockMs}
 	convertEach(u, jobs, func(w Writer, _ key, job *ledgerpb.Job) {
@@ -143,12 +144,34 @@ func recordWhoTookTheSteps(u *upgrade) {
 			}
 		}
 	})
-	convertEach(u, workers, func(_ Writer, _ key, w *ledgerpb.Worker) {
-		if w.Owner != Referee {
-			w.SoundFrom = min(w.ConfirmsFrom, u.counters.Attempt+1)
+}
+
+// recordWhoWasFoundWrong is for releases that did not note that in the worker. [tx.followUpFindings] acts on it.
+func recordWhoWasFoundWrong(u *upgrade) {
+	convertEach(u, jobs, func(w Writer, _ key, job *ledgerpb.Job) {
+		// An earlier upgrade has started the job again, and spared none of these.
+		culprits := slices.DeleteFunc(slices.Clone(job.EarlierAttempts), func(a *ledgerpb.Attempt) bool {
+			return !game.AtFault(a) && (!a.Exposed || ReadWorker(w, a.Worker).Owner == Referee)
+		})
+		for _, a := range job.Attempts {
+			if culprit := trust.FoundWrong(storedWorkers{w}, job, a); culprit != nil {
+				culprits = append(culprits, culprit)
+			}
+		}
+		for _, culprit := range culprits {
+			worker, foundAt := ReadWorker(w, culprit.Worker), u.counters.Attempt+1
+			if culprit.Id < worker.ConfirmsFrom && worker.Hold != pb.Hold_HOLD_CONVICTED { // an exposure or a reinstatement has noted when
+				foundAt = min(foundAt, worker.ConfirmsFrom)
+			}
+			worker.SoundFrom = max(worker.SoundFrom, foundAt)
+			put(w, workers.key().u32(worker.Id), worker)
 		}
 	})
 }
+
+type storedWorkers struct{ Reader }
+
+func (s storedWorkers) Record(id uint32) *ledgerpb.Worker { return ReadWorker(s.Reader, id) }
 
 // An upgrade does nothing more once an update has failed.
 type upgrade struct {

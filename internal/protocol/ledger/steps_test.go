@@ -234,3 +234,42 @@ func TestADriftVerdictAfterARefutationMarksTheLeaverAndNotItsHeir(t *testing.T) 
 		t.Error(Describe(e.job))
 	}
 }
+
+// The finding is put into the records of a later job, as a release that did not act on it has left them.
+func TestAnUpgradeRecallsTheResultsOfAMachineThatWasFoundWrong(t *testing.T) {
+	for _, part := range parts {
+		for _, verdict := range []bool{false, true} {
+			e := newEcho(t, part.owner, false)
+			e.play(part.before, part.after, theEnd)
+			later := e.finish(e.finish(e.another(), e.machine("", truthful)), e.machine("", truthful))
+			amend(e.Store, 'j', func(job *ledgerpb.Job) {
+				if job.Batch == later.Batch {
+					a := &ledgerpb.Attempt{Id: e.Horizon(), Worker: e.culprit.Id, State: ledger.TimedOut, Released: true, Refuted: &pb.Steps{First: 150, Last: 150}}
+					if job.Attempts = append(job.Attempts, a); verdict {
+						a.Verdict, a.VerdictKind = 1, pb.VerdictKind_VERDICT_KIND_WRONG_STEP
+					}
+				}
+			})
+			e.upgradeFromData(5)
+			pool := part.owner == ledger.Referee
+			held, _ := ledger.ReadBacklog(e.Store, ledger.ReadBatchByID(e.Store, 1))
+			e.do(&ledgerpb.RecallMore{})
+			if want := verdict || !pool; held != want || e.yard.job(1).Doubted != want || e.Worker(e.culprit.Id).Trusted != pool {
+				t.Error(part.name, verdict, held, Describe(e.yard.job(1)))
+			}
+		}
+	}
+}
+
+func TestAnUpgradeLeavesAloneWhatAMachineHasRunSinceItsRepair(t *testing.T) {
+	e := newEcho(t, "cloud", false)
+	w := e.machine("", truthful)
+	e.losesTo(e.finish(e.another(), e.machine("", truthful)), w, Lie)
+	e.measure(w, pb.Action_ACTION_REINSTATE)
+	since := e.finish(e.finish(e.another(), e.machine("", truthful)), w)
+	e.measure(w, pb.Action_ACTION_TRUST)
+	e.upgradeFromData(5)
+	if e.do(&ledgerpb.RecallMore{}); !game.Agreed(since) || e.yard.job(since.Batch).Doubted || !e.Worker(w.Id).Trusted {
+		t.Error(Describe(e.yard.job(since.Batch)))
+	}
+}

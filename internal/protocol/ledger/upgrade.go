@@ -48,6 +48,9 @@ func finishUpgrade(w Writer, from format.Numbers) {
 	if version := format.Receipt.In(from); version != format.Receipt.Version {
 		t.counters.EarlierStatements = append(t.counters.EarlierStatements, &ledgerpb.Statements{Before: t.counters.Statements, Format: version})
 	}
+	if from.Data < 6 {
+		t.followUpFindings()
+	}
 	for _, job := range open {
 		t.followUpUndecided(job)
 	}
@@ -61,6 +64,42 @@ func finishUpgrade(w Writer, from format.Numbers) {
 		}
 	}
 	t.finish()
+}
+
+// followUpFindings is for releases that let some results of a worker pass after it was found wrong, and left it its trust.
+// A backlog skips those that have been checked since.
+func (t *tx) followUpFindings() {
+	for _, w := range t.Workers() {
+		if w.SoundFrom == 0 {
+			continue
+		}
+		if w.Trusted && w.ReplaysFrom < w.SoundFrom {
+			t.edit.TakeAction(&ledgerpb.TakeAction{Worker: w.Id, Action: pb.Action_ACTION_UNTRUST})
+		}
+		if next := t.latestUnsound(w); next != nil {
+			b := &ledgerpb.Backlog{Worker: w.Id, Next: next, NightMs: t.ClockMs()}
+			if earlier := t.takeBacklog(w.Id); earlier != nil {
+				b.Next, b.NightMs = w.Latest, earlier.NightMs
+			}
+			t.counters.Backlogs = append(t.counters.Backlogs, b)
+		}
+	}
+}
+
+// latestUnsound returns a worker's list of results, from the latest run that it was given before it was found wrong.
+func (t *tx) latestUnsound(w *Worker) *ledgerpb.Voucher {
+	for at := w.Latest; at != nil; {
+		job := t.findJob(JobID{at.Batch, at.Index})
+		if job == nil {
+			break
+		}
+		a := job.Attempts[at.Attempt]
+		if a.Id < w.SoundFrom {
+			return at
+		}
+		at = a.EarlierOfWorker
+	}
+	return nil
 }
 
 // followUpUndecided keeps an upgrade from being an amnesty. No verdict can come for a job's earlier roots, so

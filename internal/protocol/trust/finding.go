@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -38,6 +39,24 @@ func PenaltyOf(f Finding, w *ledgerpb.Worker, job *game.Job, a *game.Attempt) Pe
 func mayBeFramed(w *ledgerpb.Worker, job *game.Job, a *game.Attempt) bool {
 	return w.Trusted && !game.AtFault(a) &&
 		(Unsure(job) || w.Owner == game.Referee && a.Finishes == 0 && program.KindOf(job.Spec) == program.StepFunction)
+}
+
+// FoundWrong returns the attempt whose worker has been found wrong through a, so that all its results are in question, or nil.
+// It reads from a job's record what the findings have come to.
+func FoundWrong(r Records, job *game.Job, a *game.Attempt) *game.Attempt {
+	if game.AtFault(a) {
+		return a
+	}
+	if !a.Exposed && (a.Refuted == nil || !referee.MayMiss(job.Spec, a.Refuted) && !game.HoldsAccepted(job, a) && !game.WronglyFinished(job, a)) {
+		return nil
+	}
+	buildsDiffer := a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && !Drifted(r.Record(a.Worker), a)
+	unfinishable := a.Verdict == 0 && !game.Agreed(job) && game.Unfinishable(job) != nil
+	culprit := game.Culprit(job, a)
+	if program.KindOf(job.Spec) == program.StepFunction && (buildsDiffer || unfinishable) || mayBeFramed(r.Record(culprit.Worker), job, culprit) {
+		return nil
+	}
+	return culprit
 }
 
 // OfExposure returns the finding on an attempt that is exposed.
