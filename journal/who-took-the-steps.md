@@ -67,7 +67,14 @@ The scenario `bad-hardware` failed after the change: its one night took 1.68 tim
 
 So the limit did not hold before either. Any change to who runs what deals other flips, and the test mostly measured their number. Each flip added 3.6% to the night before, and adds 3.8% now.
 
-The test now plays three nights, and limits what a flip costs to 5%. That is the old 1.4, for the eight flips that a night's own runs are expected to bring. It no longer bounds the length of any one night.
+Our first replacement limited only what a flip costs, over three nights. Two independent checks rejected it: it bounded no night, and extra runs bring extra flips, which it forgave.
+
+We then counted the recalls of seed 1 by their cause. Of 3,130, there were 2,910 for the results of an exposed or convicted machine, and 32 for a party's doubt, both by rules that are as before.
+The other 188 came at acceptance, where 88c8937c had 15 of 1,262. That is where the new rule recalls a run whose machine was found wrong while it waited for its check. We found no needless kind.
+
+The test now plays the seeds 1 to 10. Their mean and their worst may not pass those of 88c8937c, 1.456 and 1.797, and a flip may add 5%. They are 1.436, 1.755 and 3.8%.
+To save time, the lengths of the sound nights are recorded, and only one is played again. It takes five minutes of one core on a busy machine, where the three nights took a little over two.
+The margin is small against chance: the mean of ten nights varies by about 0.06, so a change to who runs what may well fail it.
 The old test had once made us [keep a convict's confirmations](bugs/core2-1-exposed-confirmer.md), which [proved to be a hole](reinstating.md).
 
 ## What is left

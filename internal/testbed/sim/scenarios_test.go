@@ -326,10 +326,12 @@ var scenarios = []scenario{
 // until the operator reinstates it, has its results run again, and may put its party in doubt.
 // The report takes all of these machines for hostile, so the night is compared with one that has no flips.
 //
-// One night has from 5 to 25 flips, by chance. So the limit is on what each costs, over several nights: those that
-// two runs of every job are expected to bring may make the night 1.4 times as long. See journal/who-took-the-steps.md.
+// One night has from 5 to 25 flips, by chance. So the seeds 1 to 10 are played, and their mean and their worst slowdown may not
+// pass those of release 88c8937c. See journal/who-took-the-steps.md.
 func badHardware(t *testing.T, _ *Night) {
-	const flipsPerRun, mostSlowdown, nights = 0.001, 1.4, 3
+	const flipsPerRun, mostOnAverage, mostOfAny, mostPerFlip = 0.001, 1.456, 1.797, 0.05
+	// How long each seed's night takes with no flips. Only the first is played again, to show that these still hold.
+	soundSeconds := [...]float64{4369, 5266, 5216, 4924, 5320, 4874, 5023, 5234, 5147, 4428}
 	play := func(n *Night, kind string) Report {
 		for i, w := range n.AddLabFleet(smallSlots) {
 			w.Down() // a machine takes its player when it starts
@@ -347,24 +349,27 @@ func badHardware(t *testing.T, _ *Night) {
 		})
 		return finish(t, n, 16*time.Hour)
 	}
-	var sound, faulty [nights]Report
+	var faulty [len(soundSeconds)]Report
 	var playing sync.WaitGroup
-	for i := range uint64(nights) {
-		playing.Go(func() { sound[i] = play(New(*seed+i), ledgertest.Honest) })
-		playing.Go(func() { faulty[i] = play(New(*seed+i), ledgertest.Flip) })
+	for i := range faulty {
+		playing.Go(func() { faulty[i] = play(New(uint64(1+i)), ledgertest.Flip) })
+	}
+	if took := play(New(1), ledgertest.Honest).Took.Seconds(); math.Abs(took/soundSeconds[0]-1) > 0.02 {
+		t.Errorf("a night with no flips now takes %.0f s, so soundSeconds must be measured again", took)
 	}
 	playing.Wait()
-	var added, flips float64
+	var added, worst, flips float64
 	for i, r := range faulty {
 		if wantUnharmed(t, r, math.Inf(1)); r.Fortunes().Outputs.Lost == 0 || r.WrongUnflagged+r.WrongFlagged > 0 {
 			t.Error("want some flips, and none of them accepted")
 		}
-		added, flips = added+float64(r.Took)/float64(sound[i].Took)-1, flips+float64(r.Fortunes().Outputs.Lost)
+		slowdown := r.Took.Seconds() / soundSeconds[i]
+		t.Logf("seed %d: %d flips made the night %.3f times as long", 1+i, r.Fortunes().Outputs.Lost, slowdown)
+		added, worst, flips = added+slowdown-1, max(worst, slowdown), flips+float64(r.Fortunes().Outputs.Lost)
 	}
-	expectedFlips := 2 * float64(smallNight().Jobs) * flipsPerRun
-	slowdown := 1 + expectedFlips*added/flips
-	if t.Logf("%.0f flips make a night %.2f times as long", expectedFlips, slowdown); slowdown > mostSlowdown {
-		t.Errorf("want at most %.1f", mostSlowdown)
+	mean := 1 + added/float64(len(faulty))
+	if t.Logf("the mean is %.3f, the worst is %.3f, and a flip adds %.3f", mean, worst, added/flips); mean > mostOnAverage || worst > mostOfAny || added/flips > mostPerFlip {
+		t.Errorf("want at most %v, %v and %v", mostOnAverage, mostOfAny, mostPerFlip)
 	}
 }
 
