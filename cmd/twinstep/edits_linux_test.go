@@ -1,6 +1,10 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/testbed/known"
+)
 
 // These tests are of what a lab changes between two nights.
 
@@ -55,4 +59,27 @@ func TestARowThatHasMovedAndChangedIsRefused(t *testing.T) {
 	d.sh(0, night("1,60 2,30 4,60", "n2 --after n1"))
 	d.sh(0, night("1,30 2,30 4,60", "n3 --after n2"))
 	d.sh(0, night("1,30 2,30", "n4 --after n3"))
+}
+
+func TestKnownBugAnEmptyDirectoryThatTheLabMakesAgainIsMissing(t *testing.T) {
+	known.Failing(t, "b2-chains-1b", `n2/job/stdout has "", not "there\n"`)
+	d := newDesk(t).staffed()
+	d.script("run.sh", "[ -d work ] && echo there; rm -rf work")
+	d.sh(0, "mkdir -p work; "+compared+"n1 -- ./run.sh && mkdir -p work && "+compared+"n2 --after n1 -- ./run.sh")
+	d.has("n2/job/stdout", "there\n")
+}
+
+func TestKnownBugAGatheringAtTheTopOfTheFolderIncludesASampleOfAnotherName(t *testing.T) {
+	known.Failing(t, "b2-chains-6b", "exited 0, not 2")
+	d := newDesk(t).staffed()
+	d.script("mean.sh", "cat *.nc")
+	d.sh(0, "twinstep program add m --jail-only -- ./model 1 && twinstep sweep m '{1..2}' --as-args | twinstep submit - --batch mon --wait")
+	d.sh(0, "echo 0 >sample.nc; twinstep program add mean --clean-env -- ./mean.sh")
+	d.sh(2, `echo '{"name": "all", "program": "mean", "files": [{"output_of": "mon/*", "from": "result.txt", "name": "sst_*.nc"}]}' | twinstep submit - --batch mean`)
+}
+
+func TestKnownBugAResultBelowVarLibIsLostBesideAnImage(t *testing.T) {
+	known.Failing(t, "b2-chains-7b", "exited 0, not 2")
+	d, exec, _ := imageDesk(t)
+	d.sh(2, "unshare --map-root-user --mount sh -c 'mount -t tmpfs none /var/lib && mkdir /var/lib/ocean && "+exec+"runs -- wind /var/lib/ocean/result w'")
 }
