@@ -245,8 +245,8 @@ func (n *Notes) writeAll(path string) error {
 	return err
 }
 
-func write(path, suffix string, text []byte) error {
-	path += suffix
+func write(stem, suffix string, text []byte) error {
+	path := stem + suffix
 	old, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -254,6 +254,9 @@ func write(path, suffix string, text []byte) error {
 	if suffix == noteSuffix {
 		if text = padded(text); len(old) == len(text) && bytes.Equal(old[sectorBytes:], text[sectorBytes:]) {
 			return overwrite(path, text[:sectorBytes])
+		}
+		if sealed(stem) { // the seal names the file that is about to be replaced
+			defer seal(stem)
 		}
 	} else if bytes.Equal(old, text) {
 		return durable.SyncDir(filepath.Dir(path)) // which may have failed before

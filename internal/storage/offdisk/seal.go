@@ -10,8 +10,14 @@ const sealSuffix, stampSuffix = ".seal", ".stamp"
 func (n *Notes) Seal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.own != "" && !sealed(n.own) && os.WriteFile(n.own+stampSuffix, nil, 0o600) == nil {
-		_ = os.WriteFile(n.own+sealSuffix, []byte(sealOf(n.own)), 0o600) // it needs no sync, since a crash of the machine breaks it
+	if n.own != "" && !sealed(n.own) {
+		seal(n.own)
+	}
+}
+
+func seal(path string) {
+	if os.WriteFile(path+stampSuffix, nil, 0o600) == nil {
+		_ = os.WriteFile(path+sealSuffix, []byte(sealOf(path)), 0o600) // it needs no sync, since a crash of the machine breaks it
 	}
 }
 
