@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
+	"hash/crc32"
 	"maps"
 	"slices"
 
@@ -176,10 +178,24 @@ func (b book) with(id string, n note) book {
 	return book{[]note{n}, b.waivers}
 }
 
+// A summedNote is a note in a file. With no sum, one flipped bit could claim writes that no disk has. Earlier releases wrote
+// none, and the bucket's notes are signed instead.
+type summedNote struct {
+	note
+	Sum uint32
+}
+
+func (n note) sum() uint32 {
+	text, _ := json.Marshal(n) // it has only plain fields
+	return crc32.ChecksumIEEE(text)
+}
+
+var errNoteSum = errors.New("a note does not match its checksum")
+
 // text has the notes on its first line, and then a line for each waiver.
 func (b book) text() (text []byte) {
 	for _, n := range b.notes {
-		field, _ := json.Marshal(n) // it has only plain fields
+		field, _ := json.Marshal(summedNote{n, n.sum()})
 		text = append(text, field...)
 	}
 	for _, w := range b.waivers {
@@ -191,10 +207,17 @@ func (b book) text() (text []byte) {
 
 func parseBook(text []byte) (b book, err error) {
 	notes, waivers, _ := bytes.Cut(text, []byte("\n"))
-	if b.notes, err = decodeAll[note](notes); err == nil {
+	summed, err := decodeAll[summedNote](notes)
+	if err == nil {
 		b.waivers, err = decodeAll[waiver](waivers)
 	}
-	b.notes = slices.DeleteFunc(b.notes, func(n note) bool { return n.History == "" })
+	for _, n := range summed {
+		if n.Sum != 0 && n.Sum != n.sum() {
+			err = errNoteSum
+		} else if n.History != "" {
+			b.notes = append(b.notes, n.note)
+		}
+	}
 	return b, err
 }
 

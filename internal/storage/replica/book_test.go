@@ -182,3 +182,18 @@ func TestOnlyAMachineThatRanTheFirstLedgerRemembersABackupThatNamesNoHistory(t *
 		}
 	}
 }
+
+func TestNoFlippedBitMakesANoteSayWhatWasNotWritten(t *testing.T) {
+	written := book{notes: []note{{"A", store.Position{Term: 2, Index: 11}, 3, "B"}, {"B", store.Position{Term: 3, Index: 12}, 3, ""}}}
+	if b, err := parseBook(written.text()); err != nil || !slices.Equal(b.notes, written.notes) {
+		t.Fatalf("the sound text gives %v, %v", b, err)
+	}
+	for bit := range 8 * len(written.text()) {
+		text := written.text()
+		text[bit/8] ^= 1 << (bit % 8)
+		b, _ := readBooks([][]byte{text}, nil, "A")
+		if slices.ContainsFunc(b.notes, func(n note) bool { return !slices.Contains(written.notes, n) }) {
+			t.Fatalf("%s is read as %v", text, b.notes)
+		}
+	}
+}
