@@ -37,11 +37,15 @@ func (b *Notebook) cover(ctx context.Context, j *Judge) error {
 	case signed == "":
 		return nil
 	case wrote:
+		if err := b.watchIfClaimed(ctx, j); err != nil {
+			return err
+		}
 		n.Proofs.Latest = signed
 	default:
 		n.Claim = signed
+		b.claimed.Store(true)
 	}
-	if b.wrote.Load() {
+	if b.wrote {
 		n.TookBack = b.first.Load().claims
 	}
 	text, _ := json.Marshal(n) // it has only plain fields
@@ -56,29 +60,51 @@ func ownPrefix(j *Judge) string { return fmt.Sprintf("%s.%d.", j.ledger.History(
 
 // Fence returns nil if the node may confirm the writes that it had applied before the call.
 func (b *Notebook) Fence(ctx context.Context, j *Judge) error {
-	if err := b.watchOnce(ctx, j); err != nil {
-		return err
-	}
-	b.wrote.Store(true)
-	s, before := b.answers, b.fencesBegun.Load()
-	return s.inTurn(ctx, func() error {
+	before := b.fencesBegun.Load()
+	return b.answers.inTurn(ctx, func() error {
 		if b.fencePassed > before { // so callers share a round
 			return nil
 		}
 		round := b.fencesBegun.Add(1)
-		if err := b.cover(ctx, j); err != nil {
-			return err
+		if b.fencePassed == 0 { // the first write's note may stop another ledger, so a node that has already lost must store none
+			if err := b.Watch(ctx, j); err != nil {
+				return err
+			}
 		}
-		texts, err := b.watch(ctx, j)
-		if err == nil && !bytes.Equal(texts[s.name], s.stored) {
-			s.stored, err = nil, errGarbled
-		}
+		b.wrote = true
+		err := b.coverAndWatch(ctx, j)
 		if err == nil {
 			b.fencePassed = round
 			b.tidying.Do(func() { b.tidy(ctx, j) })
+		} else if b.fencePassed == 0 && len(b.first.Load().claims) > 0 {
+			b.wrote = false // it has confirmed nothing, so it has taken no restore back
+			_ = b.cover(ctx, j)
 		}
 		return err
 	})
+}
+
+func (b *Notebook) coverAndWatch(ctx context.Context, j *Judge) error {
+	if err := b.cover(ctx, j); err != nil {
+		return err
+	}
+	texts, err := b.watch(ctx, j)
+	if s := b.answers; err == nil && !bytes.Equal(texts[s.name], s.stored) {
+		s.stored, err = nil, errGarbled
+	}
+	return err
+}
+
+// watchIfClaimed comes before a milestone is stored. A restored ledger's first would stop the one that has taken the restore back.
+func (b *Notebook) watchIfClaimed(ctx context.Context, j *Judge) error {
+	if !b.claimed.Load() || j.Milestone() == "" {
+		return nil
+	}
+	err := b.Watch(ctx, j)
+	if err == nil {
+		b.claimed.Store(false)
+	}
+	return err
 }
 
 // tidy deletes the notes of this node's earlier runs, which its new one covers.

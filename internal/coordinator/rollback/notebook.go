@@ -25,11 +25,12 @@ type Notebook struct {
 	shelved [][]byte // what that had at the start
 
 	first   atomic.Pointer[sighting] // nil until the notes there have been judged
-	wrote   atomic.Bool              // this run has come to confirm a write
+	claimed atomic.Bool              // this run has stored a claim, and no milestone since
 	tidying sync.Once
 
 	fencesBegun atomic.Uint64
 	fencePassed uint64 // the latest of them, in the turn of answers
+	wrote       bool   // in that turn too: this run has confirmed a write, or is about to
 }
 
 // A bucketNote has the fields of the replica's note, and a milestone for the nodes that are past the gate.
@@ -100,6 +101,9 @@ func (b *Notebook) Shelved(except string) (milestones []string) {
 // Shelve copies the replica's note to the bucket, which the cluster must have. Only one goroutine may call it.
 func (b *Notebook) Shelve(ctx context.Context, j *Judge, note func() []byte) error {
 	if err := b.watchOnce(ctx, j); err != nil { // the note that this one replaces may be the last proof of a loss
+		return err
+	}
+	if err := b.watchIfClaimed(ctx, j); err != nil {
 		return err
 	}
 	return b.shelf.put(ctx, func() (string, []byte) {
