@@ -71,7 +71,7 @@ type node struct {
 	readyAt ledger.Progress // set before the record is ready
 	noted   atomic.Uint64   // the index of the log that the list of revoked tokens covers
 
-	bucketRead, witnessed atomic.Bool // see opening.go
+	bucketRead, witnessed, overdue atomic.Bool // see opening.go
 
 	guard    *auth.Guard
 	judge    *rollback.Judge
@@ -106,14 +106,14 @@ func assemble(ctx context.Context, cfg *config.Config, dataDir string, programs 
 	if n.issuer, err = receipt.NewIssuer(cfg.CA); err != nil {
 		return nil, err
 	}
-	n.guard = auth.NewGuard(openRecord{n.record, monitor.WhyClosed(cfg)}, cfg.AdminDigest)
+	n.guard = auth.NewGuard(openRecord{n.record, n.whyClosed}, cfg.AdminDigest)
 	n.verifier = verifier.New(programs, n.blobSync, n.record, &n.outages, log)
 	n.fleet = fleet.New(cfg, n.record, n.verifier, &n.outages, log)
 	n.fleet.Milestone = n.judge.Milestone
 	n.guard.IsLoose = n.blobSync.IsLoose
 	n.blobSync.ChargeUploads(func(uploader string) blob.Origin { return cmp.Or(auth.OriginOf(uploader), n.fleet.OriginOf(uploader)) })
 	n.leader = leader.New(cfg, n.record, n.fleet, peers, log)
-	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.blobSync, Fleet: n.fleet, Leader: n.leader, Outages: &n.outages}
+	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.blobSync, Fleet: n.fleet, Leader: n.leader, Outages: &n.outages, WhyClosed: n.whyClosed}
 	return n, nil
 }
 

@@ -40,7 +40,10 @@ func (n *node) note(wrote bool) error {
 	}
 	err := n.revoked.Save()
 	if err == nil && ready { // until then it has shown nobody anything
-		err = n.record.replica.Note(wrote || n.progress() != n.readyAt)
+		changed := wrote || n.progress() != n.readyAt
+		if err = n.record.replica.Note(changed); err == nil && changed {
+			err = n.judge.SetUnmarked(false)
+		}
 	}
 	if err == nil {
 		n.noted.Store(status.Applied)
@@ -84,6 +87,8 @@ func (n *node) confirm(ctx context.Context, procedure string) error {
 	}
 	switch {
 	case n.cfg.Bucket == nil, procedure == api.FleetServiceEnrolProcedure:
+	case isWrite(procedure) && n.revoked.Owed():
+		return fmt.Errorf("the bucket's lists of revoked tokens have not been read since the start with --lost, so the %s is in effect but not confirmed; repeat it when the bucket is back", what)
 	case isWrite(procedure):
 		if err := n.shelve(ctx, fencePatience, n.notes.Fence); err != nil {
 			return cmp.Or(n.judge.Err(), fmt.Errorf("the bucket has not taken the %s, so it is in effect but not confirmed; repeat it when the bucket is back: %w", what, err))

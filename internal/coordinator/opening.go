@@ -2,10 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/coordinator/monitor"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/notify"
@@ -23,9 +23,11 @@ import (
 func (n *node) openToUsers(ctx context.Context) {
 	const gap = 20 * time.Millisecond
 	own, sealed := n.record.replica, n.notes.Sealed()
-	for ready := false; !ready; {
+	for ready, toSeal := false, own.BeganUnused(); !ready; {
 		ready = n.record.Ready()
-		if own.BeganUnused() && n.record.Status().State != replica.Recovering { // its blobs may take hours, and the next start finds a used disk
+		// Its blobs may take hours, and the next start finds a used disk. But it is only as current as the nodes that it has copied.
+		if toSeal && n.record.Status().State != replica.Recovering && (own.FewMayBeImages(ctx) || own.PeerServes(ctx)) {
+			toSeal = false
 			n.notes.Seal()
 		}
 		if !ready && !notify.Sleep(ctx, gap) {
@@ -51,10 +53,9 @@ func (n *node) openToUsers(ctx context.Context) {
 		}
 		return some || founding || n.witnessed.Load() || n.cfg.StartWaitMs > 0 || own.FewMayBeImages(ctx)
 	}
-	for warned := false; !mayOpen(); {
-		if !warned && time.Since(began) > wait+time.Second {
-			warned = true
-			n.log.Warn(monitor.WhyClosed(n.cfg))
+	for !mayOpen() {
+		if time.Since(began) > wait+time.Second && !n.overdue.Swap(true) {
+			n.log.Warn(n.whyClosed())
 		}
 		if !notify.Sleep(ctx, min(gap+time.Since(began)/10, 5*gap)) {
 			return
@@ -64,9 +65,28 @@ func (n *node) openToUsers(ctx context.Context) {
 	n.record.open.Store(true)
 }
 
+// whyClosed says what a node that has caught up waits for, before it serves users. It
+// names --lost only once the wait that ends by itself is over, since that can give writes up.
+func (n *node) whyClosed() string {
+	if !n.overdue.Load() {
+		return fmt.Sprintf("waiting for the workers, for up to %v, since they may show that every machine is an old image", n.cfg.StartWait())
+	}
+	what := "the workers, or a command of an operator who has used the cluster before"
+	if n.cfg.Bucket != nil && !n.bucketRead.Load() {
+		what = "the bucket"
+	}
+	return fmt.Sprintf("waiting for %s, since every machine may be an old image; to go on without that, start every node once with --lost %s",
+		what, "1,2,3,4,5"[:2*len(n.cfg.Nodes)-1])
+}
+
 // upgrade is [convertLedger] at a start. The first release gave nobody a milestone, so there the upgrade itself is the operator's word.
 func (n *node) upgrade(from format.Numbers, update func(func(replica.Writer)) error) error {
-	n.witnessed.Store(from == format.Releases[0])
+	if from == format.Releases[0] {
+		n.witnessed.Store(true)
+		if err := n.judge.SetUnmarked(true); err != nil { // for the next start, if the power fails
+			return err
+		}
+	}
 	return convertLedger(from, update)
 }
 
@@ -78,6 +98,9 @@ func (n *node) greetBucket(ctx context.Context) {
 		}
 		known, err := n.notes.Greet(ctx, n.judge)
 		if err == nil {
+			err = n.revoked.Settle(ctx)
+		}
+		if err == nil {
 			n.witnessed.CompareAndSwap(false, known)
 			n.bucketRead.Store(true)
 			return
@@ -87,8 +110,8 @@ func (n *node) greetBucket(ctx context.Context) {
 	}
 }
 
-// hearWitness looks for an operator who has a milestone. A worker that enrols for an owner who has had workers
-// has none, but counts too, since a fleet of containers loses its disks in a power cut.
+// hearWitness looks for an operator who knows the ledger. A worker that enrols for an owner who has had workers
+// has no milestone, but counts too, since a fleet of containers loses its disks in a power cut.
 func (n *node) hearWitness(r *http.Request) {
 	if n.record.Open() || !n.record.Ready() {
 		return
@@ -96,7 +119,7 @@ func (n *node) hearWitness(r *http.Request) {
 	token, heard := n.guard.WorkingToken(r), false
 	switch {
 	case token.GetRole() == pb.Role_ROLE_OPERATOR:
-		heard = n.judge.BearsOut(r.Header.Get(identity.MarkHeader))
+		heard = n.judge.IsWitness(r.Header.Get(identity.MarkHeader))
 	case token != nil && r.URL.Path == twinstepv1connect.FleetServiceEnrolProcedure:
 		n.record.View(func(l *ledger.Ledger, _ ledger.Reader) {
 			for id := uint32(1); !heard && l.Worker(id) != nil; id++ {

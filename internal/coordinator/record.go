@@ -101,7 +101,7 @@ func (r *record) Sync(ctx context.Context) error {
 // An openRecord is the record as the guard has it: no token is served until the node is open. See [node.openToUsers].
 type openRecord struct {
 	*record
-	whyClosed string
+	whyClosed func() string
 }
 
 func (r openRecord) CatchUp(ctx context.Context) error {
@@ -109,7 +109,7 @@ func (r openRecord) CatchUp(ctx context.Context) error {
 	case r.Open():
 		return r.record.CatchUp(ctx)
 	case r.Ready():
-		return apierror.Unavailable("node %d has started, and is %s", r.node, r.whyClosed)
+		return apierror.Unavailable("node %d has started, and is %s", r.node, r.whyClosed())
 	}
 	return r.errCatchingUp()
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/storage/replica"
@@ -28,16 +27,6 @@ func (m *Monitor) HandleHealth(mux *http.ServeMux) {
 	mux.HandleFunc("GET /ca.pem", func(w http.ResponseWriter, _ *http.Request) { w.Write(m.Config.CA.CertificatePEM()) })
 }
 
-// WhyClosed says what a node that has caught up waits for, before it serves users.
-func WhyClosed(cfg *config.Config) string {
-	what := "the workers, or a command of an operator who has used the cluster before"
-	if cfg.Bucket != nil {
-		what = "the bucket, and a few seconds for the workers"
-	}
-	return fmt.Sprintf("waiting for %s, since every machine may be an old image; to go on without them, start every node once with --lost %s",
-		what, "1,2,3,4,5"[:2*len(cfg.Nodes)-1])
-}
-
 // unready says why this node cannot serve or cannot be counted on, or nothing if it can.
 func (m *Monitor) unready(status replica.Status) string {
 	switch {
@@ -46,7 +35,7 @@ func (m *Monitor) unready(status replica.Status) string {
 	case !m.Ledger.Ready():
 		return "catching up"
 	case !m.Ledger.Open():
-		return WhyClosed(m.Config)
+		return m.WhyClosed()
 	case status.SlowDisk:
 		return "its disk is much slower than the others'"
 	case m.Outages.Any(outage.Noting):

@@ -46,7 +46,9 @@ type Monitor struct {
 	}
 	Fleet   interface{ Size() int }
 	Outages *outage.Tracker
-	Leader  interface {
+	// WhyClosed says what a node that has caught up waits for, before it serves users.
+	WhyClosed func() string
+	Leader    interface {
 		// Census fails unless this node leads.
 		TrustedHoursOwed() float64
 		Census() (present map[uint32]uint32, heldUp, shortOfWeight int, err error)
@@ -70,7 +72,7 @@ func (m *Monitor) Describe() *pb.GetNodeResponse {
 	switch unsettled := m.Blobs.Unsettled(); {
 	case !m.Ledger.Ready():
 	case !m.Ledger.Open():
-		resp.WaitingBecause = WhyClosed(m.Config)
+		resp.WaitingBecause = m.WhyClosed()
 	case unsettled != "":
 		resp.WaitingBecause = unsettled
 	case status.State == replica.Leader:

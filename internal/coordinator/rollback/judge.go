@@ -32,6 +32,8 @@ const (
 	eraFile = "era"
 	// doubtFile has a milestone that the ledger did not bear out. The cure may be another node's disk, so each start judges it again.
 	doubtFile = "doubt"
+	// See [Judge.SetUnmarked].
+	unmarkedFile = "no-milestones"
 )
 
 // An era is the life of a lone node's ledger between two starts with --lost. Its log does not count those.
@@ -65,6 +67,7 @@ type Judge struct {
 	era    era
 	doubt  milestone // from an earlier start, or zero
 
+	unmarked        flag
 	doubted, proven sync.Once // each writes doubtFile
 
 	mu      sync.Mutex
@@ -80,7 +83,7 @@ func NewJudge(cfg *config.Config, dataDir string, l Ledger, log *slog.Logger) (j
 	if j.key, err = cfg.CA.MarkKey(); err != nil {
 		return nil, err
 	}
-	if err := j.load(doubtFile, &j.doubt); err != nil || !j.lone() {
+	if err := errors.Join(j.load(doubtFile, &j.doubt), j.unmarked.open(dataDir, unmarkedFile)); err != nil || !j.lone() {
 		return j, err
 	}
 	var last era
@@ -171,11 +174,20 @@ func (j *Judge) Check(ctx context.Context, signed string) error {
 	return j.judge(m)
 }
 
-// BearsOut reports whether this is a milestone of the cluster, and shows nothing that the ledger lacks. It stops no node.
-func (j *Judge) BearsOut(signed string) bool {
-	m, ok := j.open(signed)
-	return ok && j.ledger.Ready() && j.lacks(m) == ""
+// IsWitness reports whether an operator who shows this speaks for the ledger. That takes a milestone which shows nothing that the
+// ledger lacks. If the ledger has had none to give, an operator without one counts too. It stops no node.
+func (j *Judge) IsWitness(signed string) bool {
+	if !j.ledger.Ready() {
+		return false
+	}
+	if m, ok := j.open(signed); ok {
+		return j.lacks(m) == ""
+	}
+	return j.Milestone() == "" || j.unmarked.isSet()
 }
+
+// SetUnmarked records whether all of the ledger was written by a release that gave no milestones.
+func (j *Judge) SetUnmarked(is bool) error { return j.unmarked.set(is) }
 
 // Meet takes the milestone of a running node of another history. Unless that was given up, this node stops.
 func (j *Judge) Meet(signed string) {

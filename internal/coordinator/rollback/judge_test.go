@@ -191,3 +191,21 @@ func TestTheMilestonesOfEarlierReleasesKeepTheirMeaning(t *testing.T) {
 		t.Error("after the upgrade of both, the wrong one stops")
 	}
 }
+
+func TestAnOperatorNeedsAMilestoneOnlyOnceTheLedgerHasHadOneToGive(t *testing.T) {
+	w := found(t, 3)
+	for _, upgraded := range []bool{false, true, false} {
+		if w.must(w.SetUnmarked(upgraded), w.start()); w.IsWitness("") != upgraded {
+			t.Errorf("just upgraded: %v, but an operator without a milestone counts: %v", upgraded, !upgraded)
+		}
+	}
+	restored := w.restore("B", 0)
+	image := *restored
+	image.dir, image.store = t.TempDir(), maps.Clone(restored.store)
+	if w.must(image.start()); !image.IsWitness("") {
+		t.Error("no operator can speak for a restored ledger before its first write")
+	}
+	if later := restored.write().Milestone(); image.IsWitness(later) || restored.IsWitness("") || !restored.IsWitness(later) {
+		t.Error("after a write, only its milestone must count, and only where that write is")
+	}
+}

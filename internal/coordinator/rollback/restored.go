@@ -53,20 +53,21 @@ func (k *Revocations) Amend(ctx context.Context, backupIndex uint64, memories []
 	if unused == "true" { // the notes name such a history, but have no index of it
 		backupIndex = 0
 	}
-	list, histories, whole, err := k.recallBucket(ctx)
+	bucket, err := k.recallBucket(ctx)
 	if err != nil {
 		return a, err
 	}
-	a.Replaces = slices.Clone(histories)
-	k.addText(&list, usersList)
+	a.Replaces = slices.Clone(bucket.histories)
+	list := bucket.list
+	k.addText(&list, usersList, bucket.takenBack...)
 	var sound []replica.Memory
 	for _, m := range memories {
-		if k.addText(&list, m.Kept) {
+		if k.addText(&list, m.Kept, bucket.takenBack...) {
 			sound = append(sound, m)
 		}
 		a.Replaces = slices.AppendSeq(a.Replaces, maps.Keys(m.Reached))
 	}
-	complete := whole && slices.Contains(histories, origin) || areMajority(sound, origin, backupIndex)
+	complete := bucket.whole && slices.Contains(bucket.histories, origin) || areMajority(sound, origin, backupIndex)
 
 	operator, rehearsal := k.cfg.Admin(), pin != "" && pin != k.cfg.CA.Pin().String()
 	if !rehearsal {
@@ -98,19 +99,29 @@ func (k *Revocations) readIfThere(name string) ([]byte, error) {
 	return text, err
 }
 
-// recallBucket joins the lists there, and says whether it could read all. It also returns the histories that have
-// stored anything. It waits for the bucket, unless the operator has given data up.
-func (k *Revocations) recallBucket(ctx context.Context) (list List, histories []string, whole bool, _ error) {
+// A bucketMemory is what a restore finds in the bucket.
+type bucketMemory struct {
+	list      List
+	whole     bool     // every list could be read
+	histories []string // that have stored anything
+	takenBack []int64  // the epochs of the restores that were taken back
+}
+
+// recallBucket waits for the bucket, unless the operator has given data up.
+func (k *Revocations) recallBucket(ctx context.Context) (m bucketMemory, _ error) {
 	for warned := false; k.shelf != nil; warned = true {
-		notes, notesErr := k.notes.shelf.names(ctx)
+		notes, notesErr := k.notes.shelf.all(ctx)
 		lists, err := k.shelf.all(ctx)
 		if err = errors.Join(err, notesErr); err == nil || len(k.cfg.Lost) > 0 {
-			whole = err == nil
-			for _, text := range lists {
-				whole = text != nil && k.addText(&list, text) && whole
+			for _, n := range parseBucketNotes(signedOnes(notes)) {
+				m.takenBack = slices.AppendSeq(m.takenBack, maps.Values(n.TookBack))
 			}
-			for _, name := range slices.AppendSeq(notes, maps.Keys(lists)) {
-				histories = append(histories, historyOf(name))
+			m.whole = err == nil
+			for _, text := range lists {
+				m.whole = text != nil && k.addText(&m.list, text, m.takenBack...) && m.whole
+			}
+			for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(notes)), maps.Keys(lists)) {
+				m.histories = append(m.histories, historyOf(name))
 			}
 			break
 		}
@@ -118,10 +129,10 @@ func (k *Revocations) recallBucket(ctx context.Context) (list List, histories []
 			k.log.Warn("waiting for the bucket, which may list tokens that were revoked after the backup; --lost goes on without it", "error", err)
 		}
 		if !notify.Sleep(ctx, retryGap) {
-			return list, nil, false, context.Cause(ctx)
+			return m, context.Cause(ctx)
 		}
 	}
-	return list, histories, whole, nil
+	return m, nil
 }
 
 func (k *Revocations) operatorPath() string { return filepath.Join(k.dir, OperatorFile) }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +24,8 @@ const (
 	retryGap = time.Second
 	// A start with --lost goes on without a bucket that takes longer.
 	bucketPatience = 20 * time.Second
+
+	owedFile = "lists-owed"
 )
 
 // Revocations keeps one node's [List]. It is safe for concurrent use.
@@ -36,6 +40,7 @@ type Revocations struct {
 	changes atomic.Uint64 // counts what may have changed the ledger's tokens
 	changed notify.Notifier
 	atStart List
+	owed    flag // the ledger has given up writes, and has not had the bucket's lists since
 
 	mu      sync.Mutex
 	lineage lineage
@@ -48,7 +53,7 @@ type Revocations struct {
 func OpenRevocations(cfg *config.Config, dataDir string, notes *Notebook, l Ledger, log *slog.Logger) (k *Revocations, err error) {
 	k = &Revocations{cfg: cfg, dir: dataDir, ledger: l, notes: notes, log: log, changed: notify.New()}
 	texts, err := notes.ReadFiles(ListSuffix)
-	if err != nil {
+	if err := errors.Join(err, k.owed.open(dataDir, owedFile)); err != nil {
 		return nil, err
 	}
 	for _, text := range texts {
@@ -69,8 +74,12 @@ func OpenRevocations(cfg *config.Config, dataDir string, notes *Notebook, l Ledg
 	return k, err
 }
 
-func (k *Revocations) addText(to *List, text []byte) (sound bool) {
+// addText takes no operators from the list of a restore that was taken back, though its epoch is above the live ledger's.
+func (k *Revocations) addText(to *List, text []byte, takenBack ...int64) (sound bool) {
 	pin, list, err := ParseList(text)
+	if slices.Contains(takenBack, list.rank-1) {
+		list.rank = 0
+	}
 	if sound = len(text) == 0 || err == nil && pin == k.cfg.CA.Pin().String(); sound {
 		*to = Join(*to, list)
 	} else {
@@ -161,16 +170,36 @@ func (k *Revocations) Shelve(ctx context.Context) error {
 }
 
 // RevokeAgain ends, through the log, the tokens that this node's list, or one in the bucket, shows as ended.
-// It is for a ledger that has given up writes.
+// It is for a ledger that has given up writes. Lists that it cannot read are left to [Revocations.Settle].
 func (k *Revocations) RevokeAgain(ctx context.Context) error {
+	if err := k.owed.set(k.shelf != nil); err != nil {
+		return err
+	}
+	unread, err := k.revokeListed(ctx)
+	if unread != nil {
+		k.log.Warn("cannot read the bucket's lists of revoked tokens; until it is back, those that only the lost nodes knew of work, so revoke them again", "error", unread)
+	}
+	return err
+}
+
+// Owed reports whether the bucket may list revocations that the ledger has forgotten. That outlasts a restart.
+func (k *Revocations) Owed() bool { return k.owed.isSet() }
+
+// Settle returns nil once nothing is [Revocations.Owed].
+func (k *Revocations) Settle(ctx context.Context) error {
+	if !k.Owed() {
+		return nil
+	}
+	return errors.Join(k.revokeListed(ctx))
+}
+
+func (k *Revocations) revokeListed(ctx context.Context) (unread, _ error) {
 	list := k.atStart
 	if k.shelf != nil {
 		reading, cancel := context.WithTimeout(ctx, bucketPatience)
 		defer cancel()
-		texts, err := k.shelf.all(reading)
-		if err != nil {
-			k.log.Warn("cannot read the bucket's lists of revoked tokens; revoke again those that only the lost nodes knew of", "error", err)
-		}
+		var texts map[string][]byte
+		texts, unread = k.shelf.all(reading)
 		for name, text := range texts {
 			if historyOf(name) == k.ledger.History() {
 				k.addText(&list, text)
@@ -182,5 +211,8 @@ func (k *Revocations) RevokeAgain(ctx context.Context) error {
 		_ = os.Remove(k.operatorPath()) // if it is there, its token is among the revoked
 		return k.newOperator()
 	})
-	return err
+	if unread != nil || err != nil {
+		return unread, err
+	}
+	return nil, k.owed.set(false)
 }

@@ -84,14 +84,14 @@ type report struct {
 	Refill    store.Position // see [store.Identity]; zero once the log has reached it
 	Committed store.Position // as far as it knows; its own log may not reach that
 
-	Noted      note   // off the disk
-	AlsoNoted  []note // of other histories
-	WaivedTerm uint64 // the log goes on above it, so that no waiver names what comes later
-	Founded    bool   // see [Config]
-	HasBucket  bool   // likewise
-	KeptUpTo   uint64 // likewise
-	NoImage    bool   // see [Replica.FewMayBeImages]
-	Memory     Memory // only until its log is used
+	Noted               note   // off the disk
+	AlsoNoted           []note // of other histories
+	WaivedTerm          uint64 // the log goes on above it, so that no waiver names what comes later
+	Founded             bool   // see [Config]
+	HasBucket           bool   // likewise
+	KeptUpTo            uint64 // likewise
+	Sealed, BeganUnused bool   // see [Replica.FewMayBeImages]
+	Memory              Memory // only until its log is used
 
 	Voting     bool // it is past the gate, and Raft is running
 	Leading    bool
@@ -115,7 +115,7 @@ func (r *Replica) report() report {
 	if len(r.cfg.Override) >= r.majority() {
 		own.WaivedTerm = max(own.WaivedTerm, r.cfg.SeenOverrides*overrideTerms)
 	}
-	own.Founded, own.HasBucket, own.NoImage = r.cfg.Founded, r.cfg.HasBucket, r.isNoImage()
+	own.Founded, own.HasBucket, own.Sealed, own.BeganUnused = r.cfg.Founded, r.cfg.HasBucket, r.cfg.Sealed, r.noting.beganUnused
 	own.Serving = r.cfg.Watch != nil && r.cfg.Watch.Serving()
 	own.WrittenBy = writtenBy(id, own.Last)
 	own.Used = own.Last.Index > id.Origin

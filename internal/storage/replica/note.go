@@ -41,16 +41,20 @@ func (r *Replica) noted() book {
 // BeganUnused reports whether this start was on an empty disk, or on one that had just been restored.
 func (r *Replica) BeganUnused() bool { return r.noting.beganUnused }
 
-// FewMayBeImages reports whether a majority of the machines are known to be no old images.
+// FewMayBeImages reports whether a majority of the machines are known to be no old images. Either they are sealed, or they
+// began unused, which passes the gate only by the operator's order. The two do not add up: an empty machine knows
+// nothing of what a sealed one has missed.
 func (r *Replica) FewMayBeImages(ctx context.Context) bool {
-	needed := r.majority()
-	if r.isNoImage() {
-		needed--
+	most := func(own bool, is func(report) bool) bool {
+		needed := r.majority()
+		if own {
+			needed--
+		}
+		return r.someReport(ctx, needed, is)
 	}
-	return r.someReport(ctx, needed, func(peer report) bool { return peer.NoImage })
+	return r.noting.beganUnused && most(true, func(peer report) bool { return peer.BeganUnused }) ||
+		most(r.cfg.Sealed, func(peer report) bool { return peer.Sealed })
 }
-
-func (r *Replica) isNoImage() bool { return r.cfg.Sealed || r.noting.beganUnused }
 
 func (r *Replica) loadNote() error {
 	r.noting.beganUnused = r.disk.Log.Last().Index <= r.disk.Log.Identity().Origin

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/testbed/long"
+)
+
+// removeNotes takes a pattern of the files beside the configurations.
+func (s *site) removeNotes(pattern string) {
+	paths, err := filepath.Glob(filepath.Join(s.dir, "config", pattern))
+	s.must(err)
+	for _, path := range paths {
+		s.must(os.Remove(path))
+	}
+}
+
+func TestANewMachineDoesNotSpeakForAnImageAndANodeThatLagged(t *testing.T) {
+	long.Test(t)
+	s := newIdleSite(t, 3)
+	s.useDefaultWait()
+	image, replaced, laggard := s.Coordinators[0], s.Coordinators[1], s.Coordinators[2]
+	s.must(s.write(s.Client), image.CopyDisk())
+	s.startEveryNode()
+	s.must(s.write(s.Client))
+	s.healthy()
+	laggard.Kill()
+	s.must(s.write(s.Client), replaced.Wipe())
+	image.Kill()
+	s.must(image.RollBack())
+	s.removeNotes("node-[12].*.*")
+	for range 2 { // at the second start, the new machine's disk is a used one
+		s.startEveryNode()
+		s.expectClosed("an operator")
+	}
+}
+
+func TestAnOperatorOpensARestoredClusterThatBootsBeforeItsFirstWrite(t *testing.T) {
+	long.Test(t)
+	s := newIdleSite(t, 1)
+	s.must(s.write(s.Client))
+	s.twinstep("backup", "backup.tar")
+	s.restoreAside("backup.tar")
+	s.twinstep("token")
+	s.Coordinators[0].Kill()
+	s.removeNotes("*.seal")
+	s.useDefaultWait()
+	s.startEveryNode()
+	s.must(s.write(s.stranger()))
+}
+
+func TestAWaitThatEndsByItselfDoesNotAdviseGivingUpData(t *testing.T) {
+	long.Test(t)
+	s := newIdleSite(t, 1)
+	s.must(s.write(s.Client), s.Reconfigure(s.Coordinators[0], func(c *config.Config) { c.StartWaitMs = 3_600_000 }))
+	s.startEveryNode()
+	var why string
+	s.must(s.Until(t.Context(), "the node to say why it waits", func() (bool, error) {
+		why = s.Client.Nodes(t.Context())[0].Status.GetWaitingBecause()
+		return strings.Contains(why, "for the workers"), nil
+	}))
+	if strings.Contains(why, "--lost") {
+		t.Error(why)
+	}
+}

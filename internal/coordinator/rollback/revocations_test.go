@@ -1,0 +1,92 @@
+package rollback
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func loneEstateWithBucket(t *testing.T) *estate {
+	e := &estate{world: found(t, 1), bucket: &pail{objects: map[string][]byte{}}}
+	e.cfg.Nodes, e.cfg.AdminDigest = []string{"node:7400"}, fmt.Sprintf("%x", sha256.Sum256(nil))
+	e.machines = []*machine{e.newMachine()}
+	return e
+}
+
+// addOperator returns the id. The first operator's secret is "".
+func (e *estate) addOperator(secret string) string {
+	digest := sha256.Sum256([]byte(secret))
+	apply(e.store, addToken(&pb.Token{SecretDigest: digest[:], Role: pb.Role_ROLE_OPERATOR, Holder: "ada"}))
+	return fmt.Sprintf("%.8x", digest)
+}
+
+func (e *estate) revoke(id string) {
+	apply(e.store, &ledgerpb.Command{Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: &ledgerpb.RevokeTokens{Id: id}}})
+	if !e.note() || e.takes(id) {
+		e.fail("the revocation has failed")
+	}
+}
+
+func (e *estate) takes(id string) bool { return works(ledger.Load(e.store).TokenByID(id)) }
+
+func TestARestoreThatWasTakenBackDoesNotHideLaterOperators(t *testing.T) {
+	e := loneEstateWithBucket(t)
+	e.must(e.confirm(e.greet(e.bucket)))
+	first := e.addOperator("")
+	e.revoke(e.addOperator("leaver"))
+	live, backup := e.world, *e.world
+	backup.store = maps.Clone(e.store)
+	restore := func() {
+		e.story = append(e.story, "restore")
+		e.restoreFrom(&backup, func() bool { return true })
+	}
+	e.note()
+	own := e.machines[0]
+	restore()
+	e.greet(e.bucket)
+	e.note()
+
+	e.world, e.machines[0] = live, own
+	e.must(e.confirm(e.greet(e.bucket)))
+	next := e.addOperator("next")
+	e.revoke(first)
+	restore()
+	if !e.takes(next) || e.takes(first) {
+		e.fail("the new operator works: %v; the revoked one: %v", e.takes(next), e.takes(first))
+	}
+}
+
+// A loadedWorld gives its views a ledger.
+type loadedWorld struct{ *world }
+
+func (w loadedWorld) View(f func(*ledger.Ledger, ledger.Reader)) { f(ledger.Load(w.store), w.store) }
+
+func TestListsThatALostMajorityCouldNotReadAreOwedThroughRestarts(t *testing.T) {
+	e := loneEstateWithBucket(t)
+	e.addOperator("")
+	leaver := e.addOperator("leaver")
+	survivor := maps.Clone(e.store)
+	e.revoke(leaver)
+	e.store, e.bucket.down = survivor, true
+	start := func() *Revocations {
+		m := e.newMachine()
+		k, err := OpenRevocations(m.cfg, m.dir, m.notes, loadedWorld{e.world}, m.log)
+		e.must(err)
+		k.shelf = m.shelf
+		return k
+	}
+	e.must(start().RevokeAgain(t.Context()))
+	k := start()
+	if k.Settle(t.Context()) == nil || !k.Owed() {
+		t.Error("nothing is owed, though the bucket is still down")
+	}
+	e.bucket.down = false
+	if e.must(k.Settle(t.Context())); e.takes(leaver) || start().Owed() {
+		t.Errorf("the revoked token works: %v; the lists are owed: %v", e.takes(leaver), start().Owed())
+	}
+}
