@@ -395,6 +395,11 @@ func showAnImageTheMarkOfARestore(t *testing.T, restart bool) {
 
 func TestAnImageFromBeforeARestoreServesNoNewCaller(t *testing.T) {
 	long.Test(t)
+	imageFromBeforeARestore(t).expectClosed("for the workers")
+}
+
+// imageFromBeforeARestore returns a site that has started on one. Its workers are off, and never saw the restore.
+func imageFromBeforeARestore(t *testing.T) *site {
 	s := newSite(t, 1)
 	s.north.Kill()
 	s.south.Kill()
@@ -406,7 +411,7 @@ func TestAnImageFromBeforeARestoreServesNoNewCaller(t *testing.T) {
 	s.must(s.loseNotes())
 	s.useDefaultWait()
 	s.startEveryNode()
-	s.expectClosed("for the workers")
+	return s
 }
 
 // The restored cluster has the address of node 3, but does not run that node.

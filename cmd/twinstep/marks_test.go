@@ -184,9 +184,7 @@ func TestAnOldImageOfTheWholeMachineBringsNoRevokedTokenBack(t *testing.T) {
 	node.Kill()
 	s.useDefaultWait()
 	s.must(node.RollBack(), s.loseNotes(), node.Start())
-	if _, err := s.try("verdicts", "--token", token, "--timeout", "7s"); err == nil {
-		t.Error("the revoked token works")
-	}
+	s.expectRefused(token, "every machine may be an old image")
 }
 
 func TestNoOutputIsSavedAfterARestoreEvenIfTheNodeIsSlow(t *testing.T) {

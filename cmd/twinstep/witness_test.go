@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
@@ -66,4 +67,24 @@ func TestAWaitThatEndsByItselfDoesNotAdviseGivingUpData(t *testing.T) {
 	if strings.Contains(why, "--lost") {
 		t.Error(why)
 	}
+}
+
+func TestKnownBugAWorkerFromBeforeARestoreLetsAnImageServeIfThereIsNoBucket(t *testing.T) {
+	known.Failing(t, "b2-known-1", "a write was confirmed on a ledger that may be old")
+	s := imageFromBeforeARestore(t)
+	s.must(s.north.Start())
+	s.expectClosed("")
+}
+
+func TestKnownBugALostMajorityTakesARevokedTokenWhileTheBucketIsDown(t *testing.T) {
+	known.Failing(t, "b2-rollbacks-6", "a token that should be refused gets")
+	s, bucket := idleSiteWithBackup(t, 3)
+	east := s.joinToken("east")
+	s.must(s.Coordinators[2].Restart())
+	s.healthy()
+	s.Coordinators[2].Kill()
+	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"), s.Coordinators[0].Wipe(), s.Coordinators[1].Wipe(), s.loseNotes())
+	bucket.down.Store(true)
+	s.startEveryNode("--lost", "1,2")
+	s.expectRefused(east, "")
 }

@@ -68,9 +68,19 @@ newcomer() { rm -rf "$XDG_STATE_HOME"; }
 bucket; init "${NODES:-1}" --bucket http://127.0.0.1:9000/lab; all=$(seq "$nodes"); start_all; write mon || unsure "no write"
 sleep 1; stop $all; mkdir image; cp -a keys n? image
 start_all; write tue || unsure "no write"; sleep 8; stop $all; crash s3
-rm -r keys n?; cp -a image/* .; newcomer; rm n?.log; for n in $all; do start "$n"; done
-within 60 grep -qs 'ready to serve' n1.log || unsure "the images did not start"
-for i in $(seq "${WRITES:-20}"); do limit=1 write "wed$i" && bug "the images confirm a write while the bucket is down"; done
+# Each write is tried for longer than a node waits for its workers and then for the bucket.
+ask_images() {
+	local asking=()
+	newcomer; rm n?.log; for n in $all; do start "$n"; done
+	within 60 grep -qs 'ready to serve' n1.log || unsure "the images did not start"
+	for i in $(seq "${WRITES:-20}"); do limit=30 write "wed$i" & asking+=($!); done
+	for p in "${asking[@]}"; do wait "$p" && bug "the images confirm a write while the bucket is down"; done
+}
+mv keys sealed; rm -r n?; cp -a image/* .; ask_images
+# A snapshot of the machines' memory keeps their seals. Then the writes take effect, and the old log overtakes the bucket's note.
+stop $all; rm -r keys; mv sealed keys; for note in keys/*.note; do cat "image/$note" >"$note"; done; ask_images
+ts status "wed${WRITES:-20}" >/dev/null 2>&1 || unsure "the old log has not grown"
+newcomer
 if [ -n "${CONTROL:-}" ]; then bucket; else stop $all; bucket; for n in $all; do start "$n"; done; fi
 caught() { grep -q 'old cop' n?.log || ts cluster status 2>&1 | grep -q 'disks are old'; }
 limit=5 within 40 caught && fine "the bucket has shown that the disks are old"

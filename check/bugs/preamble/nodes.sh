@@ -68,3 +68,12 @@ batch() { within 90 serving 1 || unsure "no cluster"; ocean "$1.jsonl" 2 "$2"; t
 
 # build_ahead makes `./ahead SECONDS COMMAND...`, which puts that command's wall clock ahead, and no other's.
 build_ahead() { gcc -O -o ahead "$here/ahead.c" || unsure "no gcc"; }
+
+# new_tokens DIR is for after a restore that has ended every token. Anna's new one is in anna-new.token.
+new_tokens() {
+	within 90 grep -qs 'every token has ended' "$1.log" || unsure "the tokens have not ended"
+	TWINSTEP_TOKEN=$(cat "$1/operator.token")
+	ts token create --role submitter --name anna >anna-new.token 2>/dev/null || unsure "no new token"
+}
+# with_either_token COMMAND... tries Anna's old token first, since only that one works on the old nodes.
+with_either_token() { token=anna.token "$@" || token=anna-new.token "$@"; }
