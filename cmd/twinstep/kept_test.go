@@ -63,7 +63,14 @@ func readKept(t *testing.T, archive string, versions []string) {
 		}), nil
 	}
 	params.Cmds["list"] = listFiles
-	params.Cmds["unpack"] = func(ts *testscript.TestScript, _ bool, _ []string) { unpackArchive(ts, archive) }
+	params.Cmds["unpack"] = func(ts *testscript.TestScript, _ bool, _ []string) {
+		unpackArchive(ts, archive)
+		// An archive has no worker and no milestone, so its node could be an old image, and must wait unless the operator has set a limit.
+		if !slices.Contains(versions, "data-2.2.3") { // whose upgrade is the operator's word
+			config := strings.Replace(ts.ReadFile("keys/node-1.conf"), "{", `{"start_wait_ms": 5000,`, 1)
+			ts.Check(os.WriteFile(ts.MkAbs("keys/node-1.conf"), []byte(config), 0o600))
+		}
+	}
 	testscript.Run(t, params)
 }
 

@@ -74,7 +74,7 @@ func TestARehearsalAtTheRealAddressAffectsNoCallerWorkerNodeOrObject(t *testing.
 	reader, err := s.Client.CreateToken(t.Context(), pb.Role_ROLE_READER, "anna", 0)
 	s.must(err)
 	s.twinstep("backup", "backup.tar")
-	s.awaitBucketNotes(bucket, 1, "History")
+	s.awaitBucketNotes(bucket, 1, "Index") // the leader's
 	node.Kill()
 	objects, notes := bucket.allKeys(), bucket.note()
 
@@ -227,7 +227,7 @@ func TestARevocationReachesABucketThatReplacesNothingAndAFailedWriteIsTold(t *te
 	s.startEveryNode()
 	tokens := map[string]string{"east": s.joinToken("east"), "west": s.joinToken("west"), "far": s.joinToken("far")}
 	s.twinstep("backup", "backup.tar")
-	s.awaitBucketNotes(bucket, 1, "History")
+	s.awaitBucketNotes(bucket, 1, "Index") // the leader's, which it then has to replace
 	awaitLists := func(count int) {
 		s.must(s.Until(t.Context(), "the bucket to have the list", func() (bool, error) { return len(bucket.keys()) >= count, nil }))
 	}
