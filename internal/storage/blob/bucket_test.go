@@ -127,3 +127,44 @@ func TestANodeKeepsEvidenceBesideTheBucketAndMendsItsObject(t *testing.T) {
 		t.Error("the only copy has rotted", err)
 	}
 }
+
+func TestLargeEvidenceGivesWayLastOnAFullDisk(t *testing.T) {
+	small, middle, large, other := newSample(1, unit/2), newSample(2, 3*unit), newSample(3, 5*unit), newSample(4, 3*unit)
+	s := newStore(t, small, middle, large, other)
+	c, bucket := inBucket(s, 0)
+	shrink(s)
+	s.Named, c.Irreplaceable = func(Digest) bool { return true }, func(d Digest) bool { return d != other.digest }
+	if !c.dropCached() || s.Has(other.digest) || !s.Has(large.digest) {
+		t.Fatal("what is no evidence must go first")
+	}
+	if bucket.spoils = true; c.dropCached() {
+		t.Fatal("the only sound copy of evidence has gone")
+	}
+	bucket.spoils = false
+	must(t, send(s, "lab", newSample(5, 4*unit)))
+	if kept, _ := c.hasSoundObject(t.Context(), large.digest); !kept || !s.Has(middle.digest) {
+		t.Error("only the largest was to go, and to the bucket")
+	}
+	if send(s, "eve", newSample(6, 20*unit)) == nil || !s.Has(small.digest) {
+		t.Error("junk has pushed out the last of the evidence")
+	}
+}
+
+func TestANodeStopsFetchingEvidenceThatCannotFit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newSample(1, 20*unit)
+		c, _ := inBucket(newStore(t), 0)
+		shrink(c.store)
+		c.Irreplaceable = func(Digest) bool { return true }
+		must(t, c.putObject(t.Context(), b.digest, Era{}, b.size, strings.NewReader(string(b.data))))
+		c.WantBesideBucket(b.digest)
+		for range 2 * failuresUntilFull {
+			_, err := c.repairNext(t.Context())
+			must(t, err)
+			time.Sleep(2 * repairing.Max)
+		}
+		if c.Wants(b.digest) {
+			t.Error("it goes on, and each try empties the cache")
+		}
+	})
+}

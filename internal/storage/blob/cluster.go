@@ -34,7 +34,7 @@ type Cluster struct {
 	Tidy func(context.Context) bool
 	// Staying, if it is set before use, reports whether hours may pass between the spreading of a blob and its naming.
 	Staying func(Digest) bool
-	// Irreplaceable, if it is set before use, reports whether this node keeps its copy of a blob though the bucket has one.
+	// Irreplaceable, if it is set before use, reports whether this node keeps its copy of a blob though the bucket has one, while it has room.
 	Irreplaceable func(Digest) bool
 	// Clear logs that the copies of some blobs are about to be deleted. It returns those of which the ledger has agreed. No
 	// entry will name one of them until it has been spread again. Set it before a sweep, if there is a ledger.

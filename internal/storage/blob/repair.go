@@ -181,15 +181,20 @@ func (c *Cluster) repairNext(ctx context.Context) (tried bool, fatal error) {
 		c.OnMissing(w.digest)
 	}
 	noHope := errors.Is(err, ErrFull) && (c.Tidy == nil || !c.Tidy(ctx))
+	optional := noHope && c.bucket != nil && c.Irreplaceable(w.digest)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	neverFits := noHope && w.noHope && w.failures >= failuresUntilFull
 	switch {
 	case c.wants[w.digest] != w || ctx.Err() != nil:
 	case err == nil || !w.named && errors.Is(err, transfer.ErrMissing):
 		delete(c.wants, w.digest)
-	case w.named && noHope && w.noHope && w.failures >= failuresUntilFull:
+	case neverFits && w.named:
 		return true, err
+	case neverFits && optional: // each try empties the cache
+		delete(c.wants, w.digest)
+		c.warnOfOneCopy(w.digest)
 	default:
 		w.lost, w.noHope = errors.Is(err, transfer.ErrMissing), noHope
 		w.failures++

@@ -3,6 +3,7 @@ package blob
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"os"
@@ -78,31 +79,66 @@ const youngAge = time.Minute
 type cached struct {
 	digest Digest
 	stored time.Time
+	bytes  int64
 }
 
-// dropCached removes the oldest copy that the bucket has or can be given, and reports whether there was one.
+// dropCached removes the oldest copy that the bucket has or can be given, and reports whether there was one. Evidence goes last.
 func (c *Cluster) dropCached() (dropped bool) {
-	s := c.store
 	var failure error
 	for listed := false; !dropped && failure == nil && c.running.Err() == nil; c.oldestFirst = c.oldestFirst[1:] {
 		if len(c.oldestFirst) == 0 && !listed {
-			c.oldestFirst, listed = s.oldestFirst(), true
+			c.oldestFirst, listed = c.store.oldestFirst(), true
 		}
 		if len(c.oldestFirst) == 0 {
-			return false
+			return c.dropEvidence()
 		}
-		d, stored := c.oldestFirst[0].digest, c.oldestFirst[0].stored
-		if c.Irreplaceable(d) {
-			continue
+		if !c.Irreplaceable(c.oldestFirst[0].digest) {
+			dropped, failure = c.leaveToBucket(c.oldestFirst[0])
 		}
-		young := time.Since(stored) < youngAge && !s.Named(d)
-		dropped, _ = s.remove(d, s.path(d), standing{
-			leased: func() bool { return young || datedAfter(s.path(d), stored) || s.room.isHeld(d) || s.IsLoose(d) },
-			wanted: true,
-			spare:  func() bool { failure = c.handOver(c.running, d); return failure == nil },
-		})
 	}
 	return dropped
+}
+
+// dropEvidence removes the largest copy, which is most often a job's input. The smallest
+// stay whatever is uploaded, or a convict could push them out with junk.
+func (c *Cluster) dropEvidence() bool {
+	copies := slices.DeleteFunc(c.store.oldestFirst(), func(copy cached) bool { return !c.Irreplaceable(copy.digest) })
+	slices.SortStableFunc(copies, func(a, b cached) int { return cmp.Compare(b.bytes, a.bytes) })
+	_, total := c.store.room.measure()
+	excess := -min(total/16, maxReserveBytes)
+	for _, copy := range copies {
+		excess += copy.bytes
+	}
+	for _, copy := range copies {
+		if excess <= 0 {
+			break
+		}
+		dropped, failure := c.leaveToBucket(copy)
+		if dropped {
+			c.warnOfOneCopy(copy.digest)
+		}
+		if dropped || failure != nil {
+			return dropped
+		}
+		excess -= copy.bytes
+	}
+	return false
+}
+
+func (c *Cluster) warnOfOneCopy(d Digest) {
+	c.log.Warn("this node leaves a blob of evidence to the bucket; to keep a copy here too, start it with more room", "blob", hex.EncodeToString(d[:]))
+}
+
+// leaveToBucket returns a failure only of the bucket.
+func (c *Cluster) leaveToBucket(copy cached) (dropped bool, failure error) {
+	s, d := c.store, copy.digest
+	young := time.Since(copy.stored) < youngAge && !s.Named(d)
+	dropped, _ = s.remove(d, s.path(d), standing{
+		leased: func() bool { return young || datedAfter(s.path(d), copy.stored) || s.room.isHeld(d) || s.IsLoose(d) },
+		wanted: true,
+		spare:  func() bool { failure = c.handOver(c.running, d); return failure == nil },
+	})
+	return dropped, failure
 }
 
 // stopDropping is for the end of a run. A fetch may outlast that, and must not ask a ledger that is closed.
@@ -116,7 +152,7 @@ func (c *Cluster) stopDropping() {
 func (s *Store) oldestFirst() (copies []cached) {
 	for d := range s.all(0) {
 		if info, err := os.Stat(s.path(d)); err == nil {
-			copies = append(copies, cached{d, info.ModTime()})
+			copies = append(copies, cached{d, info.ModTime(), info.Size()})
 		}
 	}
 	slices.SortFunc(copies, func(a, b cached) int { return a.stored.Compare(b.stored) })
