@@ -31,8 +31,9 @@ func (*sharedLedger) Sync(context.Context) error { return nil }
 // The sweeper takes every copy for old, as if its clock were fast or the proposer had been frozen. Its deletions arrive last of all.
 func TestNoOrderOfASweepAndAnEntryLosesANamedBlob(t *testing.T) {
 	// The letters: spread the blob, name it, release it, and sweep, on another node or on the same.
+	// After p, the next sweep pauses once the ledger has told it that the blob is unused. The blob is named meanwhile.
 	for _, inBucket := range []bool{true, false} {
-		for _, order := range []string{"snrwsn", "snrswn", "snsrwn", "ssnrwn", "sWn", "sWsn", "snrwsWn", "snrwsnsrwn"} {
+		for _, order := range []string{"snrwsn", "snrswn", "snsrwn", "ssnrwn", "sWn", "sWsn", "snrwsWn", "snrwsnsrwn", "spW", "snrspW", "snrwspW"} {
 			check := func(err error) {
 				if t.Helper(); err != nil {
 					t.Fatal(order, err)
@@ -48,7 +49,9 @@ func TestNoOrderOfASweepAndAnEntryLosesANamedBlob(t *testing.T) {
 				}
 			}
 			input, _ := newBlob(1)
-			play := func(steps string) {
+			var pauses bool
+			var play func(string)
+			play = func(steps string) {
 				for _, step := range steps {
 					switch step {
 					case 's':
@@ -59,10 +62,27 @@ func TestNoOrderOfASweepAndAnEntryLosesANamedBlob(t *testing.T) {
 						l.table.Do(&ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: stage}})
 					case 'r':
 						l.table.Do(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: l.table.Batches()[0].Id}}})
+					case 'p':
+						pauses = true
 					default:
 						node := map[rune]*Syncer{'w': other, 'W': d}[step]
-						if check(node.cluster.Sweep(t.Context(), node.keeps, time.Now().Add(time.Hour))); inBucket {
-							check(node.cluster.SweepBucket(t.Context(), node.keeps, time.Now().Add(time.Hour)))
+						keeps := func(digest blob.Digest) bool {
+							answer := node.keeps(digest)
+							if pauses && !answer {
+								pauses = false
+								if play("n"); !d.Names(digest) {
+									t.Fatal(order, "the entry was refused")
+								}
+							}
+							return answer
+						}
+						sweepLastCopies := node.cluster.Sweep
+						if inBucket {
+							check(node.cluster.Sweep(t.Context(), node.keeps, time.Now().Add(time.Hour)))
+							sweepLastCopies = node.cluster.SweepBucket
+						}
+						if check(sweepLastCopies(t.Context(), keeps, time.Now().Add(time.Hour))); pauses {
+							t.Fatal(order, "the sweep has not paused")
 						}
 					}
 				}
