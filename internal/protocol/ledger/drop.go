@@ -117,7 +117,6 @@ func (t *tx) drop(c *ledgerpb.Drop) {
 		t.prune(b, &b.PrunedOutputs, func(job *ledgerpb.Job) []*pb.Content { return []*pb.Content{job.Result.GetOutput()} })
 	case b.PrunedInputs < b.Jobs && beyondRecall(t.store, b, t.nowMs):
 		if t.prune(b, &b.PrunedInputs, t.giveUpInputs); b.PrunedInputs == b.Jobs {
-			t.store.DeleteRange(claims.key().u32(b.Id), claims.key().u32(b.Id).end())
 			t.removeTemporary(b)
 			t.pruneOutlines(t.batchRecord(b.Id))
 		}
@@ -163,7 +162,8 @@ func (t *tx) amend(job *ledgerpb.Job, change func(*ledgerpb.Job)) {
 	put(t.store, jobs.key().job(IDOf(job)), stored)
 }
 
-// pruneOutlines deletes those of the next few jobs that cannot be run again. It comes last, since jobs of one batch share inputs.
+// pruneOutlines deletes the outlines and claims of the next few jobs that cannot be run again.
+// It comes last, since jobs of one batch share inputs.
 func (t *tx) pruneOutlines(b *ledgerpb.Batch) {
 	t.prune(b, &b.PrunedOutlines, func(job *ledgerpb.Job) []*pb.Content {
 		if job.Index < b.Started && !InputsKept(t.store, job) {
@@ -171,6 +171,7 @@ func (t *tx) pruneOutlines(b *ledgerpb.Batch) {
 				for _, a := range leg.Attempts {
 					if game.Committed(a) {
 						t.store.Delete(outlineKey(leg, game.CommitmentOf(a)))
+						t.store.Delete(claimsKey(leg, game.CommitmentOf(a)))
 					}
 				}
 				t.amend(leg, func(leg *ledgerpb.Job) { leg.OutlinesGone = true })
@@ -180,7 +181,37 @@ func (t *tx) pruneOutlines(b *ledgerpb.Batch) {
 	})
 	if b.PrunedOutlines >= b.Started {
 		t.store.Delete(dropping.key().u32(b.Id))
+		t.boundClaims(b)
 	}
+}
+
+// Claims are large, and only a drop frees their room. So they stay for only this many of the batches that were
+// dropped last, and for this many runs. An alarm needs none.
+const batchesWithClaims, runsWithClaims = 1024, 100_000
+
+// boundClaims is for a batch whose drop has ended. Its own claims stay, however many they are.
+func (t *tx) boundClaims(b *ledgerpb.Batch) {
+	var runs, count uint32
+	for range scanIndex(t.store, claims.key().u32(b.Id), nil) {
+		runs, count = b.Jobs+b.Legs, 1
+		break
+	}
+	if count == 0 {
+		return
+	}
+	var earlier []key
+	for k := range scanIndex(t.store, lateClaims.key(), nil) {
+		earlier = append(earlier, lateClaims.key().bytes(k))
+	}
+	for _, k := range slices.Backward(earlier) {
+		its, _ := t.store.Get(k)
+		if runs, count = runs+decodeID(its), count+1; runs > runsWithClaims || count > batchesWithClaims {
+			gone := claims.key().bytes(k[len(k)-4:])
+			t.store.DeleteRange(gone, gone.end())
+			t.store.Delete(k)
+		}
+	}
+	t.store.Set(lateClaims.key().u64(uint64(b.DroppedMs)).u32(b.Id), key(nil).u32(b.Jobs+b.Legs))
 }
 
 // markPrunedJobs converts what earlier releases have pruned. They deleted the outlines of each job that had any blob,

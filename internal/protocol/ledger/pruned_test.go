@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -213,5 +214,113 @@ func TestWhatIsBuiltOnALegWaitsWhileItsStartIsComputedAgain(t *testing.T) {
 	}
 	if in := report.NewRecalls(y.Store).In(ledger.ReadBatch(y.Store, "tue")); in.Count(report.Open) != 1 || in.Count(report.Blocked) != 0 {
 		t.Error("the holds are", in.Holds)
+	}
+}
+
+// dropExecutable has two workers run the job of a new batch, and drops that.
+func (y *yard) dropExecutable(programStays bool, pair ...*ledger.Worker) {
+	y.jobs++
+	spec := AsExecutable(Spec(Lasting, uint16(y.jobs), 400), 400, 400)
+	if spec.Bundle.Size = 1 << 20; programStays {
+		y.do(&pb.Program{Name: "toy", Digest: spec.Program, Bundle: spec.Bundle})
+	}
+	y.do(Stage(fmt.Sprint("batch", y.jobs), nil, spec))
+	if job := y.again(y.jobs, pair...); y.Job(ledger.IDOf(job)) != nil || y.batchesWithClaims()[y.jobs] != 1 {
+		y.t.Fatal("it is open, or has no claims:", Describe(job))
+	}
+	y.dropAll(y.jobs)
+}
+
+func (y *yard) batchesWithClaims() map[uint32]int {
+	batches := map[uint32]int{}
+	for k := range y.Store.Scan([]byte{'K'}, []byte{'K' + 1}) {
+		batches[binary.BigEndian.Uint32(k[1:])]++
+	}
+	return batches
+}
+
+func TestLiarsOfADroppedJobThatCanStillRunAreNamed(t *testing.T) {
+	q := newInquest(t)
+	eve, mal := q.join("eve", "e", colluder), q.join("mal", "m", colluder)
+	q.dropExecutable(true, eve, mal)
+	q.dropExecutable(true, q.north, q.south)
+	if !ledger.Checkable(q.Store, q.job(1)) {
+		t.Fatal("it cannot be checked:", Describe(q.job(1)))
+	}
+	if job := q.again(q.audit(1), q.pool); !job.Alarm || eve.Faults != 1 || mal.Faults != 1 {
+		t.Error(Describe(job))
+	}
+}
+
+func TestADropDeletesTheClaimsOfAJobThatCannotRunAgain(t *testing.T) {
+	q := newInquest(t)
+	if q.dropExecutable(false, q.north, q.south); len(q.batchesWithClaims()) != 0 {
+		t.Error("they are kept")
+	}
+}
+
+func TestOnlyTheLatestDroppedBatchesKeepTheirClaims(t *testing.T) {
+	q := newInquest(t)
+	q.dropExecutable(true, q.north, q.south)
+	for k := range q.Store {
+		if k[0] == 'k' { // as if the batch had been this large
+			q.Store.Set([]byte(k), binary.BigEndian.AppendUint32(nil, 99_999))
+		}
+	}
+	for _, want := range []map[uint32]int{{1: 1, 2: 1}, {2: 1, 3: 1}} {
+		if q.dropExecutable(true, q.north, q.south); !maps.Equal(q.batchesWithClaims(), want) {
+			t.Error(q.batchesWithClaims(), "in place of", want)
+		}
+	}
+}
+
+func TestAnUpgradeHoldsWhatWasBuiltOnAConvictsDroppedLie(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		m, eve, _, prune := dropALie(t)
+		if shared {
+			other := Spec(Lasting, 4, 400)
+			other.Files = []*pb.Mount{{Pack: blobNamed("forcing")}}
+			m.do(Stage("wed", nil, other))
+			m.do(&ledgerpb.Stop{Batch: 4})
+			m.jobs++
+		}
+		m.pass(25 * time.Hour)
+		prune()
+		later := m.finish(m.begin(m.join("east", "e", truthful)), m.south)
+		// The conviction is put into the records, as a release that recalled no dropped result has left them.
+		amend(m.Store, 'w', func(w *ledgerpb.Worker) {
+			if w.Id == eve.Id {
+				w.Hold, w.Faults = pb.Hold_HOLD_CONVICTED, 1
+			}
+		})
+		amend(m.Store, 'j', func(job *ledgerpb.Job) {
+			if job.Pruned, job.OutlinesGone = false, false; ledger.IDOf(job) == ledger.IDOf(later) {
+				job.Attempts = append(job.Attempts, &ledgerpb.Attempt{
+					Id: m.Horizon(), Worker: eve.Id, State: ledger.TimedOut, Released: true,
+					Refuted: &pb.Steps{First: 150, Last: 150}, Verdict: 1, VerdictKind: pb.VerdictKind_VERDICT_KIND_WRONG_STEP,
+				})
+			}
+		})
+		m.upgradeFromData5()
+		if m.do(&ledgerpb.RecallMore{}); m.job(2).Recall != pb.Recall_RECALL_BLOCKED || m.holds(3, report.Blocked) != 1 {
+			t.Error("the input is shared:", shared, Describe(m.job(2)))
+		}
+	}
+}
+
+// Neither of the result's own machines has been found wrong, so nobody has to vouch for one.
+func TestReinstatingAnOwnerEndsTheHoldThatOnlySuspensionsHaveCaused(t *testing.T) {
+	m, _, _, prune := dropANight(t, truthful)
+	m.do(Stage("wed", nil, AsExecutable(Spec(Lasting, 4, 400), 400, 400)))
+	m.again(4, m.join("eve", "other", colluder), m.join("mal", "other", colluder))
+	if m.pass(25 * time.Hour); !prune() {
+		t.Fatal("the inputs are kept")
+	}
+	if m.auditWithNoVerdict(4, m.join(ledger.Referee, "pool", truthful)); m.holds(3, report.Blocked) != 1 {
+		t.Fatal("nothing holds the next night:", Describe(m.job(2)))
+	}
+	m.do(&ledgerpb.SetOwner{Name: "mal", Suspended: new(false)})
+	if m.holds(2, report.Blocked)+m.holds(3, report.Blocked)+m.holds(3, report.Open) != 0 {
+		t.Error(Describe(m.job(2)))
 	}
 }

@@ -71,6 +71,7 @@ const (
 
 	legs         table = 'G' // batch, index, the number of an earlier leg → its index
 	claims       table = 'K' // batch, index, root → the marks of an executable's steps
+	lateClaims   table = 'k' // when a batch was dropped, that batch → its number of runs, while it keeps claims
 	certificates table = 'W' // worker, key → its certificate
 
 	// The indexes of index.go.
