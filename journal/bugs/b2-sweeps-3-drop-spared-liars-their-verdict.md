@@ -20,7 +20,7 @@ That alone was my first fix, and it would have filled the disks. The claims of a
 
 ## Test
 
-`TestLiarsOfADroppedJobThatCanStillRunAreNamed` in `internal/protocol/ledger` fails without the fix. `TestADropDeletesTheClaimsOfAJobThatCannotRunAgain` and `TestOnlyTheLatestDroppedBatchesKeepTheirClaims` guard the room.
+`TestLiarsOfADroppedJobThatCanStillRunAreNamed` in `internal/protocol/ledger` fails without the fix. `TestADropDeletesTheClaimsOfAJobThatCannotRunAgain` and `TestOnlyTheLatestDroppedBatchesKeepTheirClaims` guard the room. The tester's script passes.
 
 ## Cost
 
