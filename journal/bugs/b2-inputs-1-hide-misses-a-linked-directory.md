@@ -14,7 +14,7 @@ The glob held only below the folder's real path.
 
 ## Fix
 
-It holds for every file of the lab's own.
+It also holds in the directories that the folder's links lead to. A first version held everywhere, which was b2-again-1.
 
 ## Test
 
@@ -22,4 +22,4 @@ It holds for every file of the lab's own.
 
 ## Cost
 
-It also hides such a name outside the folder. The run outside the jail still sees a hidden file behind a link, so the comparison fails if the model reads it. Nothing is sent then, but the script that showed the bug cannot tell.
+The run outside the jail still sees a hidden file behind a link, so the comparison fails if the model reads it. Nothing is sent then, but the script that showed the bug cannot tell.

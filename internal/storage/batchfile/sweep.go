@@ -347,7 +347,12 @@ func ExpandPaths(patterns []string) (paths []string, err error) {
 
 // IsMeantIn reports whether a word that is not the sweep's has one of its names or patterns, or a range. Beside a table, any name counts.
 func (s *Sweep) IsMeantIn(word string, table *Table) bool {
-	if table != nil && (HasName(word) || formatted().MatchString(word) || refuseNearMisses(word, table) != nil) {
+	isColumn := func(typed string) bool {
+		name, _, _ := strings.Cut(strings.Trim(typed, "{}"), ":")
+		_, known := s.named[nameOf(name)]
+		return known && !strings.Contains(word, "$"+typed)
+	}
+	if table != nil && (HasName(word) || slices.ContainsFunc(anyBraces().FindAllString(word, -1), isColumn)) {
 		return true
 	}
 	return slices.ContainsFunc(s.findBraces(word), func(at []int) bool {

@@ -14,13 +14,27 @@ import (
 
 // Hides reports whether the program is to find nothing at a path.
 func (r *Recorder) Hides(name string) bool {
-	below, inFolder := strings.CutPrefix(name, strings.TrimSuffix(r.Folder, "/")+"/")
-	if len(r.HiddenNames) > 0 && !inFolder && Package(name) == "" && !Within(name, r.Folder) { // a link in the folder may lead there
-		below, inFolder = path.Base(name), true
-	}
 	return slices.ContainsFunc(r.Hidden, func(hidden string) bool { return Within(hidden, name) }) ||
-		inFolder && slices.ContainsFunc(r.HiddenNames, func(glob string) bool { return fits(glob, below) })
+		len(r.HiddenNames) > 0 && slices.ContainsFunc(r.reachOfFolder(), func(dir string) bool {
+			below, isBelow := strings.CutPrefix(name, strings.TrimSuffix(dir, "/")+"/")
+			return isBelow && slices.ContainsFunc(r.HiddenNames, func(glob string) bool { return fits(glob, below) })
+		})
 }
+
+// reachOfFolder returns the folder, and all that its links have been seen to lead to.
+func (r *Recorder) reachOfFolder() []string {
+	dirs := []string{r.Folder}
+	for i := 0; i < len(dirs); i++ {
+		for link, end := range r.links {
+			if Within(dirs[i], link) && !Within(end, r.Folder) && r.Entries[end].isDirectory() && !slices.Contains(dirs, end) {
+				dirs = append(dirs, end)
+			}
+		}
+	}
+	return dirs
+}
+
+func (e *Entry) isDirectory() bool { return e != nil && e.Kind == Directory }
 
 // Glob returns the paths at which a job finds those files of an image that a pattern names, and the ends of those that are links.
 // The pattern may be a path of the job's, or the lab's path to the unpacked image and on into it.

@@ -96,7 +96,7 @@ func (r *Recorder) NeedsNoOtherPass() bool {
 type Options struct {
 	// Hidden are absolute paths at which the program is to find nothing.
 	Hidden []string
-	// HiddenNames are globs. The program finds nothing of the lab's own with such a name, wherever that lies.
+	// HiddenNames are globs. The program finds nothing with such a name in its folder, or in a directory that is linked there.
 	HiddenNames []string
 	Root
 	// MaxBytes bounds the files that are not stored. MaxInputBytes, if set, bounds each file of data in the folder.

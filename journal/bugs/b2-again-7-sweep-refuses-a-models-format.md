@@ -1,0 +1,25 @@
+# `sweep --table` refused `--arg 'out_{step:04d}.nc'`
+
+Ids: b2-again-7
+State: fixed
+Found by: an independent attempt to break the second fixes of nights, inputs and downloads, on 39b84d5f
+
+## How it showed
+
+No column was called `step`.
+
+## Cause
+
+The fix of b2-inputs-5 refused any formatted name.
+
+## Fix
+
+It refuses one only if it is a column's.
+
+## Test
+
+`sweep_flags.txtar` in `cmd/twinstep` failed first.
+
+## Cost
+
+None.
