@@ -363,6 +363,11 @@ func IsCache(name string) bool {
 
 // List returns what a directory holds.
 func (t *Tree) List(name string) (map[string]Kind, error) {
+	if t.recorder != nil {
+		for inside := range t.recorder.leftOut[name] {
+			t.recorder.putBack(name, inside)
+		}
+	}
 	switch e := t.At(name); {
 	case name == MadeUpHome && t.Away != nil:
 		return nil, Unasked("~/")

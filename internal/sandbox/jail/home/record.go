@@ -63,6 +63,8 @@ type Recorder struct {
 	links map[string]string
 	// byPath says where a PATH that the lab has named leads, for the command and its interpreters.
 	byPath map[string]string
+	// leftOut are names by their directory. See leftout.go.
+	leftOut map[string]map[string]Kind
 }
 
 // AsSent returns the tree as a job has it. To ask that adds no entry, which after [Recorder.NoteUnsent] would make a directory seem empty.
@@ -132,6 +134,7 @@ func (r *Recorder) find(name string) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.putBack(path.Dir(name), path.Base(name))
 	if r.Entries[name] = e; e.Kind == Link && r.HostPath(name) == name {
 		if end, err := filepath.EvalSymlinks(name); err == nil {
 			r.links[name] = end
@@ -336,10 +339,13 @@ func (r *Recorder) include(name string, seen map[string]bool) error {
 		}
 		return err
 	case Directory:
+		isUnseen := e.Names == nil && r.Entries[name] == e
 		names, err := r.List(name)
 		for _, inside := range slices.Sorted(maps.Keys(names)) {
 			if workspace.IsBookkeeping(inside) {
-				continue
+				if isUnseen {
+					r.leaveOut(name, inside)
+				}
 			} else if err := r.include(path.Join(name, inside), seen); err != nil {
 				return err
 			}
