@@ -7,10 +7,12 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/durable"
@@ -51,7 +53,41 @@ func Add(dir string, outputs ...Output) error {
 	if len(outputs) == 0 {
 		return nil
 	}
-	return appendTo(dir, linesOf(outputs))
+	lines := linesOf(outputs)
+	err := appendTo(dir, lines)
+	// The folder may have been shared after its record was made. Whoever has its lock then replaces the record.
+	for end := time.Now().Add(patience); errors.Is(err, fs.ErrPermission) && time.Now().Before(end); err = appendTo(dir, lines) {
+		unlock, failure := workspace.Lock(dir)
+		if failure == nil {
+			defer unlock()
+			return advised(dir, takeOver(dir, lines))
+		} else if failure != workspace.ErrInUse {
+			return err
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return advised(dir, err)
+}
+
+// patience bounds that wait, since the caller may be the one that has the lock.
+const patience = 10 * time.Second
+
+// takeOver is for the holder of the folder's lock.
+func takeOver(dir string, lines []byte) error {
+	if err := appendTo(dir, lines); !errors.Is(err, fs.ErrPermission) {
+		return err
+	} else if err := Tidy(dir); err != nil {
+		return err
+	}
+	return appendTo(dir, lines)
+}
+
+// advised is for a record that cannot be read, or that a sticky folder protects.
+func advised(dir string, err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("%w: ask the owner of %s to let you read and write it, or save in another folder", err, hostpath.Join(dir, workspace.RecordName))
+	}
+	return err
 }
 
 func appendTo(dir string, lines []byte) error {

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -23,5 +25,28 @@ func TestWhoeverMayWriteInAFolderMayAddToItsRecord(t *testing.T) {
 				t.Errorf("in a folder with %v, the record has %v", folder, info.Mode())
 			}
 		}
+	}
+}
+
+func TestColleaguesAddToARecordFromBeforeItsFolderWasShared(t *testing.T) {
+	dir := t.TempDir()
+	t.Chdir(dir)
+	if err := errors.Join(Add(".", Output{Name: "first"}), os.Chmod(workspace.RecordName, 0o444), os.Chmod(dir, 0o777)); err != nil {
+		t.Fatal(err)
+	}
+	var colleagues sync.WaitGroup
+	for _, name := range []string{"a", "b", "c", "d"} {
+		colleagues.Go(func() {
+			runtime.LockOSThread() // which ends with the goroutine
+			const nobody = 65534
+			syscall.Setfsuid(nobody) // no mode stops root
+			if err := Add(".", Output{Name: name}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	colleagues.Wait()
+	if outputs, err := Read("."); err != nil || len(outputs) != 5 {
+		t.Errorf("the record has %v, %v", outputs, err)
 	}
 }
