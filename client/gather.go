@@ -96,7 +96,7 @@ func (c *Client) samplesOf(ctx context.Context, program, pattern, from string, r
 		return c.placedAsIn(ctx, runs[0], from, read)
 	}
 	// With no sample of that name, the trial may have had a wider pattern. At the top of the folder, that would match the lab's other data too.
-	if len(names) == 0 && strings.Contains(pattern, "/") {
+	if len(names) == 0 && strings.Contains(pattern, "/") && !bundle.WasGiven(build, pattern) {
 		elements := strings.Split(pattern, "/")
 		for i, element := range elements {
 			if _, after, hasStar := strings.Cut(element, everyJob); hasStar {
