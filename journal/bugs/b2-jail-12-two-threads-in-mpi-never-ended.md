@@ -23,4 +23,4 @@ The tester's script passes.
 
 ## Cost
 
-Such a model still does not run. It takes effect in programs that are captured from now on, since a program holds its own launcher and library.
+Such a model still does not run. Some that had run were refused too: see b2-pipes-2. It takes effect in programs that are captured from now on, since a program holds its own launcher and library.

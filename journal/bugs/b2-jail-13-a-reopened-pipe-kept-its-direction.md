@@ -23,4 +23,4 @@ The tester's script passes.
 
 ## Cost
 
-None is known. A rank's standard output is still only duplicated.
+The wait for the other end of a named pipe caused b2-pipes-1 and b2-pipes-6. A rank's standard output is still only duplicated.

@@ -23,4 +23,4 @@ The tester's script passes.
 
 ## Cost
 
-A rank that ignores SIGTERM now outlives it under MPICH, as at home. It takes effect in programs that are captured from now on, since a program holds its own launcher and library.
+The wait before SIGTERM caused b2-pipes-5. A rank that ignores SIGTERM now outlives it under MPICH, as at home. It takes effect in programs that are captured from now on, since a program holds its own launcher and library.

@@ -118,3 +118,18 @@ func TestTwoNamesOfAFileShareItsLockAndOutlastARename(t *testing.T) {
 		t.Error("a rename between its names removed one")
 	}
 }
+
+func TestANamedPipeIsOpenedThroughADescriptorAfterItsWriterHasGone(t *testing.T) {
+	for _, size := range []uint64{1, 0} {
+		k := capturedKernel(t, labTree)
+		must(call(k, "mknod", at(k, "/tmp/p"), pipeMode|0o640))
+		must(call(k, "open", at(k, "/tmp/p"), readAndWrite))
+		must(call(k, "open", at(k, "/tmp/p"), readOnly))
+		must(call(k, "write", 3, scratchBuffer, size))
+		must(call(k, "close", 3))
+		end := must(call(k, "open", at(k, "/dev/fd/4"), readOnly))
+		if n, err := call(k, "read", end, scratchBuffer, 9); end != 3 || n != size || err != nil {
+			t.Errorf("a read of %d from descriptor %d gave %d, %v", size, int64(end), int64(n), err)
+		}
+	}
+}

@@ -69,7 +69,12 @@ func (fc *fsContext) reopen(abs string, descriptor, flags uint64) (uint64, error
 	case f.Kind == pipeEnd && !fc.process.hasFromLauncher(f):
 		isRanksInput := fc.process.lane.id != 0 && descriptor == 0 // which at home is a pipe with no name
 		if inode := fc.fs.opened.Pipes[f.Pipe].Inode; inode != 0 && !isRanksInput {
-			return fc.process.openFifo(inode, flags)
+			// The same end does not wait for the other again: a writer that at home is still computing may here have had its whole turn.
+			if differing := flags ^ f.Flags; differing&accessModes != 0 {
+				return fc.process.openFifo(inode, flags)
+			} else if differing&noBlocking == 0 {
+				break // a duplicate wakes nobody when it is closed, and stored results depend on the order of turns
+			}
 		}
 		return fc.process.fds.addDescriptor(&openFile{Kind: pipeEnd, Pipe: f.Pipe, Flags: flags & (accessModes | noBlocking)}, 0)
 	case f.Kind == library, f.Kind == regular && !fc.fs.isStream(string(f.Name)) && !fc.process.hasFromLauncher(f):

@@ -197,3 +197,29 @@ func TestTwoThreadsInMPIAtOnceFailByName(t *testing.T) {
 		}
 	})
 }
+
+func TestAThreadSendsWhileAnotherListens(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, _ string) {
+		if lines, _, said := p.launch(p.ours, "-n 2 PROGRAM listener"); !slices.Contains(lines, "rank-0: heard 41\n") || !slices.Contains(lines, "rank-1: heard 40\n") {
+			p.Error(lines, said)
+		}
+	})
+}
+
+func TestCommonSettingsOfOpenMPIAreIgnored(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, mpi string) {
+		if mpi != "openmpi" {
+			p.Skip("it has no --mca")
+		}
+		p.compare("--mca mca_base_component_show_load_errors 0 --mca mpi_param_check 0 --mca odls_base_verbose 0 -n 2 PROGRAM one", 0)
+	})
+}
+
+// After SIGTERM, the rank has its launcher pass on other signals, and waits for those. So no clock decides this test.
+func TestOurMpirunDoesNotDelayAKill(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, _ string) {
+		if _, status, said := p.launch(p.ours, "-n 1 PROGRAM killed"); status != 15 {
+			p.Errorf("the rank did not have SIGTERM: status %d: %s", status, said)
+		}
+	})
+}

@@ -80,6 +80,10 @@ static const char *const harmless_settings[] = {
 	"hwloc", "rmaps", "ras", "plm", "ess", "pmix", "gds", "psec", "ptl", "orte_rsh_agent", "orte_default_hostfile", "orte_keep_fqdn_hostnames", "orte_tmpdir_base", /* where ranks run, and how they get there */
 	"mpi_yield_when_idle", "mpi_paffinity_alone", "mpi_preconnect_mpi", /* speed */
 	"mpi_warn_on_fork", "mpi_show", "mpi_abort_print_stack", "opal_warn", "opal_abort_print_stack", "orte_base_help_aggregate", "orte_execute_quiet", /* its own warnings */
+	"if", "reachable", "rml", "grpcomm", "opal_net", "opal_leave_pinned", "mpi_preconnect_all", "mpi_add_procs_cutoff", /* networks */
+	"memory", "patcher", "allocator", "event", "opal_event_include", "opal_set_max_sys_limits", "topo", "rtc", "regx", "mpi_param_check", /* its own workings */
+	"mpi_oversubscribe", "orte_rankfile", "orte_launch_agent", "orte_startup_timeout", "orte_local_tmpdir_base", "orte_remote_tmpdir_base", /* its daemons */
+	"mca_base_component", "mca_component", "mca_verbose", /* how it loads its parts */
 	NULL,
 };
 
@@ -88,6 +92,7 @@ static bool is_off(const char *value) { return value && (!strcmp(value, "0") || 
 
 static void read_setting(const char *flag, const char *name, const char *value) {
 	if (strstr(name, "env")) refuse("it does not have %s %.60s: set variables with -x", flag, name);
+	if (strstr(name, "_base_verbose")) return; /* each part has one, for its own log */
 	for (const char *const *s = harmless_settings; *s; s++)
 		if (!strncmp(name, *s, strlen(*s)) && (name[strlen(*s)] ?: '_') == '_') return;
 	if (strcmp(name, "orte_abort_on_non_zero_status")) refuse("it does not have %s %.60s: leave that out", flag, name);
@@ -163,16 +168,17 @@ static void pass_on(int number) {
 static void kill_ranks(int cause) { aborted = true, pass_on(SIGKILL); }
 
 #ifdef OPEN_MPI
-/* It ends its ranks in two steps, a second apart, so that their handlers can save a restart. */
+/* It ends its ranks in two steps, a second apart, so that their handlers can save a restart.
+ * The real one also waits a second before the first, but in a second of the job's clock a model could run to its end. */
 static volatile sig_atomic_t is_ending;
 static void end_ranks(int cause) {
-	if (!is_ending) is_ending = true, alarm(1);
+	if (!aborted) aborted = is_ending = true, pass_on(SIGTERM), alarm(1);
 }
 
 static void on_alarm(int number, siginfo_t *info, void *unused) {
 	if (info->si_code != SI_KERNEL) pass_on(number);
 	else if (aborted) pass_on(SIGKILL);
-	else aborted = true, pass_on(SIGTERM), alarm(1);
+	else end_ranks(0);
 }
 
 static void catch_signals(void) {
@@ -207,7 +213,7 @@ static int wait_for_ranks(void) {
 			if (result == 0) result = WIFEXITED(status) ? WEXITSTATUS(status) : aborted ? 0 : 128 + WTERMSIG(status);
 			if (WIFSIGNALED(status) && !aborted) kill_ranks(0);
 #ifdef OPEN_MPI
-			if (status != 0) end_ranks(0);
+			if (status != 0 && !is_ending) is_ending = true, alarm(1); /* it ends the others, but not at once */
 #endif
 		}
 	}
@@ -228,8 +234,13 @@ int main(int count, char **words) {
 	/* The ranks write straight to our streams. If those are files, Fortran would write blocks that end within lines. */
 	if (world_size > 1) setenv("GFORTRAN_UNBUFFERED_PRECONNECTED", "y", true);
 	signal(SIGCHLD, SIG_DFL), signal(ABORT_SIGNAL, kill_ranks), catch_signals();
+	/* A rank that has only just begun must die of these, and not run our handlers. */
+	sigset_t fatal, before;
+	sigemptyset(&fatal), sigaddset(&fatal, SIGTERM), sigaddset(&fatal, SIGINT), sigprocmask(SIG_BLOCK, &fatal, &before);
 	int rank = syscall(LAUNCH_CALL, (long)world_size, ranks);
 	if (rank < 0) refuse("it runs only in a job");
+	if (rank < world_size) signal(SIGTERM, SIG_DFL), signal(SIGINT, SIG_DFL);
+	sigprocmask(SIG_SETMASK, &before, NULL);
 	if (rank < world_size) become_rank(rank);
 	exit(wait_for_ranks());
 }

@@ -52,10 +52,14 @@ void join_world(void) {
 /* A thread's turn can end while it is in an exchange. If another then changed the lists, messages would be lost. */
 static _Atomic pthread_t in_exchange;
 
-static void check_alone(void) {
-	pthread_t thread = in_exchange;
+/* While that thread only receives, one other may send. */
+static _Atomic pthread_t in_side_send;
+
+static void check_no_other(pthread_t thread) {
 	if (thread && thread != pthread_self()) stop("two threads of a rank called it at once, which needs MPI_THREAD_MULTIPLE, and this MPI gives only MPI_THREAD_SERIALIZED");
 }
+
+static void check_alone(void) { check_no_other(in_exchange); }
 
 static void append(struct list *list, struct part *p) {
 	check_alone();
@@ -110,6 +114,17 @@ static void deliver(struct part *own, struct part *receive) {
 	finish_part(own), finish_receive(receive);
 }
 
+/* It makes a call of its own, and leaves the lists to the thread that listens. It reports whether there is such a thread. */
+static bool send_beside_listener(struct part *p) {
+	check_no_other(in_side_send);
+	if (!in_exchange) return false;
+	check_no_other(atomic_exchange(&in_side_send, pthread_self()));
+	bool listens = in_exchange && !sends.first;
+	if (listens) syscall(EXCHANGE_CALL, &p->transfer, 1L, (long)ALL_FINISHED);
+	in_side_send = 0;
+	return listens;
+}
+
 void add_send(struct request *r, struct data data, int rank, uint64_t label, bool copies_now) {
 	int peer = r->comm->group.members[check_rank(&r->comm->group, rank)];
 	copies_now |= peer == world_rank || (data.count > 0 && data.count * type_of(data.type)->size <= EAGER_BYTES);
@@ -117,6 +132,7 @@ void add_send(struct request *r, struct data data, int rank, uint64_t label, boo
 	if (p->packed) pack(data.buffer, p->data.type, p->packed, p->transfer.size);
 	if (label & SYNCHRONOUS_LABEL) add_receive(r, (struct data){0}, rank, RECEIPT_LABEL | (label & TAG_BITS));
 	if (peer != world_rank) {
+		if (send_beside_listener(p)) return finish_part(p);
 		held.transfers[sends.count] = p->transfer;
 		append(&sends, p), set_held(sends.count);
 		if (sends.count == MAX_SENDS) flush_sends();

@@ -58,6 +58,28 @@ static void threads(int rank) {
 	MPI_Sendrecv(NULL, 0, MPI_INT, 1, 0, NULL, 0, MPI_INT, 1, 0, W, MPI_STATUS_IGNORE);
 }
 
+static void *hear(void *heard) { return MPI_Recv(heard, 1, MPI_INT, MPI_ANY_SOURCE, 1, W, MPI_STATUS_IGNORE), NULL; }
+
+static void listener(FILE *out, int rank) {
+	int heard;
+	pthread_t thread;
+	if (rank == 0) pthread_create(&thread, NULL, hear, &heard), sleep(1);
+	else hear(&heard);
+	MPI_Send(&(int){40 + rank}, 1, MPI_INT, 1 - rank, 1, W);
+	if (rank == 0) pthread_join(thread, NULL);
+	fprintf(out, "heard %d\n", heard);
+}
+
+/* The launcher's handlers may nest, so one echo does not show that it has finished with SIGTERM. */
+static void killed(void) {
+	int number;
+	sigset_t echo;
+	sigemptyset(&echo), sigaddset(&echo, SIGUSR1), sigprocmask(SIG_BLOCK, &echo, NULL);
+	signal(SIGTERM, catch), kill(getppid(), SIGTERM);
+	for (int i = 0; i < 20; i++) kill(getppid(), SIGUSR1), sigwait(&echo, &number), usleep(1000);
+	_exit(caught ?: 99);
+}
+
 int main(int argc, char **argv) {
 	int rank, size, found, *command;
 	char name[32], line[32] = "";
@@ -66,6 +88,7 @@ int main(int argc, char **argv) {
 	if (rank == 1 && !strcmp(argv[1], "leave")) exit(argc > 2 ? atoi(argv[2]) : 0);
 	if (!strcmp(argv[1], "window")) MPI_Win_create(line, 1, 1, MPI_INFO_NULL, W, &(MPI_Win){0});
 	if (!strcmp(argv[1], "threads")) threads(rank);
+	if (!strcmp(argv[1], "killed")) killed();
 	sprintf(name, "rank-%d", rank);
 	FILE *out = fopen(name, "w");
 	fprintf(out, "%d of %d, command %d, argument %s, drag %s, wind %s\n", rank, size, *command, argv[1], getenv("DRAG") ?: "-", getenv("WIND") ?: "-");
@@ -73,6 +96,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "sums")) sums(out, rank, size);
 	if (!strcmp(argv[1], "signal")) signals(out, rank, atoi(argv[2]));
 	if (!strcmp(argv[1], "sequential")) sequential(out, rank);
+	if (!strcmp(argv[1], "listener")) listener(out, rank);
 	fclose(out), MPI_Finalize();
 	return rank == 1 && !strcmp(argv[1], "fail") ? 5 : 0;
 }
