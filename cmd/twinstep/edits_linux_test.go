@@ -61,6 +61,23 @@ func TestARowThatHasMovedAndChangedIsRefused(t *testing.T) {
 	d.sh(0, night("1,30 2,30", "n4 --after n3"))
 }
 
+func TestADirectoryThatIsMovedIntoThePlaceOfARemovedOneIsFound(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "cat in/*/* || echo none; rm -rf in")
+	d.sh(0, "mkdir -p in/a ../next/a; echo monday >in/a/mon; echo tuesday >../next/a/tue; "+compared+"n1 -- ./run.sh")
+	d.sh(0, "rm -r in; mv ../next in; "+compared+"n2 --after n1 -- ./run.sh && "+compared+"n3 --after n2 -- ./run.sh")
+	d.has("n2/job/stdout", "tuesday\n")
+	d.has("n3/job/stdout", "none\n")
+}
+
+func TestANamelistInADirectoryThatIsMovedIntoPlaceIsNotIgnored(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "cat cfg/sea/nml; echo warm >>cfg/sea/nml")
+	d.sh(0, "mkdir -p cfg/sea ../next/sea; echo 60 >cfg/sea/nml; echo 30 >../next/sea/nml; "+compared+"n1 -- ./run.sh")
+	d.sh(0, "touch cfg/notes; chmod u+rx cfg; "+compared+"n2 --after n1 -- ./run.sh")
+	d.says(2, "rm -r cfg; mv ../next cfg; touch cfg/notes; "+compared+"n3 --after n2 -- ./run.sh", "`--file cfg/sea/nml=cfg/sea/nml`")
+}
+
 func TestKnownBugAnEmptyDirectoryThatTheLabMakesAgainIsMissing(t *testing.T) {
 	known.Failing(t, "b2-chains-1b", `n2/job/stdout has "", not "there\n"`)
 	d := newDesk(t).staffed()

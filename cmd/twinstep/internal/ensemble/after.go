@@ -38,6 +38,8 @@ type night struct {
 	Links map[string]bool `json:"links,omitzero"`
 	// Executable has, as MEMBER/NAME, the inherited files whose saved copies were so. That tells the lab's chmod from a job's.
 	Executable map[string]bool `json:"executable,omitempty"`
+	// Inodes has those of the directories in the lab's folder that its program knows of, by path.
+	Inodes map[string]uint64 `json:"inodes,omitempty"`
 	// Cells has a digest of each member's value in each column and pattern, if the members are named by their places in a table.
 	Cells map[string]map[string]string `json:"cells,omitzero"`
 }

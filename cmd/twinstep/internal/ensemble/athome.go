@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
@@ -155,12 +157,42 @@ func (e *execution) namesakesOf(start folder.Record, dir string) (namesakes map[
 }
 
 func (e *execution) ageOf(local string, labs fs.FileInfo, i folder.Item, dir string) age {
-	if e.isNewAtHome(local, labs, i, dir) {
+	if isMoved := e.isMovedIn(local); isMoved && labs.IsDir() || e.isNewAtHome(local, labs, i, dir) {
 		return renewed
-	} else if began := e.after.last.Night.Began; began != 0 && !labs.IsDir() && home.StatusTime(labs) > began {
+	} else if began := e.after.last.Night.Began; isMoved || began != 0 && !labs.IsDir() && home.StatusTime(labs) > began {
 		return handled
 	}
 	return untouched
+}
+
+// isMovedIn reports whether a directory at or above a path has come there since last night began. That changes no time of what is inside it.
+func (e *execution) isMovedIn(local string) bool {
+	last := e.after.last
+	for ; home.Within(e.Recorder.Folder, local) && local != filepath.Dir(local); local = filepath.Dir(local) {
+		info, err := os.Lstat(local)
+		if err != nil || !info.IsDir() || last.Night.Began == 0 || home.StatusTime(info) <= last.Night.Began {
+			continue
+		}
+		if inode, isKnown := last.Night.Inodes[local]; isKnown && inode != home.Inode(info) {
+			return true
+		} else if beside := last.Manifest.Names[filepath.Dir(local)]; !isKnown && beside != nil && !beside.Has[strconv.Quote(info.Name())] {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *execution) extendInodes() {
+	inodes := map[string]uint64{}
+	for dir, entry := range e.Recorder.Entries {
+		if entry.Kind != home.Directory || !home.Within(e.Recorder.Folder, dir) {
+			continue
+		} else if info, err := os.Lstat(dir); err == nil {
+			inodes[dir] = home.Inode(info)
+		}
+	}
+	maps.Copy(inodes, e.memo.Night.Inodes)
+	e.memo.Night.Inodes = inodes
 }
 
 // ownNameFlag returns the value of --file that gives a job something of the lab's folder at its place there.

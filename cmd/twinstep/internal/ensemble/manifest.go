@@ -212,6 +212,7 @@ func (e *execution) extendManifest() error {
 		}
 	}
 	e.extendTimes()
+	e.extendInodes()
 	if input, err := e.ReadInput(); err != nil || len(input) == 0 && r.InputWithheld || e.Given("input") || e.ownInputs { // which is part of the command
 		return err
 	} else if b.Input = cmp.Or(b.Input, digestOf(string(input))); b.Input != digestOf(string(input)) {
