@@ -78,6 +78,18 @@ func TestANamelistInADirectoryThatIsMovedIntoPlaceIsNotIgnored(t *testing.T) {
 	d.says(2, "rm -r cfg; mv ../next cfg; touch cfg/notes; "+compared+"n3 --after n2 -- ./run.sh", "`--file cfg/sea/nml=cfg/sea/nml`")
 }
 
+func TestARowThatKeepsItsSiteMayGetAValueThatAnotherHad(t *testing.T) {
+	d := newDesk(t).staffed()
+	night := func(rows, out string) string {
+		return `printf '%s\n' site,wind ` + rows + " >t.csv; " + execInto + out + " --table t.csv -- echo '{site}' '{wind}'"
+	}
+	d.sh(0, night("oslo,5 rome,7 lima,3", "n1"))
+	d.says(2, night("rome,5 oslo,9 lima,4", "n2 --after n1"), `a column "name"`)
+	d.sh(0, night("oslo,7 rome,9 lima,4", "n2 --after n1"))
+	d.sh(0, night("row1,5 row2,7 row3,3", "m1"))
+	d.says(2, night("row1,7 row2,3 row3,4", "m2 --after m1"), `a column "name"`)
+}
+
 func TestKnownBugAnEmptyDirectoryThatTheLabMakesAgainIsMissing(t *testing.T) {
 	known.Failing(t, "b2-chains-1b", `n2/job/stdout has "", not "there\n"`)
 	d := newDesk(t).staffed()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -71,21 +72,42 @@ func (e *execution) checkRows() error {
 			}
 		}
 	}
+	hasLabels := e.hasLabels()
 	for _, m := range e.members {
 		row, own, dir := now[m.Name], then[m.Name], strings.TrimSuffix(e.after.dir, "/")
 		if own == nil || slices.Equal(row, own) {
 			continue
 		} else if other := places[strings.Join(row, "")]; other != "" {
 			return cli.Exit(fmt.Errorf("--after: the row of member %s was that of member %s in %s, so it would go on from another row's files", m.Name, other, dir), cli.ExitBadInput, advice)
-		} else if isResized || then.hasRival(row, own, displaced) {
+		} else if isResized || then.hasRival(row, own, displaced, hasLabels) {
 			return cli.Exit(fmt.Errorf("--after: the row of member %s has changed since %s, and may have moved, so it could go on from another row's files", m.Name, dir), cli.ExitBadInput, advice)
 		}
 	}
 	return nil
 }
 
-// hasRival reports whether one of the displaced rows has a new cell of a row, and is as close to that row as its own is.
-func (then rows) hasRival(row, own []string, displaced map[string][]string) bool {
+var numbers = regexp.MustCompile(`[-+]?[0-9.]+([eEdD][-+]?[0-9]+)?`)
+
+// hasLabels reports whether some column has another value in each row, all as they were last night.
+// One whose values mostly differ only in their numbers does not count, since a script may have numbered the rows anew.
+func (e *execution) hasLabels() bool {
+	for at, column := range e.members[0].patterns {
+		if cells := e.night.Cells[column]; cells == nil || !maps.Equal(cells, e.after.last.Night.Cells[column]) {
+			continue
+		}
+		values, words := map[string]bool{}, map[string]bool{}
+		for _, m := range e.members {
+			values[m.values[at]], words[numbers.ReplaceAllString(m.values[at], "")] = true, true
+		}
+		if len(values) == len(e.members) && 2*len(words) > len(values) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasRival reports whether one of the displaced rows has a new cell of a row, and is closer to that row than its own is. Only labels settle a tie.
+func (then rows) hasRival(row, own []string, displaced map[string][]string, hasLabels bool) bool {
 	notIn := func(old []string) []string {
 		return slices.DeleteFunc(slices.Clone(row), func(cell string) bool { return slices.Contains(old, cell) })
 	}
@@ -94,7 +116,7 @@ func (then rows) hasRival(row, own []string, displaced map[string][]string) bool
 	rarest := slices.SortedFunc(slices.Values(row), func(a, b string) int { return cmp.Compare(len(displaced[a]), len(displaced[b])) })
 	for _, cell := range rarest[:min(len(edits)+1, len(row))] {
 		for _, name := range displaced[cell] {
-			if theirs := notIn(then[name]); len(theirs) <= len(edits) && !slices.Equal(theirs, edits) {
+			if theirs := notIn(then[name]); len(theirs) < len(edits) || len(theirs) == len(edits) && !hasLabels && !slices.Equal(theirs, edits) {
 				return true
 			}
 		}
