@@ -90,6 +90,19 @@ func TestARowThatKeepsItsSiteMayGetAValueThatAnotherHad(t *testing.T) {
 	d.says(2, night("row1,7 row2,3 row3,4", "m2 --after m1"), `a column "name"`)
 }
 
+func TestTidyingAnOlderNightReplacesNoOutputOfAFinishedOne(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "[ $1 != 1 ] || echo fine | tee grid >history; cat grid || echo coarse")
+	third := compared + "n3 --after n2 -- ./run.sh 3"
+	d.sh(0, compared+"n1 -- ./run.sh 1 && "+compared+"n2 --after n1 -- ./run.sh 2 && "+third)
+	d.says(2, "mv n1/job/grid ..; "+third, "removed grid")
+	d.has("n3/job/stdout", "fine\n")
+	d.says(0, "mv ../grid n1/job; "+third, "already has")
+	d.says(2, "rm n1/job/history; "+third, "move n3 away")
+	d.sh(0, "mv n3 ..; "+third)
+	d.says(0, third, "already has")
+}
+
 func TestKnownBugAnEmptyDirectoryThatTheLabMakesAgainIsMissing(t *testing.T) {
 	known.Failing(t, "b2-chains-1b", `n2/job/stdout has "", not "there\n"`)
 	d := newDesk(t).staffed()

@@ -38,6 +38,8 @@ type night struct {
 	Links map[string]bool `json:"links,omitzero"`
 	// Executable has, as MEMBER/NAME, the inherited files whose saved copies were so. That tells the lab's chmod from a job's.
 	Executable map[string]bool `json:"executable,omitempty"`
+	// Gone has, by member, the names that the lab had removed from the folders of older nights.
+	Gone map[string][]string `json:"gone,omitempty"`
 	// Inodes has those of the directories in the lab's folder that its program knows of, by path.
 	Inodes map[string]uint64 `json:"inodes,omitempty"`
 	// Cells has a digest of each member's value in each column and pattern, if the members are named by their places in a table.
@@ -47,7 +49,7 @@ type night struct {
 // inherit gives each member its earlier output, as if by --file. So alarms follow it, and a changed one runs the jobs again.
 func (e *execution) inherit() error {
 	s := &e.after
-	e.night = night{Began: e.Recorder.Began, Cells: e.cells(), Executable: map[string]bool{}}
+	e.night = night{Began: e.Recorder.Began, Cells: e.cells(), Executable: map[string]bool{}, Gone: map[string][]string{}}
 	switch {
 	case s.dir == "" && (len(s.taken) > 0 || e.Given("after")):
 		return cli.BadInput(errors.New("--after needs the folder of an earlier exec, and --take goes with it"))

@@ -139,6 +139,8 @@ func (e *execution) recall() error {
 	}
 	if old == nil {
 		return nil
+	} else if err := e.refuseTidied(old); err != nil {
+		return err
 	}
 	change, command := "The command or the cluster", e.memo.Command
 	if e.keepSession && old.Manifest.Session != nil { // some facts depend on it, such as the user's line in /etc/passwd

@@ -106,7 +106,26 @@ func (e *execution) meetOlderFolders(m *Member, dir string) {
 		}
 	}
 	slices.Reverse(start)
-	m.start = start
+	if m.start = start; len(gone) > 0 {
+		e.night.Gone[m.Name] = slices.Sorted(maps.Keys(gone))
+	}
+}
+
+// refuseTidied stops the repeat of a night whose jobs had a file that has since gone from an older night's folder.
+// No job reports the names that it has found, so only the lab knows whether that was old history, or a flag such as STOP.
+func (e *execution) refuseTidied(old *memo) error {
+	for _, m := range e.members {
+		if old.Lineup.Common != e.lineup.Common || old.Batches[m.Name] == "" || old.Night.Sources[m.Name] != e.night.Sources[m.Name] {
+			continue
+		}
+		for _, name := range e.night.Gone[m.Name] {
+			if _, wasGone := slices.BinarySearch(old.Night.Gone[m.Name], name); !wasGone {
+				return cli.Exit(fmt.Errorf("--after: you have removed %s from an older night's folder since the job %s was submitted with it", name, m.Name), cli.ExitBadInput,
+					fmt.Sprintf("The outputs in %s stay as they are, and the next night can go on from them. To carry on with those jobs, put it back. To run them again without it, move %[1]s away.", e.dir))
+			}
+		}
+	}
+	return nil
 }
 
 // giveEarlier follows a trial that has lacked a file. Each member gets its own, and those whose names differ from it only in their numbers.
