@@ -103,6 +103,15 @@ func TestTidyingAnOlderNightReplacesNoOutputOfAFinishedOne(t *testing.T) {
 	d.says(0, third, "already has")
 }
 
+func TestAfterAChmodTheFirstAdviceGoesOnWithTheChain(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "read n <restart; echo $((n + 1)) >restart")
+	d.sh(0, "echo 0 >restart; "+compared+"n1 -- ./run.sh")
+	d.says(2, "chmod u+r restart; "+compared+"n2 --after n1 -- ./run.sh", "If it was only a `chmod`, a new link or a copy of your folder, add `--hide restart`")
+	d.sh(0, compared+"n2 --after n1 --hide restart -- ./run.sh")
+	d.has("n2/job/restart", "2\n")
+}
+
 func TestKnownBugAnEmptyDirectoryThatTheLabMakesAgainIsMissing(t *testing.T) {
 	known.Failing(t, "b2-chains-1b", `n2/job/stdout has "", not "there\n"`)
 	d := newDesk(t).staffed()

@@ -80,8 +80,11 @@ func (e *execution) meetLabsFolder(m *Member, dir string) error {
 	}
 	if names := disputed[:min(len(disputed), folder.MaxMounts)]; len(names) > 0 {
 		file, hide := flags(names)
-		return cli.Exit(fmt.Errorf("--after: you have changed your %s since the jobs of %s began, and %s has left one of its own", strings.Join(names, ", "), e.after.dir, m.Name), cli.ExitBadInput,
-			fmt.Sprintf("To use yours, add `%s`. To go on with each member's own, add `%s`.", file, hide))
+		advice := fmt.Sprintf("To use yours, add `%s`. To go on with each member's own, add `%s`.", file, hide)
+		if !slices.ContainsFunc(names, func(name string) bool { return namesakes[name].age == renewed }) {
+			advice = fmt.Sprintf("Yours has an old time. If it was only a `chmod`, a new link or a copy of your folder, add `%s` to go on with each member's own. To use yours, add `%s`.", hide, file)
+		}
+		return cli.Exit(fmt.Errorf("--after: you have changed your %s since the jobs of %s began, and %s has left one of its own", strings.Join(names, ", "), e.after.dir, m.Name), cli.ExitBadInput, advice)
 	} else if names := restaged[:min(len(restaged), folder.MaxMounts)]; len(names) > 0 {
 		file, _ := flags(names)
 		return cli.Exit(fmt.Errorf("--after: %s has removed %s, which you may have put back with an old time since the jobs of %s began", m.Name, strings.Join(names, ", "), e.after.dir), cli.ExitBadInput,
