@@ -176,7 +176,7 @@ func (e *execution) isMovedIn(local string) bool {
 		if err != nil || !info.IsDir() || last.Night.Began == 0 || home.StatusTime(info) <= last.Night.Began {
 			continue
 		}
-		if inode, isKnown := last.Night.Inodes[local]; isKnown && inode != home.Inode(info) {
+		if inode, isKnown := last.Night.Inodes[local]; isKnown && inode != inodeOf(info) {
 			return true
 		} else if beside := last.Manifest.Names[filepath.Dir(local)]; !isKnown && beside != nil && !beside.Has[strconv.Quote(info.Name())] {
 			return true
@@ -191,7 +191,7 @@ func (e *execution) extendInodes() {
 		if entry.Kind != home.Directory || !home.Within(e.Recorder.Folder, dir) {
 			continue
 		} else if info, err := os.Lstat(dir); err == nil {
-			inodes[dir] = home.Inode(info)
+			inodes[dir] = inodeOf(info)
 		}
 	}
 	maps.Copy(inodes, e.memo.Night.Inodes)

@@ -50,8 +50,5 @@ func onOneDevice(a, b fs.FileInfo) bool {
 	return a.Sys().(*syscall.Stat_t).Dev == b.Sys().(*syscall.Stat_t).Dev
 }
 
-// Inode tells a file from another that is moved into its place.
-func Inode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
-
 // StatusTime returns when a file was last written, moved or relabelled, in nanoseconds since 1970.
 func StatusTime(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }

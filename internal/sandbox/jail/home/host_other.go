@@ -17,8 +17,5 @@ func onOneDevice(_, _ fs.FileInfo) bool { return true }
 
 func isOwn(fs.FileInfo) bool { return true }
 
-// Inode is not known on this system.
-func Inode(fs.FileInfo) uint64 { return 0 }
-
 // StatusTime knows only of writes on this system.
 func StatusTime(info fs.FileInfo) int64 { return info.ModTime().UnixNano() }
