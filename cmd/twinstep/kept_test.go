@@ -57,20 +57,16 @@ func readKept(t *testing.T, archive string, versions []string) {
 	params := scriptParams()
 	params.Files = []string{filepath.Join(keptDir, "read.txtar")}
 	params.Condition = func(name string) (bool, error) {
+		if name == "first-release" {
+			return slices.Contains(versions, "data-2.2.3"), nil
+		}
 		return slices.ContainsFunc(keptFormats, func(f format.Format) bool {
 			known := append([]format.Numbers{format.Current}, format.Releases...)
 			return name == "same-"+f.Name && slices.ContainsFunc(known, func(n format.Numbers) bool { return slices.Contains(versions, f.Name+"-"+f.In(n)) })
 		}), nil
 	}
 	params.Cmds["list"] = listFiles
-	params.Cmds["unpack"] = func(ts *testscript.TestScript, _ bool, _ []string) {
-		unpackArchive(ts, archive)
-		// An archive has no worker and no milestone, so its node could be an old image, and must wait unless the operator has set a limit.
-		if !slices.Contains(versions, "data-2.2.3") { // whose upgrade is the operator's word
-			config := strings.Replace(ts.ReadFile("keys/node-1.conf"), "{", `{"start_wait_ms": 5000,`, 1)
-			ts.Check(os.WriteFile(ts.MkAbs("keys/node-1.conf"), []byte(config), 0o600))
-		}
-	}
+	params.Cmds["unpack"] = func(ts *testscript.TestScript, _ bool, _ []string) { unpackArchive(ts, archive) }
 	testscript.Run(t, params)
 }
 

@@ -14,6 +14,7 @@ func TestACorruptCopyMakesWayOnlyForASoundOne(t *testing.T) {
 	b := newSample(1, 9*unit)
 	for _, othersAreSound := range []bool{true, false} {
 		inCluster(t, 3, func(t *testing.T, m []*member) {
+			m = []*member{{Cluster: NewCluster(newStore(t), m[0].peers, m[0].client, m[0].log)}, m[1], m[2]} // the first does not run, so that its disk can be changed
 			shrink(m[0].store)
 			for i, node := range m {
 				if node.put(t, b); i == 0 || !othersAreSound {
