@@ -134,3 +134,12 @@ func TestKnownBugAResultBelowVarLibIsLostBesideAnImage(t *testing.T) {
 	d, exec, _ := imageDesk(t)
 	d.sh(2, "unshare --map-root-user --mount sh -c 'mount -t tmpfs none /var/lib && mkdir /var/lib/ocean && "+exec+"runs -- wind /var/lib/ocean/result w'")
 }
+
+func TestTheAdviceToGoOnWithoutAnOlderNightsFileWorks(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "[ $1 != 1 ] || echo fine >grid; cat grid || echo coarse")
+	d.sh(0, compared+"n1 -- ./run.sh 1 && "+compared+"n2 --after n1 -- ./run.sh 2 && rm -r n1")
+	d.says(2, compared+"n3 --after n2 -- ./run.sh 3", "`--hide-if-there grid`")
+	d.sh(0, compared+"n3 --after n2 --hide-if-there grid -- ./run.sh 3")
+	d.has("n3/job/stdout", "coarse\n")
+}

@@ -158,7 +158,7 @@ func (e *execution) giveEarlier(tried Member, name string) (Member, error) {
 	}
 	if slices.Equal(had, tried.Files) {
 		return tried, cli.Exit(fmt.Errorf("the job %s needs %s, which a night before %s has written, but that output is not where it was saved, or the job has too many inputs", tried.Name, name, e.after.dir), cli.ExitBadInput,
-			fmt.Sprintf("Put it back, or give each member its own with `--file %s=PATTERN`. To go on without the file, add `--hide %[1]s`.", show.ShellWord(name)))
+			fmt.Sprintf("Put it back, or give each member its own with `--file %s=PATTERN`. To go on without the file, add `--hide-if-there %[1]s`.", show.ShellWord(name)))
 	}
 	return tried, nil
 }
