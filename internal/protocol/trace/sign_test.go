@@ -175,7 +175,7 @@ func TestAnEarlierSignatureCoversEveryFieldThatItIsCheckedWith(t *testing.T) {
 			t.Errorf("a signature of %s is not for its version alone", release.Release)
 		}
 		alterEachField(task.ProtoReflect(), func(field protoreflect.Name) {
-			unsigned := field == "inline" || field == "inherits" && release.Commitment >= 9 // no verifier reads that
+			unsigned := field == "inline" || field == "inherits" && release.Commitment >= 9 || field == "alarms_left_out" && release.Commitment >= 11 // no verifier reads those
 			if !unsigned && CommitmentSignedUnder(release, public, task, c) {
 				t.Errorf("a signature of %s still holds after a change to %s", release.Release, field)
 			}
