@@ -23,3 +23,7 @@ It holds below the folder, and below the directories that its links lead to.
 ## Cost
 
 A file in a linked directory is not hidden if the command names only its real path, and never follows the link.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A file behind a link to the folder's parent was sent, though it fits the glob (b2-last-5).

@@ -23,3 +23,7 @@ The advice is `--hide-if-there`.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -23,3 +23,7 @@ The memo keeps the inode of each directory of the lab's folder that the program 
 ## Cost
 
 One number in the memo for each such directory, and an `lstat` for each directory above a name that both the lab and a member have.
+
+## Attempt to break it
+
+An independent tester: Its script passes, with a refusal. The first advice there is --hide, which would ignore the new namelist, but it states its condition.

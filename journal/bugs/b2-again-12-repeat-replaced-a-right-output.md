@@ -23,3 +23,7 @@ The memo keeps the names that were gone when the night was submitted. If another
 ## Cost
 
 A lab that removes an older `STOP` so as to run a night again must also move that night's folder away.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. Archiving a night from which STOP had been removed brought it back, and a repeat replaced the right output with exit 0 (b2-last-1).

@@ -23,3 +23,7 @@ A tie is no move if some column has a value of its own in each row, and is as it
 ## Cost
 
 Sites that are known only by numbers are still refused on such a night, until the table has the column `name`.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. Rows that are lettered by their place went on from each other's files (b2-last-4). Numbered ones were refused.

@@ -23,3 +23,7 @@ The wider pattern is not tried if the trial was given a file of the gathered nam
 ## Cost
 
 If the trial was given `member_0/sst.nc`, and a script over `*/sst.nc` has also read a forgotten `sample/sst.nc`, that file passes for the lab's own data. The job reads it, as the script would at home.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

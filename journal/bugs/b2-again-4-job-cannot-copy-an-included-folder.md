@@ -25,3 +25,7 @@ They are left out of a listing that only `--include` has asked for, as with `--f
 
 A job that opens the record by its name is told that there is none. Two such copies still fail, and name the path to include:
 of a directory that the trial has listed, since jobs must see what it saw; and of one outside the folder that has a `.stale-*`, since a job that named a file in that would be told that it is missing.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. So did tar and find over an included folder, through exec.

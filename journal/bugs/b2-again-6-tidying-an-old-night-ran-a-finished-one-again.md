@@ -25,3 +25,7 @@ No work is lost now, but the repeat exits 2 where it should exit 0, and an inter
 ## Cost
 
 A lab that removes an older `STOP` so as to run a night again must also move that night's folder away.
+
+## Attempt to break it
+
+An independent tester: Its script now meets the stated refusal, and exits 2. Deleting the rest of a tidied night still runs a finished one again (b2-last-2).

@@ -23,3 +23,7 @@ It refuses one only if it is a column's.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. Of seven other arguments, {kappa:.2f} and { kappa } were refused. {kappa!r} and {Kappa:.2f} pass as plain text, though the column is kappa.

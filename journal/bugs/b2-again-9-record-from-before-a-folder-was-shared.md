@@ -24,3 +24,7 @@ Whoever may not append takes the folder's lock, and replaces the record with a c
 
 It waits up to 10 s for the lock. A record that a sticky folder protects, that the colleague cannot read, or that has no whole line is not replaced: the error says to ask its owner.
 By reading, a line that the owner's `job --out` adds during the replacement can be lost, as it can when `results --out` tidies the record.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

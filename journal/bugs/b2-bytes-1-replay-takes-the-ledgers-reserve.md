@@ -23,3 +23,7 @@ That worker reads the node's blobs where they are. Its traces, snapshots and pac
 ## Cost
 
 The disk is measured for each 64 KiB of a replay's trace. That worker deletes a freed trace at once, and does not reuse its file.
+
+## Attempt to break it
+
+An independent tester: The original script passes, and audits ended with two of three nodes short of disk, and with the input damaged on two nodes after it had been read in place. A replay that the budget refuses everywhere is repeated with no cause in `status` (b2-inputs-9), and its tries evict a lab's upload (b2-inputs-10).

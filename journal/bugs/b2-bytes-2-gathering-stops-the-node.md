@@ -23,3 +23,7 @@ Every spool of a node asks its budget before each write. The submission gets `un
 ## Cost
 
 The disk is measured for each write of a temporary pack.
+
+## Attempt to break it
+
+An independent tester: The original script passes. By the code a gathering can evict uploads as in b2-inputs-10, but that was not run.

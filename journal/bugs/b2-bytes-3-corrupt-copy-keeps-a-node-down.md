@@ -27,3 +27,7 @@ In that case the blob crosses the network up to three times.
 ## What else was tried or weighed
 
 A peer's answer to HEAD would be cheaper, but the peer does not read its copy for that. The first version asked a peer for a blob of unknown size, which never succeeds. The test and the script both caught it.
+
+## Attempt to break it
+
+An independent tester: The original script passes. Damaged copies on two of three nodes with ample disk stopped neither a node nor an audit.

@@ -23,3 +23,7 @@ An upload of any size is read where it lies in the bucket, until the ledger name
 ## Cost
 
 An input of 1 to 16 MiB takes a few requests to check, and is fetched again if the referee needs it.
+
+## Attempt to break it
+
+An independent tester: The original script passes. No other input was tried.

@@ -23,3 +23,7 @@ The drop releases the list that the submission named. An upgrade releases the re
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Two of three batches of `exec --root` were dropped. A day later the root that only one had used was gone, and the shared one was kept. The third batch could still be audited.

@@ -23,3 +23,7 @@ A directory counts as new if anything below it is. The lab's names in a removed 
 ## Cost
 
 Each member lists the directories that it has removed. A `mkdir -p` of a directory that the lab still has leaves no trace, so it brings back no empty one.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A directory that was prepared earlier and is moved into place is still hidden (b2-again-5).

@@ -25,3 +25,7 @@ The random test of nights now also stages files again, moves prepared ones in, w
 ## Cost
 
 A lab that stages one unchanged file every night must add `--file` or drop `-p`. After `chmod -R`, or a copy of its folder, it must move away the files that its jobs have removed.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A chmod of the folder also brings the refusal, as the manual says.

@@ -23,3 +23,7 @@ A later ctime leads to the refusal too. We thought of keeping the time and size 
 ## Cost
 
 A `chmod` of such a file, a new hard link to it or a copy of the folder is refused likewise, for one night. The refusal names up to 64 files at once.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A whole directory that is moved into place is still ignored (b2-again-11), and a chmod that changes nothing is refused (b2-again-8).

@@ -23,3 +23,7 @@ A changed row is also refused if the number of rows has changed, or if another o
 ## Cost
 
 To add one row and edit another on one night needs the column `name`. A moved row that keeps none of its distinct values, in a table of the same length, still passes for an edit.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A table with fixed sites and a column that changes each night is refused (b2-again-2).

@@ -23,3 +23,7 @@ If that member's folder still has other files, the line is dropped, with the dir
 ## Cost
 
 One more `stat` for each inherited file. Only a change of the executable bit is noticed.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. Tidying an older night runs a finished one again (b2-again-6), and can change its output (b2-again-12). A chain begun by 88c8937c went on rightly, also with its first folder moved away.

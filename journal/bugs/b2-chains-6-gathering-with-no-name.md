@@ -23,3 +23,7 @@ With no name, a submission is refused if the trial has listed its folder, and re
 ## Cost
 
 Such a submission may download one member's output. A file that only looks like a sample must be listed among the job's files. At the top of the folder a wider pattern is still not guessed, since `sst_*.nc` beside `grid.nc` is usual.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A script that also reads observations under the gathered file's name is refused (b2-again-3).

@@ -23,3 +23,7 @@ The lab's `/run/media` shows through, with the guards that `/mnt` has. The teste
 ## Cost
 
 On such a machine a job has a `/run`, even if its image has none.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

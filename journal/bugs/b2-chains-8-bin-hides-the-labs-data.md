@@ -23,3 +23,7 @@ It leaves out only `bin`, `lib`, `share`, `etc` and their likes there. The manua
 ## Cost
 
 A trial that reads one of the lab's other files there is refused until it is included or hidden.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -23,3 +23,7 @@ It reads them from a file.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

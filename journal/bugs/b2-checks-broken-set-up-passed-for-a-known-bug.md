@@ -27,3 +27,7 @@ Such a failure still does not fail CI, since the scripts load the machine and so
 ## Cost
 
 A reworded assertion needs its symptom reworded too.
+
+## Attempt to break it
+
+None yet.

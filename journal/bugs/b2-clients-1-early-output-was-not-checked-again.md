@@ -23,3 +23,7 @@ It is read again before the rename, and fetched anew if its bytes, modes or time
 ## Cost
 
 An early output is read twice more, and any other once. This was not timed.
+
+## Attempt to break it
+
+An independent tester: Ran the script that first showed it, which passes. Did not try other ways of changing an early output.

@@ -23,3 +23,7 @@ For a dropped batch it first moves aside what has an alarm, and then exits 3. It
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Ran the first script, and Python's download after a drop, and both moved the wrong output aside. The command also moves aside a retry's right output of the same name (b2-downloads-2).

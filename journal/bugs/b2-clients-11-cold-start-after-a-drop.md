@@ -23,3 +23,7 @@ It also looks at each input that an item of `copied` is about. A copy of the fol
 ## Cost
 
 The ledger's rules change, since later jobs inherit the mark.
+
+## Attempt to break it
+
+An independent tester: Ran the script that first showed it, and report says check-first. Tried nothing else.

@@ -23,3 +23,7 @@ They are only unlocked if the command is interrupted, or the cluster cannot be r
 ## Cost
 
 A command that is never repeated leaves its `.partial-*` folder.
+
+## Attempt to break it
+
+An independent tester: Ran the first script, which passes. Also aimed SIGTERM or SIGKILL at twelve small downloads, of which two still lacked outputs then. Each repeat verified, and left no partial folder.

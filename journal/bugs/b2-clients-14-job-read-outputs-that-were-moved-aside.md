@@ -24,3 +24,7 @@ The first try changed only the packing. The run outside the jail still got the h
 ## Cost
 
 A job that is meant to read such a folder must be given it by name. A batch that an earlier release submitted with those names counts as another batch if it is submitted again.
+
+## Attempt to break it
+
+An independent tester: The first script passes, but a job with --include, or with no flag, still reads what was moved aside (b2-downloads-4). A lab's own file whose name ends in .incomplete- and a date is now left out in silence (b2-downloads-1), and verify passes such a file though no job had it (b2-downloads-10).

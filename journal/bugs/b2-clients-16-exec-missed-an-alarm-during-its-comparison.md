@@ -24,3 +24,7 @@ The first version of the test passed on 88c8937c too: its program was so short t
 ## Cost
 
 One more listing of each batch.
+
+## Attempt to break it
+
+An independent tester: Ran the script that first showed it, and exec exits 3. Tried nothing else.

@@ -23,3 +23,7 @@ The text names the batch, and the package warns with no registry, so each warnin
 ## Cost
 
 A loop that reads the same output warns each time.
+
+## Attempt to break it
+
+An independent tester: Ran the first script, which passes. An output whose replay has differed after an upgrade is now left out with no warning (b2-downloads-5).

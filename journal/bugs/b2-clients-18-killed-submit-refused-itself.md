@@ -24,3 +24,7 @@ We did not always leave `--out` out: jobs that go on from last night's outputs t
 ## Cost
 
 With `--out`, a name that is really taken has the inputs read twice before the refusal.
+
+## Attempt to break it
+
+An independent tester: Ran the first script, and repeated a finished submit whose --out lay among its inputs, with a trailing slash and two levels down. Each found its batch.

@@ -24,3 +24,7 @@ That alone would have broken the documented remedy: `results mon-retry --out DIR
 ## Cost
 
 A script that reads a new `DIR` after exit 3 must make it first, or run `results --out`.
+
+## Attempt to break it
+
+An independent tester: Ran the first script, and the documented retry into an incomplete folder. That works, but it also publishes a member that has got an alarm meanwhile, and exits 0 (b2-downloads-8).

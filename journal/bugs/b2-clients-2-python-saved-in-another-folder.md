@@ -23,3 +23,7 @@ Each command cleaned its path as the system would. The bridge did not, so `filep
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Ran the script that first showed it, which passes. Tried no other paths from Python.

@@ -23,3 +23,7 @@ When Python starts the program, that also prints its status as its last line, an
 ## Cost
 
 The package needs a program of this release.
+
+## Attempt to break it
+
+An independent tester: Ran the first script and a plain map, and both behaved rightly.

@@ -23,3 +23,7 @@ An empty file matches only an output of its own name.
 ## Cost
 
 An empty output cannot be renamed.
+
+## Attempt to break it
+
+An independent tester: Ran the first script, which passes, and verified whole folders that have the new record. Tried no other empty files.

@@ -23,3 +23,7 @@ That check gets the command's whole timeout. A command that vouches for outputs 
 ## Cost
 
 A command whose cluster goes away just at its end waits for it.
+
+## Attempt to break it
+
+An independent tester: Ran the first script, which passes. The stricter check did not make wait fail with no home, or with one that cannot be made.

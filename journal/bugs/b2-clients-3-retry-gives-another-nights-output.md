@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 The first version refused for step functions too. `resubmit.txtar` failed, and rightly: those have no seed, so the batch that exists has the right outputs.
+
+## Attempt to break it
+
+An independent tester: The original script passes. Repeating a retry finds its batch, and retrying another batch of the chain under that name is refused.

@@ -23,3 +23,7 @@ It [asks](../usable.md) after the replay, and exits 3 for an alarm or a recall. 
 ## Cost
 
 A script that replays a recalled job now sees exit 3.
+
+## Attempt to break it
+
+An independent tester: Ran the first script, and run with and without --steps on a job that had inherited an alarm through a downloaded folder. Each exited 3.

@@ -23,3 +23,7 @@ A command checks history whenever a node has answered it, whatever its status. `
 ## Cost
 
 One more call in those commands.
+
+## Attempt to break it
+
+An independent tester: Ran the first script, which passes. A plain sweep and run --program still ended at once while the node was stopped.

@@ -23,3 +23,7 @@ If the folder exists by then, the command locks it and moves each output in. A d
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Ran the first script, two equal submits into one new folder, and three Go downloads into one folder six times. All succeeded, though the later submit moved the other's identical outputs aside.

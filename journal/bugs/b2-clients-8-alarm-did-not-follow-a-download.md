@@ -27,3 +27,7 @@ The first try left the old batch in the record when a repeated `exec` got the sa
 ## Cost
 
 A folder of outputs has one more hidden file. Folders that an earlier release's `results` or `submit` saved have no record until that command is repeated. The states of step functions get none.
+
+## Attempt to break it
+
+An independent tester: An alarm followed folders that Go and Python had saved, and a copy of a whole folder, and folders of 88c8937c could be continued. None follows job --out (b2-downloads-7). The new record keeps a second user out of a shared folder with the sticky bit (b2-downloads-6).

@@ -23,3 +23,7 @@ It asks at each look, until the batch is settled.
 ## Cost
 
 One more small call at each look.
+
+## Attempt to break it
+
+None yet.

@@ -23,3 +23,7 @@ The job was on the leaver's list, but the recall found it still cleared. The tes
 ## Cost
 
 One more run of each result that such a leaver had a part in confirming.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The rule was read, and no other input was run.

@@ -27,3 +27,7 @@ A new field in an attempt's record.
 ## What was not taken
 
 The tester proposed that the heir sign the number. A liar would claim the whole prefix, and the outlines give the number anyway.
+
+## Attempt to break it
+
+An independent tester: Its script passes. With two machines that drift alike, the sound heir gets no suspicion, but is marked as a drifter (b2-takers-3).

@@ -23,3 +23,7 @@ It owes claims from the first section in which it differs from that prefix, and 
 ## Cost
 
 Such an heir sends more claims, so nodes and workers must be of one version. An heir that repeats its leaver's very mistake still passes for having inherited it. Its results are recalled all the same.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change to claims was read, and no other input was run.

@@ -23,3 +23,7 @@ The ledger looked one attempt back, found the same worker there, and took the st
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script passes. In a chain of three attempts, in which the leaver took over its own run first, the suspicion went to the leaver and none to the heir.

@@ -23,3 +23,7 @@ A root vouches only while none of the machines behind it is barred ([one rule](.
 ## Cost
 
 The heir's run is lost, and the job gets another check.
+
+## Attempt to break it
+
+An independent tester: Its script passes. With only two parties, a leaver was quarantined while its heir ran, once in the first run and once in the check. Each time the job got a whole new run, and ended with the right output.

@@ -23,3 +23,7 @@ A verdict takes its own reference to the input and the program, and nothing rele
 ## Cost
 
 A new field in the record of a blob.
+
+## Attempt to break it
+
+An independent tester: A verdict was given on 88c8937c, and the job ended after the upgrade. A day after its drop, the evidence was the same, byte for byte.

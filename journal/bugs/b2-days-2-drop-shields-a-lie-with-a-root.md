@@ -23,3 +23,7 @@ One rule now says whether a dropped job can be run: all the blobs that it needs 
 ## Cost
 
 As for days-7.
+
+## Attempt to break it
+
+An independent tester: Not reached for a program from `program add --root`. The same rule was tried with a shared input, under days-7.

@@ -26,3 +26,7 @@ The script then passed, but with `wait` exiting 3. While a leg was run only to g
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: A day after a drop, a machine that had run some of six legs was convicted. The recalls ended, and `wait` on the next night exited 0, also on a ledger from 88c8937c. The node's own worker was not drained.

@@ -23,3 +23,7 @@ One rule now says whether a dropped job can be run: all the blobs that it needs 
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: A day after their drop, a cancelled run in legs was taken by `retry`. Two with alarms were retried with their descendants, and accepted.

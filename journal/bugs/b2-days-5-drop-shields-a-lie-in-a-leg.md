@@ -29,3 +29,7 @@ The recall of a dropped leg runs all the legs before it.
 
 No rule had met a *latest* leg without its start. The script of days-3 stopped the node: a review of recalls had read the legs' records, and opening the latest, which has the lowest index, made the others stale.
 The latest leg would also have waited for ever for the start that a refuted leg had given it. `TestAConvictionHasEachLegOfADroppedRunCheckedInTurn` and `TestEveryRecallOfADroppedRunInLegsEndsAndLeavesNoStart` came of that.
+
+## Attempt to break it
+
+An independent tester: Lies in a middle and in the last leg of dropped runs got their alarms a day later, by recall and by audit. The liars get no verdict there (b2-sweeps-3), and a conviction from before the upgrade recalls nothing (b2-sweeps-2).

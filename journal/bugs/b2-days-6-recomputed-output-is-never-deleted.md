@@ -24,3 +24,7 @@ Objects that an earlier release has stored like this still stay: nothing tells t
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The original script passes. After 34 rounds of computing and dropping the same outputs, on three nodes that were killed or paused, only the program and the two inputs were left in the bucket.

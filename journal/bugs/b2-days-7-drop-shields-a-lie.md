@@ -25,3 +25,7 @@ Keeping all outlines would have been simpler, but costs about 80 MB for each nig
 ## Cost
 
 A drop writes each job's record once or twice. More dropped jobs keep their outlines, and can be recalled.
+
+## Attempt to break it
+
+An independent tester: A wrong dropped run in legs, whose input another batch kept, got its alarm by recall and by audit. If 88c8937c had pruned it, it was blocked, unless the conviction also came before the upgrade (b2-sweeps-2). See also b2-sweeps-3.

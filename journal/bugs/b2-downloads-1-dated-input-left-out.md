@@ -25,3 +25,7 @@ The first try read the wrong group of the pattern and panicked, which its tests 
 ## Cost
 
 A lab's own hidden `.stale-12345` is still left out, with no note. An older folder whose number happens to be a date is given to jobs, as its own release did.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -23,3 +23,7 @@ It passes over only hidden ones, only in a folder that has other files, and name
 ## Cost
 
 An input folder with a `*.incomplete-twinstep-*` in it fails until that is removed.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -24,3 +24,7 @@ Jobs that were given a `.stale-*` folder still run again, on purpose: they may h
 ## Cost
 
 An input that has really changed is read once more. If the other exec has rewritten its memo since, the jobs run again, as on 88c8937c.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. Three nights that 88c8937c had finished were repeated, and none began a new trial.

@@ -23,3 +23,7 @@ It passes over them below the path that it is given.
 ## Cost
 
 None. A record that the command itself reads is still sent, and listed.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A job that copies an included folder of outputs now fails on the record's name (b2-again-4).

@@ -23,3 +23,7 @@ If the folder's record describes what is there, its batch decides. Otherwise the
 ## Cost
 
 A wrong output that the lab has edited stays in place after a drop. The command still exits 3, and tells of the alarm.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

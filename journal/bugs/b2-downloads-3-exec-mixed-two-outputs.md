@@ -23,3 +23,7 @@ Files come back only if the folder's record, read before the download, names no 
 ## Cost
 
 If the lab has edited a file of the output, or a download was interrupted, its added files stay in `.stale-*`, as on 88c8937c.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -24,3 +24,7 @@ To hide the folders unasked was not built: the job would then silently give anot
 ## Cost
 
 A script that reads such a folder harmlessly, as `cp -r runs` does, needs one of those flags.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -24,3 +24,7 @@ To have the ledger pass over that file was not built. It has only the listing's 
 ## Cost
 
 `outputs` can yield a wrong output with that warning, as for any recall.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -24,3 +24,7 @@ A record for each user was not built, since their lines would have no order.
 ## Cost
 
 Whoever may write in a sticky folder can change its record, and so keep an alarm from following a colleague's output.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A colleague's download fails if the folder was shared after the first one (b2-again-9).

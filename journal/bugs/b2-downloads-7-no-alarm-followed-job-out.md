@@ -23,3 +23,7 @@ Only the download of a batch wrote the record.
 ## Cost
 
 `.twinstep-outputs` appears beside the folder. No alarm follows the files of a `--leg` or of a failed job, or a folder whose command was killed before it could record it.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. Saving to odd names, and using such outputs after editing them, worked as at 88c8937c. The new record can stop a colleague's job --out (b2-again-9).

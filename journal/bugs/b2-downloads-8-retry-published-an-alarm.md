@@ -23,3 +23,7 @@ Before the folder is renamed, its own batch's outputs that have an alarm are mov
 ## Cost
 
 One more listing. The exit status still speaks only of the batch that was asked for.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

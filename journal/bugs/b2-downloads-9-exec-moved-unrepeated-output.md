@@ -23,3 +23,7 @@ The same. By reading, any download also moved such a copy aside if the lab had a
 ## Cost
 
 Where no record speaks of it, another night's output under that name is replaced by the doubted one, as on 88c8937c. The command exits 3.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

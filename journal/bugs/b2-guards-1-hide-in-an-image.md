@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 To test each file's path on the lab's machine looked simpler. But `--root image --hide image` hides that directory from the job's folder today, and would then have hidden the whole image.
+
+## Attempt to break it
+
+An independent tester: The original script passes. No other image was tried.

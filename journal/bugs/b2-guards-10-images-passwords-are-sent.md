@@ -27,3 +27,7 @@ A harmless variable with such a name must be renamed.
 ## What else was tried or weighed
 
 `PASS` and `KEY` alone are left out, since models have a `LOW_PASS` and a `SORT_KEY`.
+
+## Attempt to break it
+
+An independent tester: The original script passes. No other variable was tried.

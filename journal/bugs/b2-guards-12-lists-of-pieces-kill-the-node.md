@@ -23,3 +23,7 @@ Both use `blob.ReadList`, which charges the connection for four copies of the lo
 ## Cost
 
 None for uploads within the node's budget.
+
+## Attempt to break it
+
+An independent tester: The original script passes. No other input was tried.

@@ -23,3 +23,7 @@ The client checked only contents. The check of names was `exec`'s own.
 ## Cost
 
 Each path is resolved once more. A batch that lists such a file is now refused, and the file must be moved out of its directory.
+
+## Attempt to break it
+
+An independent tester: The original script passes. `submit` now refuses a harmless `restart.p12` (b2-inputs-8).

@@ -23,3 +23,7 @@ Only the text `{url}` was checked. The client looked for keys in variables, but 
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The original script passes. An argument in JSON with a URL and a mail address is now taken for a password (b2-inputs-8).

@@ -23,3 +23,7 @@ Both now use [one rule](b2-operator-9-revoked-token-finishes-its-backup.md). It 
 ## Cost
 
 One more look at the ledger for each write.
+
+## Attempt to break it
+
+An independent tester: The original script passes. We read the check before each write, and tried no other input.

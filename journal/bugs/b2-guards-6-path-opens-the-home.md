@@ -23,3 +23,7 @@ Only the variables that `--env` names open anything. `LD_LIBRARY_PATH`, which al
 ## Cost
 
 A command that relied on that is refused, with the `--include` to give.
+
+## Attempt to break it
+
+An independent tester: The original script passes. Libraries that `LD_LIBRARY_PATH` finds in `~/sw/lib` and `~/.local/lib` still travel.

@@ -27,3 +27,7 @@ A submission with a large input for a step function can wait behind the referee'
 ## What else was tried or weighed
 
 The budget of submissions looked right for this, but the request already holds a part of that. Two requests that each held some and waited for more would wait for ever.
+
+## Attempt to break it
+
+An independent tester: The original script passes. No other input was tried.

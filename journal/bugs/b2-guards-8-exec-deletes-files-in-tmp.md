@@ -23,3 +23,7 @@ Each path that the run makes is noted, and followed through renames. Only those 
 ## Cost
 
 A socket that the run leaves in `/tmp` stays, with its directory, since `bind` is not watched.
+
+## Attempt to break it
+
+An independent tester: A script edited, moved, linked and removed files in a new folder of /tmp, while the user put a file and an empty folder there. Only hers were left.

@@ -23,3 +23,7 @@ Each of the four removes only plain files with its own kind of name. A worker re
 ## Cost
 
 A directory that has lost both `lock` and `identity.pem`, but not the rest, must be emptied before a worker starts in it.
+
+## Attempt to break it
+
+An independent tester: A worker was started twice on a folder with ten files of the owner's, in `inputs` and beside it. Only one went, named `status.json.new` on purpose. The original script passes.

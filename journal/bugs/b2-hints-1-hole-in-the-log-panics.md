@@ -23,3 +23,7 @@ Each write of the log replaces a key that has its serial number. If writes are l
 ## Cost
 
 See b2-hints-7.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A bit of the MANIFEST was flipped in twelve more cases: after one to three kills or clean stops, on new logs and on those from 88c8937c. The node always caught up, with no panic, and no undamaged log was called damaged.

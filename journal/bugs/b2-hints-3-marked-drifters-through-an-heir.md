@@ -23,3 +23,7 @@ A root is marked if any machine behind it is. This is [the fix of a lead](b2-ste
 ## Cost
 
 A few more replays in a fleet that drifts.
+
+## Attempt to break it
+
+An independent tester: Its script passes. No other input was run against this rule.

@@ -23,3 +23,7 @@ Each note has a CRC-32 in the same sector, as one more JSON field. A note that f
 ## Cost
 
 Up to 17 bytes for each note.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

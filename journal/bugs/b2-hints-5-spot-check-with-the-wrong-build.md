@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 To leave the check out when builds differ would let a lazy worker hide behind such a program.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was run.

@@ -23,3 +23,7 @@ It begins again after the verified text that it has shown.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The original script passes. `logs --follow` on a job of 3,000 lines, in legs of 300 steps, showed each verified line once.

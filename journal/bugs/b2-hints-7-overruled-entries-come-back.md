@@ -31,3 +31,7 @@ Two small keys in each write. The log's tables now overlap, so Pebble rewrites e
 - A chain of hashes in the entries would change their format, and each start would have to read them all.
 - A key that sorts after the entries would keep the tables apart. But an earlier release would take it for the last entry, and panic before it could refuse the disk.
 - The first test flipped the bit, as the script does. In two cases of three the last record was a compaction's, so it showed nothing. It now builds the disk that Pebble would see.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The serial number noticed lost writes in two of the twelve cases that were run for hints-1, both on logs from 88c8937c. Overruled entries were tried only by the script.

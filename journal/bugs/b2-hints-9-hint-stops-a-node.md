@@ -23,3 +23,7 @@ While the ledger names any hint, room is still to come, so the node keeps trying
 ## Cost
 
 A node whose disk is really full of outputs stops only at a moment with no hints. Hints still take room for two hours after their jobs, which is b2-hints-2.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

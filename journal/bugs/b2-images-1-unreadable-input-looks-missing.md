@@ -23,3 +23,7 @@ It is a file with the mark `Unreadable`, which `open` and `access` obey. The com
 ## Cost
 
 Workers learn the size and time of such a file, if the trial has asked. A program's record has a new field.
+
+## Attempt to break it
+
+An independent tester: As an ordinary user, over two nights, another user's file of mode 600 existed and was not readable. Nothing was found.

@@ -23,3 +23,7 @@ A program records the places that hold no results: those of `--may-lose`, `~/.ca
 ## Cost
 
 Workers learn the paths of `--may-lose`. A program's record has two new fields.
+
+## Attempt to break it
+
+An independent tester: Not reached, apart from fixed names below --may-lose, which worked.

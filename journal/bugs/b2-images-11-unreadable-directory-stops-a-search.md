@@ -23,3 +23,7 @@ A directory has the mark `Unreadable`, as a file has since b2-images-1. `--inclu
 ## Cost
 
 The trial opens each directory that it meets.
+
+## Attempt to break it
+
+An independent tester: As an ordinary user, find passed over an unreadable lost+found on two nights. Nothing was found.

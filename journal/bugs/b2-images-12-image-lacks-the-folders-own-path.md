@@ -23,3 +23,7 @@ Only the folder's real path was bound.
 ## Cost
 
 That of the new rule.
+
+## Attempt to break it
+
+An independent tester: A job in an image ran from a folder behind a link, and passed its comparison. A read through $PWD was not checked.

@@ -23,3 +23,7 @@ A second `--root` or `--image` with another value is refused.
 ## Cost
 
 A script that overrides one `--root` with a later one must give only that.
+
+## Attempt to break it
+
+An independent tester: Two different roots were refused. Nothing else was tried.

@@ -23,3 +23,7 @@ The view is moved to `/` before it is entered. It also leaves out what `--hide` 
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Overwrote, removed, renamed, touched and changed the modes of the lab's files, directly and through links, in ten layouts with an image and three with a root: as root and another user, in /tmp, /dev/shm and TMPDIR, on a bind mount and with --hide. Also wrote through a link inherited from an earlier night. No file changed, while the first layout lost files on 88c8937c.

@@ -23,3 +23,7 @@ Another user's file is read-only in a job if the lab may not write to it, unless
 ## Cost
 
 A model that overwrites a colleague's old output now fails, as it does at home.
+
+## Attempt to break it
+
+An independent tester: An append to a colleague's file failed on both nights of a chain. Nothing was found.

@@ -23,3 +23,7 @@ It then links to the root's other names, one by one.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Gave a file inside a root in the folder, while the job tried to change its neighbours. It exited 0, and the real root was unchanged.

@@ -23,3 +23,7 @@ Each directory there is made writable first.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: An ordinary user's model sealed a directory on two nights. No directory of the comparison stayed.

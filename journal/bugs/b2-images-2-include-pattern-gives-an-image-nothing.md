@@ -23,3 +23,7 @@ The image's view was made before the pattern was written out, so the path with t
 ## Cost
 
 That of the new rule.
+
+## Attempt to break it
+
+An independent tester: A pattern of 1,000 files works. With 4,000 the comparison cannot start, and blames user namespaces (b2-chains-9).

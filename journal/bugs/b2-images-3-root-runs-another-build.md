@@ -23,3 +23,7 @@ It looks for them from the folder, and takes an empty one for the folder, as a s
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: With an empty first entry in PATH and a root, the folder's build ran. Nothing was found.

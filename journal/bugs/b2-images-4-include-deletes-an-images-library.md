@@ -23,3 +23,7 @@ Every included path was bound to the lab's machine, though that had nothing ther
 ## Cost
 
 `--include` no longer lays the lab's library over the image's at the same path. Such a library can go in the folder, with `--env LD_LIBRARY_PATH`.
+
+## Attempt to break it
+
+An independent tester: Included a data directory that the image has too, and got the lab's files. An image's library was not reached.

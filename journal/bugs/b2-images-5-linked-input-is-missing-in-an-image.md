@@ -23,3 +23,7 @@ The link's target was looked for in the image, and what is missing there is pass
 ## Cost
 
 That of the new rule.
+
+## Attempt to break it
+
+An independent tester: Used links to included data, also one inherited from an earlier night, whose job read the right bytes. The lab's data beside a bin directory of the image still looks missing, with exit 0 (b2-chains-8).

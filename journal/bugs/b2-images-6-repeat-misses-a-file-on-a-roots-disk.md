@@ -23,3 +23,7 @@ The walk that stores a root notes each directory that it leaves out, and the man
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Removed a file on a disk mounted inside the root. The repeat ran again, with the right result.

@@ -23,3 +23,7 @@ An image's job has the lab's `/etc/localtime` and what it links to, and the lab'
 ## Cost
 
 A model that relied on its image's zone needs `--env TZ=...`. An image's digest changes, so the first repeat after the upgrade runs its members again.
+
+## Attempt to break it
+
+An independent tester: TZ=Asia/Tokyo gave the right hour over three nights in an image with no zone files. Another /etc/localtime was not tried.

@@ -23,3 +23,7 @@ The comparison mounts the same text over that file, and over `/etc/group`.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: As the user nobody, whoami worked in an image whose /etc/passwd lacks that user. In an image with no such file it fails in both runs.

@@ -23,3 +23,7 @@ The image lacked the directory, so the write failed before the guard heard of it
 ## Cost
 
 A model in an image that tries to save its settings in the lab's home now needs `--may-lose`, as it does without an image.
+
+## Attempt to break it
+
+An independent tester: A write below /mnt is refused. One below /run/media, or beside a bin directory of the image, is still lost with exit 0 (b2-chains-7, b2-chains-8).

@@ -23,3 +23,7 @@ It also holds in the directories that the folder's links lead to. A first versio
 ## Cost
 
 The run outside the jail still sees a hidden file behind a link, so the comparison fails if the model reads it. Nothing is sent then, but the script that showed the bug cannot tell.
+
+## Attempt to break it
+
+An independent tester: Its script cannot tell, since the comparison fails. The glob now hides an included file outside the folder with exit 0, and an image's own data too (b2-again-1).

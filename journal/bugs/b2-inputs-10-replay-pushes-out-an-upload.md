@@ -23,3 +23,7 @@ Temporary files push out only cached copies and stale uploads.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -23,3 +23,7 @@ Go's globs have none of these forms.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

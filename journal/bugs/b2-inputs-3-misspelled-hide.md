@@ -23,3 +23,7 @@ A `--hide` that names nothing is refused. `--hide-if-there` is for a file that o
 ## Cost
 
 A new flag, which such a script must use. Nothing else tells it from a misspelling.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. The --hide that exec advises for a lost file of an older night is now refused (b2-again-10).

@@ -23,3 +23,7 @@ The guess is gone. The refusal now says to write `--hide-if-there`, with which t
 ## Cost
 
 See b2-inputs-3. The script that showed the bug wants plain `--hide` to pass, so it passes only with the new flag.
+
+## Attempt to break it
+
+An independent tester: Its script still exits 1, as the journal says. A night ran with --hide-if-there for an absent file.

@@ -23,3 +23,7 @@ Beside a table, any name or near miss in a flag is refused.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. Of six other arguments with braces, three that 88c8937c took are refused (b2-again-7).

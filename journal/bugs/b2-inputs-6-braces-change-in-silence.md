@@ -23,3 +23,7 @@ Numbers after a `$` vary again. Doubled braces round a near miss are left as the
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

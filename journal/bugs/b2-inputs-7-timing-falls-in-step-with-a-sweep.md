@@ -23,3 +23,7 @@ It tries them in a shuffled order, which is the same at every try.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -23,3 +23,7 @@ The new cases in `internal/storage/secret/secret_test.go`.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A real PKCS 12 file from OpenSSL is still refused, whether given alone, in a directory, included or read by the trial.

@@ -23,3 +23,7 @@ Replays may use half of the reserve. A node does not stop for want of room while
 ## Cost
 
 A replay that needs the other half still waits, and only the node's log says why.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

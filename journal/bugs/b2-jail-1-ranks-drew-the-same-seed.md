@@ -25,3 +25,7 @@ The tester's script passes.
 ## Cost
 
 The ranks' clocks are up to 0.44 ms apart. Seeds from milliseconds or from the processor's time can still be equal. It takes effect in programs that are captured from now on, since a program holds its own launcher and library.
+
+## Attempt to break it
+
+An independent tester: The original script passes. Three ranks printed their clocks and their files' times through legs of one step and were accepted, and an MPI result of 88c8937c that prints times passed its audit after an upgrade.

@@ -24,3 +24,7 @@ The tester's script passes.
 ## Cost
 
 None. It takes effect in programs that are captured from now on, since a program holds its own launcher and library.
+
+## Attempt to break it
+
+An independent tester: Three ranks changed a sequential file's view four times, with two units and ordered writes. Both of our libraries gave the bytes of real MPICH. Real Open MPI left that file empty, so it was no guide.

@@ -24,3 +24,7 @@ The tester's script passes.
 ## Cost
 
 To remove a name of a linked file goes through the list of the job's own files.
+
+## Attempt to break it
+
+An independent tester: Gave a mapped and locked file three names, renamed one onto another, removed one and replaced one, through legs of one step. All was as in Linux.

@@ -24,3 +24,7 @@ The tester's script passes.
 ## Cost
 
 Such a model still does not run. Some that had run were refused too: see b2-pipes-2. It takes effect in programs that are captured from now on, since a program holds its own launcher and library.
+
+## Attempt to break it
+
+An independent tester: Let one thread wait in MPI_Recv while another sends. That ran rightly at 88c8937c, and now fails by name (b2-pipes-2).

@@ -24,3 +24,7 @@ The tester's script passes.
 ## Cost
 
 The wait for the other end of a named pipe caused b2-pipes-1 and b2-pipes-6. A rank's standard output is still only duplicated.
+
+## Attempt to break it
+
+An independent tester: Pipes with no name that were reopened in each direction behaved as in Linux, through legs of one step. To open /dev/stdin on a named pipe now deadlocks (b2-pipes-1), and such a result of 88c8937c cannot be audited (b2-pipes-6).

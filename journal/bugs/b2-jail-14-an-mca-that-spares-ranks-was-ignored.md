@@ -24,3 +24,7 @@ The tester's script passes.
 ## Cost
 
 A harmless setting that the list lacks must be left out. It takes effect in programs that are captured from now on, since a program holds its own launcher and library.
+
+## Attempt to break it
+
+An independent tester: Spared ranks give the status of real Open MPI. The list of harmless settings was compared with ompi_info, and a common one that ran at 88c8937c is now refused (b2-pipes-3).

@@ -26,3 +26,7 @@ The tester's script passes.
 ## Cost
 
 A loop that is truly endless now runs to the job's bound on steps if a second thread loops too, or keeps waking from a sleep.
+
+## Attempt to break it
+
+An independent tester: Two threads of a C program spun on calls for each other, after a sleep, with legs of five steps. The job ended with the native output. No Go program was tried.

@@ -24,3 +24,7 @@ The tester's script passes.
 ## Cost
 
 A job that renames a directory leaves other times on it than under jail 10.
+
+## Attempt to break it
+
+An independent tester: Moved a tree with a read-only directory, one dated zero, one of the lab's and an open hard link, through legs of one step. Times and modes were as in Linux.

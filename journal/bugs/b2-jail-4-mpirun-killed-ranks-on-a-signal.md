@@ -24,3 +24,7 @@ The tester's script passes.
 ## Cost
 
 The wait before SIGTERM caused b2-pipes-5. A rank that ignores SIGTERM now outlives it under MPICH, as at home. It takes effect in programs that are captured from now on, since a program holds its own launcher and library.
+
+## Attempt to break it
+
+An independent tester: Killed Open MPI's launcher while its ranks computed or polled, and let a rank abort, exit or die under both launchers. The new second before SIGTERM lets a killed model finish, with a wrong output that 88c8937c got right (b2-pipes-5). After an abort the other ranks still get no SIGTERM (b2-pipes-4).

@@ -24,3 +24,7 @@ The tester's script passes.
 ## Cost
 
 `stat` of a removed directory gives a made-up inode, mode and time. A path that goes through one by way of `/proc` is not found.
+
+## Attempt to break it
+
+An independent tester: Made some fifteen kinds of call, and started a shell, in three nested directories that had been removed and made again, with legs of one step and with a dispute. The answers were Linux's, but for listxattr, which is unsupported, and only the liar was blamed.

@@ -24,3 +24,7 @@ The tester's script passes.
 ## Cost
 
 `fstat` of a named pipe goes through the list of the job's own files.
+
+## Attempt to break it
+
+An independent tester: The original script passes. A named pipe that was renamed or removed while open was described as in Linux, through legs of one step.

@@ -26,3 +26,7 @@ In `cmd/twinstep`, three tests that were expected to fail now pass, with the def
 ## Cost
 
 With a bucket, each round of writes costs a put, a listing and a read of each note, and none is confirmed while it is down. A read that shows news costs a put. With none, a cluster whose machines have booted serves no lab until a worker or an operator calls.
+
+## Attempt to break it
+
+An independent tester: After staged power cuts, a worker, a worker on an empty disk, a volunteer and an operator each opened the cluster, and upgrades from five earlier builds opened with and without a bucket. Of 1,728 writes confirmed while nodes and the bucket were killed and paused, none was lost. But an image beside an empty machine served with no witness (b2-rollbacks-1), and three ordinary starts stayed closed (b2-rollbacks-5, b2-rollbacks-7, b2-rollbacks-8).

@@ -27,3 +27,7 @@ It was not tried on real processes.
 ## Cost
 
 **One flipped bit now stops a chain whose old nights were dropped,** if that machine worked on them, until the operator vouches for it. Drops also wait for a backlog that is held like this.
+
+## Attempt to break it
+
+An independent tester: On real processes, one conviction held what was built on dropped runs in legs whose input was gone, and `workers vouch` freed it, also for an expired worker and on a ledger from 88c8937c. A conviction from before the upgrade holds nothing (b2-sweeps-2).

@@ -27,3 +27,8 @@ An upgrade still ends open disputes with no verdict. To refuse the conversion me
 ## Cost
 
 A right output that a new jail computes differently must be fetched by itself, or run again.
+
+## Attempt to break it
+
+An independent tester: Had colluders' results accepted by 88c8937c, upgraded, and audited one; results --out called it withheld, kept the lab's copy and exited 3. Python leaves it out in silence (b2-downloads-5), and exec moves the copy aside (b2-downloads-9).
+Wrong dropped runs from 88c8937c were blocked after their replay, with their descendants, and `workers vouch` did not free them. The withholding of the download itself was not tried.

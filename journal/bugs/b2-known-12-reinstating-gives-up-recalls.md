@@ -25,3 +25,7 @@ Some searches still stop at a number of legs or at a day: those of a party's oth
 ## Cost
 
 A drift in mid-run always costs one more run of each result of that machine whose inputs are kept.
+
+## Attempt to break it
+
+An independent tester: Not reached on real processes, since it needs over 4,096 results. The code that gave up the backlog is gone, and the changed test is stricter.

@@ -23,3 +23,7 @@ With a bucket, empty disks now serve nobody until they have read it, and it has 
 ## Cost
 
 A first start needs its bucket.
+
+## Attempt to break it
+
+An independent tester: We read the fix and the journal's argument, but did not stage a second founding. Empty machines count as witnesses, which gave b2-rollbacks-1.

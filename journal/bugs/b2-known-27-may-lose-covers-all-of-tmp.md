@@ -23,3 +23,7 @@ It lists the paths of `--may-lose`, and those of caches. The jail fails a job th
 ## Cost
 
 If each member leaves a file with another name, `--may-lose` must name their directory.
+
+## Attempt to break it
+
+An independent tester: With one lock file allowed, a second member left results at five other paths in /tmp and /dev/shm, some like the lock's name or a cache's. `exec` exited 2 each time. The original script passes.

@@ -23,3 +23,7 @@ Each node fetches the blobs of evidence, and neither a sweep nor a lack of room 
 ## Cost
 
 Each node's disk holds all evidence, with the programs and inputs that it needs. The copies are fetched just after the verdict, and not before it.
+
+## Attempt to break it
+
+An independent tester: The original script passes. But four verdicts filled a small node's disk with evidence that never gives way, and no further large input could be submitted, which worked at 88c8937c (b2-sweeps-1).

@@ -25,3 +25,7 @@ With no bucket, the old majority receives exactly what it would if its minority 
 ## Cost
 
 That of [known-1](b2-known-1-old-images-serve.md).
+
+## Attempt to break it
+
+An independent tester: We ran an old lone node beside its restored copy, with a bucket, and took a restore back. The old node confirmed nothing after the restored one's write, but the write that it refused stopped the restored node too (b2-rollbacks-4). No cut-off majority of three was staged.

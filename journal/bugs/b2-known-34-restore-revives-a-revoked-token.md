@@ -26,3 +26,7 @@ A start with `--lost` for a majority still forgets a revocation that only the lo
 ## Cost
 
 More restores end every token. `token revoke` fails while the bucket is down, though the token stops working. It and `backup` can take up to a second longer.
+
+## Attempt to break it
+
+An independent tester: We restored on the same machines, on new ones, and with four earlier binaries, and revoked tokens stayed dead. One came back after a restore on machines that had missed a later ledger (b2-rollbacks-2), and one after --lost while the bucket was down (b2-rollbacks-6).

@@ -23,3 +23,7 @@ It is left out, [with the other names that twinstep makes](b2-clients-14-job-rea
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Gave an exec's folder to a later exec with --file and with --include. The first keeps the record at home, but the second still sends it (b2-downloads-12). An exec that 88c8937c ran on such a folder runs again after the upgrade (b2-downloads-11).

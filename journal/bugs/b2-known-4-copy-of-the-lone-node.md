@@ -23,3 +23,7 @@ That of known-1, with the same gap. A cluster's milestone now stops a lone node 
 ## Cost
 
 That of known-1.
+
+## Attempt to break it
+
+An independent tester: We did not reach a copy of the lone node. Growth from three nodes to five, with a bucket and after a start with --lost, worked, and so did a reboot and a restore afterwards.

@@ -27,3 +27,7 @@ The same clock made a node take a backup's pin for ended, and delete what that b
 ## Cost
 
 Two commands and one table in the ledger. A node deletes nothing while it cannot write to the log.
+
+## Attempt to break it
+
+An independent tester: Three nodes, with and without versitygw, ran about 95 rounds of submit, download and drop of the same outputs, while all copies were backdated by three hours and nodes were killed or paused. Every download matched a native run, and a backup was whole. The original script passes.

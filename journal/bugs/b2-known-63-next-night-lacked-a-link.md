@@ -23,3 +23,7 @@ Such links were only listed, and nothing read the list.
 ## Cost
 
 `.twinstep-folder` takes the place of `.twinstep-links`.
+
+## Attempt to break it
+
+An independent tester: Links to inputs outside the folder lasted over three nights. A link from a night of 88c8937c was refused with the --include to add.

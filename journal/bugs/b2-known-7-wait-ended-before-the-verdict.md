@@ -26,3 +26,7 @@ And by reading, `wait` passes over a check that outlives a `cancel` only if the 
 ## Cost
 
 `wait` takes as long as the hearing does.
+
+## Attempt to break it
+
+An independent tester: Ran the script that first showed it, and the verdict came before wait ended. Tried no other kind of hearing.

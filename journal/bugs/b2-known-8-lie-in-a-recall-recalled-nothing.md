@@ -23,3 +23,7 @@ Such a root is exposed like any other. Only its penalty differs: its worker's re
 ## Cost
 
 One more run of each of that worker's results. That goes for an honest machine that drifts in the middle of a recall's run too, as it does in any other run.
+
+## Attempt to break it
+
+An independent tester: Both scripts pass. By reading, a prefix that is refuted in a recall holds nothing until that job closes; the same cause was shown outside a recall (b2-takers-1).

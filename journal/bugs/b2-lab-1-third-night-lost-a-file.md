@@ -23,3 +23,7 @@ Night 1 wrote a baseline, and night 2 only read it. Night 3 found none, made ano
 ## Cost
 
 The trial begins again for each family of such files. The older folder must still be there. What a chain had already lost under an earlier release stays lost, since no record says whether a job removed it.
+
+## Attempt to break it
+
+An independent tester: Chains of up to five nights that rotate, rename, touch and read older files, with 150 files a night and odd names, equalled native runs; alternating two folders was refused by name. A file that the lab removes from an older night's folder is still found (b2-chains-5). A file that two nights of 88c8937c had already lost stayed lost, as recorded.

@@ -23,3 +23,7 @@ The memo also lists the members in the command's order, and `map` returns that.
 ## Cost
 
 The memo has each name once more.
+
+## Attempt to break it
+
+An independent tester: The original script passes. Calls into one folder with the rows reversed, and then with one removed, gave the right order and outputs.

@@ -23,3 +23,7 @@ It refuses any of its names or patterns, and any range, in `--arg`, `--file`, `-
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The original script passes. A mistyped column in `--arg`, which 88c8937c refused, now goes to every job as text (b2-inputs-5).

@@ -23,3 +23,7 @@ If the output is the one that was saved there before, every name that it lacks i
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: A compressed file, a directory and a dangling link all stayed beside the output. But the repeat also brings back the files of another batch that was saved there (b2-downloads-3).

@@ -23,3 +23,7 @@ Those two files may be written and truncated.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+None yet.

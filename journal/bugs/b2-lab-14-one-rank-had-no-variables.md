@@ -23,3 +23,7 @@ It is dropped only for `--function`, and the job then gets its variables. The ru
 ## Cost
 
 One more process in such a job. A repeat of an earlier release's command runs its members again.
+
+## Attempt to break it
+
+An independent tester: Ran only mpiexec -n 1 as an ordinary user. The rank, size, local rank and PMIX_RANK were set.

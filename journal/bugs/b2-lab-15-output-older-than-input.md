@@ -23,3 +23,7 @@ An output's files were dated a second apart, back from the download, with no flo
 ## Cost
 
 A job that writes more files than it takes seconds has several in one second, as at home. A folder that `results --out` saves is still dated a second apart.
+
+## Attempt to break it
+
+An independent tester: With 300 outputs the restart was newer than the namelist, and older once the lab had touched that. Directories are in the wrong order for ls -td, which is documented, and those of the last night gave a false exit 3.

@@ -23,3 +23,7 @@ It refuses a folder for which the memo says that no output was saved.
 ## Cost
 
 A lab that has made a member good by hand must give `--after` a copy of the members' folders.
+
+## Attempt to break it
+
+An independent tester: Put files in a failed member's place, and renamed the night's folder. It was refused by name.

@@ -23,3 +23,7 @@ The whole output was laid over the lab's folder.
 ## Cost
 
 One `lstat` for each inherited name.
+
+## Attempt to break it
+
+An independent tester: A plain edit was refused, and both advised flags gave the right file on that night and the next. Before night 3, a namelist replaced by mv or cp -p is ignored (b2-chains-3).

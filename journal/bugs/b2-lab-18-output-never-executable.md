@@ -23,3 +23,7 @@ The pack has the executable bit, also after a gathering. [The record of a folder
 ## Cost
 
 The commitment's version is 11.
+
+## Attempt to break it
+
+An independent tester: A mode of 400 on an inherited file lasted through later nights; an output that its own job made executable was not tried again. A job's chmod +x of the lab's file is forgotten once the lab edits that file.

@@ -23,3 +23,7 @@ The last digits of a saved output's newest time are a checksum of its modes and 
 ## Cost
 
 The lab's copy is uploaded if an earlier release saved it, or if its file system keeps no nanoseconds. If outputs have replaced the inputs, that further run cannot be made, and `exec` only warns.
+
+## Attempt to break it
+
+An independent tester: chmod +x on the saved output of the member that is not compared reached its job on both later nights. The same in an older night's folder is ignored (b2-chains-5).

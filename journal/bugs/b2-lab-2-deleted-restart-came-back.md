@@ -23,3 +23,7 @@ An output recorded no removals, and was laid over the lab's whole folder.
 ## Cost
 
 A script that consumes one of the lab's files each night now lacks it on the second, as at home. A copy of the lab's folder without its times counts as making the files again.
+
+## Attempt to break it
+
+An independent tester: Removing after overwriting, removing in one member only, and replacing files by directories and links equalled native runs. Two regressions hide a new input with exit 0: one in a directory that a job had removed (b2-chains-1), and one staged again with cp -p (b2-chains-2).

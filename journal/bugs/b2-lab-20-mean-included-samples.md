@@ -23,3 +23,7 @@ A submission is refused, by name, if the program has listed the directory and ha
 ## Cost
 
 A submission that gathers downloads its program. A directory from `--file` is still merged with the lab's, as `cp -r` does.
+
+## Attempt to break it
+
+An independent tester: Samples that match the gathered name, as files or as directories, are refused. With no name, or a name narrower than the script's glob, they still enter the mean (b2-chains-6).

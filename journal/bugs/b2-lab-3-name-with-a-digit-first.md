@@ -28,3 +28,7 @@ A command whose argument really is `x={1, 2}` now needs `--literal`, or a cell o
 ## What else was tried or weighed
 
 `TestAMistypedSweepIsRefused` had `seed={1, 2}` as a sweep with nothing to vary. It now requires the refusal that names the mistake.
+
+## Attempt to break it
+
+An independent tester: The original script passes. `${10,20}` and `{{1, 2}}` have changed their meaning in silence (b2-inputs-6). Near misses such as `{ kappa }` and `{n=1, 2}` still pass as text, as before.

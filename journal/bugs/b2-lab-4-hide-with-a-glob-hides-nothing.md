@@ -28,3 +28,7 @@ None.
 ## What else was tried or weighed
 
 The first fix refused only if a file of the same name would be sent from elsewhere, to spare scripts that hide a file which only some nights have. That argument did not hold: see b2-inputs-3 and b2-inputs-4.
+
+## Attempt to break it
+
+An independent tester: About 20 uses of `--hide` were compared with 88c8937c. Files still leave through a linked directory (b2-inputs-1), with a column's name, `**` or `[!0]` (b2-inputs-2), and after a misspelling that shows nowhere (b2-inputs-3). A `--hide` of something absent now refuses sound commands (b2-inputs-4).

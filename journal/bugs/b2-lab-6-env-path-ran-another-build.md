@@ -23,3 +23,7 @@ A PATH that the lab names is searched, also for interpreters. If members would f
 ## Cost
 
 One more `execve` in the run outside.
+
+## Attempt to break it
+
+An independent tester: Tried a relative PATH, one for each member, one that lacks the command, and one into a directory from --file. The first ran the right build, and the others were refused.

@@ -23,3 +23,7 @@ A link to an output was saved as a copy, and nothing said that it had been a lin
 ## Cost
 
 Such an output has one more file.
+
+## Attempt to break it
+
+An independent tester: Moved links by relative and whole paths, replaced the lab's own link, and kept a link to a directory that grew over four nights; one chain ran in an image. All gave the expected outputs.

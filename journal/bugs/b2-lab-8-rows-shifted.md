@@ -23,3 +23,7 @@ The memo keeps a digest of each cell that was used. `--after` refuses a row that
 ## Cost
 
 A lab that gives one row another's values on purpose must add the column. `sweep --table --after` has no memo, and is not checked.
+
+## Attempt to break it
+
+An independent tester: A deleted row is refused, also after a night of 88c8937c. It passes if the moved row has an edited cell, or if an argument has changed since such an old night (b2-chains-4).

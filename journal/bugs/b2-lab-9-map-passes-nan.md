@@ -27,3 +27,7 @@ A model that wants NaN must be given the text `"nan"`.
 ## What else was tried or weighed
 
 To refuse every `NA` would turn away a column of basins with the North Atlantic in it.
+
+## Attempt to break it
+
+An independent tester: The original script passes. A Decimal NaN is refused, NaN in an unused column does no harm, and the string "nan" passes as text.

@@ -23,3 +23,7 @@ Nothing said that the file had been written.
 ## Cost
 
 The names of dropped files are part of the output.
+
+## Attempt to break it
+
+None yet.

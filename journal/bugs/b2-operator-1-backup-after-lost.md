@@ -26,3 +26,7 @@ A file of an earlier release has no digest. It is judged as before, and is also 
 ## Cost
 
 Two fields in the request, and two in the manifest. After a `--lost` that lost nothing, a file of an earlier release has to be moved away once.
+
+## Attempt to break it
+
+An independent tester: The original script passes. We looked for false refusals, and found none: backup replaced the files of five earlier builds after an upgrade, and its own after a growth and a restore. A loss of verdicts alone was not tried.

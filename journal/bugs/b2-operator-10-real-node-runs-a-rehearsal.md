@@ -23,3 +23,7 @@ Every restored directory is now kept for its own CA, as a rehearsal's was.
 ## Cost
 
 Whoever has lost the CA has to use `--rehearse`, which makes a new one.
+
+## Attempt to break it
+
+An independent tester: The original script passes, and restores of the cluster's own backups worked, also at a new address. We tried no other foreign backup.

@@ -24,3 +24,7 @@ We first counted no machine at all. That ended every token of a cluster that had
 ## Cost
 
 The bucket alone no longer keeps the tokens of such a backup.
+
+## Attempt to break it
+
+An independent tester: The original script passes. We tried no other second restore of that release's backup.

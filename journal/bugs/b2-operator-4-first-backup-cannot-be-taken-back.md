@@ -23,3 +23,7 @@ The tester's script passes. It needs that release's binary, so there is no other
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The original script passes. A restore with a bucket could also be taken back, but its list then misled the next restore (b2-rollbacks-3).

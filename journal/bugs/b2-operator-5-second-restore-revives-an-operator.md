@@ -23,3 +23,7 @@ A list says of which epoch its operators are, and only the latest count. The nod
 ## Cost
 
 The list of an earlier release adds no operator, so the printed token may have to take that place.
+
+## Attempt to break it
+
+An independent tester: The original script passes. We replaced the operator's token after a restore had been taken back, and the next restore forgot the new token (b2-rollbacks-3).

@@ -23,3 +23,7 @@ It is added only if the ledger refuses a revocation for want of another lasting 
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The original script passes. A token that had replaced admin.token worked after a restore, except as in b2-rollbacks-3.

@@ -24,3 +24,7 @@ The tester's script passes, but only because that sentence has changed. `TestARe
 ## Cost
 
 The node runs outside its service until the third is back.
+
+## Attempt to break it
+
+An independent tester: We read the new procedure, and did not run it. The code is unchanged, and the original script now passes on the manual's wording alone, as the journal says.

@@ -23,3 +23,7 @@ A token was checked only until its request had been read.
 ## Cost
 
 One look at the ledger for each 256 KiB. A backup fails if its token expires before it ends.
+
+## Attempt to break it
+
+An independent tester: The original script passes. We read which routes are cut off, and found no long call but a profile that is not. A worker's transfer was not tried.

@@ -23,3 +23,7 @@ Every failed read is an error, and is tried again. Only an object that has gone 
 ## Cost
 
 The operator has to delete a note that the store will never give. `cluster status` names it.
+
+## Attempt to break it
+
+An independent tester: The original script passes. We also killed and paused the store under load, and started it 25 s after a reboot of all nodes, and the cluster came back by itself each time.

@@ -23,3 +23,7 @@ A row that is longer than the first is refused, with its line.
 ## Cost
 
 A file with a separator at the end of each row but the first is refused too. It cannot be told from one in which each row has moved. Spreadsheets pad the first row as well.
+
+## Attempt to break it
+
+An independent tester: The original script passes. Of 44 rewritings of a table, as spreadsheets and people save them, none moved a cell; a row of totals becomes a member.

@@ -23,3 +23,7 @@ A quoted cell is refused if it has the separators that its row or the next lines
 ## Cost
 
 A cell of a `.tsv` cannot have both a tab and a line break.
+
+## Attempt to break it
+
+An independent tester: The original script passes. None of 44 rewritings of a table lost a member in silence; no further ditto marks were tried.

@@ -23,3 +23,7 @@ To open an end of a named pipe again in the same direction never waits. To skip 
 ## Cost
 
 As in 88c8937c, such a call does not wait for a second writer, and with the same flags the two descriptors share a later change to `O_NONBLOCK`.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

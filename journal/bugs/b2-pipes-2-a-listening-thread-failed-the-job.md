@@ -23,3 +23,7 @@ If that exchange has no sends, a send makes a system call of its own and leaves 
 ## Cost
 
 Beside a listener, a receive, a collective call, a synchronous send and a send to the same rank still fail by name. It takes effect in programs that are captured from now on.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. An MPI_Isend of 4 MB beside a listener gave the native output. A barrier beside one fails by name, as stated, and did not end in 220 s on 88c8937c.

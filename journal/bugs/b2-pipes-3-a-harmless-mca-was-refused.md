@@ -23,3 +23,7 @@ The list was compared with the names in `ompi_info --all`. It now has more setti
 ## Cost
 
 A setting that is not on the list is still refused. It takes effect in programs that are captured from now on.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A run with btl_base_verbose and mpi_param_check gave the native output.

@@ -23,3 +23,7 @@ After a signal, the launcher sends SIGTERM at once. It blocks SIGTERM and SIGINT
 ## Cost
 
 A model that at home ends within the real launcher's second is killed in a job, as in 88c8937c. A rank that survives SIGTERM still has a second of the job's clock until SIGKILL, and can get further than at home. It takes effect in programs that are captured from now on.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

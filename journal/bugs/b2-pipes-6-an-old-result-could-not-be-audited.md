@@ -23,3 +23,7 @@ That of b2-pipes-1. With the same flags the descriptor is duplicated, as in 88c8
 ## Cost
 
 That of b2-pipes-1.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

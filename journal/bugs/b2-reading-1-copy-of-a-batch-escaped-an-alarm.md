@@ -24,3 +24,7 @@ To refuse every batch with an alarm would have turned away a large `exec` that h
 ## Cost
 
 The ledger's rules change, and `Mount` has a new field. A job that an earlier release stored with such an item cannot be retried once that batch has any alarm, and must be submitted anew.
+
+## Attempt to break it
+
+An independent tester: Read the change, but did not reach it on a real cluster.

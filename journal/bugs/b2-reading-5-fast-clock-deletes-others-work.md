@@ -24,3 +24,7 @@ Where clients date their own files, as on Lustre, a worker that is a day ahead s
 ## Cost
 
 One small object an hour for each node. A bucket or a folder that takes no new entry is not swept.
+
+## Attempt to break it
+
+An independent tester: The change was only read.

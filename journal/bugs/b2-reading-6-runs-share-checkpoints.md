@@ -23,3 +23,7 @@ A checkpoint's name ends in its attempt. A run removes only its own, and those o
 ## Cost
 
 If an heir is lost before its second checkpoint, one of the run before it stays for a day.
+
+## Attempt to break it
+
+An independent tester: The change was only read.

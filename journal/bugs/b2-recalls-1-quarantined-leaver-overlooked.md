@@ -23,3 +23,7 @@ That function is gone. Both ask `game.Takers` ([one rule](../who-took-the-steps.
 ## Cost
 
 A worker's audit is larger, and its count of results in a report includes the runs that it left.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The changes to the report and the audit were read, and nothing was found.

@@ -23,3 +23,7 @@ A finisher is one of a root's takers ([one rule](../who-took-the-steps.md)). The
 ## Cost
 
 `report` also asks for an audit of what a worker had finished before `workers untrust`.
+
+## Attempt to break it
+
+An independent tester: Its script passes. No other input was run.

@@ -27,3 +27,7 @@ One more run for each attempt that the worker held at that moment. A worker's re
 ## What was not taken
 
 The tester proposed `confirms_from`. That has no end for a worker with no verdict, so it would have recalled all that such a worker ever does.
+
+## Attempt to break it
+
+An independent tester: Its script passes. If the machine is refuted in a run that it has left, its earlier wrong root is still accepted, and passes until that other job closes (b2-takers-1). A result that this bug let through on 88c8937c is not recalled by the upgrade (b2-takers-2).

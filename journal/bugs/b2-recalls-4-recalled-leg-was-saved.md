@@ -23,3 +23,7 @@ It ends with [the one question](../usable.md), which lists all jobs and fails fo
 ## Cost
 
 `WriteOutput` returns an error after it has written a recalled output, and `logs` calls its lines unverified.
+
+## Attempt to break it
+
+An independent tester: Ran the script that first showed it, which passes. Also tried job --out, logs and the Go client's WriteOutput on outputs with an alarm, and none handed one over.

@@ -23,3 +23,7 @@ A recall counts as open while what it lacks is being computed again, for its own
 ## Cost
 
 A request reads the jobs of the blocked recalls. There are usually none.
+
+## Attempt to break it
+
+An independent tester: Ran the script that first showed it, which passes. Tried nothing else.

@@ -23,3 +23,7 @@ An attempt's record says that the referee stood in for its check. Draws that che
 ## Cost
 
 A new field in an attempt's record.
+
+## Attempt to break it
+
+An independent tester: Its script passes. No other input was run.

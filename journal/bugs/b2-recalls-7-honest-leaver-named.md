@@ -23,3 +23,7 @@ Both name `game.Culprit`, and the penalty for a wrong result goes there too ([on
 ## Cost
 
 A wrong finisher's owner is now doubted or suspended, as that of a wrong replay is.
+
+## Attempt to break it
+
+An independent tester: Its script passes. If the drift verdict comes after the refutation, a sound heir is still marked in its leaver's place (b2-takers-3).

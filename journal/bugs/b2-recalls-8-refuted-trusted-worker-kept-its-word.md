@@ -23,3 +23,7 @@ No attempt from before a finding is a trusted replay, and an exposed worker lose
 ## Cost
 
 A hostile step function can take a worker's trust, until the operator gives it again. The nodes' own workers keep theirs. `trusted.sh` forgets who was trusted when it is restarted.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A worker that was refuted on 88c8937c is still trusted after the upgrade, and confirmed its own wrong output in an audit (b2-takers-2).

@@ -23,3 +23,7 @@ A worker's list is always kept. An upgrade lists the earlier results of the node
 ## Cost
 
 The conviction of a node's worker now costs a run of each of its results. Those that need a replay wait for another trusted worker, or for its reinstatement.
+
+## Attempt to break it
+
+An independent tester: Its script passes. After an upgrade from 88c8937c the report asks for an audit of the convicted node's result, but nothing recalls it, and `wait` exits 0 (b2-takers-2).

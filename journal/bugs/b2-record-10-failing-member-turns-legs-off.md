@@ -27,3 +27,7 @@ Up to 15 more timings, of jobs that fail at once.
 ## What else was tried or weighed
 
 To time every job would let one broken program keep a node for 40,000 starts.
+
+## Attempt to break it
+
+An independent tester: The original script passes, and batches of 20 very short jobs with timed legs are accepted. A batch in which every second job fails at once is now refused (b2-inputs-7).

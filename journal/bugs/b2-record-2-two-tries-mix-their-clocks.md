@@ -31,3 +31,7 @@ Neither of these was built.
 
 - **Keep the first try's second.** A script may write its inputs again before it repeats the command. They would then be newer than all that the job writes, which misleads `make` and `-nt`.
 - **Let every try begin again.** Two live tries would discard each other's jobs for ever. So the earlier try joins the later one.
+
+## Attempt to break it
+
+An independent tester: The original script passes. Five submissions of one batch of 60,000 jobs, begun 0.7 s apart on three nodes, all succeeded and made one batch; its clocks were not inspected.

@@ -24,3 +24,7 @@ A retry takes the whole run's spec before it looks at any input.
 ## Cost
 
 None. A retry that was already logged without its input must be cancelled, and the original retried under another name.
+
+## Attempt to break it
+
+An independent tester: The original script passes. A retry of a cancelled retry, with `--leg 1`, a 20 MB input and copies of small outputs, gave the output of `twinstep run` on the original job.

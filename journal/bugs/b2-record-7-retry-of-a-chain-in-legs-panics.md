@@ -24,3 +24,7 @@ A retry takes the whole run's spec before it looks at any input. A handler's pan
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The original script passes. A retry of a retry with `--leg 1`, whose three jobs took small outputs with equal contents, was accepted with no panic.

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 The opposite rule, `unavailable` for all that is not known to be the job's mistake, was not built. Programs refuse inputs in their own words, and a lab would wait a minute for each such refusal that we failed to mark.
+
+## Attempt to break it
+
+An independent tester: The original script passes. No other input was tried.

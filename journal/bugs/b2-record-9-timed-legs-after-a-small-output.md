@@ -23,3 +23,7 @@ The job gets its copies before it is timed, from the function of b2-record-6.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The original script passes. No other case with timed legs after a small output was tried.

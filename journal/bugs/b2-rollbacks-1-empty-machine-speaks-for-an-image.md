@@ -23,3 +23,7 @@ The majority must be all sealed, or all unused, as after a restore. A node that 
 ## Cost
 
 A start of all nodes in which one has booted and one is new now waits for a worker or an operator.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

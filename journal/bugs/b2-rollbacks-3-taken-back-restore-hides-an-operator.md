@@ -25,3 +25,7 @@ We did not build the other option, to give no rank to a restored ledger until it
 ## Cost
 
 A restore reads the bucket's notes, where it only listed them.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -27,3 +27,7 @@ Two first writes within one round trip to the bucket can still stop both ledgers
 ## Cost
 
 One more reading of the bucket's notes before a node's first write.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

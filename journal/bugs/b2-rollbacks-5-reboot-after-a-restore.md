@@ -27,3 +27,7 @@ A node names `--lost` only after the wait that ends by itself.
 ## Cost
 
 With no bucket, images from before that first write open for an operator who has no milestone. They have the same bytes as the rebooted machines. That is part of the open gap of known-1: the first to call knows no more than the images.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -25,3 +25,7 @@ The tester's script, which failed before the fix, passes. `TestListsThatALostMaj
 ## Cost
 
 Writes wait up to a second longer when the bucket returns.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

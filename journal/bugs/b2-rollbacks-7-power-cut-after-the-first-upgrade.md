@@ -23,3 +23,7 @@ The tester's script, which failed before the fix, passes. `TestAnOperatorNeedsAM
 ## Cost
 
 As for rollbacks-5.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. Lone nodes of four later releases were upgraded in place with no worker. Each served labs only after the operator had called (b2-last-3).

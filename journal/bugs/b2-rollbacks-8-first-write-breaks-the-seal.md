@@ -23,3 +23,7 @@ The one function that replaces a note seals it again if it was sealed. A node th
 ## Cost
 
 None for an ordinary write, which replaces no file.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. A plain restart of a lone node serves a lab, but one that upgrades it does not (b2-last-3).

@@ -23,3 +23,7 @@ A root is marked if any machine behind it is ([one rule](../who-took-the-steps.m
 ## Cost
 
 A few more replays and runs in a fleet that drifts.
+
+## Attempt to break it
+
+None yet.

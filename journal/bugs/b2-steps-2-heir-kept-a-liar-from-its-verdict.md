@@ -23,3 +23,7 @@ An opponent must be able to dispute the step (`Game.MayDispute`). Claims that be
 ## Cost
 
 The check of an heir's root logs its outline and claims once more.
+
+## Attempt to break it
+
+None yet.

@@ -23,3 +23,7 @@ It doubts every attempt from before a finding, and takes a confirmation only fro
 ## Cost
 
 None.
+
+## Attempt to break it
+
+None yet.

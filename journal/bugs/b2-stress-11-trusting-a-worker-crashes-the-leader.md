@@ -23,3 +23,7 @@ Both places that read a served worker's party after a pause ask `recordOfParty`,
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The original script passes, with 22,206 calls. No other race was tried.

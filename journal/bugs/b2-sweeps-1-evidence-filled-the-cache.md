@@ -25,3 +25,7 @@ To let all evidence give way would be simpler, but a convict could then push it 
 ## Cost
 
 Evidence that has given way on every node has only the bucket's copy until a node starts again. Each start downloads it again, even if it must give way again. Only the log tells of this, and `cluster status` does not.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -23,3 +23,7 @@ That of [b2-takers-2](b2-takers-2-upgrade-recalled-nothing.md), which has the sa
 ## Cost
 
 None beyond that fix's.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -25,3 +25,7 @@ That alone was my first fix, and it would have filled the disks. The claims of a
 ## Cost
 
 About 1.7 GB more in each node's ledger at 17 KB a run, and 26 GB if every run has the most claims allowed. Both are worked out, not measured. Beyond the bound, and in batches that an earlier release has pruned, an absent liar's result still gets its alarm and no verdict.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

@@ -23,3 +23,7 @@ Whether a worker awaits a verdict was read from the attempts that it holds, and 
 ## Cost
 
 For a worker that has ever been exposed, each grant and each acceptance reads its open jobs in memory.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

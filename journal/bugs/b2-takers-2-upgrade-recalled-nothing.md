@@ -23,3 +23,7 @@ The conversion reads the findings from the jobs (`trust.FoundWrong`). The last u
 ## Cost
 
 The upgrade reads every job once more. Each unchecked result of such a worker needs a trusted replay, or the operator's word if its inputs are gone. Where the earlier release did not note when a worker was found wrong, all its results up to the upgrade are recalled.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.

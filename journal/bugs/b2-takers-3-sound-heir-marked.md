@@ -23,3 +23,7 @@ A drift verdict marked each holder of the refuted root. Only the other order, wi
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Its script was run again, and passes. No other input was tried.
