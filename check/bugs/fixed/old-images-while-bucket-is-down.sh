@@ -79,7 +79,17 @@ ask_images() {
 mv keys sealed; rm -r n?; cp -a image/* .; ask_images
 # A snapshot of the machines' memory keeps their seals. Then the writes take effect, and the old log overtakes the bucket's note.
 stop $all; rm -r keys; mv sealed keys; for note in keys/*.note; do cat "image/$note" >"$note"; done; ask_images
-ts status "wed${WRITES:-20}" >/dev/null 2>&1 || unsure "the old log has not grown"
+# A token has two turns for submissions, and each waits for the bucket. So some of those writes have not had one yet.
+has_all_writes() {
+	local logged i missing=0
+	logged=$(ts status 2>/dev/null)
+	for i in $(seq "${WRITES:-20}"); do
+		grep -qw "wed$i" <<<"$logged" && continue
+		missing=1; limit=1 write "wed$i" && bug "the images confirm a write while the bucket is down"
+	done
+	return $missing
+}
+within 120 has_all_writes || unsure "the old log has not grown"
 newcomer
 if [ -n "${CONTROL:-}" ]; then bucket; else stop $all; bucket; for n in $all; do start "$n"; done; fi
 caught() { grep -q 'old cop' n?.log || ts cluster status 2>&1 | grep -q 'disks are old'; }
