@@ -5,7 +5,9 @@ Each part is the judgement of an independent tester, who had not made the change
 **One objection stands.** The simulator's `bad-hardware` failed on its one seed after the rule for a root's steps, with 1.68 for a limit of 1.4. At 88c8937c five of ten
 seeds fail that limit. It now bounds the mean and the worst of ten seeds by their values at 88c8937c. That is not as strict on the first seed.
 
-Nobody else has checked these: the new kinds of edit in the random test of nights, and `alarms_left_out` in `TestAnEarlierSignatureCoversEveryFieldThatItIsCheckedWith`.
+Three more were checked by reading. The random test of nights is broader. `TestAnEarlierSignatureCoversEveryFieldThatItIsCheckedWith` exempts `alarms_left_out`,
+which is less strict, but no verifier reads that field. `old-images-while-bucket-is-down.sh` is as strict. It failed once in its set-up, which required the last of twenty
+writes that it had sent at once. A token has two turns for submissions, so two runs logged only 5 and 8 of them. It now goes on until all twenty are logged.
 
 ## Changed tests
 

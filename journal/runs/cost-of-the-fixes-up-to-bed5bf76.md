@@ -1,0 +1,15 @@
+# What the fixes from 88c8937c to bed5bf76 cost
+
+`measure/accept night --scale 0.2 --program examples/build/ocean`, in turns on a machine of 32 cores (AMD EPYC), each run with a new seed.
+Each accepted all 8,000 jobs, none wrong. Each missed its limit of 1.08. The host was busy during the first run of each commit.
+
+| | corrected for the host's speed | raw | coordinators | their memory |
+| --- | --- | --- | --- | --- |
+| 88c8937c | 1.129, 1.104, 1.099 | 1.014, 1.144, 1.041 | 1.4% | 263 to 293 MB |
+| bed5bf76 | 1.114, 1.095, 1.111 | 1.140, 1.132, 1.087 | 1.5 to 1.6% | 267 to 301 MB |
+
+The medians are 1.104 and 1.111, which is within the spread. The coordinators work about a tenth more.
+
+One run of bed5bf76 (seed 570994) also missed the limit on trusted replays, with 0.175% for 0.1%. No run of 88c8937c did. We have not looked for the cause.
+
+The notes that each write now stores in a bucket were not timed, nor was the second reading of each download by itself.
