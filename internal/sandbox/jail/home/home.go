@@ -411,16 +411,25 @@ func (t *Tree) Replace(name string) {
 // Follow returns where a path leads, with each link in it replaced by its target. A link at the end is
 // replaced only if last is set. find is asked about each element.
 func Follow(name string, last bool, find func(string) (*Entry, error)) (string, error) {
-	const maxLinks = 40 // as in Linux
-	at, onlyDirectory := "/", strings.HasSuffix(name, "/")
-	for links := 0; ; {
-		element, rest, _ := strings.Cut(strings.TrimLeft(name, "/"), "/")
+	return FollowIf(name, last, find, func(_, _ string) bool { return true })
+}
+
+// MaxLinks is how many one path may lead through, as in Linux.
+const MaxLinks = 40
+
+// FollowIf is [Follow], but asks whether it may search each directory for the rest of the path.
+func FollowIf(name string, last bool, find func(string) (*Entry, error), maySearch func(dir, rest string) bool) (string, error) {
+	for at, links := "/", 0; ; {
+		if name = strings.TrimLeft(name, "/"); name != "" && !maySearch(at, name) {
+			return "", Obstacle(Forbidden)
+		}
+		element, rest, onlyDirectory := strings.Cut(name, "/")
 		next, final := path.Join(at, element), strings.Trim(rest, "/") == ""
 		if IsMadeUp(next) && !final && Within(SharedMemory, path.Join(next, rest)) {
 			at, name = next, rest
 			continue
 		}
-		if IsMadeUp(next) || final && !last && !strings.HasSuffix(name, "/") {
+		if IsMadeUp(next) || final && !last && !onlyDirectory && name != "" {
 			return path.Join(next, rest), nil
 		}
 		e, err := find(next)
@@ -438,10 +447,10 @@ func Follow(name string, last bool, find func(string) (*Entry, error)) (string, 
 			at, name = next, rest
 		case e.Kind != Link:
 			return "", Obstacle(e.Kind)
-		case links == maxLinks:
+		case links == MaxLinks:
 			return "", Obstacle(Link)
 		default:
-			if links, name = links+1, e.Target+"/"+rest; path.IsAbs(e.Target) {
+			if links, name = links+1, e.Target+name[len(element):]; path.IsAbs(e.Target) {
 				at = "/"
 			}
 		}

@@ -36,9 +36,6 @@ var harmless = map[string]error{
 // workingDirectory is AT_FDCWD, where a call takes a directory's descriptor.
 const workingDirectory = 1<<32 - 100
 
-// noFollowing is AT_SYMLINK_NOFOLLOW.
-const noFollowing = 0x100
-
 type arguments [6]uint64
 
 func argumentsIn(r *jail.Registers) arguments {
@@ -54,10 +51,31 @@ func unanswered(format string, args ...any) error {
 	return failure("it made the system call %s, which the jail does not answer", fmt.Sprintf(format, args...))
 }
 
+// makesNoSense is true of the arguments that Linux refuses before it looks at a call's descriptor or path.
+func makesNoSense(call string, a arguments) bool {
+	switch call {
+	case "pread64", "pwrite64", "preadv", "pwritev":
+		return int64(a[3]) < 0
+	case "truncate", "ftruncate":
+		return int64(a[1]) < 0
+	case "readlink":
+		return int32(a[2]) <= 0
+	case "readlinkat":
+		return int32(a[3]) <= 0
+	case "dup3":
+		return uint32(a[0]) == uint32(a[1])
+	case "mmap":
+		return a[5]%image.PageBytes != 0
+	}
+	return false
+}
+
 func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	call := nameOf(r.Orig_rax)
 	if err := p.settleVariables(call); err != nil {
 		return 0, err
+	} else if makesNoSense(call, a) {
+		return 0, invalid
 	}
 	switch call {
 	case "brk", "mmap", "mremap", "munmap", "mprotect", "clone", "clone3", "exit": // a thread has a page for its registers
@@ -68,20 +86,20 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "brk":
 		return p.mm.brk(a[0]), nil
 	case "mmap":
-		if err := p.fds.mayMap(a[2], a[3], a[4]); err != nil {
+		if err := p.mayMap(a[2], a[3], a[4]); err != nil {
 			return 0, err
 		}
 		addr, err := p.mmap(a[0], a[1], a[3], a[4], a[5])
 		if err != nil {
 			return 0, err
 		}
-		return addr, p.mm.mprotect(addr, a[1], uint32(a[2]))
+		return addr, cmp.Or(p.mm.mprotect(addr, a[1], uint32(a[2])), p.fs.releaseUnmapped())
 	case "mprotect":
 		return 0, p.mm.mprotect(a[0], a[1], uint32(a[2]))
 	case "mremap":
 		return p.mm.mremap(a[0], a[1], a[2], a[3])
 	case "munmap":
-		return 0, p.mm.munmap(a[0], a[1])
+		return 0, cmp.Or(p.mm.munmap(a[0], a[1]), p.fs.releaseUnmapped())
 	case "msync": // this dates the file
 		for _, m := range p.mm.Shared {
 			if err := p.mm.store(m.part(a[0], a[0]+a[1])); err != nil {
@@ -107,12 +125,9 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		}
 		return p.selectFiles(call, a)
 	case "sendfile":
-		return p.copyBetween(call, a[1], a[2], a[0], 0, a[3])
-	case "copy_file_range":
-		if uint32(a[5]) != 0 { // it has no flags yet
-			return 0, invalid
-		}
-		return p.copyBetween(call, a[0], a[1], a[2], a[3], a[4])
+		return p.copyBetween(call, arguments{a[1], a[2], a[0], 0, a[3], 0})
+	case "copy_file_range", "splice":
+		return p.copyBetween(call, a)
 	case "epoll_create1":
 		return p.fds.madeWith(a[0])(p.fds.epollCreate())
 	case "epoll_create":
@@ -133,32 +148,36 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return p.paths.open(workingDirectory, a[0], create|writeOnly|truncate, a[1])
 	case "openat":
 		return p.fds.madeWith(a[2])(p.paths.open(a[0], a[1], a[2], a[3]))
-	case "stat", "lstat":
-		return 0, p.paths.stat(workingDirectory, a[0], a[1], call == "stat")
+	case "stat":
+		return 0, p.paths.stat(workingDirectory, a[0], a[1], 0)
+	case "lstat":
+		return 0, p.paths.stat(workingDirectory, a[0], a[1], noFollowing)
 	case "newfstatat":
-		return 0, p.paths.stat(a[0], a[1], a[2], a[3]&noFollowing == 0)
+		return 0, p.paths.stat(a[0], a[1], a[2], a[3])
 	case "statx":
-		return 0, p.paths.statx(a[0], a[1], a[4], a[2]&noFollowing == 0)
+		return 0, p.paths.statx(a[0], a[1], a[4], a[2])
 	case "statfs":
-		if err := p.paths.access(workingDirectory, a[0], 0); err != nil {
+		if err := p.paths.access(workingDirectory, a[0], 0, 0); err != nil {
 			return 0, err
 		}
 		return 0, p.mm.put(a[1], statfs)
 	case "access":
-		return 0, p.paths.access(workingDirectory, a[0], a[1])
-	case "faccessat", "faccessat2":
-		return 0, p.paths.access(a[0], a[1], a[2])
+		return 0, p.paths.access(workingDirectory, a[0], a[1], 0)
+	case "faccessat":
+		return 0, p.paths.access(a[0], a[1], a[2], 0)
+	case "faccessat2":
+		return 0, p.paths.access(a[0], a[1], a[2], a[3])
 	case "chmod":
 		return 0, p.paths.chmodAt(workingDirectory, a[0], a[1])
 	case "fchmodat":
 		return 0, p.paths.chmodAt(a[0], a[1], a[2])
 	case "chown": // as for fchown there is nothing to change, but the file must be there
-		return 0, p.paths.access(workingDirectory, a[0], 0)
+		return 0, p.paths.access(workingDirectory, a[0], 0, 0)
 	case "lchown":
 		_, err := p.paths.lookUp(workingDirectory, a[0], keepLink)
 		return 0, err
 	case "fchownat":
-		_, err := p.paths.lookUp(a[0], a[1], a[4]&noFollowing == 0)
+		_, err := p.paths.lookUpWith(a[0], a[1], a[4])
 		return 0, err
 	case "utime", "utimes":
 		return 0, p.paths.setTime(call, workingDirectory, a[0], a[1], followLink)
@@ -181,11 +200,11 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "unlinkat":
 		return 0, p.paths.remove(a[0], a[1], uint32(a[2]) != 0)
 	case "rename":
-		return 0, p.paths.rename(workingDirectory, a[0], workingDirectory, a[1])
+		return 0, p.paths.rename(workingDirectory, a[0], workingDirectory, a[1], 0)
 	case "renameat":
-		return 0, p.paths.rename(a[0], a[1], a[2], a[3])
+		return 0, p.paths.rename(a[0], a[1], a[2], a[3], 0)
 	case "renameat2":
-		return 0, p.paths.renameWithFlags(a[0], a[1], a[2], a[3], uint32(a[4]))
+		return 0, p.paths.rename(a[0], a[1], a[2], a[3], uint32(a[4]))
 	case "link":
 		return 0, p.paths.link(workingDirectory, a[0], workingDirectory, a[1], keepLink)
 	case "linkat":

@@ -112,15 +112,24 @@ func (fs *fileSystem) behindLink(abs string) string {
 
 // follow is [home.Follow] on what the program sees. It fails a job that leaves such a directory by "..", if that leads elsewhere at home.
 func (fs *fileSystem) follow(name string, last bool) (string, error) {
-	var previous string
-	return home.Follow(name, last, func(abs string) (*home.Entry, error) {
+	return fs.followFrom(name, name, last)
+}
+
+// followFrom is for a path of which the program has spelled only the rest. It need not be able to search the directories before that.
+func (fs *fileSystem) followFrom(name, rest string, last bool) (string, error) {
+	previous, hasBegun := "", false
+	maySearch := func(dir, left string) bool {
+		hasBegun = hasBegun || len(left) <= len(rest)
+		return !hasBegun || fs.permits(directoryAt(dir), toExecute)
+	}
+	return home.FollowIf(name, last, func(abs string) (*home.Entry, error) {
 		left := previous
 		if previous = abs; abs != left && abs == path.Dir(left) && path.Dir(fs.labsDirectory(left)) != abs {
 			name, _ := fs.folderName(left)
 			return nil, failure(`it left %.100q by "..", but was given files there, and the lab's is a link: give it the path that the link leads to`, name)
 		}
 		return fs.entry(abs)
-	})
+	}, maySearch)
 }
 
 // readCaptured reads from a library, or another file that is part of the program.

@@ -44,6 +44,15 @@ func (fds *descriptorTable) file(descriptor uint64) (*openFile, error) {
 	return nil, badDescriptor
 }
 
+// usable is [descriptorTable.file] for a call that needs more than O_PATH gives.
+func (fds *descriptorTable) usable(descriptor uint64) (*openFile, error) {
+	f, err := fds.file(descriptor)
+	if err == nil && f.Flags&onlyPath != 0 {
+		return nil, badDescriptor
+	}
+	return f, err
+}
+
 // freeDescriptor returns the first that is closed, from the one given.
 func (fds *descriptorTable) freeDescriptor(from uint32) (uint32, error) {
 	for n := from; n < maxDescriptors; n++ {
@@ -70,10 +79,10 @@ func (fds *descriptorTable) assign(descriptor uint32, f *openFile) error {
 			return failure("its processes have more than %d files open at once, which a job may not: have them close some", maxOpenFiles)
 		}
 	}
-	if fds.setCloseOnExec(descriptor, false); old != closed {
+	if fds.setCloseOnExec(descriptor, false); old != closed && fds.fs.opened.Files[old].Flags&onlyPath == 0 {
 		fds.fs.unlockRanges(fds.fs.opened.Files[old], int64(fds.owner)) // as POSIX has it, whichever descriptor has taken them
 	}
-	if fds.Descriptors[descriptor] = index; old == closed || fds.fs.opened.hasDescriptor(old) {
+	if fds.Descriptors[descriptor] = index; old == closed || fds.fs.opened.isInUse(old) {
 		return nil
 	}
 	return fds.fs.release(old)

@@ -1,7 +1,7 @@
 package kernel
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 )
@@ -11,7 +11,8 @@ import (
 
 // An interest is an open file's place in an epoll set. The file holds it, so it ends when the file is closed, as in Linux.
 type interest struct {
-	Set uint64 // the Serial of the set's own open file
+	Set        uint64 // the Serial of the set's own open file
+	Descriptor uint32 // by which it was added
 	epollEvent
 }
 
@@ -35,17 +36,18 @@ func (p *Process) onEpollSet(call string, set *openFile, a arguments) (uint64, e
 	case call == "epoll_pwait" && p.group.maskDuringCall(a[4]) != nil:
 		return 0, badAddress
 	}
-	return p.epollWait(set, a[1], int32(a[2]), int32(a[3]))
+	return p.epollWait(set, int32(a[0]), a[1], int32(a[2]), int32(a[3]))
 }
 
 func (p *Process) epollControl(set *openFile, operation uint32, descriptor, eventAddr uint64) error {
 	const add, remove, change = 1, 2, 3
 	const otherThanByLevel = 0xffff_0000 // EPOLLET, EPOLLONESHOT and the like
-	f, err := p.fds.file(descriptor)
+	f, err := p.fds.usable(descriptor)
 	if err != nil {
 		return err
 	}
-	isIn, wanted := f.Interest != nil && f.Interest.Set == set.Serial, interest{Set: set.Serial}
+	wanted := interest{Set: set.Serial, Descriptor: uint32(descriptor)}
+	isIn := f.Interest != nil && f.Interest.Set == wanted.Set && f.Interest.Descriptor == wanted.Descriptor
 	switch {
 	case f.Kind == epollSet:
 		return unanswered("epoll_ctl, to put one set in another")
@@ -63,14 +65,34 @@ func (p *Process) epollControl(set *openFile, operation uint32, descriptor, even
 	case p.mm.get(eventAddr, &wanted.epollEvent) != nil:
 		return badAddress
 	case wanted.Events&otherThanByLevel != 0 || f.Interest != nil && !isIn:
-		return unanswered("epoll_ctl(%#x), for edges or for a pipe that is in another set", wanted.Events)
+		return unanswered("epoll_ctl(%#x), for edges or for a pipe that is in a set already", wanted.Events)
 	}
 	f.Interest = &wanted
 	p.fs.opened.changed(f)
 	return nil
 }
 
-func (p *Process) epollWait(set *openFile, to uint64, room, milliseconds int32) (uint64, error) {
+// membersOf returns the files in a set, in the order of the descriptors by which they were added.
+func (ft *fileTable) membersOf(set *openFile) (members []*openFile) {
+	for _, f := range ft.Files {
+		if f.isPipe() && f.Interest != nil && f.Interest.Set == set.Serial {
+			members = append(members, f)
+		}
+	}
+	slices.SortStableFunc(members, func(a, b *openFile) int { return cmp.Compare(a.Interest.Descriptor, b.Interest.Descriptor) })
+	return members
+}
+
+func (ft *fileTable) readyIn(set *openFile) (ready []epollEvent) {
+	for _, f := range ft.membersOf(set) {
+		if found := uint32(ft.events(f)) & (f.Interest.Events | hasFailed | hasHungUp); found != 0 {
+			ready = append(ready, epollEvent{found, f.Interest.Data})
+		}
+	}
+	return ready
+}
+
+func (p *Process) epollWait(set *openFile, descriptor int32, to uint64, room, milliseconds int32) (uint64, error) {
 	if room <= 0 {
 		return 0, invalid
 	}
@@ -78,22 +100,10 @@ func (p *Process) epollWait(set *openFile, to uint64, room, milliseconds int32) 
 	if milliseconds >= 0 {
 		until = p.lane.clock.now() + uint64(milliseconds)*uint64(time.Millisecond)
 	}
-	var watches []watch
-	var interests []*interest
-	for descriptor := range p.fds.Descriptors {
-		if f, _ := p.fds.file(uint64(descriptor)); f.isPipe() && f.Interest != nil && f.Interest.Set == set.Serial && !slices.Contains(interests, f.Interest) {
-			watches, interests = append(watches, watch{Descriptor: int32(descriptor), Wanted: uint16(f.Interest.Events)}), append(interests, f.Interest)
-		}
-	}
-	if _, err := p.await(watches, until); err != nil {
-		p.group.running.Wait.Pipes = math.MaxUint64 // another thread may add any pipe to the set
+	if _, err := p.await([]watch{{Descriptor: descriptor, Wanted: mayRead}}, 0, until); err != nil {
 		return 0, err
 	}
-	var ready []epollEvent
-	for i, w := range watches {
-		if w.Found != 0 && len(ready) < int(room) {
-			ready = append(ready, epollEvent{uint32(w.Found), interests[i].Data})
-		}
-	}
+	ready := p.fs.opened.readyIn(set)
+	ready = ready[:min(len(ready), int(room))]
 	return uint64(len(ready)), p.mm.put(to, ready)
 }

@@ -87,11 +87,10 @@ func tooLate(err error) error {
 
 // findExecutable follows #! lines. For a script, it returns the arguments that take the place of the first.
 func (p *Process) findExecutable(abs, spelled string, scriptsLeft int) (executable *openFile, args []string, err error) {
-	const execute = 1
 	f, err := p.paths.find(abs)
 	if err != nil {
 		return nil, nil, err
-	} else if f.Kind != regular && f.Kind != library || !p.fs.permits(f, execute) {
+	} else if f.Kind != regular && f.Kind != library || !p.fs.permits(f, toExecute) {
 		return nil, nil, denied
 	}
 	head := make([]byte, scriptLineBytes)
@@ -201,5 +200,5 @@ func (p *Process) become(img *image.Image, file string, args, variables []string
 	random, r := make([]byte, randomBytes), memory.Registers()
 	p.lane.random(random)
 	*r = jail.Registers{Rip: img.Entry}.Canonical()
-	return cmp.Or(p.boot(r, string(random), file, args, variables), memory.SetFloats(jail.InitialFloats))
+	return cmp.Or(p.fs.releaseUnmapped(), p.boot(r, string(random), file, args, variables), memory.SetFloats(jail.InitialFloats))
 }

@@ -21,8 +21,8 @@ const (
 
 // A zombie is a child that has ended. Its Status is as wait4 gives it, and its Time is the processor's.
 type zombie struct {
-	ID, Group, Status uint32
-	Time              uint64
+	ID, Group, Session, Status uint32
+	Time                       uint64
 }
 
 func (p *Process) exit(status uint8) error {
@@ -47,7 +47,7 @@ func (p *Process) end(status uint32) error {
 	case p.job.processCount() == 1:
 		return p.endJob(0)
 	}
-	z := zombie{ID: id, Group: p.Group, Status: status, Time: image.ProcessorTime(p.mm.memory)}
+	z := zombie{ID: id, Group: p.Group, Session: p.Session, Status: status, Time: image.ProcessorTime(p.mm.memory)}
 	if err := cmp.Or(p.leaveMemory(), p.closeRange(0, maxDescriptors, 0)); err != nil {
 		return tooLate(err)
 	}
@@ -56,6 +56,9 @@ func (p *Process) end(status uint32) error {
 		if other.Parent == id {
 			other.Parent = initID
 		}
+	}
+	if err := p.fs.releaseUnmapped(); err != nil {
+		return tooLate(err)
 	}
 	if parent := p.job.process(p.Parent); parent != nil {
 		return parent.bury(z)
@@ -81,6 +84,9 @@ func (p *Process) bury(z zombie) error {
 		if t.Wait != nil && t.Wait.Child {
 			t.Wait = nil
 		}
+	}
+	if p.Actions[childSignal].Handler == ignored { // Linux sends none then, even if it is blocked
+		return nil
 	}
 	return p.send(z.signal(), nil)
 }
@@ -149,33 +155,50 @@ func (p *Process) target(id uint64) (*Process, error) {
 	return nil, noSuchProcess
 }
 
+// A membership is the place of a process, which may have ended, in a group and a session.
+type membership struct {
+	id, parent, session uint32
+	group               *uint32
+}
+
+func (j *Job) memberships() (all []membership) {
+	for p := range j.processes {
+		all = append(all, membership{p.group.id, p.Parent, p.Session, &p.Group})
+		for i, z := range p.Zombies {
+			all = append(all, membership{z.ID, p.group.id, z.Session, &p.Zombies[i].Group})
+		}
+	}
+	return all
+}
+
 // onGroup answers the calls about process groups and sessions. There is no terminal, so they only say who gets a signal.
 func (p *Process) onGroup(call string, a arguments) (uint64, error) {
+	own, all := p.group.id, p.job.memberships()
 	if call == "setsid" {
-		if p.Group == p.group.id {
+		if slices.ContainsFunc(all, func(m membership) bool { return *m.group == own }) {
 			return 0, notPermitted
 		}
-		p.Group, p.Session = p.group.id, p.group.id
-		return uint64(p.Session), nil
+		p.Group, p.Session = own, own
+		return uint64(own), nil
 	}
-	other, err := p.target(a[0])
-	switch {
-	case err != nil:
-		return 0, err
-	case call == "getsid":
-		return uint64(other.Session), nil
-	case call == "getpgid":
-		return uint64(other.Group), nil
-	case other != p && other.Parent != p.group.id:
+	i := slices.IndexFunc(all, func(m membership) bool { return m.id == cmp.Or(uint32(a[0]), own) })
+	if i < 0 {
 		return 0, noSuchProcess
 	}
-	group := cmp.Or(uint32(a[1]), other.group.id)
-	isThere := p.job.hasProcess(func(member *Process) bool {
-		return member.Session == p.Session && (member.Group == group || slices.ContainsFunc(member.Zombies, func(z zombie) bool { return z.Group == group }))
-	})
-	if other.Session != p.Session || group != other.group.id && !isThere {
+	other := all[i]
+	group := cmp.Or(uint32(a[1]), other.id)
+	isThere := slices.ContainsFunc(all, func(m membership) bool { return m.session == p.Session && *m.group == group })
+	leadsSession := other.session == other.id && other.id != p.job.processID() // at home, the first process is in its shell's
+	switch {
+	case call == "getsid":
+		return uint64(other.session), nil
+	case call == "getpgid":
+		return uint64(*other.group), nil
+	case other.id != own && other.parent != own:
+		return 0, noSuchProcess
+	case other.session != p.Session, leadsSession, group != other.id && !isThere:
 		return 0, notPermitted
 	}
-	other.Group = group
+	*other.group = group
 	return 0, nil
 }

@@ -12,7 +12,7 @@ func (p *Process) mknod(from, addr, mode uint64) error {
 	if mode&types != pipeMode || len(p.fs.Fifos) == maxPipes {
 		return unanswered("mknod, for a device or for more than %d named pipes", maxPipes)
 	}
-	_, name, err := p.paths.freeName(from, addr)
+	_, name, err := p.paths.freeName(from, addr, false)
 	if err != nil {
 		return err
 	} else if err := cmp.Or(p.fs.Files.Create(name), p.fs.register(name), p.paths.giveFirstMode(name, mode, false)); err != nil {
@@ -27,14 +27,14 @@ func (fs *fileSystem) isFifo(f *openFile) bool {
 }
 
 // openFifo waits until the other end has been opened too. It has its descriptor meanwhile, so that the other finds it.
-func (p *Process) openFifo(inode, flags uint64) (uint64, error) {
-	ft, t := p.fs.opened, p.group.running
+func (p *Process) openFifo(f *openFile, flags uint64) (uint64, error) {
+	ft, t, inode := p.fs.opened, p.group.running, p.fs.inodeOf(string(f.Name))
 	index := slices.IndexFunc(ft.Pipes, func(fifo *pipe) bool { return fifo != nil && fifo.Inode == inode })
-	end := &openFile{Kind: pipeEnd, Flags: flags & (accessModes | noBlocking), Pipe: uint32(index)}
+	end := &openFile{Kind: pipeEnd, Name: f.Name, RemovedName: f.RemovedName, Flags: keptFlags(flags), Pipe: uint32(index)}
 	var descriptor uint64
 	var err error
 	switch {
-	case end.Flags == writeOnly|noBlocking && !ft.hasOtherEnd(end):
+	case flags&(accessModes|noBlocking) == writeOnly|noBlocking && !ft.hasOtherEnd(end):
 		return 0, noSuchDevice
 	case index >= 0:
 		descriptor, err = p.fds.addDescriptor(end, 0)
@@ -42,7 +42,8 @@ func (p *Process) openFifo(inode, flags uint64) (uint64, error) {
 		var added []uint32
 		if added, err = p.fds.addPipe(&pipe{Inode: inode}, pipeEnd, 0, end.Flags); err == nil {
 			descriptor = uint64(added[0])
-			end, err = p.fds.file(descriptor)
+			end, _ = p.fds.file(descriptor)
+			end.Name, end.RemovedName = f.Name, f.RemovedName
 		}
 	}
 	if err != nil {
@@ -50,7 +51,9 @@ func (p *Process) openFifo(inode, flags uint64) (uint64, error) {
 	} else if ft.hasOtherEnd(end) {
 		ft.Pipes[end.Pipe].Meetings++
 		ft.changed(end)
-	} else if flags&noBlocking == 0 {
+	} else if flags&noBlocking != 0 {
+		end.FirstMeeting = ft.Pipes[end.Pipe].Meetings + 1
+	} else {
 		t.Begun = &begun{IsOpening: true, Descriptor: descriptor, Meetings: ft.Pipes[end.Pipe].Meetings}
 		return p.awaitOtherEnd()
 	}

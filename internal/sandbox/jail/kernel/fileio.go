@@ -16,6 +16,8 @@ func (p *Process) onDescriptor(call string, a arguments) (uint64, error) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
+	} else if f.Flags&onlyPath != 0 && !takesOnlyPath(call, uint32(a[1])) {
+		return 0, badDescriptor
 	}
 	if f.isPipe() {
 		if result, answered, err := p.onPipe(call, f, a); answered {
@@ -32,7 +34,7 @@ func (p *Process) onDescriptor(call string, a arguments) (uint64, error) {
 	case "preadv", "pwritev":
 		return p.transferEach(f, call == "pwritev", a[1], a[2], &a[3])
 	case "lseek":
-		if f.Kind == standardInput && p.fs.Home.InputIsPipe(p.job.Stdin) {
+		if p.isPipeAtHome(f) {
 			return 0, cannotSeek
 		}
 		return p.fs.seek(f, a[1], uint32(a[2]))
@@ -51,7 +53,7 @@ func (p *Process) onDescriptor(call string, a arguments) (uint64, error) {
 	case "fstatfs":
 		return 0, p.mm.put(a[1], statfs)
 	case "fchmod":
-		return 0, p.fs.chmod(f, a[1])
+		return 0, p.fs.chmod(f.inFolder(), a[1])
 	case "fchdir":
 		return 0, p.paths.chdir(f)
 	case "getdents64":
@@ -67,8 +69,6 @@ func (p *Process) onDescriptor(call string, a arguments) (uint64, error) {
 			return 0, badDescriptor
 		}
 		switch target := uint32(a[1]); {
-		case target == uint32(a[0]) && call == "dup3":
-			return 0, invalid
 		case target == uint32(a[0]):
 			return uint64(target), nil
 		case call == "dup3":
@@ -90,6 +90,15 @@ func (p *Process) onDescriptor(call string, a arguments) (uint64, error) {
 	return 0, p.ioctl(f, uint32(a[1]), a[2])
 }
 
+// Commands of fcntl.
+const duplicate, getFlags, setFlags, duplicateCloseOnExec = 0, 3, 4, 1030
+
+// takesOnlyPath reports whether a call works on a descriptor from O_PATH.
+func takesOnlyPath(call string, command uint32) bool {
+	return slices.Contains([]string{"close", "dup", "dup2", "dup3", "fstat", "fstatfs", "fchdir"}, call) ||
+		call == "fcntl" && slices.Contains([]uint32{duplicate, duplicateCloseOnExec, getCloseOnExec, setCloseOnExec, getFlags}, command)
+}
+
 func (p *Process) ioctl(f *openFile, request uint32, argument uint64) error {
 	const forTerminals, setBlocking = 'T', 0x5421
 	const shareBlocks = 0x4004_9409
@@ -97,7 +106,7 @@ func (p *Process) ioctl(f *openFile, request uint32, argument uint64) error {
 	case request == shareBlocks: // most file systems cannot, and cp then copies
 		return notSupported
 	case request == bytesLeft: // libstdc++'s in_avail and readsome
-		if f.Kind == standardInput && p.fs.Home.InputIsPipe(p.job.Stdin) { // only reading it can tell
+		if p.isPipeAtHome(f) { // only reading it can tell
 			if _, err := p.readAt(f, nil, 0); err != nil {
 				return err
 			}
@@ -116,7 +125,6 @@ func (p *Process) ioctl(f *openFile, request uint32, argument uint64) error {
 }
 
 func (p *Process) control(descriptor uint32, f *openFile, command uint32, argument uint64) (uint64, error) {
-	const duplicate, getFlags, setFlags, duplicateCloseOnExec = 0, 3, 4, 1030
 	const getLock, lock, waitForLock, getOwnLock, ownLock, waitForOwnLock = 5, 6, 7, 36, 37, 38
 	switch command {
 	case getCloseOnExec:
@@ -132,7 +140,8 @@ func (p *Process) control(descriptor uint32, f *openFile, command uint32, argume
 	case getFlags:
 		return f.Flags, nil
 	case setFlags:
-		f.Flags = f.Flags&accessModes | argument&(appendOnly|noBlocking)
+		const settable = appendOnly | noBlocking | direct | noAccessTime
+		f.Flags = f.Flags&^settable | argument&settable
 	case getLock, lock, waitForLock:
 		return 0, p.lockRange(f, int64(p.group.id), argument, command == getLock, command == waitForLock)
 	case getOwnLock, ownLock, waitForOwnLock:
@@ -148,10 +157,10 @@ func (p *Process) transfer(f *openFile, write bool, addr, n uint64, offset *uint
 	const maxBytes = 0x7fff_f000 // as in Linux
 	n = min(n, maxBytes)
 	var view []byte
-	switch mode := f.Flags & accessModes; {
+	switch {
 	case *offset > maxOffset-n:
 		return 0, invalid
-	case write && mode == readOnly || !write && mode == writeOnly:
+	case !f.allows(write):
 		return 0, badDescriptor
 	case write:
 		if view, err = p.mm.readable(addr, n); err == nil {
@@ -256,6 +265,9 @@ func (p *Process) writeAt(f *openFile, data []byte, offset *uint64) (err error) 
 
 func (fs *fileSystem) seek(f *openFile, offset uint64, whence uint32) (uint64, error) {
 	const fromStart, fromHere, fromEnd, toData, toHole = 0, 1, 2, 3, 4
+	if (f.Kind == null || f.Kind == zeroDevice) && whence <= toHole {
+		return 0, nil
+	}
 	switch whence {
 	case fromStart:
 	case fromHere:
@@ -284,56 +296,6 @@ func (fs *fileSystem) seek(f *openFile, offset uint64, whence uint32) (uint64, e
 		f.Offset, f.Listed, f.AtEnd = offset, nil, false
 	}
 	return offset, nil
-}
-
-// copyBetween answers sendfile and copy_file_range. An offset is at an address, or is the open file's own if that is null.
-func (p *Process) copyBetween(call string, source, sourceAt, target, targetAt, count uint64) (done uint64, err error) {
-	const pieceBytes, mostBytes = 1 << 20, 0x7fff_f000
-	from, err := p.fds.file(source)
-	to, toErr := p.fds.file(target)
-	switch {
-	case err != nil || toErr != nil:
-		return 0, cmp.Or(err, toErr)
-	case from.Flags&accessModes == writeOnly || to.Flags&accessModes == readOnly:
-		return 0, badDescriptor
-	case call == "copy_file_range" && from.Kind == directory:
-		return 0, isDirectory
-	case call == "copy_file_range" && (!from.isFile() || !to.isFile()):
-		return 0, invalid
-	case call == "sendfile" && !from.isPipe() && to.isPipe():
-		return 0, unanswered("sendfile, to a pipe or a socket")
-	case from.isPipe() || to.isPipe() || from.Kind == directory, to.Flags&appendOnly != 0 && call == "sendfile":
-		return 0, invalid
-	case to.Flags&appendOnly != 0:
-		return 0, badDescriptor
-	}
-	offsets, addrs := [2]*uint64{&from.Offset, &to.Offset}, [2]uint64{sourceAt, targetAt}
-	for i, addr := range addrs {
-		if addr != 0 {
-			offsets[i] = new(uint64)
-			err = cmp.Or(err, p.mm.get(addr, offsets[i]))
-		}
-	}
-	if count = min(count, mostBytes); err != nil || max(*offsets[0], *offsets[1]) > maxOffset-count {
-		return 0, cmp.Or[error](err, invalid)
-	}
-	size, err := p.fs.size(from)
-	if size > 0 { // or a file that is copied to its own end would never end
-		count = min(count, size-min(size, *offsets[0]))
-	} else { // a device
-		count = min(count, pieceBytes)
-	}
-	if call == "copy_file_range" && from.Kind == to.Kind && slices.Equal(from.Name, to.Name) && max(*offsets[0], *offsets[1])-min(*offsets[0], *offsets[1]) < count {
-		return 0, invalid // the two ranges overlap
-	}
-	piece := make([]byte, min(count, pieceBytes))
-	for n := uint64(1); done < count && n > 0 && err == nil; done += n {
-		if n, err = p.readAt(from, piece[:min(count-done, pieceBytes)], *offsets[0]); err == nil {
-			err = p.writeAt(to, piece[:n], offsets[1])
-		}
-		*offsets[0], *offsets[1] = min(*offsets[0]+n, maxOffset), min(*offsets[1]+n, maxOffset)
-	}
-	return done, cmp.Or(err, p.mm.putIfAsked(sourceAt, *offsets[0]), p.mm.putIfAsked(targetAt, *offsets[1]))
 }
 
 // fallocate can only make a file longer, as some file systems can.

@@ -60,7 +60,7 @@ type fileSystem struct {
 func (fs *fileSystem) isSound() bool {
 	isUnsound := func(f *openFile) bool {
 		return f != nil && (f.Kind >= kinds || max(f.Offset, f.HomeSize) > maxOffset ||
-			f.Kind == library && fs.Home.At(string(f.Name)) == nil || f.Kind == regular && fs.Files == nil)
+			f.Kind == library && fs.Home.At(string(f.Name)) == nil || f.inFolder().Kind == regular && fs.Files == nil)
 	}
 	return !slices.ContainsFunc(fs.opened.Files, isUnsound) && fs.opened.soundPipes() && slices.IsSorted(fs.Asked)
 }
@@ -93,7 +93,7 @@ func (fs *fileSystem) find(abs string) (*openFile, error) {
 	case err != nil:
 		return nil, err
 	case e != nil && e.Kind == home.Directory:
-		return &openFile{Kind: directory, Name: []byte(abs)}, nil
+		return directoryAt(abs), nil
 	case e != nil:
 		fs.usesStreams = fs.usesStreams || fs.isStream(name)
 		return &openFile{Kind: regular, Name: []byte(fs.ownName(name))}, nil
@@ -102,7 +102,7 @@ func (fs *fileSystem) find(abs string) (*openFile, error) {
 	case err != nil:
 		return nil, err
 	case e.Kind == home.Directory:
-		return &openFile{Kind: directory, Name: []byte(abs)}, nil
+		return directoryAt(abs), nil
 	case e.Kind == home.Forbidden:
 		return nil, denied
 	case e.Kind != home.Missing:
@@ -110,7 +110,7 @@ func (fs *fileSystem) find(abs string) (*openFile, error) {
 	}
 	switch abs {
 	case "/", "/dev", "/dev/fd", fs.Home.Folder, scratchDirectory:
-		return &openFile{Kind: directory, Name: []byte(abs)}, nil
+		return directoryAt(abs), nil
 	case "/dev/null":
 		return &openFile{Kind: null}, nil
 	case "/dev/zero":
@@ -121,7 +121,7 @@ func (fs *fileSystem) find(abs string) (*openFile, error) {
 		return &openFile{Kind: randomDevice, Name: []byte(abs)}, nil
 	}
 	if len(fs.systemDirectory(abs)) > 0 {
-		return &openFile{Kind: directory, Name: []byte(abs)}, nil
+		return directoryAt(abs), nil
 	}
 	return nil, noSuchFile
 }
@@ -145,8 +145,15 @@ func (fs *fileSystem) size(f *openFile) (uint64, error) {
 	return 0, nil
 }
 
-// release closes the open file at an index, which has lost its last descriptor.
+// release closes the open file at an index, which is no longer in use.
 func (fs *fileSystem) release(index int) error {
+	for p := range fs.processes {
+		for i, m := range p.mm.Shared {
+			if m.Opened == index {
+				p.mm.Shared[i].Opened = closed
+			}
+		}
+	}
 	f := fs.opened.Files[index]
 	fs.unlockRanges(f, ^int64(index))
 	if fs.opened.unlock(f); f.HomeSize > 0 {
@@ -156,8 +163,12 @@ func (fs *fileSystem) release(index int) error {
 	}
 	if fs.opened.Files[index] = nil; f.isPipe() {
 		fs.opened.closeEnd(f)
+	} else if f.Kind == epollSet {
+		for _, member := range fs.opened.membersOf(f) {
+			member.Interest = nil
+		}
 	}
-	if name := string(f.Name); f.Kind == regular && isUnlinked(name) && !fs.opened.isOpen(name) {
+	if name := string(f.Name); f.is(name) && isUnlinked(name) && !fs.opened.isOpen(name) {
 		return fs.Files.Remove(name)
 	}
 	return nil
@@ -184,10 +195,7 @@ func (fs *fileSystem) removePath(abs string, dir bool) error {
 		return err
 	}
 	if dir {
-		if err := fs.Files.Remove(name); err != nil {
-			return err
-		}
-		return fs.markRemoved(abs)
+		return cmp.Or(fs.markRemoved(abs), fs.Files.Remove(name))
 	} else if err := fs.leaveName(name); err != nil {
 		return err
 	}
@@ -203,8 +211,6 @@ func (fs *fileSystem) renameDirectory(abs, newAbs string) error {
 	// To list a directory takes as long as to list all files, and a call cannot be interrupted.
 	const mostDirectories = 256
 	switch _, err := fs.find(newAbs); {
-	case home.Within(abs, newAbs):
-		return invalid
 	case fs.isInUse(abs):
 		return unanswered("rename of the directory %.100q, which is open", abs)
 	case err == nil:
@@ -228,8 +234,8 @@ func (fs *fileSystem) renameDirectory(abs, newAbs string) error {
 			err = cmp.Or(fs.takeOver(newDir, removed), fs.Files.Mkdir(newName))
 		}
 		if err == nil {
-			mode := fs.permissionsOf(&openFile{Kind: directory, Name: []byte(dirs[i])})
-			err = cmp.Or(fs.Files.SetID(newName, fs.inodeOf(dirs[i])), fs.chmod(&openFile{Kind: directory, Name: []byte(newDir)}, uint64(mode)), fs.touchParent(newDir))
+			mode := fs.permissionsOf(directoryAt(dirs[i]))
+			err = cmp.Or(fs.Files.SetID(newName, fs.inodeOf(dirs[i])), fs.chmod(directoryAt(newDir), uint64(mode)), fs.touchParent(newDir))
 		}
 		for n := 0; n < len(names) && err == nil; n++ {
 			if inside := path.Join(dirs[i], names[n]); kinds[names[n]] == home.Directory {

@@ -42,7 +42,7 @@ const (
 	null
 	zeroDevice
 	randomDevice
-	pipeEnd
+	pipeEnd // if it has a name, that is the folder's
 	eventCounter
 	epollSet
 	socketEnd
@@ -65,6 +65,8 @@ type openFile struct {
 	// AtEnd says that it has given all its names. As in ext4, it then gives none that are made later.
 	AtEnd bool
 	Pipe  uint32 // an index into the table of pipes
+	// FirstMeeting is for the reader of a named pipe that has not waited for a writer. It sees no hang-up until the pipe has had so many.
+	FirstMeeting uint64
 	// An epoll set or a socket has a Serial number, and a file that is in a set has an Interest.
 	Serial   uint64
 	Interest *interest
@@ -87,10 +89,10 @@ func (ft *fileTable) indexOf(f *openFile) int {
 	return index
 }
 
-// hasDescriptor reports whether any stands for the file at an index.
-func (ft *fileTable) hasDescriptor(index int) bool {
+// isInUse reports whether a descriptor stands for the file at an index, or a mapping keeps a lock of its alive.
+func (ft *fileTable) isInUse(index int) bool {
 	for p := range ft.processes {
-		if slices.Contains(p.fds.Descriptors, index) {
+		if slices.Contains(p.fds.Descriptors, index) || slices.ContainsFunc(p.mm.Shared, func(m mapping) bool { return m.Opened == index }) && ft.hasLock(index) {
 			return true
 		}
 	}
@@ -112,8 +114,27 @@ func (ft *fileTable) isOpen(name string) bool {
 	return slices.ContainsFunc(ft.Files, func(f *openFile) bool { return f.is(name) })
 }
 
+// is reports whether this is an opening of the file or the named pipe that the folder calls so.
 func (f *openFile) is(name string) bool {
-	return f != nil && f.Kind == regular && string(f.Name) == name
+	return f != nil && (f.Kind == regular || f.isNamedPipe()) && string(f.Name) == name
+}
+
+func (f *openFile) isNamedPipe() bool { return f.Kind == pipeEnd && len(f.Name) > 0 }
+
+// inFolder returns the empty file that stands for a named pipe, and any other as it is.
+func (f *openFile) inFolder() *openFile {
+	if f != nil && f.isNamedPipe() {
+		return &openFile{Kind: regular, Name: f.Name, RemovedName: f.RemovedName}
+	}
+	return f
+}
+
+func directoryAt(abs string) *openFile { return &openFile{Kind: directory, Name: []byte(abs)} }
+
+// allows reports whether it was opened for writing, or else for reading.
+func (f *openFile) allows(write bool) bool {
+	mode := f.Flags & accessModes
+	return write && mode != readOnly || !write && mode != writeOnly
 }
 
 func (f *openFile) isFile() bool {

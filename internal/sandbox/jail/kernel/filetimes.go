@@ -88,7 +88,7 @@ func (fs *fileSystem) keepTime(name string) error {
 type directoryDates struct{ contents, status int64 }
 
 func (fs *fileSystem) datesOf(abs string) directoryDates {
-	f := &openFile{Kind: directory, Name: []byte(abs)}
+	f := directoryAt(abs)
 	t := fs.timeOf(f, true)
 	_, info, _ := fs.changedByJob(f)
 	return directoryDates{int64(t.Seconds*uint64(time.Second) + t.Nanoseconds), info.Status.Time}
@@ -121,7 +121,7 @@ func (fc *fsContext) setTime(call string, from, addr, timesAddr uint64, follow b
 	if addr != 0 {
 		f, err = fc.lookUp(from, addr, follow)
 	}
-	if err != nil || times[1].Nanoseconds == unchanged || f.Kind != regular && f.Kind != directory && f.Kind != library {
+	if f = f.inFolder(); err != nil || times[1].Nanoseconds == unchanged || f.Kind != regular && f.Kind != directory && f.Kind != library {
 		return err
 	}
 	abs := fc.fs.pathOf(string(f.Name))

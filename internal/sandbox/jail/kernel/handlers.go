@@ -158,7 +158,8 @@ func (p *Process) deliver(r *jail.Registers, s signal, blocked uint64) error {
 		t.BlockedSignals |= 1 << (s.Number - 1)
 	}
 	if a.Flags&once != 0 {
-		delete(p.Actions, s.Number)
+		a.Handler = byDefault
+		p.Actions[s.Number] = a
 	}
 	return p.mm.memory.SetFloats(jail.InitialFloats)
 }

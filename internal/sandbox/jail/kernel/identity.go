@@ -14,6 +14,9 @@ func inodeAt(abs string) uint64 { return xxh3.HashString(abs)>>1 | 1 }
 
 // inodeOf takes a name in the job's folder, or a path.
 func (fs *fileSystem) inodeOf(name string) uint64 {
+	if inode, _, ok := wasDirectory(name); ok {
+		return inode
+	}
 	abs := fs.pathOf(name)
 	if inFolder, ok := fs.folderName(abs); ok && !fs.isStream(inFolder) || fs.Files != nil && isUnlinked(name) {
 		info, _ := fs.Files.Stat(inFolder)

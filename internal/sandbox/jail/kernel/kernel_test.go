@@ -52,7 +52,7 @@ func (plainMemory) Floats() (jail.FloatRegisters, error) { return jail.InitialFl
 
 // The program's data holds these paths, each at a multiple of pathBytes.
 var paths = []string{"a", "b", "d", "d/a", ".", "..", "/tmp/a", "/dev/null", "/dev/urandom", "/dev/stdout", "/lib/libx.so", "stdout", "", "\xff", "/unlinked/1",
-	"/proc/self/stat", "/proc/kcore", "/sys/kernel/mm", "/proc/self/exe", "/dev/zero", "a\\b"}
+	"/proc/self/stat", "/proc/kcore", "/sys/kernel/mm", "/proc/self/exe", "/dev/zero", "a\\b", usualFolder}
 
 const pathBytes = 16
 
@@ -165,7 +165,7 @@ func TestACallThatIsNotAnsweredFailsByName(t *testing.T) {
 		"ioctl(0x1234)":          {"ioctl", []uint64{0, 0x1234}},
 		"fcntl(1024)":            {"fcntl", []uint64{0, 1024}},
 		`open of "/proc/kcore"`:  {"open", []uint64{pathAddr("/proc/kcore")}},
-		"rename of the direc":    {"rename", []uint64{pathAddr("."), pathAddr("/tmp/a")}},
+		"rename of the direc":    {"rename", []uint64{pathAddr(usualFolder), pathAddr("/tmp/a")}},
 		"timer_create":           {"timer_create", []uint64{2}},
 		"backslash":              {"creat", []uint64{pathAddr("a\\b")}},
 	} {

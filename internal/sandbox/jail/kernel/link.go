@@ -3,7 +3,6 @@ package kernel
 import (
 	"cmp"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 
@@ -11,30 +10,14 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
-// freeName resolves the path at which the program wants to make a link or a directory, and prepares the folder for that.
-func (fc *fsContext) freeName(from, addr uint64) (abs, name string, err error) {
-	if abs, err = fc.resolve(from, addr, keepLink); err != nil {
-		return "", "", err
-	}
-	if _, err := fc.find(abs); fc.fs.orFree(abs, err) != noSuchFile {
-		return "", "", cmp.Or[error](err, exists)
-	} else if fc.fs.isReadOnly(path.Dir(abs)) {
-		return "", "", denied
-	}
-	if _, name, err = fc.changeable(from, addr, keepLink); err != nil {
-		return "", "", err
-	}
-	return abs, name, cmp.Or(fc.fs.displaceStream(name), fc.fs.makeParents(abs))
-}
-
 func (fc *fsContext) symlink(targetAddr, from, addr uint64) error {
 	target, err := fc.process.text(targetAddr)
 	if err != nil || target == "" {
 		return cmp.Or[error](err, noSuchFile)
 	}
-	_, name, err := fc.freeName(from, addr)
-	if err != nil || fc.goesThroughLast(addr) {
-		return cmp.Or[error](err, noSuchFile)
+	_, name, err := fc.freeName(from, addr, false)
+	if err != nil {
+		return err
 	}
 	if err := fc.fs.Files.Symlink(name, target); err != nil {
 		return err
@@ -49,13 +32,14 @@ func (fc *fsContext) link(from, addr, toFrom, toAddr uint64, follow bool) error 
 	if err != nil {
 		return err
 	} else if f.Kind == directory {
-		return notPermitted
+		_, err := fc.freePath(toFrom, toAddr, false)
+		return cmp.Or[error](err, notPermitted)
 	}
 	abs, name, err := fc.changeable(from, addr, follow)
 	if err != nil {
 		return unanswered("link, for a file outside its folder")
 	}
-	newAbs, newName, err := fc.freeName(toFrom, toAddr)
+	newAbs, newName, err := fc.freeName(toFrom, toAddr, false)
 	if err == nil {
 		err = fc.fs.renameFile(abs, newAbs)
 	}
@@ -82,20 +66,6 @@ func (fs *fileSystem) leaveName(name string) error {
 // isSameFile is also true of two names of one file.
 func (fs *fileSystem) isSameFile(a, b string) bool {
 	return a == b || fs.inodeOf(a) == fs.inodeOf(b)
-}
-
-// openLink is for O_NOFOLLOW. glibc's lchmod opens a link itself, only to learn that it is one.
-func (fc *fsContext) openLink(from, addr, flags uint64) (uint64, error) {
-	if flags&onlyDirectory != 0 {
-		return 0, notDirectory
-	} else if flags&onlyPath == 0 {
-		return 0, tooManyLinks
-	}
-	f, err := fc.lookUp(from, addr, keepLink)
-	if err != nil {
-		return 0, err
-	}
-	return fc.process.fds.addDescriptor(f, 0)
 }
 
 // targetOf returns where a file leads, or "" if it is no symbolic link.

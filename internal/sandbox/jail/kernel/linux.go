@@ -75,6 +75,8 @@ const (
 	create, exclusive, truncate, appendOnly = 0x40, 0x80, 0x200, 0x400
 	noBlocking, closeOnExec                 = 0x800, 0x8_0000
 	onlyDirectory, unnamed                  = 0x1_0000, 0x40_0000
+	largeFile, noFollow, onlyPath           = 0x8000, 0x2_0000, 0x20_0000
+	noTerminal, direct, noAccessTime        = 0x100, 0x4000, 0x4_0000
 )
 
 // An errno is a refusal that the program is told of.
@@ -94,7 +96,9 @@ const (
 	noMemory       errno = 12
 	denied         errno = 13
 	badAddress     errno = 14
+	busy           errno = 16
 	exists         errno = 17
+	notMappable    errno = 19
 	notDirectory   errno = 20
 	isDirectory    errno = 21
 	invalid        errno = 22
@@ -109,6 +113,7 @@ const (
 	notSocket      errno = 88
 	notSupported   errno = 95
 	noSuchFamily   errno = 97
+	wasReset       errno = 104
 	timedOut       errno = 110
 )
 

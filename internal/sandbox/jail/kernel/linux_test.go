@@ -450,11 +450,14 @@ func TestAPollThatLooksForOpenDescriptorsFindsTheLabs(t *testing.T) {
 	}
 }
 
-func TestKnownBugTheLinkToTheWorkingDirectoryIsFollowedAgainstTheFlag(t *testing.T) {
-	known.Failing(t, "b2-known-25", "O_NOFOLLOW has opened it")
-	const noFollow = 0x2_0000
+func TestALinkInProcIsNotFollowedAgainstTheFlag(t *testing.T) {
 	k := capturedKernel(t, labTree)
-	if result, err := call(k, "open", at(k, ownDirectory), noFollow); err == nil && int64(result) >= 0 {
-		t.Error("O_NOFOLLOW has opened it")
+	for _, link := range []string{ownDirectory, ownRoot, ownExecutable, ownProcess, ownDescriptors + "/1", "/dev/fd/1", "/dev/stdout"} {
+		if result, err := call(k, "open", at(k, link), noFollow); err != nil || errno(-result) != tooManyLinks {
+			t.Errorf("%s gave %d, %v", link, int64(result), err)
+		}
+	}
+	if result, err := call(k, "open", at(k, ownDirectory+"/"), noFollow); err != nil || int64(result) < 0 {
+		t.Errorf("with a slash it gave %d, %v", int64(result), err)
 	}
 }

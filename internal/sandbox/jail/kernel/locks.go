@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 )
@@ -17,11 +18,19 @@ const (
 	exclusiveLock
 )
 
+// lockedInode names what a lock on an open file is held on.
+func (fs *fileSystem) lockedInode(f *openFile) uint64 {
+	if len(f.Name) == 0 {
+		return inodeAt(fmt.Sprint(f.Kind, f.pipeInode()))
+	}
+	return fs.inodeOf(string(f.Name))
+}
+
 // isLocked reports whether another opening of the same file holds a lock that rules this one out.
 func (fs *fileSystem) isLocked(f *openFile, wanted lock) bool {
 	return wanted != noLock && slices.ContainsFunc(fs.opened.Files, func(other *openFile) bool {
 		return other != nil && other != f && other.Lock != noLock && max(other.Lock, wanted) != sharedLock &&
-			other.Kind == f.Kind && fs.isSameFile(string(other.Name), string(f.Name))
+			fs.lockedInode(other) == fs.lockedInode(f)
 	})
 }
 
@@ -91,7 +100,7 @@ func (p *Process) lockRange(f *openFile, owner int64, addr uint64, onlyAsks, wai
 		return invalid
 	}
 	start := int64(origins[request.Whence]) + request.Start
-	wanted := rangeLock{p.fs.inodeOf(string(f.Name)), owner, min(start, start+request.Length), max(start, start+request.Length), lockTypes[request.Type]}
+	wanted := rangeLock{p.fs.lockedInode(f), owner, min(start, start+request.Length), max(start, start+request.Length), lockTypes[request.Type]}
 	if request.Length == 0 {
 		wanted.To = math.MaxInt64
 	}
@@ -129,27 +138,49 @@ func (l rangeLock) meets(other rangeLock) bool {
 	return l.Inode == other.Inode && l.From < other.To && other.From < l.To
 }
 
-// setLock replaces what its owner has held of those bytes.
+// setLock replaces what its owner has held of those bytes. F_GETLK shows the first lock that is in the way. So as in Linux, an owner's
+// locks on a file keep their place in the list, are in the order of their bytes, and are joined where two of one kind touch.
 func (ft *fileTable) setLock(wanted rangeLock) {
-	var locks []rangeLock
-	isReleased := false
-	for _, held := range ft.Locks {
-		if held.Owner != wanted.Owner || !held.meets(wanted) {
-			locks = append(locks, held)
+	isOwn := func(l rangeLock) bool { return l.Owner == wanted.Owner && l.Inode == wanted.Inode }
+	joined, place := wanted, len(ft.Locks)
+	var own []rangeLock
+	for i, held := range ft.Locks {
+		if !isOwn(held) {
+			continue
+		} else if place = min(place, i); held.meets(wanted) {
+			ft.wakeLockers()
+		}
+		if held.Kind == wanted.Kind && held.From <= wanted.To && wanted.From <= held.To {
+			joined.From, joined.To = min(joined.From, held.From), max(joined.To, held.To)
 			continue
 		}
 		before, after := held, held
-		before.To, after.From, isReleased = wanted.From, wanted.To, true
-		locks = append(locks, before, after)
+		before.To, after.From = min(held.To, wanted.From), max(held.From, wanted.To)
+		own = append(own, before, after)
 	}
-	if ft.Locks = slices.DeleteFunc(append(locks, wanted), func(l rangeLock) bool { return l.From >= l.To || l.Kind == noLock }); isReleased {
-		ft.wakeLockers()
-	}
+	own = slices.DeleteFunc(append(own, joined), func(l rangeLock) bool { return l.From >= l.To || l.Kind == noLock })
+	slices.SortStableFunc(own, func(a, b rangeLock) int { return cmp.Compare(a.From, b.From) })
+	ft.Locks = slices.Insert(slices.DeleteFunc(ft.Locks, isOwn), place, own...)
 }
 
 // unlockRanges drops all that an owner holds on a file.
 func (fs *fileSystem) unlockRanges(f *openFile, owner int64) {
 	if len(fs.opened.Locks) > 0 {
-		fs.opened.setLock(rangeLock{Inode: fs.inodeOf(string(f.Name)), Owner: owner, To: math.MaxInt64})
+		fs.opened.setLock(rangeLock{Inode: fs.lockedInode(f), Owner: owner, To: math.MaxInt64})
 	}
+}
+
+// hasLock reports whether the open file at an index owns one.
+func (ft *fileTable) hasLock(index int) bool {
+	return ft.Files[index].Lock != noLock || slices.ContainsFunc(ft.Locks, func(l rangeLock) bool { return l.Owner == ^int64(index) })
+}
+
+// releaseUnmapped follows the end of a mapping, which may have been all that kept a locked file open.
+func (fs *fileSystem) releaseUnmapped() (err error) {
+	for index, f := range fs.opened.Files {
+		if f != nil && fs.opened.hasLock(index) && !fs.opened.isInUse(index) {
+			err = cmp.Or(err, fs.release(index))
+		}
+	}
+	return err
 }

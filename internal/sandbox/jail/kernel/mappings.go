@@ -31,6 +31,8 @@ type mapping struct {
 	// MayWrite says that what the program writes to it reaches the file.
 	MayWrite bool
 	Private  bool
+	// Opened is the index of the open file that it was made from, or closed. That keeps its locks for as long as it is mapped.
+	Opened int
 }
 
 // soundMappings requires them to be in order and apart, so that no call has more than the heap to copy.

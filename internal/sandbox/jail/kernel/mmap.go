@@ -9,15 +9,19 @@ import (
 
 // mmap needs both the descriptors and the memory of a process.
 
-// mayMap refuses a file that is not open for what the mapping allows.
-func (fds *descriptorTable) mayMap(protection, flags, descriptor uint64) error {
+// mayMap refuses a file that is not open for what the mapping allows, or has no pages.
+func (p *Process) mayMap(protection, flags, descriptor uint64) error {
 	const shared, anonymous = 1, 0x20
-	f, _ := fds.file(descriptor)
-	if f == nil || flags&anonymous != 0 {
+	if flags&anonymous != 0 {
 		return nil
 	}
-	if mode := f.Flags & accessModes; mode == writeOnly || mode == readOnly && flags&shared != 0 && protection&mayWritePage != 0 {
+	switch f, err := p.fds.usable(descriptor); {
+	case err != nil:
+		return err
+	case !f.allows(false), !f.allows(true) && flags&shared != 0 && protection&mayWritePage != 0:
 		return denied
+	case !f.isFile() && f.Kind != zeroDevice, p.isPipeAtHome(f):
+		return notMappable
 	}
 	return nil
 }
@@ -101,5 +105,5 @@ func (p *Process) mmap(addr, size, flags, descriptor, offset uint64) (uint64, er
 		return span.Addr, err
 	}
 	fileBytes, err := p.fs.size(file)
-	return span.Addr, cmp.Or(err, p.share(mapping{span, file.Name, p.fs.inodeOf(string(file.Name)), offset, fileBytes, mayWrite, flags&shared == 0}))
+	return span.Addr, cmp.Or(err, p.share(mapping{span, file.Name, p.fs.inodeOf(string(file.Name)), offset, fileBytes, mayWrite, flags&shared == 0, p.fds.Descriptors[uint32(descriptor)]}))
 }

@@ -49,6 +49,9 @@ func (fs *fileSystem) permissionsOf(f *openFile) uint32 {
 			return mode & permissions
 		}
 	}
+	if _, mode, ok := wasDirectory(string(f.Name)); ok {
+		return mode
+	}
 	if info.Status.Mode == folder.Executable { // it was given so
 		return folder.Executable
 	}
@@ -71,7 +74,7 @@ func (fs *fileSystem) isReadOnly(abs string) bool {
 	}
 	const ownerWrites = 0o200
 	if own, _ := fs.own(abs); own != nil {
-		return own.Kind == home.Directory && fs.permissionsOf(&openFile{Kind: directory, Name: []byte(abs)})&ownerWrites == 0
+		return own.Kind == home.Directory && fs.permissionsOf(directoryAt(abs))&ownerWrites == 0
 	}
 	return len(fs.Modes) == 0 || fs.Modes[fs.inodeOf(abs)]&ownerWrites == 0
 }
@@ -87,13 +90,32 @@ func (fs *fileSystem) isUnreadable(f *openFile) bool {
 	return own == nil
 }
 
-// permits takes the bits of access: 4 to read, 2 to write and 1 to execute.
+// The bits of access.
+const toRead, toWrite, toExecute = 4, 2, 1
+
+// permits takes those. A directory has a mode of its own only if a job has given it one.
 func (fs *fileSystem) permits(f *openFile, wanted uint32) bool {
-	const toOwner, execute = 6, 1
-	if fs.Home.Superuser {
-		wanted &= execute
+	const toOwner = 6
+	if f.Kind == directory && (fs.Home.Superuser || fs.Home.Session == nil) { // with no session, the lab may have been root too
+		return true
+	} else if fs.Home.Superuser {
+		wanted &= toExecute
 	}
 	return wanted&^(fs.permissionsOf(f)>>toOwner) == 0
+}
+
+// mayAccess is the one rule for access, open, truncate, and the calls that change a directory.
+func (fs *fileSystem) mayAccess(f *openFile, wanted uint32) error {
+	switch name := string(f.Name); {
+	case wanted&toWrite != 0 && (f.Kind == system || fs.isReadOnly(name)), wanted&(toRead|toWrite) != 0 && fs.isUnreadable(f):
+	case f.Kind == directory || fs.hasOwnersMode(f):
+		if fs.permits(f, wanted) {
+			return nil
+		}
+	case wanted&toExecute == 0, f.Kind == library && fs.Home.At(name).Executable:
+		return nil
+	}
+	return denied
 }
 
 // giveFirstMode is for a file or a directory that the program has just made.
@@ -125,7 +147,7 @@ func (fs *fileSystem) chmod(f *openFile, mode uint64) error {
 		return unanswered("chmod, for more than %d files that it has not made", maxModes)
 	}
 	fs.Modes[inode], fs.ModeTimes[inode] = uint32(mode&permissions), fs.timeOfChange()
-	if abs := fs.pathOf(string(f.Name)); !isSet && fs.Files != nil && home.Within(fs.Home.Folder, abs) {
+	if abs := fs.pathOf(string(f.Name)); !isSet && fs.Files != nil && !isRemoved(abs) && home.Within(fs.Home.Folder, abs) {
 		return fs.mark(markOf(modeMarks, abs), abs, 0)
 	}
 	return nil

@@ -23,6 +23,8 @@ type pipe struct {
 	Ended       [2]bool
 	Count       uint64
 	IsSemaphore bool
+	// IsReset says that a socket was closed with bytes unread, and the other has not yet been told.
+	IsReset bool
 	// A named pipe has an Inode, and counts the times at which an end was opened and found another.
 	Inode, Meetings uint64
 }
@@ -124,6 +126,9 @@ func (ft *fileTable) closeEnd(f *openFile) {
 	if f.Kind == pipeEnd && ft.Pipes[f.Pipe].Inode == 0 && slices.ContainsFunc(ft.Files, isTwin) {
 		return // nobody could tell, and to wake a thread for nothing would change the order of turns
 	}
+	if f.Kind == socketEnd && ft.unread(f) > 0 {
+		ft.Pipes[f.Pipe].IsReset, ft.Pipes[f.Pipe].Data[f.incoming()] = true, nil
+	}
 	if ft.changed(f); !slices.ContainsFunc(ft.Files, func(other *openFile) bool { return other.isPipe() && other.Pipe == f.Pipe }) {
 		ft.Pipes[f.Pipe] = nil
 	}
@@ -154,7 +159,7 @@ type buffer struct{ Addr, Size uint64 }
 
 // transferOnPipe reads or writes. The buffers count as one.
 func (p *Process) transferOnPipe(f *openFile, write bool, buffers ...buffer) (uint64, error) {
-	if mode := f.Flags & accessModes; write && mode == readOnly || !write && mode == writeOnly {
+	if !f.allows(write) {
 		return 0, badDescriptor
 	}
 	access, views, total := p.mm.writable, make([][]byte, len(buffers)), uint64(0)
@@ -173,13 +178,16 @@ func (p *Process) transferOnPipe(f *openFile, write bool, buffers ...buffer) (ui
 		return 0, invalid
 	case f.Kind == eventCounter:
 		return p.transferCount(f, write, views[0])
-	case total == 0:
+	case total == 0 && (f.Kind != socketEnd || !write):
 		return 0, nil
 	case write:
 		return p.writePipe(f, views, total)
 	}
 	fifo, done := p.fs.opened.Pipes[f.Pipe], uint64(0)
-	if p.fs.opened.unread(f) == 0 && p.fs.opened.hasOtherEnd(f) && !fifo.Ended[f.incoming()] {
+	if p.fs.opened.unread(f) == 0 && fifo.IsReset {
+		fifo.IsReset = false
+		return 0, wasReset
+	} else if p.fs.opened.unread(f) == 0 && p.fs.opened.hasOtherEnd(f) && !fifo.Ended[f.incoming()] {
 		return p.waitForPipe(f, 0)
 	} else if p.fs.opened.unread(f) == 0 {
 		return 0, nil
@@ -255,7 +263,7 @@ func (p *Process) onPipe(call string, f *openFile, a arguments) (result uint64, 
 			return 0, true, invalid
 		}
 		buffers := make([]buffer, a[2])
-		if err = p.mm.get(a[1], buffers); err == nil {
+		if err = p.mm.get(a[1], buffers); err == nil && (!f.allows(call == "writev") || slices.ContainsFunc(buffers, func(b buffer) bool { return b.Size > 0 })) {
 			result, err = p.transferOnPipe(f, call == "writev", buffers...)
 		}
 	case slices.Contains([]string{"lseek", "pread64", "pwrite64", "preadv", "pwritev"}, call):

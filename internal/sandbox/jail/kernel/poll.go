@@ -2,12 +2,13 @@ package kernel
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
 
 // Events of poll.
-const mayRead, mayWrite, hasFailed, hasHungUp, notOpen = 0x41, 0x104, 8, 0x10, 0x20
+const mayRead, mayWrite, hasFailed, hasHungUp, notOpen, inputHasEnded, isUrgentData = 0x41, 0x104, 8, 0x10, 0x20, 0x2000, 2
 
 // A watch is Linux's struct pollfd.
 type watch struct {
@@ -15,9 +16,13 @@ type watch struct {
 	Wanted, Found uint16
 }
 
-// events finds every file but a pipe ready, as Linux does for files on a disk.
+// events finds every file but a pipe or an epoll set ready, as Linux does for files on a disk.
 func (ft *fileTable) events(f *openFile) (events uint16) {
-	if !f.isPipe() {
+	if f.Kind == epollSet && len(ft.readyIn(f)) > 0 {
+		return mayRead
+	} else if f.Kind == epollSet {
+		return 0
+	} else if !f.isPipe() {
 		return mayRead | mayWrite
 	}
 	add := func(event uint16, happened bool) {
@@ -30,12 +35,14 @@ func (ft *fileTable) events(f *openFile) (events uint16) {
 		add(mayRead, fifo.Count > 0)
 		add(mayWrite, fifo.Count < maxCount)
 	case f.Kind == socketEnd:
-		add(mayRead, ft.unread(f) > 0 || !ft.hasOtherEnd(f) || fifo.Ended[f.incoming()])
+		add(mayRead, ft.unread(f) > 0)
+		add(mayRead|inputHasEnded, !ft.hasOtherEnd(f) || fifo.Ended[f.incoming()])
 		add(mayWrite, ft.room(f) >= wholeWriteBytes)
-		add(hasHungUp, !ft.hasOtherEnd(f))
+		add(hasHungUp, !ft.hasOtherEnd(f) || fifo.Ended[0] && fifo.Ended[1])
+		add(hasFailed, fifo.IsReset)
 	case f.Flags&accessModes == readOnly:
 		add(mayRead, ft.unread(f) > 0)
-		add(hasHungUp, !ft.hasOtherEnd(f) && (fifo.Inode == 0 || fifo.Meetings > 0))
+		add(hasHungUp, !ft.hasOtherEnd(f) && fifo.Meetings >= f.FirstMeeting)
 	default:
 		add(mayRead, f.Flags&accessModes == readAndWrite && ft.unread(f) > 0)
 		add(mayWrite, ft.room(f) >= wholeWriteBytes)
@@ -44,16 +51,16 @@ func (ft *fileTable) events(f *openFile) (events uint16) {
 	return events
 }
 
-// await fills the watches in, or makes the thread wait if they have found nothing and there is time left.
-func (p *Process) await(watches []watch, until uint64) (found uint64, err error) {
+// await fills the watches in, or makes the thread wait if they have found nothing and there is time left. It finds the events in always though no watch wants them.
+func (p *Process) await(watches []watch, always uint16, until uint64) (found uint64, err error) {
 	until = p.group.running.deadline(until)
 	var pipes uint64
 	var unknown error // for a descriptor that has stayed at home
 	for i := range watches {
 		w := &watches[i]
-		f, err := p.fds.file(uint64(w.Descriptor))
+		f, err := p.fds.usable(uint64(w.Descriptor))
 		switch {
-		case w.Descriptor < 0, w.Wanted == 0 && err != nil && p.fds.isInherited(uint32(w.Descriptor)): // xargs and find ask only which are open
+		case w.Descriptor < 0, w.Wanted&^isUrgentData == 0 && err != nil && p.fds.isInherited(uint32(w.Descriptor)): // xargs and find ask only which are open
 			w.Found = 0
 		case err == badDescriptor:
 			w.Found = notOpen
@@ -61,10 +68,12 @@ func (p *Process) await(watches []watch, until uint64) (found uint64, err error)
 			unknown = err
 			w.Found = w.Wanted & (mayRead | mayWrite)
 		default:
-			w.Found = p.fs.opened.events(f) & (w.Wanted | hasFailed | hasHungUp)
+			w.Found = p.fs.opened.events(f) & (w.Wanted | always)
 		}
 		if f.isPipe() {
 			pipes |= f.pipeBit()
+		} else if f != nil && f.Kind == epollSet {
+			pipes = math.MaxUint64 // another thread may add any pipe to the set
 		}
 		if w.Found != 0 {
 			found++
@@ -95,7 +104,7 @@ func (p *Process) poll(call string, addr, count, timeout uint64) (uint64, error)
 	if err := p.mm.get(addr, watches); err != nil {
 		return 0, err
 	}
-	found, err := p.await(watches, until)
+	found, err := p.await(watches, hasFailed|hasHungUp, until)
 	return found, cmp.Or(err, p.mm.put(addr, watches))
 }
 
@@ -111,21 +120,21 @@ func (p *Process) selectFiles(call string, a arguments) (found uint64, err error
 	until, err := p.lane.clock.timeAfterIn(timeoutAddr, unit)
 	var sets [3][]uint64
 	var watches []watch
-	wanted := [3]uint16{mayRead | hasHungUp | hasFailed, mayWrite | hasFailed, 0}
+	wanted := [3]uint16{mayRead | hasHungUp | hasFailed, mayWrite | hasFailed, isUrgentData}
 	for s := range sets {
 		if a[1+s] != 0 {
 			sets[s] = make([]uint64, (count+63)/64)
 			err = cmp.Or(err, p.mm.get(a[1+s], sets[s]))
 		}
 		for n := range min(count, int32(64*len(sets[s]))) {
-			if sets[s][n/64]>>(n%64)&1 != 0 && wanted[s] != 0 {
+			if sets[s][n/64]>>(n%64)&1 != 0 {
 				watches = append(watches, watch{Descriptor: n, Wanted: wanted[s]})
 			}
 		}
 	}
 	until = p.group.running.deadline(until)
 	if err == nil {
-		_, err = p.await(watches, until)
+		_, err = p.await(watches, 0, until)
 	}
 	if err != nil {
 		return 0, err

@@ -92,7 +92,7 @@ func (fc *fsContext) findOfOther(abs string) (*openFile, error) {
 	case !inProc || !isNumber || !fc.process.job.hasProcess(has):
 		return nil, nil
 	case rest == "":
-		return &openFile{Kind: directory, Name: []byte(abs)}, nil
+		return directoryAt(abs), nil
 	}
 	return nil, failure("it looked at %.100q, and the jail does not describe other processes: to see whether one is running, use kill -0 or wait", abs)
 }
@@ -134,7 +134,7 @@ func (fc *fsContext) procLink(abs string) (target string, ok bool) {
 	if !ok || err != nil || path.Dir(abs) == "/dev" {
 		return "", false
 	}
-	return fc.nameInProc(f), true
+	return fc.nameInProc(f.inFolder()), true
 }
 
 // nameInProc returns what Linux calls an open file. At home a standard stream could be any file, so it gets
@@ -161,16 +161,16 @@ func (fc *fsContext) nameInProc(f *openFile) string {
 	return cmp.Or(fixed[f.Kind], fc.fs.pathOf(strings.TrimPrefix(string(f.Name), folder.AsGiven)))
 }
 
-// throughProc replaces a link to a file or a directory where a path goes on beyond it.
-func (fc *fsContext) throughProc(name string) string {
+// throughProc replaces a link to a file or a directory where a path goes on beyond it. The rest is what follows the link, or else the whole path.
+func (fc *fsContext) throughProc(name string) (whole, rest string) {
 	const longest = len("/proc/self/fd/4294967295")
 	for i := range min(len(name), longest+1) {
 		if name[i] != '/' || !home.IsMadeUp(name[:i]) {
 			continue
 		}
 		if target, ok := fc.procLink(name[:i]); ok && path.IsAbs(target) {
-			return target + name[i:]
+			return target + name[i:], name[i+1:]
 		}
 	}
-	return name
+	return name, name
 }

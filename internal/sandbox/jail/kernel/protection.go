@@ -59,6 +59,10 @@ func (mm *addressSpace) mprotect(addr, size uint64, protection uint32) error {
 	if size == 0 || !image.ProgramsMemory.Holds(addr, size) {
 		return nil
 	}
+	isReadOnly := func(m mapping) bool { return !m.Private && !m.MayWrite && m.part(addr, addr+size).Size > 0 }
+	if protection&mayWritePage != 0 && slices.ContainsFunc(mm.Shared, isReadOnly) { // what it wrote there would never reach the file
+		return denied
+	}
 	for _, s := range mm.image.Writable {
 		from, to := max(addr, s.Addr), min(addr+image.RoundUp(size), s.End())
 		if span := (image.Span{Addr: from, Size: to - from}); from < to && protectable(mm.image, span) {

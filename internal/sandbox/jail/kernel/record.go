@@ -35,7 +35,7 @@ func storedTime(nanoseconds int64) int64 { return folder.StoredTime(time.Unix(0,
 func (fs *fileSystem) unusualMode(o folder.Own) uint32 {
 	f := &openFile{Kind: regular, Name: []byte(o.Name)}
 	if o.Dir {
-		f = &openFile{Kind: directory, Name: []byte(fs.pathOf(o.Name))}
+		f = directoryAt(fs.pathOf(o.Name))
 	}
 	if mode := fs.permissionsOf(f); mode != usualMode(o.Dir) {
 		return folder.HasMode | mode

@@ -53,33 +53,41 @@ func (fc *fsContext) fileAt(abs string, descriptor uint64) (*openFile, error) {
 // What the program or a rank prints goes on from where it is.
 func (fc *fsContext) reopen(abs string, descriptor, flags uint64) (uint64, error) {
 	f, err := fc.fileAt(abs, descriptor)
-	switch changing := flags&accessModes != readOnly; {
-	case err != nil:
+	if err == nil {
+		err = fc.fs.mayOpen(f.inFolder(), flags)
+	}
+	if err != nil {
 		return 0, err
-	case flags&(create|exclusive) == create|exclusive:
-		return 0, exists
-	case flags&onlyDirectory != 0 && f.Kind != directory:
-		return 0, notDirectory
-	case changing && f.Kind == directory:
-		return 0, isDirectory
+	}
+	switch again := (&openFile{Kind: f.Kind, Name: f.Name, RemovedName: f.RemovedName, Pipe: f.Pipe, Flags: keptFlags(flags)}); {
+	case flags&onlyPath != 0 && f.isPipe():
+		return 0, unanswered("open, with O_PATH, of the pipe %.100q", abs)
+	case flags&onlyPath != 0:
+		f = again
+	case (f.Kind == socketEnd || f.Kind == eventCounter || f.Kind == epollSet) && !fc.process.hasFromLauncher(f):
+		return 0, noSuchDevice
+	case fc.fs.isFifo(f): // from O_PATH
+		return fc.process.openFifo(f, flags)
 	case f.Kind == standardInput && f.Offset > 0 && fc.fs.Home.Input == "":
 		return 0, failure("it opened %.100q after it had read from its standard input, which starts a file again but not a pipe: give that input as a file", abs)
-	case f.Kind == standardInput && fc.fs.Home.Input == home.FromFile, f.Kind == directory, f.Kind == system:
-		return fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name}, 0)
+	case f.Kind == standardInput && fc.fs.Home.Input == home.FromFile:
+		f, again.Flags = again, again.Flags&^accessModes
+	case f.Kind == directory, f.Kind == system, f.Kind == null, f.Kind == zeroDevice:
+		f = again
 	case f.Kind == pipeEnd && !fc.process.hasFromLauncher(f):
 		isRanksInput := fc.process.lane.id != 0 && descriptor == 0 // which at home is a pipe with no name
-		if inode := fc.fs.opened.Pipes[f.Pipe].Inode; inode != 0 && !isRanksInput {
+		if f.isNamedPipe() && !isRanksInput {
 			// The same end does not wait for the other again: a writer that at home is still computing may here have had its whole turn.
-			if differing := flags ^ f.Flags; differing&accessModes != 0 {
-				return fc.process.openFifo(inode, flags)
-			} else if differing&noBlocking == 0 {
+			if differing := again.Flags ^ f.Flags; differing&accessModes != 0 || flags&noBlocking != 0 {
+				return fc.process.openFifo(f, flags)
+			} else if differing == 0 {
 				break // a duplicate wakes nobody when it is closed, and stored results depend on the order of turns
 			}
 		}
-		return fc.process.fds.addDescriptor(&openFile{Kind: pipeEnd, Pipe: f.Pipe, Flags: flags & (accessModes | noBlocking)}, 0)
+		f = again
 	case f.Kind == library, f.Kind == regular && !fc.fs.isStream(string(f.Name)) && !fc.process.hasFromLauncher(f):
-		n, err := fc.process.fds.addDescriptor(&openFile{Kind: f.Kind, Name: f.Name, RemovedName: f.RemovedName, Flags: flags & (accessModes | appendOnly)}, 0)
-		if err == nil && changing && flags&truncate != 0 {
+		n, err := fc.process.fds.addDescriptor(again, 0)
+		if err == nil && again.allows(true) && flags&truncate != 0 {
 			_, err = fc.process.onDescriptor("ftruncate", arguments{n, 0})
 		}
 		return n, err

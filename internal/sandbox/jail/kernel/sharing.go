@@ -33,7 +33,7 @@ func (mm *addressSpace) shareAnonymous() error {
 	}
 	for _, s := range spans {
 		mm.fs.Made++
-		if err := mm.share(mapping{Span: s, Object: 2 * mm.fs.Made, FileBytes: s.Size, MayWrite: true}); err != nil {
+		if err := mm.share(mapping{Span: s, Object: 2 * mm.fs.Made, FileBytes: s.Size, MayWrite: true, Opened: closed}); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // This file describes files and directories.
 
 func (p *Process) describe(f *openFile, to uint64, byName bool) error {
-	s, err := p.fs.statOf(f, byName)
+	s, err := p.fs.statOf(f.inFolder(), byName)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 			return s, err
 		}
 		if fs.isFifo(f) {
-			s.Mode = pipeMode | s.Mode&permissions
+			s.Mode, s.BlockSize = pipeMode|s.Mode&permissions, wholeWriteBytes
 		}
 	case directory:
 		if s.Mode = directoryMode | fs.permissionsOf(f); fs.isScratchTop(string(f.Name)) {
@@ -74,14 +74,6 @@ func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 		}
 	case pipeEnd:
 		s.Mode, s.Inode, s.BlockSize = pipeMode|0o600, f.pipeInode(), wholeWriteBytes
-		if inode := fs.opened.Pipes[f.Pipe].Inode; inode != 0 {
-			name, err := fs.Files.NameWithID(inode, "")
-			if s.Device, s.Inode, s.Links = filesDevice, inode, 0; name != "" && err == nil {
-				s, err = fs.statOf(&openFile{Kind: regular, Name: []byte(name)}, byName)
-				s.BlockSize = wholeWriteBytes
-			}
-			return s, err
-		}
 	case socketEnd:
 		s.Mode, s.Inode = socketMode|0o777, f.pipeInode()
 	case library:
@@ -111,10 +103,10 @@ type statx struct {
 	_                                 [14]uint64
 }
 
-func (fc *fsContext) statx(from, addr, to uint64, follow bool) error {
+func (fc *fsContext) statx(from, addr, to, flags uint64) error {
 	const allThatStatHas = 0x7ff
 	var s stat
-	if err := cmp.Or(fc.stat(from, addr, to, follow), fc.process.mm.get(to, &s)); err != nil {
+	if err := cmp.Or(fc.stat(from, addr, to, flags), fc.process.mm.get(to, &s)); err != nil {
 		return err
 	}
 	return fc.process.mm.put(to, statx{

@@ -215,13 +215,13 @@ func codeOpenFile(c *coder, f *openFile) {
 	c.bytes(&f.Name, maxPathBytes)
 	c.bytes(&f.RemovedName, maxPathBytes)
 	c.bytes(&f.Listed, maxPathBytes)
-	numbers(c, &f.Flags, &f.Offset, &f.HomeSize, &f.Serial)
+	numbers(c, &f.Flags, &f.Offset, &f.HomeSize, &f.Serial, &f.FirstMeeting)
 	c.flags(&f.AtEnd)
 	number(c, &f.Pipe)
 	number(c, &f.Lock)
 	optional(c, &f.Interest, func(c *coder, i *interest) {
 		numbers(c, &i.Set, &i.Data)
-		number(c, &i.Events)
+		numbers(c, &i.Events, &i.Descriptor)
 	})
 }
 
@@ -229,7 +229,7 @@ func codePipe(c *coder, p *pipe) {
 	c.bytes(&p.Data[0], socketBytes)
 	c.bytes(&p.Data[1], socketBytes)
 	numbers(c, &p.Count, &p.Inode, &p.Meetings)
-	c.flags(&p.IsSemaphore, &p.Ended[0], &p.Ended[1])
+	c.flags(&p.IsSemaphore, &p.Ended[0], &p.Ended[1], &p.IsReset)
 }
 
 func codeLane(c *coder, l *Lane) {
@@ -303,7 +303,7 @@ func (l *Lane) add(m member) error {
 func codeProcess(c *coder, p *Process) {
 	numbers(c, &p.Group, &p.Session)
 	list(c, &p.Zombies, maxZombies, func(c *coder, z *zombie) {
-		numbers(c, &z.ID, &z.Group, &z.Status)
+		numbers(c, &z.ID, &z.Group, &z.Session, &z.Status)
 		number(c, &z.Time)
 	})
 	c.bytes(&p.Command, maxCommandBytes)
@@ -370,6 +370,7 @@ func codeAddressSpace(c *coder, mm *addressSpace) {
 		codeSpan(c, &m.Span)
 		c.bytes(&m.Name, maxPathBytes)
 		numbers(c, &m.Object, &m.Offset, &m.FileBytes)
+		number(c, &m.Opened)
 		c.flags(&m.MayWrite, &m.Private)
 	})
 	if c.isReading {

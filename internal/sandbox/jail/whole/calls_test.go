@@ -1,0 +1,100 @@
+package whole
+
+import (
+	"flag"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
+)
+
+// More sequences find rarer differences, at about a minute on four cores for each thousand. Raise it after a change to the kernel. See journal/random-calls.md.
+var sequences = flag.Int("sequences", 120, "how many random sequences of system calls to compare with Linux")
+
+// refusedCalls matches the failures by name at which a sequence may end early.
+var refusedCalls = regexp.MustCompile(`to which it had made a hard link|rename of the directory .*, which is open|` +
+	`that it may write and has already mapped|used a writable private mapping|epoll_ctl`)
+
+func TestRandomCallsAreAnsweredAsInLinux(t *testing.T) {
+	long.Test(t)
+	jailtest.Require(t, jail.Probe())
+	executable := jailtest.Compile(t, "testdata/calls.c", "-O0", "-static")
+	build := captureFamily(t, executable, "").Build
+	build.Home.Session = &home.Session{Cores: 1, UsableCores: 1} // of a user who is not root
+	p := must(Load(build, familyMemory, time.Hour))
+	var made, compared atomic.Int64
+	t.Cleanup(func() {
+		if t.Logf("%d of %d answers were compared", compared.Load(), made.Load()); made.Load() > 10_000 && compared.Load() < made.Load()*3/4 {
+			t.Error("the jail refuses too many sequences")
+		}
+	})
+	for seed := range *sequences {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			want := strings.SplitAfter(playInLinux(t, executable, seed), "\n")
+			m := start(t, p, family{build, []string{fmt.Sprint(seed)}, chunk.Map{}}.job())
+			err := finish(m)
+			got, n := strings.SplitAfter(outputsIn(m.Files())["stdout"], "\n"), 0
+			for n < min(len(got), len(want))-1 && got[n] == want[n] {
+				n++
+			}
+			made.Add(int64(len(want) - 1))
+			compared.Add(int64(n))
+			if isRefused := err != nil && got[n] == "" && refusedCalls.MatchString(err.Error()); !isRefused && (err != nil || got[n] != want[n]) {
+				t.Errorf("after\n%sLinux has %q, and the jail %q: %v", strings.Join(want[:n], ""), want[n], got[n], err)
+			}
+		})
+	}
+}
+
+func playInLinux(t *testing.T, executable string, seed int) string {
+	native := exec.Command(executable, fmt.Sprint(seed), "native")
+	native.Dir = t.TempDir()
+	printed, err := native.Output()
+	filepath.WalkDir(native.Dir, func(name string, e fs.DirEntry, err error) error { // or only root could remove them
+		if err == nil && e.IsDir() {
+			err = os.Chmod(name, 0o700)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatalf("%v, after\n%s", err, printed)
+	}
+	return string(printed)
+}
+
+// When grep prints to /dev/null, it drains its input with splice. The writer must not get SIGPIPE.
+func TestUsualCommandsGiveTheNativeAnswers(t *testing.T) {
+	long.Test(t)
+	command := []string{"bash", "-c", `set -o pipefail
+		seq 100 | grep 5 >/dev/null; echo "${PIPESTATUS[@]}"
+		seq 100000 | grep 5 >/dev/null; echo "${PIPESTATUS[@]}"
+		seq 100000 | grep 5 >>/dev/null; echo "${PIPESTATUS[@]}"
+		seq 100000 | grep x >/dev/null; echo "${PIPESTATUS[@]}"
+		seq 100000 | { grep 5 >/dev/null; wc -l; }
+		seq 100000 >list; { grep 5 >/dev/null; wc -l; } <list
+		grep 5 <(cat list) >/dev/null; echo $?
+		mkdir dir; ln -s dir link; mv link/ moved; echo $?; rm -r link/; echo $?; echo *; rm -r dir link
+		mkfifo fifo; cat list >fifo & grep 5 fifo >/dev/null; wait $!; echo $?; rm fifo`}
+	want, f := filesOfNativeRun(t, command...), captureFamily(t, command...)
+	m := start(t, must(Load(f.Build, familyMemory, time.Hour)), f.job())
+	if err := finish(m); err != nil {
+		t.Fatal(err)
+	}
+	if got := outputsIn(m.Files()); !maps.Equal(got, want) {
+		t.Errorf("it left %.300q, and natively %.300q", got, want)
+	}
+}
