@@ -28,7 +28,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Jail.
-const goldenDigest = "f83eb06ef8123402b1d0cd3ab68d7358"
+const goldenDigest = "ade8ae38cd59c73af3d668cd3f9ebef1"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not. It tries once, and keeps its answer until [ProbeAgain] changes that.
