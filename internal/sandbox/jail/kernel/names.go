@@ -134,20 +134,22 @@ func (fc *fsContext) rename(from, addr, toFrom, toAddr uint64, flags uint32) err
 	case old.isGone || next.isGone:
 		return noSuchFile
 	}
-	f, err := fc.find(old.abs)
-	if err != nil {
-		return err
-	}
-	// If the trial has not asked for the new name, the job may still be able to replace what is there.
-	replaced, err := fc.find(next.abs)
-	if flags == noReplace && fc.fs.orFree(next.abs, err) != noSuchFile {
-		return cmp.Or[error](err, exists)
+	if flags == noReplace {
+		if _, err := fc.find(next.abs); fc.fs.orFree(next.abs, err) != noSuchFile {
+			_, oldErr := fc.find(old.abs)
+			return cmp.Or[error](withoutUnasked(oldErr), err, exists)
+		}
 	}
 	for _, abs := range []string{old.abs, next.abs} {
 		if err := fc.fs.mayChangeName(abs); err != nil {
 			return err
 		}
 	}
+	f, err := fc.find(old.abs)
+	if err != nil {
+		return err
+	}
+	replaced, _ := fc.find(next.abs) // the job may be able to replace a file that its trial has not asked for
 	switch own, _ := fc.fs.own(next.abs); {
 	case f.Kind != directory && (old.hasSlash || next.hasSlash):
 		return notDirectory

@@ -505,6 +505,9 @@ static void (*const all_moves[])(void) = {
 	do_eventfd, do_poll, do_epoll, do_flock, do_lock, do_lock, do_map, do_touch, do_touch, do_touch, do_touch,
 	do_signals, do_signals, do_signals, do_child, do_child, do_kill, do_wait, do_group,
 };
+/* These need many steps of their own kind before anything can go wrong, so they have sequences to themselves. */
+static void (*const on_mappings[])(void) = {do_open, do_write, do_read, do_truncate, do_close, do_remove, do_rename, do_child, do_map, do_touch, do_touch, do_touch, do_touch, do_touch, do_touch, do_touch};
+static void (*const on_processes[])(void) = {do_signals, do_signals, do_signals, do_child, do_kill, do_wait, do_group};
 static void (*moves[COUNT(all_moves)])(void);
 static int move_count;
 
@@ -529,6 +532,8 @@ int main(int argc, char **argv) {
 	odd_paths = ANY(3, 10, 1000), odd_modes = ANY(4, 1000, 1000);
 	for (int i = 0; i < COUNT(all_moves); i++)
 		if (i < ALWAYS || below(5) < 2) moves[move_count++] = all_moves[i];
+	if (atol(argv[1]) % 16 == 12) memcpy(moves, on_mappings, sizeof on_mappings), move_count = COUNT(on_mappings);
+	if (atol(argv[1]) % 16 == 13) memcpy(moves, on_processes, sizeof on_processes), move_count = COUNT(on_processes);
 	play(*argv[1] == 0 ? 0 : CALLS);
 	for (int i = 0; i < CHILDREN; i++) forget(children + i);
 	while (TEMP_FAILURE_RETRY(wait(0)) > 0) continue;
