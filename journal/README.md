@@ -88,6 +88,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Replace approximate instructions](approximate-instructions.md) | A liar was convicted in 8 disputes of 8, where it had got 20 drifts. |
 | [An unknown system call fails the job by name](system-calls.md) | A faked error had made `qsort` give another sum, which was accepted. |
 | [The jail's kernel has Linux's objects, and an explicit encoding](kernel-objects.md) | No root changed through the split. The tables take 283 bytes against 916, and half the time to save. |
+| [Random calls are compared with Linux](random-calls.md) | Testers found the jail's differences one at a time. |
 | [A private page that is in doubt is closed](private-mappings.md) | Each of two guesses gave a wrong result in silence. |
 | [A job runs as on a very fast machine](watchdogs.md) | Why `timeout` comes late, and must not come early. |
 | [The clock ticks when it is read](clock.md) | By argument: every other clock depends on the host or on the steps. |
