@@ -16,7 +16,7 @@ func (f *Fleet) GiveTurns(ctx context.Context) {
 		}
 		var workers []uint32
 		var all bool
-		f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { workers, all = f.waves.Advance(l, time.Now()) })
+		f.ledger.View(func(l *ledger.Ledger, r ledger.Reader) { workers, all = f.waves.Advance(l, r, time.Now()) })
 		if f.Wake(workers); all {
 			f.WakeAll()
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
+	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
@@ -40,6 +41,7 @@ type stock struct {
 	tests     []nodeside.Test
 	refreshAt time.Time
 	retryAt   time.Time
+	failed    bool     // to set the latest test
 	setting   *setting // nil unless a test is being set
 }
 
@@ -48,6 +50,7 @@ type sample struct {
 	spec  *pb.Spec
 	batch uint32
 	lab   labs.Lab
+	drawn bool // at random, and not for its size
 }
 
 // A setting is a test that is being set.
@@ -65,18 +68,24 @@ func (b *Verifier) SetTests(ctx context.Context, announce func()) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	r, stocks := newRand(), map[string]*stock{}
+	var demand fit.Demand
 	for b.restock.Wait(ctx, time.Second) {
-		samples := b.sampleJobs(r)
+		var samples map[string][]*sample
+		b.ledger.View(func(l *ledger.Ledger, store ledger.Reader) {
+			demand = demand.Refreshed(l, store)
+			samples = sampleJobs(l, store, demand, r)
+		})
 		for digest := range samples {
 			stocks[digest] = cmp.Or(stocks[digest], new(stock))
 		}
 		var tests []nodeside.Test
 		news := false
 		for _, digest := range slices.Sorted(maps.Keys(stocks)) {
-			s, job := stocks[digest], samples[digest]
+			s := stocks[digest]
 			b.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { s.forgetStale(l) })
 			news = s.collect() || news
 			tests = append(tests, s.tests...)
+			job := s.choose(samples[digest])
 			if job == nil && s.setting == nil && len(s.tests) == 0 {
 				delete(stocks, digest)
 			}
@@ -133,7 +142,25 @@ func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint
 
 // lacks reports whether a worker may have room for this job, and none for the tests in stock.
 func (s *stock) lacks(spec *pb.Spec) bool {
-	return !slices.ContainsFunc(s.tests, func(t nodeside.Test) bool { return resources.DataBytes(t.Probe.Spec) <= resources.DataBytes(spec) })
+	size := resources.SizeOf(spec)
+	return !slices.ContainsFunc(s.tests, func(t nodeside.Test) bool {
+		return resources.SizeOf(t.Probe.Spec).Within(size) || resources.SizeOf(t.Job).Within(size)
+	})
+}
+
+// choose returns the sample on which to set the next test, or nil if there are none. It is a smallest one, so that large
+// jobs shut no small worker out. But it is left to chance where size does not matter, or one bad job could spoil every test.
+func (s *stock) choose(samples []*sample) (chosen *sample) {
+	choice := slices.DeleteFunc(slices.Clone(samples), func(job *sample) bool { return !s.lacks(job.spec) })
+	if len(choice) == 0 || len(s.tests) == 0 || s.failed {
+		choice = slices.DeleteFunc(slices.Clone(samples), func(job *sample) bool { return !job.drawn })
+	}
+	for _, job := range choice {
+		if chosen == nil || !s.failed && resources.SizeOf(job.spec).Within(resources.SizeOf(chosen.spec)) {
+			chosen = job
+		}
+	}
+	return chosen
 }
 
 // wants reports whether to set a test on this job now.
@@ -155,7 +182,7 @@ func (s *stock) collect() (awaited bool) {
 	s.setting, s.refreshAt = nil, time.Now().Add(max(refreshAfter, 100*took))
 	// A test of no steps is kept only for want of any other.
 	stepless := func(t nodeside.Test) bool { return t.Probe.Spec.Steps == 0 }
-	if test == nil || stepless(*test) && len(s.tests) > 0 && !stepless(s.tests[0]) {
+	if s.failed = test == nil || stepless(*test) && len(s.tests) > 0 && !stepless(s.tests[0]); s.failed {
 		s.retryAt = time.Now().Add(max(time.Second, 10*took))
 		return false
 	}
@@ -167,30 +194,33 @@ func (s *stock) collect() (awaited bool) {
 	return awaited
 }
 
-// sampleJobs draws a job for each program of each running batch, and returns each
-// program's smallest, so that a batch of large jobs shuts no small worker out.
-func (b *Verifier) sampleJobs(r *rand.Rand) map[string]*sample {
-	samples := map[string]*sample{}
-	b.ledger.View(func(l *ledger.Ledger, store ledger.Reader) {
-		batches := l.Batches()
-		r.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
-		for _, batch := range batches {
-			drawn := map[string]bool{}
-			lacking := func(program []byte) bool { return !drawn[string(program)] }
-			// Nearly always the first job read will do.
-			for i, from := uint32(0), r.Uint32N(batch.Jobs); ledger.Working(batch.Batch) && i < batch.Jobs && slices.ContainsFunc(batch.Programs, lacking); i++ {
-				job := ledger.ReadJob(store, ledger.JobID{Batch: batch.Id, Index: (from + i) % batch.Jobs})
-				spec, program := trace.WholeRun(job.Spec), string(job.Spec.Program)
-				if l.Parked(spec) || !ledger.InputsKept(store, job) {
-					break // the next draw may do better, and a search could read the whole batch
-				}
-				if other := samples[program]; other == nil || resources.DataBytes(spec) < resources.DataBytes(other.spec) {
-					samples[program] = &sample{spec, batch.Id, labs.Of(batch.Name)}
-				}
-				drawn[program] = true
+// sampleJobs returns, by program and in random order, the smallest jobs of each working batch and one that it draws.
+func sampleJobs(l *ledger.Ledger, store ledger.Reader, demand fit.Demand, r *rand.Rand) map[string][]*sample {
+	samples := map[string][]*sample{}
+	batches := l.Batches()
+	r.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+	for _, batch := range batches {
+		drawn := map[string]bool{}
+		add := func(index uint32, atRandom bool) bool {
+			job := ledger.ReadJob(store, ledger.JobID{Batch: batch.Id, Index: index})
+			spec, program := trace.WholeRun(job.Spec), string(job.Spec.Program)
+			usable := !l.Parked(spec) && ledger.InputsKept(store, job)
+			if usable && !drawn[program] {
+				samples[program], drawn[program] = append(samples[program], &sample{spec, batch.Id, labs.Of(batch.Name), atRandom}), atRandom
+			}
+			return usable
+		}
+		for _, job := range demand.Smallest(batch.Id) {
+			add(job.Index, false)
+		}
+		lacking := func(program []byte) bool { return !drawn[string(program)] }
+		// Nearly always the first job read will do.
+		for i, from := uint32(0), r.Uint32N(batch.Jobs); ledger.Working(batch.Batch) && i < batch.Jobs && slices.ContainsFunc(batch.Programs, lacking); i++ {
+			if !add((from+i)%batch.Jobs, true) {
+				break // the next draw may do better, and a search could read the whole batch
 			}
 		}
-	})
+	}
 	return samples
 }
 

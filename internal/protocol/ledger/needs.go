@@ -115,12 +115,12 @@ func (l *Ledger) Barred(job *ledgerpb.Job, party string) bool {
 	})
 }
 
-// MayYetNeed reports whether a job of a program that w can run may still want a run from w's party.
-func (l *Ledger) MayYetNeed(w *Worker, canRun func(program []byte) bool) bool {
+// MayYetNeed reports whether a job that w can run may still want a run from w's party.
+func (l *Ledger) MayYetNeed(w *Worker, canRunSome func(*Batch) bool, canRun func(*ledgerpb.Job) bool) bool {
 	const mostToSearch = 256 // among more open jobs, some are nearly sure to
 	var jobs int
 	for _, b := range l.batches {
-		if (Working(b.Batch) || b.Unresolved > 0) && slices.ContainsFunc(b.Programs, canRun) {
+		if (Working(b.Batch) || b.Unresolved > 0) && canRunSome(b) {
 			if jobs += int(b.openJobs); Starting(b.Batch) && b.Started < b.Jobs || len(l.jobs) > mostToSearch {
 				return true
 			}
@@ -131,7 +131,7 @@ func (l *Ledger) MayYetNeed(w *Worker, canRun func(program []byte) bool) bool {
 	}
 	for _, job := range l.jobs {
 		wanted := Undecided(job) && !l.Barred(job, w.Party()) || len(game.OwedBy(job, w.Party())) > 0 || l.MayInherit(job, w)
-		if wanted && !l.Parked(job.Spec) && !l.heldBack(job) && !game.AwaitsReplay(job) && canRun(job.Spec.Program) {
+		if wanted && !l.Parked(job.Spec) && !l.heldBack(job) && !game.AwaitsReplay(job) && canRun(job) {
 			return true
 		}
 	}

@@ -44,7 +44,33 @@ func Checkpoints(spec *pb.Spec, c *pb.Capacity) int {
 		return trace.MaxCheckpoints
 	}
 	affordable := c.DiskBytes / checkpointShare / uint64(max(c.Slots, 1)) / max(programBytes(spec), 1)
-	return int(min(max(affordable, 1), trace.MaxCheckpoints))
+	n := int(min(max(affordable, 1), trace.MaxCheckpoints))
+	// Or a larger disk could refuse a job that a smaller one starts. See [ToStart].
+	for n > 1 && 2*(fileBytes(spec, n)+ToStage(spec).DiskBytes) > c.DiskBytes {
+		n--
+	}
+	return n
+}
+
+func fileBytes(spec *pb.Spec, checkpoints int) uint64 {
+	return min(uint64(trace.MaxFileBytesWith(spec, checkpoints)), mostBytes)
+}
+
+// A Size is the least memory and disk with which a worker can run a job.
+type Size struct{ MemoryBytes, DiskBytes uint64 }
+
+// Smallest is a worker that keeps as few checkpoints as any.
+var Smallest = &pb.Capacity{DiskBytes: 1}
+
+// SizeOf returns a job's.
+func SizeOf(spec *pb.Spec) Size {
+	r := ToRun(spec, Smallest)
+	return Size{r.MemoryBytes(), r.DiskBytes}
+}
+
+// Within reports whether every worker that has room for other has room for s.
+func (s Size) Within(other Size) bool {
+	return s.MemoryBytes <= other.MemoryBytes && s.DiskBytes <= other.DiskBytes
 }
 
 // ToKeep returns what an attempt takes on a worker until its job closes, if its run took so long.
@@ -55,7 +81,7 @@ func ToKeep(spec *pb.Spec, c *pb.Capacity, run time.Duration) Usage {
 	}
 	r := Usage{
 		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec) + codeBytes(spec),
-		DiskBytes:   min(uint64(trace.MaxFileBytesWith(spec, checkpoints)), mostBytes) + ToStage(spec).DiskBytes,
+		DiskBytes:   fileBytes(spec, checkpoints) + ToStage(spec).DiskBytes,
 		of:          spec,
 	}
 	if program.KindOf(spec) == program.Executable {

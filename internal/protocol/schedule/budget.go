@@ -45,14 +45,10 @@ func (w *worker) awaitsChecks(q *queue) bool {
 	return slices.ContainsFunc(w.budgets, func(b *budget) bool { return b.unconfirmed+b.stranded[q.batch.Id] >= unconfirmedPerSlot*b.slots })
 }
 
-// stranded reports whether a job has long waited for a draw, or waits for a lost input.
+// stranded reports whether a job has long waited for a party to make its next run, or waits for a lost input.
 func (s *Scheduler) stranded(job *ledgerpb.Job) bool {
-	if q := s.queues[job.Batch]; q != nil {
-		if i, waits := q.undrawn.at[job]; waits && s.now-q.undrawn.entries[i].since > absentAfter {
-			return true
-		}
-	}
-	return s.ledger.Parked(job.Spec)
+	q := s.queues[job.Batch]
+	return q != nil && max(q.undrawn.waited(job, s.now), q.untried.waited(job, s.now)) > absentAfter || s.ledger.Parked(job.Spec)
 }
 
 // risk returns the share of recent work that is late or was lost.

@@ -279,12 +279,7 @@ func (s *Scheduler) debtorsAreBusy(job *ledgerpb.Job) bool {
 // awaitsWorkers reports whether a job has long waited for something other than a trusted worker. Its debts then
 // count against nobody. They may last for ever, or only the owners that they would hold back may be able to end them.
 func (s *Scheduler) awaitsWorkers(job *ledgerpb.Job) bool {
-	q := s.queues[job.Batch]
-	if q == nil || s.replays.has(job) {
-		return false
-	}
-	i, untried := q.untried.at[job]
-	return (s.stranded(job) || untried && s.now-q.untried.entries[i].since > absentAfter) && !s.ledger.Needs(job).Hearing
+	return s.queues[job.Batch] != nil && !s.replays.has(job) && s.stranded(job) && !s.ledger.Needs(job).Hearing
 }
 
 // boundOnDebt returns how long a job waits for a root while no trusted worker can run it.

@@ -23,6 +23,14 @@ func (p *pool) has(job *ledgerpb.Job) bool {
 	return has
 }
 
+// waited returns how long a job has been in the pool, or zero if it is not.
+func (p *pool) waited(job *ledgerpb.Job, now time.Duration) time.Duration {
+	if i, has := p.at[job]; has {
+		return now - p.entries[i].since
+	}
+	return 0
+}
+
 // set puts a job in the pool or takes it out.
 func (p *pool) set(job *ledgerpb.Job, in bool, now time.Duration) {
 	i, has := p.at[job]

@@ -10,17 +10,16 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/twinstep/twinstep/internal/protocol/draw"
+	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // KnowsWhoIsOnline reports whether a cluster of so many nodes has had time to tell this leader.
@@ -227,7 +226,9 @@ func (s *Scheduler) commonObstacle(q *queue, jobs []*ledgerpb.Job) (reason strin
 // ableParties puts the fleet through each test that a grant must pass. If that leaves
 // too few parties for any job, it also names the test.
 func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
-	var working, hasBuild, fitting, admitted, awake bool
+	var working, starts, awake bool
+	var best fit.Fit
+	first := len(job.Attempts) == 0
 	online, small, able := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for w := range each(s, s.workers) {
 		if !w.present || w.Trusted {
@@ -236,23 +237,17 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 		if online[w.Party()] = true; !s.working(w) {
 			continue
 		}
-		if working = true; !platform.Runs(w.capacity.GetPlatforms(), job.Spec) {
-			continue
-		}
-		// Usage comes before admission, since a worker without it is never tested.
-		if hasBuild = true; !s.toJoin(job, w.capacity).Within(w.capacity) {
+		f := fit.Of(w.Worker, w.capacity, job.Spec, s.ledger.Shared(job.Batch))
+		if working, best = true, max(best, f); f == fit.LacksMemory || f == fit.LacksDisk {
 			small[w.Party()] = true
-			continue
-		}
-		if fitting = true; !w.Admitted(job.Spec.Program) {
-			continue
-		}
-		if admitted = true; s.hasTimeFor(w, job) || !s.timing(job).known() {
-			able[w.Party()] = true
+		} else if f >= fit.Checks && (s.hasTimeFor(w, job) || !s.timing(job).known()) {
+			able[w.Party()], starts = true, starts || f == fit.Starts && s.ledger.MayStart(w.Party())
 		}
 	}
+	mayStart := false
 	for party := range able {
 		delete(small, party)
+		mayStart = mayStart || s.ledger.MayStart(party)
 		awake = awake || !s.ledger.RestsAfterRepeats(job, party)
 	}
 	switch {
@@ -260,14 +255,16 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 		return able, nobodyOnline
 	case !working:
 		return able, "every worker that is online is draining or kept from work"
-	case !hasBuild:
+	case best == fit.LacksBuild:
 		return able, "no worker may run a build of its program, which is for " + strings.Join(job.Spec.Bundle.GetPlatforms(), ", ")
-	case !fitting:
+	case best < fit.Unadmitted, first && best == fit.Checks:
 		return able, "no worker has room for " + s.describeNeeds(job)
-	case !admitted:
+	case best < fit.Checks:
 		return able, "no worker with room for it has passed the admission test for its program"
 	case len(able) == 0:
 		return able, "no worker that may run it has enough of its --time-limit left for one run"
+	case first && mayStart && !starts:
+		return able, "no worker that may make a first run has room for " + s.describeNeeds(job)
 	case !awake:
 		return able, "the parties that could run it keep giving it back, or giving a result that the referee has refuted, so it waits for other machines, and tries them again now and then"
 	case len(online) == 1 && job.Result == nil:
@@ -282,7 +279,7 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 
 // describeNeeds blames a step function's steps if they take most of its disk, since a small model gives no other sign of that.
 func (s *Scheduler) describeNeeds(job *ledgerpb.Job) string {
-	least := s.toJoin(job, &pb.Capacity{DiskBytes: 1}) // with the fewest checkpoints
+	least := s.toJoin(job, resources.Smallest)
 	needs := fmt.Sprintf("a job that needs %s of memory and %s of disk", humanize.Bytes(least.MemoryBytes()), humanize.Bytes(least.DiskBytes))
 	const worthNaming = 10 << 20
 	if marks := job.Spec.Steps * trace.MaxSumsBytes; program.KindOf(job.Spec) != program.Executable && marks > max(worthNaming, resources.ToRun(job.Spec, nil).DiskBytes/2) {

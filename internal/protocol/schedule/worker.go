@@ -5,13 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
-	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -352,15 +351,12 @@ func (s *Scheduler) canRun(w *worker, job *ledgerpb.Job) bool {
 
 // canStart is canRun for a job's first attempt, which needs more disk.
 func (s *Scheduler) canStart(w *worker, job *ledgerpb.Job) bool {
-	return s.canRun(w, job) && (!resources.Limited(w.capacity) || resources.ToStart(job.Spec, s.ledger.Shared(job.Batch), w.capacity).Within(w.capacity))
+	return fit.Of(w.Worker, w.capacity, job.Spec, s.ledger.Shared(job.Batch)) == fit.Starts && s.hasTimeFor(w, job)
 }
 
 // suits is canRun for a worker with no time limit.
 func (w *worker) suits(job *ledgerpb.Job) bool {
-	if w.Trusted && !(trust.With(w.Worker.Worker, job.Spec) && platform.Decides(platform.Choose(w.capacity.GetPlatforms(), job.Spec), job.Spec)) {
-		return false
-	}
-	return w.Admitted(job.Spec.Program) && platform.Runs(w.capacity.GetPlatforms(), job.Spec) && resources.Fits(job.Spec, w.capacity)
+	return fit.ToCheck(w.Worker, w.capacity, job.Spec) == fit.Checks
 }
 
 // fits reports whether a worker can run a job beside what it holds.

@@ -49,6 +49,8 @@ type Batch struct {
 	// Trial, if set, makes its jobs run to their exit, with the default bound. The program's trial
 	// took so long at speed 1, and each job has a step for each StepTime of its run.
 	Trial, StepTime time.Duration
+	// Shape, if set, has the last word on each job's spec. Admission tests are then set on the first job and on the last.
+	Shape func(index int, spec *pb.Spec)
 }
 
 func (b Batch) sizes(index int) (s sizes) {
@@ -112,11 +114,18 @@ func (n *Night) Submit(b Batch) uint32 {
 			spec.Bundle = cmp.Or(spec.Bundle, &pb.Bundle{Platforms: []string{ledgertest.Platform}})
 			spec.Bundle.Cores = uint32(b.CoresOf(i))
 		}
+		if b.Shape != nil {
+			b.Shape(i, spec)
+		}
 		s.work += run * time.Duration(resources.Cores(spec))
 	}
-	n.setTest(specs[0])
+	firstTest := len(n.tests)
+	if n.setTest(specs[0]); b.Shape != nil {
+		n.setTest(specs[len(specs)-1])
+	}
 	n.Until(time.Hour, func() bool { return n.log.leader != nil })
 	stage := ledgertest.Stage(b.Name, cmp.Or(b.Options, &pb.BatchOptions{}), specs...)
+	stage.Batch.Programs = [][]byte{specs[0].Program}
 	if b.DeclaredOf != nil {
 		for i, job := range stage.Jobs {
 			job.RunMs = b.DeclaredOf(i).Milliseconds()
@@ -125,8 +134,8 @@ func (n *Night) Submit(b Batch) uint32 {
 	}
 	n.Do(stage)
 	s.id = ledger.ReadBatch(n.Store, b.Name).Id
-	if b.SharedBytes > 0 { // so that workers stage before they sit it
-		n.tests[len(n.tests)-1].Batch = s.id
+	for i := firstTest; b.SharedBytes > 0 && i < len(n.tests); i++ { // so that workers stage before they sit it
+		n.tests[i].Batch = s.id
 	}
 	for _, node := range n.nodes {
 		if node.up && b.SharedBytes > 0 {

@@ -117,7 +117,7 @@ func (w *Worker) outputBytes(a workerside.Reply) int64 {
 
 func (n *node) giveTurns() {
 	defer n.ringBy(&n.wavesAlarm, nodeside.WaveInterval, n.giveTurns)
-	workers, all := n.waves.Advance(n.ledger, n.clock())
+	workers, all := n.waves.Advance(n.ledger, n.store(), n.clock())
 	for id := 0; all && id < len(n.streams); id++ {
 		workers = append(workers, uint32(id))
 	}

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -85,7 +85,7 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 	first := int(rand.NewPCG(uint64(w.Id), uint64(e.sat)).Uint64() >> 40)
 	for i := range tests {
 		test := &tests[(first+i)%len(tests)]
-		if !resources.Fits(test.Probe.Spec, c) || !platform.Runs(c.GetPlatforms(), test.Probe.Spec) {
+		if fit.OfMachine(c, test.Probe.Spec) < fit.Unadmitted {
 			continue
 		}
 		admission := w.Admission(test.Probe.Spec.Program)

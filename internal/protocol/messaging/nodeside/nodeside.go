@@ -70,6 +70,7 @@ type Conversation struct {
 	unheard uint64     // the seq of orders that the worker must not miss, until it has them
 	resends int
 
+	shelf shelf
 	examiner
 }
 

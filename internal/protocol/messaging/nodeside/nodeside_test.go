@@ -306,7 +306,11 @@ func TestAWorkerIsToldWhyItGetsNoWork(t *testing.T) {
 	} {
 		v := newVisit(t)
 		v.Do(ledgertest.Command(ledgertest.GiveBack(1)))
-		v.tests = []nodeside.Test{{Probe: &pb.Probe{Spec: job}, Job: job, Batch: 1}}
+		v.Do(ledgertest.Command(&ledgerpb.Stop{Batch: 1, Reason: "cancelled"}))
+		v.Do(ledgertest.Command(ledgertest.Stage("b", nil, job)))
+		v.conversation.Waves = new(nodeside.Waves)
+		v.conversation.Waves.Advance(v.Ledger, v.Store, v.now)
+		v.tests = []nodeside.Test{{Probe: &pb.Probe{Spec: job}, Job: job, Batch: 2}}
 		v.report(&pb.Report{Capacity: c})
 		if orders := v.ordersWithin(time.Second)[0]; !strings.Contains(orders.Notice+orders.Idle, want) {
 			t.Errorf("want %q, got {%v}", want, orders)

@@ -8,10 +8,11 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -28,33 +29,39 @@ var notices = map[string]string{
 	"timeouts":    "this worker has missed deadlines or given work back, and gets less until it has finished some",
 }
 
+const noJobJustNow = "a batch is running, but has no job for it just now"
+
 // whyNoWork tells the owner of a worker in good standing why it has nothing to run. A notice is for what
-// the machine lacks, and idle for what will pass by itself. It goes by the jobs that the admission
-// tests were set on, which are a sample of each program's. It names no batch, since owners may not read those.
-func whyNoWork(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *pb.Capacity) (notice, idle string) {
-	for _, test := range tests {
-		if b := l.Batch(test.Batch); b == nil || !ledger.Working(b.Batch) {
+// the machine lacks, and idle for what will pass by itself. It names no batch, since owners may not read those.
+func whyNoWork(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, tests []Test, c *pb.Capacity) (notice, idle string) {
+	for _, b := range l.Batches() {
+		job, f := demand.Best(w, c, b)
+		if job == nil || !ledger.Working(b.Batch) {
 			continue
 		}
-		switch admission := w.Admission(test.Job.GetProgram()); {
-		case !platform.Runs(c.GetPlatforms(), test.Job) || !resources.Fits(test.Job, c):
-			notice = cmp.Or(notice, whatItLacks(c, test.Job))
-		case admission.GetFailures() > 0 && !w.Admitted(test.Job.GetProgram()):
+		switch {
+		case f < fit.Unadmitted:
+			notice = cmp.Or(notice, whatItLacks(f, c, job))
+		case f == fit.Unadmitted && w.Admission(job.Program).GetFailures() > 0:
 			notice = "this worker has failed the admission test for a program; that is no fault, and it will be tested again"
-		case !w.Admitted(test.Job.GetProgram()):
+		case f == fit.Unadmitted && slices.ContainsFunc(tests, func(t Test) bool { return string(t.Probe.Spec.Program) == string(job.Program) }):
 			idle = "it is waiting for admission, which takes a short test run of each program"
-		case w.Trusted && !trust.HasDrifted(w.Worker) && !trust.With(w.Worker, test.Job):
+		case f == fit.Unadmitted:
+			idle = cmp.Or(idle, "it is waiting for admission, and the cluster has yet to set the test")
+		case f == fit.Undecisive && trust.With(w.Worker, job):
+			notice = "this trusted worker cannot run a program's native build, which is the one that decides"
+		case f == fit.Undecisive && !trust.HasDrifted(w.Worker):
 			notice = "this trusted worker has failed an admission test of a step function; that is no fault, but it no longer replays that program"
-		case w.Trusted && !trust.With(w.Worker, test.Job):
+		case f == fit.Undecisive:
 			notice = "this trusted worker has been seen to drift; that is no fault, but it now replays only executables"
 		case w.Trusted:
 			return "", "no trusted replay is needed just now"
-		case !l.Invited(w.Party()) && !resources.ToStart(test.Job, l.Shared(test.Batch), c).Within(c):
+		case f == fit.Checks && !l.Invited(w.Party()):
 			return "", "it has too little disk to start a job, and no run of another party is waiting to be checked; a larger --disk would help"
 		case l.Invited(w.Party()):
 			return "", "volunteers check the runs that others have finished, and none is waiting for it just now"
 		default:
-			return "", "a batch is running, but has no job for it just now"
+			return "", noJobJustNow
 		}
 	}
 	switch {
@@ -63,27 +70,30 @@ func whyNoWork(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *pb.Capacity)
 	case notice != "":
 		return notice, ""
 	case slices.ContainsFunc(l.Batches(), func(b *ledger.Batch) bool { return ledger.Working(b.Batch) }):
-		return "", "it is waiting for admission, and the cluster has yet to set the test"
+		return "", noJobJustNow
 	}
 	return "", "no batch is running"
 }
 
 // isNeeded reports whether a worker should stay for a run that is still to come. A checker is drawn only once the
 // first run has ended, however long that takes. A node does not know which of the party's other workers are online.
-func isNeeded(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *pb.Capacity) bool {
-	return l.MayWork(w) && l.MayYetNeed(w, func(program []byte) bool {
-		return w.Admitted(program) && slices.ContainsFunc(tests, func(test Test) bool {
-			return string(test.Job.GetProgram()) == string(program) && platform.Runs(c.GetPlatforms(), test.Job) && resources.Fits(test.Job, c)
-		})
-	})
+func isNeeded(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, c *pb.Capacity) bool {
+	return mayYetNeed(l, w, demand, c, fit.Checks, func(uint32) bool { return true })
 }
 
-func whatItLacks(c *pb.Capacity, job *pb.Spec) string {
-	switch need := resources.ToRun(job, c); {
-	case !platform.Runs(c.GetPlatforms(), job):
+// mayYetNeed reports whether one of some batches may still want a run from w's party, of a job that fits w at least so well.
+func mayYetNeed(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, c *pb.Capacity, least fit.Fit, among func(batch uint32) bool) bool {
+	return l.MayWork(w) && l.MayYetNeed(w, func(b *ledger.Batch) bool {
+		return among(b.Id) && slices.ContainsFunc(demand.Smallest(b.Id), func(job fit.Job) bool { return fit.ToCheck(w, c, job.Spec) >= least })
+	}, func(job *ledgerpb.Job) bool { return among(job.Batch) && fit.ToCheck(w, c, job.Spec) >= least })
+}
+
+func whatItLacks(f fit.Fit, c *pb.Capacity, job *pb.Spec) string {
+	switch need := resources.SizeOf(job); f {
+	case fit.LacksBuild:
 		return "the jobs are built for " + strings.Join(job.GetBundle().GetPlatforms(), " or ") + ", which this machine cannot run"
-	case c.MemoryBytes != 0 && need.MemoryBytes() > c.MemoryBytes:
-		return fmt.Sprintf("too little memory: a job needs %s, and --memory leaves %s for jobs", humanize.Bytes(need.MemoryBytes()), humanize.Bytes(c.MemoryBytes))
+	case fit.LacksMemory:
+		return fmt.Sprintf("too little memory: a job needs %s, and --memory leaves %s for jobs", humanize.Bytes(need.MemoryBytes), humanize.Bytes(c.MemoryBytes))
 	default:
 		return fmt.Sprintf("too little disk: a job needs %s, and --disk leaves %s for jobs", humanize.Bytes(need.DiskBytes), humanize.Bytes(c.DiskBytes))
 	}

@@ -34,18 +34,20 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 	}
 	w := l.Worker(d.worker)
 	orders := d.compose(l, w)
-	orders.Stagings = d.stagings(l, w, now)
-	unstaged := d.unstaged(orders.Stagings)
+	batches, demand := d.Waves.state()
+	var unstaged []uint32
+	orders.Stagings, unstaged = d.stagings(l, w, batches, demand, now)
+	d.shelve(w, orders.Stagings, now)
 	testAt := d.examine(l, w, afterStaging(l, tests, unstaged), d.capacity, now)
 	if d.test != nil {
 		orders.Probes = []*pb.Probe{d.test.Probe}
 	}
 	if len(orders.Run) == 0 && orders.Notice == "" && w.Owner != ledger.Referee {
-		orders.Notice, orders.Idle = whyNoWork(l, w, tests, d.capacity)
-		if len(unstaged) > 0 && orders.Notice == "" {
+		orders.Notice, orders.Idle = whyNoWork(l, w, demand, tests, d.capacity)
+		if slices.ContainsFunc(orders.Stagings, func(s *pb.Staging) bool { return !d.hasStaged(s.Id) }) && orders.Notice == "" {
 			orders.Idle = "it is staging: it fetches a batch's shared inputs in its turn, before it is given the jobs"
 		}
-		orders.Needed = isNeeded(l, w, tests, d.capacity)
+		orders.Needed = isNeeded(l, w, demand, d.capacity)
 	}
 
 	pressing := d.pressing(l, orders)

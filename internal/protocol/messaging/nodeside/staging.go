@@ -5,9 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/platform"
-	"github.com/twinstep/twinstep/internal/protocol/resources"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -22,29 +21,85 @@ func (d *Conversation) hearTransfers(c *pb.Capacity) {
 	}
 }
 
-// stagings returns what the worker is to stage, most urgent first.
-func (d *Conversation) stagings(l *ledger.Ledger, w *ledger.Worker, now time.Time) (orders []*pb.Staging) {
+// stagings returns what the worker is to stage, most urgent first, and the batches that it has not staged.
+func (d *Conversation) stagings(l *ledger.Ledger, w *ledger.Worker, batches []uint32, demand fit.Demand, now time.Time) (orders []*pb.Staging, unstaged []uint32) {
 	c := d.capacity
-	for _, id := range d.Waves.batches() {
+	for _, id := range batches {
 		b := l.Batch(id)
-		if !b.NeedsStaging() || !l.MayStage(w) || !platform.Runs(c.GetPlatforms(), b.Shared) || !resources.Fits(b.Shared, c) {
+		if !b.NeedsStaging() || !l.MayStage(w) || c.GetDraining() && !d.hasStaged(id) {
 			continue
 		}
-		if !c.GetDraining() || slices.Contains(c.Staged, id) {
-			orders = append(orders, &pb.Staging{Id: id, Shared: b.Shared, Wait: !d.Waves.ask(id, w, c, now)})
+		if !d.hasStaged(id) {
+			unstaged = append(unstaged, id)
+		}
+		if _, best := demand.Best(w, c, b); best < fit.Unadmitted {
+			continue
+		}
+		// A worker that waits for a turn is not idle, so it waits only if the batch may have a run for it.
+		turn := d.Waves.ask(id, w.Id, peersOf(w, c, b, demand), c, now)
+		if turn || mayYetNeed(l, w, demand, c, fit.Unadmitted, func(batch uint32) bool { return batch == id }) {
+			orders = append(orders, &pb.Staging{Id: id, Shared: b.Shared, Wait: !turn})
 		}
 	}
-	return orders
+	return orders, unstaged
 }
 
-// unstaged returns the batches among orders that the worker has yet to stage.
-func (d *Conversation) unstaged(orders []*pb.Staging) (batches []uint32) {
-	for _, s := range orders {
-		if !slices.Contains(d.capacity.GetStaged(), s.Id) {
-			batches = append(batches, s.Id)
+func (d *Conversation) hasStaged(batch uint32) bool {
+	return slices.Contains(d.capacity.GetStaged(), batch)
+}
+
+// peersOf says whose turns make a worker's needless.
+func peersOf(w *ledger.Worker, c *pb.Capacity, b *ledger.Batch, demand fit.Demand) peers {
+	p := peers{party: w.Party()}
+	for _, job := range demand.Smallest(b.Id) {
+		failed := w.Admission(job.Spec.Program).GetPassesNeeded() > 0
+		if f := fit.OnceAdmitted(c, job.Spec, b.Shared); f >= fit.Checks && !failed && !c.GetDraining() {
+			p.reach += int(f)
 		}
 	}
-	return batches
+	return p
+}
+
+// A worker stages batches in order, as far as its disk goes. One that stands still must not keep that disk from a later one.
+// So a worker that has had nothing to do for shelveAfter, and has left out a batch, has the ones that it holds put last.
+// They come forward again only when it is given one of their runs. Batches that all stand still are therefore not fetched in turn for ever.
+type shelf struct {
+	batches      []uint32
+	crowdedSince time.Time // zero unless it is idle, and has left out a batch that is not shelved
+}
+
+const shelveAfter = 20 * time.Second
+
+// shelve moves the shelved batches to the end of orders.
+func (d *Conversation) shelve(w *ledger.Worker, orders []*pb.Staging, now time.Time) {
+	s := &d.shelf
+	s.batches = slices.DeleteFunc(s.batches, func(id uint32) bool {
+		return !slices.ContainsFunc(orders, func(o *pb.Staging) bool { return o.Id == id }) ||
+			slices.ContainsFunc(w.Held, func(h ledger.Held) bool { return h.Job.Batch == id && h.State == ledger.Granted })
+	})
+	leftOut := func(o *pb.Staging) bool { return !o.Wait && !d.hasStaged(o.Id) && !slices.Contains(s.batches, o.Id) }
+	switch {
+	case !slices.ContainsFunc(orders, leftOut) || len(d.capacity.GetStaging()) > 0 || d.test != nil || len(w.Queue()) > 0:
+		s.crowdedSince = time.Time{}
+	case s.crowdedSince.IsZero():
+		s.crowdedSince = now
+	case now.Sub(s.crowdedSince) >= shelveAfter:
+		s.crowdedSince = time.Time{}
+		for _, o := range orders {
+			if d.hasStaged(o.Id) && !slices.Contains(s.batches, o.Id) {
+				s.batches = append(s.batches, o.Id)
+				d.sendBy(now)
+			}
+		}
+	}
+	// The one that was shelved last is the one on the disk, so it stays ahead of the others.
+	place := func(o *pb.Staging) int {
+		if i := slices.Index(s.batches, o.Id); i >= 0 {
+			return len(s.batches) - i
+		}
+		return 0
+	}
+	slices.SortStableFunc(orders, func(a, b *pb.Staging) int { return place(a) - place(b) })
 }
 
 // afterStaging leaves out the tests that would have a worker fetch a batch's inputs out of its turn. It keeps

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -39,6 +40,7 @@ type Waves struct {
 	mu     sync.RWMutex
 	order  []uint32 // the batches that need staging, most urgent first; never changed in place
 	queues map[uint32]*wave
+	demand fit.Demand
 }
 
 // A wave is one batch's staging.
@@ -46,13 +48,13 @@ type wave struct {
 	bytes  uint64
 	size   int
 	places map[uint32]*place // by worker
-	// How many have their turn now, how many wait, and how many of each party have had theirs or have it now.
+	// How many have their turn now, how many wait, and how many of each set of peers have had theirs or have it now.
 	fetching, waiting int
-	turns             map[string]int
+	turns             map[peers]int
 	// When those were last counted, and whether anybody has been told to wait since.
 	countedAt time.Time
 	refused   bool
-	// A party needs no more workers than there are jobs left.
+	// A party needs no more like workers than there are jobs left.
 	jobsLeft int
 
 	periodFrom, movedOnAt time.Time
@@ -60,10 +62,16 @@ type wave struct {
 	bestRate              float64
 }
 
+// peers are the workers of one party that could take the same jobs of a batch.
+type peers struct {
+	party string
+	reach int // their fits to its smallest jobs, added up
+}
+
 // A place is one worker's in a wave.
 type place struct {
-	worker        uint32
-	party         string
+	worker uint32
+	peers
 	turn, done    bool
 	heardAt       time.Time
 	receivedBytes uint64  // by its latest report
@@ -71,27 +79,27 @@ type place struct {
 	due           float64 // its party's turns before it, for each unit of weight
 }
 
-func (v *Waves) batches() []uint32 {
+func (v *Waves) state() (batches []uint32, _ fit.Demand) {
 	if v == nil {
-		return nil
+		return nil, fit.Demand{}
 	}
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.order
+	return v.order, v.demand
 }
 
 // ask notes how far a worker is with a batch, and reports whether it may fetch.
-func (v *Waves) ask(batch uint32, w *ledger.Worker, c *pb.Capacity, now time.Time) bool {
+func (v *Waves) ask(batch, worker uint32, like peers, c *pb.Capacity, now time.Time) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	q := v.queues[batch]
 	if q == nil {
 		return false
 	}
-	p := q.places[w.Id]
+	p := q.places[worker]
 	if p == nil {
-		p = &place{worker: w.Id, party: w.Party(), receivedBytes: c.GetReceivedBytes()}
-		if q.places[w.Id] = p; q.waiting == 0 && q.fetching < q.size && q.turns[p.party] < q.jobsLeft {
+		p = &place{worker: worker, peers: like, receivedBytes: c.GetReceivedBytes()}
+		if q.places[worker] = p; q.waiting == 0 && q.fetching < q.size && q.turns[p.peers] < q.jobsLeft {
 			q.begin(p)
 		}
 	}
@@ -105,14 +113,16 @@ func (v *Waves) ask(batch uint32, w *ledger.Worker, c *pb.Capacity, now time.Tim
 	}
 	// A worker keeps the turn that another node gave it.
 	p.turn = p.turn || done || slices.Contains(c.GetStaging(), batch)
-	p.done, p.heardAt, p.receivedBytes = done, now, c.GetReceivedBytes()
+	p.peers, p.done, p.heardAt, p.receivedBytes = like, done, now, c.GetReceivedBytes()
 	q.refused = q.refused || !p.turn
 	return p.turn
 }
 
 // Advance notices the batches that have begun and ended, and gives out the turns that are due. It returns the workers
 // whose orders have changed, or reports that all of them may have.
-func (v *Waves) Advance(l *ledger.Ledger, now time.Time) (workers []uint32, all bool) {
+func (v *Waves) Advance(l *ledger.Ledger, store ledger.Reader, now time.Time) (workers []uint32, all bool) {
+	_, demand := v.state()
+	demand = demand.Refreshed(l, store)
 	batches := slices.DeleteFunc(l.Batches(), func(b *ledger.Batch) bool { return !b.NeedsStaging() })
 	slices.SortStableFunc(batches, func(a, b *ledger.Batch) int {
 		return cmp.Or(cmp.Compare(min(len(a.Paused), 1), min(len(b.Paused), 1)), cmp.Compare(b.Options.GetPriority(), a.Options.GetPriority()))
@@ -124,14 +134,14 @@ func (v *Waves) Advance(l *ledger.Ledger, now time.Time) (workers []uint32, all 
 	for _, b := range batches[:min(len(batches), maxStaged)] {
 		q := v.queues[b.Id]
 		if q == nil {
-			q = &wave{bytes: content.Size(content.Blobs(b.Shared)), places: map[uint32]*place{}, turns: map[string]int{}}
+			q = &wave{bytes: content.Size(content.Blobs(b.Shared)), places: map[uint32]*place{}, turns: map[peers]int{}}
 			q.size = max(firstWave, int(firstWaveBytes/max(q.bytes, 1)))
 		}
 		q.jobsLeft = int(b.Jobs - b.Accepted - b.BothWrong - b.Unresolved)
 		order, queues[b.Id], workers = append(order, b.Id), q, append(workers, q.advance(l, now)...)
 	}
 	all = !slices.Equal(order, v.order)
-	v.order, v.queues = order, queues
+	v.order, v.queues, v.demand = order, queues, demand
 	return workers, all
 }
 
@@ -158,7 +168,7 @@ func (q *wave) advance(l *ledger.Ledger, now time.Time) (workers []uint32) {
 func (q *wave) begin(p *place) {
 	p.turn = true
 	q.fetching++
-	q.turns[p.party]++
+	q.turns[p.peers]++
 }
 
 // line counts the turns afresh, and returns those who wait. Every party has one before any has a second,
@@ -169,7 +179,7 @@ func (q *wave) line(l *ledger.Ledger) (line []*place) {
 	for _, p := range q.places {
 		if !p.turn {
 			line = append(line, p)
-		} else if q.turns[p.party]++; !p.done {
+		} else if q.turns[p.peers]++; !p.done {
 			q.fetching++
 		}
 	}
@@ -177,15 +187,21 @@ func (q *wave) line(l *ledger.Ledger) (line []*place) {
 		return nil
 	}
 	slices.SortFunc(line, func(a, b *place) int { return cmp.Compare(a.worker, b.worker) })
-	ahead := maps.Clone(q.turns)
+	ahead, ofParty := maps.Clone(q.turns), map[string]int{}
+	for like, turns := range q.turns {
+		ofParty[like.party] += turns
+	}
 	line = slices.DeleteFunc(line, func(p *place) bool {
 		weight := 1.0
 		if party := l.Party(p.party); party != nil {
 			weight = max(weight, float64(party.Weight()))
 		}
-		p.due = float64(ahead[p.party]) / weight
-		ahead[p.party]++
-		return ahead[p.party] > q.jobsLeft
+		p.due = float64(ofParty[p.party]) / weight
+		if ahead[p.peers]++; ahead[p.peers] > q.jobsLeft {
+			return true
+		}
+		ofParty[p.party]++
+		return false
 	})
 	slices.SortFunc(line, func(a, b *place) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.worker, b.worker)) })
 	return line

@@ -29,7 +29,7 @@ func TestNamesThatSitOnTheirTurnsKeepNobodyFromStaging(t *testing.T) {
 	turns := map[bool]int{} // by whether they are a hog's
 	for seq := range uint64(30) {
 		now = now.Add(time.Second)
-		waves.Advance(table.Ledger, now)
+		waves.Advance(table.Ledger, table.Store, now)
 		clear(turns)
 		for i, c := range conversations {
 			c.Hear(table.Ledger, &pb.Report{Seq: seq + 1, Capacity: &pb.Capacity{Slots: 1}}, now)

@@ -1,0 +1,116 @@
+package fit
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// One refresh holds up the log, so it looks at this many jobs that are left. So many ended ones cost as much as one of those.
+	jobsPerRefresh, endedPerJob = 1024, 32
+	// Hardly any program has more than one or two smallest jobs.
+	maxSmallestPerProgram = 4
+)
+
+// A Demand is the smallest jobs that each working batch has left. A worker that can take none of them can take none of the batch.
+// Its zero value is empty. It is never changed in place, so it is safe for concurrent use.
+type Demand struct{ batches map[uint32]search }
+
+// A search goes through a batch from its last job to its first, a part at a time. Of equal jobs it keeps the last,
+// which is the last to end. It begins again when one that it has kept has ended, or when jobs are recalled.
+type search struct {
+	batch    *ledgerpb.Batch
+	recalls  uint32
+	unread   uint32 // the jobs below this index
+	smallest []Job
+}
+
+// A Job is one that may still need a run.
+type Job struct {
+	Spec  *pb.Spec // that of its present leg, if it has legs
+	Index uint32
+	size  resources.Size
+}
+
+// Smallest returns the jobs of a batch than which no other of their program needs both less memory and less disk.
+func (d Demand) Smallest(batch uint32) []Job { return d.batches[batch].smallest }
+
+// Best returns the job of a batch that fits a worker best, or nil if the batch has none left.
+func (d Demand) Best(w *ledger.Worker, c *pb.Capacity, b *ledger.Batch) (job *pb.Spec, best Fit) {
+	for _, j := range d.Smallest(b.Id) {
+		if f := Of(w, c, j.Spec, b.Shared); job == nil || f > best {
+			job, best = j.Spec, f
+		}
+	}
+	return job, best
+}
+
+// Refreshed returns the demand as it is now. A large batch takes several calls.
+func (d Demand) Refreshed(l *ledger.Ledger, store ledger.Reader) Demand {
+	next, budget := Demand{map[uint32]search{}}, jobsPerRefresh*endedPerJob
+	for _, b := range slices.Backward(l.Batches()) {
+		if !ledger.Working(b.Batch) {
+			continue
+		}
+		s := d.batches[b.Id]
+		ended := func(j Job) bool {
+			if job := l.Job(ledger.JobID{Batch: b.Id, Index: j.Index}); job != nil {
+				return !isLeft(l, job) || job.Spec.Leg.GetNumber() != j.Spec.Leg.GetNumber()
+			}
+			return j.Index < b.Started || !ledger.Running(b.Batch) || l.Parked(j.Spec)
+		}
+		if s.batch != b.Batch || b.OpenRecalls > s.recalls || len(s.smallest) == 0 && s.unread == 0 || slices.ContainsFunc(s.smallest, ended) {
+			s = search{batch: b.Batch, unread: b.Jobs, smallest: slices.DeleteFunc(slices.Clone(s.smallest), func(j Job) bool { return s.batch != b.Batch || ended(j) })}
+		}
+		s.recalls, budget = b.OpenRecalls, s.goOn(l, store, budget)
+		next.batches[b.Id] = s
+	}
+	return next
+}
+
+func isLeft(l *ledger.Ledger, job *ledgerpb.Job) bool {
+	return job != nil && ledger.Undecided(job) && !l.Parked(job.Spec)
+}
+
+// goOn returns what is left of its budget. It overspends until it has one job, or the batch would seem to need no worker.
+func (s *search) goOn(l *ledger.Ledger, store ledger.Reader, budget int) int {
+	for ; s.unread > 0 && (budget > 0 || len(s.smallest) == 0); budget-- {
+		s.unread--
+		id := ledger.JobID{Batch: s.batch.Id, Index: s.unread}
+		job := l.Job(id)
+		if job == nil && id.Index >= s.batch.Started && ledger.Running(s.batch) {
+			job = ledger.ReadJob(store, id)
+		}
+		if job == nil {
+			continue
+		}
+		if budget -= endedPerJob; isLeft(l, job) {
+			s.offer(Job{job.Spec, job.Index, resources.SizeOf(job.Spec)})
+		} else if budget < 0 && l.Parked(job.Spec) { // all of them may be
+			break
+		}
+	}
+	return budget
+}
+
+func (s *search) offer(job Job) {
+	within := func(a, b Job) bool { return a.size.Within(b.size) && bytes.Equal(a.Spec.Program, b.Spec.Program) }
+	if slices.ContainsFunc(s.smallest, func(kept Job) bool { return within(kept, job) }) {
+		return
+	}
+	s.smallest = slices.DeleteFunc(slices.Clone(s.smallest), func(kept Job) bool { return within(job, kept) })
+	rivals := 0
+	for _, kept := range s.smallest {
+		if bytes.Equal(kept.Spec.Program, job.Spec.Program) {
+			rivals++
+		}
+	}
+	if rivals < maxSmallestPerProgram {
+		s.smallest = append(s.smallest, job)
+	}
+}

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func TestEveryJobWithRoomEndsInAnUnevenNight(t *testing.T) {
+	long.Test(t)
+	runSeeds(t, "UnevenNight", Uneven, min(*seeds/10, 1000))
+}
+
+// sized returns a batch of an executable of its own, whose limits are in MiB.
+func sized(name string, jobs int, memory, disk uint64) Batch {
+	return Batch{Name: name, Jobs: jobs, Run: 3 * time.Second, Trial: 3 * time.Second, StepTime: time.Second, Shape: func(_ int, spec *pb.Spec) {
+		spec.Program, spec.Bundle.MemoryBytes, spec.Bundle.DiskBytes = []byte(name), memory<<20, disk<<20
+	}}
+}
+
+func addPair(n *Night, slots int, limits Limits) {
+	for _, owner := range []string{"ada", "bob"} {
+		n.AddLimited(Machine{Owner: owner, Slots: slots}, limits)
+	}
+}
+
+func wantEnd(t *testing.T, n *Night, batch string, within time.Duration) {
+	t.Helper()
+	if !n.Until(within, func() bool { return n.Took(batch) != Forever }) {
+		t.Errorf("%s has not ended, status gives the reasons %q, and the error is %v", batch, n.waits(), n.err)
+	}
+}
+
+func TestALargeMachineGetsATurnToStageForTheLastJob(t *testing.T) {
+	n := New(*seed)
+	addPair(n, 4, Limits{DiskBytes: 100 << 20})
+	n.Submit(Batch{Name: "a", Jobs: 3, Run: time.Second, SharedBytes: 2 << 20, Shape: func(i int, spec *pb.Spec) {
+		if i == 2 {
+			spec.Files = append(spec.Files, ledgertest.Ballast("forcing", 60<<20)...)
+		}
+	}})
+	n.Pass(time.Minute)
+	addPair(n, 1, Limits{DiskBytes: 1 << 30})
+	wantEnd(t, n, "a", 30*time.Second)
+}
+
+func TestAStagedBatchThatStandsStillLeavesTheDiskToAnother(t *testing.T) {
+	n := New(*seed)
+	addPair(n, 4, Limits{DiskBytes: 500 << 20})
+	big, small := sized("big", 1, 1, 1), sized("small", 20, 1, 1)
+	big.SharedBytes, small.SharedBytes = 345<<20, 185<<20
+	n.Submit(big)
+	n.Pass(time.Minute)
+	n.Submit(small)
+	if wantEnd(t, n, "small", 2*time.Minute); n.Took("big") != Forever {
+		t.Error("the big batch was meant to leave no room for a first run")
+	}
+}
+
+func TestSmallJobsDoNotStarveALargeOne(t *testing.T) {
+	for _, large := range []Batch{sized("tall", 2, 500, 1), sized("fat", 2, 1, 285)} {
+		for _, priority := range []int32{0, 5} {
+			n := New(*seed)
+			addPair(n, 3, Limits{MemoryBytes: 1020 << 20, DiskBytes: 2000 << 20})
+			night := sized("night", 1000, 50, 30)
+			night.RunOf = func(i int) time.Duration { return time.Duration(3+i%7) * time.Second }
+			n.Submit(night)
+			n.Pass(time.Minute)
+			large.Options = &pb.BatchOptions{Priority: priority}
+			n.Submit(large)
+			wantEnd(t, n, large.Name, 5*time.Minute)
+		}
+	}
+}
+
+func TestABatchWithBothAtOnceThatFitsOnePartyHoldsUpNoOther(t *testing.T) {
+	n := New(*seed)
+	n.Add(Machine{Owner: "ada"})
+	n.Declare("ada", 1)
+	n.Invite("crowd", 1)
+	n.AddLimited(Machine{Invited: "crowd"}, Limits{MemoryBytes: 100 << 20})
+	large := sized("large", 80, 200, 1)
+	large.Options = &pb.BatchOptions{BothAtOnce: true}
+	n.Submit(large)
+	n.Pass(time.Minute)
+	n.Submit(sized("small", 1, 1, 1))
+	wantEnd(t, n, "small", time.Minute)
+}
+
+func TestIdleWorkersDoNotStayForATurnToStageAPausedBatch(t *testing.T) {
+	n := New(*seed)
+	n.Do(&ledgerpb.Pause{Batch: n.Submit(Batch{Name: "a", Jobs: 1, Run: time.Second, SharedBytes: 2 << 20}), Reason: "asked for"})
+	for range 6 {
+		n.AddLimited(Machine{Owner: "ada"}, Limits{IdleExit: 10 * time.Second})
+	}
+	n.Pass(20 * time.Second)
+	for _, w := range n.Fleet {
+		if w.up {
+			t.Errorf("%s has stayed", w.name)
+		}
+	}
+}
