@@ -137,6 +137,9 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 		term, _ := l.leading(func(d *schedule.Scheduler, r ledger.Reader) {
 			plan = d.Plan(r, began.Sub(last), began.UnixMilli())
 			l.ledger.SetCommitGap(d.CommitInterval())
+			for _, job := range d.Forgotten() {
+				l.log.Error(schedule.ForgottenJob, "batch", job.Batch, "job", job.Name, "attempts", len(job.Attempts), "draws", len(job.Draws), "disputes", len(job.Disputes))
+			}
 			if len(d.Untimed()) > 0 {
 				l.untimed.Notify()
 			}

@@ -310,6 +310,9 @@ func (s *Scheduler) start(store ledger.Reader, q *queue, w *worker) *ledgerpb.Jo
 		return nil
 	}
 	fits, poor := s.fits(w, job), s.poorPlace(w, job, 0, len(s.active))
+	if fits && s.now-q.grantedAt > absentAfter && !s.canStandIn(job) && s.wouldStrandDisk(q, job, w) {
+		fits = false // a smaller one behind it may have a checker
+	}
 	if poor && len(q.passed.entries) > s.places(q)/placesPerPassedJob || !poor && (fits && !s.mayBegin(q, job, w) || !fits && w.queued > 0 && s.canStart(w, job)) {
 		return nil
 	}
@@ -341,26 +344,13 @@ func (s *Scheduler) lookAhead(store ledger.Reader, q *queue, w *worker) {
 // if the job has had no attempt yet.
 func (s *Scheduler) mayBegin(q *queue, job *ledgerpb.Job, w *worker) bool {
 	if w.Trusted || len(job.Attempts) > 0 {
-		return true
+		return w.Trusted || !s.putsOffCheck(q, w, job)
 	}
-	if w.awaitsChecks(q) || s.onProbation(q, w, job) {
+	if w.awaitsChecks(q) || s.crowdsOut(q, w, job) || s.onProbation(q, w, job) {
 		return false
 	}
 	r := s.ranked(q, job)
 	return s.mayGoFirst(q, r, w.Party()) && !s.leavesToSurer(q, r, w.Party(), job) && !s.wouldStrandDisk(q, job, w) && !s.tooSmall(q, w, job)
-}
-
-// wouldStrandDisk reports whether a batch that cannot be checked at present must leave the rest of w's disk to others.
-// Its traces stay for as long as that lasts. It may have one there, so that the referee has a root to check, but only
-// until it has one for each trusted slot, or one in all.
-func (s *Scheduler) wouldStrandDisk(q *queue, job *ledgerpb.Job, w *worker) bool {
-	disk := w.capacity.GetDiskBytes()
-	if disk == 0 || q.batch.Options.GetBothAtOnce() || s.ranked(q, job).checkable > 0 || w.used.Plus(s.toJoin(job, w.capacity)).DiskBytes <= disk/2 {
-		return false
-	}
-	b := q.batch
-	begun := int(b.Started+q.starting) - int(b.Accepted+b.BothWrong+b.Unresolved) - len(q.untried.entries)
-	return begun >= max(s.trustedSlots, 1) || w.grantedAt == s.now || slices.ContainsFunc(w.Held, func(h ledger.Held) bool { return h.Job.Batch == job.Batch })
 }
 
 // prospect returns how long a run would take on w, with a deadline's time for each miss that it risks.
@@ -426,6 +416,7 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 		s.noteTry(w.owner)
 	}
 	s.noteGrantInStaging(q, job, w)
+	q.vainReservations, q.reservesAt = 0, 0
 	if w.queued < w.slots && !w.Suspect() && !w.Trusted {
 		s.rush(q.run) // a slot is idle until this is logged
 	}

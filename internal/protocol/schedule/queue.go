@@ -28,6 +28,10 @@ type queue struct {
 	// The grants that this leader has planned, and the slots that they take.
 	grants, grantedSlots int
 
+	// Its reservations that came to nothing since its latest grant, and when it may make the next.
+	vainReservations int
+	reservesAt       time.Duration
+
 	staging staging
 	outlook outlook
 
@@ -206,6 +210,7 @@ func (s *Scheduler) inOrder(queues []*queue) []*queue {
 			lowest, s.topPriority = min(lowest, q.priority()), max(s.topPriority, q.priority())
 		}
 	}
+	s.lowestPriority = lowest
 	queues = slices.DeleteFunc(queues, func(q *queue) bool { return !q.hasWork() })
 	for _, q := range queues {
 		q.urgent = q.priority() > lowest || s.isYoung(q)

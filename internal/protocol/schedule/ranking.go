@@ -156,6 +156,9 @@ func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, workers []*wo
 		runs, widest = runs+w.queued, max(widest, w.usableSlots()/resources.Cores(r.job.Spec))
 		untilRoom := s.timeUntilRoom(w, r.job)
 		c.full = c.full && untilRoom == longest
+		if s.putsOffCheck(q, w, r.job) {
+			untilRoom = longest
+		}
 		free = s.appendSlots(free, w, r.job, slots, untilRoom, run, q.urgent)
 	}
 	if s.freeSlots = free; len(free) == 0 {

@@ -88,8 +88,16 @@ type Scheduler struct {
 	virtual time.Duration     // the clock of fair queueing
 	young   bool              // a young batch has runs to give, in this plan
 
-	topPriority int32         // of the running batches
-	unhurried   time.Duration // a delay that matters to no batch
+	topPriority, lowestPriority int32         // of the running batches
+	unhurried                   time.Duration // a delay that matters to no batch
+
+	// See room.go.
+	reserved   []*worker
+	reservedAt time.Duration
+
+	// See forgotten.go.
+	forgotten  map[sighting]int // by how many searches in a row
+	searchedAt time.Duration
 
 	allParties []*party // in the order met
 	stirred    []*party // since the last plan
@@ -165,6 +173,7 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 
 	s.noteRush(queues)
 	queues = s.inOrder(queues)
+	s.reserveRoom(store, queues)
 	s.wake(queues)
 	s.visits = 0
 	s.feed(store, queues)

@@ -55,6 +55,8 @@ const (
 	negligibleDelaysPerRun = 256
 	// A search among waiting jobs gives up after this many.
 	maxSearch = 64
+	// One search for jobs that lack room looks at this many batches.
+	maxReservingBatches = 4
 	// A batch whose next jobs fit nobody has this many of its later ones read, this often.
 	lookAheadJobs, lookAheadEvery = 1024, time.Second
 	// A plan holds up the log, so its work has limits. It offers one party's workers this many

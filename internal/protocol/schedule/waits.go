@@ -138,11 +138,19 @@ func (s *Scheduler) whyNothingRuns(q *queue, next []*ledgerpb.Job) string {
 	if len(next) == 0 {
 		return ""
 	}
+	job := next[max(0, slices.IndexFunc(next, func(job *ledgerpb.Job) bool { return s.commonObstacle(q, []*ledgerpb.Job{job}) == "" }))]
 	idle := slices.DeleteFunc(slices.Clone(s.active), func(w *worker) bool {
-		return !s.working(w) || w.Trusted || w.queued >= w.usableSlots() || !s.fits(w, next[0])
+		return !s.working(w) || w.Trusted || w.queued >= w.usableSlots() || !s.fits(w, job) || !s.awaitsRunBy(q, job, s.partyOf(w))
 	})
+	all := func(test func(*worker) bool) bool {
+		return !slices.ContainsFunc(idle, func(w *worker) bool { return !test(w) })
+	}
 	switch {
-	case len(idle) == 0 && some(s, s.active, func(w *worker) bool { return s.fullOfTraces(w, next[0]) }):
+	case slices.ContainsFunc(s.reserved, func(w *worker) bool {
+		return w.reservation.q == q && len(w.stranded) == 0 && !s.hasRoom(w, w.reservation.job)
+	}):
+		return "other jobs hold the memory or disk that it needs, and workers are keeping for it what comes free"
+	case len(idle) == 0 && some(s, s.active, func(w *worker) bool { return s.fullOfTraces(w, job) }):
 		return "the workers that are idle have their disks full of traces, which stay until their jobs have been checked or cancelled"
 	case len(idle) == 0:
 		return "every worker that could run it is busy with other work"
@@ -150,8 +158,14 @@ func (s *Scheduler) whyNothingRuns(q *queue, next []*ledgerpb.Job) string {
 		return "the owners that have a free slot have used up their budgets, with other runs or with runs that they lost"
 	case len(q.undrawn.entries) > 0:
 		return "the parties that could check it are busy with other work"
+	case all(func(w *worker) bool { return s.crowdsOut(q, w, job) }):
+		return "the workers that have a free slot are keeping their memory or disk for a larger job"
+	case all(func(w *worker) bool { return !s.hasStaged(w, q.batch.Id) }):
+		return "the workers that have a free slot have yet to stage its shared inputs, for want of a turn or of disk"
+	case all(func(w *worker) bool { return w.awaitsChecks(q) }):
+		return "the owners that have a free slot have as many results waiting to be checked as their declared slots allow"
 	}
-	return ""
+	return "the workers that have a free slot are leaving it to others, which are quicker, surer or easier to check"
 }
 
 // fullOfTraces reports whether only the traces that it keeps stop an idle worker from taking a job.

@@ -45,8 +45,10 @@ type worker struct {
 	// When any of its runs last made progress, and when it was last granted one.
 	advancedAt, grantedAt time.Duration
 	// When it last answered about a job that has had a dispute.
-	disputedAt time.Duration
-	evasive    bool // at the last sweep. See [Scheduler.evades].
+	disputedAt  time.Duration
+	wantedUntil time.Duration // a job that can be checked waits for its disk
+	reservation *reservation  // or nil
+	evasive     bool          // at the last sweep. See [Scheduler.evades].
 
 	// From the last refresh, and the grants planned since.
 	queue          []*attempt // not yet committed, in the order in which they will run

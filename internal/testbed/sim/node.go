@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -251,6 +252,9 @@ func (n *node) plan() {
 	}
 	plan := n.scheduler.Plan(n.store(), n.now-n.plannedAt, n.clock().UnixMilli())
 	n.plannedAt = n.now
+	for _, job := range n.scheduler.Forgotten() {
+		n.fail(fmt.Errorf("%s: %s", schedule.ForgottenJob, ledgertest.Describe(job)))
+	}
 	if len(plan) == 0 {
 		n.ringBy(&n.planAlarm, schedule.MaxTick, n.plan)
 		return
