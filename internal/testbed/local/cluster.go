@@ -29,6 +29,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -172,11 +173,16 @@ func (c *Cluster) Stop() {
 	c.Client.Close()
 }
 
-// Check reports the processes that have exited without being told to.
+// Check reports the processes that have exited without being told to, and the coordinators that have forgotten a job.
 func (c *Cluster) Check() error {
 	var crashes []error
 	for _, p := range append(c.Workers(), c.Coordinators...) {
 		crashes = append(crashes, p.Crash())
+	}
+	for _, p := range c.Coordinators {
+		if line := p.logged(schedule.ForgottenJob); line != "" {
+			crashes = append(crashes, fmt.Errorf("%s logged: %s", p.Name, line))
+		}
 	}
 	return errors.Join(crashes...)
 }

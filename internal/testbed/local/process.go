@@ -1,15 +1,19 @@
 package local
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +34,8 @@ type Process struct {
 
 	mu   sync.Mutex
 	life *life // nil before Start and after Kill
+
+	searchedBytes int64 // of its log
 }
 
 type life struct {
@@ -209,6 +215,28 @@ func (p *Process) Misdeeds() ([]cheat.Misdeed, error) {
 func (p *Process) Log(maxBytes int) string {
 	log, _ := os.ReadFile(p.path("stderr"))
 	return string(bytes.TrimSpace(log[max(0, len(log)-maxBytes):]))
+}
+
+// logged returns the first line that has some text, among those that the process has logged since the last call, or "".
+func (p *Process) logged(text string) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	log, err := os.Open(p.path("stderr"))
+	if err != nil {
+		return "" // it has yet to start
+	}
+	defer log.Close()
+	lines := bufio.NewReader(io.NewSectionReader(log, p.searchedBytes, math.MaxInt64))
+	for {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return ""
+		}
+		if strings.Contains(line, text) {
+			return line // and again at the next call
+		}
+		p.searchedBytes += int64(len(line))
+	}
 }
 
 // Crash returns an error, with its last words, if the process ended by itself.
