@@ -91,6 +91,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Random calls are compared with Linux](random-calls.md) | Testers found the jail's differences one at a time. |
 | [A private page that is in doubt is closed](private-mappings.md) | Each of two guesses gave a wrong result in silence. |
 | [A job runs as on a very fast machine](watchdogs.md) | Why `timeout` comes late, and must not come early. |
+| [The clock jumps only when nothing else can happen](when-the-clock-jumps.md) | A probe takes 20 ns, against 11,000. |
 | [The clock ticks when it is read](clock.md) | By argument: every other clock depends on the host or on the steps. |
 | [Threads take turns, and switch inside the process](threads.md) | 3.0 s against 41.4 s when the parent switches them. |
 | [Processes take turns, and stay on one core while they make calls](processes.md) | 300 processes take 1.0 s, against 2.1 s when free to move. |

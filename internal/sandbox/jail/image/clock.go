@@ -71,6 +71,17 @@ func (clock Clock) ReadFor(m Memory, c ClockCall) uint64 {
 	return PassTime(m, uint64(c.laterTick()))
 }
 
+// TakeReading reports whether a process has read a clock since it was last asked. The byte at [ReadClockAddr] stays above zero.
+func TakeReading(m Memory) bool {
+	const recently, earlier = 1, 2
+	mark, _ := m.Memory(ReadClockAddr, 1)
+	if mark[0] != recently {
+		return false
+	}
+	mark[0] = earlier
+	return true
+}
+
 // PassTime moves a process's clock on, and returns its nanoseconds.
 func PassTime(m Memory, nanoseconds uint64) uint64 { return addTo(m, ClockAddr, nanoseconds) }
 

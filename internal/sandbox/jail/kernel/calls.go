@@ -319,7 +319,10 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "rank":
 		return p.lane.place(), nil
 	case "exchange":
-		return 0, p.exchange(r)
+		if err := p.exchange(r); err != nil {
+			return 0, err
+		}
+		return p.lane.waitingFragments(), nil
 	case "hold":
 		if p.lane.world == nil { // a state would lose it
 			return 0, unanswered("hold")

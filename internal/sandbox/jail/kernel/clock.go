@@ -8,8 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// The program's clock is a word of its memory (see [image.Tick]). If every thread sleeps,
-// it moves on to the end of the first sleep, and that takes no real time.
+// The program's clock is a word of its memory (see [image.Tick]). time.go has the rule by which it moves.
 
 // A clock is that of a lane.
 type clock struct {
@@ -29,7 +28,7 @@ func (c *clock) dateOfFiles(now uint64) int64 {
 func (c *clock) shiftOfFiles() uint64 { return image.Shift(c.job.lanes[0].clock.mm.memory) }
 
 // pass moves the clock on, and returns what it then shows.
-func (c *clock) pass(d time.Duration) uint64 { return image.PassTime(c.mm.memory, uint64(d)) }
+func (c *clock) pass(nanoseconds uint64) uint64 { return image.PassTime(c.mm.memory, nanoseconds) }
 
 const realTimeClock, steadyClock = 0, 1
 
@@ -143,6 +142,9 @@ func (tg *threadGroup) sleep(until uint64, err error) error {
 	}
 	return err
 }
+
+// workUntil is [catchUp] for a process that has used the processor meanwhile.
+func workUntil(m image.Memory, time uint64) { image.PassTime(m, time-min(time, image.PassTime(m, 0))) }
 
 // catchUp moves the clock in a memory on to a time, unless it is past that. Its process has been idle meanwhile.
 func catchUp(m image.Memory, time uint64) {

@@ -19,7 +19,7 @@ func (fs *fileSystem) timeOfChange() int64 {
 	if !fs.HasOutputs { // they are there before the program starts
 		return fs.clock.dateOfFiles(0)
 	}
-	return fs.clock.dateOfFiles(fs.clock.pass(time.Microsecond))
+	return fs.clock.dateOfFiles(fs.clock.pass(changeTime))
 }
 
 // touchParent is for a path that has been made or removed. Python lists a directory again only if its time has changed.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
@@ -12,9 +11,6 @@ import (
 
 // MaxProcesses bounds those that a job has at once.
 const MaxProcesses = 256
-
-// startTime is less than Linux takes for a fork or an exec.
-const startTime = 20 * time.Microsecond
 
 // A loan has the registers of a process whose child, made by vfork, runs in its memory. None of the parent's threads runs meanwhile.
 type loan struct {

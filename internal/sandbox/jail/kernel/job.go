@@ -23,9 +23,12 @@ type Job struct {
 	// A state has these once the job has ranks. See [Job.QuietStandstills]. silentRings counts those in a row at which only time has passed.
 	worlds             []*world
 	quiet, silentRings uint64
+	// isStarved says that time has passed while a sender waits for memory, and that it still waits. See [Job.unblock].
+	isStarved bool
 
 	// LastThread is the highest ID that it has given out.
 	LastThread uint32
+	Repetition Repetition
 	// The ends of what it has printed. They are here so that a restored run explains a failure as the first did.
 	LastOutput, LastError []byte
 

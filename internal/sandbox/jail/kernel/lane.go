@@ -24,10 +24,7 @@ import (
 const (
 	callsInTurn = 64
 	// The process switches threads without us. After this many switches it lets us check on it.
-	// They take about one [image.Tick], and the clock moves on by that much.
 	switchesPerCheck = 1024
-	// After this many checks with no other system call, we look whether the threads have changed anything.
-	checksPerDigest = 1 << 13
 
 	// Processes that outlive the first may all sleep this often.
 	maxLingering = 256
@@ -46,6 +43,8 @@ type Lane struct {
 	// These are for the call that is being answered: the memories that it has left unused, and what [Lane.TakeCost] returns.
 	retired []Memory
 	cost    int64
+	// timeOfCalls is for one step.
+	timeOfCalls uint64
 
 	// A state has these once the job has ranks. Its id is that of its first process, or zero for the job's first lane.
 	id    uint32
@@ -64,8 +63,8 @@ type Lane struct {
 	isInVain bool
 
 	CallsLeft uint64 // in this turn
-	// Checks counts those since the last other call. Digest is that of memory at one of them, or zero.
-	Checks, Digest uint64
+	// Checks counts those since the last other call.
+	Checks uint64
 	// These count the waits at a futex, and the requests for random bytes.
 	Tickets, RandomCalls uint64
 	// Lingered counts the times at which all have slept, since the first process ended.
@@ -121,12 +120,23 @@ func (l *Lane) answer(r *jail.Registers) error {
 		r = p.mm.memory.Registers()
 		l.turnTo(p)
 	}
+	if err := l.countPolls(1); err != nil {
+		return err
+	}
 	return l.schedule(r)
+}
+
+// countPolls leaves it to the standstill if there are other lanes.
+func (l *Lane) countPolls(n uint64) error {
+	if len(l.job.lanes) > 1 {
+		return nil
+	}
+	return l.job.countPolls(n)
 }
 
 // schedule lets the running thread, which has these registers, go on unless its turn has ended.
 func (l *Lane) schedule(r *jail.Registers) error {
-	l.CallsLeft, l.Checks, l.Digest = max(l.CallsLeft, 1)-1, 0, 0
+	l.CallsLeft, l.Checks = max(l.CallsLeft, 1)-1, 0
 	if err := l.makeReady(); err != nil {
 		return err
 	}
@@ -232,7 +242,7 @@ func (l *Lane) makeReady() error {
 		if l.job.hasLostFirst() {
 			l.Lingered++
 		}
-		if l.Lingered > maxLingering || !l.skipToTimeout(true) {
+		if l.Lingered > maxLingering || !l.job.jump() {
 			break
 		}
 	}
@@ -255,21 +265,6 @@ func (l *Lane) firstTimeout() uint64 {
 		}
 	}
 	return first
-}
-
-// skipToTimeout moves the clock to the first time at which a wait runs out, if there is one.
-// The program is idle meanwhile, unless some thread spins.
-func (l *Lane) skipToTimeout(idle bool) bool {
-	first := l.firstTimeout()
-	switch length := first - min(first, l.clock.now()); {
-	case first == never:
-	case idle:
-		image.PassIdleTime(l.clock.mm.memory, length)
-	default:
-		image.PassTime(l.clock.mm.memory, length)
-		l.running.group.noteWaits()
-	}
-	return first != never
 }
 
 func (j *Job) deadlock() error {
@@ -300,22 +295,12 @@ func (j *Job) deadlock() error {
 }
 
 // check answers [image.CheckCall]. The process has saved the running thread, and is about to switch.
-//
-// Threads that switch millions of times and change no memory are all waiting for something
-// that none of them does. Their registers are left out, because a spin may count its passes.
 func (l *Lane) check(r *jail.Registers) error {
 	l.running.mm.put(image.SwitchesLeftAddr, uint64(switchesPerCheck))
-	image.PassTime(l.running.mm.memory, image.Tick)
 	l.running.group.noteWaits()
-	if l.Checks++; l.Checks%checksPerDigest == 0 {
-		previous := l.Digest
-		l.Digest = 0
-		for _, p := range l.processes {
-			l.Digest = 3*l.Digest + p.group.digestOfMemory()
-		}
-		if l.Digest == previous && !l.skipToTimeout(false) {
-			return l.running.group.endlessSpin()
-		}
+	l.Checks++
+	if err := l.countPolls(pollsPerCheck); err != nil {
+		return err
 	}
 	if err := l.makeReady(); err != nil {
 		return err
@@ -342,14 +327,14 @@ func (l *Lane) AwaitOtherThread() bool {
 			ready++
 		}
 	}
-	return ready > 1 || l.skipToTimeout(false)
+	return ready > 1 || l.job.jump()
 }
 
 // MindsTime reports whether the program could tell that time has passed.
 func (l *Lane) MindsTime() bool {
-	var hasRead bool
-	l.running.mm.get(image.ReadClockAddr, &hasRead)
-	return hasRead || l.job.threadCount() > 1 || l.MayBeInterrupted()
+	var mark byte
+	l.running.mm.get(image.ReadClockAddr, &mark)
+	return mark != 0 || l.job.threadCount() > 1 || l.MayBeInterrupted()
 }
 
 // Work is told, at the end of a step, the least time that one core could have taken for it. It returns by how much that has moved the clock.
@@ -397,5 +382,6 @@ func (l *Lane) interrupt(r *jail.Registers, tooLong bool) error {
 		return nil
 	}
 	l.endTurn()
+	l.job.noteChange()
 	return l.schedule(r)
 }

@@ -27,6 +27,7 @@ type privateCalls struct {
 	exchange *exchange
 	// copiedBytes are those of the exchanges that it has ended.
 	copiedBytes uint64
+	hasAnswered bool
 }
 
 // answer reports whether the call is over.
@@ -35,7 +36,7 @@ func (c *privateCalls) answer(r *jail.Registers) bool {
 	case c.isShut:
 		return false
 	case r.Orig_rax == exchangeCall:
-		if x, err := readExchange(c.mm, c.world, c.rank, r.Rdi, r.Rsi, mail.Mode(r.Rdx)); err == nil && x.isApart() && c.mm.dropFlags(r) == nil {
+		if x, err := readExchange(c.mm, c.world, c.rank, r.Rdi, r.Rsi, modeOf(r)); err == nil && x.isApart() && c.mm.dropFlags(r) == nil {
 			c.exchange = x
 		}
 		return c.exchange != nil && c.advance(r)
@@ -43,6 +44,7 @@ func (c *privateCalls) answer(r *jail.Registers) bool {
 	result, ok := c.changeMemory(nameOf(r.Orig_rax), argumentsIn(r))
 	if ok {
 		r.Rax, c.mm.forbidden, c.mostBytes = result, nil, max(c.mostBytes, c.mm.usedBytes())
+		c.hasAnswered = true
 	}
 	return ok
 }
@@ -53,7 +55,7 @@ func (c *privateCalls) advance(r *jail.Registers) bool {
 		return false
 	}
 	r.Rax, c.copiedBytes, c.exchange = 0, c.copiedBytes+c.exchange.store(), nil
-	image.PassTime(c.mm.memory, exchangeNanoseconds)
+	c.hasAnswered = true
 	return true
 }
 
@@ -78,9 +80,6 @@ func (c *privateCalls) changeMemory(call string, a arguments) (result uint64, ok
 const (
 	maxTransfers  = 4096
 	transferBytes = uint64(unsafe.Sizeof(mail.Transfer{}))
-	// exchangeNanoseconds pass when one ends, or a loop of them that waits for a time would hardly get there. A real MPI
-	// needs longer for a message, so no model stops earlier than at home. See journal/held-sends.md.
-	exchangeNanoseconds = 250
 )
 
 // An exchange is a call that sends and receives any number of messages. Its arguments are an array of [mail.Transfer], their number, and a [mail.Mode].
@@ -92,13 +91,18 @@ type exchange struct {
 	movedBytes uint64 // when it was read
 }
 
+func modeOf(r *jail.Registers) mail.Mode { return mail.Mode(uint32(r.Rdx)) }
+
+// unaskedTests returns how many tests the library has answered by itself, since its last exchange.
+func unaskedTests(r *jail.Registers) uint64 { return uint64(uint16(r.Rdx >> 32)) }
+
 func readExchange(mm *addressSpace, world *mail.World, rank int, addr, count uint64, mode mail.Mode) (*exchange, error) {
 	if count > maxTransfers {
 		return nil, failure("it has more than %d sends and receives open at once", maxTransfers)
 	}
 	array, ok := mm.usable(addr, count*transferBytes, true)
 	x := &exchange{memory: mm.memory, array: array, Exchange: mail.Exchange{
-		World: world, Rank: rank, Mode: mode, Transfers: make([]mail.Transfer, count), Buffers: make([][]byte, count), Began: image.PassTime(mm.memory, 0),
+		World: world, Rank: rank, Mode: mode, Transfers: make([]mail.Transfer, count), Buffers: make([][]byte, count), Arrival: image.PassTime(mm.memory, 0) + travelTime,
 	}}
 	if copy(x.transferBytes(), array); !ok || !x.IsValid() {
 		return nil, failure("it asked for an exchange of messages that makes no sense: look for a rank that does not exist, or a stray pointer")
@@ -142,7 +146,7 @@ func (x *exchange) isApart() bool {
 // store shows the program how far the exchange has got. It returns the bytes that it has moved.
 func (x *exchange) store() (movedBytes uint64) {
 	copy(x.array, x.transferBytes())
-	catchUp(x.memory, x.Latest)
+	workUntil(x.memory, x.Latest) // a real MPI spins
 	for _, t := range x.Transfers {
 		movedBytes += min(t.Moved, t.Size)
 	}

@@ -80,10 +80,14 @@ func (p *Process) call(r *jail.Registers) error {
 	}
 	t := p.group.running
 	t.mask = nil
-	result, err := p.answer(r, argumentsIn(r))
+	call, a := r.Orig_rax, argumentsIn(r)
+	result, err := p.answer(r, a)
 	err = answerForHome(cmp.Or(p.checkLimits(), err))
 	if refusal, ok := errors.AsType[folder.Error](err); ok {
 		err = answerTo(refusal)
+	}
+	if !p.lane.isPoll(call, a, result, err) {
+		p.job.noteChange()
 	}
 	if number, ok := err.(errno); ok {
 		result, err = number.result(), nil

@@ -129,7 +129,7 @@ func (p *Process) exchange(r *jail.Registers) error {
 	if l.world == nil {
 		return unanswered("exchange")
 	}
-	x, err := readExchange(p.mm, l.world.World, l.rank, r.Rdi, r.Rsi, mail.Mode(r.Rdx))
+	x, err := readExchange(p.mm, l.world.World, l.rank, r.Rdi, r.Rsi, modeOf(r))
 	if err := cmp.Or(err, p.mm.dropFlags(r)); err != nil {
 		return err
 	}
@@ -148,11 +148,12 @@ func (p *Process) exchange(r *jail.Registers) error {
 	default:
 		err = errStays
 	}
-	if l.chargeCopy(x.store()); err == nil {
-		l.clock.pass(exchangeNanoseconds)
-	}
+	l.chargeCopy(x.store())
 	return err
 }
+
+// waitingFragments is the result of an exchange that ends at a standstill.
+func (l *Lane) waitingFragments() uint64 { return uint64(len(l.world.Boxes[l.rank].Settled)) }
 
 // isUrgent is for a message that ends an exchange at a standstill, as [mail.Test] would. Its sender waits for an answer, as in MPI_Ssend.
 func isUrgent(t mail.Transfer) bool {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
@@ -21,16 +20,13 @@ import (
 //
 // So files, IDs, signals and the ends of processes change only at standstills, in one goroutine. See journal/lanes.md.
 
-// standstillTime passes at each, while any thread waits for a time. Or else a rank that polls would keep it waiting for ever.
-const standstillTime = 10 * time.Microsecond
-
 // Call answers the system call at which the running process has stopped, and chooses the thread that goes on, which may be another's.
 // It returns an [*Exit] if the program has ended, a [*jail.Failure] if it has asked for what it
 // can never have, and any error of the files that is more than a refusal.
 //
 // A job that has a [Host] may have to leave the call to a standstill. See [Lane.CanRun].
 func (l *Lane) Call(r *jail.Registers) error {
-	switch {
+	switch l.passCall(r); {
 	case l.private.mm != nil:
 		if l.private.answer(r) {
 			return nil
@@ -76,11 +72,14 @@ func (j *Job) Pause() (err error) {
 		if mm := l.private.mm; mm != nil {
 			mm.fs, freedBytes = j.fs, freedBytes+l.private.mostBytes-mm.usedBytes()
 		}
+		if l.private.hasAnswered {
+			j.noteChange()
+		}
 		l.cost = l.TakeCost()
 		l.private = privateCalls{}
 	}
 	for _, w := range j.worlds {
-		w.Settle()
+		catchUp(j.lanes[0].clock.mm.memory, w.Settle())
 	}
 	j.observed.MemoryBytes = max(j.observed.MemoryBytes, j.chargedBytes()+freedBytes)
 	return err
@@ -88,14 +87,16 @@ func (j *Job) Pause() (err error) {
 
 // Resume ends a standstill, and returns what [Lane.Call] would, with the lane whose call has failed, if one has. The next standstill may follow at once.
 func (j *Job) Resume() (*Lane, error) {
-	if j.firstTimeout() != never {
-		image.PassIdleTime(j.lanes[0].enter().memory, uint64(standstillTime))
-	}
+	computes := slices.ContainsFunc(j.lanes, (*Lane).CanRun)
 	moved, failed, err := j.answerWaiting()
+	j.isStarved = j.isStarved && j.fullQueueBytes() > 0
 	if moved {
 		j.silentRings = 0
 	} else if err == nil {
 		err = j.unblock()
+	}
+	if err == nil && !computes && len(j.lanes) > 1 && slices.ContainsFunc(j.lanes, (*Lane).CanRun) {
+		err = j.countPolls(1)
 	}
 	if err != nil {
 		return failed, err
@@ -211,31 +212,50 @@ func (j *Job) firstTimeout() uint64 {
 	return first
 }
 
-// unblock is for a standstill at which nothing has moved. It gives full queues more room, or else lets time pass.
-func (j *Job) unblock() error {
-	var fullBytes uint64
+// fullQueueBytes returns the room of the queues for which a sender waits.
+func (j *Job) fullQueueBytes() (n uint64) {
 	for _, w := range j.worlds {
 		_, full := w.RoomBytes()
-		fullBytes += full
+		n += full
 	}
-	timeout, polls := j.firstTimeout(), slices.ContainsFunc(j.lanes, (*Lane).CanRun)
-	// A rank that sleeps may yet take the messages for which there is no memory.
-	if fullBytes > 0 && (timeout == never || j.chargedBytes()+fullBytes <= j.limitBytes) {
+	return n
+}
+
+func (j *Job) lackOfQueues() error {
+	return failure("it needs more than its %d MiB of memory, with over %d MiB for messages that wait; raise --memory-mib", j.limitBytes>>20, j.queueBytes()>>20)
+}
+
+// isSleepingRank reports whether a thread of a rank waits for a time.
+func (l *Lane) isSleepingRank() bool {
+	for t := range l.threads {
+		if l.id != 0 && t.Wait != nil && t.Wait.Until != never {
+			return true
+		}
+	}
+	return false
+}
+
+// unblock is for a standstill at which nothing has moved. It gives full queues more room, or else lets time pass.
+//
+// A sender for whose messages there is no memory might not wait at home. So time then passes only for a rank that sleeps,
+// and may yet take them. If a rank gets a signal first, as from a watchdog, the job fails for want of that memory.
+func (j *Job) unblock() error {
+	fullBytes := j.fullQueueBytes()
+	if fullBytes > 0 && (j.chargedBytes()+fullBytes <= j.limitBytes || !slices.ContainsFunc(j.lanes, (*Lane).isSleepingRank)) {
 		for _, w := range j.worlds {
 			w.Double()
 		}
 		return nil
-	} else if polls {
+	} else if j.isStarved = fullBytes > 0; slices.ContainsFunc(j.lanes, (*Lane).CanRun) {
 		return nil
 	}
 	first := j.lanes[0]
 	if j.hasLostFirst() {
 		first.Lingered++
 	}
-	if timeout == never || first.Lingered > maxLingering || j.silentRings >= mostSilentRings {
+	if first.Lingered > maxLingering || j.silentRings >= mostSilentRings || !j.jump() {
 		return j.deadlock()
 	}
-	catchUp(first.clock.mm.memory, timeout)
 	j.silentRings++
 	return nil
 }

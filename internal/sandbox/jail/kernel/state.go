@@ -96,6 +96,7 @@ func codeJob(c *coder, j *Job) {
 	number(c, &j.LastThread)
 	c.bytes(&j.LastOutput, lastWordsBytes)
 	c.bytes(&j.LastError, lastWordsBytes)
+	numbers(c, &j.Repetition.Looks, &j.Repetition.Polls, &j.Repetition.Memory, &j.Repetition.Registers)
 	codeDoubts(c, &j.doubts)
 	codeFileSystem(c, j.fs)
 	codeWorlds(c, j)
@@ -113,13 +114,14 @@ func codeWorlds(c *coder, j *Job) {
 	if number(c, &count); j.Host == nil {
 		return
 	} else if c.isReading {
-		j.worlds, j.lanes, j.quiet, j.silentRings = nil, []*Lane{newLane(j, 0)}, 0, 0
+		j.worlds, j.lanes, j.quiet, j.silentRings, j.isStarved = nil, []*Lane{newLane(j, 0)}, 0, 0, false
 		j.fs.clock = j.lanes[0].clock
 	}
 	if count--; count == 0 || count > mail.MaxRanks+1 {
 		return
 	}
 	numbers(c, &j.quiet, &j.silentRings)
+	c.flags(&j.isStarved)
 	for i := range count {
 		if c.isReading {
 			j.addWorld(max(c.length(0, mail.MaxRanks), 1))
@@ -233,7 +235,7 @@ func codePipe(c *coder, p *pipe) {
 }
 
 func codeLane(c *coder, l *Lane) {
-	numbers(c, &l.CallsLeft, &l.Checks, &l.Digest, &l.Tickets, &l.RandomCalls, &l.Lingered)
+	numbers(c, &l.CallsLeft, &l.Checks, &l.Tickets, &l.RandomCalls, &l.Lingered)
 	if l.job.Host != nil {
 		codeFamily(c, l)
 	}

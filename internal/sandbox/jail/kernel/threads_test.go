@@ -77,12 +77,14 @@ func TestAFutexWakesThoseThatWaitedLongest(t *testing.T) {
 
 func TestSleepersWakeInTheOrderOfTheirTimes(t *testing.T) {
 	k := withThreads(t, 3)
-	for _, seconds := range []uint64{3, 1, 2} {
+	var began []uint64
+	for i, seconds := range []uint64{3, 1, 2} {
+		began = append(began, k.lane.clock.now()+callTime/uint64(3-i))
 		k.mm.put(scratch, timespec{Seconds: seconds})
 		call(k, "nanosleep", scratch)
 	}
 	for i, want := range []uint64{1, 2, 0} {
-		if got := whoRuns(k); got != want || k.lane.clock.now() != uint64(i+1)*uint64(time.Second) {
+		if got := whoRuns(k); got != want || k.lane.clock.now() != began[want]+uint64(i+1)*uint64(time.Second)+callTime { // whoRuns makes a call
 			t.Fatalf("thread %d woke at %d ns", got, k.lane.clock.now())
 		}
 		call(k, "exit")

@@ -8,7 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// Timers follow the lane's clock, which is never ahead of a real one. So a time limit that a run meets at home is met here.
+// Timers follow the lane's clock. See time.go.
 
 // alarmID is the timer of alarm and setitimer. The others are numbered from zero.
 const maxTimers, alarmID = 32, maxTimers

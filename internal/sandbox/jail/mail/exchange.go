@@ -49,8 +49,8 @@ type Exchange struct {
 	// messages have come. Such an exchange may advance only at standstills.
 	Transfers []Transfer
 	Buffers   [][]byte
-	// Began is the rank's time, and Latest that of the last message to be sent, among those that it has taken.
-	Began, Latest uint64
+	// Arrival is the time at which its sends arrive, and Latest that of the last to arrive, among the messages that it has taken.
+	Arrival, Latest uint64
 
 	hasSeenSettled bool
 	// passed counts the fresh fragments from each rank that no receive has wanted.
@@ -123,7 +123,7 @@ func (x *Exchange) sendFragment(t *Transfer, buffer []byte) bool {
 		return true
 	}
 	q := &box.Queues[x.Rank]
-	f := Fragment{From: uint8(x.Rank), Tag: t.Tag, Offset: t.Moved, Size: min(t.Size-t.Moved, FragmentBytes), Total: t.Size, time: x.Began}
+	f := Fragment{From: uint8(x.Rank), Tag: t.Tag, Offset: t.Moved, Size: min(t.Size-t.Moved, FragmentBytes), Total: t.Size, time: x.Arrival}
 	q.mu.Lock()
 	q.isFull = q.usedBytes+f.Size+headerBytes > x.World.roomOf(q)
 	q.mu.Unlock()

@@ -105,13 +105,14 @@ func (w *World) Double() {
 }
 
 // Settle begins a standstill, and ends every [Exchange]. The world then has nothing but what a state holds.
-func (w *World) Settle() {
+// It returns the time at which the last message since the standstill before arrives.
+func (w *World) Settle() (latest uint64) {
 	for to := range w.Boxes {
 		box := &w.Boxes[to]
 		for from := range box.Queues {
 			q := &box.Queues[from]
 			for _, f := range q.fresh {
-				f.time = 0
+				latest, f.time = max(latest, f.time), 0
 				box.Settled = append(box.Settled, f)
 			}
 			clear(q.fresh)
@@ -120,6 +121,7 @@ func (w *World) Settle() {
 			}
 		}
 	}
+	return latest
 }
 
 // Close drops all that has been sent to a rank, or will be.

@@ -20,7 +20,7 @@ type player struct {
 
 func (p *player) begin(w *World, rank int) {
 	random := rand.New(rand.NewPCG(p.seen, 0))
-	p.Exchange = &Exchange{World: w, Rank: rank, Mode: Mode(random.IntN(8) / 7), Began: p.seen}
+	p.Exchange = &Exchange{World: w, Rank: rank, Mode: Mode(random.IntN(8) / 7), Arrival: p.seen}
 	for range random.IntN(6) {
 		t := Transfer{Flags: []uint32{Send, Send, Send, 0, Awaited, Peek, Awaited | Peek}[random.IntN(7)], Peer: random.Int32N(players), Tag: random.Uint64N(2), Mask: random.Uint64N(4) / 3}
 		if t.Size = random.Uint64N([]uint64{1, 100, 3 * FragmentBytes}[random.IntN(3)]); t.Flags != Send && random.IntN(4) == 0 {

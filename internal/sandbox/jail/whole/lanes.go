@@ -46,6 +46,9 @@ func (m *instance) run(b budget) error {
 	if m.kernel.HasRanks() && err != nil { // a trial may go on, and an exit leaves a state
 		m.kernel.Pause()
 	}
+	for _, l := range m.kernel.Lanes() {
+		m.Passed += l.TakeTimeOfCalls()
+	}
 	for _, l := range m.lanes {
 		for len(l.budget.shares) > 0 {
 			m.finishErr = cmp.Or(m.finishErr, l.budget.drop(l.budget.shares[0].process))

@@ -15,7 +15,7 @@ const (
 type work struct {
 	// Instructions is about how many the steps have run.
 	Instructions uint64
-	// Passed is how many of the clock's nanoseconds are due to work.
+	// Passed is how many of the clock's nanoseconds are due to work and to system calls.
 	Passed uint64
 }
 

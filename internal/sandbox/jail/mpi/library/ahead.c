@@ -66,11 +66,11 @@ static bool answer_from_copy(struct transfer *t) {
 	return true;
 }
 
-void exchange_transfers(struct transfer given[], int count, enum until until) {
+long exchange_transfers(struct transfer given[], int count, enum until until, long unasked_tests) {
 	static struct transfer all[MAX_TRANSFERS];
 	bool is_lone = is_lone_receive(given, count, until);
 	is_lone ? note(given) : end_habit();
-	if (is_lone && answer_from_copy(given)) return;
+	if (is_lone && answer_from_copy(given)) return 0;
 	guess_count = 0;
 	if (!is_lone && until == ALL_FINISHED) begin_habit(given, count);
 
@@ -78,9 +78,10 @@ void exchange_transfers(struct transfer given[], int count, enum until until) {
 	EACH(drop_count) all[i] = drops[i], all[i].flags = until == ALL_FINISHED ? AWAITED : 0;
 	struct transfer *asked = all + drop_count, *guessed = mempcpy(asked, given, count * sizeof *all), *end = mempcpy(guessed, guesses, guess_count * sizeof *all);
 	if (guess_count > 0) *end++ = (struct transfer){FINISHED, .tag = WAKES_RECEIVER};
-	syscall(EXCHANGE_CALL, all, end - all, (long)until);
+	long waiting = syscall(EXCHANGE_CALL, all, end - all, until | unasked_tests << 32);
 	memcpy(given, asked, count * sizeof *all), memcpy(guesses, guessed, guess_count * sizeof *all);
 	drop_count = 0;
 	for (struct transfer *t = all; t < asked; t++)
 		if (!(t->flags & FINISHED)) drops[drop_count++] = *t;
+	return waiting;
 }

@@ -8,7 +8,8 @@ enum {
 	LAUNCH_CALL = 7400,
 	/* rank() returns size << 32 | rank. */
 	RANK_CALL,
-	/* exchange(transfers, count, until) finishes every send, and goes on with the receives, which are in the order of their posting. */
+	/* exchange(transfers, count, until) finishes every send, and goes on with the receives, which are in the order of their posting.
+	 * The upper half of until counts the tests that the library has answered by itself. At a standstill it returns how many parts of messages wait for the rank. */
 	EXCHANGE_CALL,
 	PRINTS_CALL,
 	/* hold(list) shows the kernel a count of 8 bytes, which that many sends follow. It goes on with those whenever no rank can move. */

@@ -145,7 +145,7 @@ bool probe(struct communicator *, int rank, int tag, bool waits, MPI_Status *);
 void flush_sends(void);
 void exchange(enum until);
 enum { TRANSFERS_AHEAD = 32 }; /* which this adds to those that it is given */
-void exchange_transfers(struct transfer[], int count, enum until);
+long exchange_transfers(struct transfer[], int count, enum until, long unasked_tests);
 
 struct request *begin_collective(MPI_Comm, uint64_t *label);
 

@@ -151,7 +151,28 @@ static struct transfer wanted(const struct communicator *c, int rank, int64_t la
 	};
 }
 
+/* A test takes 20 ns on the job's clock, and a standstill hundreds of times as long on a real one. So after thousands of tests in a row
+ * have found nothing new, more and more are answered here. That delays a message by under 0.3% of the tests so far.
+ * The longest round is a prime number of tests, so that a loop over several does not always ask for the same one. */
+enum { PATIENT_TESTS = 4096, TESTS_PER_STRIDE = 16, MOST_UNASKED = 1020 };
+static struct { long in_vain, unasked, waiting; struct transfer peek; } tests;
+
+static bool answers_test_itself(const struct transfer *peek) {
+	bool may_find_old_message = peek && tests.waiting && memcmp(peek, &tests.peek, sizeof *peek);
+	if (peek) tests.peek = *peek;
+	if (sends.first || may_find_old_message) tests.in_vain = 0;
+	if (tests.unasked >= (tests.in_vain - PATIENT_TESTS) / TESTS_PER_STRIDE) return false;
+	return check_alone(), ++tests.unasked;
+}
+
+static void note_exchange(enum until until, long waiting) {
+	if (until != STANDSTILL || waiting != tests.waiting) tests.in_vain = 0;
+	else if (tests.in_vain < PATIENT_TESTS + TESTS_PER_STRIDE * MOST_UNASKED) tests.in_vain++;
+	tests.unasked = 0, tests.waiting = waiting;
+}
+
 void add_receive(struct request *r, struct data data, int rank, int64_t label) {
+	tests.in_vain = 0;
 	struct part *p = new_part(r, wanted(r->comm, rank, label), data, false);
 	EACH_LINK(to_ourselves) if (matches(&p->transfer, &(*link)->transfer)) return deliver(take(&to_ourselves, link), p);
 	if (receives.count == MAX_RECEIVES && world_size > 1) stop("a rank has posted %d receives that have not finished, which is the most that it may", MAX_RECEIVES);
@@ -180,14 +201,15 @@ static void call_kernel(enum until until, bool awaits, struct transfer *peek) {
 	set_held(0);
 	t = mempcpy(t, held.transfers, sends.count * sizeof *t);
 	if (peek) *t++ = *peek;
-	exchange_transfers(transfers, t - transfers, until);
+	note_exchange(until, exchange_transfers(transfers, t - transfers, until, tests.unasked));
 	in_exchange = 0;
-	if (peek) *peek = t[-1];
+	if (peek && (*peek = t[-1]).flags & FINISHED) tests.in_vain = 0;
 
 	/* Finishing a receive may send a receipt, so the lists are put in order first. */
 	struct list arrived = {.end = &arrived.first};
 	t = transfers;
 	for (struct part **link = &receives.first; *link; t++) {
+		if (t->flags & FINISHED || t->moved != (*link)->transfer.moved) tests.in_vain = 0;
 		(*link)->transfer = *t;
 		if (t->flags & FINISHED) append(&arrived, take(&receives, link));
 		else link = &(*link)->next;
@@ -202,6 +224,7 @@ void flush_sends(void) {
 }
 
 static void exchange_and_peek(enum until until, struct transfer *peek) {
+	if (until == STANDSTILL && answers_test_itself(peek)) return;
 	if (world_size > 1) call_kernel(until, true, peek);
 	else if (until != STANDSTILL) stop("the program waits for a message that nobody has sent, or that nobody receives, and it has one rank: start it with mpirun -np N");
 }

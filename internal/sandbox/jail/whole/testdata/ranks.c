@@ -150,6 +150,33 @@ static void seeds(void) {
 	if (rank > 0) send(rank - 1, 0, 0, 0);
 }
 
+// Each rank tests for a message in each of its steps, while a timer is set.
+static void probes(void) {
+	sleep(1), alarm(100);
+	uint64_t began = now();
+	for (int i = 0; i < 1000; i++) exchange((&(transfer){AWAITED | PEEK, -1}), 1, TEST);
+	if (rank == 0) dprintf(1, "%ld", (now() - began) / 1000);
+}
+
+// Rank 0 polls for a message that comes after an hour, or never.
+static void polls(int is_sent) {
+	transfer t = {AWAITED, 1};
+	uint64_t began = now();
+	if (rank == 1 && is_sent) sleep(3600), send(0, 0, 0, 0);
+	while (rank == 0 && !(t.flags & DONE)) exchange(&t, 1, TEST);
+	if (rank == 0) dprintf(1, "%ld", (now() - began + 500000000) / 1000000000);
+}
+
+// Rank 2 sends more than the job's memory holds. Rank 0 takes it after a minute, or a timer or rank 1 ends the sender.
+static void starves(const char *what) {
+	int sender = getpid() - rank + 2;
+	if (rank == 2 && strstr(what, "timer")) alarm(30);
+	if (rank == 1 && strstr(what, "watchdog")) sleep(30), kill(sender, SIGKILL);
+	if (rank == 0) sleep(60);
+	for (int i = 0; rank == 2 && i < 100; i++) send(0, 1, big, sizeof big);
+	for (int i = 0; rank == 0 && strstr(what, "sleeper") && i < 100; i++) receive(2, 1, other, sizeof other);
+}
+
 static uint64_t seed, seen;
 static uint64_t draw(uint64_t *state, uint64_t n) { return ((*state = compute(*state, 3)) >> 20) % n; }
 static void note(uint64_t x) { seen = compute(seen + x, 1); }
@@ -210,6 +237,9 @@ static void act(const char *what) {
 	else if (!strcmp(what, "holds")) holds();
 	else if (!strcmp(what, "times")) times();
 	else if (!strcmp(what, "seeds")) seeds();
+	else if (!strcmp(what, "probes")) probes();
+	else if (strstr(what, "polls")) polls(!strcmp(what, "polls"));
+	else if (strstr(what, "starves")) starves(what);
 	else if (!strcmp(what, "pry")) pry();
 	else if (!strcmp(what, "wanders")) { for (long i = 0; rank == 2 && i < 60000000; i++) flag = i; ring(); }
 	else if (!strcmp(what, "lingers")) { if (!fork()) sleep(1), dprintf(open("/dev/stdout", O_WRONLY | O_TRUNC), "late\n"); }

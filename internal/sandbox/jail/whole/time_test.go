@@ -1,0 +1,79 @@
+package whole
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+)
+
+// outcomeOf returns what a job prints, or why it fails. A second instance, on other cores and restored now and then, must have the same states.
+func outcomeOf(t *testing.T, f family, deed string) string {
+	const mostSteps, stepsPerRestore = 1000, 23
+	build := *f.Build
+	build.Pace.Step, f.args, f.store = 0, []string{deed}, chunk.Map{}
+	p := must(Load(&build, ranksMemory, time.Hour))
+	m, twin := startOn(t, p, f.job(), 1, 0), startOn(t, p, f.job(), 2, 0)
+	for !m.Exited {
+		err, twinErr := step(m), step(twin)
+		switch {
+		case fmt.Sprint(err) != fmt.Sprint(twinErr) || err == nil && m.Fingerprint() != twin.Fingerprint():
+			t.Fatalf("state %d differs: %v, and %v", m.Steps, err, twinErr)
+		case err != nil:
+			return err.Error()
+		case m.Steps > mostSteps:
+			t.Fatalf("it has not ended after %d steps", m.Steps)
+		case m.Steps%stepsPerRestore == 0:
+			twin.Close()
+			twin = startOn(t, p, f.job(), 1, 0)
+			must(0, twin.Restore(bytes.NewReader(save(t, m))))
+			twin.translateFor = stepsPerRestore
+		}
+	}
+	return outputsIn(m.Files())["stdout"]
+}
+
+func TestTheClockJumpsOnlyOverALoopThatRepeatsItself(t *testing.T) {
+	t.Parallel()
+	f := captureFamily(t, jailtest.Compile(t, "testdata/polls.c", "-w"), "nothing")
+	f.load(t)
+	for deed, seconds := range map[string]string{
+		"child": "3600", "file and pipe": "3600", "thread": "3600", "counted calls": "0", "counted spin": "0", "coarse clock": "0",
+	} {
+		t.Run(deed, func(t *testing.T) {
+			t.Parallel()
+			if got := outcomeOf(t, f, deed); got != seconds {
+				t.Errorf("got %q, want %s seconds", got, seconds)
+			}
+		})
+	}
+}
+
+func TestATestForAMessageTakesNoLongerThanAtHome(t *testing.T) {
+	t.Parallel()
+	f, _ := captureRanks(t)
+	if nanoseconds := must(strconv.Atoi(outcomeOf(t, f, "probes"))); nanoseconds < 10 || nanoseconds > 24 {
+		t.Errorf("it took %d ns", nanoseconds)
+	}
+}
+
+func TestTimePassesForRanksOnlyIfTheyWouldWaitAtHome(t *testing.T) {
+	t.Parallel()
+	f, _ := captureRanks(t)
+	for deed, want := range map[string]string{
+		"polls": "3600", "polls in vain": "it polls for ever",
+		"starves beside a timer": "raise --memory-mib", "starves beside a watchdog": "raise --memory-mib", "starves beside a sleeper": "",
+	} {
+		t.Run(deed, func(t *testing.T) {
+			t.Parallel()
+			if got := outcomeOf(t, f, deed); !strings.Contains(got, want) || want == "" && got != "" {
+				t.Errorf("got %q, want %q", got, want)
+			}
+		})
+	}
+}

@@ -1,0 +1,29 @@
+# A job of one second never ended if it polled for a child that slept
+
+Ids: b2-jail-6
+State: fixed
+Found by: an independent test of the jail, on 88c8937c
+
+## How it showed
+
+A parent looped on `waitpid(WNOHANG)`, and its child ran `sleep 1`. After 150 s the job still ran.
+
+## Cause
+
+A system call took no time, and the clock jumped only if no thread was ready.
+
+## Fix
+
+A call takes 100 ns, and [the clock jumps](../when-the-clock-jumps.md) over a loop of polls that repeats itself.
+
+## Test
+
+`TestTheClockJumpsOnlyOverALoopThatRepeatsItself` polls for a child, a file and a pipe. Without the fix it had not ended after minutes.
+
+## Cost
+
+A loop that counts its polls, or opens and reads a file in each, gets no jump. It needs ten million calls for each second of the sleep, which take minutes.
+
+## What else was tried or weighed
+
+To jump when only memory is unchanged would end a counted loop at its `timeout`.
