@@ -142,8 +142,12 @@ func (c *Check) Begin(command []string) ([]string, error) {
 	if err != nil {
 		return nil, cli.BadInput(err)
 	}
+	session := labsSession()
 	if len(c.typed) > 1 {
 		variables = append(variables, mpi.VariablesOfOneRank(typed[0])...)
+		if mpi.BindsOneRank(typed[0]) {
+			session.UsableCores = max(int(session.Parts.Size(home.Core, 0)), 1)
+		}
 	}
 	options := home.Options{MaxBytes: maxCapturedBytes, MaxInputBytes: c.MaxInputBytes, Hidden: c.networkSettings()}
 	if c.image != "" {
@@ -162,7 +166,7 @@ func (c *Check) Begin(command []string) ([]string, error) {
 	if err := c.hide(&options); err != nil {
 		return nil, cli.BadInput(fmt.Errorf("--hide: %w", err))
 	}
-	if c.Recorder, err = home.NewRecorder(command[0], labsSession(), variables, options); err != nil {
+	if c.Recorder, err = home.NewRecorder(command[0], session, variables, options); err != nil {
 		return nil, Refused(cli.BadInput(err))
 	}
 	c.Recorder.Inherited, c.Recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0

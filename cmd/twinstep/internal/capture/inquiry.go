@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
@@ -165,7 +166,7 @@ func (q *Comparison) onOneCore(ctx context.Context) error {
 	q.detail("Its threads may be the cause, so both runs are repeated with one core.")
 	isCount := func(variable string) bool { return strings.Contains(variable, "_NUM_THREADS=") }
 	one, build, tree, session := *q, *q.trial.Limits.Captured, *q.native.Home, q.native.Home.JobsSession()
-	session.UsableCores, session.Variables = 1, slices.DeleteFunc(slices.Clone(session.Variables), isCount)
+	session.UsableCores, session.Parts, session.Variables = 1, home.Parts{}, slices.DeleteFunc(slices.Clone(session.Variables), isCount)
 	tree.Session, build.Home, one.trial.Limits.Captured = &session, &tree, &build
 	one.hasThreads, one.native.Home, one.native.OneCore = false, &tree, !q.hasRanks
 	if one.native.Env = slices.DeleteFunc(slices.Clone(q.native.Env), isCount); q.hasRanks { // which spin, and so cannot share a core

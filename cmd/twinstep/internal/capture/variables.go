@@ -66,6 +66,8 @@ const blasThreads = "OPENBLAS_NUM_THREADS"
 func labsSession() *home.Session {
 	s := &home.Session{UserID: uint32(os.Getuid()), GroupID: uint32(os.Getgid()), UsableCores: min(runtime.NumCPU(), home.MaxCores)}
 	s.Cores = min(max(outside.OnlineCores(), s.UsableCores), home.MaxCores)
+	cores := outside.CoresOfGroup()
+	s.Parts = home.PartsOf(os.DirFS("/sys/devices/system/cpu"), cores[:min(len(cores), s.Cores)])
 	for _, variable := range os.Environ() {
 		name, value, _ := strings.Cut(variable, "=")
 		isCount := !strings.HasSuffix(name, "_THREADS") || strings.Trim(value, "0123456789, ") == ""

@@ -83,6 +83,26 @@ func OnlineCores() int {
 	return strings.Count(string(text), "\ncpu")
 }
 
+// CoresOfGroup returns the numbers of those in our control group. A launcher of MPI binds ranks to any of them, whatever taskset has said.
+func CoresOfGroup() (cores []int) {
+	group, _ := os.ReadFile("/proc/self/cpuset")
+	dir, list := strings.TrimSpace(string(group)), []byte(nil)
+	for _, file := range []string{"/sys/fs/cgroup" + dir + "/cpuset.cpus.effective", "/sys/fs/cgroup/cpuset" + dir + "/cpuset.effective_cpus", "/sys/devices/system/cpu/online"} {
+		if list, _ = os.ReadFile(file); len(list) > 1 {
+			break
+		}
+	}
+	for span := range strings.SplitSeq(string(list), ",") {
+		var first, last int
+		if n, _ := fmt.Sscanf(span, "%d-%d", &first, &last); n > 0 {
+			for core := first; core <= max(first, last); core++ {
+				cores = append(cores, core)
+			}
+		}
+	}
+	return cores
+}
+
 // ForbidsPrograms reports whether a directory is on a file system that is mounted noexec.
 func ForbidsPrograms(dir string) bool {
 	var fs unix.Statfs_t

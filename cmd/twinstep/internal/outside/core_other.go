@@ -13,6 +13,9 @@ func holdForks() (release func()) { return func() {} }
 // OnlineCores returns zero, for a number that is not known.
 func OnlineCores() int { return 0 }
 
+// CoresOfGroup needs Linux.
+func CoresOfGroup() []int { return nil }
+
 // ForbidsPrograms reports whether a directory is on a file system that is mounted noexec.
 func ForbidsPrograms(string) bool { return false }
 

@@ -19,8 +19,9 @@ type Session struct {
 	UserID    uint32   `json:"user_id,omitzero"`
 	GroupID   uint32   `json:"group_id,omitzero"`
 	// Cores is how many the machine has, and UsableCores on how many of them the command could run.
-	Cores       int `json:"cores"`
-	UsableCores int `json:"usable_cores"`
+	Cores       int   `json:"cores"`
+	UsableCores int   `json:"usable_cores"`
+	Parts       Parts `json:"parts,omitzero"`
 }
 
 // MaxCores is as many as the C library's set of cores can hold.
@@ -35,7 +36,7 @@ func IsOfSession(name string) bool { return sessionNames.MatchString(name) }
 
 // isSound keeps a submitter from hiding a variable such as LD_PRELOAD here, where a reviewer does not look for one.
 func (s *Session) isSound() bool {
-	return 1 <= s.UsableCores && s.UsableCores <= s.Cores && s.Cores <= MaxCores && !slices.ContainsFunc(s.Variables, func(variable string) bool {
+	return 1 <= s.UsableCores && s.UsableCores <= s.Cores && s.Cores <= MaxCores && s.Parts.areSound() && !slices.ContainsFunc(s.Variables, func(variable string) bool {
 		name, _, hasValue := strings.Cut(variable, "=")
 		return !hasValue || !IsOfSession(name)
 	})

@@ -332,6 +332,8 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "stagger":
 		p.lane.stagger()
 		return 0, nil
+	case "part":
+		return p.fs.Home.JobsSession().Parts.Size(a[0], a[1]), nil
 	case "prints":
 		if p.mayPrintIn(a[0]) {
 			return 1, nil

@@ -9,8 +9,8 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/mail"
 )
 
-// This file has the six calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
-const launchCall, rankCall, exchangeCall, printsCall, holdCall, staggerCall = 7400, 7401, 7402, 7403, 7404, 7405
+// This file has the seven calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
+const launchCall, rankCall, exchangeCall, printsCall, holdCall, staggerCall, partCall = 7400, 7401, 7402, 7403, 7404, 7405, 7406
 
 // A world is the ranks of one launch. The job's first lane gets a world of one, when it first needs a standstill.
 type world struct {
@@ -86,6 +86,16 @@ func (p *Process) launch(r *jail.Registers, ranks, idsTo uint64) (uint64, error)
 
 func sharesWithRank() error {
 	return failure("two of its ranks share memory that can be written to, and ranks may share only messages and files: read and write the file, in place of mapping it")
+}
+
+// noteSignal comes before the process is sent one.
+func (p *Process) noteSignal(s signal) error {
+	const terminateSignal = 15
+	if p.job.isStarved && p.lane.id != 0 && s.Number != childSignal { // at home, the rank might have ended by now
+		return p.job.lackOfQueues()
+	}
+	p.InMPI = p.InMPI && s.Number != terminateSignal // whose handler may end it
+	return nil
 }
 
 // place returns the number of ranks in its upper half, and the lane's own in the lower.

@@ -173,8 +173,8 @@ func (p *Process) ignores(s signal) bool {
 func (p *Process) send(s signal, to *thread) error {
 	if s.Number == abortSignal && s.Sender == p.group.id {
 		return failure("it aborted")
-	} else if p.job.isStarved && p.lane.id != 0 && s.Number != childSignal { // at home, the rank might have ended by now
-		return p.job.lackOfQueues()
+	} else if err := p.noteSignal(s); err != nil {
+		return err
 	}
 	takes := func(t *thread) bool {
 		return t.Wait == nil && !s.isIn(t.BlockedSignals) || t.Wait != nil && s.isIn(t.Wait.Signals)

@@ -31,11 +31,22 @@ const LauncherVariable = "TWINSTEP_MPI_LAUNCHER=1"
 
 // VariablesOfOneRank returns what a command gets in place of a launcher that was dropped. They are those of library/mpirun.c.
 func VariablesOfOneRank(launcher string) []string {
-	path, _ := exec.LookPath(launcher)
-	if executable, _ := os.ReadFile(path); isOfMPICH(executable) {
+	if isOfMPICH(executableOf(launcher)) {
 		return []string{LauncherVariable, "PMI_RANK=0", "MPI_LOCALRANKID=0", "PMI_SIZE=1", "MPI_LOCALNRANKS=1"}
 	}
 	return []string{LauncherVariable, "OMPI_COMM_WORLD_RANK=0", "OMPI_COMM_WORLD_LOCAL_RANK=0", "OMPI_COMM_WORLD_NODE_RANK=0", "PMIX_RANK=0", "OMPI_COMM_WORLD_SIZE=1", "OMPI_COMM_WORLD_LOCAL_SIZE=1"}
+}
+
+// BindsOneRank reports whether a launcher that was dropped would have bound its rank to one core.
+func BindsOneRank(launcher string) bool {
+	policy := os.Getenv("OMPI_MCA_hwloc_base_binding_policy")
+	return !isOfMPICH(executableOf(launcher)) && (policy == "" || strings.HasPrefix(policy, "core"))
+}
+
+func executableOf(command string) []byte {
+	path, _ := exec.LookPath(command)
+	executable, _ := os.ReadFile(path)
+	return executable
 }
 
 func isOfMPICH(launcher []byte) bool { return bytes.Contains(launcher, []byte("HYDRA_")) }

@@ -16,7 +16,7 @@ headers() { "$1" -show | tr ' ' '\n' | grep '^-I'; }
 	gcc $library $(headers mpicc.openmpi) -o "$out/openmpi-fortran.so" lacks.c fortran.c
 	gcc $library $(headers mpicc.openmpi) -o "$out/empty.so" lacks.c
 	gcc $library -o "$out/order.so" order.c
-	gcc $common -nostartfiles -DOPEN_MPI -o "$out/mpirun-openmpi" mpirun.c
-	gcc $common -nostartfiles -o "$out/mpirun-mpich" mpirun.c
+	gcc $common -nostartfiles -DOPEN_MPI -o "$out/mpirun-openmpi" mpirun.c binding.c
+	gcc $common -nostartfiles -o "$out/mpirun-mpich" mpirun.c binding.c
 	wait $!
 }

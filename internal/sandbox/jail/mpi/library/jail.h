@@ -16,7 +16,11 @@ enum {
 	HOLD_CALL,
 	/* stagger() makes the clocks of the caller, and of all that it starts, differ a little from those of the other ranks. */
 	STAGGER_CALL,
+	/* part(kind, index) returns how many processors a part of the lab's machine has, or 0 if there is no such part. */
+	PART_CALL,
 };
+
+enum { PROCESSOR, CORE, CACHE, MEMORY_NODE, PACKAGE };
 
 /* An exchange returns when all the awaited receives have finished, when one has, or at the latest when no rank can move. */
 enum until { ALL_FINISHED, ONE_FINISHED, STANDSTILL };
@@ -45,6 +49,6 @@ struct transfer {
 #define LAUNCHER_ID "TWINSTEP_MPI_LAUNCHER_ID"
 #define COMMAND_NUMBER "TWINSTEP_MPI_COMMAND"
 
-/* A rank sends this to the launcher, to have all ranks killed. It has first written the status for the launcher to a file, which has the launcher's ID in its name. */
+/* A rank sends this to the launcher, to have all ranks ended. It has first written the status for the launcher to a file, which has the launcher's ID in its name. */
 #define ABORT_FILE "/tmp/twinstep-mpi-abort-%d"
 #define ABORT_SIGNAL 63 /* one of real time, which no script sends */

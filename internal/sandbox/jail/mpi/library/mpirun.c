@@ -1,36 +1,45 @@
 /* What takes the place of Open MPI's mpirun, if OPEN_MPI is defined, or of MPICH's. It has the jail start the ranks, and waits for them. */
 #define _GNU_SOURCE
 #include "jail.h"
+#include "mpirun.h"
 #include <errno.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-/* A flag is ignored if it only says where ranks run, or how their messages travel. */
-enum meaning { IGNORED, RANKS, VARIABLE, VARIABLE_OF_ALL, DIRECTORY, READER, VERSION, SETTING };
+/* A flag that is not listed fails the job. Beside each that is ignored is the reason why no result depends on it. */
+enum meaning { IGNORED, RANKS, VARIABLE, VARIABLE_OF_ALL, DIRECTORY, READER, VERSION, SETTING, BINDING, MAPPING, UNITS, UNIT_LIST, PROCESSORS_AS_UNITS, HOSTS };
 
-static const struct flag { const char *names; enum meaning meaning; int values; } flags[] = {
+static const struct flag { const char *names; enum meaning meaning; int values; char *implied; } flags[] = {
 #ifdef OPEN_MPI
 #define NAME "mpirun (Open MPI)"
 #define RANK_VARIABLES "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK", "PMIX_RANK"
 #define SIZE_VARIABLES "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_LOCAL_SIZE"
 	{" n np c ", RANKS, 1}, {" x ", VARIABLE, 1}, {" wdir wd ", DIRECTORY, 1}, {" stdin ", READER, 1}, {" V version ", VERSION},
-	{" oversubscribe nooversubscribe allow-run-as-root use-hwthread-cpus q quiet report-bindings bind-to-core bind-to-socket bycore byslot bynode ", IGNORED},
-	{" bind-to map-by rank-by cpu-set cpu-list cpus-per-proc cpus-per-rank N npernode npersocket H host hostfile machinefile ", IGNORED, 1},
+	{" bind-to ", BINDING, 1}, {" bind-to-core ", BINDING, 0, "core"}, {" bind-to-socket ", BINDING, 0, "socket"},
+	{" map-by ", MAPPING, 1}, {" bycore ", MAPPING, 0, "core"}, {" byslot bynode ", MAPPING, 0, "slot"},
+	{" cpus-per-proc cpus-per-rank ", UNITS, 1}, {" cpu-set cpu-list ", UNIT_LIST, 1}, {" use-hwthread-cpus ", PROCESSORS_AS_UNITS}, {" H host ", HOSTS, 1},
+	{" oversubscribe nooversubscribe allow-run-as-root ", IGNORED}, /* whether it starts at all */
+	{" q quiet report-bindings ", IGNORED}, /* its own messages */
+	{" rank-by N npernode npersocket hostfile machinefile ", IGNORED, 1}, /* where each rank runs */
 	{" mca gmca prtemca pmixmca ", SETTING, 2},
 #else
 #define NAME "HYDRA (MPICH)"
 #define RANK_VARIABLES "PMI_RANK", "MPI_LOCALRANKID"
 #define SIZE_VARIABLES "PMI_SIZE", "MPI_LOCALNRANKS"
 	{" n np ", RANKS, 1}, {" env ", VARIABLE, 2}, {" genv ", VARIABLE_OF_ALL, 2}, {" wdir ", DIRECTORY, 1}, {" version info ", VERSION},
-	{" genvall envall ", IGNORED},
-	{" bind-to map-by membind ppn host hosts f hostfile machinefile launcher bootstrap iface ", IGNORED, 1},
+	{" bind-to ", BINDING, 1},
+	{" genvall envall ", IGNORED}, /* what it does anyway */
+	{" map-by membind ppn host hosts f hostfile machinefile ", IGNORED, 1}, /* where each rank runs, and has its memory */
+	{" launcher bootstrap iface ", IGNORED, 1}, /* how ranks are reached */
 #endif
 };
 
@@ -43,7 +52,7 @@ static struct variable { int command; char *name, *value; } *variables;
 static int variable_count;
 
 /* It aborts, which fails the whole job. The real launcher would have gone on, so a script must not see a status. */
-__attribute__((format(printf, 1, 2))) static _Noreturn void refuse(const char *format, ...) {
+void refuse(const char *format, ...) {
 	char message[256];
 	va_list arguments;
 	va_start(arguments, format);
@@ -90,13 +99,48 @@ static const char *const harmless_settings[] = {
 static bool spares_ranks; /* when another exits with a status */
 static bool is_off(const char *value) { return value && (!strcmp(value, "0") || strchr("fFnNdD", *value ?: '1')); } /* false, no or disabled */
 
-static void read_setting(const char *flag, const char *name, const char *value) {
+/* Reports whether the setting is one that we follow. Open MPI also takes each from a variable. */
+#define FOLLOWED_SETTINGS(X) \
+	X("orte_abort_on_non_zero_status", spares_ranks = is_off(value)) \
+	X("hwloc_base_binding_policy", binding.to = value) \
+	X("rmaps_base_mapping_policy", binding.map = value) \
+	X("hwloc_base_cpu_list", binding.list = value) \
+	X("hwloc_base_cpu_set", binding.list = value) \
+	X("hwloc_base_use_hwthreads_as_cpus", binding.uses_processors = !is_off(value)) \
+	X("hwloc_base_bind_to_core", binding.to = is_off(value) ? binding.to : "core") \
+	X("hwloc_base_bind_to_socket", binding.to = is_off(value) ? binding.to : "socket") \
+	X("rmaps_base_cpus_per_proc", binding.units_per_rank = atoi(value)) \
+	X("rmaps_base_cpus_per_rank", binding.units_per_rank = atoi(value)) \
+	X("orte_rankfile", binding.unknown = "a rankfile") \
+	X("rmaps_rank_file_path", binding.unknown = "a rankfile") \
+	X("rtc", binding.is_off = *value == '^' && strstr(value, "hwloc"))
+#define FROM_FLAG(setting, effect) if (!strcmp(name, setting)) return effect, true;
+#define FROM_VARIABLE(setting, effect) if ((value = getenv("OMPI_MCA_" setting))) effect;
+static bool follow_setting(const char *name, char *value) { FOLLOWED_SETTINGS(FROM_FLAG) return false; }
+
+static void read_variables(void) {
+#ifdef OPEN_MPI
+	char *value;
+	FOLLOWED_SETTINGS(FROM_VARIABLE)
+#else
+	binding.to = getenv("HYDRA_BINDING");
+#endif
+}
+
+static void read_setting(const char *flag, const char *name, char *value) {
+	if (follow_setting(name, value)) return;
 	if (strstr(name, "env")) refuse("it does not have %s %.60s: set variables with -x", flag, name);
 	if (strstr(name, "_base_verbose")) return; /* each part has one, for its own log */
 	for (const char *const *s = harmless_settings; *s; s++)
 		if (!strncmp(name, *s, strlen(*s)) && (name[strlen(*s)] ?: '_') == '_') return;
-	if (strcmp(name, "orte_abort_on_non_zero_status")) refuse("it does not have %s %.60s: leave that out", flag, name);
-	spares_ranks = is_off(value);
+	refuse("it does not have %s %.60s: leave that out", flag, name);
+}
+
+/* Takes a list such as "north:4,south". */
+static int slots_in(char *hosts) {
+	int slots = 0;
+	for (char *host; (host = strsep(&hosts, ","));) slots += strchr(host, ':') ? atoi(strchr(host, ':') + 1) : 1;
+	return slots;
 }
 
 /* Returns the words that follow the flag and its values. */
@@ -111,6 +155,12 @@ static char **read_flag(char **words, struct command *c) {
 	if (f->meaning == SETTING) read_setting(name, values[0], values[1]);
 	if (f->meaning == VERSION) printf("twinstep's stand-in for " NAME "\n"), exit(0);
 	if (f->meaning == RANKS) c->ranks = number_in(name, values[0]);
+	if (f->meaning == BINDING) binding.to = f->implied ?: values[0];
+	if (f->meaning == MAPPING) binding.map = f->implied ?: values[0];
+	if (f->meaning == UNITS) binding.units_per_rank = atoi(values[0]);
+	if (f->meaning == UNIT_LIST) binding.list = values[0];
+	if (f->meaning == PROCESSORS_AS_UNITS) binding.uses_processors = true;
+	if (f->meaning == HOSTS) binding.slots += slots_in(values[0]);
 	if (f->meaning == DIRECTORY) c->directory = values[0];
 	if (f->meaning == READER) reader = strcmp(values[0], "none") ? number_in(name, values[0]) : -1;
 	if (sets_variable && values[1]) variables[variable_count++] = (struct variable){f->meaning == VARIABLE ? c - commands : ALL_COMMANDS, values[0], values[1]};
@@ -140,11 +190,13 @@ static void set_numbers(const char *const names[], int n) {
 static _Noreturn void become_rank(int rank) {
 	struct command *c = commands;
 	for (int first = 0; rank >= first + c->ranks; c++) first += c->ranks;
-	setpgid(0, 0), syscall(STAGGER_CALL);
+	setpgid(0, 0), syscall(STAGGER_CALL), bind_rank(rank, world_size);
 	if (rank != reader) close(0), open("/dev/null", O_RDONLY);
 	SET(rank, RANK_VARIABLES), SET(world_size, SIZE_VARIABLES), SET(c - commands, COMMAND_NUMBER);
 	for (struct variable *v = variables; v < variables + variable_count; v++)
-		if (v->command == ALL_COMMANDS || v->command == c - commands) setenv(v->name, v->value, true);
+		if (v->command == ALL_COMMANDS) setenv(v->name, v->value, true);
+	for (struct variable *v = variables; v < variables + variable_count; v++)
+		if (v->command == c - commands) setenv(v->name, v->value, true);
 	if (c->directory && chdir(c->directory) < 0) refuse("%.150s: %s", c->directory, strerror(errno));
 #ifdef OPEN_MPI
 	if (c->directory) setenv("PWD", getcwd(NULL, 0), true);
@@ -164,8 +216,6 @@ static void pass_on(int number) {
 	for (int i = 0; i < world_size; i++)
 		if (ranks[i] && kill(-ranks[i], number) < 0) kill(ranks[i], number);
 }
-
-static void kill_ranks(int cause) { aborted = true, pass_on(SIGKILL); }
 
 #ifdef OPEN_MPI
 /* It ends its ranks in two steps, a second apart, so that their handlers can save a restart.
@@ -187,6 +237,7 @@ static void catch_signals(void) {
 }
 #else
 enum { is_ending = false };
+static void end_ranks(int cause) { aborted = true, pass_on(SIGKILL); }
 static void catch_signals(void) { signal(SIGUSR1, pass_on), signal(SIGALRM, pass_on), signal(SIGTERM, pass_on), signal(SIGINT, pass_on), signal(SIGQUIT, pass_on); }
 #endif
 
@@ -199,7 +250,7 @@ static int status_of_abort(void) {
 	return status;
 }
 
-/* Returns the status of the first rank that fails by itself. */
+/* Returns the status of the first rank that fails by itself. MPICH combines the bits of all. */
 static int wait_for_ranks(void) {
 	int result = 0, status;
 	pid_t lanes[MAX_RANKS];
@@ -211,9 +262,11 @@ static int wait_for_ranks(void) {
 			ranks[i] = 0, left--;
 			if (spares_ranks && WIFEXITED(status)) continue;
 			if (result == 0) result = WIFEXITED(status) ? WEXITSTATUS(status) : aborted ? 0 : 128 + WTERMSIG(status);
-			if (WIFSIGNALED(status) && !aborted) kill_ranks(0);
+			if (WIFSIGNALED(status) && !aborted) end_ranks(0);
 #ifdef OPEN_MPI
 			if (status != 0 && !is_ending) is_ending = true, alarm(1); /* it ends the others, but not at once */
+#else
+			if (WIFEXITED(status) && !aborted) result |= WEXITSTATUS(status);
 #endif
 		}
 	}
@@ -224,16 +277,23 @@ static int wait_for_ranks(void) {
 	return aborted ? status_of_abort() ?: result ?: 1 : result ?: is_ending;
 }
 
+/* The real launcher reads its input in order to pass it on. So a loop such as "while read x; do mpirun ...; done <list" loses the rest of its list. */
+static void use_up_input(void) {
+	struct stat input;
+	char unread[4096];
+	if (reader < 0 || fstat(0, &input) < 0) return;
+	if (S_ISREG(input.st_mode)) lseek(0, 0, SEEK_END);
+	for (int left = 16; S_ISFIFO(input.st_mode) && left > 0 && poll(&(struct pollfd){0, POLLIN}, 1, 0) > 0 && read(0, unread, sizeof unread) > 0; left--) {}
+}
+
 int main(int count, char **words) {
 	variables = calloc(count, sizeof *variables);
-#ifdef OPEN_MPI
-	spares_ranks = is_off(getenv("OMPI_MCA_orte_abort_on_non_zero_status"));
-#endif
+	read_variables();
 	read_commands(words + 1);
 	SET(1, HAS_LAUNCHER), SET(getpid(), LAUNCHER_ID);
 	/* The ranks write straight to our streams. If those are files, Fortran would write blocks that end within lines. */
 	if (world_size > 1) setenv("GFORTRAN_UNBUFFERED_PRECONNECTED", "y", true);
-	signal(SIGCHLD, SIG_DFL), signal(ABORT_SIGNAL, kill_ranks), catch_signals();
+	signal(SIGCHLD, SIG_DFL), signal(ABORT_SIGNAL, end_ranks), catch_signals();
 	/* A rank that has only just begun must die of these, and not run our handlers. */
 	sigset_t fatal, before;
 	sigemptyset(&fatal), sigaddset(&fatal, SIGTERM), sigaddset(&fatal, SIGINT), sigprocmask(SIG_BLOCK, &fatal, &before);
@@ -242,7 +302,8 @@ int main(int count, char **words) {
 	if (rank < world_size) signal(SIGTERM, SIG_DFL), signal(SIGINT, SIG_DFL);
 	sigprocmask(SIG_SETMASK, &before, NULL);
 	if (rank < world_size) become_rank(rank);
-	exit(wait_for_ranks());
+	int status = wait_for_ranks();
+	use_up_input(), exit(status);
 }
 
 /* The C library's own start would need a glibc as new as the one that we build with. */

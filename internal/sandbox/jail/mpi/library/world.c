@@ -20,6 +20,7 @@ static void end_all_ranks(unsigned char status) {
 	int launcher = atoi(getenv(LAUNCHER_ID));
 	snprintf(path, sizeof path, ABORT_FILE, launcher);
 	write(open(path, O_WRONLY | O_CREAT | O_APPEND, 0600), &status, 1);
+	signal(SIGTERM, SIG_IGN); /* which is meant for the others */
 	kill(launcher, ABORT_SIGNAL);
 }
 
