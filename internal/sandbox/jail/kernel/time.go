@@ -127,7 +127,7 @@ func (j *Job) countPolls(n uint64) error {
 			return l.running.group.endlessSpin()
 		}
 	}
-	if repeats {
+	if repeats && !slices.ContainsFunc(j.lanes, func(l *Lane) bool { return l.Checks > 0 }) { // a spin is named later, with its place
 		return failure("it polls for ever: all of its threads wait, or ask again and again for something that none of them does")
 	}
 	return nil
