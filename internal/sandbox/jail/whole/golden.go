@@ -28,7 +28,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Jail.
-const goldenDigest = "ade8ae38cd59c73af3d668cd3f9ebef1"
+const goldenDigest = "5fd032534ab4e315fe67b950ceecba4c"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not. It tries once, and keeps its answer until [ProbeAgain] changes that.
