@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/testbed/local"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -284,7 +285,7 @@ func TestADifferenceFromTheRunOutsideStopsAllUnlessTheLabAllowsIt(t *testing.T) 
 	}
 }
 
-func TestExecRespectsACancelAndAPause(t *testing.T) {
+func TestExecRespectsACancel(t *testing.T) {
 	d := newDesk(t).staffed()
 	// The job 9 lacks a file, and the last job runs until it is cancelled.
 	for i, order := range []string{"twinstep cancel $B", "twinstep cancel $B slow"} {
@@ -299,13 +300,26 @@ func TestExecRespectsACancelAndAPause(t *testing.T) {
 		}
 		run.exits(3)
 	}
+}
 
-	before := len(d.batches())
-	run := d.start(execInto + "paused -- ./model '{1,9,slow}' '{1..30}'")
-	name := d.awaitBatch(before + 1).Name
-	d.until("a job has failed", func() bool { return d.lastBatch().Failed > 0 })
+// Only a batch with a job left to start can be paused. So until the pause the fleet is one slot, and more jobs take hours than
+// one slot can have in its queue. The command is held until the batch is paused and has a failed job too.
+func TestExecRespectsAPause(t *testing.T) {
+	d := newDesk(t)
+	_, err := d.AddWorker(t.Context(), local.Worker{Name: "ada", Owner: "ada", Slots: 1})
+	d.must(err, d.Enrolled(t.Context()))
+	d.sh(0, "{ echo name,seed; echo good,1; echo lacking,9; seq -f slow%g,slow 90; } >../members.csv")
+	run := d.start(execInto + "paused --table ../members.csv -- ./model '{seed}' '{name}'")
+	name := d.awaitBatch(1).Name
+	d.until("the job that lacks a file has had a run", func() bool {
+		story, _ := d.Client.Job(t.Context(), name, "lacking")
+		return slices.ContainsFunc(story.GetJob().GetAttempts(), func(a *pb.Attempt) bool { return a.Root != nil })
+	})
+	d.must(run.Process.Signal(syscall.SIGSTOP))
 	d.sh(0, "twinstep pause "+name)
-	d.until("it has ended or submitted again", func() bool { return run.hasEnded() || len(d.batches()) > before+1 })
+	d.hire("", "bob").until("that job has failed", func() bool { return d.lastBatch().Failed > 0 })
+	d.must(run.Process.Signal(syscall.SIGCONT))
+	d.until("it has ended or submitted again", func() bool { return run.hasEnded() || len(d.batches()) > 1 })
 	if last := d.lastBatch(); last.Name != name || last.Paused == "" {
 		t.Fatalf("after a pause, the last batch is %v", last)
 	}

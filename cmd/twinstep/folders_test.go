@@ -432,7 +432,9 @@ func TestAMajorityThatReachesNoRestoredNodeLearnsOfTheRestoreFromTheBucket(t *te
 		s.must(node.Start("--lost", "3"))
 	}
 	s.twinstep("owner", "add", "east", "--slots", "1", "--token-file", filepath.Join("new", "admin.token"))
-	if err := s.Until(t.Context(), "an old node to stop", func() (bool, error) { return false, nil }); !strings.Contains(err.Error(), "from before a restore") {
+	// It may read the bucket before that write, when the restored ledger has only left its claim there, or after it.
+	err = s.Until(t.Context(), "an old node to stop", func() (bool, error) { return false, nil })
+	if !strings.Contains(err.Error(), "from before a restore") && !strings.Contains(err.Error(), "another node has been restored from a backup") {
 		t.Fatal(err)
 	}
 	s.twinstep("owner", "add", "west", "--slots", "1", "--token-file", filepath.Join("new", "admin.token"))
