@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/durable"
 	"github.com/twinstep/twinstep/internal/storage/saved"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -64,10 +66,13 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 				err = c.maySave(ctx)
 			}
 			if err == nil {
-				err = c.auditMisfit(ctx, batch, to.save(ctx, origin, jobs, from))
+				err = c.auditMisfit(ctx, batch, to.save(ctx, origin, time.UnixMilli(b.SubmittedMs), jobs, from))
 			}
 			if err == nil {
 				ended, err = missing.note(jobs, to)
+			}
+			if err == nil {
+				err = to.recordFailed(origin, ended)
 			}
 			for _, job := range ended {
 				if HasOutput(job) {
@@ -184,8 +189,20 @@ func (e *IncompleteError) note(jobs []*pb.JobResult, in *Folder) (ended []*pb.Jo
 	return ended, nil
 }
 
+// recordFailed comes after their names have been cleared.
+func (f *Folder) recordFailed(origin saved.Output, ended []*pb.JobResult) error {
+	var record []saved.Output
+	for _, r := range ended {
+		if usable.Of(r) == usable.NotAccepted && r.Result.Files != nil && !f.skips(r) {
+			origin.Name, origin.Failed = r.Name, true
+			record = append(record, origin)
+		}
+	}
+	return saved.Add(f.Path, record...)
+}
+
 // save puts the outputs of some jobs on the disk. The cluster's copies may be dropped as soon as it has returned.
-func (f *Folder) save(ctx context.Context, origin saved.Output, jobs []*pb.JobResult, from *hoard) error {
+func (f *Folder) save(ctx context.Context, origin saved.Output, submitted time.Time, jobs []*pb.JobResult, from *hoard) error {
 	defer from.meter.pause()
 	var mu sync.Mutex
 	var names []string
@@ -229,6 +246,9 @@ func (f *Folder) save(ctx context.Context, origin saved.Output, jobs []*pb.JobRe
 	record = nil
 	err = saveAll(ctx, lacking, f.Path, func(ctx context.Context, r *pb.JobResult) error {
 		err := from.deliver(ctx, r.Result, filepath.Join(f.Path, r.Name), func() error { return f.makeRoomFor(r) })
+		if err == nil && r.Result.Files != nil {
+			spool.DateAllAfter(filepath.Join(f.Path, r.Name), submitted)
+		}
 		if look(r) { // another download into this folder may have got there first
 			return nil
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"path/filepath"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/durable"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	"github.com/twinstep/twinstep/internal/storage/saved"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -95,7 +97,7 @@ func (c *Client) SaveLeg(ctx context.Context, batch, job string, leg uint32, pat
 	if err := durable.SyncTrees(filepath.Dir(path), filepath.Base(path)); err != nil {
 		return err
 	}
-	if result := r.Job.GetResult(); leg == 0 && result.GetFiles() != nil && result.Outcome == pb.Outcome_OUTCOME_ACCEPTED {
+	if result := r.Job.GetResult(); leg == 0 && result.GetFiles() != nil {
 		if err := c.record(ctx, batch, job, result, path); err != nil {
 			return err
 		}
@@ -111,9 +113,12 @@ func (c *Client) record(ctx context.Context, batch, job string, r *pb.Result, pa
 	}
 	origin, isThere := c.originIn(b), false
 	path = hostpath.Clean(path)
-	if origin.Name = filepath.Base(path); origin.Name != job {
+	if origin.Name, origin.Failed = filepath.Base(path), r.Outcome != pb.Outcome_OUTCOME_ACCEPTED; origin.Failed {
+		return saved.Add(filepath.Dir(path), origin)
+	} else if origin.Name != job {
 		origin.Job = job
 	}
+	spool.DateAllAfter(path, time.UnixMilli(b.SubmittedMs))
 	if origin.Files, isThere = filesAt(path, r); !isThere {
 		return fmt.Errorf("something has changed %s while it was being saved", path)
 	}

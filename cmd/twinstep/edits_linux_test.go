@@ -78,16 +78,86 @@ func TestANamelistInADirectoryThatIsMovedIntoPlaceIsNotIgnored(t *testing.T) {
 	d.says(2, "rm -r cfg; mv ../next cfg; touch cfg/notes; "+compared+"n3 --after n2 -- ./run.sh", "`--file cfg/sea/nml=cfg/sea/nml`")
 }
 
-func TestARowThatKeepsItsSiteMayGetAValueThatAnotherHad(t *testing.T) {
+func TestNoRowOfATableWithoutNamesTakesAValueFromAnotherThatHasChanged(t *testing.T) {
 	d := newDesk(t).staffed()
 	night := func(rows, out string) string {
-		return `printf '%s\n' site,wind ` + rows + " >t.csv; " + execInto + out + " --table t.csv -- echo '{site}' '{wind}'"
+		return `printf '%s\n' ` + rows + " >t.csv; " + execInto + out + " --table t.csv -- echo '{x}' '{y}' '{z}'"
 	}
-	d.sh(0, night("oslo,5 rome,7 lima,3", "n1"))
-	d.says(2, night("rome,5 oslo,9 lima,4", "n2 --after n1"), `a column "name"`)
-	d.sh(0, night("oslo,7 rome,9 lima,4", "n2 --after n1"))
-	d.sh(0, night("row1,5 row2,7 row3,3", "m1"))
-	d.says(2, night("row1,7 row2,3 row3,4", "m2 --after m1"), `a column "name"`)
+	d.sh(0, night("x,y,z a,red,oslo b,blue,rome c,green,lima", "n1"))
+	d.says(2, night("x,y,z a,red,lima b,blue,oslo c,green,rome", "n2 --after n1"), `a column "name"`)
+	d.says(2, night("x,y,z a,red,rome b,blue,lima c,green,bonn", "n2 --after n1"), `a column "name"`)
+	d.sh(0, night("x,y,z oslo,5,0 rome,7,0 lima,3,0", "m1"))
+	d.says(2, night("x,y,z rome,5,0 oslo,9,0 lima,4,0", "m2 --after m1"), `a column "name"`)
+	d.says(2, night("x,y,z oslo,7,0 rome,9,0 lima,4,0", "m2 --after m1"), `a column "name"`)
+	d.sh(0, night("name,x,y,z 1,oslo,7,0 2,rome,9,0 3,lima,4,0", "m2 --after m1"))
+	d.sh(0, night("x,y,z oslo,7,1 rome,7,1 lima,4,1", "other --after m1"))
+	d.sh(0, night("x,y,z row1,5,0 row2,7,0 row3,3,0", "k1"))
+	d.says(2, night("x,y,z row1,7,0 row2,3,0 row3,4,0", "k2 --after k1"), `a column "name"`)
+}
+
+func TestArchivingAnOlderNightChangesNothingForOneThatHasRun(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", `case $1 in
+1) mkdir lock; echo 1 | tee STOP lock/pid tool notes;;
+3) for f in STOP lock tool notes; do [ ! -e $f ] || stat -c '%n %a %s' $f; done
+esac`)
+	third := execInto + "n3 --clean-env --after n2 -- ./run.sh 3"
+	d.sh(0, compared+"n1 -- ./run.sh 1 && "+compared+"n2 --after n1 -- ./run.sh 2")
+	d.sh(0, "rm -r n1/job/{STOP,lock}; chmod 755 n1/job/tool; echo more >>n1/job/notes; "+third)
+	for _, move := range []string{"n1/job ..", "../job n1", "n1 .."} {
+		d.says(0, "mv "+move+"; "+third, "already has")
+	}
+	d.says(0, "echo >>run.sh; "+third, "all jobs run again")
+	d.has("n3/job/stdout", "tool 755 2\nnotes 644 7\n")
+}
+
+func TestANightThatHasReadAnArchivedOneKeepsItsOutputs(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "[ $1 != 1 ] || echo fine >grid; cat grid")
+	third := compared + "n3 --after n2 -- ./run.sh 3"
+	d.sh(0, compared+"n1 -- ./run.sh 1 && "+compared+"n2 --after n1 -- ./run.sh 2 && "+third)
+	d.says(0, "mv n1 ..; "+third, "already has")
+	d.sh(0, "mv ../n1 .; echo finer >n1/job/grid; "+third)
+	d.has("n3/job/stdout", "finer\n")
+}
+
+func TestAGlobOfHideHoldsThroughALinkToADirectoryAboveTheFolder(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "mkdir -p project/{data,private-run}; cd project; echo secret >data/private.csv; echo open | tee data/wind >private-run/nml; ln -s .. private-run/top")
+	d.sh(0, "cd project/private-run; echo secret >private.txt; "+execInto+"../../runs --clean-env --hide 'private*' -- sh -c 'cat top/data/private.csv top/data/wind nml private.txt; true'")
+	d.has("runs/job/stdout", "open\nopen\n")
+}
+
+func TestNoDownloadedOutputIsOlderThanItsJobsInput(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "cat nml >restart; for i in $(seq 300); do echo >h$i; done")
+	d.sh(0, "echo 1 >nml; twinstep program add m --jail-only --clean-env -- ./run.sh && twinstep sweep m '{1..1}' | twinstep submit - --batch mon --out a")
+	d.sh(0, "twinstep results mon --out b && twinstep job mon 1 --out c")
+	for _, dir := range []string{"a/1", "b/1", "c"} {
+		d.sh(0, "[ "+dir+"/restart -nt nml ]")
+	}
+}
+
+func TestNoNightGoesOnFromAFailedJobAmongDownloadedOutputs(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", `[ -e restart ] && exec cat restart; echo half >restart; [ $1 != 2 ] && echo whole >restart`)
+	d.sh(0, "twinstep program add m --jail-only --clean-env -- ./run.sh 1 && mkdir ../mon ../singly")
+	d.sh(3, "twinstep sweep m --as-args '{1..2}' | twinstep submit - --batch mon --out ../mon")
+	after := func(dir string) string {
+		return execInto + "tue --clean-env --after " + dir + " --take restart -- ./run.sh '{1..2}'"
+	}
+	d.says(2, "twinstep job mon 2 --out ../singly/2; "+after("../singly"), "a job that failed")
+	d.says(2, "mv ../singly/2 ../mon; "+after("../mon"), "a job that failed")
+	d.says(0, "rm -r ../mon/2; "+after("../mon"), "left out 1 member")
+	d.has("tue/1/stdout", "whole\n")
+}
+
+func TestARepeatRefusesAGivenDirectoryThatHasALinkToItself(t *testing.T) {
+	d := newDesk(t).staffed()
+	command := compared + "runs --file common -- cat depth"
+	d.sh(0, "mkdir common; echo 1 >common/depth; "+command)
+	d.says(2, `ln -s "$PWD/common" common; `+command, "too many levels of symbolic links")
+	d.has("runs/job/stdout", "1\n")
 }
 
 func TestTidyingAnOlderNightReplacesNoOutputOfAFinishedOne(t *testing.T) {

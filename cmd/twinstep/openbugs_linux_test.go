@@ -62,18 +62,6 @@ func TestKnownBugAKeepThatMatchesNothingIsBlamedOnTheLimits(t *testing.T) {
 	}
 }
 
-func TestKnownBugANightGoesOnFromAFailedJobAmongDownloadedOutputs(t *testing.T) {
-	known.Failing(t, "b2-lab-16b", "it went on from the failed job")
-	d := newDesk(t).staffed()
-	d.script("run.sh", `[ -e restart ] && exec cat restart; echo half >restart; [ $1 != 2 ] && echo whole >restart`)
-	d.sh(0, "twinstep program add m --jail-only --clean-env -- ./run.sh 1 && mkdir ../mon")
-	d.sh(3, "twinstep sweep m --as-args '{1..2}' | twinstep submit - --batch mon --out ../mon")
-	d.sh(0, "twinstep job mon 2 --out ../mon/2; grep half ../mon/2/restart")
-	if d.start(execInto+"tue --clean-env --after ../mon --take restart -- ./run.sh '{1..2}'").status() == 0 && d.read("tue/2/stdout") == "half\n" {
-		t.Error("it went on from the failed job")
-	}
-}
-
 func TestKnownBugASweepGoesOnWithANamelistThatTheLabHasSinceEdited(t *testing.T) {
 	known.Failing(t, "b2-lab-17b", `tue/1/stdout has "dt=10 warm\n"`)
 	d := newDesk(t).staffed()

@@ -30,6 +30,8 @@ type Output struct {
 	Batch   string `json:"batch"`
 	// Files is nil while the output is being saved. The folder may then be the new one, or still an older one.
 	Files digests.Files `json:"files"`
+	// Failed says that the job has ended with no output. Whatever has its name is something else.
+	Failed bool `json:"failed,omitzero"`
 }
 
 // Read returns what was last saved under each name in a folder. That may have been changed or removed since.

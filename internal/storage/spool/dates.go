@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -54,6 +55,18 @@ func DateAfter(dir string, names []string, floor time.Time) {
 	if d := DatesIn(dir, names); d.newest.After(floor.Add(2*sealUnit)) && d.newest.Sub(floor) < time.Duration(len(names))*time.Second {
 		dateBetween(dir, d.labels, floor, d.newest)
 	}
+}
+
+// DateAllAfter is [DateAfter] for an output that has just been saved, and so has nothing else in its folder.
+func DateAllAfter(dir string, floor time.Time) {
+	var names []string
+	filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if name, _ := filepath.Rel(dir, path); err == nil && !entry.IsDir() {
+			names = append(names, filepath.ToSlash(name))
+		}
+		return err
+	})
+	DateAfter(dir, names, floor)
 }
 
 func dateBetween(dir string, labels map[string]folder.Label, floor, now time.Time) {

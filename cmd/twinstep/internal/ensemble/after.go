@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 )
 
@@ -25,6 +26,8 @@ type sequel struct {
 	paths map[string]bool
 	// older has the last night, and those before it that have been looked for.
 	older []olderNight
+	// tonight is what an earlier command into the same --out has started from.
+	tonight night
 }
 
 // A night is what a memo keeps for the commands that go on from its outputs.
@@ -40,6 +43,10 @@ type night struct {
 	Executable map[string]bool `json:"executable,omitempty"`
 	// Gone has, by member, the names that the lab had removed from the folders of older nights.
 	Gone map[string][]string `json:"gone,omitempty"`
+	// Edited has, by member, the files of older nights to which the lab had given another mode, size or time.
+	Edited map[string]folder.Record `json:"edited,omitempty"`
+	// Given has, for each input from an older night and each directory on the way to it, the folder of that output.
+	Given map[string]string `json:"given,omitempty"`
 	// Inodes has those of the directories in the lab's folder that its program knows of, by path.
 	Inodes map[string]uint64 `json:"inodes,omitempty"`
 	// Cells has a digest of each member's value in each column and pattern, if the members are named by their places in a table.
@@ -49,7 +56,7 @@ type night struct {
 // inherit gives each member its earlier output, as if by --file. So alarms follow it, and a changed one runs the jobs again.
 func (e *execution) inherit() error {
 	s := &e.after
-	e.night = night{Began: e.Recorder.Began, Cells: e.cells(), Executable: map[string]bool{}, Gone: map[string][]string{}}
+	e.night = night{Began: e.Recorder.Began, Cells: e.cells(), Executable: map[string]bool{}, Gone: map[string][]string{}, Edited: map[string]folder.Record{}}
 	switch {
 	case s.dir == "" && (len(s.taken) > 0 || e.Given("after")):
 		return cli.BadInput(errors.New("--after needs the folder of an earlier exec, and --take goes with it"))
@@ -61,24 +68,27 @@ func (e *execution) inherit() error {
 	if s.last, s.paths = readSaved(s.dir), map[string]bool{}; s.last == nil {
 		s.last = new(memo)
 	}
+	if earlier := readMemo(e.dir); earlier != nil {
+		s.tonight = earlier.Night
+	}
 	e.night.After, _ = filepath.Rel(resolved(e.dir), resolved(s.dir))
 	e.night.Sources = map[string]string{}
 	if err := e.checkRows(); err != nil {
 		return err
 	}
 	for i, m := range e.members {
-		folder := hostpath.Join(s.dir, m.Name)
+		dir := hostpath.Join(s.dir, m.Name)
 		saved, isMember := s.last.Folders[m.Name]
 		if batch := s.last.Batches[m.Name]; batch != "" && saved.Batch != batch {
 			return halfReplaced(s.dir)
-		} else if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) || isMember && saved.Batch == "" && !holdsFiles(folder) {
+		} else if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) || isMember && saved.Batch == "" && !holdsFiles(dir) {
 			s.leftOut, e.members[i].Name = append(s.leftOut, m.Name), ""
 			continue
 		} else if isMember && saved.Batch == "" && s.last.Version == memoVersion {
-			return cli.Exit(fmt.Errorf("--after: the job %s has no output, so %s holds something else, such as the files of a job that failed", m.Name, folder), cli.ExitBadInput,
+			return cli.Exit(fmt.Errorf("--after: the job %s has no output, so %s holds something else, such as the files of a job that failed", m.Name, dir), cli.ExitBadInput,
 				"Move that away, and the member is left out. To go on from it all the same, give --after a copy of the members' folders alone.")
 		}
-		if err := e.continueIn(&e.members[i], folder); err != nil {
+		if err := e.continueIn(&e.members[i], dir); err != nil {
 			return err
 		}
 		e.night.Sources[m.Name] = saved.Batch

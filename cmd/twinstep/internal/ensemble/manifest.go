@@ -303,7 +303,7 @@ func (e *execution) addGiven(files digests.Files, times io.Writer, name, local s
 		next := filepath.Join(real, inside[i].Name())
 		isGiven := !workspace.IsBookkeeping(inside[i].Name()) || withMemos && inside[i].Name() == memoName && real != e.realDir
 		if !isLog(next) && isGiven && !(withoutOurs && e.isOutput(next)) {
-			err = e.addGiven(files, times, path.Join(name, inside[i].Name()), next, withoutOurs, withMemos)
+			err = e.addGiven(files, times, path.Join(name, inside[i].Name()), hostpath.Join(local, inside[i].Name()), withoutOurs, withMemos) // by way of the links, so that a loop ends in an error
 		}
 	}
 	return err

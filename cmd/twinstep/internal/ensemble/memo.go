@@ -167,7 +167,7 @@ func (e *execution) recall() error {
 			isOutput := old.Saving && e.isOutput(resolved(path))
 			// If the jobs were given the whole folder, something else in it may have changed too.
 			e.spentInputs = e.spentInputs || isOutput || old.Saving && resolved(path) == e.realDir && old.Manifest.Files[path] != ""
-			return isOutput
+			return isOutput || old.Night.isPutAway(path)
 		})
 		change = cmp.Or(change, e.askedOf(e.doubts...))
 		if old.Manifest.SeesOutputs && !old.Saving && !slices.ContainsFunc(e.members, func(m Member) bool { return old.Folders[m.Name].Batch != old.Batches[m.Name] }) {

@@ -66,9 +66,10 @@ func (e *execution) findEarlier(member string, i folder.Item) string {
 }
 
 // meetOlderFolders settles what the lab has removed in the folders of older nights, or made executable there. Last night's output is in dir.
-// A folder that has gone whole, or has no file left, was only put away. A job that needs one of its files is refused.
+// A folder that has gone whole, or has no file left, was only put away. It counts as it was when this night last saw it.
 func (e *execution) meetOlderFolders(m *Member, dir string) {
 	isKept, gone, needed := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	wasGone, edited := e.after.lastSeen(m.Name)
 	for at, i := range m.start {
 		if i.Kind != folder.Earlier && i.Kind != folder.File {
 			continue
@@ -76,11 +77,20 @@ func (e *execution) meetOlderFolders(m *Member, dir string) {
 		from, key := dir, m.Name+"/"+i.Name
 		var saved savedOutput
 		if i.Kind == folder.Earlier {
-			if from, saved = e.earlierOutput(m.Name, i.Nights); saved.Files[i.Target] == "" {
-				continue
-			}
+			from, saved = e.earlierOutput(m.Name, i.Nights)
 		}
-		if info, err := os.Stat(hostpath.Join(from, i.Target)); err == nil {
+		if _, looked := isKept[from]; !looked {
+			isKept[from] = holdsFiles(from)
+		}
+		isPutAway := !isKept[from] || i.Kind == folder.Earlier && saved.Files[i.Target] == ""
+		if isPutAway {
+			if was, isEdited := edited[i.Name]; isEdited {
+				m.start[at].Mode, m.start[at].Size, m.start[at].Time = was.Mode, was.Size, was.Time
+			}
+			if e.after.tonight.Executable[key] {
+				e.night.Executable[key] = true
+			}
+		} else if info, err := os.Stat(hostpath.Join(from, i.Target)); err == nil {
 			if info.Mode()&0o100 != 0 {
 				e.night.Executable[key] = true
 			}
@@ -88,11 +98,9 @@ func (e *execution) meetOlderFolders(m *Member, dir string) {
 				m.start[at].Mode = cmp.Or(i.Mode, folder.HasMode|0o644)&^0o111 | uint32(info.Mode()&0o111)
 			}
 			continue
-		} else if _, looked := isKept[from]; !looked {
-			isKept[from] = holdsFiles(from)
 		}
-		for name, target := i.Name, i.Target; isKept[from] && name != "." && !e.after.names(name); name, target = path.Dir(name), path.Dir(target) {
-			if _, err := os.Lstat(filepath.Join(from, target)); errors.Is(err, fs.ErrNotExist) {
+		for name, target := i.Name, i.Target; name != "." && !e.after.names(name); name, target = path.Dir(name), path.Dir(target) {
+			if _, err := os.Lstat(filepath.Join(from, target)); isPutAway && wasGone[name] || !isPutAway && errors.Is(err, fs.ErrNotExist) {
 				gone[name] = true
 			}
 		}
@@ -109,6 +117,39 @@ func (e *execution) meetOlderFolders(m *Member, dir string) {
 	if m.start = start; len(gone) > 0 {
 		e.night.Gone[m.Name] = slices.Sorted(maps.Keys(gone))
 	}
+}
+
+// lastSeen returns, by name, what an earlier command of this night has found in a member's older folders, if it went on from the same output.
+func (s sequel) lastSeen(member string) (gone map[string]bool, edited map[string]folder.Item) {
+	if s.tonight.Sources[member] != s.last.Folders[member].Batch {
+		return nil, nil
+	}
+	gone, edited = map[string]bool{}, map[string]folder.Item{}
+	for _, name := range s.tonight.Gone[member] {
+		gone[name] = true
+	}
+	for _, i := range s.tonight.Edited[member] {
+		edited[i.Name] = i
+	}
+	return gone, edited
+}
+
+// noteEdited keeps those older files of a member's start that are not as last night has left them.
+func (e *execution) noteEdited(m Member, left folder.Record) {
+	isAsLeft := map[folder.Item]bool{}
+	for _, i := range left {
+		isAsLeft[i] = true
+	}
+	for _, i := range m.start {
+		if i.Kind == folder.Earlier && !isAsLeft[i] {
+			e.night.Edited[m.Name] = append(e.night.Edited[m.Name], i)
+		}
+	}
+}
+
+// isPutAway reports whether an input came from an older night's folder that has since gone whole.
+func (n night) isPutAway(input string) bool {
+	return n.Given[input] != "" && !holdsFiles(n.Given[input])
 }
 
 // refuseTidied stops the repeat of a night whose jobs had a file that has since gone from an older night's folder.
@@ -131,6 +172,9 @@ func (e *execution) refuseTidied(old *memo) error {
 // giveEarlier follows a trial that has lacked a file. Each member gets its own, and those whose names differ from it only in their numbers.
 func (e *execution) giveEarlier(tried Member, name string) (Member, error) {
 	had, pattern := slices.Clone(tried.Files), outside.Pattern(name)
+	if e.memo.Night.Given == nil {
+		e.memo.Night.Given = map[string]string{}
+	}
 	for at, m := range e.members {
 		wanted := slices.DeleteFunc(slices.Clone(m.start), func(i folder.Item) bool {
 			return i.Kind != folder.Earlier || outside.Pattern(i.Name) != pattern || e.findEarlier(m.Name, i) == ""
@@ -146,8 +190,12 @@ func (e *execution) giveEarlier(tried Member, name string) (Member, error) {
 				continue
 			}
 			source, local := i.Source(), e.findEarlier(m.Name, i)
-			if dir, saved := e.earlierOutput(m.Name, i.Nights); isTooMany && e.holdsOnly(dir, saved) {
+			dir, saved := e.earlierOutput(m.Name, i.Nights)
+			if isTooMany && e.holdsOnly(dir, saved) {
 				source, local, whole[i.Nights] = strings.TrimSuffix(source, "/"+i.Target), dir, true
+			}
+			for on := local; on != filepath.Dir(on) && home.Within(filepath.Dir(dir), on); on = filepath.Dir(on) {
+				e.memo.Night.Given[on] = dir
 			}
 			e.after.paths[local] = true
 			e.give(at, batchfile.FileFlag(source, local))

@@ -18,6 +18,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
+	"github.com/twinstep/twinstep/internal/protocol/usable"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/digests"
@@ -139,7 +140,7 @@ func (e *execution) inputPath(m Member) string {
 
 // checkOrigins refuses inputs that are no accepted output, or have an alarm or, at the end, a recall. It returns the outputs that a job can name,
 // and whether the cluster still has each.
-func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bool) (usable map[string]bool, err error) {
+func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bool) (isKept map[string]bool, err error) {
 	if e.noteProgramOrigins(); e.mixedInput != "" && !atEnd {
 		return nil, halfReplaced(e.mixedInput)
 	}
@@ -150,7 +151,7 @@ func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bo
 		local string
 		saved savedOutput
 	}
-	given, usable := map[string]map[string]input{}, map[string]bool{} // by batch and job
+	given, isKept := map[string]map[string]input{}, map[string]bool{} // by batch and job
 	for local, origins := range e.origins {
 		for _, o := range origins {
 			if given[o.batch] == nil {
@@ -186,27 +187,27 @@ func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bo
 		for r, err := range c.Results(ctx, batch) {
 			in := inputs[r.GetName()]
 			delete(inputs, r.GetName())
-			switch local := in.local; {
+			switch local, answer := in.local, usable.Of(r); {
 			case err != nil:
 				return nil, err
 			case local == "":
-			case r.Alarm:
+			case answer == usable.Alarmed:
 				return nil, cli.Exit(fmt.Errorf("%s comes from the output of %s/%s, which has an alarm, and is wrong", local, batch, r.Name),
 					cli.ExitNotAccepted, "Repeat the exec that saved it, until that exits 0. If another command saved it, `retry` its batch, and save that with `results --out`. Then repeat this one.")
-			case !isSound(r) || in.saved.Files.Listing() != hex.EncodeToString(r.Result.Files.GetSha256()):
+			case !answer.IsSound() || in.saved.Files.Listing() != hex.EncodeToString(r.Result.Files.GetSha256()):
 				return nil, cli.Exit(fmt.Errorf("%s was saved from %s/%s, but is not the output that the cluster has accepted", local, batch, r.Name), cli.ExitNotAccepted, afterRestore)
-			case r.Recalled && atEnd:
+			case usable.OfCopy(r) != usable.Yes && atEnd:
 				return nil, cli.Exit(fmt.Errorf("%s comes from the output of %s/%s, which is recalled, and may yet prove wrong", local, batch, r.Name),
 					cli.ExitNotAccepted, fmt.Sprintf("Run `twinstep wait %s`, and then this command again.", batch))
 			default:
-				usable[batch+"/"+r.Name] = b.DroppedMs == 0 && !r.Lost
+				isKept[batch+"/"+r.Name] = b.DroppedMs == 0 && !r.Lost
 			}
 		}
 		for job, in := range inputs {
 			return nil, cli.Exit(fmt.Errorf("%s was saved from %s/%s, which has not ended", in.local, batch, job), cli.ExitNotAccepted, afterRestore)
 		}
 	}
-	return usable, nil
+	return isKept, nil
 }
 
 // A linker gives jobs their files, by way of the usable outputs that those have come from.

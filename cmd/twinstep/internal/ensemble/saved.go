@@ -29,11 +29,13 @@ func readOrigins(dir string) *memo {
 func readMemoWith(dir string, outputs map[string]saved.Output) *memo {
 	m := readMemo(dir)
 	if m == nil && len(outputs) > 0 {
-		m = &memo{Batches: map[string]string{}, Folders: map[string]savedOutput{}}
+		m = &memo{Version: memoVersion, Batches: map[string]string{}, Folders: map[string]savedOutput{}}
 	}
 	for name, o := range outputs {
 		ours, isMember := m.Folders[name]
 		switch batch := labs.Short(o.Batch); {
+		case o.Failed:
+			m.Folders[name] = ours
 		case o.Files == nil && ours.Batch != batch: // it is awaited, as if by an exec that was interrupted
 			m.Batches[name], m.Folders[name] = batch, savedOutput{}
 		case o.Files == nil || isMember && (m.Batches[name] == batch || maps.Equal(ours.Files, o.Files) || !hasFiles(filepath.Join(dir, name), o.Files)):

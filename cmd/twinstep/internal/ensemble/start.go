@@ -68,8 +68,10 @@ func (e *execution) continueIn(m *Member, dir string) error {
 		m.Files = append(m.Files, batchfile.FileFlag(f.Name, f.Path))
 		m.start = append(slices.DeleteFunc(m.start, overruledBy(f)), start...)
 	}
+	left := slices.Clone(m.start)
 	e.meetOlderFolders(m, dir)
 	err = e.meetLabsFolder(m, dir)
+	e.noteEdited(*m, left)
 	m.startText = m.start.Shortened(whole).Bytes()
 	return err
 }

@@ -16,8 +16,14 @@ import (
 func (r *Recorder) Hides(name string) bool {
 	return slices.ContainsFunc(r.Hidden, func(hidden string) bool { return Within(hidden, name) }) ||
 		len(r.HiddenNames) > 0 && slices.ContainsFunc(r.reachOfFolder(), func(dir string) bool {
+			for above := r.Folder; above != dir && Within(dir, above); above = path.Dir(above) {
+				if Within(above, name) { // no glob hides the way to the folder
+					dir = above
+					break
+				}
+			}
 			below, isBelow := strings.CutPrefix(name, strings.TrimSuffix(dir, "/")+"/")
-			return isBelow && slices.ContainsFunc(r.HiddenNames, func(glob string) bool { return fits(glob, below) })
+			return isBelow && below != "" && slices.ContainsFunc(r.HiddenNames, func(glob string) bool { return fits(glob, below) })
 		})
 }
 
@@ -26,7 +32,7 @@ func (r *Recorder) reachOfFolder() []string {
 	dirs := []string{r.Folder}
 	for i := 0; i < len(dirs); i++ {
 		for link, end := range r.links {
-			if Within(dirs[i], link) && !Within(end, r.Folder) && r.Entries[end].isDirectory() && !slices.Contains(dirs, end) {
+			if Within(dirs[i], link) && r.Entries[end].isDirectory() && !slices.Contains(dirs, end) {
 				dirs = append(dirs, end)
 			}
 		}
