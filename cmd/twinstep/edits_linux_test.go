@@ -199,12 +199,6 @@ func TestKnownBugAGatheringAtTheTopOfTheFolderIncludesASampleOfAnotherName(t *te
 	d.sh(2, `echo '{"name": "all", "program": "mean", "files": [{"output_of": "mon/*", "from": "result.txt", "name": "sst_*.nc"}]}' | twinstep submit - --batch mean`)
 }
 
-func TestKnownBugAResultBelowVarLibIsLostBesideAnImage(t *testing.T) {
-	known.Failing(t, "b2-chains-7b", "exited 0, not 2")
-	d, exec, _ := imageDesk(t)
-	d.sh(2, "unshare --map-root-user --mount sh -c 'mount -t tmpfs none /var/lib && mkdir /var/lib/ocean && "+exec+"runs -- wind /var/lib/ocean/result w'")
-}
-
 func TestTheAdviceToGoOnWithoutAnOlderNightsFileWorks(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.script("run.sh", "[ $1 != 1 ] || echo fine >grid; cat grid || echo coarse")

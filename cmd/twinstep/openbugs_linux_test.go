@@ -9,38 +9,6 @@ import (
 	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
-func TestKnownBugAJobInAnImageIsToldThatDataAmongTheLabsSettingsIsMissing(t *testing.T) {
-	known.Failing(t, "b2-images-18", "it ran on its default")
-	d, exec, data := imageDesk(t)
-	d.sh(0, "cd "+data+"; mkdir -p .local/share; mv wind2 .local/share")
-	if d.sh(0, "HOME="+data+" "+exec+"runs -- wind "+data+"/.local/share/wind2"); d.read("runs/job/stdout") == "default\n" {
-		t.Fatal("it ran on its default")
-	}
-	d.has("runs/job/stdout", "storm\n")
-}
-
-func TestKnownBugADirectoryThatAnImageHasTooListsNoneOfTheLabsFiles(t *testing.T) {
-	known.Failing(t, "b2-images-19", `runs/job/stdout has "0", not "2"`)
-	d, exec, data := imageDesk(t)
-	d.sh(0, "mkdir -p ../image"+data+`/its-own; cc -w -static -o ../image/usr/bin/count -xc - <<'END'
-#include <dirent.h>
-#include <stdio.h>
-int isWind(const struct dirent *e) { return e->d_name[0] == 'w'; }
-int main(int count, char **arg) { struct dirent **found; printf("%d", scandir(arg[1], &found, isWind, 0)); }
-END`)
-	d.sh(0, exec+"runs -- count "+data)
-	d.has("runs/job/stdout", d.sh(0, "../image/usr/bin/count "+data))
-}
-
-func TestKnownBugARepeatMissesTheLabsNewFileInADirectoryThatAnImageHasToo(t *testing.T) {
-	known.Failing(t, "b2-images-19", `runs/4/stdout has "default\n", not "gale\n"`)
-	d, exec, data := imageDesk(t)
-	command := exec + "runs -- wind '" + data + "/wind{3..4}'"
-	d.sh(0, "mkdir ../image"+data+"; echo breeze >../image"+data+"/wind3; "+command)
-	d.sh(0, "echo gale >"+data+"/wind4; "+command)
-	d.has("runs/4/stdout", "gale\n")
-}
-
 func TestKnownBugARepeatIgnoresTheTimeOfADirectoryAboveItsFolder(t *testing.T) {
 	known.Failing(t, "b2-known-23", `has "1000000000\n", not "1100000000\n"`)
 	d := newDesk(t).staffed()

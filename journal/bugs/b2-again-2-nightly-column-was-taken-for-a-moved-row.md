@@ -1,7 +1,7 @@
 # A table in which no row had moved was refused
 
 Ids: b2-again-2
-State: fixed
+State: disputed
 Found by: an independent test of the fixes for chains, inputs and downloads, on 39b84d5f
 
 ## How it showed
@@ -27,3 +27,7 @@ Sites that are known only by numbers are still refused on such a night, until th
 ## Attempt to break it
 
 An independent tester: Its script was run again, and passes. Rows that are lettered by their place went on from each other's files (b2-last-4). Numbered ones were refused.
+
+## Why the fix was undone
+
+It caused b2-last-4, a wrong result. `oslo,5 rome,7` becoming `oslo,7 rome,9` cannot be told from `a,5 b,7` becoming `a,7 b,9`, where the member with 7 has moved up. Only the lab knows which column names a member. So such a table is refused again, until it has the column `name`. The test is now `TestNoRowOfATableWithoutNamesTakesAValueFromAnotherThatHasChanged`.

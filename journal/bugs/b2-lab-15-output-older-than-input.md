@@ -16,13 +16,15 @@ An output's files were dated a second apart, back from the download, with no flo
 
 `exec` moves the files that it saves closer together, so that all are later than its trial. A job that goes on from the cluster's copy does the same, with the newest of the lab's files as the floor. The first fix took the gaps from the job's clock. That can be a hundred times slower than a real one, so restarts that were written half a minute apart could share a second. `newest_restart.txtar` failed, and it was undone.
 
+`results --out`, `submit --out` and `job --out` do the same, with the batch's submission as the floor. That is by the cluster's clock. `TestNoDownloadedOutputIsOlderThanItsJobsInput` failed without it.
+
 ## Test
 
 `TestManyOutputsAreAllNewerThanTheInputAndStayInTheCluster`, in `cmd/twinstep`, failed without the fix. The tester's script passes.
 
 ## Cost
 
-A job that writes more files than it takes seconds has several in one second, as at home. A folder that `results --out` saves is still dated a second apart.
+A job that writes more files than it takes seconds has several in one second, as at home.
 
 ## Attempt to break it
 

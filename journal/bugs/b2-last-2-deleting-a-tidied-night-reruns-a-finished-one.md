@@ -1,16 +1,29 @@
-# Deleting a night that had been tidied runs a finished night again in full
+# Deleting a night that had been tidied ran a finished night again in full
 
 Ids: b2-last-2
-State: open
+State: fixed
 Found by: an independent attempt to break the last fixes, on bed5bf76
 
-## How it showed, and its cause
+## How it showed
 
-Kind: waste. Regression against 88c8937c: **yes**.
-Trigger: the lab deletes night 1's history before night 3. It later deletes all of `n1`, and repeats night 3. It is told that "the command or the cluster has changed".
-Cause and fix: those of last-1.
-Repeats: 3 of 3. The control and 88c8937c run nothing.
+The lab deleted night 1's history before night 3, later all of `n1`, and repeated night 3. Every member ran again.
+
+## Cause
+
+That of b2-last-1.
+
+## Fix
+
+That of b2-last-1.
 
 ## Test
 
-`check/bugs/open/last/2-deleting-a-tidied-night-reruns-a-finished-one.sh` is expected to fail.
+`TestArchivingAnOlderNightChangesNothingForOneThatHasRun`, in `cmd/twinstep`, failed without the fix. The tester's script passes.
+
+## Cost
+
+That of b2-last-1.
+
+## What else was tried or weighed
+
+See b2-last-1.

@@ -1,17 +1,29 @@
-# `--hide '*.csv'` sends a file behind a link to the folder's parent
+# `--hide '*.csv'` sent a file behind a link to the folder's parent
 
 Ids: b2-last-5
-State: open
+State: fixed
 Found by: an independent attempt to break the last fixes, on bed5bf76
 
-## How it showed, and its cause
+## How it showed
 
-Kind: privacy. Regression against 88c8937c: no, it does the same. The fix of again-1 (b6b75018) opens it again, by reading. Promise: docs/port-your-model.md ("and through its links").
-Trigger: the folder is `project/run`, with a link `top` to `project`. The model reads `top/data/patients.csv` if it is there. It is sent to the workers, with exit 0. The list of sent files does name it.
-Cause: `reachOfFolder` (internal/sandbox/jail/home/hidden.go) skips a link whose end holds the folder.
-Repeats: 4 of 4. With the folder beside the project, the file stays at home.
-A fix that nobody has built: hide what is reached through such a link, or refuse, or document the exception.
+The folder was `project/run`, with a link `top` to `project`. The model read `top/data/patients.csv`, and workers were sent it.
+
+## Cause
+
+The reach of a glob left out any link whose end holds the folder.
+
+## Fix
+
+Every linked directory counts. Only the directories on the way to the folder are never matched, so that `--hide 'r*'` does not hide `run` itself.
 
 ## Test
 
-`check/bugs/open/last/5-hide-glob-misses-a-link-to-the-project.sh` is expected to fail.
+`TestAGlobOfHideHoldsThroughALinkToADirectoryAboveTheFolder`, in `cmd/twinstep`, failed without the fix. The tester's script passes.
+
+## Cost
+
+Once a trial has followed a link to `/` or to the home, the glob holds for all below that.
+
+## What else was tried or weighed
+
+A refusal of such links would have stopped commands that read nothing private.

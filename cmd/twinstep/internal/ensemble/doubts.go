@@ -112,13 +112,21 @@ func (e *execution) scratchPaths() (paths []string) {
 			paths = append(paths, filepath.Join(dir, name))
 		}
 	}
+	for _, path := range e.Recorder.Beside {
+		if !e.isOurs(path) && !isLog(path) && !e.Recorder.Hides(path) {
+			paths = append(paths, path)
+		}
+	}
 	return paths
 }
 
 // extendSurroundings adds to the manifest the scratch files and the variables that the next batch is told of.
 func (e *execution) extendSurroundings() {
 	b := &e.memo.Manifest
-	b.Scratch = b.Scratch.keep(slices.DeleteFunc(e.scratchPaths(), func(path string) bool { return e.Recorder.Entries[path] == nil && !e.Recorder.IsUnsent(path) }))
+	b.Scratch = b.Scratch.keep(slices.DeleteFunc(e.scratchPaths(), func(path string) bool {
+		_, isBeside := slices.BinarySearch(e.Recorder.Beside, path)
+		return e.Recorder.Entries[path] == nil && !e.Recorder.IsUnsent(path) && !isBeside
+	}))
 	b.Session, b.Variables = e.Recorder.Session, b.Variables.keep(e.Unreadable())
 	for _, variable := range e.Recorder.Variables {
 		if name, ok := strings.CutSuffix(variable, "="); ok && capture.IsEmptyVariable(name) && !slices.Contains(b.Empty, name) {

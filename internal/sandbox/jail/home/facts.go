@@ -64,7 +64,7 @@ func (r *Recorder) holds(name string, f Fact, assumesPython bool) bool {
 // date, the other names in /tmp, /dev/shm, the home and beside an image, and the times of those, of the folder and of the directories above them.
 func (t *Tree) Digest() [sha256.Size]byte {
 	steady := *t
-	steady.Began, steady.BesideImage, steady.Entries = 0, nil, maps.Clone(t.Entries)
+	steady.Began, steady.BesideImage, steady.SharedWithImage, steady.Entries = 0, nil, nil, maps.Clone(t.Entries)
 	steady.Unsent = slices.DeleteFunc(slices.Clone(t.Unsent), func(sum uint32) bool { return t.inScratch[sum] })
 	for name, e := range t.Entries {
 		if Within(name, t.Folder) || IsScratchTop(name) || slices.ContainsFunc(t.Homes, func(dir string) bool { return Within(name, dir) }) {

@@ -124,6 +124,8 @@ type Tree struct {
 	Roots map[string]*Entry `json:"roots,omitzero"`
 	// BesideImage has, in order, the checksums of [View.Beside]. A job must not be told that those are missing.
 	BesideImage []uint32 `json:"beside_image,omitzero"`
+	// SharedWithImage has those of [View.Shared]. A job reports what it misses there, since the lab may yet make that.
+	SharedWithImage []uint32 `json:"shared_with_image,omitzero"`
 	// Unsent has, in order, the checksums of the paths in Folder, and at the top of /tmp and of Homes, that exist but have no entry.
 	// Each path ends in a slash, unless it is that of a plain file.
 	// Every other path in Folder is taken as missing, because jobs choose names that the trial never used.
@@ -302,14 +304,20 @@ func (t *Tree) Find(name string) (*Entry, error) {
 		return missing, nil
 	case parent.Names != nil && parent.kindOf(path.Base(name)) == 0 && !(Within(t.Folder, name) && t.hasChecksum(name+"/")): // see NoteAwaited
 		return missing, nil
-	case parent.Names == nil && !parent.Unlisted && (Within(t.Folder, name) || t.IsAtKnownTop(name)) && !t.IsUnsent(name):
+	case parent.Names == nil && !parent.Unlisted && (Within(t.Folder, name) || t.isAmongUnsent(name)) && !t.IsUnsent(name):
 		return missing, nil
 	}
 	return nil, Unasked(name)
 }
 
-// IsAtKnownTop reports whether a path outside the folder is in a directory of which [Tree.Unsent] has all the other names.
+// IsAtKnownTop reports whether a path outside the folder is in a directory of which the tree knows all the lab's names.
 func (t *Tree) IsAtKnownTop(name string) bool {
+	_, isShared := slices.BinarySearch(t.SharedWithImage, checksum(path.Dir(name)))
+	return isShared || t.isAmongUnsent(name)
+}
+
+// isAmongUnsent reports whether such a path is in a directory of which [Tree.Unsent] has all the other names.
+func (t *Tree) isAmongUnsent(name string) bool {
 	return slices.Contains(t.Homes, path.Dir(name)) || t.Session != nil && IsScratchTop(path.Dir(name))
 }
 

@@ -29,7 +29,7 @@ type View struct {
 
 var (
 	// systemPlaces are the image's alone, even if it has nothing there.
-	systemPlaces = regexp.MustCompile(`^/(bin|boot|dev|etc|lib(32|64|x32)?|nix|proc|run|sbin|snap|sys|usr|var/(cache|lib|lock|log|run))$`)
+	systemPlaces = regexp.MustCompile(`^/(bin|boot|dev|etc|lib(32|64|x32)?|nix|proc|run|sbin|snap|sys|usr|var/(cache|lock|log|run))$`)
 	// installedParts are so too, in a directory that has a "bin" in the image. Two installations do not mix.
 	installedParts = regexp.MustCompile(`^(s?bin|lib(32|64|x32|exec)?|include|share|etc|man|conda-meta|pyvenv\.cfg)$`)
 	libraryPaths   = regexp.MustCompile(`^(/usr|/usr/local|/opt/[^/]+)?/lib(64)?(/|$)|/(site|dist)-packages(/|$)|\.so(\.[\d.]+)?$`)
@@ -39,6 +39,9 @@ const localZone, zoneDirectory = "/etc/localtime", "/usr/share/zoneinfo"
 
 // removableDisks is where Fedora and its likes mount them. They hold data, though they are in one of the system's places.
 const removableDisks = "/run/media"
+
+// stateOfPrograms has a directory for each installed program, and may have some with data. One that the image has too is all the image's.
+const stateOfPrograms = "/var/lib"
 
 // layOut makes the view of an image.
 func (root *Root) layOut(folder string, included []string) {
@@ -69,7 +72,7 @@ func (root *Root) layOut(folder string, included []string) {
 	slices.Sort(root.Shared)
 	for _, dir := range Homes() {
 		ofR, _ := filepath.Glob(dir + "/R/x86_64-*")
-		for _, name := range append(ofR, dir+"/.cache", dir+"/.config", dir+"/.local") {
+		for _, name := range append(ofR, dir+"/.cache", dir+"/.config", dir+"/.local/bin", dir+"/.local/lib", dir+"/.local/lib64", dir+"/.local/etc", dir+"/.local/share/fonts") {
 			if info, err := os.Lstat(name); err == nil && info.IsDir() && root.IsUnnamed(name) && !root.IsAboveBound(name) {
 				root.Emptied = append(root.Emptied, name)
 				slices.Sort(root.Emptied)
@@ -112,7 +115,7 @@ func (root *Root) findBeside(dir string) {
 		}
 		if images, _ := os.ReadDir(root.Dir + name); len(images) == 0 && name != "/var" {
 			root.Beside = append(root.Beside, name)
-		} else if info, err := os.Stat(name); err == nil && info.IsDir() {
+		} else if info, err := os.Stat(name); err == nil && info.IsDir() && dir != stateOfPrograms {
 			root.findBeside(name)
 		}
 	}
@@ -150,9 +153,13 @@ func (root Root) leadsToBound(name string) bool {
 	return root.HostPath(name) != name && (root.IsAboveBound(name) || slices.Contains(root.Emptied, name) || name == path.Dir(removableDisks) && root.IsUnnamed(removableDisks))
 }
 
-// noteBeside fills in [Tree.BesideImage].
+// noteBeside fills in [Tree.BesideImage] and [Tree.SharedWithImage].
 func (r *Recorder) noteBeside() {
-	r.BesideImage = nil
+	r.BesideImage, r.SharedWithImage = nil, nil
+	for _, dir := range r.Shared {
+		r.SharedWithImage = append(r.SharedWithImage, checksum(dir))
+	}
+	slices.Sort(r.SharedWithImage)
 	for _, name := range r.Beside {
 		if !r.Hides(name) {
 			r.BesideImage = append(r.BesideImage, checksum(name))
@@ -184,6 +191,12 @@ func (r *Recorder) UnnamedBesideImage(included []string) (unnamed []string) {
 	homes := Homes() // whose own names are guarded by [Recorder.UnnamedAtHome]
 	for name, e := range r.Entries {
 		if (e.Sent || len(e.Names) > 0 && !slices.Contains(homes, name)) && r.IsUnnamed(name) && !isAtOrBelow(named, name) {
+			unnamed = append(unnamed, name)
+		}
+	}
+	for _, name := range r.Beside { // a listing of a directory that the image has too has lacked these
+		dir := path.Dir(name)
+		if e := r.Entries[dir]; e != nil && e.Names != nil && !Within(dir, r.Folder) && !slices.Contains(homes, dir) && !exists(r.Root.Dir+name) && !r.Hides(name) && !isAtOrBelow(named, name) && !r.IsAboveBound(name) {
 			unnamed = append(unnamed, name)
 		}
 	}

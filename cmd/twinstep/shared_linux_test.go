@@ -1,0 +1,47 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+// These tests are of the directories that both the lab and an image have.
+
+func TestAJobInAnImageIsNotToldThatDataInLocalShareIsMissing(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	d.sh(0, "cd "+data+"; mkdir -p .local/share; mv wind2 .local/share")
+	file := data + "/.local/share/wind2"
+	d.says(2, "HOME="+data+" "+exec+"runs -- wind "+file, "--include "+file)
+	d.sh(0, "HOME="+data+" "+exec+"runs --include "+file+" -- wind "+file)
+	d.has("runs/job/stdout", "storm\n")
+}
+
+func TestAListingOfADirectoryThatAnImageHasTooLacksNoFileOfTheLabs(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	d.sh(0, "mkdir -p ../image"+data+`/its-own; cc -w -static -o ../image/usr/bin/count -xc - <<'END'
+#include <dirent.h>
+#include <stdio.h>
+int isWind(const struct dirent *e) { return e->d_name[0] == 'w'; }
+int main(int count, char **arg) { struct dirent **found; printf("%d", scandir(arg[1], &found, isWind, 0)); }
+END`)
+	d.says(2, exec+"runs -- count "+data, "--include "+data+"/wind1")
+	d.sh(0, exec+"runs --include '"+data+"/wind{1..2}' -- count "+data)
+	d.has("runs/job/stdout", d.sh(0, "../image/usr/bin/count "+data))
+}
+
+func TestARepeatFindsTheLabsNewFileInADirectoryThatAnImageHasToo(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	command := exec + "runs -- wind '" + data + "/wind{3..4}'"
+	d.sh(0, "mkdir ../image"+data+"; echo breeze >../image"+data+"/wind3; "+command)
+	d.says(0, "touch "+data+"/notes; "+command, "already has")
+	if c := d.start("echo gale >" + data + "/wind4; " + command); c.status() == 0 || !strings.Contains(c.printed.String(), "--include "+data+"/wind4") {
+		t.Fatalf("the lab's new file:\n%s", &c.printed)
+	}
+	d.sh(0, strings.Replace(command, " -- ", " --include "+data+"/wind4 -- ", 1))
+	d.has("runs/4/stdout", "gale\n")
+}
+
+func TestNoResultBelowVarLibIsLostBesideAnImage(t *testing.T) {
+	d, exec, _ := imageDesk(t)
+	d.sh(2, "unshare --map-root-user --mount sh -c 'mount -t tmpfs none /var/lib && mkdir /var/lib/ocean && "+exec+"runs -- wind /var/lib/ocean/result w'")
+}

@@ -1,0 +1,29 @@
+# A directory that an image has too lacked the lab's files
+
+Ids: b2-images-19
+State: fixed in part
+Found by: a test of what an earlier fix had left open
+
+## How it showed
+
+A listing had none of them. A repeat also kept an output after the lab had made the file that its job had missed there.
+
+## Cause
+
+A listing was the image's alone, and jobs did not report the names that they missed there.
+
+## Fix
+
+A trial that lists such a directory is refused, until the lab's names are included or hidden. Jobs report what they miss there, and a repeat weighs a new name as it does one in `/tmp`.
+
+## Test
+
+`TestAListingOfADirectoryThatAnImageHasTooLacksNoFileOfTheLabs` and `TestARepeatFindsTheLabsNewFileInADirectoryThatAnImageHasToo`, in `cmd/twinstep`. Their cases were expected failures before.
+
+## Cost
+
+A listing still has only the image's names if no trial has made it, or if it is of the home or of a directory above the folder.
+
+## What else was tried or weighed
+
+To put the lab's names in every listing would send workers names that nobody has included.
