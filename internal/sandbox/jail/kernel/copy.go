@@ -89,7 +89,7 @@ func (p *Process) copyFile(call string, from, to copyEnd, count uint64) (done ui
 	const pieceBytes = 1 << 20
 	source, target := *from.offset, *to.offset // the two may be one open file
 	size, err := p.fs.size(from.openFile)
-	if size > 0 || from.Kind == regular { // or a file that is copied to its own end would never end
+	if size > 0 || from.Kind == regular || from.Kind == library && p.fs.Home.At(string(from.Name)).Sent { // or a file that is copied to its own end would never end
 		count = min(count, size-min(size, source))
 	} else { // a device
 		count = min(count, pieceBytes)

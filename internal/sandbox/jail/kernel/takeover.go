@@ -74,11 +74,13 @@ func (fs *fileSystem) takeOver(abs string, fate contents) error {
 		return failure("it changed %.100q, which the lab itself may not read", abs)
 	case (fate == discarded || fate == edited) && fs.Home.OtherName(abs) != "":
 		return failure("it changed %.100q, which is also %.100q by a hard link, and a job has two files for those: make one a copy", abs, fs.Home.OtherName(abs))
-	case e.Kind == home.Link && fate >= edited:
-		return cmp.Or(fs.Files.Symlink(name, e.Target), fs.Files.SetTime(name, e.Time))
 	}
 	if fate == removed && slices.ContainsFunc(fs.opened.Files, func(f *openFile) bool { return f.isCaptured(abs) }) {
 		fate = moved // it can still be read
+	}
+	if e.Kind == home.Link && fate >= edited {
+		fs.takeDescriptors(abs, name)
+		return cmp.Or(fs.Files.Symlink(name, e.Target), fs.Files.SetTime(name, e.Time))
 	}
 	if fate == moved { // under its new name, nothing says whose time it has
 		fs.timeOf(&openFile{Kind: library, Name: []byte(abs)}, true)
@@ -96,12 +98,17 @@ func (fs *fileSystem) takeOver(abs string, fate contents) error {
 	if err != nil {
 		return err
 	}
+	fs.takeDescriptors(abs, name)
+	return cmp.Or(fs.Files.SetTime(name, e.Time), fs.Files.SetStatus(name, status))
+}
+
+// takeDescriptors turns those of the lab's file to the job's copy.
+func (fs *fileSystem) takeDescriptors(abs, name string) {
 	for _, f := range fs.opened.Files {
 		if f.isCaptured(abs) {
 			f.Kind, f.Name = regular, []byte(name)
 		}
 	}
-	return cmp.Or(fs.Files.SetTime(name, e.Time), fs.Files.SetStatus(name, status))
 }
 
 // copyCaptured gives a file of the job's the contents of the lab's, from an offset on.

@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -22,7 +23,7 @@ import (
 )
 
 // More sequences find rarer differences, at about a minute on four cores for each thousand. Raise it after a change to the kernel. See journal/random-calls.md.
-var sequences = flag.Int("sequences", 120, "how many random sequences of system calls to compare with Linux")
+var sequences = flag.Int("sequences", 180, "how many random sequences of system calls to compare with Linux")
 
 // refusedCalls matches the failures by name at which a sequence may end early.
 var refusedCalls = regexp.MustCompile(`to which it had made a hard link|rename of the directory .*, which is open|` +
@@ -32,7 +33,7 @@ func TestRandomCallsAreAnsweredAsInLinux(t *testing.T) {
 	long.Test(t)
 	jailtest.Require(t, jail.Probe())
 	executable := jailtest.Compile(t, "testdata/calls.c", "-O0", "-static")
-	build := captureFamily(t, executable, "").Build
+	build := captureFamilyIn(t, folderOfLab(t), executable, "").Build
 	build.Home.Session = &home.Session{Cores: 1, UsableCores: 1} // of a user who is not root
 	p := must(Load(build, familyMemory, time.Hour))
 	var made, compared atomic.Int64
@@ -41,7 +42,7 @@ func TestRandomCallsAreAnsweredAsInLinux(t *testing.T) {
 			t.Error("the jail refuses too many sequences")
 		}
 	})
-	for seed := range *sequences {
+	for seed := -*sequences / 3; seed < *sequences*2/3; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			want := strings.SplitAfter(playInLinux(t, executable, seed), "\n")
@@ -60,9 +61,20 @@ func TestRandomCallsAreAnsweredAsInLinux(t *testing.T) {
 	}
 }
 
+func folderOfLab(t *testing.T) string {
+	dir := t.TempDir()
+	top := filepath.Join(dir, "lab", "top-of-calls")
+	must(0, os.MkdirAll(top+"/a/b", 0o755))
+	must(0, errors.Join(os.Chmod(top+"/a", 0o755), os.Chmod(top+"/a/b", 0o755), os.Symlink("a/c", top+"/d")))
+	for name, text := range map[string]string{"/c": "forcing", "/a/c": strings.Repeat("restart", 700), "/a/e": ""} {
+		must(0, errors.Join(os.WriteFile(top+name, []byte(text), 0o644), os.Chmod(top+name, 0o644)))
+	}
+	return dir
+}
+
 func playInLinux(t *testing.T, executable string, seed int) string {
 	native := exec.Command(executable, fmt.Sprint(seed), "native")
-	native.Dir = t.TempDir()
+	native.Dir = folderOfLab(t)
 	printed, err := native.Output()
 	filepath.WalkDir(native.Dir, func(name string, e fs.DirEntry, err error) error { // or only root could remove them
 		if err == nil && e.IsDir() {

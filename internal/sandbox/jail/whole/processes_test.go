@@ -35,12 +35,17 @@ type family struct {
 
 func captureFamily(t *testing.T, command ...string) family {
 	t.Helper()
+	return captureFamilyIn(t, t.TempDir(), command...)
+}
+
+func captureFamilyIn(t *testing.T, dir string, command ...string) family {
+	t.Helper()
 	jailtest.Require(t, jail.Probe())
 	if _, err := exec.LookPath(command[0]); err != nil {
 		t.Skip(err)
 	}
 	r := must(home.NewRecorder(command[0], nil, familyVariables, home.Options{MaxBytes: 1 << 30}))
-	r.Folder = t.TempDir()
+	r.Folder = dir
 	r.Note(r.Folder)
 	f := family{&Build{Home: r.Tree}, command[1:], chunk.Map{}}
 	if _, err := Capture(context.Background(), r, func() (program.Job, error) { return f.job(), nil }, familyMemory, time.Hour, func(time.Duration) {}); err != nil {

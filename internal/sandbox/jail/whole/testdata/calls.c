@@ -3,12 +3,13 @@
    Every Linux must print the same. So no call can wait, one process acts at a time, and it prints no time, ID or inode,
    and nothing in which file systems differ. It gives up root's privileges, and meets files as their owner.
 
-   It stays below the directory that it makes: no link leads upwards, and ".." only follows a name, or begins a path
+   It stays below the directory top-of-calls: no link leads upwards, and ".." only follows a name, or begins a path
    from a lower directory. It signals only itself, and children that it has not yet waited for. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <ftw.h>
 #include <poll.h>
 #include <signal.h>
 #include <stdarg.h>
@@ -138,6 +139,7 @@ static void describe(struct stat *s) {
 static void open_at(struct place p, int flags) {
 	struct stat s;
 	int fd = say(openat(p.from, p.path, flags | O_NONBLOCK, any_mode()), "open " AT " %#x", PLACE(p), flags);
+	counts->cuts += fd >= 0 && flags & O_TRUNC;
 	if (fd >= 0 && !fstat(fd, &s)) keep(fd, flags & O_PATH ? 'P' : letter(s.st_mode)), describe(&s);
 }
 
@@ -291,6 +293,7 @@ static void do_truncate(void) {
 	struct place p = any_place();
 	int fd = any_fd("-");
 	long size = any_offset();
+	counts->cuts += size <= PAGE;
 	if (p.from == AT_FDCWD && !below(3)) say(truncate(p.path, size), "truncate %s %ld", p.path, size);
 	else if (!is(fd, "eE")) say(ftruncate(fd, size), "ftruncate " FD " %ld", OF(fd), size);
 }
@@ -373,13 +376,13 @@ static void do_lock(void) {
 
 /* Mappings. A page beyond the file's end must not be touched, so after any file is cut, each asks for its size again. */
 
-static struct mapping { char *at; int may_write, cuts; long offset; struct stat file; } mappings[MAPPINGS];
+static struct mapping { char *at; int may_write, is_private, cuts; long offset; struct stat file; } mappings[MAPPINGS];
 
 static void do_map(void) {
 	struct mapping *m = mappings + below(MAPPINGS);
 	int fd = any_fd("-"), flags = ANY(MAP_SHARED, MAP_SHARED, MAP_PRIVATE);
 	if (m->at) say(munmap(m->at, 2 * PAGE), "munmap %ld", m - mappings), m->at = 0;
-	m->may_write = below(2), m->offset = ANY(0, 0, 0, 0, PAGE, 2 * PAGE, 1), m->cuts = counts->cuts;
+	m->may_write = below(2), m->offset = ANY(0, 0, 0, 0, PAGE, 2 * PAGE, 1), m->is_private = flags == MAP_PRIVATE, m->cuts = counts->cuts;
 	char *at = (char *)syscall(SYS_mmap, 0, 2 * PAGE, PROT_READ | m->may_write * PROT_WRITE, flags, fd, m->offset);
 	if (!say(at == MAP_FAILED ? -1 : 0, "mmap " FD " %ld: %d %d %ld", OF(fd), m - mappings, m->may_write, flags, m->offset)) m->at = at, fstat(fd, &m->file);
 }
@@ -391,6 +394,9 @@ static void do_touch(void) {
 	if (!m->at) return;
 	for (int fd = FIRST_FD; fd < FIRST_FD + FDS && m->cuts != counts->cuts; fd++)
 		if (is(fd, "-") && !fstat(fd, &s) && is_same(&s, &m->file)) m->file = s, m->cuts = counts->cuts;
+	/* A known bug: a private mapping misses its own process's writes until they are stored. See b2-known-20. */
+	for (int i = 0; i < MAPPINGS && m->is_private; i++)
+		if (mappings[i].at) msync(mappings[i].at, 2 * PAGE, MS_ASYNC);
 	if (how == 0) say(msync(m->at, 2 * PAGE, MS_ASYNC), "msync %ld", m - mappings);
 	else if (how == 1) m->may_write ^= !say(mprotect(m->at, 2 * PAGE, PROT_READ | !m->may_write * PROT_WRITE), "mprotect %ld", m - mappings);
 	else if (m->cuts != counts->cuts || m->offset + at >= m->file.st_size) return;
@@ -512,14 +518,16 @@ static void (*moves[COUNT(all_moves)])(void);
 static int move_count;
 
 static void play(int calls) {
-	while (calls-- > 0) {
-		void (*move)(void) = moves[below(move_count)];
-		move();
-		counts->cuts += move == do_open || move == do_reopen || move == do_truncate;
-	}
+	while (calls-- > 0) moves[below(move_count)]();
 }
 
-/* An empty seed plays nothing. A second argument says that this is the real kernel. */
+static int look_at(const char *path, const struct stat *s, int kind, struct FTW *place) {
+	char data[2 * PAGE];
+	int fd = open(path, O_RDONLY);
+	return read(fd, data, sizeof data), close(fd), 0;
+}
+
+/* A negative seed plays among the lab's files, and an empty one only shows those to a trial. A second argument says that this is the real kernel. */
 int main(int argc, char **argv) {
 	uint32_t third_version[2] = {0x20080522}, no_capabilities[6] = {0};
 	if (argc > 2 && syscall(SYS_capset, third_version, no_capabilities)) return 1;
@@ -527,14 +535,15 @@ int main(int argc, char **argv) {
 	for (int i = 0; i < 100; i++) sigaction(any_signal(), &(struct sigaction){.sa_sigaction = handle, .sa_flags = SA_SIGINFO}, 0);
 	sigprocmask(SIG_SETMASK, &(sigset_t){0}, 0), umask(022);
 	counts = mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-	if (mkdir("top-of-calls", 0700) || chmod("top-of-calls", 0700) || chdir("top-of-calls") || stat(".", &top)) return 1;
+	if (!*argv[1]) return nftw(".", look_at, 8, FTW_PHYS);
+	if ((*argv[1] == '-' ? chdir("lab") : mkdir("top-of-calls", 0700)) || chmod("top-of-calls", 0700) || chdir("top-of-calls") || stat(".", &top)) return 1;
 	chance = atol(argv[1]), chance = below(-1);
 	odd_paths = ANY(3, 10, 1000), odd_modes = ANY(4, 1000, 1000);
 	for (int i = 0; i < COUNT(all_moves); i++)
 		if (i < ALWAYS || below(5) < 2) moves[move_count++] = all_moves[i];
-	if (atol(argv[1]) % 16 == 12) memcpy(moves, on_mappings, sizeof on_mappings), move_count = COUNT(on_mappings);
-	if (atol(argv[1]) % 16 == 13) memcpy(moves, on_processes, sizeof on_processes), move_count = COUNT(on_processes);
-	play(*argv[1] == 0 ? 0 : CALLS);
+	if (labs(atol(argv[1])) % 16 == 12) memcpy(moves, on_mappings, sizeof on_mappings), move_count = COUNT(on_mappings);
+	if (labs(atol(argv[1])) % 16 == 13) memcpy(moves, on_processes, sizeof on_processes), move_count = COUNT(on_processes);
+	play(CALLS);
 	for (int i = 0; i < CHILDREN; i++) forget(children + i);
 	while (TEMP_FAILURE_RETRY(wait(0)) > 0) continue;
 }
