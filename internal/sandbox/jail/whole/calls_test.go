@@ -10,12 +10,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
@@ -42,11 +45,16 @@ func TestRandomCallsAreAnsweredAsInLinux(t *testing.T) {
 			t.Error("the jail refuses too many sequences")
 		}
 	})
+	seeds := []int{-116, -96, 196, 804, 997} // each has shown a rare difference
 	for seed := -*sequences / 3; seed < *sequences*2/3; seed++ {
+		seeds = append(seeds, seed)
+	}
+	slices.Sort(seeds)
+	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			want := strings.SplitAfter(playInLinux(t, executable, seed), "\n")
-			m := start(t, p, family{build, []string{fmt.Sprint(seed)}, chunk.Map{}}.job())
+			m := start(t, p, jobOfSeed(seed))
 			err := finish(m)
 			got, n := strings.SplitAfter(outputsIn(m.Files())["stdout"], "\n"), 0
 			for n < min(len(got), len(want))-1 && got[n] == want[n] {
@@ -61,20 +69,47 @@ func TestRandomCallsAreAnsweredAsInLinux(t *testing.T) {
 	}
 }
 
+// labsTop is where a negative seed plays.
+const labsTop = "lab/top-of-calls"
+
 func folderOfLab(t *testing.T) string {
 	dir := t.TempDir()
-	top := filepath.Join(dir, "lab", "top-of-calls")
-	must(0, os.MkdirAll(top+"/a/b", 0o755))
-	must(0, errors.Join(os.Chmod(top+"/a", 0o755), os.Chmod(top+"/a/b", 0o755), os.Symlink("a/c", top+"/d")))
-	for name, text := range map[string]string{"/c": "forcing", "/a/c": strings.Repeat("restart", 700), "/a/e": ""} {
-		must(0, errors.Join(os.WriteFile(top+name, []byte(text), 0o644), os.Chmod(top+name, 0o644)))
-	}
+	writeFiles(dir, map[string]string{"c": "forcing", "a/c": strings.Repeat("restart", 700), "a/e": ""})
+	must(0, errors.Join(os.Mkdir(filepath.Join(dir, labsTop, "a/b"), 0), os.Chmod(filepath.Join(dir, labsTop, "a/b"), 0o755), os.Symlink("a/c", filepath.Join(dir, labsTop, "d"))))
 	return dir
+}
+
+// writeFiles gives them the same modes under any umask.
+func writeFiles(dir string, files map[string]string) {
+	for name, text := range files {
+		name = filepath.Join(dir, labsTop, name)
+		must(0, errors.Join(os.MkdirAll(filepath.Dir(name), 0o755), os.Chmod(filepath.Dir(name), 0o755), os.WriteFile(name, []byte(text), 0o644), os.Chmod(name, 0o644)))
+	}
+}
+
+// givenFiles lie over the lab's, for every other negative seed.
+func givenFiles(seed int) map[string]string {
+	if seed%2 != -1 {
+		return nil
+	}
+	return map[string]string{"c": "this member's forcing", "a/d": "settings", "b/a": strings.Repeat("grid", 1100)}
+}
+
+func jobOfSeed(seed int) program.Job {
+	store, files := chunk.Map{}, map[string]chunk.Ref{}
+	for name, text := range givenFiles(seed) {
+		contents := chunk.Open(store, chunk.Ref{})
+		must(contents.WriteAt([]byte(text), 0))
+		files[labsTop+"/"+name] = must(contents.Save(true))
+	}
+	mounts := []folder.Mount{{Name: ".", From: ".", Root: must(folder.Build(store, files, nil))}}
+	return program.Job{Args: []string{fmt.Sprint(seed)}, Chunks: store, Files: folder.New(store, mounts, corpusDisk)}
 }
 
 func playInLinux(t *testing.T, executable string, seed int) string {
 	native := exec.Command(executable, fmt.Sprint(seed), "native")
 	native.Dir = folderOfLab(t)
+	writeFiles(native.Dir, givenFiles(seed))
 	printed, err := native.Output()
 	filepath.WalkDir(native.Dir, func(name string, e fs.DirEntry, err error) error { // or only root could remove them
 		if err == nil && e.IsDir() {

@@ -293,7 +293,7 @@ static void do_truncate(void) {
 	struct place p = any_place();
 	int fd = any_fd("-");
 	long size = any_offset();
-	counts->cuts += size <= PAGE;
+	counts->cuts++;
 	if (p.from == AT_FDCWD && !below(3)) say(truncate(p.path, size), "truncate %s %ld", p.path, size);
 	else if (!is(fd, "eE")) say(ftruncate(fd, size), "ftruncate " FD " %ld", OF(fd), size);
 }
