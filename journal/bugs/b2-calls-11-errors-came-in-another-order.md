@@ -18,7 +18,7 @@ The jail looked at the descriptor or the path first, and took an empty file for 
 
 ## Test
 
-`TestRandomCallsAreAnsweredAsInLinux` in `internal/sandbox/jail/whole` showed it first, with seeds 2, 11 and 19.
+`TestRandomCallsAreAnsweredAsInLinux` in `internal/sandbox/jail/whole` showed it first, with seeds 2, 11 and 19. Seed -116 showed that the first fix had missed an empty file of the lab's.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Three places each kept their own two flags.
 
 ## Test
 
-`TestRandomCallsAreAnsweredAsInLinux` in `internal/sandbox/jail/whole` showed it first, with seeds 3, 25 and 88.
+`TestRandomCallsAreAnsweredAsInLinux` in `internal/sandbox/jail/whole` showed it first, with seeds 3, 25 and 88. With seed -96, the job failed by name when it removed a link of the lab's that it held with `O_PATH`. That is mended too.
 
 ## Cost
 
