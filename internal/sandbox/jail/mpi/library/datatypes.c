@@ -55,10 +55,10 @@ struct type *type_of(MPI_Datatype handle) {
 		struct type *t = &made[i];
 		if (p->handle != handle) continue;
 		if (t->size > 0) return t;
-		*t = (struct type){.upper = p->bytes, .alignment = p->alignment, .element_bytes = p->bytes, .arithmetic = p->arithmetic, .combiner = MPI_COMBINER_NAMED};
+		*t = (struct type){.upper = p->bytes, .true_upper = p->bytes, .alignment = p->alignment, .element_bytes = p->bytes, .arithmetic = p->arithmetic, .combiner = MPI_COMBINER_NAMED};
 		strcpy(t->name, p->name);
 		add_run(t, 0, p->bytes);
-		if (p->int_offset) add_run(t, p->int_offset, sizeof(int)), t->upper = p->int_offset + sizeof(int), t->element_bytes = t->size, pad(t);
+		if (p->int_offset) add_run(t, p->int_offset, sizeof(int)), t->true_upper = t->upper = p->int_offset + sizeof(int), t->element_bytes = t->size, pad(t);
 #ifndef OPEN_MPI
 		if (p->int_offset || p->arithmetic.form == PAIR) t->element_bytes /= 2; /* MPICH counts both halves of a pair, such as MPI_2INT */
 #endif
@@ -122,10 +122,19 @@ static void add_bounds(struct type *t, MPI_Aint offset, MPI_Aint count, const st
 	if (old->alignment > t->alignment) t->alignment = old->alignment;
 }
 
+static void add_true_bounds(struct type *t, MPI_Aint offset, MPI_Aint count, const struct type *old) {
+	MPI_Aint span = (count - 1) * extent_of(old);
+	MPI_Aint lower = offset + old->true_lower + (extent_of(old) < 0 ? span : 0), upper = offset + old->true_upper + (extent_of(old) > 0 ? span : 0);
+	if (!t->has_true_bounds || lower < t->true_lower) t->true_lower = lower;
+	if (!t->has_true_bounds || upper > t->true_upper) t->true_upper = upper;
+	t->has_true_bounds = true;
+}
+
 /* Adds count copies of a datatype, one after the other, from an offset in bytes. */
 static void add_block(struct type *t, MPI_Aint offset, MPI_Aint count, MPI_Datatype handle) {
 	const struct type *old = type_of(handle);
 	if (has_a_place(t->combiner, count, old)) add_bounds(t, offset, count, old);
+	if (IS_OPEN_MPI ? count > 0 && old->size > 0 : has_a_place(t->combiner, count, old)) add_true_bounds(t, offset, count, old);
 	if (count <= 0 || old->size == 0) return;
 	t->element_bytes = t->size == 0 || t->element_bytes == old->element_bytes ? old->element_bytes : 0;
 	if (is_dense(old)) return add_run(t, offset + old->runs[0].offset, count * old->size);
@@ -147,17 +156,22 @@ static MPI_Datatype original(MPI_Datatype handle) {
 
 static void resize(struct type *t, MPI_Aint lower, MPI_Aint extent) { t->lower = lower, t->upper = lower + extent, t->resized = true; }
 
+/* Open MPI takes a stride of -1 byte for none. Its answer is then a fault, and the standard's is not the one at home. */
+static void check_stride(int n, MPI_Aint bytes, MPI_Aint block_bytes) {
+	if (IS_OPEN_MPI && n > 1 && bytes == -1 && block_bytes > 0) stop("the program made a vector with a stride of -1 byte, which Open MPI lays out wrongly: use MPI_Type_create_hindexed");
+}
+
 CALL(Type_dup, (MPI_Datatype old, MPI_Datatype *to), add_block(begin(to, MPI_COMBINER_DUP, 0, NULL, 1, &old), 0, 1, old))
 CALL(Type_contiguous, (int n, MPI_Datatype old, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_CONTIGUOUS, 0, NULL, 1, &old);
 	KEEP(t, n), add_block(t, 0, n, old))
 CALL(Type_vector, (int n, int length, int stride, MPI_Datatype old, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_VECTOR, 0, NULL, 1, &old);
-	KEEP(t, n, length, stride);
+	KEEP(t, n, length, stride), check_stride(n, EXTENT(old) * stride, length * type_of(old)->size);
 	EACH(n) add_block(t, EXTENT(old) * stride * i, length, old))
 CALL(Type_create_hvector, (int n, int length, MPI_Aint stride, MPI_Datatype old, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_HVECTOR, 1, &stride, 1, &old);
-	KEEP(t, n, length);
+	KEEP(t, n, length), check_stride(n, stride, length * type_of(old)->size);
 	EACH(n) (i == n - 1 ? add_padded : add_block)(t, stride * i, length, old))
 CALL(Type_indexed, (int n, const int lengths[], const int at[], MPI_Datatype old, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_INDEXED, 0, NULL, 1, &old);
@@ -180,7 +194,7 @@ CALL(Type_create_struct, (int n, const int lengths[], const MPI_Aint at[], const
 	KEEP(t, n), keep_integers(t, n, lengths);
 	EACH(n) add_padded(t, at[i], lengths[i], old[i]);
 	EACH(n) if (original(old[i]) != original(old[0])) pad(t);
-	if (!IS_OPEN_MPI && t->size == 0) t->lower = t->upper = 0)
+	if (!IS_OPEN_MPI && t->size == 0) t->lower = t->upper = t->true_lower = t->true_upper = 0)
 CALL(Type_create_resized, (MPI_Datatype old, MPI_Aint lower, MPI_Aint extent, MPI_Datatype *to),
 	struct type *t = begin(to, MPI_COMBINER_RESIZED, 2, (MPI_Aint[]){lower, extent}, 1, &old);
 	add_block(t, 0, 1, old), resize(t, lower, extent))
@@ -237,12 +251,7 @@ CALL(Type_get_extent, (MPI_Datatype type, MPI_Aint *lower, MPI_Aint *extent), *l
 CALL(Type_get_extent_x, (MPI_Datatype type, MPI_Count *lower, MPI_Count *extent), *lower = type_of(type)->lower, *extent = EXTENT(type))
 CALL(Type_get_true_extent_x, (MPI_Datatype type, MPI_Count *lower, MPI_Count *extent),
 	const struct type *t = type_of(type);
-	MPI_Aint from = t->run_count ? INTPTR_MAX : 0, to = t->run_count ? INTPTR_MIN : 0;
-	for (const struct run *r = t->runs; r < t->runs + t->run_count; r++) {
-		if (r->offset < from) from = r->offset;
-		if (r->offset + r->bytes > to) to = r->offset + r->bytes;
-	}
-	*lower = from, *extent = to - from)
+	*lower = t->true_lower, *extent = t->true_upper - t->true_lower)
 CALL(Type_get_true_extent, (MPI_Datatype type, MPI_Aint *lower, MPI_Aint *extent), MPI_Type_get_true_extent_x(type, (MPI_Count *)lower, (MPI_Count *)extent))
 CALL(Type_get_envelope, (MPI_Datatype type, int *integers, int *addresses, int *types, int *combiner),
 	const struct type *t = type_of(type);

@@ -84,7 +84,8 @@ struct type {
 	MPI_Aint size, lower, upper, alignment;
 	MPI_Aint element_bytes; /* 0 if its elements differ in size */
 	struct arithmetic arithmetic;
-	bool resized, has_bounds;
+	MPI_Aint true_lower, true_upper;
+	bool resized, has_bounds, has_true_bounds;
 	size_t run_count;
 	struct run *runs;
 	char name[MPI_MAX_OBJECT_NAME];
