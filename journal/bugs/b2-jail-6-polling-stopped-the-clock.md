@@ -1,7 +1,7 @@
 # A job of one second never ended if it polled for a child that slept
 
 Ids: b2-jail-6
-State: fixed
+State: fixed in part
 Found by: an independent test of the jail, on 88c8937c
 
 ## How it showed
@@ -18,12 +18,14 @@ A call takes 100 ns, and [the clock jumps](../when-the-clock-jumps.md) over a lo
 
 ## Test
 
-`TestTheClockJumpsOnlyOverALoopThatRepeatsItself` polls for a child, a file and a pipe. Without the fix it had not ended after minutes.
+`TestTheClockJumpsOnlyOverALoopThatRepeatsItself` polls for a child, a file and a pipe. Without the fix it had not ended after 1,000 steps.
+`TestKnownBugALoopThatCountsItsPollsIsSlow` shows what is left, and is expected to fail.
 
 ## Cost
 
 A loop that counts its polls, or opens and reads a file in each, gets no jump. It needs ten million calls for each second of the sleep, which take minutes.
+The loops of bash and Python are of that kind: they change some memory in each pass. Neither had got through a sleep of 5 s after 150 s, on an overloaded machine.
 
 ## What else was tried or weighed
 
-To jump when only memory is unchanged would end a counted loop at its `timeout`.
+To jump when only memory is unchanged would end a counted loop at its `timeout`. To count `sigprocmask` as a poll was built for bash, and did not help.

@@ -1,7 +1,7 @@
 # The true bounds of MPI datatypes with an empty part are not the real libraries'
 
 Ids: break-last9-1, a twin of break-jail8-6
-State: open
+State: fixed for MPICH, and open for Open MPI's datatypes with no data
 Found by: an independent tester of the last fixes, on f4b78dbc
 
 ## How it showed
@@ -18,8 +18,9 @@ Ours takes the true bounds from the bytes that a type holds. MPICH counts where 
 
 ## Fix
 
-None was built.
+For MPICH, a part counts for the true bounds whenever it counts for the others. Of 6,834 random datatypes, 376 had differed, and none does now.
+With Open MPI 159 of them still differ, none of which holds data.
 
 ## Test
 
-`check/bugs/mpi-true-extent-of-empty-datatype.sh` shows the first case, and is expected to fail. It passes with `CONTROL=1`.
+`check/bugs/fixed/mpi-true-extent-of-empty-datatype.sh` has the first case, and failed before.

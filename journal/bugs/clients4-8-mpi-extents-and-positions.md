@@ -22,7 +22,7 @@ Each of our libraries rounds extents, ranks resized bounds and moves positions a
 
 These are not copied, since they are faults of one version, or undefined:
 
-- Those 5 have a stride of -1 byte, which Open MPI takes for no stride.
+- Those 5 have a stride of -1 byte, which Open MPI takes for no stride. Such a vector now fails the job by name.
 - After `MPI_File_read_all` past the end, OMPIO counts bytes that it has not read.
 - The gaps of a view that were never written are undefined. MPICH and Open MPI's ROMIO left bytes of 255 in them. OMPIO left zeros, as ours does. That was the other difference in clients2-9.
 
@@ -30,7 +30,7 @@ These are not copied, since they are faults of one version, or undefined:
 
 `TestItAnswersAsTheRealLibrariesDo` has `odd extents` and `short reads`. Both differed from both libraries without the fix. The tester's script passes, and is `check/bugs/fixed/mpi-unaligned-stride-and-append.sh`.
 
-`check/bugs/mpi-negative-stride.sh`, `clients4-8-count.sh` and `clients4-8-gaps.sh` show what is left, and are expected to fail. Each passes with `CONTROL=1`.
+`check/bugs/fixed/mpi-negative-stride.sh` has the stride. `check/bugs/mpi-count-past-end-of-file.sh` and `mpi-gaps-of-a-view.sh` show what is left, and are expected to fail. Each passes with `CONTROL=1`.
 
 ## Cost
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
 // outcomeOf returns what a job prints, or why it fails. A second instance, on other cores and restored now and then, must have the same states.
@@ -51,6 +52,20 @@ func TestTheClockJumpsOnlyOverALoopThatRepeatsItself(t *testing.T) {
 				t.Errorf("got %q, want %s seconds", got, seconds)
 			}
 		})
+	}
+}
+
+// It waits for a second, which is 50 steps.
+func TestKnownBugALoopThatCountsItsPollsIsSlow(t *testing.T) {
+	known.Failing(t, "b2-jail-6", "it still polls")
+	f := captureFamily(t, jailtest.Compile(t, "testdata/polls.c", "-w"), "nothing")
+	f.args = []string{"counted polls"}
+	m := start(t, must(Load(f.Build, familyMemory, time.Hour)), f.job())
+	for !m.Exited && m.Steps < 100 {
+		must(0, step(m))
+	}
+	if !m.Exited {
+		t.Error("it still polls")
 	}
 }
 

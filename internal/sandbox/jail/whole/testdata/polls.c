@@ -24,6 +24,10 @@ int main(int count, char **words) {
 		if (!fork()) sleep(3600), _exit(0);
 		while (waitpid(-1, NULL, WNOHANG) == 0) {}
 	}
+	IF("counted polls") {
+		if (!fork()) sleep(1), _exit(0);
+		while (waitpid(-1, NULL, WNOHANG) == 0) done++;
+	}
 	IF("file and pipe") {
 		pipe(ends), fcntl(ends[0], F_SETFL, O_NONBLOCK);
 		if (!fork()) sleep(3600), creat("flag", 0600), _exit(0);

@@ -1,0 +1,30 @@
+# A member differed from a native run in its fourth digit
+
+Ids: K22
+State: disputed
+Found by: an independent trial of ranks and ensembles, on 6d57f858
+
+## How it showed
+
+The model used an instruction that only estimates.
+
+## Cause
+
+Such instructions give about 12 bits. Over all floats from 1 to 4, an EPYC's `rcpss` was off by up to 3.2e-4 of the result, and its `rsqrtss` by 2.6e-4. The jail gives the exact result.
+So a third is 0.33325 at home and 0.33333 in a job. That explains a fourth digit with no growth at all. The trial's own model was not kept, and so was not run again.
+
+## Fix
+
+None is possible, since processors differ in their estimates and all workers must agree. The threat model now gives the size of the difference.
+
+## Test
+
+`TestKnownBugAnApproximateInstructionGivesOtherDigitsThanAtHome` is expected to fail.
+
+## Cost
+
+None.
+
+## What else was tried or weighed
+
+To refuse these instructions would turn away GROMACS.
