@@ -53,6 +53,8 @@ func (k *keeper) Wish() trace.Wish {
 	k.sign()
 	switch leaving, age := k.w.leaving.Load(), k.file.ran(); {
 	case age < signAfter:
+	case k.w.endless(k.run.ID):
+		return trace.AnEnd
 	case k.estate == nil && leaving && !k.savedToLeave:
 		return trace.AnyState
 	case k.estate != nil && !k.sharing.Load() && (leaving || age >= time.Duration(k.shareAt.Load()) && !k.hinting.Load()):

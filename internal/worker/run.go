@@ -96,6 +96,12 @@ func (w *worker) progressed(run workerside.ID, step uint64) {
 	w.planner.Progressed(run, step)
 }
 
+func (w *worker) endless(run workerside.ID) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.planner.Endless(run)
+}
+
 // inherit returns the latest shared snapshot with at most so many sections, and how many it has. There may be none.
 func (k *keeper) inherit(ctx context.Context, sections int) (*pb.Content, int) {
 	task := k.run.Task

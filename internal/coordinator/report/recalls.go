@@ -75,7 +75,7 @@ func (x *Recalls) In(b *ledgerpb.Batch) BatchRecalls {
 		run := id.Or(recall.LegOf)
 		in.Holds[run.Index] = max(in.Holds[run.Index], holdOn(x.store, id, recall))
 	}
-	if !ledger.Running(b) && b.OpenDisputes > 0 && b.Accepted > 0 { // a verdict may recall results that the lab is about to use
+	if !ledger.Running(b) && b.OpenDisputes+b.WantedOpponents > 0 && b.Accepted > 0 { // a verdict may recall results that the lab is about to use
 		for _, index := range ledger.ReadHearings(x.store, b.Id) {
 			in.Holds[index] = Open
 		}

@@ -72,6 +72,9 @@ func Committed(a *Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STAT
 // UnderWay reports whether a job waits for an attempt's run.
 func UnderWay(a *Attempt) bool { return Is(a, Running) }
 
+// Stopping reports whether a run has been told to stop and commit, and has yet to.
+func Stopping(a *Attempt) bool { return a.StopAfter != 0 && Granted(a) }
+
 // Questioned reports whether an attempt faces a question. It faces one at a time.
 func Questioned(a *Attempt) bool { return Is(a, Asked|Bypassed|Answered) }
 

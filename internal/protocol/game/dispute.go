@@ -34,6 +34,19 @@ func (g Game) Pairs() iter.Seq2[*Attempt, *Attempt] {
 	}
 }
 
+// Obstructs reports whether a late side, whose root no longer stands, keeps the other side of its dispute from meeting
+// a root that does. That dispute must give way. The late side can have another with whoever checks the winner.
+func Obstructs(job *Job, late *Attempt) bool {
+	d := DisputeOf(job, late)
+	if d == nil || job.Result != nil || !Is(late, Bypassed) || Stands(job, late) {
+		return false
+	}
+	return has(job, func(a *Attempt) bool {
+		return DisputeOf(job, a) == d && Stands(job, a) && !Unresponsive(a) &&
+			has(job, func(b *Attempt) bool { return Differ(a, b) && Stands(job, b) && !Unresponsive(b) })
+	})
+}
+
 // Opening returns the first question of a dispute.
 func (g Game) Opening(a, b *Attempt) *pb.Question {
 	return referee.Opening(g.Job.Spec, g.outline(a), g.outline(b))
@@ -67,18 +80,20 @@ func BothWrong(job *Job, left, right *Attempt) bool {
 	return AtFault(left) && AtFault(right) && !preceded
 }
 
-// CanDeliver reports whether a can be expected to hand over its output. It cannot
-// while it waits in a dispute for a side that does not answer.
-func CanDeliver(job *Job, a *Attempt) bool {
-	if d := DisputeOf(job, a); d != nil {
-		return !Is(WithID(job.Attempts, d.Left), Bypassed) && !Is(WithID(job.Attempts, d.Right), Bypassed)
-	}
-	return !Unresponsive(a)
+// tiedUp reports whether an attempt is in a dispute in which an answer is late. It can have no other dispute meanwhile.
+func tiedUp(job *Job, a *Attempt) bool {
+	d := DisputeOf(job, a)
+	return d != nil && (Is(WithID(job.Attempts, d.Left), Bypassed) || Is(WithID(job.Attempts, d.Right), Bypassed))
 }
 
-// Busy reports whether a root that stands owes an answer that is not yet late.
+// CanDeliver reports whether a can be expected to hand over its output.
+func CanDeliver(job *Job, a *Attempt) bool { return !Unresponsive(a) && !tiedUp(job, a) }
+
+// Busy reports whether a root that stands owes an answer that is not yet late, or must wait for one before it can meet a root that differs.
 func Busy(job *Job) bool {
-	return has(job, func(a *Attempt) bool { return Is(a, Asked) && Stands(job, a) })
+	return has(job, func(a *Attempt) bool {
+		return (Is(a, Asked) || Is(a, Answered) && !tiedUp(job, a) && Opposed(job, a)) && Stands(job, a)
+	})
 }
 
 // Idle reports whether nobody has a run to make for a job, or an answer to give.

@@ -92,6 +92,10 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 	if !ok {
 		return
 	}
+	if t.stoppedInVain(h) {
+		t.takeBack(h, cancelled)
+		return
+	}
 	// A job is picked for a trusted replay when a root is committed for the second time. It is then
 	// too late for that pair to choose honesty. Each root is picked or not by itself, or else
 	// colluders could first spend two roots that cost nothing, to learn whether a lie is safe.
@@ -119,6 +123,7 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 		t.gameOf(h.Job).NoteInheritance(h.Attempt)
 		t.keepClaims(h, c)
 	}
+	t.stopped(h)
 	if other := game.RefutedAlike(h.Job, h.Attempt); other != nil && h.Refuted == nil {
 		h.OnlyOverruled = other.OnlyOverruled
 		t.refute(h, other.Refuted)
@@ -139,7 +144,8 @@ func (h Held) HeldMs() (ms int64) {
 // miss has a job look for another run, beside one that has passed its deadline. A miss brings no suspicion, because
 // the deadline rests on an estimate that may be far too short for this job.
 func (t *tx) miss(c *ledgerpb.Miss) {
-	if h, ok := t.attempts[c.Attempt]; ok && game.Is(h.Attempt, game.Running) {
+	if h, ok := t.attempts[c.Attempt]; ok && (game.Is(h.Attempt, game.Running) || game.Granted(h.Attempt) && c.OverranTo > h.OverranTo) {
+		h.OverranTo = c.OverranTo
 		game.Miss(h.Attempt)
 		t.reconsider(h.Job)
 	}

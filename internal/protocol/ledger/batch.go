@@ -27,9 +27,9 @@ func FullyStaged(b *ledgerpb.Batch) bool { return b.Staged == b.Jobs }
 // Running reports whether a batch has jobs that still need an outcome.
 func Running(b *ledgerpb.Batch) bool { return FullyStaged(b) && b.EndedMs == 0 }
 
-// Working reports whether a batch may have work to give out: it is running, or some of
-// its results have been recalled.
-func Working(b *ledgerpb.Batch) bool { return Running(b) || b.OpenRecalls > 0 }
+// Working reports whether a batch may have work to give out: it is running, some of
+// its results have been recalled, or a liar in it lacks an opponent.
+func Working(b *ledgerpb.Batch) bool { return Running(b) || b.OpenRecalls+b.WantedOpponents > 0 }
 
 // Batch returns a live batch, or nil.
 func (l *Ledger) Batch(id uint32) *Batch { return l.batches[id] }

@@ -40,6 +40,11 @@ func (t *tx) awaited(id uint64, serial uint32) (Held, bool) {
 }
 
 func (t *tx) openDisputes(job *ledgerpb.Job) {
+	for _, a := range job.Attempts {
+		if game.Obstructs(job, a) {
+			t.breakOff(Held{a, job}, pb.DisputeState_DISPUTE_STATE_ABANDONED)
+		}
+	}
 	for a, b := range t.gameOf(job).Pairs() {
 		d := &pb.Dispute{Left: a.Id, Right: b.Id, State: pb.DisputeState_DISPUTE_STATE_OPEN}
 		job.Disputes = append(job.Disputes, d)
@@ -205,7 +210,7 @@ func (t *tx) breakOff(h Held, state pb.DisputeState) {
 // rule issues the verdict on an attempt, if there is a ruling. It refutes that
 // attempt alone: a cheat that holds the true root can lose on purpose.
 func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
-	if ruling == nil {
+	if ruling == nil || h.StopAfter != 0 && ruling.Step > h.StopAfter { // it may have failed there because it was told to
 		return
 	}
 	t.counters.Verdict++

@@ -27,6 +27,8 @@ type yard struct {
 	*Table
 	t    *testing.T
 	jobs uint32
+
+	capacity *pb.Capacity // of each worker, in its heartbeats
 }
 
 func newYard(t *testing.T) *yard {

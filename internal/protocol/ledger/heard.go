@@ -76,7 +76,7 @@ func (l *Ledger) withDebts(job *ledgerpb.Job, need Need) Need {
 }
 
 // giveUp ends the wait for a root that is owed, when no trusted worker can run the job. A job with no result
-// ends as unresolved, and a recall is blocked. It also ends the wait for a liar's opponent.
+// ends as unresolved, and a recall is blocked. It also puts off the search for a liar's opponent.
 func (t *tx) giveUp(c *ledgerpb.GiveUp) {
 	if c.TakeBack {
 		t.takeUpAgain(JobID{c.Batch, c.Index})
@@ -87,8 +87,7 @@ func (t *tx) giveUp(c *ledgerpb.GiveUp) {
 		return
 	}
 	if SeeksOpponent(job) {
-		job.Audited, job.AuditUnasked = false, false
-		t.reconsider(job)
+		t.putOffSearch(job)
 		return
 	}
 	// A job that has been tried so often that it wants a replay anyway is held up by its debts all the same.
@@ -98,18 +97,19 @@ func (t *tx) giveUp(c *ledgerpb.GiveUp) {
 	}
 }
 
-// ReadGivenUp returns the recalls whose wait for a trusted worker was given up.
+// ReadGivenUp returns the recalls, and the searches for an opponent, whose wait for a trusted worker was given up.
 func ReadGivenUp(r Reader) (ids []JobID) {
 	for id, recall := range ReadPendingRecalls(r, 0) {
 		if recall.GivenUp {
 			ids = append(ids, id)
 		}
 	}
-	return ids
+	return append(ids, readJobIDs(r, putOff.key())...)
 }
 
-// takeUpAgain has such a recall wait for a replay once more. If none can be had, the leader gives it up again.
+// takeUpAgain has such a job wait for a replay once more. If none can be had, the leader gives it up again.
 func (t *tx) takeUpAgain(id JobID) {
+	t.resumeSearch(t.findJob(id))
 	if job := t.findJob(id); job.GetGivenUp() && recallPending(job) {
 		job.GivenUp = false
 		t.openRecall(job)

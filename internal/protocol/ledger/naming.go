@@ -36,10 +36,11 @@ func (t *tx) keepClaims(h Held, c *ledgerpb.Commit) {
 	}
 }
 
-// dropClaims is for a job that closes. It keeps those of the accepted root, which a recall or an audit may yet refute.
+// dropClaims is for a job that closes. It keeps those of the accepted root, which a recall or an audit may yet refute,
+// and all of them while a witness is still to come.
 func (t *tx) dropClaims(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
-		if program.KindOf(job.Spec) == program.Executable && game.Committed(a) && !game.HoldsAccepted(job, a) {
+		if program.KindOf(job.Spec) == program.Executable && game.Committed(a) && !game.HoldsAccepted(job, a) && !t.isPutOff(job) && !recallPending(job) {
 			t.store.Delete(claimsKey(job, game.CommitmentOf(a)))
 		}
 	}
@@ -53,10 +54,14 @@ func readCommitment(r Reader, h Held) *pb.Commitment {
 	return c
 }
 
+// unnamed reports whether an attempt has signed a root that is refuted, and could be blamed for that but has not been.
+func unnamed(h Held) bool {
+	return h.Refuted != nil && h.Verdict == 0 && !game.Is(h.Attempt, game.Closed|game.Finished) && !trust.Unsure(h.Job)
+}
+
 // sectionToName returns where a refuted root parts from another, if a verdict could come of that.
 func (t *tx) sectionToName(h Held, other *ledgerpb.Attempt) (trace.Span, bool) {
-	if h.Refuted == nil || h.Verdict != 0 || game.Is(h.Attempt, game.Closed|game.Finished) || trust.Unsure(h.Job) ||
-		!game.Stands(h.Job, other) || !game.Differ(h.Attempt, other) {
+	if !unnamed(h) || !game.Stands(h.Job, other) || !game.Differ(h.Attempt, other) {
 		return trace.Span{}, false
 	}
 	steps := t.gameOf(h.Job).WhereWrong(h.Attempt, other)
@@ -80,6 +85,9 @@ func (t *tx) witnessAgainst(h Held) (witness *ledgerpb.Attempt, section trace.Sp
 		if nameable = nameable || ok; ok && game.Callable(a) && !slices.Contains(h.Witnesses, a.Id) && t.mayTestify(a, h) {
 			return a, section, true
 		}
+	}
+	if unnamed(h) && !game.Opposed(h.Job, h.Attempt) { // so only a replay can say where it parts from the truth
+		nameable = game.Culprit(h.Job, h.Attempt) == h.Attempt && len(readCommitment(t.store, h).Claims) > 0
 	}
 	return nil, trace.Span{}, nameable
 }
@@ -118,13 +126,13 @@ func (t *tx) named(witness Held, ruling *pb.Ruling) {
 	}
 }
 
-// ReadHearings returns the indexes of a batch's jobs in which a verdict is on its way: a witness has been
-// called, or a dispute is moving. One in which a side is overdue may never move again.
+// ReadHearings returns the indexes of a batch's jobs in which a verdict is on its way: a witness is sought or has been
+// called, an endless run is being stopped, or a dispute is moving. One in which a side is overdue may never move again.
 func ReadHearings(r Reader, batch uint32) (indexes []uint32) {
 	for at := range scanIndex(r, openJobs.key().u32(batch), nil) {
 		job := ReadJob(r, JobID{batch, decodeID(at)})
-		if slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
-			return game.Questioned(a) && a.Purpose == game.Naming || game.DisputeOf(job, a) != nil && game.CanDeliver(job, a)
+		if job.WantsOpponent || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+			return game.Stopping(a) || game.Questioned(a) && a.Purpose == game.Naming || game.DisputeOf(job, a) != nil && game.CanDeliver(job, a)
 		}) {
 			indexes = append(indexes, RunOf(job).Index)
 		}

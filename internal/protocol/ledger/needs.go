@@ -36,6 +36,8 @@ func (l *Ledger) Needs(job *ledgerpb.Job) Need {
 		return l.withDebts(job, l.runsLacking(job))
 	case len(l.stillChecked(job)) > 0 && len(game.Unheard(job)) > 0 && !game.Replaying(job):
 		return Need{Replay: true, Hearing: true}
+	case job.WantsOpponent && !game.Replaying(job):
+		return Need{Replay: true, Background: true}
 	}
 	return l.recallNeeds(job)
 }
@@ -141,7 +143,7 @@ func (l *Ledger) MayYetNeed(w *Worker, canRunSome func(*Batch) bool, canRun func
 // hasFreePlace reports whether w may be given a job although its party was not drawn.
 func (l *Ledger) hasFreePlace(job *ledgerpb.Job, w *Worker) bool {
 	switch {
-	case !Undecided(job) && len(l.stillChecked(job)) == 0, l.lacksInput(job), l.Barred(job, w.Party()):
+	case !Undecided(job) && !job.WantsOpponent && len(l.stillChecked(job)) == 0, l.lacksInput(job), l.Barred(job, w.Party()):
 		return false
 	case w.Trusted:
 		return trust.With(w.Worker, job.Spec)

@@ -101,10 +101,10 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 	job.Doubted = job.Doubted && !t.believedAgain(job)
 	t.recheck(job)
 	if job.OpponentFrom != 0 && job.AuditUnasked && (job.Doubted || t.outputLost(job)) {
-		job.Audited, job.AuditUnasked, job.OpponentFrom = false, false, 0 // a liar's verdict must not hold up a check, so it comes afterwards
+		t.forgetSearch(job) // a liar's verdict must not hold up a check, so it comes afterwards
 	}
 	if SeeksOpponent(job) && len(game.RecentAttempts(job)) == 0 && !t.lacksOpponent(job) {
-		job.Audited, job.AuditUnasked, job.OpponentFrom = false, false, 0 // the liar has been convicted elsewhere, so any witness will do
+		t.forgetSearch(job) // the liar has been convicted elsewhere, so any witness will do
 	}
 	t.askForLostOutput(job)
 	if job.AuditUnasked && !t.recallLacks(job).Replay {
@@ -177,8 +177,8 @@ func (t *tx) setRecall(job *ledgerpb.Job, state pb.Recall) {
 // a good one, in its own batch and in all that were built on it, and other jobs may wait for a lost output.
 func (t *tx) cancelAudits(batch uint32) {
 	for _, id := range readJobIDs(t.store, pendingRecalls.key().u32(batch)) {
-		if job := t.findJob(id); job.Audited {
-			job.Audited = false
+		if job := t.findJob(id); job.Audited && !SeeksOpponent(job) {
+			job.Audited, job.OpponentFrom = false, 0 // it may have taken the place of that search
 			if t.openRecall(job); !t.hasReason(job) {
 				t.endRecall(job)
 			}

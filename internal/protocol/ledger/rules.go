@@ -60,7 +60,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 			t.askForOutput(job, vouchers)
 		}
 	}
-	if Recalled(job) {
+	if t.settleOpponent(job); Recalled(job) {
 		t.settleRecall(job)
 	}
 	// Disputes go on after acceptance, to name those who were only refuted.
@@ -71,7 +71,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 	}
 	if t.dropStates(job); Undecided(job) {
 		t.judgeInAbsence(job)
-	} else if game.Quiet(job) && len(t.stillChecked(job)) == 0 && !t.nameAbsent(job) && !t.seekOpponent(job) && game.Idle(job) {
+	} else if game.Quiet(job) && !job.WantsOpponent && len(t.stillChecked(job)) == 0 && !t.nameAbsent(job) && !t.seekOpponent(job) && game.Idle(job) {
 		if !game.Agreed(job) && len(game.Debts(job)) > 0 { // an input is lost, so the report must ask for an audit in place of the check
 			job.GivenUp = true
 		}
@@ -205,7 +205,7 @@ func (t *tx) stopNeedlessRuns(job *ledgerpb.Job) {
 	}
 	for _, a := range job.Attempts {
 		checking := slices.ContainsFunc(checks, func(c game.Debt) bool { return c.Attempt == a || game.Trusted(a) })
-		if game.Granted(a) && !checking {
+		if game.Granted(a) && !checking && !(job.WantsOpponent && game.Trusted(a)) && !t.stopEndless(Held{a, job}) {
 			t.takeBack(Held{a, job}, cancelled)
 		} else if a.Purpose == game.Delivering || a.Purpose == game.Opening {
 			t.withdraw(a)

@@ -72,6 +72,7 @@ const (
 	legs         table = 'G' // batch, index, the number of an earlier leg → its index
 	claims       table = 'K' // batch, index, root → the marks of an executable's steps
 	lateClaims   table = 'k' // when a batch was dropped, that batch → its number of runs, while it keeps claims
+	putOff       table = 'Y' // batch, index, while the search for a liar's opponent waits for a trusted worker
 	certificates table = 'W' // worker, key → its certificate
 
 	// The indexes of index.go.

@@ -123,7 +123,7 @@ func (y *yard) lead(leader *schedule.Scheduler, d time.Duration, online ...*ledg
 	y.Applied = func(_ ledger.Entry, changes ledger.Changes) { leader.Notice(changes) }
 	var heartbeats []*ledgerpb.Heartbeat
 	for _, w := range online {
-		heartbeats = append(heartbeats, &ledgerpb.Heartbeat{Worker: w.Id})
+		heartbeats = append(heartbeats, &ledgerpb.Heartbeat{Worker: w.Id, Capacity: y.capacity})
 	}
 	for range d / schedule.MaxTick {
 		leader.Hear(1, heartbeats)

@@ -129,7 +129,7 @@ func (t *tx) stopOlder(job *ledgerpb.Job) {
 	if job.Result != nil && !game.Agreed(job) && len(game.Debts(job)) > 0 {
 		job.GivenUp = true // so the report asks for an audit in place of the check
 	}
-	if job.OpponentFrom != 0 && job.AuditUnasked {
+	if t.setWantsOpponent(job, false); job.OpponentFrom != 0 && job.AuditUnasked {
 		job.Audited, job.AuditUnasked = false, false // there is no liar left to dispute with
 	}
 	for _, a := range job.Attempts {

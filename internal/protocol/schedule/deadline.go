@@ -203,6 +203,10 @@ func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
 		switch taken := s.now - a.began; {
 		case !s.full() && game.HasCheckedEnough(a.Job, a.Attempt, a.prefix.GetOutline()):
 			s.close(a, ledgerpb.Close_REASON_LATE)
+		case game.Stopping(a.Attempt) && s.overdue(w, a, s.now-s.at(a.SinceMs), s.patience(w, a)):
+			s.close(a, ledgerpb.Close_REASON_LATE)
+		case !s.full() && a.passedAnEnd():
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Miss{Miss: &ledgerpb.Miss{Attempt: a.Id, OverranTo: a.signedTo}}})
 		case !due || s.full():
 		case a.timing.known() && s.overdue(w, a, s.now-a.since, patience):
 			s.close(a, ledgerpb.Close_REASON_SILENT)

@@ -235,7 +235,7 @@ func (s *Scheduler) checkDebts() {
 	}
 }
 
-// checkAccused gives up the audits that are only for a liar's sake, if no trusted worker has taken them in time.
+// checkAccused puts off the replays that are only for a liar's sake, if no trusted worker has taken them in time.
 func (s *Scheduler) checkAccused() {
 	for _, e := range s.accused.entries {
 		wait := timeToReturn
@@ -249,10 +249,13 @@ func (s *Scheduler) checkAccused() {
 	}
 }
 
-// reviewGivenUp takes up each recall that was given up, if a trusted worker that is online could now run it.
+// reviewGivenUp takes up each job that was given up, if a trusted worker that is online could now run it.
+// The search for a liar's opponent also waits until no other replay does.
 func (s *Scheduler) reviewGivenUp(store ledger.Reader) {
 	for _, id := range ledger.ReadGivenUp(store) {
-		if !s.full() && s.canReplay(cmp.Or(s.ledger.Job(id), ledger.ReadJob(store, id))) {
+		job := cmp.Or(s.ledger.Job(id), ledger.ReadJob(store, id))
+		due := job.GivenUp && game.Agreed(job) || len(s.replays.entries)+len(s.audits.entries) == 0 && !s.ledger.Parked(job.Spec)
+		if due && !s.full() && s.canReplay(job) {
 			takeBack := &ledgerpb.GiveUp{Batch: id.Batch, Index: id.Index, TakeBack: true}
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_GiveUp{GiveUp: takeBack}})
 		}

@@ -42,3 +42,18 @@ func TestAWorkerThatLeavesDuringAnOutageIsNotWaitedForForEver(t *testing.T) {
 		t.Error(ledgertest.Describe(job))
 	}
 }
+
+func TestAPartyWhoseWorkersCannotRunAJobIsNotWaitedFor(t *testing.T) {
+	s := newShift(t, blind(manyJobs("night", 1)))
+	first, checker, id := s.Worker(s.hire(1)), s.Worker(s.hire(1)), ledger.JobID{Batch: 1}
+	s.Do(s.Grant(id, first.Id))
+	s.Do(s.Run(first.Queue()[0]))
+	job := s.Job(id)
+	draw := ledgertest.RiggedDraw(s.Ledger, job, job.Attempts[0], checker.Party())
+	draw.Jobs[0].AllowedMs = 3_600_000
+	s.Do(ledgertest.Command(draw))
+	s.stalling[checker.Id] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Capacity.MemoryBytes = 1 }
+	if s.pass(2 * time.Minute); job.Draws[0].Party != checker.Party() || job.Result == nil {
+		t.Error(ledgertest.Describe(job))
+	}
+}

@@ -26,6 +26,13 @@ func (a *attempt) earned() time.Duration {
 	return min(duration(a.timing.slowest*workOf(a.Job)*a.turns()*min(trials*unknownSlowness, mostEarnedTrials)), mostEarned)
 }
 
+// passedAnEnd reports whether a late run of an executable has signed steps past the end of a root, and the ledger has yet to hear that. It may be endless.
+func (a *attempt) passedAnEnd() bool {
+	return a.Late && slices.ContainsFunc(a.Job.Attempts, func(b *game.Attempt) bool {
+		return b.Steps > 0 && a.OverranTo <= b.Steps && b.Steps < a.signedTo
+	})
+}
+
 // onlyLong reports whether a late run keeps a usual pace, and its deadline was too short for the job. It is then
 // waited for as if that deadline had been right. run is how long the job has taken elsewhere.
 func (s *Scheduler) onlyLong(a *attempt, run time.Duration) bool {

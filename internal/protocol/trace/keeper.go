@@ -34,6 +34,8 @@ const (
 	AnyState
 	// AHint asks for no snapshot, but for a hint if one is due.
 	AHint
+	// AnEnd asks an executable to fail in its next step, as it would at its bound.
+	AnEnd
 )
 
 // Saved describes a snapshot.
@@ -51,6 +53,7 @@ func (r *recording) attend(m *Machine, marks, state []byte) (err error) {
 	}
 	grown := r.tellPrefix(keeper)
 	wish := keeper.Wish()
+	m.stopped = m.stopped || wish == AnEnd
 	if wish == AHint && state != nil {
 		return r.giveHint(m, state)
 	}

@@ -32,6 +32,7 @@ type Machine struct {
 	endState []byte
 	reason   string // of a failure, or the list of a paused state's chunks, unless the end was restored
 	atBound  bool   // the failure is that the program had not exited
+	stopped  bool   // its keeper has wished for [AnEnd]
 }
 
 // Start returns a machine at the job's state 0, having checked that the job
@@ -84,7 +85,7 @@ func (m *Machine) stepped(err error) error {
 		if err := m.endAs(End{Step: m.at, Paused: true}); err != nil {
 			return m.failedAt(m.at, err)
 		}
-	case m.layout.toExit && m.at >= m.layout.bound:
+	case m.layout.toExit && (m.at >= m.layout.bound || m.stopped):
 		m.atBound = true
 		return m.fail(errAtBound)
 	}

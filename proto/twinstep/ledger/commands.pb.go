@@ -3137,8 +3137,10 @@ func (x *DrawFor) GetAllowedMs() int64 {
 
 // Miss records that a running attempt is late. It runs on, and its job stops waiting for it.
 type Miss struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The step that its worker reports, if that is past the end of a root.
+	OverranTo     uint64 `protobuf:"varint,2,opt,name=overran_to,json=overranTo,proto3" json:"overran_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3176,6 +3178,13 @@ func (*Miss) Descriptor() ([]byte, []int) {
 func (x *Miss) GetAttempt() uint64 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Miss) GetOverranTo() uint64 {
+	if x != nil {
+		return x.OverranTo
 	}
 	return 0
 }
@@ -4212,9 +4221,11 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x16\n" +
 	"\x06checks\x18\x04 \x01(\x04R\x06checks\x12\x1d\n" +
 	"\n" +
-	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\" \n" +
+	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\"?\n" +
 	"\x04Miss\x12\x18\n" +
-	"\aattempt\x18\x01 \x01(\x04R\aattempt\"\"\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1d\n" +
+	"\n" +
+	"overran_to\x18\x02 \x01(\x04R\toverranTo\"\"\n" +
 	"\x06Hasten\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\"%\n" +
 	"\tFreeTrace\x12\x18\n" +

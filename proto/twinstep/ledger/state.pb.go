@@ -156,7 +156,9 @@ type Batch struct {
 	AgeMs int64 `protobuf:"varint,22,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Accepted jobs that are being checked again, and the recalls there have been in all.
 	OpenRecalls uint32 `protobuf:"varint,61,opt,name=open_recalls,json=openRecalls,proto3" json:"open_recalls,omitempty"`
-	Recalls     uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
+	// Its jobs that have wants_opponent.
+	WantedOpponents uint32 `protobuf:"varint,860,opt,name=wanted_opponents,json=wantedOpponents,proto3" json:"wanted_opponents,omitempty"`
+	Recalls         uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	// When a run of one of its jobs was last confirmed or overturned.
 	AccountedMs int64 `protobuf:"varint,70,opt,name=accounted_ms,json=accountedMs,proto3" json:"accounted_ms,omitempty"`
 	// And the earliest such date.
@@ -438,6 +440,13 @@ func (x *Batch) GetOpenRecalls() uint32 {
 	return 0
 }
 
+func (x *Batch) GetWantedOpponents() uint32 {
+	if x != nil {
+		return x.WantedOpponents
+	}
+	return 0
+}
+
 func (x *Batch) GetRecalls() uint32 {
 	if x != nil {
 		return x.Recalls
@@ -519,6 +528,10 @@ type Job struct {
 	AuditUnasked bool `protobuf:"varint,162,opt,name=audit_unasked,json=auditUnasked,proto3" json:"audit_unasked,omitempty"`
 	// It has had such an audit so that a liar had a side to dispute with. Only a replay from this attempt on ends an audit.
 	OpponentFrom uint64 `protobuf:"varint,260,opt,name=opponent_from,json=opponentFrom,proto3" json:"opponent_from,omitempty"`
+	// It has no result to audit, and stays open for a replay from opponent_from on all the same.
+	WantsOpponent bool `protobuf:"varint,860,opt,name=wants_opponent,json=wantsOpponent,proto3" json:"wants_opponent,omitempty"`
+	// How often the leader has put off the search for that replay.
+	OpponentPutOff uint32 `protobuf:"varint,861,opt,name=opponent_put_off,json=opponentPutOff,proto3" json:"opponent_put_off,omitempty"`
 	// Its accepted output has been shown to be wrong.
 	Alarm bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// When the accepted run itself was shown to be wrong.
@@ -755,6 +768,20 @@ func (x *Job) GetAuditUnasked() bool {
 func (x *Job) GetOpponentFrom() uint64 {
 	if x != nil {
 		return x.OpponentFrom
+	}
+	return 0
+}
+
+func (x *Job) GetWantsOpponent() bool {
+	if x != nil {
+		return x.WantsOpponent
+	}
+	return false
+}
+
+func (x *Job) GetOpponentPutOff() uint32 {
+	if x != nil {
+		return x.OpponentPutOff
 	}
 	return 0
 }
@@ -1403,6 +1430,10 @@ type Attempt struct {
 	Finishes uint64 `protobuf:"varint,507,opt,name=finishes,proto3" json:"finishes,omitempty"`
 	// It is a replay that was begun before its job needed one. It takes the place of no run that is on time.
 	Hurried bool `protobuf:"varint,641,opt,name=hurried,proto3" json:"hurried,omitempty"`
+	// The step that a late run was said to be at, when that was past the end of a root.
+	OverranTo uint64 `protobuf:"varint,860,opt,name=overran_to,json=overranTo,proto3" json:"overran_to,omitempty"`
+	// A trusted replay has ended in this step, and this run was told to stop once it is past it.
+	StopAfter uint64 `protobuf:"varint,861,opt,name=stop_after,json=stopAfter,proto3" json:"stop_after,omitempty"`
 	// The attempts that have been called to name its wrong step, and the latest that it was called against.
 	Witnesses     []uint64 `protobuf:"varint,520,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Accuses       uint64   `protobuf:"varint,521,opt,name=accuses,proto3" json:"accuses,omitempty"`
@@ -1865,6 +1896,20 @@ func (x *Attempt) GetHurried() bool {
 		return x.Hurried
 	}
 	return false
+}
+
+func (x *Attempt) GetOverranTo() uint64 {
+	if x != nil {
+		return x.OverranTo
+	}
+	return 0
+}
+
+func (x *Attempt) GetStopAfter() uint64 {
+	if x != nil {
+		return x.StopAfter
+	}
+	return 0
 }
 
 func (x *Attempt) GetWitnesses() []uint64 {
@@ -2831,7 +2876,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc9\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xf5\n" +
 	"\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2872,14 +2917,15 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bretry_of\x18p \x01(\rR\aretryOf\x12\x16\n" +
 	"\x06alarms\x18\x15 \x01(\rR\x06alarms\x12\x15\n" +
 	"\x06age_ms\x18\x16 \x01(\x03R\x05ageMs\x12!\n" +
-	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12\x18\n" +
+	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12*\n" +
+	"\x10wanted_opponents\x18\xdc\x06 \x01(\rR\x0fwantedOpponents\x12\x18\n" +
 	"\arecalls\x18> \x01(\rR\arecalls\x12!\n" +
 	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x12-\n" +
 	"\x12first_accounted_ms\x18\x84\x02 \x01(\x03R\x10firstAccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x13\n" +
 	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsB\x16\n" +
-	"\x14_unstarted_statement\"\x9a\x0e\n" +
+	"\x14_unstarted_statement\"\xed\x0e\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2906,7 +2952,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x16attempts_before_recall\x18\xa0\x01 \x01(\rR\x14attemptsBeforeRecall\x12/\n" +
 	"\x13draws_before_recall\x18\xa1\x01 \x01(\rR\x11drawsBeforeRecall\x12$\n" +
 	"\raudit_unasked\x18\xa2\x01 \x01(\bR\fauditUnasked\x12$\n" +
-	"\ropponent_from\x18\x84\x02 \x01(\x04R\fopponentFrom\x12\x14\n" +
+	"\ropponent_from\x18\x84\x02 \x01(\x04R\fopponentFrom\x12&\n" +
+	"\x0ewants_opponent\x18\xdc\x06 \x01(\bR\rwantsOpponent\x12)\n" +
+	"\x10opponent_put_off\x18\xdd\x06 \x01(\rR\x0eopponentPutOff\x12\x14\n" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\x12#\n" +
 	"\roverturned_ms\x18F \x01(\x03R\foverturnedMs\x120\n" +
 	"\x11outcome_statement\x18P \x01(\x03H\x00R\x10outcomeStatement\x88\x01\x01\x12,\n" +
@@ -2974,7 +3022,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xec\x10\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xac\x11\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3044,7 +3092,11 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\vfinished_by\x18\xfa\x03 \x01(\x04R\n" +
 	"finishedBy\x12\x1b\n" +
 	"\bfinishes\x18\xfb\x03 \x01(\x04R\bfinishes\x12\x19\n" +
-	"\ahurried\x18\x81\x05 \x01(\bR\ahurried\x12\x1d\n" +
+	"\ahurried\x18\x81\x05 \x01(\bR\ahurried\x12\x1e\n" +
+	"\n" +
+	"overran_to\x18\xdc\x06 \x01(\x04R\toverranTo\x12\x1e\n" +
+	"\n" +
+	"stop_after\x18\xdd\x06 \x01(\x04R\tstopAfter\x12\x1d\n" +
 	"\twitnesses\x18\x88\x04 \x03(\x04R\twitnesses\x12\x19\n" +
 	"\aaccuses\x18\x89\x04 \x01(\x04R\aaccusesB\x0f\n" +
 	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xf5\b\n" +

@@ -899,6 +899,9 @@ type Orders struct {
 	Tasks []*Task `protobuf:"bytes,6,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// For some of those tasks.
 	Hints []*Hints `protobuf:"bytes,620,rep,name=hints,proto3" json:"hints,omitempty"`
+	// By attempt: the step in which a trusted replay of its job has ended. A run that is past that
+	// has gone wrong, and may never end. It is to fail in its next step, and commit as usual.
+	StopAfter map[uint64]uint64 `protobuf:"bytes,860,rep,name=stop_after,json=stopAfter,proto3" json:"stop_after,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Committed attempts whose job is still open.
 	Keep   []uint64 `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
 	Asks   []*Ask   `protobuf:"bytes,8,rep,name=asks,proto3" json:"asks,omitempty"`
@@ -1010,6 +1013,13 @@ func (x *Orders) GetTasks() []*Task {
 func (x *Orders) GetHints() []*Hints {
 	if x != nil {
 		return x.Hints
+	}
+	return nil
+}
+
+func (x *Orders) GetStopAfter() map[uint64]uint64 {
+	if x != nil {
+		return x.StopAfter
 	}
 	return nil
 }
@@ -1285,7 +1295,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"1\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xd2\x04\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xd4\x05\n" +
 	"\x06Orders\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12#\n" +
@@ -1294,7 +1304,9 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\acurrent\x18\xa1\x01 \x01(\bR\acurrent\x12\x10\n" +
 	"\x03run\x18\x05 \x03(\x04R\x03run\x12'\n" +
 	"\x05tasks\x18\x06 \x03(\v2\x11.twinstep.v1.TaskR\x05tasks\x12)\n" +
-	"\x05hints\x18\xec\x04 \x03(\v2\x12.twinstep.v1.HintsR\x05hints\x12\x12\n" +
+	"\x05hints\x18\xec\x04 \x03(\v2\x12.twinstep.v1.HintsR\x05hints\x12B\n" +
+	"\n" +
+	"stop_after\x18\xdc\x06 \x03(\v2\".twinstep.v1.Orders.StopAfterEntryR\tstopAfter\x12\x12\n" +
 	"\x04keep\x18\a \x03(\x04R\x04keep\x12$\n" +
 	"\x04asks\x18\b \x03(\v2\x10.twinstep.v1.AskR\x04asks\x12*\n" +
 	"\x06probes\x18\t \x03(\v2\x12.twinstep.v1.ProbeR\x06probes\x120\n" +
@@ -1307,7 +1319,10 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\apace_ms\x18\x94\x05 \x01(\rR\x06paceMs\x12\x13\n" +
 	"\x04busy\x18\x95\x05 \x01(\bR\x04busy\x12)\n" +
 	"\x0finterchangeable\x18\x96\x05 \x01(\bR\x0finterchangeable\x12\x13\n" +
-	"\x04peek\x18\xc8\x01 \x01(\x04R\x04peek\"y\n" +
+	"\x04peek\x18\xc8\x01 \x01(\x04R\x04peek\x1a<\n" +
+	"\x0eStopAfterEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"y\n" +
 	"\aPrinted\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12)\n" +
 	"\x06stdout\x18\x02 \x01(\v2\x11.twinstep.v1.TailR\x06stdout\x12)\n" +
@@ -1331,7 +1346,7 @@ func file_twinstep_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_fleet_proto_rawDescData
 }
 
-var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*EnrolRequest)(nil),  // 0: twinstep.v1.EnrolRequest
 	(*EnrolResponse)(nil), // 1: twinstep.v1.EnrolResponse
@@ -1347,45 +1362,47 @@ var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*Orders)(nil),        // 11: twinstep.v1.Orders
 	(*Printed)(nil),       // 12: twinstep.v1.Printed
 	(*Tail)(nil),          // 13: twinstep.v1.Tail
-	(*Commitment)(nil),    // 14: twinstep.v1.Commitment
-	(*Answer)(nil),        // 15: twinstep.v1.Answer
-	(*Spec)(nil),          // 16: twinstep.v1.Spec
-	(*Prefix)(nil),        // 17: twinstep.v1.Prefix
-	(*Content)(nil),       // 18: twinstep.v1.Content
-	(*Task)(nil),          // 19: twinstep.v1.Task
-	(*Ask)(nil),           // 20: twinstep.v1.Ask
+	nil,                   // 14: twinstep.v1.Orders.StopAfterEntry
+	(*Commitment)(nil),    // 15: twinstep.v1.Commitment
+	(*Answer)(nil),        // 16: twinstep.v1.Answer
+	(*Spec)(nil),          // 17: twinstep.v1.Spec
+	(*Prefix)(nil),        // 18: twinstep.v1.Prefix
+	(*Content)(nil),       // 19: twinstep.v1.Content
+	(*Task)(nil),          // 20: twinstep.v1.Task
+	(*Ask)(nil),           // 21: twinstep.v1.Ask
 }
 var file_twinstep_v1_fleet_proto_depIdxs = []int32{
 	3,  // 0: twinstep.v1.Report.capacity:type_name -> twinstep.v1.Capacity
 	5,  // 1: twinstep.v1.Report.held:type_name -> twinstep.v1.Progress
-	14, // 2: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
-	15, // 3: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
+	15, // 2: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
+	16, // 3: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
 	6,  // 4: twinstep.v1.Report.failures:type_name -> twinstep.v1.Failure
 	10, // 5: twinstep.v1.Report.probe_results:type_name -> twinstep.v1.ProbeResult
 	8,  // 6: twinstep.v1.Report.hints:type_name -> twinstep.v1.Hints
 	12, // 7: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
-	16, // 8: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
-	17, // 9: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
-	17, // 10: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
-	18, // 11: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
+	17, // 8: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
+	18, // 9: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
+	18, // 10: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
+	19, // 11: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
 	7,  // 12: twinstep.v1.Hints.given:type_name -> twinstep.v1.Hint
-	16, // 13: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
-	19, // 14: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
+	17, // 13: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
+	20, // 14: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
 	8,  // 15: twinstep.v1.Orders.hints:type_name -> twinstep.v1.Hints
-	20, // 16: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
-	9,  // 17: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
-	4,  // 18: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
-	13, // 19: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
-	13, // 20: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
-	0,  // 21: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
-	2,  // 22: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
-	1,  // 23: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
-	11, // 24: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
-	23, // [23:25] is the sub-list for method output_type
-	21, // [21:23] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 16: twinstep.v1.Orders.stop_after:type_name -> twinstep.v1.Orders.StopAfterEntry
+	21, // 17: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
+	9,  // 18: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
+	4,  // 19: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
+	13, // 20: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
+	13, // 21: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
+	0,  // 22: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
+	2,  // 23: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
+	1,  // 24: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
+	11, // 25: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
+	24, // [24:26] is the sub-list for method output_type
+	22, // [22:24] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_fleet_proto_init() }
@@ -1401,7 +1418,7 @@ func file_twinstep_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_fleet_proto_rawDesc), len(file_twinstep_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -63,7 +63,7 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 	maps.DeleteFunc(d.unjudged, func(it item, _ bool) bool { return d.drops[it] == 0 })
 	if !slices.Equal(orders.Run, d.sent.Run) || !slices.Equal(orders.Keep, d.sent.Keep) ||
 		len(orders.Asks) != len(d.sent.Asks) || orders.Notice != d.sent.Notice || orders.Needed != d.sent.Needed ||
-		orders.Current != d.sent.Current {
+		orders.Current != d.sent.Current || !maps.Equal(orders.StopAfter, d.sent.StopAfter) {
 		d.sendBy(now.Add(tidyWithin))
 	}
 	if !pressing && (d.sendAt.IsZero() || now.Before(d.sendAt)) {
@@ -103,6 +103,12 @@ func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 	}
 	for _, h := range w.Queue() {
 		orders.Run = append(orders.Run, h.Id)
+		if game.Stopping(h.Attempt) {
+			if orders.StopAfter == nil {
+				orders.StopAfter = map[uint64]uint64{}
+			}
+			orders.StopAfter[h.Id] = h.StopAfter
+		}
 		if !d.held[h.Id] && room > 0 {
 			addTask(h)
 			if hints := h.Hints(); hints != nil {

@@ -30,6 +30,7 @@ type attempt struct {
 	hasInput   bool
 	startedAt  time.Time
 	step       uint64
+	stopAfter  uint64     // as in the latest orders
 	prefix     *pb.Prefix // the latest
 	prefixNews news
 	hinting
@@ -93,6 +94,7 @@ func (a *Planner) matchAttempts(now time.Time, o *pb.Orders, tasks map[uint64]*p
 	a.wanted = make([]*attempt, 0, len(o.Run))
 	for _, id := range o.Run {
 		a.want(now, id, tasks[id])
+		a.attempt(id).stopAfter = o.StopAfter[id]
 	}
 	for _, id := range o.Keep {
 		a.keep(id)

@@ -45,6 +45,12 @@ func (a *Planner) Progressed(id ID, step uint64) {
 	}
 }
 
+// Endless reports whether a [Run] has gone past the step after which it is to stop, by failing.
+func (a *Planner) Endless(id ID) bool {
+	t := a.doing(id)
+	return t != nil && t.stopAfter != 0 && t.step > t.stopAfter
+}
+
 // Computed says that a [Run] has only to get its trace onto the disk. Its slot and its memory go to the next run meanwhile.
 func (a *Planner) Computed(id ID) {
 	if i := slices.IndexFunc(a.busy, func(w work) bool { return w.id == id }); i >= 0 && a.count(syncing) < maxSyncsPerSlot*a.cfg.Slots {
