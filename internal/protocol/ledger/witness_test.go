@@ -15,7 +15,10 @@ import (
 // refutedBy returns a job with no outcome, in which a liar has lost its disk and a witness has refuted its root.
 func (q inquest) refutedBy(eve, witness *ledger.Worker) *ledgerpb.Job {
 	job := q.executable()
-	lie := q.give(job, eve)
+	grant := q.Grant(ledger.IDOf(job), eve.Id)
+	grant.GetGrant().Platform = Platform // as the leader's grants have
+	q.Do(grant)
+	lie := eve.Queue()[0]
 	q.Do(q.Run(lie))
 	q.LoseTrace(lie.Id)
 	if q.finish(job, witness); lie.Refuted == nil || job.Result != nil {
@@ -31,9 +34,9 @@ func (q inquest) leadFor(d time.Duration, online ...*ledger.Worker) {
 
 func TestASilentLiarIsNamedHoweverItsJobEnds(t *testing.T) {
 	endings := map[string]func(q inquest, eve *ledger.Worker){
-		"accepted": func(q inquest, eve *ledger.Worker) { q.wiped(eve) },
+		"accepted": func(q inquest, eve *ledger.Worker) { q.finish(q.refutedBy(eve, q.north), q.south) },
 		"accepted, and its batch cancelled": func(q inquest, eve *ledger.Worker) {
-			q.wiped(eve)
+			q.finish(q.refutedBy(eve, q.north), q.south)
 			q.do(&ledgerpb.Stop{Batch: 1, Recalls: true})
 		},
 		"cancelled": func(q inquest, eve *ledger.Worker) {

@@ -206,7 +206,7 @@ func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
 		case game.Stopping(a.Attempt) && s.overdue(w, a, s.now-s.at(a.SinceMs), s.patience(w, a)):
 			s.close(a, ledgerpb.Close_REASON_LATE)
 		case !s.full() && a.passedAnEnd():
-			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Miss{Miss: &ledgerpb.Miss{Attempt: a.Id, OverranTo: a.signedTo}}})
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Miss{Miss: &ledgerpb.Miss{Attempt: a.Id, OverranTo: a.steps()}}})
 		case !due || s.full():
 		case a.timing.known() && s.overdue(w, a, s.now-a.since, patience):
 			s.close(a, ledgerpb.Close_REASON_SILENT)
@@ -281,8 +281,7 @@ func (s *Scheduler) checkDraws(q *queue) {
 			delete(q.owed, record.Name)
 			continue
 		}
-		next := owed.debts[0].job
-		if slices.ContainsFunc(s.party(record.Name).workers, func(w *worker) bool { return s.canRun(w, next) }) {
+		if s.partyCanRun(record.Name, owed.debts[0].job) {
 			owed.ableAt = s.now
 		}
 		// Its workers may be on their way to this leader, or to another node.
@@ -295,6 +294,11 @@ func (s *Scheduler) checkDraws(q *queue) {
 			}
 		}
 	}
+}
+
+// partyCanRun reports whether a party has a worker that could run a job. One that has none counts as gone.
+func (s *Scheduler) partyCanRun(party string, job *ledgerpb.Job) bool {
+	return slices.ContainsFunc(s.party(party).workers, func(w *worker) bool { return s.canRun(w, job) })
 }
 
 // graceForAbsence returns how long a batch waits for a worker or a party that has gone.

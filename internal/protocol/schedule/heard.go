@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -155,7 +157,7 @@ func (s *Scheduler) outOfPatienceWith(job *ledgerpb.Job, debts ...game.Debt) boo
 	return slices.ContainsFunc(debts, func(d game.Debt) bool {
 		a := d.Attempt
 		switch {
-		case d.Draw != nil && len(s.party(d.Party).workers) == 0:
+		case d.Draw != nil && !s.partyCanRun(d.Party, job):
 			return s.now-s.at(d.Draw.SinceMs) > grace
 		case d.Draw != nil:
 			p := s.party(d.Party)
@@ -250,16 +252,23 @@ func (s *Scheduler) checkAccused() {
 }
 
 // reviewGivenUp takes up each job that was given up, if a trusted worker that is online could now run it.
-// The search for a liar's opponent also waits until no other replay does.
 func (s *Scheduler) reviewGivenUp(store ledger.Reader) {
 	for _, id := range ledger.ReadGivenUp(store) {
 		job := cmp.Or(s.ledger.Job(id), ledger.ReadJob(store, id))
-		due := job.GivenUp && game.Agreed(job) || len(s.replays.entries)+len(s.audits.entries) == 0 && !s.ledger.Parked(job.Spec)
-		if due && !s.full() && s.canReplay(job) {
+		if recall := job.GivenUp && game.Agreed(job); !s.full() && (recall && s.canReplay(job) || !recall && s.mayOppose(job)) {
 			takeBack := &ledgerpb.GiveUp{Batch: id.Batch, Index: id.Index, TakeBack: true}
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_GiveUp{GiveUp: takeBack}})
 		}
 	}
+}
+
+// mayOppose reports whether no replay is waiting, and a trusted worker could run a job that has closed.
+// It need not be admitted yet, since it is tested only on the programs of batches that have work.
+func (s *Scheduler) mayOppose(job *ledgerpb.Job) bool {
+	return len(s.replays.entries)+len(s.audits.entries) == 0 && !s.ledger.Parked(job.Spec) && slices.ContainsFunc(s.trusted, func(w *worker) bool {
+		untested := fit.ToCheck(w.Worker, w.capacity, job.Spec) == fit.Unadmitted && trust.With(w.Worker.Worker, job.Spec)
+		return w.Trusted && s.working(w) && (untested || s.canRun(w, job))
+	})
 }
 
 // debtorsAreBusy reports whether all who owe a job a root are still making runs that they had before. An honest

@@ -26,10 +26,10 @@ func (a *attempt) earned() time.Duration {
 	return min(duration(a.timing.slowest*workOf(a.Job)*a.turns()*min(trials*unknownSlowness, mostEarnedTrials)), mostEarned)
 }
 
-// passedAnEnd reports whether a late run of an executable has signed steps past the end of a root, and the ledger has yet to hear that. It may be endless.
+// passedAnEnd reports whether a late run of an executable has gone past the end of a root, and the ledger has yet to hear that. It may be endless.
 func (a *attempt) passedAnEnd() bool {
 	return a.Late && slices.ContainsFunc(a.Job.Attempts, func(b *game.Attempt) bool {
-		return b.Steps > 0 && a.OverranTo <= b.Steps && b.Steps < a.signedTo
+		return b.Steps > 0 && a.OverranTo <= b.Steps && b.Steps < a.steps()
 	})
 }
 
