@@ -28,7 +28,7 @@ func (a *attempt) earned() time.Duration {
 
 // passedAnEnd reports whether a late run of an executable has gone past the end of a root, and the ledger has yet to hear that. It may be endless.
 func (a *attempt) passedAnEnd() bool {
-	return a.Late && slices.ContainsFunc(a.Job.Attempts, func(b *game.Attempt) bool {
+	return a.Late && a.prefix != nil && slices.ContainsFunc(a.Job.Attempts, func(b *game.Attempt) bool {
 		return b.Steps > 0 && a.OverranTo <= b.Steps && b.Steps < a.steps()
 	})
 }

@@ -3139,7 +3139,7 @@ func (x *DrawFor) GetAllowedMs() int64 {
 type Miss struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// The last step that its worker has signed, if that is past the end of a root.
+	// The step that it has reached, if that is past the end of a root.
 	OverranTo     uint64 `protobuf:"varint,2,opt,name=overran_to,json=overranTo,proto3" json:"overran_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

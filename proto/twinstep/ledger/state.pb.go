@@ -1430,7 +1430,7 @@ type Attempt struct {
 	Finishes uint64 `protobuf:"varint,507,opt,name=finishes,proto3" json:"finishes,omitempty"`
 	// It is a replay that was begun before its job needed one. It takes the place of no run that is on time.
 	Hurried bool `protobuf:"varint,641,opt,name=hurried,proto3" json:"hurried,omitempty"`
-	// The last step that a late run had signed, when that was past the end of a root.
+	// The step that a late run had reached, when that was past the end of a root.
 	OverranTo uint64 `protobuf:"varint,860,opt,name=overran_to,json=overranTo,proto3" json:"overran_to,omitempty"`
 	// A trusted replay has ended in this step, and this run was told to stop once it is past it.
 	StopAfter uint64 `protobuf:"varint,861,opt,name=stop_after,json=stopAfter,proto3" json:"stop_after,omitempty"`
