@@ -31,6 +31,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A party that loses a gamble is in doubt for 2,500 results](doubt.md) | Ten parties lose at most 13 gambles in a night, at about the old cost. |
 | [The recalls of earlier nights take idle slots](idle-recalls.md) | 24 of 398 old results ran beside the new batch, where all had. |
 | [Name a silent liar from the marks that came with its root](silent-liars.md) | An executable pays 5 bytes a step. Step functions would pay 64 GB a night, and do not. |
+| [A job owes a liar an opponent, however it has ended](owed-opponents.md) | The replay is put off, and not given up. |
 | [A worker that evades a dispute gets no new work](evasive-workers.md) | A silent liar adds fewer results that must be recalled. |
 | [A recall has three reasons, and can be blocked](recall-reasons.md) | A rotted input held another lab's batch for over a minute, and now for 1.2 s. |
 | [A cancel does not give up a recall](cancel-and-recalls.md) | `wait` exited 0 on results that an exposed liar had vouched for. |
