@@ -192,6 +192,11 @@ func signsAllOf(version int, t *pb.Task) bool {
 			signed.Bundle.Software = s.Bundle.Software
 		}
 	}
+	if version >= 10 {
+		if signed.Leg = s.GetLeg(); signed.Bundle != nil {
+			signed.Bundle.Cores = s.Bundle.Cores
+		}
+	}
 	return proto.Equal(t, task)
 }
 

@@ -182,3 +182,22 @@ func TestAnEarlierSignatureCoversEveryFieldThatItIsCheckedWith(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEarlierSignatureHoldsWithEveryFieldThatItsReleaseSigned(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	for _, release := range format.Releases {
+		task := &pb.Task{Attempt: 1, Spec: &pb.Spec{Input: &pb.Content{}, Files: []*pb.Mount{{Pack: &pb.Content{}}}, Bundle: &pb.Bundle{}}}
+		c := &pb.Commitment{Attempt: 1, Root: make([]byte, 32)}
+		plain := string(commitmentMessage(release.Commitment, task, c))
+		alterEachField(task.ProtoReflect(), func(field protoreflect.Name) {
+			if field == "variables" && release.Commitment < 9 { // they are spelled as arguments, but those releases had none
+				return
+			}
+			c.Attempt = task.Attempt
+			spelled := commitmentMessage(release.Commitment, task, c)
+			if c.Signature = ed25519.Sign(key, spelled); string(spelled) != plain && !CommitmentSignedUnder(release, public, task, c) {
+				t.Errorf("%s signed %s, but a signature with that field does not hold", release.Release, field)
+			}
+		})
+	}
+}
