@@ -40,6 +40,8 @@ const (
 type era struct {
 	ID      string
 	BeganMs int64
+	// Unchosen says that it began only because the directory had none, as after a restore. So it has given nothing up.
+	Unchosen bool `json:",omitempty"`
 	// Behind is where earlier releases described the proof of a loss, and ProofMs is the time in that.
 	Behind  string `json:",omitempty"`
 	ProofMs int64  `json:",omitempty"`
@@ -92,7 +94,7 @@ func NewJudge(cfg *config.Config, dataDir string, l Ledger, log *slog.Logger) (j
 		return nil, err
 	case last.ID == "" || len(cfg.Lost) > 0:
 		// It begins after the proof that it overrules, even if some clock was wrong.
-		j.era = era{ID: rand.Text()[:16], BeganMs: max(j.era.BeganMs, last.ProofMs+1, j.doubt.BeganMs+1)}
+		j.era = era{ID: rand.Text()[:16], BeganMs: max(j.era.BeganMs, last.ProofMs+1, j.doubt.BeganMs+1), Unchosen: len(cfg.Lost) == 0}
 		return j, j.store(eraFile, j.era)
 	case last.Behind != "":
 		return nil, fmt.Errorf("%w: %s", ErrBehind, last.Behind)
@@ -234,7 +236,8 @@ func (j *Judge) lacks(m milestone) (why string) {
 		return j.lacksHistory(m, it)
 	case j.lone() && m.Era == "" && (m.Wrote && m.Epoch >= own.epoch || m.BeganMs > j.era.BeganMs): // earlier releases gave only the time
 		return "it is a copy from before the cluster grew"
-	case j.lone() && m.Era != j.era.ID && m.Epoch <= own.epoch, j.ledger.Status().Overrides > m.Overrides && !j.lone():
+	case j.lone() && m.Era != j.era.ID && (m.Epoch < own.epoch || m.Epoch == own.epoch && !j.era.Unchosen),
+		j.ledger.Status().Overrides > m.Overrides && !j.lone():
 		return "" // the operator has given data up since
 	}
 	j.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {

@@ -209,3 +209,19 @@ func TestAnOperatorNeedsAMilestoneOnlyOnceTheLedgerHasHadOneToGive(t *testing.T)
 		t.Error("after a write, only its milestone must count, and only where that write is")
 	}
 }
+
+func TestALoneImageFromBeforeARestoresFirstStartStopsForTheWritesSince(t *testing.T) {
+	live := found(t, 1).restore("B", 0)
+	image := *live
+	image.dir, image.store = t.TempDir(), maps.Clone(live.store)
+	seen := live.write().Milestone()
+	if image.start(); !image.stopsFor(seen) {
+		t.Error("it goes on")
+	}
+	if image.startLost(); image.stopsFor(seen) {
+		t.Error("it stops though the operator has given those writes up")
+	}
+	if live.dir = t.TempDir(); live.start() != nil || live.stopsFor(seen) {
+		t.Error("a whole ledger stops because it has lost the name of its era")
+	}
+}

@@ -110,20 +110,9 @@ type bucketMemory struct {
 // recallBucket waits for the bucket, unless the operator has given data up.
 func (k *Revocations) recallBucket(ctx context.Context) (m bucketMemory, _ error) {
 	for warned := false; k.shelf != nil; warned = true {
-		notes, notesErr := k.notes.shelf.all(ctx)
-		lists, err := k.shelf.all(ctx)
-		if err = errors.Join(err, notesErr); err == nil || len(k.cfg.Lost) > 0 {
-			for _, n := range parseBucketNotes(signedOnes(notes)) {
-				m.takenBack = slices.AppendSeq(m.takenBack, maps.Values(n.TookBack))
-			}
-			m.whole = err == nil
-			for _, text := range lists {
-				m.whole = text != nil && k.addText(&m.list, text, m.takenBack...) && m.whole
-			}
-			for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(notes)), maps.Keys(lists)) {
-				m.histories = append(m.histories, historyOf(name))
-			}
-			break
+		m, err := k.readBucket(ctx)
+		if err == nil || len(k.cfg.Lost) > 0 {
+			return m, nil
 		}
 		if !warned {
 			k.log.Warn("waiting for the bucket, which may list tokens that were revoked after the backup; --lost goes on without it", "error", err)
@@ -133,6 +122,24 @@ func (k *Revocations) recallBucket(ctx context.Context) (m bucketMemory, _ error
 		}
 	}
 	return m, nil
+}
+
+// readBucket joins the lists of every history. With an error, it returns what it could read.
+func (k *Revocations) readBucket(ctx context.Context) (m bucketMemory, _ error) {
+	notes, notesErr := k.notes.shelf.all(ctx)
+	lists, err := k.shelf.all(ctx)
+	err = errors.Join(err, notesErr)
+	for _, n := range parseBucketNotes(signedOnes(notes)) {
+		m.takenBack = slices.AppendSeq(m.takenBack, maps.Values(n.TookBack))
+	}
+	m.whole = err == nil
+	for _, text := range lists {
+		m.whole = text != nil && k.addText(&m.list, text, m.takenBack...) && m.whole
+	}
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(notes)), maps.Keys(lists)) {
+		m.histories = append(m.histories, historyOf(name))
+	}
+	return m, err
 }
 
 func (k *Revocations) operatorPath() string { return filepath.Join(k.dir, OperatorFile) }

@@ -198,13 +198,8 @@ func (k *Revocations) revokeListed(ctx context.Context) (unread, _ error) {
 	if k.shelf != nil {
 		reading, cancel := context.WithTimeout(ctx, bucketPatience)
 		defer cancel()
-		var texts map[string][]byte
-		texts, unread = k.shelf.all(reading)
-		for name, text := range texts {
-			if historyOf(name) == k.ledger.History() {
-				k.addText(&list, text)
-			}
-		}
+		bucket, err := k.readBucket(reading)
+		list, unread = Join(list, bucket.list), err
 	}
 	write := func(commands ...*ledgerpb.Command) error { return k.ledger.ProposeNow(ctx, commands...) }
 	_, err := k.endAgain(list, k.ledger.View, write, func() (*pb.Token, error) {

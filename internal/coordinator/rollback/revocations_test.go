@@ -90,3 +90,19 @@ func TestListsThatALostMajorityCouldNotReadAreOwedThroughRestarts(t *testing.T) 
 		t.Errorf("the revoked token works: %v; the lists are owed: %v", e.takes(leaver), start().Owed())
 	}
 }
+
+func TestAStartWithLostEndsTheTokensThatAnotherLedgerRevoked(t *testing.T) {
+	e := loneEstateWithBucket(t)
+	first, leaver := e.addOperator(""), e.addOperator("leaver")
+	image := maps.Clone(e.store)
+	e.history = "0restored"
+	e.revoke(leaver)
+	e.store, e.history = image, "A"
+	m := e.newMachine()
+	k, err := OpenRevocations(m.cfg, m.dir, m.notes, loadedWorld{e.world}, m.log)
+	e.must(err)
+	k.shelf = m.shelf
+	if e.must(k.RevokeAgain(t.Context())); e.takes(leaver) || !e.takes(first) {
+		t.Errorf("the revoked token works: %v; the other: %v", e.takes(leaver), e.takes(first))
+	}
+}

@@ -215,10 +215,13 @@ func (n *Notes) WriteFile(suffix string, text []byte) error {
 		return nil
 	}
 	n.texts[suffix] = text
-	err := write(n.own, suffix, text)
+	err := n.writeMissing(n.own)
+	if err == nil {
+		err = write(n.own, suffix, text)
+	}
 	for _, path := range n.paths {
 		// A note is written too often to keep its old copies up to date.
-		if path != n.own && (path == n.spare || suffix != noteSuffix && slices.Contains(n.found[suffix], path)) {
+		if path != n.own && (path == n.spare || suffix != noteSuffix && slices.Contains(n.found[suffix], path)) && n.writeMissing(path) == nil {
 			_ = write(path, suffix, text)
 		}
 	}
@@ -235,8 +238,19 @@ func (n *Notes) WriteFile(suffix string, text []byte) error {
 	return err
 }
 
+// writeMissing puts back the files that somebody has removed. It comes before the note,
+// since a reader takes a note with no file beside it for a node that had nothing to put there.
+func (n *Notes) writeMissing(path string) (err error) {
+	for suffix, text := range n.texts {
+		if _, missing := os.Stat(path + suffix); missing != nil && suffix != noteSuffix {
+			err = errors.Join(err, write(path, suffix, text))
+		}
+	}
+	return err
+}
+
 func (n *Notes) writeAll(path string) error {
-	err := reserve(path + noteSuffix)
+	err := errors.Join(reserve(path+noteSuffix), n.writeMissing(path))
 	for suffix, text := range n.texts {
 		if err == nil {
 			err = write(path, suffix, text)

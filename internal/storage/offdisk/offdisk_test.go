@@ -108,3 +108,20 @@ func TestANodeThatMovesKeepsItsFilesAndReadsThoseOfEarlierReleases(t *testing.T)
 		t.Error("a node that has moved lacks its files")
 	}
 }
+
+func TestANoteIsNeverWrittenWithoutTheFilesThatItSpeaksFor(t *testing.T) {
+	for _, gone := range []string{"n.*", "n.list"} {
+		data, folder := t.TempDir(), t.TempDir()
+		n := find(data, folder)
+		if n.Write([]byte("1")) != nil || n.WriteFile(".list", []byte("thief")) != nil {
+			t.Fatal("cannot write")
+		}
+		paths, _ := filepath.Glob(filepath.Join(folder, gone))
+		for _, path := range paths {
+			os.Remove(path)
+		}
+		if err := n.Write([]byte("2")); err != nil || own(t, find(data, folder), ".list") != "thief" {
+			t.Errorf("after %s was removed, the note is back without the list (%v)", gone, err)
+		}
+	}
+}
