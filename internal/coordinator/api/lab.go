@@ -44,6 +44,7 @@ type Lab struct {
 	}
 	Referee interface {
 		StateSizer(context.Context, *pb.Spec) (func(ctx context.Context, inputs ...[]byte) ([]uint64, error), error)
+		SumsBytes(context.Context, *pb.Spec) (int, error)
 		AwaitMemory(context.Context, *pb.Spec) (release func(), err error)
 		StepLengths(context.Context, labs.Lab, *pb.Spec) (sandbox.StepLengths, error)
 		CheckBuilds(context.Context, *bundle.Bundle) error

@@ -67,6 +67,9 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 			return nil, err
 		}
 	}
+	if !files.repeat {
+		s.measureSums(ctx, jobs)
+	}
 	header := describe(req, jobs)
 	header.Temporary = programs.temporary()
 	if err := s.overlookTimes(header, jobs, files); err != nil {

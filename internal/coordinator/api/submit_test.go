@@ -159,6 +159,8 @@ func (openGuard) MayName(*pb.Token, blob.Digest) bool { return true }
 
 type idleReferee struct{ *verifier.Verifier }
 
+func (idleReferee) SumsBytes(context.Context, *pb.Spec) (int, error) { return 0, nil }
+
 func (idleReferee) StateSizer(context.Context, *pb.Spec) (func(context.Context, ...[]byte) ([]uint64, error), error) {
 	return nil, nil
 }

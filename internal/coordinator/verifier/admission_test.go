@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -43,5 +44,17 @@ func TestAnAdmissionTestTakesSecondsWhateverTheModel(t *testing.T) {
 				t.Errorf("%s: a test of %d steps takes %v to set and %v to sit: %v", name, steps, toSet, c.time(steps), err)
 			}
 		})
+	}
+}
+
+func TestAJobWithSmallerInputsGetsATestOfItsOwn(t *testing.T) {
+	bundle := &pb.Bundle{MemoryBytes: 1 << 30, DiskBytes: 1 << 20, StepMs: 1000}
+	small := &pb.Spec{Steps: 100, StateBytes: 40, Bundle: bundle}
+	big := &pb.Spec{Steps: 100, StateBytes: 40, Bundle: bundle, Files: []*pb.Mount{{Pack: &pb.Content{Sha256: make([]byte, 32), Size: 400e6}}}}
+	stockOf := func(job *pb.Spec) *stock {
+		return &stock{tests: []nodeside.Test{{Probe: &pb.Probe{Spec: job}, Job: job}}}
+	}
+	if !stockOf(big).wants(small) || stockOf(small).wants(big) || stockOf(small).wants(small) {
+		t.Error("want a second test of a large program only for workers that have no room for the first")
 	}
 }

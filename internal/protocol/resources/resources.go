@@ -134,6 +134,17 @@ func ToStart(spec, shared *pb.Spec, c *pb.Capacity) Usage {
 	return r
 }
 
+// MostlyForSums returns the disk that is reserved for the sums of a step function's steps, or zero unless that is most of its disk.
+func MostlyForSums(spec *pb.Spec) uint64 {
+	if program.KindOf(spec) == program.Executable {
+		return 0
+	}
+	if sums := spec.Steps * uint64(trace.SumsBytesAtMost(spec)); sums > ToRun(spec, nil).DiskBytes/2 {
+		return sums
+	}
+	return 0
+}
+
 // DataBytes returns the memory that a run and an answer are sure to use, which
 // tells a large job from a small one whose program is allowed a lot.
 func DataBytes(spec *pb.Spec) uint64 {

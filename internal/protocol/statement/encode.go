@@ -59,7 +59,10 @@ func (l line) spec(s *Spec) line {
 	if s.Submitted != 0 {
 		l = l.number("submitted", uint64(s.Submitted))
 	}
-	return l.leg(s.Leg).close("}")
+	if l = l.leg(s.Leg); s.SpareSumsBytes != 0 {
+		l = l.number("spareSumsBytes", uint64(s.SpareSumsBytes))
+	}
+	return l.close("}")
 }
 
 func (l line) content(key string, c Content) line {

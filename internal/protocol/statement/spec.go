@@ -17,6 +17,8 @@ type Spec struct {
 	Seed       uint64   `json:"seed,omitempty,string"`
 	Submitted  uint32   `json:"submitted,omitempty"`
 	Leg        *Leg     `json:"leg,omitempty"`
+
+	SpareSumsBytes uint32 `json:"spareSumsBytes,omitempty"`
 }
 
 // Content is a [pb.Content] without its bytes.
@@ -60,6 +62,7 @@ func specOf(p *pb.Spec) *Spec {
 	s := &Spec{
 		Program: p.GetProgram(), Input: contentOf(p.GetInput()), Args: p.GetArgs(), Variables: p.GetVariables(),
 		Steps: p.GetSteps(), Partial: p.GetPartial(), StateBytes: p.GetStateBytes(), Seed: p.GetSeed(), Submitted: p.GetSubmitted(), Leg: legOf(p.GetLeg()),
+		SpareSumsBytes: p.GetSpareSumsBytes(),
 	}
 	for _, m := range p.GetFiles() {
 		s.Files = append(s.Files, Mount{m.Name, contentOf(m.Pack), m.Root, m.From, m.OutputOf, m.ChangedNs, m.Origin})
@@ -80,7 +83,7 @@ func contentOf(c *pb.Content) Content { return Content{c.GetSha256(), c.GetSize(
 
 func (s *Spec) proto() *pb.Spec {
 	p := &pb.Spec{Program: s.Program, Input: s.Input.proto(), Args: s.Args, Variables: s.Variables, Steps: s.Steps, Partial: s.Partial, StateBytes: s.StateBytes, Seed: s.Seed, Submitted: s.Submitted}
-	p.Leg = s.Leg.proto()
+	p.Leg, p.SpareSumsBytes = s.Leg.proto(), s.SpareSumsBytes
 	for _, m := range s.Files {
 		p.Files = append(p.Files, &pb.Mount{Name: m.Name, Pack: m.Pack.proto(), Root: m.Root, From: m.From, OutputOf: m.OutputOf, ChangedNs: m.ChangedNs, Origin: m.Origin})
 	}

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -65,7 +66,7 @@ type emptyFile struct{ MemoryFile }
 
 func (*emptyFile) Write(p []byte) (int, error) { return len(p), nil }
 
-// MaxFileBytes bounds the trace file of a run, whatever sums its program declares. It leaves out
+// MaxFileBytes bounds the trace file of a run. It leaves out
 // an executable's marks after [DefaultBound], which take 5 bytes a step, so that a job with a generous
 // bound still fits on a worker's disk.
 func MaxFileBytes(spec *pb.Spec) int64 { return MaxFileBytesWith(spec, MaxCheckpoints) }
@@ -76,12 +77,36 @@ func MaxFileBytesWith(spec *pb.Spec, checkpoints int) int64 {
 	if !ok {
 		return math.MaxInt64
 	}
+	if !g.chunked {
+		return g.maxStepsFileBytes(SumsBytesAtMost(spec))
+	}
 	return g.maxFileBytes(checkpoints)
+}
+
+// SumsBytesAtMost returns what is known of the size of a step function's sums.
+func SumsBytesAtMost(spec *pb.Spec) int {
+	return MaxSumsBytes - int(min(spec.GetSpareSumsBytes(), MaxSumsBytes))
+}
+
+// SumsBytes finds that size, by a run of no steps.
+func SumsBytes(ctx context.Context, prover Prover, job Job) (int, error) {
+	job.Task = &pb.Task{Spec: Beginning(job.Task.Spec, 0)}
+	var traceFile MemoryFile
+	if _, err := prover.Run(ctx, job, &traceFile, func(uint64) {}); err != nil {
+		return 0, err
+	}
+	g, _ := LayoutOf(job.Task.Spec)
+	l, _, err := readFileLayout(g, &traceFile)
+	return l.sumsBytes, err
+}
+
+func (g Layout) maxStepsFileBytes(sumsBytes int) int64 {
+	return newFileLayout(g, sumsBytes).stretchAt(g.stretches()) + int64(NoteBytes)
 }
 
 func (g Layout) maxFileBytes(checkpoints int) int64 {
 	if !g.chunked {
-		return newFileLayout(g, MaxSumsBytes).stretchAt(g.stretches()) + int64(NoteBytes)
+		return g.maxStepsFileBytes(MaxSumsBytes)
 	}
 	marked := g.StretchesUpTo(min(g.bound, DefaultBound))
 	return newFileLayout(g, 0).stretchAt(marked) + int64(NoteBytes) + g.maxKeptBytes(checkpoints) // an executable declares no sums

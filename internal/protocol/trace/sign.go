@@ -231,6 +231,9 @@ func (m message) spec(version int, s *pb.Spec) message {
 	if version >= 10 {
 		m = m.numbers(uint64(s.GetBundle().GetCores()))
 	}
+	if spare := s.GetSpareSumsBytes(); version >= 11 && spare != 0 {
+		m = m.bytes([]byte("spare sums")).numbers(uint64(spare))
+	}
 	return m
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -53,8 +52,7 @@ func TestABatchThatCannotBeCheckedFillsOnlyOneTinyDisk(t *testing.T) {
 	}
 }
 
-func TestKnownBugSeveralStrandedBatchesFillEveryTinyDisk(t *testing.T) {
-	known.Failing(t, "leads-2", "the next batch never ends")
+func TestSeveralStrandedBatchesDoNotFillEveryTinyDisk(t *testing.T) {
 	if n := besideStranded(2, "second"); n.Took("after") == Forever {
 		t.Errorf("the next batch never ends, and status gives the reasons %q", n.waits())
 	}

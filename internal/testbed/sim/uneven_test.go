@@ -104,3 +104,19 @@ func TestIdleWorkersDoNotStayForATurnToStageAPausedBatch(t *testing.T) {
 		}
 	}
 }
+
+// The program's only admission test is that of a run which no worker could make in one piece.
+func TestAnIdleWorkerStaysForACheckWhateverItWasTestedOn(t *testing.T) {
+	for _, inLegs := range []bool{false, true} {
+		n := New(*seed)
+		addPair(n, 1, Limits{DiskBytes: 8 << 20, IdleExit: 10 * time.Second})
+		if inLegs {
+			n.Submit(Batch{Name: "mon", Jobs: 1, Run: 10 * time.Minute, Steps: 200_000, Options: &pb.BatchOptions{LegSteps: 40_000}})
+		} else {
+			n.Submit(Batch{Name: "long", Jobs: 1, Run: time.Hour, Steps: 200_000})
+			n.Submit(Batch{Name: "mon", Jobs: 1, Run: time.Minute})
+			n.tests = n.tests[:1]
+		}
+		wantEnd(t, n, "mon", time.Hour)
+	}
+}

@@ -113,9 +113,12 @@ type Spec struct {
 	// For an executable: variables of this job alone, as NAME=VALUE. They overrule those of its program.
 	Variables []string `protobuf:"bytes,240,rep,name=variables,proto3" json:"variables,omitempty"`
 	// Set if this is one leg of a run. The steps above are then the leg's own, and its trace counts them from 0.
-	Leg           *Leg `protobuf:"bytes,600,opt,name=leg,proto3" json:"leg,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leg *Leg `protobuf:"bytes,600,opt,name=leg,proto3" json:"leg,omitempty"`
+	// For a step function: how many of the 64 bytes that a step's sums may take it is known to leave unused.
+	// Workers reserve no disk for those. The coordinator sets it for a job of very many steps.
+	SpareSumsBytes uint32 `protobuf:"varint,646,opt,name=spare_sums_bytes,json=spareSumsBytes,proto3" json:"spare_sums_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -237,6 +240,13 @@ func (x *Spec) GetLeg() *Leg {
 		return x.Leg
 	}
 	return nil
+}
+
+func (x *Spec) GetSpareSumsBytes() uint32 {
+	if x != nil {
+		return x.SpareSumsBytes
+	}
+	return 0
 }
 
 // Leg places a part of a run, which has a pair of its own, in the whole run.
@@ -1007,7 +1017,7 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\aContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xab\x03\n" +
+	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xd6\x03\n" +
 	"\x04Spec\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12*\n" +
 	"\x05input\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x05input\x12\x14\n" +
@@ -1023,7 +1033,8 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x04seed\x18\v \x01(\x04R\x04seed\x12\x1c\n" +
 	"\tsubmitted\x18\f \x01(\rR\tsubmitted\x12\x1d\n" +
 	"\tvariables\x18\xf0\x01 \x03(\tR\tvariables\x12#\n" +
-	"\x03leg\x18\xd8\x04 \x01(\v2\x10.twinstep.v1.LegR\x03leg\"\x8b\x01\n" +
+	"\x03leg\x18\xd8\x04 \x01(\v2\x10.twinstep.v1.LegR\x03leg\x12)\n" +
+	"\x10spare_sums_bytes\x18\x86\x05 \x01(\rR\x0espareSumsBytes\"\x8b\x01\n" +
 	"\x03Leg\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
