@@ -27,6 +27,7 @@ type search struct {
 	batch    *ledgerpb.Batch
 	recalls  uint32
 	unread   uint32 // the jobs below this index
+	hasRead  bool   // all of them, at least once
 	smallest []Job
 }
 
@@ -39,6 +40,9 @@ type Job struct {
 
 // Smallest returns the jobs of a batch than which no other of their program needs both less memory and less disk.
 func (d Demand) Smallest(batch uint32) []Job { return d.batches[batch].smallest }
+
+// HasRead reports whether all of a batch's jobs have been looked at. Until then it may have smaller ones.
+func (d Demand) HasRead(batch uint32) bool { return d.batches[batch].hasRead }
 
 // Best returns the job of a batch that fits a worker best, or nil if the batch has none left.
 func (d Demand) Best(w *ledger.Worker, c *pb.Capacity, b *ledger.Batch) (job *pb.Spec, best Fit) {
@@ -65,9 +69,10 @@ func (d Demand) Refreshed(l *ledger.Ledger, store ledger.Reader) Demand {
 			return j.Index < b.Started || !ledger.Running(b.Batch) || l.Parked(j.Spec)
 		}
 		if s.batch != b.Batch || b.OpenRecalls > s.recalls || len(s.smallest) == 0 && s.unread == 0 || slices.ContainsFunc(s.smallest, ended) {
-			s = search{batch: b.Batch, unread: b.Jobs, smallest: slices.DeleteFunc(slices.Clone(s.smallest), func(j Job) bool { return s.batch != b.Batch || ended(j) })}
+			s = search{batch: b.Batch, unread: b.Jobs, hasRead: s.hasRead, smallest: slices.DeleteFunc(slices.Clone(s.smallest), func(j Job) bool { return s.batch != b.Batch || ended(j) })}
 		}
 		s.recalls, budget = b.OpenRecalls, s.goOn(l, store, budget)
+		s.hasRead = s.hasRead || s.unread == 0
 		next.batches[b.Id] = s
 	}
 	return next

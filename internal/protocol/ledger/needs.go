@@ -122,8 +122,8 @@ func (l *Ledger) MayYetNeed(w *Worker, canRunSome func(*Batch) bool, canRun func
 	const mostToSearch = 256 // among more open jobs, some are nearly sure to
 	var jobs int
 	for _, b := range l.batches {
-		if (Working(b.Batch) || b.Unresolved > 0) && canRunSome(b) {
-			if jobs += int(b.openJobs); Starting(b.Batch) && b.Started < b.Jobs || len(l.jobs) > mostToSearch {
+		if Working(b.Batch) || b.Unresolved > 0 {
+			if jobs += int(b.openJobs); (Starting(b.Batch) && b.Started < b.Jobs || len(l.jobs) > mostToSearch) && canRunSome(b) {
 				return true
 			}
 		}

@@ -310,10 +310,10 @@ func (s *Scheduler) start(store ledger.Reader, q *queue, w *worker) *ledgerpb.Jo
 		return nil
 	}
 	fits, poor := s.fits(w, job), s.poorPlace(w, job, 0, len(s.active))
-	if fits && s.now-q.grantedAt > absentAfter && !s.canStandIn(job) && s.wouldStrandDisk(q, job, w) {
-		fits = false // a smaller one behind it may have a checker
-	}
-	if poor && len(q.passed.entries) > s.places(q)/placesPerPassedJob || !poor && (fits && !s.mayBegin(q, job, w) || !fits && w.queued > 0 && s.canStart(w, job)) {
+	// A smaller job behind one that nobody can check may have a checker.
+	uncheckable := fits && s.now-q.grantedAt > absentAfter && !s.canStandIn(job) && s.wouldStrandDisk(q, job, w)
+	fits = fits && !uncheckable
+	if poor && len(q.passed.entries) > s.places(q)/placesPerPassedJob || !poor && (fits && !s.mayBegin(q, job, w) || !fits && !uncheckable && w.queued > 0 && s.canStart(w, job)) {
 		return nil
 	}
 	if q.starting++; !fits || poor {

@@ -23,8 +23,10 @@ import (
 type reservation struct {
 	job *ledgerpb.Job
 	q   *queue
-	// When its worker last had runs, and too little room. From then on waiting for those brings it nothing.
-	gatheringAt time.Duration
+	// When its worker last had too little room, and either had runs to end or had just freed a trace.
+	gatheringAt    time.Duration
+	busyAt         time.Duration // when it last had runs at all
+	leastDiskBytes uint64        // that it has used since the reservation
 }
 
 // reserveRoom ends the reservations that are over, and looks at a few of the jobs that wait.
@@ -101,13 +103,13 @@ func (s *Scheduler) reserveFor(q *queue, job *ledgerpb.Job) {
 			if f < fit.Checks || w.Admission(job.Spec.Program).GetPassesNeeded() > 0 || !s.hasTimeFor(w, job) {
 				continue
 			}
-			r := w.reservation
-			if able, served = true, served || s.hasRoom(w, job) || r != nil && ledger.IDOf(r.job) == ledger.IDOf(job); served {
+			r, takes, admitted := w.reservation, f == fit.Starts || len(job.Attempts) > 0, w.Admitted(job.Spec.Program)
+			if able, served = true, served || takes && admitted && s.hasRoom(w, job) || r != nil && ledger.IDOf(r.job) == ledger.IDOf(job); served {
 				break
 			}
 			// A check comes before a first run, since it frees a trace.
 			free := r == nil || r.q.priority() < q.priority() || r.q.priority() == q.priority() && len(r.job.Attempts) == 0 && len(job.Attempts) > 0
-			if free && (f == fit.Starts || len(job.Attempts) > 0) && (best == nil || s.clearsSooner(w, best, job)) && slices.ContainsFunc(w.attempts, inTheWay) {
+			if free && (takes || !admitted) && !s.hasRoom(w, job) && (best == nil || s.clearsSooner(w, best, job)) && slices.ContainsFunc(w.attempts, inTheWay) {
 				best = w
 			}
 		}
@@ -131,15 +133,26 @@ func (s *Scheduler) reserveFor(q *queue, job *ledgerpb.Job) {
 		if w.reservation == nil {
 			s.reserved = append(s.reserved, w)
 		}
-		w.reservation = &reservation{job, q, s.now}
+		w.reservation = &reservation{job, q, s.now, s.now, w.used.DiskBytes}
 	}
 }
 
 func (s *Scheduler) hasRoom(w *worker, job *ledgerpb.Job) bool {
-	return !resources.Limited(w.capacity) || w.used.Plus(s.toJoin(job, w.capacity)).Within(w.capacity)
+	return !resources.Limited(w.capacity) || w.used.Plus(s.toReserve(w, job)).Within(w.capacity)
+}
+
+// toReserve is the room for a job's next run or, if w could never make that one, for a check.
+func (s *Scheduler) toReserve(w *worker, job *ledgerpb.Job) resources.Usage {
+	if need := s.toJoin(job, w.capacity); need.Within(w.capacity) {
+		return need
+	}
+	return resources.ToRun(job.Spec, w.capacity)
 }
 
 func (s *Scheduler) clearsSooner(w, other *worker, job *ledgerpb.Job) bool {
+	if admitted := w.Admitted(job.Spec.Program); admitted != other.Admitted(job.Spec.Program) {
+		return admitted
+	}
 	if len(w.stranded) != len(other.stranded) {
 		return len(w.stranded) < len(other.stranded)
 	}
@@ -156,8 +169,11 @@ func (s *Scheduler) stillReserves(w *worker) bool {
 	if !s.working(w) || w.Trusted || s.queues[r.job.Batch] != r.q || !s.awaitsRunBy(r.q, r.job, s.partyOf(w)) {
 		return false
 	}
-	if w.queued > 0 && !s.hasRoom(w, r.job) && len(w.stranded) == 0 {
-		r.gatheringAt = s.now
+	if w.queued > 0 {
+		r.busyAt = s.now
+	}
+	if !s.hasRoom(w, r.job) && (w.queued > 0 && len(w.stranded) == 0 || w.used.DiskBytes < r.leastDiskBytes) {
+		r.gatheringAt, r.leastDiskBytes = s.now, min(r.leastDiskBytes, w.used.DiskBytes)
 	}
 	patience := longestRefusal + 2*s.meanRun // for the checks of its traces, and for staging
 	if s.now-r.gatheringAt <= patience {
@@ -174,13 +190,20 @@ func (s *Scheduler) stillReserves(w *worker) bool {
 func (s *Scheduler) crowdsOut(q *queue, w *worker, job *ledgerpb.Job) bool {
 	r := w.reservation
 	return r != nil && r.q != q && r.q.priority() >= q.priority() &&
-		!w.used.Plus(resources.ToRun(job.Spec, w.capacity)).Plus(s.toJoin(r.job, w.capacity)).Within(w.capacity)
+		!w.used.Plus(resources.ToRun(job.Spec, w.capacity)).Plus(s.toReserve(w, r.job)).Within(w.capacity)
 }
 
-// putsOffCheck is crowdsOut for a job's later runs. A worker with nothing to run takes those
+// putsOffCheck is crowdsOut for a job's later runs. A worker that stays idle takes those
 // all the same, since they free the traces for which other workers wait.
 func (s *Scheduler) putsOffCheck(q *queue, w *worker, job *ledgerpb.Job) bool {
-	return w.queued > 0 && s.crowdsOut(q, w, job)
+	if !s.crowdsOut(q, w, job) {
+		return false
+	}
+	r, wait := w.reservation, 2*lead // for the job of its last run to close
+	if s.hasRoom(w, r.job) {
+		wait = absentAfter // for a test or a draw
+	}
+	return w.queued > 0 || s.now-r.busyAt < wait
 }
 
 // canBeChecked reports whether enough parties could run a job at present.

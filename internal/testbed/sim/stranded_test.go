@@ -57,3 +57,19 @@ func TestSeveralStrandedBatchesDoNotFillEveryTinyDisk(t *testing.T) {
 		t.Errorf("the next batch never ends, and status gives the reasons %q", n.waits())
 	}
 }
+
+// The only party that could check the first batch goes for good, once the other has filled its disk. No trusted worker stands in.
+func TestKnownBugTracesStayWhenTheirOnlyCheckerHasLeft(t *testing.T) {
+	known.Failing(t, "b2-known-44", "the next batch never ends")
+	n := New(*seed)
+	n.AddLimited(Machine{Owner: "ada", Slots: 8}, Limits{DiskBytes: 2000 << 20})
+	n.AddLimited(Machine{Owner: "bob"}, Limits{MemoryBytes: 100 << 20})
+	leaver := n.AddLimited(Machine{Owner: "bob"}, Limits{DiskBytes: 400 << 20})
+	n.Submit(sized("tall", 40, 100, 1))
+	n.Pass(10 * time.Second)
+	leaver.Down()
+	n.Submit(sized("after", 1, 1, 200))
+	if n.Pass(20 * time.Minute); n.Took("after") == Forever {
+		t.Errorf("the next batch never ends, and status gives the reasons %q", n.waits())
+	}
+}

@@ -120,3 +120,13 @@ func TestAnIdleWorkerStaysForACheckWhateverItWasTestedOn(t *testing.T) {
 		wantEnd(t, n, "mon", time.Hour)
 	}
 }
+
+// In these nights a stream of small jobs keeps a worker from staging, from a draw, or from passing over jobs.
+func TestEveryJobWithRoomEndsBesideAStream(t *testing.T) {
+	long.Test(t)
+	for _, seed := range []uint64{108, 165, 242, 448, 545, 559} {
+		if _, err := Uneven(seed, nil); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

@@ -84,6 +84,9 @@ func isNeeded(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, c *pb.Capac
 // mayYetNeed reports whether one of some batches may still want a run from w's party, of a job that fits w at least so well.
 func mayYetNeed(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, c *pb.Capacity, least fit.Fit, among func(batch uint32) bool) bool {
 	return l.MayWork(w) && l.MayYetNeed(w, func(b *ledger.Batch) bool {
+		if among(b.Id) && ledger.Working(b.Batch) && !demand.HasRead(b.Id) && slices.ContainsFunc(b.Programs, w.Admitted) {
+			return true
+		}
 		return among(b.Id) && slices.ContainsFunc(demand.Smallest(b.Id), func(job fit.Job) bool { return fit.ToCheck(w, c, job.Spec) >= least })
 	}, func(job *ledgerpb.Job) bool { return among(job.Batch) && fit.ToCheck(w, c, job.Spec) >= least })
 }

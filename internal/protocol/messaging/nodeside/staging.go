@@ -61,7 +61,7 @@ func peersOf(w *ledger.Worker, c *pb.Capacity, b *ledger.Batch, demand fit.Deman
 }
 
 // A worker stages batches in order, as far as its disk goes. One that stands still must not keep that disk from a later one.
-// So a worker that has had nothing to do for shelveAfter, and has left out a batch, has the ones that it holds put last.
+// So a worker that has had no run of a staged batch for shelveAfter, and has left out another, has the ones that it holds put last.
 // They come forward again only when it is given one of their runs. Batches that all stand still are therefore not fetched in turn for ever.
 type shelf struct {
 	batches      []uint32
@@ -78,8 +78,9 @@ func (d *Conversation) shelve(w *ledger.Worker, orders []*pb.Staging, now time.T
 			slices.ContainsFunc(w.Held, func(h ledger.Held) bool { return h.Job.Batch == id && h.State == ledger.Granted })
 	})
 	leftOut := func(o *pb.Staging) bool { return !o.Wait && !d.hasStaged(o.Id) && !slices.Contains(s.batches, o.Id) }
+	usesStaged := func(h ledger.Held) bool { return h.State == ledger.Granted && d.hasStaged(h.Job.Batch) }
 	switch {
-	case !slices.ContainsFunc(orders, leftOut) || len(d.capacity.GetStaging()) > 0 || d.test != nil || len(w.Queue()) > 0:
+	case !slices.ContainsFunc(orders, leftOut) || len(d.capacity.GetStaging()) > 0 || d.test != nil || slices.ContainsFunc(w.Held, usesStaged):
 		s.crowdedSince = time.Time{}
 	case s.crowdedSince.IsZero():
 		s.crowdedSince = now
