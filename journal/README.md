@@ -65,6 +65,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Go round a late answer, and keep its question open](vanished-workers.md) | Trusted replays fell from 7 to 10% of results to 4%. |
 | [Our own outage never counts against a worker](outages.md) | A stopped bucket had sent 469 of 600 jobs to trusted replay. |
 | [A worker's queue is measured in time](fetching-ahead.md) | By argument: no fixed depth suits runs of 0.25 s and of 18 minutes. |
+| [Ask in one place whether a job fits, and keep room for large ones](fit.md) | Batches of uneven sizes no longer wait beside workers that have room. |
 | [Leave the second wave free for checks](first-checks.md) | The first result comes after 2 runs, and not 4. |
 | [Slow volunteers may take checks](volunteers.md) | With 40% invited, the worst ratio fell from 1.19 to 1.12. |
 | [`status` advises on sizes by confirmed work](undeclared-sizes.md) | Advice by claims named an attacker first, in every night. |

@@ -25,7 +25,7 @@ Every job that one party could start and another check must end within 20 minute
 | Offer the admission test unstaged when a batch stands still | The worker would then be admitted, but each job would still wait a minute for the scheduler to give up on staging. |
 | Grant a large job at once, and let the worker wait for its memory, as for a wide one | Disk is freed by other parties' checks, so no deadline could be set. |
 | Stop refilling every worker | One job would drain the fleet. |
-| Refuse checks too on a worker that keeps room | Two such workers would wait for each other's traces. A worker with nothing to run takes them. |
+| Refuse checks too on a worker that keeps room | Two such workers would wait for each other's traces. A worker that stays idle takes them. |
 
 These were reasoned about, and not built.
 

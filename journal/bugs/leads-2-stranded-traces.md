@@ -27,7 +27,7 @@ No root can give its trace up, since an honest one must be able to answer.
 
 ## Test
 
-`TestABatchThatCannotBeCheckedLeavesDiskForOthers` and `TestABatchIsToldThatTracesFillTheDisks` in `internal/testbed/sim` fail without the fix. `TestABatchThatCannotBeCheckedFillsOnlyOneTinyDisk` fails without the second. `TestKnownBugSeveralStrandedBatchesFillEveryTinyDisk` shows the rest.
+`TestABatchThatCannotBeCheckedLeavesDiskForOthers` and `TestABatchIsToldThatTracesFillTheDisks` in `internal/testbed/sim` fail without the fix. `TestABatchThatCannotBeCheckedFillsOnlyOneTinyDisk` fails without the second. For the rest see b2-known-44.
 
 ## Cost
 

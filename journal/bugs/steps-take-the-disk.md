@@ -1,7 +1,7 @@
 # A small model with many steps waits for disk
 
 Ids: steps-take-the-disk
-State: fixed in part
+State: fixed in part, and the rest as b2-known-46
 
 ## How it showed
 

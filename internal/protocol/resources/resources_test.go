@@ -70,3 +70,13 @@ func TestAWorkerWithLittleDiskKeepsFewCheckpointsAndStillFillsItsSlots(t *testin
 		}
 	}
 }
+
+func TestALargerDiskStartsWhatASmallerOneDoes(t *testing.T) {
+	spec := &pb.Spec{Steps: 1 << 40, Bundle: &pb.Bundle{MemoryBytes: 256 << 20, DiskBytes: 256 << 20, StepMs: 500_000}}
+	least := resources.ToStart(spec, nil, &pb.Capacity{DiskBytes: 1}).DiskBytes
+	for disk := least; disk < 10*least; disk += 10e6 {
+		if c := (&pb.Capacity{Slots: 1, DiskBytes: disk}); !resources.ToStart(spec, nil, c).Within(c) {
+			t.Fatalf("%d bytes are enough, and %d are not", least, disk)
+		}
+	}
+}
