@@ -129,8 +129,9 @@ func TestAMajorityThatMissedARestoreConfirmsNoWriteIfThereIsABucket(t *testing.T
 
 func TestARestoreThatWasTakenBackConfirmsNothingOnceTheOldLedgerHas(t *testing.T) {
 	long.Test(t)
-	s, _ := idleSiteWithBackup(t, 1)
+	s, bucket := idleSiteWithBackup(t, 1)
 	takeBack := s.restoreAside("backup.tar")
+	s.awaitBucketNotes(bucket, 1, `"Claim"`) // until then its first start is not over, and its next would be a restore like any other
 	putBack := s.takeImages()
 	takeBack()
 	s.startEveryNode()
