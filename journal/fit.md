@@ -7,7 +7,7 @@ Grants, admission tests, staging, `--idle-exit` and `status` each had their own 
 And nothing shared memory and disk between batches: whatever fitted first took it.
 
 The simulator had missed all of this, since nearly all its workers had no limits. `sim.Uneven` now draws fleets and batches of uneven sizes.
-Every job that one party could start and another check must end within 20 minutes, and a batch with no run for a minute must have a reason in `status`. Before the changes below, 24 of its first 200 seeds failed.
+Every job that one party could start and another check must end within 20 minutes, and a batch with no run for a minute must have a reason in `status`. Before the changes below, 24 of its first 200 seeds failed. Now 7 of the first 1,000 miss the bound: 67, 229, 559, 648, 709, 947 and 952. Only 559 has been looked into (b2-stress-3).
 
 ## What was chosen
 
