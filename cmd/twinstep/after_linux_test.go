@@ -205,8 +205,7 @@ func TestKnownBugADownloadedOutputIsOlderThanItsInput(t *testing.T) {
 	d.sh(0, "[ mon/1/restart -nt nml ]")
 }
 
-func TestKnownBugASweepGoesOnFromANeighboursRow(t *testing.T) {
-	known.Failing(t, "b2-lab-8b", "--after mon\nexited 0, not 2")
+func TestNoSweepGoesOnFromANeighboursRow(t *testing.T) {
 	d := newDesk(t).staffed()
 	const sweep = "twinstep sweep m '{seed}' --as-args --table ../t.csv"
 	d.sh(0, `printf 'seed\n7\n8\n' >../t.csv; twinstep program add m --jail-only -- ./model 1 && `+sweep+" | twinstep submit - --batch mon --wait")

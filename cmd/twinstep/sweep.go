@@ -70,7 +70,7 @@ ended or are not in that batch, and names each on standard error.`,
 		},
 	}
 	// With no earlier runs, write leaves out no job.
-	write := func(args []string, earlier map[string]client.Run) error {
+	write := func(ctx context.Context, args []string, earlier earlierBatch) error {
 		if job.Steps < 1 && command.Flags().Changed("steps") {
 			return cli.BadInput(errors.New("--steps must be at least 1"))
 		}
@@ -97,6 +97,9 @@ ended or are not in that batch, and names each on standard error.`,
 				return cli.BadInput(fmt.Errorf("%s: %w", p.Name, err))
 			}
 		}
+		if err := earlier.checkRows(ctx, table, sweep, arguments, asFile); err != nil {
+			return err
+		}
 		job.Program = args[0]
 		var shared []batchfile.File
 		texts := slices.Concat(args, arguments, taken, []string{asFile})
@@ -116,8 +119,8 @@ ended or are not in that batch, and names each on standard error.`,
 			name, input := p.Name, p.Word(0)
 			job.Name, job.Args, job.Files = name, slices.Clip(arguments), slices.Clip(shared)
 			job.RunTime = p.Word(1)
-			run := earlier[name]
-			if reason := whyUnusable(run); earlier != nil && reason != "" {
+			run := earlier.runs[name]
+			if reason := whyUnusable(run); earlier.runs != nil && reason != "" {
 				terminal.Note("Leaving out %s, which has no output in %s: %s", name, after, reason)
 				continue
 			}
@@ -141,11 +144,11 @@ ended or are not in that batch, and names each on standard error.`,
 	}
 	a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
 		// A batch file may be written ahead of time, so the batch need not exist.
-		earlier, err := c.BestRuns(ctx, after)
+		runs, err := c.BestRuns(ctx, after)
 		if err != nil && !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
-		return write(args, earlier)
+		return write(ctx, args, earlierBatch{after, runs, c})
 	})
 	withCluster := command.RunE
 	command.RunE = func(cmd *cobra.Command, args []string) error {
@@ -155,7 +158,7 @@ ended or are not in that batch, and names each on standard error.`,
 		case after != "" && a.HasToken():
 			return withCluster(cmd, args)
 		}
-		return write(args, nil)
+		return write(cmd.Context(), args, earlierBatch{})
 	}
 	command.Flags().Uint64Var(&job.Steps, "steps", 0, "run each job for `N` steps; an executable runs to its exit, and for it this is an optional upper bound")
 	command.Flags().Var(&job.Leg, "leg", cli.LegUsage) // it is off for the reasons that cli.AddBatchFlags gives

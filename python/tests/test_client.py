@@ -295,6 +295,22 @@ class Files(Case):
         self.run_batch(client, "echoes", [Job("a", program, args=["hello"], run_s=1)])
         self.assertEqual(dict(client.outputs("echoes"))["a"]["stdout"], b"hello\n")
 
+    def test_map_takes_any_collection_for_a_flag_and_leaves_out_no_row_in_silence(self) -> None:
+        client, lab = self.connect(), rig.dir / "nights"
+        lab.mkdir()
+        self.addCleanup(os.chdir, os.getcwd())
+        os.chdir(lab)
+        (lab / "obs").write_text("embargoed")
+        command, rows = ["/bin/sh", "-c", "read a; echo $a {name}; [ ! -e obs ]"], [{"name": "a"}, {"name": "b"}]
+        flags = {"jail_only": True, "clean_env": True, "input": b"dt=1\n"}
+        with contextlib.redirect_stderr(io.StringIO()):
+            folders = client.map(command, rows[:1], "mon", hide_if_there=lab.glob("ob*"), **flags)
+            self.assertEqual((folders["a"] / "stdout").read_text(), "dt=1 a\n")
+            self.assertRaisesRegex(twinstep.Invalid, "NoneType", client.map, command, rows, "tue", env={"V": None})
+            flags |= {"after": "mon", "hide_if_there": {"obs"}}
+            self.assertRaisesRegex(twinstep.Incomplete, "partial=True", client.map, command, rows, "tue", **flags)
+            self.assertEqual(list(client.map(command, rows, "tue", partial=True, **flags)), ["a"])
+
     def test_netcdf_outputs_open_as_one_dataset_with_the_parameters_as_coordinates(self):
         import xarray
 

@@ -43,18 +43,21 @@ class Client:
 
     def map(
         self, command: Sequence[str | os.PathLike[str]], table: str | os.PathLike[str] | Iterable[Mapping[str, object]], out: str | os.PathLike[str],
-        **flags: object,
+        *, partial: bool = False, **flags: object,
     ) -> dict[str, Path]:
         """Runs a command for each row of a table, as `twinstep exec --table` does, and returns the folders of outputs in the order of the rows.
 
         The table is a file, or rows such as DataFrame.to_dict("records") gives. "{kappa}" in the command is a row's cell in that column.
         The other flags of exec are keywords, as in keep=["*.nc"]. It raises Incomplete unless every member has its output. The same call carries on.
+        With after=, the members that have no output there are left out. That raises Incomplete too, once the others have run, unless partial is true.
         """
         with tempfile.TemporaryDirectory(prefix="twinstep-") as scratch:
             if not isinstance(table, (str, os.PathLike)):
                 table = _write_table(list(table), Path(scratch, "members.csv"))
             self._program.command(["exec"], {"table": os.fspath(table), "out": os.fspath(out), **flags}, command)
         memo = json.loads(Path(out, ".twinstep-exec.json").read_bytes())
+        if (left_out := memo.get("night", {}).get("left_out")) and not partial:
+            raise Incomplete(f"{len(left_out)} of the members had no output to go on from, such as {left_out[0]}: pass partial=True for the folders of the others")
         return {name: Path(out, name) for name in memo["lineup"]["order"]}
 
     def add_program(self, name: str, command: Sequence[str | os.PathLike[str]], **flags: object) -> str:
@@ -160,7 +163,7 @@ class Client:
         """Yields the name of each job whose executable failed, and the files that it wrote until then."""
         return self._outputs(batch, Failed=True)
 
-    # partial, here and in dataset, gains the outputs of a batch that lacks some. It is off because missing members bias an ensemble; turn it
+    # partial, here and in map and dataset, gains the outputs of a batch that lacks some. It is off because missing members bias an ensemble; turn it
     # on if you allow for them. The gain was not measured. No journal entry is about it.
     def download(self, batch: str, directory: str | os.PathLike[str], *, partial: bool = False) -> list[Path]:
         """Streams each accepted output to directory/NAME, which appears only once it is checked.

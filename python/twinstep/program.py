@@ -10,7 +10,7 @@ import subprocess
 import sys
 import threading
 import warnings
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import IO, Any
 
 from . import errors
@@ -107,11 +107,25 @@ def _relay(notes: IO[bytes], said: collections.deque[str], statuses: list[int]) 
             print(said[-1], end="", file=sys.stderr, flush=True)
 
 
-def _spell(flags: Mapping[str, object]) -> Iterator[str]:
+def _spell(flags: Mapping[str, Any]) -> Iterator[str]:
     """Turns keep=["a", "b"], env={"N": 1}, jail_only=True into --keep=a --keep=b --env=N=1 --jail-only=True."""
     for name, given in flags.items():
         if isinstance(given, Mapping):
-            given = [f"{key}={value}" for key, value in given.items()]
-        for value in given if isinstance(given, (list, tuple)) else [given]:
+            given = [f"{_word(name, key)}={_word(name, value)}" for key, value in given.items()]
+        elif isinstance(given, (set, frozenset)):  # the same call must be the same command
+            given = sorted(given, key=str)
+        elif name == "input" and isinstance(given, os.PathLike):  # as for a Job
+            name = "input_file"
+        for value in given if _is_several(given) else [given]:
             if value is not None:
-                yield f"--{name.replace('_', '-')}={value}"
+                yield f"--{name.replace('_', '-')}={_word(name, value)}"
+
+
+def _is_several(given: object) -> bool:
+    return isinstance(given, Iterable) and not isinstance(given, (str, bytes, os.PathLike))
+
+
+def _word(flag: str, value: object) -> str:
+    if value is None or _is_several(value):
+        raise errors.Invalid(f"a value of {flag} must be text, a number or a path, not {type(value).__name__}")
+    return os.fsdecode(value) if isinstance(value, (bytes, os.PathLike)) else f"{value}"

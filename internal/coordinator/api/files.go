@@ -46,6 +46,8 @@ type fileChecker struct {
 	copies          copies
 	copiedBytes     uint64
 	gathered        int
+	// sourceSecond is the last in which the clock of a job begins that the jobs so far are built on. leastSecond is what follows from that for the batch's.
+	sourceSecond, leastSecond int64
 }
 
 // A packRoot is all that a caller says of a pack, so that no part of it goes unchecked.
@@ -212,6 +214,7 @@ func (c *fileChecker) findSource(r ledger.Reader, m *pb.Mount, mayBeBatch bool) 
 	if err == nil && !c.repeat && !ledger.MayBuildOn(r, m) {
 		err = fmt.Errorf("the output of %s has an alarm, so nothing may be built on it", m.OutputOf)
 	}
+	c.sourceSecond = max(c.sourceSecond, int64(job.GetSpec().GetSubmitted())+int64(uint32(job.GetSpec().GetSeed())))
 	return b, job, err
 }
 

@@ -53,10 +53,15 @@ func (c *fileChecker) noteInput(changedNs int64) {
 	}
 }
 
+// beginAfterSources follows the check of the job with this index. It may have an earlier place in its batch than a job that it goes on from.
+func (c *fileChecker) beginAfterSources(index int) {
+	c.leastSecond = max(c.leastSecond, c.sourceSecond-int64(index))
+}
+
 // setClocks gives all the executables of a batch one second to count from. If each counted from its own newest
 // input, two could begin in the same second, and a model that seeds itself from the clock would give copies.
 func (c *fileChecker) setClocks(jobs []*ledgerpb.StagedJob, after uint32) {
-	second := min(max(c.nowNs, c.newestNs)/int64(time.Second), math.MaxUint32)
+	second := min(max(max(c.nowNs, c.newestNs)/int64(time.Second), c.leastSecond), math.MaxUint32)
 	for _, job := range jobs {
 		if program.KindOf(job.Spec) == program.Executable {
 			job.Spec.Submitted = max(uint32(second), after)

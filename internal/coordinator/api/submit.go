@@ -183,6 +183,7 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 		}
 		if names[folded] = true; program.KindOf(spec) == program.Executable {
 			spec.Seed = labs.Seed(batch, i)
+			files.beginAfterSources(i)
 		}
 		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec, RunMs: job.RunMs, Copied: job.Copied}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,7 +36,7 @@ func ParseFile(flag string) File {
 func FileFlag(name, path string) string { return name + "\x00" + path }
 
 // WithInherited adds to the files that a job is given those that it takes from an earlier job's output. Of two with one name, the later
-// counts. So what --file gives comes last, but for a directory that holds a name which --take has asked for.
+// counts. So what --file gives comes last, but for a directory that has or holds a name which --take has asked for.
 func WithInherited(given []File, outputOf string, taken []string) []File {
 	if len(taken) == 0 {
 		return append([]File{{OutputOf: outputOf}}, given...)
@@ -46,17 +47,23 @@ func WithInherited(given []File, outputOf string, taken []string) []File {
 		takes = append(takes, File{Name: cmp.Or(f.Name, f.Path), OutputOf: outputOf, From: f.Path})
 	}
 	for _, f := range given {
-		name := cmp.Or(f.Name, ".")
-		if info, err := os.Stat(f.Path); f.Name == "" && (err != nil || !info.IsDir()) {
+		info, err := os.Stat(f.Path)
+		name, isDir := f.Name, err == nil && info.IsDir()
+		if name == "" && !isDir {
 			name = filepath.Base(f.Path)
 		}
-		if slices.ContainsFunc(takes, func(take File) bool { return take.Name == "." || strings.HasPrefix(name+"/", take.Name+"/") }) {
+		holdsTaken := isDir && slices.ContainsFunc(takes, func(take File) bool { return isAtOrBelow(take.Name, name) })
+		if !holdsTaken && slices.ContainsFunc(takes, func(take File) bool { return isAtOrBelow(name, take.Name) }) {
 			after = append(after, f)
 		} else {
 			before = append(before, f)
 		}
 	}
 	return slices.Concat(before, takes, after)
+}
+
+func isAtOrBelow(name, dir string) bool {
+	return path.Clean(dir) == "." || strings.HasPrefix(path.Clean(name)+"/", path.Clean(dir)+"/")
 }
 
 // cutValue returns the valid JSON value that s starts with.

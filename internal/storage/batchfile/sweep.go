@@ -203,7 +203,7 @@ func (s *Sweep) resolveNames(table *Table) error {
 		for i := 1; i < len(parts); i += 2 {
 			groups := braces().FindStringSubmatch(parts[i].text)
 			p, known := s.named[groups[3]]
-			switch empty := firstWithNoValue(p.values); {
+			switch empty := firstWithNoValue(p.values, false); {
 			case groups[2] != "":
 				p = part{text: groups[2]}
 			case groups[3] == "":

@@ -48,10 +48,10 @@ func (t *Table) nameOfHeading(text string) (name string, isHeading bool) {
 }
 
 // firstWithNoValue returns the index of such a cell in a column, or -1. Among numbers, NA is R's word for that. Among words it may be the North Atlantic.
-func firstWithNoValue(cells []string) int {
+func firstWithNoValue(cells []string, mayBeEmpty bool) int {
 	hasNumbers := sync.OnceValue(func() bool { return slices.ContainsFunc(cells, isNumber().MatchString) })
 	return slices.IndexFunc(cells, func(cell string) bool {
-		return noValue().MatchString(cell) || cell == "NA" && hasNumbers()
+		return noValue().MatchString(cell) && (cell != "" || !mayBeEmpty) || cell == "NA" && hasNumbers()
 	})
 }
 
@@ -171,9 +171,6 @@ func (t *Table) add(headings, row []string, line int) error {
 	return nil
 }
 
-// HasNames reports whether the table has a column "name".
-func (t *Table) HasNames() bool { return t.columns["name"] != nil }
-
 // names returns the cells of the column "name", or else the numbers of the members from 1.
 func (t *Table) names() ([]string, error) {
 	names, taken := t.columns["name"], jobNames{}
@@ -190,9 +187,11 @@ func (t *Table) names() ([]string, error) {
 
 // jobs takes each column for a field of a batch file.
 func (t *Table) jobs() ([]Job, error) {
-	for heading := range t.columns {
+	for heading, cells := range t.columns {
 		if !slices.Contains([]string{"name", "program", "steps", "input", "input_file", "args", "files", "run_time", "leg"}, heading) {
 			return nil, &Error{t.Path, 0, fmt.Errorf("unknown column %.40q: a job has name, program, steps, input or input_file, args, files and run_time. For a table of parameters, give --table to exec or sweep", heading)}
+		} else if at := firstWithNoValue(cells, true); at >= 0 && heading != "name" {
+			return nil, &Error{t.Path, t.lines[at], fmt.Errorf("the cell of the column %q holds a spreadsheet's error", heading)}
 		}
 	}
 	names, err := t.names()

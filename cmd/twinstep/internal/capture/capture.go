@@ -301,7 +301,7 @@ func (c *Check) Capture(ctx context.Context, patience time.Duration) (err error)
 	if c.Seen, err = c.CaptureOnce(ctx, patience); c.Seen != nil && c.Seen.Exited {
 		c.leftInScratch = slices.Compact(slices.Sorted(slices.Values(append(c.leftInScratch, c.Seen.Scratch...))))
 	}
-	if r, ok := errors.AsType[*home.Refusal](err); ok && r.TooLarge && c.MaxInputBytes > 0 && home.Within(c.Recorder.Folder, r.Path) {
+	if r, ok := errors.AsType[*home.Refusal](err); ok && r.TooLarge && c.MaxInputBytes > 0 && home.Within(c.Recorder.Folder, r.Path) && !slices.Contains(c.Paths, c.JobFile(r.Path)) {
 		c.Paths, c.foundLarge = append(c.Paths, c.JobFile(r.Path)), append(c.foundLarge, r.Path)
 		return c.Capture(ctx, patience)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 )
 
@@ -26,6 +27,9 @@ type sequel struct {
 	paths map[string]bool
 	// older has the last night, and those before it that have been looked for.
 	older []olderNight
+	// withRecord has last night's members by the digests of their records. asSaved is by the folder of an older output.
+	withRecord map[string][]string
+	asSaved    map[string]bool
 	// tonight is what an earlier command into the same --out has started from.
 	tonight night
 }
@@ -49,14 +53,30 @@ type night struct {
 	Given map[string]string `json:"given,omitempty"`
 	// Inodes has those of the directories in the lab's folder that its program knows of, by path.
 	Inodes map[string]uint64 `json:"inodes,omitempty"`
-	// Cells has a digest of each member's value in each column and pattern, if the members are named by their places in a table.
-	Cells map[string]map[string]string `json:"cells,omitzero"`
+	// Cells has those of the table, if the members are named by their places in it.
+	Cells batchfile.Cells `json:"cells,omitzero"`
+	// LeftOut has, in order, the members that had no output to go on from. Python's map reads it.
+	LeftOut []string `json:"left_out,omitempty"`
+	// CopyOf has, by member, the other one whose output the lab had put in its place, or "" if it could be that of several.
+	CopyOf map[string]string `json:"copy_of,omitempty"`
+	// Renamed has, by member, the single files that it has taken under another name. Its record lacks those, but may have a link to one.
+	Renamed map[string]folder.Record `json:"renamed,omitempty"`
+	// Missing has, by member, the files of earlier nights that the lab has taken from their folders, and may put back.
+	Missing map[string]folder.Record `json:"missing,omitempty"`
+}
+
+// ownerOf returns the member of the night before from whose output this one has gone on.
+func (n night) ownerOf(member string) string {
+	if other, isCopy := n.CopyOf[member]; isCopy {
+		return other
+	}
+	return member
 }
 
 // inherit gives each member its earlier output, as if by --file. So alarms follow it, and a changed one runs the jobs again.
 func (e *execution) inherit() error {
 	s := &e.after
-	e.night = night{Began: e.Recorder.Began, Cells: e.cells(), Executable: map[string]bool{}, Gone: map[string][]string{}, Edited: map[string]folder.Record{}}
+	e.night = night{Began: e.Recorder.Began, Cells: e.cells, Executable: map[string]bool{}, Gone: map[string][]string{}, Edited: map[string]folder.Record{}, Renamed: map[string]folder.Record{}}
 	switch {
 	case s.dir == "" && (len(s.taken) > 0 || e.Given("after")):
 		return cli.BadInput(errors.New("--after needs the folder of an earlier exec, and --take goes with it"))
@@ -72,13 +92,16 @@ func (e *execution) inherit() error {
 		s.tonight = earlier.Night
 	}
 	e.night.After, _ = filepath.Rel(resolved(e.dir), resolved(s.dir))
-	e.night.Sources = map[string]string{}
+	e.night.Sources, e.night.CopyOf, e.night.Missing, s.asSaved = map[string]string{}, map[string]string{}, map[string]folder.Record{}, map[string]bool{}
 	if err := e.checkRows(); err != nil {
 		return err
 	}
 	for i, m := range e.members {
 		dir := hostpath.Join(s.dir, m.Name)
 		saved, isMember := s.last.Folders[m.Name]
+		if _, wasLeftOut := slices.BinarySearch(s.last.Night.LeftOut, m.Name); wasLeftOut && !holdsFiles(hostpath.Join(dir, "stdout")) {
+			isMember = true // it counts as one that has failed, unless the lab has put some job's output there
+		}
 		if batch := s.last.Batches[m.Name]; batch != "" && saved.Batch != batch {
 			return halfReplaced(s.dir)
 		} else if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) || isMember && saved.Batch == "" && !holdsFiles(dir) {
@@ -96,6 +119,7 @@ func (e *execution) inherit() error {
 	if e.members = slices.DeleteFunc(e.members, func(m Member) bool { return m.Name == "" }); len(e.members) == 0 {
 		return cli.BadInput(fmt.Errorf("--after: %s has a folder for none of the members, such as %s", s.dir, s.leftOut[0]))
 	}
+	e.night.LeftOut = slices.Sorted(slices.Values(s.leftOut))
 	return nil
 }
 

@@ -31,6 +31,9 @@ const (
 	renewed
 )
 
+// ofNoInput is a time that [folder.StoredTime] never gives.
+const ofNoInput = 1
+
 // A namesake is what the lab's folder has under the name of an item.
 type namesake struct {
 	fs.FileInfo
@@ -49,10 +52,12 @@ func (e *execution) meetLabsFolder(m *Member, dir string) error {
 		}
 		labs, isThere := namesakes[i.Name]
 		if i.Kind == folder.File || i.Kind == folder.Earlier {
-			i, labs.age = labs.meetFile(i, local, saved)
+			i, labs.age = labs.meetFile(i, local, saved, i.Kind == folder.Earlier && e.isAsSaved(m.Name, i))
 		}
 		switch {
-		case i.Kind == folder.Removed && (!isThere || labs.age == renewed):
+		case i.Kind == folder.Removed && labs.age == renewed: // the new file may yet be given with the job, as a large one is
+			i.Kind, i.Time, i.GivenTime = folder.Withdrawn, 0, ofNoInput
+		case i.Kind == folder.Removed && !isThere:
 			i.Kind, i.Time = folder.Withdrawn, 0
 		case i.Kind == folder.Removed && labs.age == handled:
 			restaged = append(restaged, i.Name)
@@ -66,7 +71,7 @@ func (e *execution) meetLabsFolder(m *Member, dir string) error {
 				fmt.Sprintf("To use yours, add `--file %s`. For the job's, run `chmod %o -- %s`.", show.ShellWord(ownNameFlag(i.Name, labs)), i.Mode&0o777, show.ShellWord(i.Name)))
 		case i.Kind == folder.ModeOnly || i.Kind == folder.Dropped && labs.age == renewed:
 			continue
-		case i.Name != "stdout" && i.Name != "stderr" && !e.after.names(i.Name) && !isSameLink(local, i):
+		case i.Name != "stdout" && i.Name != "stderr" && !m.takes(i.Name) && !isSameLink(local, i):
 			disputed = append(disputed, i.Name)
 		}
 		start = append(start, i)
@@ -95,7 +100,8 @@ func (e *execution) meetLabsFolder(m *Member, dir string) error {
 
 // meetFile dates an inherited file as its saved copy is. If the lab has put the same contents in its own folder, there is nothing
 // to choose between, and the file gets the time and mode of that one. It also returns the age that is left to settle.
-func (labs namesake) meetFile(i folder.Item, local, saved string) (folder.Item, age) {
+// An older night's file keepsTime unless the lab has chosen another, since that night may have been fetched again after later ones.
+func (labs namesake) meetFile(i folder.Item, local, saved string, keepsTime bool) (folder.Item, age) {
 	info, err := os.Stat(saved)
 	if err != nil {
 		return i, labs.age
@@ -110,7 +116,9 @@ func (labs namesake) meetFile(i folder.Item, local, saved string) (folder.Item, 
 			return i, untouched
 		}
 	}
-	if i.Time != 0 {
+	if i.Time != 0 && keepsTime {
+		i.Size = uint64(info.Size())
+	} else if i.Time != 0 {
 		i.Size, i.Time = uint64(info.Size()), savedTime
 	}
 	return i, labs.age
@@ -119,7 +127,6 @@ func (labs namesake) meetFile(i folder.Item, local, saved string) (folder.Item, 
 // namesakesOf returns them by name. A directory is renewed if anything below it is.
 // The removal of such a directory no longer hides its old files, so it also returns a removal for each of those that has no item.
 func (e *execution) namesakesOf(start folder.Record, dir string) (namesakes map[string]namesake, implied folder.Record) {
-	const ofNoInput = 1 // a time that [folder.StoredTime] never gives
 	namesakes, hasItem, all := map[string]namesake{}, map[string]bool{}, slices.Clone(start)
 	for _, i := range start {
 		hasItem[i.Name] = true
@@ -206,9 +213,9 @@ func ownNameFlag(name string, info fs.FileInfo) string {
 	return name + "=" + name
 }
 
-// names reports whether --take asks for this very name.
-func (s sequel) names(name string) bool {
-	return slices.ContainsFunc(s.taken, func(flag string) bool {
+// takes reports whether --take asks for this very name.
+func (m Member) takes(name string) bool {
+	return slices.ContainsFunc(m.taken, func(flag string) bool {
 		f := batchfile.ParseFile(flag)
 		return path.Clean(cmp.Or(f.Name, f.Path)) == name
 	})

@@ -57,8 +57,8 @@ type execution struct {
 	isMember map[string]bool
 	lineup   lineup
 	night    night
-	// byPlace says that the members are named by their places in a table.
-	byPlace bool
+	// cells is nil unless the members are named by their places in a table.
+	cells batchfile.Cells
 	// ownInputs says that --input-file has a pattern.
 	ownInputs bool
 	// realDir is dir without links, and pin is the cluster's. local says that the command has brought its own.
@@ -119,7 +119,7 @@ func Command(a *cli.App) *cobra.Command {
 and saves each job's outputs in a folder of DIR. It is "program add", "sweep", "submit" and
 "results" in one. If it is interrupted, the same command carries on.
 
-Patterns in the arguments, --file, --env, --input or --input-file make an ensemble, with a job for each combination:
+Patterns in the arguments, --file, --take, --env, --input or --input-file make an ensemble, with a job for each combination:
 
   '{1..100}'   '{001..100}'   '{0.5..2..0.25}'   'wind={50,100}'   '{2024-01-01..2024-03-01..7d}'
 
@@ -225,10 +225,10 @@ func (e *execution) plan(typed []string) error {
 		return err
 	}
 	t := Template{Args: command[1:], Files: e.Paths, Variables: e.list("env").GetSlice(), Input: e.Input, InputFile: e.InputFile}
-	if e.command, e.members = command, Only(t); !e.literal {
-		if err := e.expand(t); err != nil {
-			return err
-		}
+	if e.command, e.members = command, Only(t); e.literal {
+		e.members[0].taken = e.after.taken
+	} else if err := e.expand(t); err != nil {
+		return err
 	}
 	if _, err := e.Begin(typed); err != nil {
 		return err
@@ -270,19 +270,22 @@ func (e *execution) expand(t Template) error {
 	}
 	byName := func(path string) bool { return batchfile.HasName(path) && !batchfile.HasPattern(path) }
 	included := e.list("include").GetSlice()
+	given := len(t.Files)
+	t.Files = slices.Concat(t.Files, e.after.taken) // --take has patterns as --file does
 	members, spelled, err := Of(t, table, cli.RunTimePattern(e.cobra.Flags()), slices.DeleteFunc(slices.Clone(included), func(path string) bool { return !byName(path) })...)
 	if err != nil && table == nil {
 		return cli.Exit(err, cli.ExitBadInput, "If those braces are not meant as a pattern, give --literal.")
 	} else if err != nil {
 		return cli.BadInput(err)
 	}
-	e.byPlace = table != nil && !table.HasNames()
+	e.cells = table.Cells()
 	e.members, e.ownInputs = members, slices.ContainsFunc(members, func(m Member) bool { return m.InputFile != t.InputFile })
 	if e.ownInputs {
 		e.InputFile = members[0].InputFile
 	}
-	for i := range members {
-		members[i].InputFile = cmp.Or(members[i].InputFile, e.InputFile)
+	for i, m := range members {
+		members[i].InputFile = cmp.Or(m.InputFile, e.InputFile)
+		members[i].Files, members[i].taken = m.Files[:given:given], m.Files[given:]
 	}
 	paths, err := batchfile.ExpandPaths(slices.DeleteFunc(included, byName))
 	if err != nil {

@@ -30,6 +30,8 @@ type Member struct {
 	RunTime time.Duration
 	// patterns are those of the template that make jobs, and values what they stand for here.
 	patterns, values []string
+	// taken has its values of --take.
+	taken []string
 	// start is the record of the folder in which it goes on, with --after.
 	start     folder.Record
 	startText []byte

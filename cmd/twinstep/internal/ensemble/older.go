@@ -41,7 +41,11 @@ func (e *execution) earlierOutput(member string, nights uint32) (dir string, sav
 		}
 		s.older = append(s.older, before)
 	}
-	if n := s.older[nights]; nights > 0 && (n.memo == nil || n.Folders[member].Batch == s.older[nights-1].Night.Sources[member]) {
+	later := e.night
+	for _, n := range s.older[:nights] {
+		member, later = later.ownerOf(member), n.Night
+	}
+	if n := s.older[nights]; nights > 0 && member != "" && (n.memo == nil || n.Folders[member].Batch == s.older[nights-1].Night.Sources[member]) {
 		if dir = filepath.Join(n.dir, member); n.memo != nil {
 			saved = n.Folders[member]
 		}
@@ -82,7 +86,7 @@ func (e *execution) meetOlderFolders(m *Member, dir string) {
 		if _, looked := isKept[from]; !looked {
 			isKept[from] = holdsFiles(from)
 		}
-		isPutAway := !isKept[from] || i.Kind == folder.Earlier && saved.Files[i.Target] == ""
+		isPutAway := !isKept[from] || i.Kind == folder.Earlier && saved.Files == nil
 		if isPutAway {
 			if was, isEdited := edited[i.Name]; isEdited {
 				m.start[at].Mode, m.start[at].Size, m.start[at].Time = was.Mode, was.Size, was.Time
@@ -99,7 +103,7 @@ func (e *execution) meetOlderFolders(m *Member, dir string) {
 			}
 			continue
 		}
-		for name, target := i.Name, i.Target; name != "." && !e.after.names(name); name, target = path.Dir(name), path.Dir(target) {
+		for name, target := i.Name, i.Target; name != "." && !m.takes(name); name, target = path.Dir(name), path.Dir(target) {
 			if _, err := os.Lstat(filepath.Join(from, target)); isPutAway && wasGone[name] || !isPutAway && errors.Is(err, fs.ErrNotExist) {
 				gone[name] = true
 			}

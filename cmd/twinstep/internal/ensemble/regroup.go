@@ -66,5 +66,6 @@ func (e *execution) regroup(command string) {
 		terminal.Note("The members have changed. Of %d, %d stay as they were, and do not run again.", len(e.members), len(m.Batches))
 	}
 	m.Command, m.Lineup, m.Night.Gone, m.Night.Edited = command, e.lineup, e.night.Gone, e.night.Edited
+	m.Night.LeftOut, m.Night.CopyOf, m.Night.Missing, m.Night.Renamed = e.night.LeftOut, e.night.CopyOf, e.night.Missing, e.night.Renamed
 	m.Night.After, m.Night.Sources, m.Night.Cells, m.Night.Executable = e.night.After, e.night.Sources, e.night.Cells, e.night.Executable
 }

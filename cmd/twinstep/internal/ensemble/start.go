@@ -38,17 +38,25 @@ func (e *execution) continueIn(m *Member, dir string) error {
 	if record, err = settleEdits(record, held, dir, e.after.last.Folders[m.Name].Files); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(record, func(i folder.Item) bool { return i.Kind == folder.Earlier }) {
+		if owner := e.after.whoseOutput(m.Name, dir); owner != m.Name {
+			e.night.CopyOf[m.Name] = owner
+		}
+	}
 	var given []batchfile.File
 	for _, flag := range m.Files {
 		given = append(given, batchfile.ParseFile(flag))
 	}
 	m.Files = nil
-	for _, f := range batchfile.WithInherited(given, dir, e.after.taken) {
+	for _, f := range batchfile.WithInherited(given, dir, m.taken) {
 		var start folder.Record
 		if f.OutputOf != "" {
 			from, name := path.Clean(f.From), path.Clean(f.Name)
-			if start, f.Path = record.Start(held, from, name), dir; f.From != "" {
+			if start, f.Path = e.withRenamed(record, m.Name, from).Start(held, from, name), dir; f.From != "" {
 				f.Path = hostpath.Join(dir, f.From)
+			}
+			if from != name {
+				e.noteRenamed(m.Name, start, name, f.Path)
 			}
 			if _, isHeld := held[from]; !isHeld && slices.ContainsFunc(start, func(i folder.Item) bool { return i.Kind != folder.Removed || i.Name != name }) {
 				m.start = append(m.start, start...) // last night has left it as it was
@@ -64,16 +72,44 @@ func (e *execution) continueIn(m *Member, dir string) error {
 				}
 			}
 			e.after.paths[f.Path] = true
+		} else if err := m.refuseLinkAbove(f); err != nil {
+			return err
 		}
 		m.Files = append(m.Files, batchfile.FileFlag(f.Name, f.Path))
 		m.start = append(slices.DeleteFunc(m.start, overruledBy(f)), start...)
 	}
+	if info, err := os.Stat(hostpath.Join(dir, folder.RecordName)); err == nil { // no file of an output is newer
+		m.start.DateDropped(folder.StoredTime(info.ModTime()))
+	}
 	left := slices.Clone(m.start)
 	e.meetOlderFolders(m, dir)
+	e.findPutBack(m, left, held)
 	err = e.meetLabsFolder(m, dir)
 	e.noteEdited(*m, left)
 	m.startText = m.start.Shortened(whole).Bytes()
 	return err
+}
+
+// refuseLinkAbove is for a file of the lab's. It would turn a link above its name into a directory that has nothing else.
+func (m Member) refuseLinkAbove(f batchfile.File) error {
+	for _, i := range m.start {
+		if below, isBelow := strings.CutPrefix(path.Clean(f.Name), i.Name+"/"); isBelow && i.IsLink() {
+			advice := fmt.Sprintf("Put the file where the link leads, or give all of the directory with `--file %s=DIR`.", show.ShellWord(i.Name))
+			if name := path.Join(path.Dir(i.Name), i.Target, below); !path.IsAbs(i.Target) && folder.ValidName(name) {
+				advice = fmt.Sprintf("Give it where the link leads, with `--file %s=%s`.", show.ShellWord(name), show.ShellWord(f.Path))
+			}
+			return cli.Exit(fmt.Errorf("--file: %s is below %s, which %s has left as a link to %q", f.Name, i.Name, m.Name, i.Target), cli.ExitBadInput, advice)
+		}
+	}
+	return nil
+}
+
+// isGiven reports whether one of the member's files, other than those that it inherits, overrules an item.
+func (m Member) isGiven(i folder.Item, inherited map[string]bool) bool {
+	return slices.ContainsFunc(m.Files, func(flag string) bool {
+		f := batchfile.ParseFile(flag)
+		return !inherited[f.Path] && overruledBy(f)(i)
+	})
 }
 
 // addHeld follows links, as the packing of inputs does.

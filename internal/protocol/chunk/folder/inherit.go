@@ -40,6 +40,7 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 		}
 		return start, err
 	}
+	older, taken := map[string]Item{}, map[string]bool{} // what records say of older nights, and the files that are taken by name or from the cluster's outputs
 	for at, m := range f.mounts {
 		isAlike := func(other mounted) bool { return other.From == m.From && other.Name != m.Name && other.Root != m.Root }
 		if m.Name != "." && (m.From == "." || slices.ContainsFunc(f.mounts, isAlike)) { // the job gathers those, and goes on from none
@@ -58,8 +59,12 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 		}
 		for n := 0; n < len(own) && err == nil; n++ {
 			var e *entry
-			if e, _, err = later.input(own[n].Name); e == nil {
-				start = append(start, own[n])
+			i := own[n]
+			if e, _, err = later.input(i.Name); e == nil {
+				start, taken[i.Name] = append(start, i), taken[i.Name] || i.Kind == File && (m.From != "." || m.Origin == 0)
+			}
+			if i.Kind == Earlier {
+				older[i.Name] = i
 			}
 		}
 		if err != nil {
@@ -68,7 +73,13 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 			return nil, ErrBadRecord
 		}
 	}
-	return start.Sorted(), nil
+	// An older night's file that the job is given so stands for that of the record, in either order, and the next night must know of it too.
+	for n, i := range start {
+		if was, isOlder := older[i.Name]; isOlder && taken[i.Name] && i.Kind == File {
+			start[n].Target, start[n].Nights = was.Target, was.Nights
+		}
+	}
+	return slices.DeleteFunc(start, func(i Item) bool { return i.Kind == Earlier && taken[i.Name] }).Sorted(), nil
 }
 
 // start returns nil unless the mount is of an output.
@@ -122,6 +133,9 @@ func (f *Folder) dateAfterInputs(m mounted, own Record, others []int64) error {
 	}
 	for _, i := range own {
 		others = append(others, i.Time)
+	}
+	if m.Time != 0 {
+		own.DateDropped(end)
 	}
 	floor := slices.Max(append(slices.DeleteFunc(others, func(t int64) bool { return t >= end }), m.Time))
 	for n, i := range own {

@@ -136,6 +136,8 @@ func (r Record) Start(held map[string]Held, from, name string) (start Record) {
 			copies[i.Name] = true
 		case isHeld && !(h.Dir && (i.Kind == Removed || i.Kind == Directory || i.Kind == ModeOnly)): // the lab has put something there
 			continue
+		case i.Kind == Link && i.Name == from && !path.IsAbs(i.Target):
+			i = r.takenLink(i, name)
 		}
 		i.Name = ours
 		start = append(start, i)
@@ -156,6 +158,37 @@ func (r Record) Start(held map[string]Held, from, name string) (start Record) {
 		}
 	}
 	return start.Sorted()
+}
+
+// takenLink returns what a job has for a link that it takes by itself, under a name. It must not dangle for want of the rest of the folder.
+func (r Record) takenLink(link Item, name string) Item {
+	const maxLinks = 40 // as in Linux
+	for range maxLinks {
+		end := path.Join(path.Dir(link.Name), link.Target)
+		at := slices.IndexFunc(r, func(i Item) bool { return i.Name == end && (i.Kind == Earlier || i.Kind == Dropped || i.Kind == Link) })
+		switch {
+		case at >= 0 && r[at].Kind == Link && !path.IsAbs(r[at].Target):
+			link = r[at]
+			continue
+		case at >= 0:
+			return r[at]
+		case end == name: // last night was given that file, and no output has it. So the job fails if it reads it.
+			return Item{Kind: Earlier, Target: link.Name, Size: 1}
+		case path.Dir(name) != path.Dir(link.Name):
+			link.Target = strings.Repeat("../", strings.Count(name, "/")) + end
+		}
+		break
+	}
+	return link
+}
+
+// DateDropped gives the time of a night's end to the files that it has written and not kept. Their own would make its output depend on its clock.
+func (r Record) DateDropped(end int64) {
+	for at, i := range r {
+		if i.Kind == Dropped && i.Time == 0 {
+			r[at].Time = end
+		}
+	}
 }
 
 // Shortened returns a start that says the same to a job which is given this record. A night may have thousands of jobs, each with a long history.

@@ -100,7 +100,9 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 		case o.IsInherited && was.Kind != folder.Dropped:
 			i.Kind, i.Target, i.Size, i.Time, i.Nights = folder.Earlier, cmp.Or(was.Target, o.Name), o.Size, storedTime(o.Time), was.Nights+1
 		case o.IsInherited || !fs.Home.Keep.Keeps(o.Name):
-			i.Kind, i.Size = folder.Dropped, o.Size
+			if i.Kind, i.Size = folder.Dropped, o.Size; o.IsInherited && was.Time != 0 && o.Time == folder.RealTime(was.Time) {
+				i.Time = was.Time
+			}
 		default: // the pack goes by the folder, which lacks a mode from before the file was the job's own
 			if mode := cmp.Or(i.Mode, usualFileMode) & permissions; (mode^o.Status.Mode)&0o100 != 0 {
 				err = cmp.Or(err, fs.Files.SetStatus(o.Name, folder.Status{Time: o.Status.Time, Mode: hasMode | mode}))
