@@ -1,6 +1,10 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/testbed/known"
+)
 
 // These tests are of whose output a member goes on from, and of which parts of it.
 
@@ -18,7 +22,8 @@ func TestARowThatMayHaveMovedIsRefusedHoweverItIsSpelledOrUsed(t *testing.T) {
 			with := func(rows, words string) string {
 				return `printf '%s\n' kappa,day,wind ` + rows + " >../t.csv; set -- " + words + "; " + night
 			}
-			d.sh(0, "twinstep program add m --jail-only -- echo 1")
+			d.script("run.sh", "echo done")
+			d.sh(0, "twinstep program add m --jail-only --clean-env -- ./run.sh")
 			d.sh(0, with("1e-05,mon,5 2e-05,mon,6 3e-05,mon,7", "{kappa} n1"))
 			d.says(2, with("2.00E-05,mon,6 3.00E-05,mon,7", "{kappa} n2 n1"), `a column "name"`)
 			d.says(2, with("3.00E-05,mon,8 2.00E-05,mon,9 1.00E-05,mon,4", "{kappa} n2 n1"), `a column "name"`)
@@ -74,12 +79,12 @@ func TestACopyOfAnotherMemberHasThatOnesOlderFiles(t *testing.T) {
 
 func TestASearchOfTheFolderMustNotFindTheSavedNights(t *testing.T) {
 	d := newDesk(t).staffed()
-	d.script("run.sh", "echo $2 >sst$1; cat $(find . -name 'sst*')")
-	const second = compared + "n2 --after n1 $flags -- ./run.sh 2 '{1..2}'"
-	d.says(2, compared+"n1 -- ./run.sh 1 '{1..2}' && "+second, "`--hide n1`")
-	d.sh(0, "flags='--hide n1'; "+second)
-	d.has("n2/2/stdout", "2\n2\n")
-	d.sh(0, "rm -r n2; flags='--include n1'; "+second)
+	d.script("run.sh", "echo $2 >sst$1; cat $(find . -name 'sst*' | sort)")
+	const rest = " -- ./run.sh 2 '{1..2}'"
+	d.says(2, compared+"n1 -- ./run.sh 1 '{1..2}' && "+compared+"n2 --after n1"+rest, "`--include n1`")
+	d.sh(0, compared+"../all --after n1 --include n1"+rest)
+	d.sh(0, "mv n1 ..; "+compared+"../n2 --after ../n1"+rest)
+	d.has("../n2/2/stdout", "2\n2\n")
 }
 
 func TestATakenLinkDoesNotDangle(t *testing.T) {
@@ -99,6 +104,17 @@ func TestATakenLinkMayLeadToWhatItsNightHadTaken(t *testing.T) {
 	d.script("run.sh", "mkdir out; if [ $1 = 1 ]; then echo warm >out/r; ln -s r out/latest; else cat in; ln -s ../in out/latest; fi")
 	d.sh(0, compared+"n1 -- ./run.sh 1 && for n in 2 3 4; do "+compared+"n$n --after n$((n - 1)) --take in=out/latest -- ./run.sh $n || exit; done")
 	d.has("n4/job/stdout", "warm\n")
+}
+
+func TestAChangeAtOnlyOneEndOfASavedLinkIsNotIgnored(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "if [ $1 = 1 ]; then mkdir run; echo forecast | tee run/r run/STOP; ln -s run now; else cat $1; fi")
+	const taking = compared + "n2 --after n1 --take in=now/r -- ./run.sh in"
+	d.says(2, compared+"n1 -- ./run.sh 1 && echo analysis >n1/job/run/r && "+taking, "stands for a link")
+	d.says(2, "rm n1/job/now/STOP; "+compared+"whole --after n1 -- ./run.sh now/r", "stands for a link")
+	d.sh(0, "rm n1/job/run/STOP; "+compared+"whole --after n1 -- ./run.sh now/r")
+	d.sh(0, "rm -r n1/job/now; ln -s run n1/job/now; "+taking)
+	d.has("n2/job/stdout", "analysis\n")
 }
 
 func TestAFileThatKeepHasLeftOutIsAsOldAsItsNight(t *testing.T) {
@@ -161,4 +177,31 @@ func TestTheLabCanTakeBackWhatItHasAddedOrRemovedInASavedFolder(t *testing.T) {
 	d.has("n2/job/stdout", "nudged\n")
 	d.has("n3/job/stdout", "")
 	d.has("n4/job/stdout", "history\n")
+}
+
+func TestKnownBugAFileThatIsAddedToAnOlderNightIsMissing(t *testing.T) {
+	known.Failing(t, "b2-tables-20b", `n3/job/stdout has "", not "added\n"`)
+	d := newDesk(t).staffed()
+	d.script("run.sh", "cat notes; true")
+	d.sh(0, compared+"n1 -- ./run.sh && "+compared+"n2 --after n1 -- ./run.sh && echo added >n1/job/notes && "+compared+"n3 --after n2 -- ./run.sh")
+	d.has("n3/job/stdout", "added\n")
+}
+
+func TestKnownBugASweepThatIsWrittenAheadGoesOnFromANeighboursRow(t *testing.T) {
+	known.Failing(t, "b2-lab-8c", "exited 0, not 2")
+	d := newDesk(t).staffed()
+	const sweep = " >../t.csv; twinstep sweep m '{seed}' --as-args --table ../t.csv"
+	d.sh(0, `printf 'seed\n8\n'`+sweep+" --after mon >../tue; twinstep program add m --jail-only -- ./model 1")
+	d.sh(0, `printf 'seed\n7\n8\n'`+sweep+" | twinstep submit - --batch mon --wait")
+	d.sh(2, "twinstep submit ../tue --batch tue")
+}
+
+func TestKnownBugASweepForgetsAFileThatLastNightHasTaken(t *testing.T) {
+	known.Failing(t, "b2-tables-12b", "exited 0, not 3")
+	d := newDesk(t).staffed()
+	d.script("run.sh", "case $2 in tune) echo tuned >params;; use) cat params; esac")
+	const use = "twinstep sweep m '{1..1} use' --as-args --after "
+	d.sh(0, "echo default >params; twinstep program add m --clean-env -- ./run.sh 1 use && twinstep sweep m '{1..1} tune' --as-args | twinstep submit - --batch mon --wait")
+	d.sh(0, use+"mon --take params | twinstep submit - --batch tue --wait")
+	d.sh(3, use+"tue | twinstep submit - --batch wed --wait")
 }

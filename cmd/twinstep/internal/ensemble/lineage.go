@@ -157,6 +157,6 @@ func (e *execution) refuseSearch() error {
 		return nil
 	}
 	return cli.Exit(fmt.Errorf("the command searches its folder, and so finds the saved outputs of all members in %s", strings.Join(found, ", ")), cli.ExitBadInput,
-		fmt.Sprintf("For each member to find only its own files, add `--hide %s`, or save the nights outside this folder. If it is meant to look there, add `--include %s`.",
-			strings.Join(found, " --hide "), strings.Join(found, " --include ")))
+		fmt.Sprintf("For each member to find only its own files, move the nights together out of this folder, and name that place in --after and --out. If it is meant to look there, add `--include %s`.",
+			strings.Join(found, " --include ")))
 }

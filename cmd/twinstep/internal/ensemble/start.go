@@ -52,6 +52,9 @@ func (e *execution) continueIn(m *Member, dir string) error {
 		var start folder.Record
 		if f.OutputOf != "" {
 			from, name := path.Clean(f.From), path.Clean(f.Name)
+			if err := refuseStaleCopy(record, held, dir, from); err != nil {
+				return err
+			}
 			if start, f.Path = e.withRenamed(record, m.Name, from).Start(held, from, name), dir; f.From != "" {
 				f.Path = hostpath.Join(dir, f.From)
 			}
@@ -151,12 +154,64 @@ func settleEdits(record folder.Record, held map[string]folder.Held, dir string, 
 			if links[link] == "" || !isChanged(name) {
 				continue
 			} else if edited[link] = true; link != name {
-				return nil, cli.Exit(fmt.Errorf("--after: you have changed %s, but %s is only a copy that stands for a link to %s", hostpath.Join(dir, name), link, links[link]), cli.ExitBadInput,
-					fmt.Sprintf("Make that change where the link leads. Then remove the copy, and run `ln -s -- %s %s`.", show.ShellWord(links[link]), show.ShellWord(hostpath.Join(dir, link))))
+				return nil, onlyACopy(dir, name, link, links[link])
+			}
+		}
+	}
+	for name := range saved {
+		if _, isHeld := held[name]; isHeld {
+			continue
+		}
+		for link := path.Dir(name); link != path.Dir(link); link = path.Dir(link) {
+			if _, remains := held[behindLinks(links, name)]; remains && links[link] != "" && held[link].Dir {
+				return nil, onlyACopy(dir, name, link, links[link])
 			}
 		}
 	}
 	return slices.DeleteFunc(record, func(i folder.Item) bool { return i.Kind == folder.CopiedLink && edited[i.Name] }), nil
+}
+
+func onlyACopy(dir, changed, link, target string) error {
+	return cli.Exit(fmt.Errorf("--after: you have changed %s, but %s is only a copy that stands for a link to %s", hostpath.Join(dir, changed), link, target), cli.ExitBadInput,
+		fmt.Sprintf("Make that change where the link leads. Then remove the copy, and run `ln -s -- %s %s`.", show.ShellWord(target), show.ShellWord(hostpath.Join(dir, link))))
+}
+
+// behindLinks returns the name to which the relative ones among some links, given by their names, lead another.
+func behindLinks(links map[string]string, name string) string {
+	for link, left := name, folder.MaxLinksInPath; link != path.Dir(link) && left > 0; {
+		if target := links[link]; target == "" || path.IsAbs(target) {
+			link = path.Dir(link)
+		} else {
+			name = path.Join(path.Dir(link), target, name[len(link):])
+			link, left = name, left-1
+		}
+	}
+	return name
+}
+
+// refuseStaleCopy is for a job that takes the copy which stands for a link, without what that leads to. The lab may have changed only the latter.
+func refuseStaleCopy(record folder.Record, held map[string]folder.Held, dir, from string) error {
+	links, taken := map[string]string{}, map[string]bool{from: true}
+	for _, i := range record {
+		if i.Kind == folder.CopiedLink {
+			links[i.Name] = i.Target
+		}
+	}
+	if from == "." || len(links) == 0 {
+		return nil
+	}
+	for name, h := range held {
+		end := behindLinks(links, name)
+		if _, isHeld := held[end]; !isHeld || h.Dir || !folder.IsAtOrBelow(taken, name) || folder.IsAtOrBelow(taken, end) {
+			continue
+		} else if !haveSameContents(hostpath.Join(dir, name), hostpath.Join(dir, end)) {
+			for links[name] == "" {
+				name = path.Dir(name)
+			}
+			return onlyACopy(dir, end, name, links[name])
+		}
+	}
+	return nil
 }
 
 // overruledBy picks the items under whose names a later file of the job has something.

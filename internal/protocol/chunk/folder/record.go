@@ -160,10 +160,12 @@ func (r Record) Start(held map[string]Held, from, name string) (start Record) {
 	return start.Sorted()
 }
 
+// MaxLinksInPath is as in Linux.
+const MaxLinksInPath = 40
+
 // takenLink returns what a job has for a link that it takes by itself, under a name. It must not dangle for want of the rest of the folder.
 func (r Record) takenLink(link Item, name string) Item {
-	const maxLinks = 40 // as in Linux
-	for range maxLinks {
+	for range MaxLinksInPath {
 		end := path.Join(path.Dir(link.Name), link.Target)
 		at := slices.IndexFunc(r, func(i Item) bool { return i.Name == end && (i.Kind == Earlier || i.Kind == Dropped || i.Kind == Link) })
 		switch {

@@ -1,0 +1,31 @@
+# An older file was forgotten once a job had been given it
+
+Ids: b2-tables-12, b2-tables-12b
+State: fixed, but for b2-tables-12b
+Found by: an independent test of tables, chains and the Python client, on 73c1dd27
+
+## How it showed
+
+Thursday's `sweep --after` ran with the default parameters, and did not fail by name.
+
+## Cause
+
+A single given file replaced the record's item, and was not handed on.
+
+## Fix
+
+An output's file that is given in the place of an older one keeps that one's item.
+
+Open (b2-tables-12b): a file of `sweep --take` is still not handed on. `TestKnownBugASweepForgetsAFileThatLastNightHasTaken` shows it.
+
+## Test
+
+`TestAJobOfABatchIsGivenAnOlderFileInAnyOrderAndTheNextStillKnowsOfIt`, in `cmd/twinstep`, failed without the fix. The tester's script passes.
+
+## Cost
+
+None.
+
+## What else was tried or weighed
+
+To hand on every single file would give a record to each output of a job that only reads another's file.
