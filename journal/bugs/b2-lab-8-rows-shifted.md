@@ -22,7 +22,7 @@ The memo keeps a digest of each cell that was used. `--after` refuses a row that
 
 ## Cost
 
-A lab that gives one row another's values on purpose must add the column. `sweep --table --after` has no memo, and is not checked.
+A lab that gives one row another's values on purpose must add the column. For `sweep --table --after`, see b2-tables-3.
 
 ## Attempt to break it
 
