@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
 const compared = "twinstep exec --clean-env --out "
@@ -197,8 +195,7 @@ func TestTheAcceptedOutputMustHaveTheFilesThatWereCompared(t *testing.T) {
 	d.says(3, command, "than its runs on this machine")
 }
 
-func TestKnownBugADownloadedOutputIsOlderThanItsInput(t *testing.T) {
-	known.Failing(t, "b2-lab-15b", "-nt nml ]\nexited 1, not 0")
+func TestADownloadedOutputIsNewerThanAnInputOfAMinuteAgo(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.script("run.sh", "cat nml >restart; for i in $(seq 300); do echo >diag$i; done")
 	d.sh(0, "touch -d '1 minute ago' nml; twinstep program add m --clean-env -- ./run.sh && twinstep sweep m '{1..1}' | twinstep submit - --batch mon --out mon")

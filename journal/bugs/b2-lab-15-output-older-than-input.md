@@ -24,7 +24,7 @@ An output's files were dated a second apart, back from the download, with no flo
 
 ## Cost
 
-A job that writes more files than it takes seconds has several in one second, as at home.
+A job that writes more files than it takes seconds has several in one second, as at home. The floor for downloads made `newest_restart.txtar` fail in 11 runs of 12, since it asked for whole seconds between files that were saved a second after their submission. It now asks that of a later download, and the order in nanoseconds of the first.
 
 ## Attempt to break it
 
