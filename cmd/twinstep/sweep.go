@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/capture"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
@@ -70,7 +71,7 @@ ended or are not in that batch, and names each on standard error.`,
 		},
 	}
 	// With no earlier runs, write leaves out no job.
-	write := func(ctx context.Context, args []string, earlier earlierBatch) error {
+	write := func(ctx context.Context, c *client.Client, args []string, earlier map[string]client.Run) error {
 		if job.Steps < 1 && command.Flags().Changed("steps") {
 			return cli.BadInput(errors.New("--steps must be at least 1"))
 		}
@@ -97,7 +98,18 @@ ended or are not in that batch, and names each on standard error.`,
 				return cli.BadInput(fmt.Errorf("%s: %w", p.Name, err))
 			}
 		}
-		if err := earlier.checkRows(ctx, table, sweep, arguments, asFile); err != nil {
+		last := ensemble.EarlierJobs{Called: after, Batches: map[string]string{}, Client: c}
+		for name := range earlier {
+			last.Batches[name] = after
+		}
+		tonight := func(yield func(name, text string) bool) {
+			for p := range sweep.Points() {
+				if !yield(p.Name, strings.Join(arguments, " ")+" "+p.Word(0)) {
+					return
+				}
+			}
+		}
+		if err := last.CheckRows(ctx, table.Cells(), tonight, asFile); err != nil {
 			return err
 		}
 		job.Program = args[0]
@@ -119,8 +131,8 @@ ended or are not in that batch, and names each on standard error.`,
 			name, input := p.Name, p.Word(0)
 			job.Name, job.Args, job.Files = name, slices.Clip(arguments), slices.Clip(shared)
 			job.RunTime = p.Word(1)
-			run := earlier.runs[name]
-			if reason := whyUnusable(run); earlier.runs != nil && reason != "" {
+			run := earlier[name]
+			if reason := whyUnusable(run); earlier != nil && reason != "" {
 				terminal.Note("Leaving out %s, which has no output in %s: %s", name, after, reason)
 				continue
 			}
@@ -148,7 +160,7 @@ ended or are not in that batch, and names each on standard error.`,
 		if err != nil && !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
-		return write(ctx, args, earlierBatch{after, runs, c})
+		return write(ctx, c, args, runs)
 	})
 	withCluster := command.RunE
 	command.RunE = func(cmd *cobra.Command, args []string) error {
@@ -158,7 +170,7 @@ ended or are not in that batch, and names each on standard error.`,
 		case after != "" && a.HasToken():
 			return withCluster(cmd, args)
 		}
-		return write(cmd.Context(), args, earlierBatch{})
+		return write(cmd.Context(), nil, args, nil)
 	}
 	command.Flags().Uint64Var(&job.Steps, "steps", 0, "run each job for `N` steps; an executable runs to its exit, and for it this is an optional upper bound")
 	command.Flags().Var(&job.Leg, "leg", cli.LegUsage) // it is off for the reasons that cli.AddBatchFlags gives

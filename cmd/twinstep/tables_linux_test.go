@@ -179,6 +179,32 @@ func TestTheLabCanTakeBackWhatItHasAddedOrRemovedInASavedFolder(t *testing.T) {
 	d.has("n4/job/stdout", "history\n")
 }
 
+func TestExecChecksTheRowsOfANightThatSubmitHasSaved(t *testing.T) {
+	d := newDesk(t).staffed()
+	const second = " >../t.csv; " + execInto + "../n2 --after ../n1 --table ../t.csv -- ./model '{seed}'"
+	d.sh(0, `printf 'seed\n7\n8\n' >../t.csv; twinstep program add m --jail-only -- ./model 1`)
+	d.sh(0, "twinstep sweep m '{seed}' --as-args --table ../t.csv | twinstep submit - --batch mon --out ../n1")
+	d.says(2, `printf 'seed\n8\n'`+second, `a column "name"`)
+	d.sh(0, `printf 'seed\n7\n'`+second)
+}
+
+func TestAnOlderNightStillCountsIfItHasRunAgainWithTheSameOutput(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "case $1 in 1) echo fine >grid;; 3) cat grid; esac")
+	d.sh(0, compared+"n1 -- ./run.sh 1 && "+compared+"n2 --after n1 -- ./run.sh 2")
+	d.says(0, "echo >>run.sh; "+compared+"n1 -- ./run.sh 1", "all jobs run again")
+	d.sh(0, compared+"n3 --after n2 -- ./run.sh 3")
+	d.has("n3/job/stdout", "fine\n")
+}
+
+func TestANewRowRunsAloneThoughIncludeNamesAColumn(t *testing.T) {
+	d := newDesk(t).staffed()
+	const night = execInto + "../runs --clean-env --table ../t.csv --include 'wind/{name}' -- sh -c 'cat wind/$0' '{name}'"
+	d.sh(0, `mkdir wind; for m in a b c; do echo $m >wind/$m; done; printf 'name\na\nb\n' >../t.csv; `+night)
+	d.says(0, "echo c >>../t.csv; "+night, "Submitted 1 job")
+	d.has("../runs/c/stdout", "c\n")
+}
+
 func TestKnownBugAFileThatIsAddedToAnOlderNightIsMissing(t *testing.T) {
 	known.Failing(t, "b2-tables-20b", `n3/job/stdout has "", not "added\n"`)
 	d := newDesk(t).staffed()

@@ -52,7 +52,7 @@ func TestMistakesInArgumentsAndFilesAreExplained(t *testing.T) {
 }
 
 func TestABatchInATableMayNotHoldASpreadsheetsError(t *testing.T) {
-	for cell, isRefused := range map[string]bool{"#N/A": true, "#DIV/0!": true, "NA": true, "420": false} {
+	for cell, isRefused := range map[string]bool{"#N/A": true, "#DIV/0!": true, "NA": true, "#NV": true, "#N/D": true, "Err:502": true, "420": false} {
 		_, err := Read(strings.NewReader("name,program,input_file,input\na,m,nml,\nb,m,,280\nc,m,,"+cell+"\n"), "jobs.csv")
 		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "jobs.csv:4") {
 			t.Errorf("%q: got %v", cell, err)

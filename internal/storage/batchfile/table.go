@@ -31,7 +31,7 @@ var (
 	// A heading such as "Wind (m/s)" is called Wind_m_s.
 	notOfAName = lazily(`[^` + ofAName + `]+`)
 	// A merged cell leaves empty ones, and a formula that has failed leaves #N/A or the like. A model would read either as zero.
-	noValue  = lazily(`^(#N/A|#[A-Z/0]+[!?])?$`)
+	noValue  = lazily(`^(#[A-Z]/[A-Z]|#NV|Err:\d{3}|#[A-Z/0]+[!?])?$`)
 	isNumber = lazily(`^` + numeral + `$`)
 )
 

@@ -39,6 +39,8 @@ type night struct {
 	// After is the way from its folder to that of --after. Sources has, by member, the batch of the output that was there.
 	After   string            `json:"after,omitzero"`
 	Sources map[string]string `json:"sources,omitzero"`
+	// Listings has, by member, the digest of that output. Another batch may give the same again.
+	Listings map[string]string `json:"listings,omitempty"`
 	// Began is when its first trial did, in nanoseconds since 1970.
 	Began int64 `json:"began,omitzero"`
 	// Links has digests of the targets of the links that its trials have made. No worker has had a say in those.
@@ -93,6 +95,7 @@ func (e *execution) inherit() error {
 	}
 	e.night.After, _ = filepath.Rel(resolved(e.dir), resolved(s.dir))
 	e.night.Sources, e.night.CopyOf, e.night.Missing, s.asSaved = map[string]string{}, map[string]string{}, map[string]folder.Record{}, map[string]bool{}
+	e.night.Listings = map[string]string{}
 	if err := e.checkRows(); err != nil {
 		return err
 	}
@@ -114,7 +117,7 @@ func (e *execution) inherit() error {
 		if err := e.continueIn(&e.members[i], dir); err != nil {
 			return err
 		}
-		e.night.Sources[m.Name] = saved.Batch
+		e.night.Sources[m.Name], e.night.Listings[m.Name] = saved.Batch, saved.Files.Listing()
 	}
 	if e.members = slices.DeleteFunc(e.members, func(m Member) bool { return m.Name == "" }); len(e.members) == 0 {
 		return cli.BadInput(fmt.Errorf("--after: %s has a folder for none of the members, such as %s", s.dir, s.leftOut[0]))

@@ -59,6 +59,8 @@ type execution struct {
 	night    night
 	// cells is nil unless the members are named by their places in a table.
 	cells batchfile.Cells
+	// typedIncludes has the values of --include as they were typed, if the members' values have since been put into them.
+	typedIncludes []string
 	// ownInputs says that --input-file has a pattern.
 	ownInputs bool
 	// realDir is dir without links, and pin is the cluster's. local says that the command has brought its own.
@@ -287,6 +289,9 @@ func (e *execution) expand(t Template) error {
 		members[i].InputFile = cmp.Or(m.InputFile, e.InputFile)
 		members[i].Files, members[i].taken = m.Files[:given:given], m.Files[given:]
 	}
+	if len(spelled) > 0 {
+		e.typedIncludes = slices.Clone(included)
+	}
 	paths, err := batchfile.ExpandPaths(slices.DeleteFunc(included, byName))
 	if err != nil {
 		return cli.BadInput(fmt.Errorf("--include: %w", err))
@@ -308,7 +313,10 @@ func refuseExpanded(args []string) error {
 }
 
 func (e *execution) run(ctx context.Context, c *client.Client) error {
-	err := e.adoptFirst(ctx, c)
+	err := e.checkRowsOfBatch(ctx, c)
+	if err == nil {
+		err = e.adoptFirst(ctx, c)
+	}
 	if err == nil {
 		err = e.complete(ctx, c)
 	}

@@ -28,14 +28,14 @@ import (
 func (e *execution) earlierOutput(member string, nights uint32) (dir string, saved savedOutput) {
 	s := &e.after
 	if s.older == nil {
-		s.older = []olderNight{{resolved(s.dir), s.last}}
+		s.older = []olderNight{{dir: resolved(s.dir), memo: s.last}}
 	}
 	for uint32(len(s.older)) <= nights {
 		next := s.older[len(s.older)-1]
 		if next.memo == nil || next.Night.After == "" {
 			return "", saved
 		}
-		before := olderNight{dir: filepath.Join(next.dir, next.Night.After)}
+		before := olderNight{dir: filepath.Join(next.dir, next.Night.After), listings: map[string]string{}}
 		if !slices.ContainsFunc(s.older, func(n olderNight) bool { return n.dir == before.dir }) {
 			before.memo = readSaved(before.dir)
 		}
@@ -45,7 +45,7 @@ func (e *execution) earlierOutput(member string, nights uint32) (dir string, sav
 	for _, n := range s.older[:nights] {
 		member, later = later.ownerOf(member), n.Night
 	}
-	if n := s.older[nights]; nights > 0 && member != "" && (n.memo == nil || n.Folders[member].Batch == s.older[nights-1].Night.Sources[member]) {
+	if n := s.older[nights]; nights > 0 && member != "" && (n.memo == nil || n.Folders[member].Batch == later.Sources[member] || n.listingOf(member) == later.Listings[member]) {
 		if dir = filepath.Join(n.dir, member); n.memo != nil {
 			saved = n.Folders[member]
 		}
@@ -57,6 +57,14 @@ func (e *execution) earlierOutput(member string, nights uint32) (dir string, sav
 type olderNight struct {
 	dir string
 	*memo
+	listings map[string]string // by member
+}
+
+func (n olderNight) listingOf(member string) string {
+	if n.listings[member] == "" {
+		n.listings[member] = n.Folders[member].Files.Listing()
+	}
+	return n.listings[member]
 }
 
 // findEarlier returns the path of an inherited file, or "". Workers write the record, so it counts only if some job has had that file.

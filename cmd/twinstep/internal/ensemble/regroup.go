@@ -22,6 +22,9 @@ type lineup struct {
 // takeLineup must come before any trial, since that gives the members more files.
 func (e *execution) takeLineup() error {
 	flags := e.flagsWithout(append([]string{"file", "env", "input", "input-file", "table"}, checkingFlags...)...)
+	if at := slices.Index(flags, any(e.cobra.Flag("include").Value.String())); at >= 0 && e.typedIncludes != nil {
+		flags[at] = e.typedIncludes
+	}
 	common := []any{e.command[0], e.Recorder.Folder, e.Recorder.Executable, e.Recorder.Args, e.sharedVariables(), fmt.Sprint(e.Recorder.StackBytes, e.Given("input")), e.cluster(), flags}
 	e.lineup = lineup{Common: digestOf(fmt.Sprintf("%q", common)), Members: map[string]string{}}
 	inputs := map[string]string{} // digests, by path
@@ -67,5 +70,6 @@ func (e *execution) regroup(command string) {
 	}
 	m.Command, m.Lineup, m.Night.Gone, m.Night.Edited = command, e.lineup, e.night.Gone, e.night.Edited
 	m.Night.LeftOut, m.Night.CopyOf, m.Night.Missing, m.Night.Renamed = e.night.LeftOut, e.night.CopyOf, e.night.Missing, e.night.Renamed
+	m.Night.Listings = e.night.Listings
 	m.Night.After, m.Night.Sources, m.Night.Cells, m.Night.Executable = e.night.After, e.night.Sources, e.night.Cells, e.night.Executable
 }

@@ -1,8 +1,10 @@
 package ensemble
 
 import (
+	"context"
 	"strings"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 )
@@ -23,4 +25,24 @@ func (e *execution) checkRows() error {
 		return cli.Exit(err, cli.ExitBadInput, batchfile.NameTheRows)
 	}
 	return nil
+}
+
+// checkRowsOfBatch is for a night that another command has saved, and that so has no memo with its table.
+func (e *execution) checkRowsOfBatch(ctx context.Context, c *client.Client) error {
+	if e.after.last == nil || e.after.last.Command != "" {
+		return nil
+	}
+	last := EarlierJobs{Called: e.after.dir, Batches: map[string]string{}, Client: c}
+	for name, saved := range e.after.last.Folders {
+		if saved.Batch != "" && saved.Cluster == e.pin {
+			last.Batches[name] = saved.Batch
+		}
+	}
+	return last.CheckRows(ctx, e.cells, func(yield func(name, text string) bool) {
+		for _, m := range e.members {
+			if !yield(m.Name, strings.Join(m.Args, " ")+" "+m.Input) {
+				return
+			}
+		}
+	}, "")
 }

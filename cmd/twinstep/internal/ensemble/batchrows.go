@@ -1,8 +1,10 @@
-package main
+package ensemble
 
 import (
 	"context"
+	"errors"
 	"io"
+	"iter"
 	"maps"
 	"path"
 	"slices"
@@ -22,22 +24,21 @@ import (
 
 // The cluster keeps no table, but it has the jobs that were made of one. A word that differs among those stands for a column.
 
-// An earlierBatch is the one that --after names. It has no runs if the cluster was not asked, or has no such batch yet.
-type earlierBatch struct {
-	name string
-	runs map[string]client.Run
+// EarlierJobs are those that a night goes on from. Batches has that of each, by its name.
+type EarlierJobs struct {
+	// Called is what messages call their night.
+	Called  string
+	Batches map[string]string
 	*client.Client
 }
 
-// checkRows refuses a row that would go on from its neighbour's output.
-func (b earlierBatch) checkRows(ctx context.Context, table *batchfile.Table, sweep *batchfile.Sweep, arguments []string, asFile string) error {
-	if b.runs == nil {
+// CheckRows refuses a row that would go on from its neighbour's output. cells are those of tonight's table, and jobs yields the
+// name of each of its jobs, with its arguments and its input. asFile is the name of the file that holds that input, if one does.
+func (b EarlierJobs) CheckRows(ctx context.Context, cells batchfile.Cells, jobs iter.Seq2[string, string], asFile string) error {
+	if len(b.Batches) == 0 || cells == nil {
 		return nil
 	}
-	then, now := batchfile.Cells{}, table.Cells()
-	if now == nil {
-		return nil
-	}
+	then, now := batchfile.Cells{}, maps.Clone(cells)
 	texts, err := b.texts(ctx, asFile)
 	if err != nil {
 		return err
@@ -65,16 +66,16 @@ func (b earlierBatch) checkRows(ctx context.Context, table *batchfile.Table, swe
 		add(then, row, text)
 	}
 	var names []string
-	for p := range sweep.Points() {
-		names = append(names, p.Name)
+	for name := range jobs {
+		names = append(names, name)
 	}
 	chosen := oneForEachRow(names)
-	for p := range sweep.Points() {
-		if row, _, _ := strings.Cut(p.Name, ","); chosen[row] == p.Name {
-			add(now, row, strings.Join(arguments, " ")+" "+p.Word(0))
+	for name, text := range jobs {
+		if row, _, _ := strings.Cut(name, ","); chosen[row] == name {
+			add(now, row, text)
 		}
 	}
-	if err := now.CheckPlaces(then, b.name); err != nil {
+	if err := now.CheckPlaces(then, b.Called); err != nil {
 		return cli.Exit(err, cli.ExitBadInput, batchfile.NameTheRows)
 	}
 	return nil
@@ -96,16 +97,18 @@ func oneForEachRow(names []string) map[string]string {
 }
 
 // texts returns, by row, the arguments and the input of a job, and its file of this name.
-func (b earlierBatch) texts(ctx context.Context, file string) (map[string]string, error) {
+func (b EarlierJobs) texts(ctx context.Context, file string) (map[string]string, error) {
 	const atOnce = 16
 	var mu sync.Mutex
 	texts := map[string]string{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	for row, name := range oneForEachRow(slices.Collect(maps.Keys(b.runs))) {
+	for row, name := range oneForEachRow(slices.Collect(maps.Keys(b.Batches))) {
 		group.Go(func() error {
-			reply, err := b.Job(ctx, b.name, name)
-			if err != nil {
+			reply, err := b.Job(ctx, b.Batches[name], name)
+			if errors.Is(err, client.ErrNotFound) { // a saved output can outlive its batch
+				return nil
+			} else if err != nil {
 				return err
 			}
 			text, err := b.textOf(ctx, reply.GetJob().GetSpec(), file)
@@ -118,7 +121,7 @@ func (b earlierBatch) texts(ctx context.Context, file string) (map[string]string
 	return texts, group.Wait()
 }
 
-func (b earlierBatch) textOf(ctx context.Context, spec *pb.Spec, file string) (string, error) {
+func (b EarlierJobs) textOf(ctx context.Context, spec *pb.Spec, file string) (string, error) {
 	const maxBytes = 1 << 20 // no INPUT is as long
 	disk, release, err := b.Blobs(ctx)
 	if err != nil {
