@@ -7,4 +7,4 @@ sound 1; sound 2; sound 3
 [ -n "$control" ] || rm n1/*/history1.nc
 night 3
 grep -q 'already has' "$log" && [ $rc = 0 ] && good "nothing ran again"
-grep -Eq 'Submitted|has changed' "$log" && bad "exit $rc: $(grep -Ev '^ |^They|^Workers' "$log")"; unsure "$(tail -3 "$log")"
+grep -Eq 'Submitted|has changed|you have removed' "$log" && bad "exit $rc: $(grep -Ev '^ |^They|^Workers' "$log")"; unsure "$(tail -3 "$log")"

@@ -1,8 +1,8 @@
 #!/bin/bash
 here=$(dirname "$(realpath "$0")"); . "$here/../cluster.bash"
-# A node of 88c8937c, whose whole path is in $OLD_BUILD, is upgraded in place, with no boot, no copy and no worker online. CONTROL=1: it is only restarted.
-new=$TWINSTEP; [ -n "${CONTROL:-}" ] || TWINSTEP=${OLD_BUILD:-}
-[ -x "$TWINSTEP" ] || unsure "give the binary of 88c8937c as OLD_BUILD"
+# A node of 88c8937c is upgraded in place, with no boot, no copy and no worker online. CONTROL=1: it is only restarted.
+new=$TWINSTEP; [ -n "${CONTROL:-}" ] || TWINSTEP=$(command -v twinstep-88c8937c)
+[ -x "$TWINSTEP" ] || unsure "it needs twinstep-88c8937c on the PATH"
 cluster; ts token create --role submitter --name lab >lab.token 2>/dev/null || unsure "no token"
 lab() { HOME=$scratch/labhome ts status --token-file lab.token --timeout 30s >said 2>&1; }
 mkdir labhome; lab || unsure "$(cat said)"
