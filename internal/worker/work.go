@@ -66,6 +66,7 @@ func (w *worker) probe(ctx context.Context, a workerside.Probe) ending {
 			return w.stopped(a.ID)
 		}
 		w.cfg.Log.Warn("cannot run an admission test", "error", err)
+		w.suspectPacks(a.Task)
 		root = nil
 	}
 	return func(time.Time) { w.planner.Probed(a.ID, root) }

@@ -144,11 +144,12 @@ func (c *fileChecker) check(m *pb.Mount, willBeGathered bool) (err error) {
 	return err
 }
 
-// read leaves packs in the bucket if it can. After a failure it tries with copies on this node, since the bucket may be at fault.
+// read leaves packs in the bucket if it can. After a failure it tries with copies on this node, since the bucket or a damaged copy may be at fault.
 func (c *fileChecker) read(use func(*spool.Spool) error) (err error) {
 	for _, open := range []func() *spool.Spool{c.glance, c.disk} {
 		disk := open()
 		err = use(disk)
+		disk.Report(err)
 		if disk.Close(); err == nil || errors.Is(err, folder.ErrNotExist) {
 			break
 		}

@@ -91,7 +91,7 @@ func (s Lab) gather(ctx context.Context, given []*ledgerpb.StagedJob, copies cop
 			key := sha256.Sum256(spelled)
 			if made[key] == nil {
 				m, err := s.gatherRun(ctx, run, copies, s.Blobs.Glance)
-				if err != nil && !isJobsFault(err) && ctx.Err() == nil { // the bucket may be at fault
+				if err != nil && !isJobsFault(err) && ctx.Err() == nil { // the bucket or a damaged copy may be at fault
 					m, err = s.gatherRun(ctx, run, copies, s.Blobs.Spool)
 				}
 				if isJobsFault(err) {
@@ -127,6 +127,7 @@ func (s Lab) gatherRun(ctx context.Context, run []*pb.Mount, copies copies, open
 		for i, m := range some {
 			source, filled := open(ctx), proto.CloneOf(m)
 			defer source.Close()
+			defer func() { source.Report(errs[i]) }()
 			if s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { errs[i] = copies.putBack(r, filled) }); errs[i] == nil {
 				reading.Go(func() { parts[i], errs[i] = pack.ReadPart(source, filled, aheadBytes) })
 			}

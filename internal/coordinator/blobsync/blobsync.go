@@ -187,6 +187,7 @@ func (d *Syncer) fetch(ctx context.Context, c *pb.Content) error {
 // OpenBlob opens a blob that the ledger names, wherever it has to come from.
 func (d *Syncer) OpenBlob(ctx context.Context, c *pb.Content) (*os.File, error) {
 	if digest := content.Digest(c); !d.store.Has(digest) {
+		d.gate.Suspect(digest) // the referee comes here when a glance has failed
 		// What the ledger does not name may never have been uploaded, which is no outage.
 		if named := d.named(digest); named != nil {
 			if err := d.fetch(ctx, named); err != nil {
@@ -252,7 +253,7 @@ func (d *Syncer) Write(c *pb.Content, data io.Reader) error {
 }
 
 // Spool returns a disk with the packs that this node has, or that the ledger names.
-// It does not read a pack that is here to check it, because its reader checks each chunk.
+// It does not read a pack that is here to check it, because its reader checks each chunk, and calls [spool.Spool.Report].
 func (d *Syncer) Spool(ctx context.Context) *spool.Spool {
 	disk := spool.New(d.store.DraftsDir(), func(c *pb.Content) (*os.File, error) {
 		if err := d.fetchArrived(ctx, content.Digest(c)); err != nil {
@@ -265,6 +266,10 @@ func (d *Syncer) Spool(ctx context.Context) *spool.Spool {
 		return f, err
 	})
 	disk.Room = d.store.AllowTemporary
+	disk.Suspect = func(c *pb.Content) bool {
+		d.gate.Suspect(content.Digest(c))
+		return d.store.Suspect(ctx, content.Digest(c))
+	}
 	return disk
 }
 

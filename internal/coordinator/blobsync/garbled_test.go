@@ -10,7 +10,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/blob"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -68,8 +67,7 @@ func suspectInput(t *testing.T, input *pb.Content, data *bytes.Reader, at int) (
 	return d, bucket
 }
 
-func TestKnownBugALargeInputIsCalledLostIfTheBucketGarblesRarely(t *testing.T) {
-	known.Failing(t, "b2-known-54", "a sound object is called lost")
+func TestALargeInputIsNotCalledLostIfTheBucketGarblesRarely(t *testing.T) {
 	data := make([]byte, 3<<20)
 	d, bucket := suspectInput(t, content.Of(data), bytes.NewReader(data), 2<<20)
 	bucket.creep = 1 // or it could not be told from rot

@@ -101,7 +101,7 @@ func (d *Syncer) bucketGarbles(ctx context.Context) bool {
 func (d *Syncer) findLost(ctx context.Context) (news []*ledgerpb.Command) {
 	// This goes past the outage tracker, which would report a lost blob for ever.
 	spread := func(ctx context.Context, c *pb.Content) error {
-		return d.cluster.Spread(ctx, content.Digest(c), int64(c.Size))
+		return d.cluster.Recover(ctx, content.Digest(c), int64(c.Size))
 	}
 	var lost [][]byte
 	d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { lost = ledger.ReadLost(r) })

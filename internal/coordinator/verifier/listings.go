@@ -94,8 +94,17 @@ func (b *Verifier) listProgram(ctx context.Context, c *pb.Content) ([]sandbox.Fi
 }
 
 func (b *Verifier) listPack(ctx context.Context, c *pb.Content, root []byte) (files []sandbox.File, err error) {
-	disk := b.blobs.Spool(ctx)
-	defer disk.Close()
+	for range 2 {
+		disk := b.blobs.Spool(ctx)
+		files, err = listFiles(ctx, disk, c, root)
+		if disk.Close(); !disk.Report(err) {
+			break
+		}
+	}
+	return files, err
+}
+
+func listFiles(ctx context.Context, disk pack.Disk, c *pb.Content, root []byte) (files []sandbox.File, err error) {
 	runnable, err := pack.Executables(disk, c, root)
 	if err != nil {
 		return nil, err

@@ -92,7 +92,9 @@ func (b *Verifier) CheckBuilds(ctx context.Context, builds *bundle.Bundle) error
 	}
 	disk := b.blobs.Spool(ctx)
 	defer disk.Close()
-	return b.sandbox.CheckSoftware(ctx, builds, disk)
+	err := b.sandbox.CheckSoftware(ctx, builds, disk)
+	disk.Report(err)
+	return err
 }
 
 // A state and an input of up to this size are left to the garbage collector.

@@ -64,10 +64,7 @@ func (r Remote) Upload(ctx context.Context, size int64, list piece.List, src io.
 
 // Fetch asks the node for the blob's list, and returns the fetch that gets its pieces.
 func (r Remote) Fetch(ctx context.Context, size int64) (f Fetch, err error) {
-	f = Fetch{Digest: r.digest, Size: size, Sources: []Source{r.source(size)}, Parallel: piecesAtOnce}
-	if size > piece.WholeBytes {
-		f.Recheck = r.recheck
-	}
+	f = Fetch{Digest: r.digest, Size: size, Sources: []Source{r.source(size)}, Recheck: r.recheck, Parallel: piecesAtOnce}
 	if unlisted, err := r.addShortcuts(ctx, &f); unlisted || err != nil {
 		return f, r.blame(err)
 	}
@@ -233,7 +230,7 @@ func (r Remote) recheck(ctx context.Context) error {
 	x := newExchange(ctx)
 	defer x.end()
 	response, err := x.do(r, http.MethodGet, nil, 0, http.Header{"Range": {"bytes=0-0"}, HeaderCheck: {"1"}})
-	if err == nil && response.StatusCode != http.StatusPartialContent {
+	if err == nil && response.StatusCode != http.StatusPartialContent && response.StatusCode != http.StatusOK {
 		err = responseError(response)
 	}
 	return r.blame(err)
@@ -260,7 +257,7 @@ func (r Remote) get(x *exchange, header http.Header, size, offset, n int64, w io
 	switch {
 	case err != nil:
 		return 0, err
-	case response.StatusCode != want:
+	case response.StatusCode != want && (response.StatusCode != http.StatusOK || response.ContentLength != 0): // an empty copy is sent whole
 		return 0, responseError(response)
 	case response.ContentLength != n || response.Header.Get("Content-Range") != wantRange:
 		return 0, fmt.Errorf("%w: its copy does not have %d bytes", ErrMismatch, size)

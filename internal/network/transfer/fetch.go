@@ -30,7 +30,7 @@ type Fetch struct {
 	Reuse *piece.Reuse
 	// Sources are nearest first. Once one has failed or given a wrong piece, the next takes over.
 	Sources []Source
-	// Recheck, if not nil, tells the last source that its bytes were wrong, so that it replaces its copy.
+	// Recheck, if not nil, tells the last source that its bytes or their number were wrong, so that it checks its copy.
 	Recheck func(context.Context) error
 	// Parallel is the most pieces that are in flight, and so in memory.
 	Parallel int
@@ -216,7 +216,8 @@ func (f *fetching) get(ctx context.Context, p piece.Piece, data []byte) (int, er
 		}
 		f.nearest.CompareAndSwap(i, i+1)
 	}
-	if n, err := f.read(ctx, f.Sources[last], p.Offset, data); err != nil || f.Recheck == nil || fits() {
+	n, err := f.read(ctx, f.Sources[last], p.Offset, data)
+	if wrong := errors.Is(err, ErrMismatch) || err == nil && !fits(); !wrong || f.Recheck == nil {
 		return n, err
 	}
 	// If the piece is the same again, it is the list that is wrong. The blob's digest decides.

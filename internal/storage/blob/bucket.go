@@ -132,6 +132,15 @@ func (c *Cluster) hasSoundObject(ctx context.Context, d Digest) (bool, error) {
 	})
 }
 
+// Recover is [Cluster.Spread] for a blob that the ledger calls lost. A sound object will do, if this node has no room for it.
+func (c *Cluster) Recover(ctx context.Context, d Digest, size int64) error {
+	err := c.Spread(ctx, d, size)
+	if c.bucket != nil && errors.Is(err, ErrDisk) {
+		return c.readBack(ctx, d)
+	}
+	return err
+}
+
 // deposit makes sure that the bucket has a sound copy of d, which no sweep is likely to clear before the log can name it.
 func (c *Cluster) deposit(ctx context.Context, d Digest, size int64, data io.ReaderAt) error {
 	// Another node may clear what it has stored in vain, or what the ledger has once given up.
@@ -158,13 +167,16 @@ func (c *Cluster) putObject(ctx context.Context, d Digest, era Era, size int64, 
 	return c.NewObject(ctx, d, era, size, func(key string) error { return c.bucket.Put(ctx, key, size, data) })
 }
 
-// NewestObject returns the object of d that is likeliest to stay, unchecked. It also reports whether
-// that is young enough to stand in for a new one, provided that the ledger names d.
+// NewestObject returns the object of d that is likeliest to stay, unchecked, of those not known to be rotten.
+// It also reports whether that is young enough to stand in for a new one, provided that the ledger names d.
 func (c *Cluster) NewestObject(ctx context.Context, d Digest) (newest Object, reusable bool, _ error) {
 	now, newestIsOwn := c.EraOf(d), false
 	for o, err := range c.bucket.List(ctx, keyPrefix(d)) {
 		if err != nil {
 			return Object{}, false, err
+		}
+		if _, rotten := c.rottenObjects.Load(o.Key); rotten {
+			continue
 		}
 		if own := now.countsOn(o); own && !newestIsOwn || own == newestIsOwn && !o.Stored.Before(newest.Stored) {
 			newest, newestIsOwn = o, own
@@ -243,31 +255,6 @@ func (c *Cluster) readBack(ctx context.Context, d Digest) error {
 	return nil
 }
 
-// withdraw fetches d from the bucket, trying each copy there.
-func (c *Cluster) withdraw(ctx context.Context, d Digest, keep func(*draft) error) error {
-	failure := fmt.Errorf("the bucket lacks %x: %w", d, transfer.ErrMissing)
-	for o, err := range c.bucket.List(ctx, keyPrefix(d)) {
-		if err != nil {
-			return err
-		}
-		err := c.withdrawCopy(ctx, o, keep)
-		// If it is refused both before and after a new object was given, the fault is the object's, and it is as bad as a rotten one.
-		if errors.Is(err, ErrRefused) && c.givesNewObjects(ctx) {
-			if err = c.withdrawCopy(ctx, o, keep); errors.Is(err, ErrRefused) {
-				err = fmt.Errorf("%w: the bucket gives other objects, but not %s", transfer.ErrMismatch, o.Key)
-			}
-		}
-		if err == nil || errors.Is(err, ErrDisk) {
-			return err
-		}
-		// While one copy could not be read, a rotten one does not show that the blob is lost.
-		if errors.Is(failure, transfer.ErrMissing) || !errors.Is(err, transfer.ErrMismatch) {
-			failure = err
-		}
-	}
-	return failure
-}
-
 func (c *Cluster) givesNewObjects(ctx context.Context) bool {
 	sound, _ := c.echo(ctx, 32)
 	return sound
@@ -291,30 +278,6 @@ func (c *Cluster) echo(ctx context.Context, size int64) (sound bool, _ error) {
 	}
 	defer c.bucket.Delete(ctx, probe.Key)
 	return c.IsSound(ctx, sha256.Sum256(data), probe)
-}
-
-// FetchObject gives this node a copy of d from one object.
-func (c *Cluster) FetchObject(ctx context.Context, d Digest, o Object) error {
-	return c.withdrawCopy(ctx, o, func(w *draft) error { return w.commit(d, o.Size) })
-}
-
-func (c *Cluster) withdrawCopy(ctx context.Context, o Object, keep func(*draft) error) error {
-	w, err := c.store.newDraft()
-	if err != nil {
-		return err
-	}
-	defer w.discard()
-	if err := c.readObject(ctx, o, w); err != nil {
-		return err
-	}
-	return keep(w)
-}
-
-// IsSound reads an object, and reports whether it has the bytes of d.
-func (c *Cluster) IsSound(ctx context.Context, d Digest, o Object) (bool, error) {
-	hash := sha256.New()
-	err := c.readObject(ctx, o, hash)
-	return err == nil && Digest(hash.Sum(nil)) == d, err
 }
 
 // readObject goes on after a break, for as long as bytes arrive.

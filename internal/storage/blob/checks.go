@@ -42,6 +42,16 @@ func (c *checks) turn(ctx context.Context) (release func(), err error) {
 	return func() {}, nil
 }
 
+// Suspect is for whoever has read parts of a copy, and found them wrong. The reader may be mistaken, so the
+// copy's digest alone decides. It reports whether the copy is gone, and so will be fetched again or called lost.
+func (s *Store) Suspect(ctx context.Context, d Digest) (gone bool) {
+	f, err := s.openFor(ctx, d)
+	if err == nil {
+		f.Close()
+	}
+	return NeedsCopy(err)
+}
+
 // openFor is [Store.Open] for a request. A check that ends after the request has come is good for it.
 func (s *Store) openFor(ctx context.Context, d Digest) (*os.File, error) {
 	passed := s.checks.note(d, 1, 0)

@@ -53,7 +53,8 @@ type Cluster struct {
 	oldestFirst []cached // what is left of the latest listing; room.clearing guards it
 
 	otherHistories sync.Map // those that a sweep has warned of
-	rottenObjects  sync.Map // the keys of those that a sweep need not read again
+	rottenObjects  sync.Map // the keys of those that a sweep need not read again, and that no reader is sent to
+	passedObjects  sync.Map // the keys of those that [Cluster.judge] has lately found sound
 
 	mu      sync.Mutex
 	flights map[Digest]*flight

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/network/limit"
@@ -135,7 +136,10 @@ func (s *Server) Send(w http.ResponseWriter, r *http.Request, d Digest) {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, d))
-	http.ServeContent(w, r, "", time.Time{}, &outgoing{file: f, conn: http.NewResponseController(w)})
+	out := &outgoing{file: f, conn: http.NewResponseController(w)}
+	if http.ServeContent(w, r, "", time.Time{}, out); errors.Is(out.err, syscall.EIO) {
+		s.store.Suspect(r.Context(), d) // the caller sees only a transfer that broke
+	}
 }
 
 // open fetches a blob first if it has to, and may.
@@ -340,14 +344,16 @@ type outgoing struct {
 	file     *os.File
 	conn     *http.ResponseController
 	extended time.Time
+	err      error // of the latest read
 }
 
-func (out *outgoing) Read(p []byte) (int, error) {
+func (out *outgoing) Read(p []byte) (n int, _ error) {
 	if time.Since(out.extended) >= progressInterval {
 		out.extended = time.Now()
 		_ = out.conn.SetWriteDeadline(out.extended.Add(transfer.StallTimeout))
 	}
-	return out.file.Read(p)
+	n, out.err = out.file.Read(p)
+	return n, out.err
 }
 
 func (out *outgoing) Seek(offset int64, whence int) (int64, error) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/storage/piece"
@@ -22,12 +23,15 @@ type Spool struct {
 	View func(*pb.Content) Blob
 	// Room, if it is set before use, is asked before each write.
 	Room quota.Budget
+	// Suspect, if it is set before use, is how [Spool.Report] has a copy checked. It returns whether that was given up.
+	Suspect func(*pb.Content) bool
 
 	dir  string
 	find func(*pb.Content) (*os.File, error)
 
 	mu     sync.Mutex
 	blobs  map[string]io.ReaderAt // by digest
+	found  []*pb.Content          // the blobs that others wrote
 	files  []io.Closer
 	named  []string // temporary files that could not be removed while they were open
 	closed bool
@@ -63,7 +67,24 @@ func (s *Spool) Open(c *pb.Content) (io.ReaderAt, error) {
 		}
 	}
 	s.blobs[string(c.Sha256)], s.files = f, append(s.files, f)
+	s.found = append(s.found, c)
 	return f, nil
+}
+
+// Report takes the error of reading packs. If a chunk was missing, any blob that has been opened may be
+// damaged, so each is checked. It returns whether a new spool may do better.
+func (s *Spool) Report(err error) (tryAgain bool) {
+	if s.Suspect == nil || !errors.Is(err, chunk.ErrMissing) {
+		return false
+	}
+	s.mu.Lock()
+	found := s.found
+	s.found = nil
+	s.mu.Unlock()
+	for _, c := range found {
+		tryAgain = s.Suspect(c) || tryAgain
+	}
+	return tryAgain
 }
 
 // Mount adds one of the lab's files or directories, for a job that runs with no cluster. See [Input.Mount].

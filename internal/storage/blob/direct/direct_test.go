@@ -418,3 +418,21 @@ func TestASmallUploadIsCheckedWithNoCopyOnTheNode(t *testing.T) {
 		t.Error("it would not be cached, though the ledger now names it")
 	}
 }
+
+func TestAViewDoesNotKeepTheBytesOfAnObjectThatHasBeenReplaced(t *testing.T) {
+	r, s := newRig(t), newSample(leastViewBytes)
+	r.named.Store(s.digest, true)
+	for _, data := range [][]byte{make([]byte, s.size), s.data} {
+		var key string
+		check(t, r.cluster.NewObject(t.Context(), s.digest, blob.Era{}, s.size, func(k string) error {
+			key = k
+			return r.bucket.Put(t.Context(), key, s.size, bytes.NewReader(data))
+		}))
+		r.located.Clear()
+		got := make([]byte, 100)
+		if must(r.View(t.Context(), s.digest, s.size).ReadAt(got, 0)); !bytes.Equal(got, data[:100]) {
+			t.Error("it gave the bytes of the old object")
+		}
+		check(t, r.bucket.Delete(t.Context(), key))
+	}
+}

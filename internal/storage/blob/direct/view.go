@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"hash"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -85,7 +86,7 @@ func (v *View) ReadAt(p []byte, offset int64) (n int, _ error) {
 
 func (v *View) blocks() int64 { return (v.object.Size + blockBytes - 1) / blockBytes }
 
-func (v *View) kept(i int64) []byte { return v.gate.blocks.get(blockName{v.digest, i}) }
+func (v *View) kept(i int64) []byte { return v.gate.blocks.get(blockName{v.digest, v.object.Key, i}) }
 
 func (v *View) block(i int64) (block []byte, err error) {
 	if block = v.kept(i); block == nil {
@@ -114,7 +115,7 @@ func (v *View) readRun(i int64) ([]byte, error) {
 		return nil, err
 	}
 	for block := range slices.Chunk(data, blockBytes) {
-		v.gate.blocks.put(blockName{v.digest, i}, block)
+		v.gate.blocks.put(blockName{v.digest, v.object.Key, i}, block)
 		i++
 	}
 	return data[:min(blockBytes, len(data))], nil
@@ -135,6 +136,15 @@ func (v *View) Close() error {
 	return nil
 }
 
+// Suspect drops what views have read of a blob, since it may have been garbled on the way.
+func (g *Gate) Suspect(d blob.Digest) {
+	g.blocks.mu.Lock()
+	defer g.blocks.mu.Unlock()
+	ofBlob := func(name blockName, _ []byte) bool { return name.digest == d }
+	maps.DeleteFunc(g.blocks.fresh, ofBlob)
+	maps.DeleteFunc(g.blocks.stale, ofBlob)
+}
+
 // blocks are what all views have read lately. One that is not used again is dropped after two turns.
 type blocks struct {
 	mu           sync.Mutex
@@ -144,6 +154,7 @@ type blocks struct {
 
 type blockName struct {
 	digest blob.Digest
+	key    string // a rotten object and the one that replaces it share no blocks
 	number int64
 }
 
