@@ -25,6 +25,7 @@ Receipts, submissions and gatherings report, and read once more. The check of a 
 ## Cost
 
 A malformed pack is hashed up to twice more before its submission is refused. A receipt that finds the last copy rotten lacks the list of that output's files, as for any lost blob. A later receipt has it.
+A rotten object in the bucket is called lost 30 s after the report, as before, and `wait` exits 0 meanwhile. Our own script missed that at first, and failed. Once it waited for the loss, the output was back after 37 s.
 
 ## What else was tried or weighed
 
