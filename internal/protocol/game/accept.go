@@ -170,6 +170,14 @@ func Challenged(job *Job) bool {
 	return has(job, func(a *Attempt) bool { return Stands(job, a) && !HoldsAccepted(job, a) })
 }
 
+// Gainsaid is Challenged for prefixes too. A machine that has left may have been a recall's only sound one.
+func Gainsaid(job *Job) bool { return Challenged(job) || PrefixAgainst(job, CommitmentOf(job.Result)) }
+
+// PrefixAgainst reports whether a prefix stands that a commitment does not begin with.
+func PrefixAgainst(job *Job, c Commitment) bool {
+	return has(job, func(a *Attempt) bool { return PrefixStands(a) && !c.Continues(a) })
+}
+
 // Contradicted reports whether a root that stands has given another output than the accepted one.
 func Contradicted(job *Job) bool {
 	return has(job, func(a *Attempt) bool { return a.OtherOutput && Stands(job, a) })

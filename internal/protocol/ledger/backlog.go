@@ -193,23 +193,23 @@ func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {
 // ReadBacklog reports whether a batch may have results that a backlog has yet to recall, or be built on some. If so,
 // it also reports whether blocked recalls keep the backlog from moving.
 func ReadBacklog(r Reader, batch *ledgerpb.Batch) (reaches, blocked bool) {
-	reaches = batch.Accepted > 0 && slices.ContainsFunc(get[ledgerpb.Counters](r, counters.key()).GetBacklogs(), func(b *ledgerpb.Backlog) bool {
+	reaches = batch.Accepted+batch.Failed+batch.Legs > 0 && slices.ContainsFunc(get[ledgerpb.Counters](r, counters.key()).GetBacklogs(), func(b *ledgerpb.Backlog) bool {
 		return batch.BuiltOnOthers || batch.Id <= newestBatch(b.Next)
 	})
 	return reaches, reaches && manyRecalls(r, func(p *ledgerpb.PendingRecall) bool { return p.Blocked && !p.AwaitsStart })
 }
 
 // InBacklog returns a test for the jobs of a batch that [ReadBacklog] reaches. It holds of a result that
-// a backlog's worker had a part in, and of one that was built on any other.
+// a backlog's worker had a part in, and of one that was built on any other. An accepted leg is a result, though its job has not ended.
 func InBacklog(r Reader) func(*ledgerpb.Job) bool {
 	backlogs := get[ledgerpb.Counters](r, counters.key()).GetBacklogs()
 	ofABacklog := func(a *ledgerpb.Attempt) bool {
 		return slices.ContainsFunc(backlogs, func(b *ledgerpb.Backlog) bool { return b.Worker == a.Worker })
 	}
-	hadAPart := func(leg *ledgerpb.Job) bool { return slices.ContainsFunc(leg.Attempts, ofABacklog) }
+	hadAPart := func(leg *ledgerpb.Job) bool { return game.Agreed(leg) && slices.ContainsFunc(leg.Attempts, ofABacklog) }
 	isOutput := func(m *pb.Mount) bool { return m.OutputOf != "" }
 	return func(job *ledgerpb.Job) bool {
-		return game.Agreed(job) && !job.Alarm &&
+		return game.Agreed(ReadFirstLeg(r, job)) && !job.Alarm &&
 			(slices.ContainsFunc(ReadLegs(r, job), hadAPart) || slices.ContainsFunc(slices.Concat(job.Spec.GetFiles(), job.Copied), isOutput))
 	}
 }

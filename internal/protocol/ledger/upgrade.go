@@ -119,7 +119,7 @@ func (t *tx) followUpUndecided(job *ledgerpb.Job) {
 			}
 		}
 	}
-	if game.Agreed(job) && game.Challenged(job) {
+	if game.Agreed(job) && game.Gainsaid(job) {
 		t.recall(job)
 	}
 }
