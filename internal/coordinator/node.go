@@ -252,7 +252,7 @@ func (n *node) begin(ctx context.Context) error {
 		return err
 	}
 	n.revoked.DropUnusedOperator()
-	if n.revoked.Save() == nil { // if either fails, so does each answer
+	if n.revoked.SaveUnlessOnTrial(n.judge) == nil { // if either fails, so does each answer
 		_ = n.record.replica.Note(false)
 	}
 	n.readyAt = n.progress()

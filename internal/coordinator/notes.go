@@ -38,7 +38,12 @@ func (n *node) note(wrote bool) error {
 	if !ready && status.State == replica.Recovering {
 		return nil
 	}
-	err := n.revoked.Save()
+	var err error
+	if wrote {
+		err = n.revoked.Save()
+	} else {
+		err = n.revoked.SaveUnlessOnTrial(n.judge)
+	}
 	if err == nil && ready { // until then it has shown nobody anything
 		changed := wrote || n.progress() != n.readyAt
 		if err = n.record.replica.Note(changed); err == nil && changed {

@@ -77,6 +77,18 @@ func (j *Judge) readChoices() lineage {
 	return j.lineage
 }
 
+// onTrial reports whether the ledger is a restored one that has confirmed nothing yet.
+func (j *Judge) onTrial() (is bool) {
+	if replica.WasRestored(j.ledger.History()) {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		if !j.latest.Wrote && (j.lineage.restores != nil || j.lineage.readRestores(j.ledger) == nil) {
+			j.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { is = !ledger.ConfirmedSince(r, j.lineage.restoredAt) })
+		}
+	}
+	return is
+}
+
 // choose logs that the operator has chosen this ledger, as it is, over those that some milestones show.
 func (j *Judge) choose(ctx context.Context, over []milestone) error {
 	epoch := j.readChoices().epoch

@@ -2,7 +2,9 @@ package rollback
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strconv"
@@ -81,9 +83,9 @@ func (l List) endsAny() bool {
 }
 
 // Format returns a list's file: the cluster's pin on the first line, and then the records. The
-// rank is in the place of the next page, where a release that the operator goes back to ignores it.
+// rank and a checksum are in the place of the next page, where a release that the operator goes back to ignores them.
 func (l List) Format(cluster identity.Pin) ([]byte, error) {
-	text, err := protojson.Marshal(&pb.ListTokensResponse{Tokens: l.sorted(), NextPage: strconv.AppendInt(nil, l.rank, 10)})
+	text, err := protojson.Marshal(&pb.ListTokensResponse{Tokens: l.sorted(), NextPage: fmt.Appendf(nil, "%d %s", l.rank, l.sum())})
 	return fmt.Appendf(nil, "%s\n%s\n", cluster, text), err
 }
 
@@ -92,6 +94,21 @@ func ParseList(text []byte) (pin string, _ List, _ error) {
 	var kept pb.ListTokensResponse
 	pin, records, _ := strings.Cut(string(text), "\n")
 	err := protojson.Unmarshal([]byte(records), &kept)
-	rank, _ := strconv.ParseInt(string(kept.NextPage), 10, 64) // earlier releases wrote none
-	return strings.TrimSpace(pin), NewList(rank-1, kept.Tokens...), err
+	rankText, sum, summed := strings.Cut(string(kept.NextPage), " ") // earlier releases wrote no sum, and the earliest no rank
+	rank, rankErr := strconv.ParseInt(cmp.Or(rankText, "0"), 10, 64)
+	list := NewList(rank-1, kept.Tokens...)
+	if err == nil && (rankErr != nil || summed && sum != list.sum()) {
+		err = errors.New("it does not match its checksum")
+	}
+	return strings.TrimSpace(pin), list, err
+}
+
+// sum covers the fields that a restore goes by. It names them, since no encoding of a record is the same in every release.
+func (l List) sum() string {
+	sum := crc32.NewIEEE()
+	fmt.Fprintln(sum, l.rank)
+	for _, t := range l.sorted() {
+		fmt.Fprintln(sum, t.Id, t.SecretDigest, int32(t.Role), t.Holder, t.Lab, t.Invitation, t.ExpiresMs, t.Revoked)
+	}
+	return fmt.Sprintf("%08x", sum.Sum32())
 }

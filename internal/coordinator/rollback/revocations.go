@@ -70,8 +70,21 @@ func OpenRevocations(cfg *config.Config, dataDir string, notes *Notebook, l Ledg
 			log.Error("cannot note the revoked tokens", "error", err)
 		}
 	}
-	k.shelf, err = openShelf(cfg, "revoked.")
+	if k.shelf, err = openShelf(cfg, "revoked."); k.shelf != nil {
+		k.precede(notes)
+	}
 	return k, err
+}
+
+// precede puts the list back before each note, if the bucket has lost it. A restore takes a bucket that has a note for one that has the lists.
+func (k *Revocations) precede(notes *Notebook) {
+	putBack := func(ctx context.Context) error {
+		if err := k.shelf.recheck(ctx); err != nil {
+			return err
+		}
+		return k.Shelve(ctx)
+	}
+	notes.shelf.first, notes.answers.first = putBack, putBack
 }
 
 // addText takes no operators from the list of a restore that was taken back, though its epoch is above the live ledger's.
@@ -127,6 +140,14 @@ func (k *Revocations) Save() error {
 		k.saved = changes
 	}
 	return nil
+}
+
+// SaveUnlessOnTrial lists nothing of a restore that can still be taken back, since that may have ended tokens that nobody revoked.
+func (k *Revocations) SaveUnlessOnTrial(j *Judge) error {
+	if j.onTrial() {
+		return nil
+	}
+	return k.Save()
 }
 
 func (k *Revocations) save() error {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -104,5 +105,49 @@ func TestAStartWithLostEndsTheTokensThatAnotherLedgerRevoked(t *testing.T) {
 	k.shelf = m.shelf
 	if e.must(k.RevokeAgain(t.Context())); e.takes(leaver) || !e.takes(first) {
 		t.Errorf("the revoked token works: %v; the other: %v", e.takes(leaver), e.takes(first))
+	}
+}
+
+func TestAnEmptiedBucketGetsTheListBeforeANote(t *testing.T) {
+	e := loneEstateWithBucket(t)
+	notes := e.greet(e.bucket)
+	e.machines[0].precede(notes)
+	e.addOperator("")
+	leaver := e.addOperator("leaver")
+	e.revoke(leaver)
+	clear(e.bucket.objects)
+	e.must(e.confirm(notes))
+	if m, err := e.newMachine().readBucket(t.Context()); err != nil || !m.list.Token(leaver).GetRevoked() {
+		t.Errorf("the bucket has notes of %v, but not the revocation: %v", m.histories, err)
+	}
+}
+
+func TestNoFlippedBitMakesAnotherSoundList(t *testing.T) {
+	e := loneEstateWithBucket(t)
+	e.addOperator("")
+	leaver := e.addOperator("leaver")
+	e.revoke(leaver)
+	m := e.machines[0]
+	for bit := range 8 * len(m.Text()) {
+		text, list := slices.Clone(m.Text()), List{}
+		text[bit/8] ^= 1 << (bit % 8)
+		if m.addText(&list, text) && (!list.Token(leaver).GetRevoked() || list.rank != m.list.rank) {
+			t.Fatalf("this passes for sound: %s", text)
+		}
+	}
+}
+
+func TestARestoreListsTheTokensThatItEndedOnlyOnceItHasWritten(t *testing.T) {
+	e := loneEstateWithBucket(t)
+	e.bucket = nil
+	first := e.addOperator("")
+	e.restoreFrom(e.write(), func() bool { return true })
+	m := e.machines[0]
+	m.Changed()
+	for _, wrote := range []bool{false, true} {
+		if e.must(m.SaveUnlessOnTrial(e.Judge)); m.list.Token(first).GetRevoked() != wrote {
+			t.Errorf("after a write (%v), the list is %q", wrote, m.Text())
+		}
+		e.write()
 	}
 }

@@ -33,6 +33,8 @@ type shelf struct {
 	prefix string
 	bucket blob.Bucket
 	key    []byte
+	// first, if set, must succeed before any text is stored.
+	first func(context.Context) error
 
 	turn   chan struct{} // guards what was stored last
 	name   string
@@ -78,6 +80,11 @@ func (s *shelf) store(ctx context.Context, name string, text []byte) error {
 	if bytes.Equal(text, s.stored) {
 		return nil
 	}
+	if s.first != nil {
+		if err := s.first(ctx); err != nil {
+			return err
+		}
+	}
 	signed := append(s.mac(name, text), text...)
 	if err := s.bucket.Put(ctx, s.prefix+name, int64(len(signed)), bytes.NewReader(signed)); err != nil {
 		s.failed = true
@@ -88,6 +95,21 @@ func (s *shelf) store(ctx context.Context, name string, text []byte) error {
 	}
 	s.name, s.stored, s.failed = name, text, false
 	return nil
+}
+
+// recheck forgets what was stored last, if the bucket no longer has it.
+func (s *shelf) recheck(ctx context.Context) error {
+	return s.inTurn(ctx, func() error {
+		if s.stored == nil {
+			return nil
+		}
+		text, err := s.get(ctx, s.name)
+		if err != nil && !errors.Is(err, s3.ErrGone) {
+			return err
+		}
+		s.stored = text
+		return nil
+	})
 }
 
 // historyOf takes the name of a note or a list.
