@@ -22,7 +22,8 @@ So a model that does nothing but exchange empty messages can still see time pass
 
 The clock jumps if every thread waits, or repeats itself. Threads repeat themselves if their memory and registers are the same at two looks, and if in between no
 time has run out, and they have read no clock and made only calls that change nothing. With no time to jump to, such a job fails by name.
-A sender that waits for memory might not wait at home. Time then passes only while a rank sleeps, and a signal to a rank fails the job.
+Before a jump, pending signals are delivered and full queues grow.
+A sender that waits for memory might not wait at home, so it goes on unless the program waits for that send. Time then passes only while a rank sleeps, and a signal to a rank fails the job.
 
 ## The options
 
@@ -39,4 +40,5 @@ A sender that waits for memory might not wait at home. Time then passes only whi
 A loop that counts its polls cannot be told from a model that polls in each time step, so it waits out a sleep call by call. With system calls that takes
 hundreds of times as long as at home, where it never ended before. With MPI it would have been 500 times slower than before. So after 4,096 tests in a row have found
 nothing, our library answers a growing share by itself, and reports their number. A program that was added with an earlier release lacks that until it is added again.
-Threads that count their spins beside a sleeper, as OpenMP's do with `OMP_WAIT_POLICY=active`, now spin through the sleep too.
+It asks again as soon as a message has come ([sleeps-1](bugs/b2-sleeps-1-a-probe-denied-an-old-message.md)).
+Threads that count their spins beside a sleeper spin through the sleep too, except libgomp's ([sleeps-2](bugs/b2-sleeps-2-naps-beside-openmp-threads.md)).

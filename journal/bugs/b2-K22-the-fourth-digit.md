@@ -1,7 +1,7 @@
 # A member differed from a native run in its fourth digit
 
 Ids: K22
-State: disputed
+State: open
 Found by: an independent trial of ranks and ensembles, on 6d57f858
 
 ## How it showed
@@ -15,7 +15,10 @@ So a third is 0.33325 at home and 0.33333 in a job. That explains a fourth digit
 
 ## Fix
 
-None is possible, since processors differ in their estimates and all workers must agree. The threat model now gives the size of the difference.
+None yet. The threat model gives the size of the difference.
+
+We first held that none is possible, since processors differ in their estimates and all workers must agree. An independent test refuted that. On an EPYC, `rcpss` and `rsqrtss`
+depended only on the exponent and the top 12 bits of the mantissa, for all floats from 1 to 4. So tables of 4,096 and 8,192 entries, recorded at the lab, could give every worker the lab's digits. That has not been built.
 
 ## Test
 

@@ -34,6 +34,12 @@ func (img *Image) Function(addr uint64) string {
 	return printable(o.Name)
 }
 
+// IsInOpenMP reports whether code is that of GNU's library for OpenMP, as a file of its own or linked into another.
+func (img *Image) IsInOpenMP(addr uint64) bool {
+	name := img.Function(addr)
+	return strings.Contains(name, "libgomp") || strings.HasPrefix(name, "gomp_")
+}
+
 func (o *Object) functionAt(addr uint64) (Symbol, bool) {
 	for s := range o.Symbols() {
 		if s.Function && s.Holds(addr, 1) {

@@ -69,6 +69,9 @@ type Context struct {
 	Waited uint64
 }
 
+// Bytes returns the context itself, and no copy.
+func (c *Context) Bytes() []byte { return unsafe.Slice((*byte)(unsafe.Pointer(c)), unsafe.Sizeof(*c)) }
+
 // WaitedOffset is the place of that field in a context.
 const WaitedOffset = uint64(unsafe.Offsetof(Context{}.Waited))
 

@@ -327,7 +327,13 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		if p.lane.world == nil { // a state would lose it
 			return 0, unanswered("hold")
 		}
-		p.lane.held = heldSends{p.group.id, a[0]}
+		p.lane.held = heldSends{process: p.group.id, addr: a[0]}
+		return 0, nil
+	case "watch":
+		if p.lane.held.process != p.group.id {
+			return 0, unanswered("watch")
+		}
+		p.lane.held.newsAddr = a[0]
 		return 0, nil
 	case "stagger":
 		p.lane.stagger()

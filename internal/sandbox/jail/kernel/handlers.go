@@ -123,6 +123,28 @@ func (p *Process) deliverSignals(r *jail.Registers) error {
 	return nil
 }
 
+// deliverAtCheck does that for a thread that the process has just saved, and whose floats the processor still has. That ends the switch.
+func (p *Process) deliverAtCheck(r *jail.Registers) error {
+	if err := p.group.findLoaded(); err != nil {
+		return err
+	}
+	c := p.group.contextOf(p.group.running)
+	if p.group.running.Wait != nil || p.mm.image.IsCall(c.Rip) { // a call finds the signal by itself
+		return nil
+	}
+	switching := *r
+	values := [...]uint64{c.R8, c.R9, c.R10, c.R11, c.R12, c.R13, c.R14, c.R15, c.Rdi, c.Rsi, c.Rbp, c.Rbx, c.Rdx, c.Rax, c.Rcx, c.Rsp, c.Rip}
+	for i, value := range values {
+		*framed(r)[i] = value
+	}
+	saved := *r
+	err := p.deliverSignals(r)
+	if *r == saved { // no handler runs
+		*r = switching
+	}
+	return cmp.Or(err, p.job.checkMemory(0))
+}
+
 // deliver makes the registers those of a call of the signal's handler, during which it blocks these and some more.
 func (p *Process) deliver(r *jail.Registers, s signal, blocked uint64) error {
 	const useStack, noDefer, once = 0x800_0000, 0x4000_0000, 0x8000_0000

@@ -15,16 +15,36 @@ import (
 type heldSends struct {
 	process uint32 // zero for none. A child has a copy of the array, which must not be sent again.
 	addr    uint64
+	// newsAddr, unless it is zero, has a byte for each of the following. By those the library knows when it may answer tests by itself.
+	newsAddr uint64
+}
+
+const hasMail, hasCalled = 0, 1
+
+// holder returns the memory of that process, or nil.
+func (l *Lane) holder() *addressSpace {
+	if i := slices.IndexFunc(l.processes, func(p *Process) bool { return p.group.id == l.held.process }); i >= 0 {
+		return l.processes[i].mm
+	}
+	return nil
+}
+
+// tell is for a standstill. It ignores a bad address.
+func (l *Lane) tell(news uint64) {
+	if mm := l.holder(); mm != nil && l.held.newsAddr != 0 {
+		if mark, ok := mm.usable(l.held.newsAddr+news, 1, true); ok {
+			mark[0] = 1
+		}
+	}
 }
 
 // sendHeld is for a standstill. It reports whether it has sent anything.
 func (l *Lane) sendHeld() (bool, error) {
 	const countBytes = 8
-	i := slices.IndexFunc(l.processes, func(p *Process) bool { return p.group.id == l.held.process })
-	if i < 0 {
+	mm := l.holder()
+	if mm == nil {
 		return false, nil
 	}
-	mm := l.processes[i].mm
 	word, ok := mm.usable(l.held.addr, countBytes, false)
 	if !ok {
 		return false, spoiledSends()

@@ -23,7 +23,7 @@ type Job struct {
 	// A state has these once the job has ranks. See [Job.QuietStandstills]. silentRings counts those in a row at which only time has passed.
 	worlds             []*world
 	quiet, silentRings uint64
-	// isStarved says that time has passed while a sender waits for memory, and that it still waits. See [Job.unblock].
+	// isStarved says that a send cannot go on for lack of memory. See [Job.relieveSenders].
 	isStarved bool
 
 	// LastThread is the highest ID that it has given out.

@@ -25,6 +25,8 @@ const (
 	callsInTurn = 64
 	// The process switches threads without us. After this many switches it lets us check on it.
 	switchesPerCheck = 1024
+	// While a signal waits, it is a prime above [maxThreads], so that a check comes to each thread.
+	switchesToSignal = 1031
 
 	// Processes that outlive the first may all sleep this often.
 	maxLingering = 256
@@ -301,6 +303,12 @@ func (l *Lane) check(r *jail.Registers) error {
 	l.Checks++
 	if err := l.countPolls(pollsPerCheck); err != nil {
 		return err
+	}
+	if l.running.hasSignal() {
+		l.running.mm.put(image.SwitchesLeftAddr, uint64(switchesToSignal))
+		if err := l.running.deliverAtCheck(r); err != nil {
+			return answerForHome(err)
+		}
 	}
 	if err := l.makeReady(); err != nil {
 		return err

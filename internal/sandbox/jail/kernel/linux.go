@@ -64,6 +64,8 @@ func nameOf(number uint64) string {
 		return "hold"
 	case number == staggerCall:
 		return "stagger"
+	case number == watchCall:
+		return "watch"
 	case number == partCall:
 		return "part"
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/mail"
 )
 
-// This file has the seven calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
-const launchCall, rankCall, exchangeCall, printsCall, holdCall, staggerCall, partCall = 7400, 7401, 7402, 7403, 7404, 7405, 7406
+// This file has the eight calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
+const launchCall, rankCall, exchangeCall, printsCall, holdCall, staggerCall, partCall, watchCall = 7400, 7401, 7402, 7403, 7404, 7405, 7406, 7407
 
 // A world is the ranks of one launch. The job's first lane gets a world of one, when it first needs a standstill.
 type world struct {
@@ -146,6 +146,9 @@ func (p *Process) exchange(r *jail.Registers) error {
 	moved := x.Advance()
 	if l.lacks = x.Lacks(); l.lacks != nil && !moved {
 		l.isInVain = true
+	}
+	if p.job.isStarved {
+		l.lacks = x.Needs()
 	}
 	switch {
 	case l.lacks == nil || (x.Mode == mail.Test || slices.ContainsFunc(x.Transfers, isUrgent)) && l.lacks.Flags&mail.Send == 0:

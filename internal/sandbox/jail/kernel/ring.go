@@ -103,6 +103,13 @@ func (tg *threadGroup) goOn(r *jail.Registers) error {
 	return tg.switchThreads(r)
 }
 
+// contextOf returns a copy, which may hold anything.
+func (tg *threadGroup) contextOf(t *thread) (c image.Context) {
+	stored, _ := tg.mm.memory.Memory(t.Context, uint64(len(c.Bytes())))
+	copy(c.Bytes(), stored)
+	return c
+}
+
 // switchThreads has the process save its running thread, and go on with the next one in its ring.
 func (tg *threadGroup) switchThreads(r *jail.Registers) error {
 	if err := tg.mm.dropFlags(r); err != nil {

@@ -79,6 +79,11 @@ func (j *Job) Pause() (err error) {
 		l.private = privateCalls{}
 	}
 	for _, w := range j.worlds {
+		for rank, l := range w.lanes {
+			if l != nil && w.HasFresh(rank) {
+				l.tell(hasMail)
+			}
+		}
 		catchUp(j.lanes[0].clock.mm.memory, w.Settle())
 	}
 	j.observed.MemoryBytes = max(j.observed.MemoryBytes, j.chargedBytes()+freedBytes)
@@ -142,6 +147,9 @@ func (j *Job) answerWaiting() (moved bool, failed *Lane, err error) {
 		}
 		r := l.enter().memory.Registers()
 		r.Orig_rax, l.waitingCall = *call, nil
+		if *call != exchangeCall && *call != image.CheckCall && nameOf(*call) != "sched_yield" { // the jail makes those two by itself
+			l.tell(hasCalled)
+		}
 		switch err := l.answer(r); err {
 		case errStays:
 			l.waitingCall = call
@@ -235,18 +243,31 @@ func (l *Lane) isSleepingRank() bool {
 	return false
 }
 
-// unblock is for a standstill at which nothing has moved. It gives full queues more room, or else lets time pass.
+// relieveSenders comes before time passes, since a sender whose queue is full might not wait at home. It reports whether it has changed anything.
 //
-// A sender for whose messages there is no memory might not wait at home. So time then passes only for a rank that sleeps,
-// and may yet take them. If a rank gets a signal first, as from a watchdog, the job fails for want of that memory.
-func (j *Job) unblock() error {
-	fullBytes := j.fullQueueBytes()
-	if fullBytes > 0 && (j.chargedBytes()+fullBytes <= j.limitBytes || !slices.ContainsFunc(j.lanes, (*Lane).isSleepingRank)) {
+// It gives full queues more room. If there is no memory for that, the job is starved, and ranks go on that have only offered their sends.
+// Time then passes only for a rank that sleeps, and may yet take the messages. If a rank gets a signal first, as from a watchdog,
+// or if the job is stuck and no rank sleeps, it fails for want of that memory.
+func (j *Job) relieveSenders(isStuck bool) bool {
+	switch fullBytes := j.fullQueueBytes(); {
+	case fullBytes == 0:
+		return false
+	case j.chargedBytes()+fullBytes <= j.limitBytes || isStuck && !slices.ContainsFunc(j.lanes, (*Lane).isSleepingRank):
 		for _, w := range j.worlds {
 			w.Double()
 		}
-		return nil
-	} else if j.isStarved = fullBytes > 0; slices.ContainsFunc(j.lanes, (*Lane).CanRun) {
+	case j.isStarved:
+		return false
+	default:
+		j.isStarved = true
+	}
+	j.noteChange()
+	return true
+}
+
+// unblock is for a standstill at which nothing has moved. It helps senders, or else lets time pass.
+func (j *Job) unblock() error {
+	if j.relieveSenders(true) || slices.ContainsFunc(j.lanes, (*Lane).CanRun) {
 		return nil
 	}
 	first := j.lanes[0]

@@ -138,7 +138,7 @@ func codeWorlds(c *coder, j *Job) {
 	for _, l := range j.lanes {
 		world, rank := uint32(slices.Index(j.worlds, l.world)), uint32(l.rank)
 		numbers(c, &l.id, &world, &rank, &l.held.process)
-		number(c, &l.held.addr)
+		numbers(c, &l.held.addr, &l.held.newsAddr)
 		optional(c, &l.waitingCall, number)
 		if c.flags(&l.isIdle); c.isReading && uint64(world) < count && int(rank) < len(j.worlds[world].lanes) && j.worlds[world].lanes[rank] == nil {
 			l.join(j.worlds[world], int(rank))

@@ -79,6 +79,8 @@ const (
 	// To look at this much memory costs about as much as a poll.
 	bytesPerPoll  = 128 << 10
 	pollsPerCheck = 4
+	// After this many looks, a loop that counts its polls may be waiting for a sender whose queue is full.
+	patientLooks = 4
 	// A spin that has changed only registers for this many checks is taken to be endless, if its lane waits for no time.
 	mostChecks = 1 << 14
 )
@@ -114,10 +116,12 @@ func (j *Job) countPolls(n uint64) error {
 	}
 	before := j.Repetition
 	j.Repetition = j.look()
-	if j.takeReadings() || j.Repetition.Memory != before.Memory {
+	changes := j.takeReadings() || j.Repetition.Memory != before.Memory || j.hasProcess(func(p *Process) bool { return p.isReady() && p.hasSignal() })
+	repeats := !changes && j.Repetition.Registers == before.Registers
+	spins := slices.ContainsFunc(j.lanes, func(l *Lane) bool { return l.Checks > 0 })
+	if (repeats || !spins && before.Looks >= patientLooks) && j.relieveSenders(repeats) || changes {
 		return nil
 	}
-	repeats := j.Repetition.Registers == before.Registers
 	if repeats && j.jump() {
 		j.noteChange()
 		return nil
@@ -127,7 +131,7 @@ func (j *Job) countPolls(n uint64) error {
 			return l.running.group.endlessSpin()
 		}
 	}
-	if repeats && !slices.ContainsFunc(j.lanes, func(l *Lane) bool { return l.Checks > 0 }) { // a spin is named later, with its place
+	if repeats && !spins { // a spin is named later, with its place
 		return failure("it polls for ever: all of its threads wait, or ask again and again for something that none of them does")
 	}
 	return nil
@@ -175,8 +179,11 @@ func (j *Job) look() Repetition {
 // digestOfRegisters leaves out the flags, and the two registers that a system call overwrites, since those may differ between machines.
 func (tg *threadGroup) digestOfRegisters(digest uint64) uint64 {
 	for _, t := range tg.Threads {
-		context, _ := tg.mm.memory.Memory(t.Context, image.WaitedOffset)
-		digest = xxh3.HashSeed(context, digest)
+		c := tg.contextOf(t)
+		if tg.mm.image.IsInOpenMP(c.Rip) { // it counts its spins only to know when to sleep instead, and its caller has nothing in these
+			c.Rax, c.Rcx, c.Rdx, c.Rsi, c.Rdi, c.R8, c.R9, c.R10, c.R11 = 0, 0, 0, 0, 0, 0, 0, 0, 0
+		}
+		digest = xxh3.HashSeed(c.Bytes()[:image.WaitedOffset], digest)
 	}
 	r := tg.mm.memory.Registers()
 	if r.Rip != image.SwitchAddr && image.IsSwitching(r.Rip) { // its context has them

@@ -13,6 +13,8 @@ const (
 	// Peek is for a receive that gets only the first fragment of a message, and leaves the message.
 	Peek
 	Done
+	// Offered is for a send that its exchange need not wait for. See [Exchange.Needs].
+	Offered = Peek
 )
 
 // AnyRank is the peer of a receive that takes a message from any.
@@ -81,8 +83,15 @@ func (x *Exchange) first(test func(*Transfer) bool) *Transfer {
 }
 
 // Lacks returns a transfer for which the exchange waits, which is a send if it waits for any. It returns nil if the exchange is over.
-func (x *Exchange) Lacks() *Transfer {
-	if t := x.first((*Transfer).isSending); t != nil || x.Mode != All && x.first((*Transfer).hasCome) != nil {
+func (x *Exchange) Lacks() *Transfer { return x.lacks((*Transfer).isSending) }
+
+// Needs is the same, but leaves out the sends that are only [Offered]. It is for standstills.
+func (x *Exchange) Needs() *Transfer {
+	return x.lacks(func(t *Transfer) bool { return t.isSending() && t.Flags&Offered == 0 })
+}
+
+func (x *Exchange) lacks(isSending func(*Transfer) bool) *Transfer {
+	if t := x.first(isSending); t != nil || x.Mode != All && x.first((*Transfer).hasCome) != nil {
 		return t
 	}
 	return x.first((*Transfer).isAwaited)

@@ -104,6 +104,16 @@ func (w *World) Double() {
 	}
 }
 
+// HasFresh reports whether anything has been sent to a rank since the last standstill.
+func (w *World) HasFresh(rank int) bool {
+	for from := range w.Boxes {
+		if len(w.Boxes[rank].Queues[from].fresh) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Settle begins a standstill, and ends every [Exchange]. The world then has nothing but what a state holds.
 // It returns the time at which the last message since the standstill before arrives.
 func (w *World) Settle() (latest uint64) {

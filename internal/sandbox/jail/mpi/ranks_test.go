@@ -206,6 +206,17 @@ func TestAThreadSendsWhileAnotherListens(t *testing.T) {
 	})
 }
 
+func TestAnyBindingIsFollowedIfAFlagSetsTheThreads(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, mpi string) {
+		if mpi != "openmpi" {
+			p.Skip("it has no -x")
+		}
+		if _, status, said := p.launch(p.ours, "--cpu-list 0,1 --bind-to cpu-list:ordered -x OMP_NUM_THREADS=1 -n 2 PROGRAM one"); status != 0 {
+			p.Error(said)
+		}
+	})
+}
+
 func TestCommonSettingsOfOpenMPIAreIgnored(t *testing.T) {
 	forEachMPI(t, "testdata/launched.c", func(p pair, mpi string) {
 		if mpi != "openmpi" {

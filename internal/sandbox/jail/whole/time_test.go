@@ -3,6 +3,9 @@ package whole
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -45,6 +48,7 @@ func TestTheClockJumpsOnlyOverALoopThatRepeatsItself(t *testing.T) {
 	f.load(t)
 	for deed, seconds := range map[string]string{
 		"child": "3600", "file and pipe": "3600", "thread": "3600", "counted calls": "0", "counted spin": "0", "coarse clock": "0",
+		"alarm": "1", "alarm among threads": "1",
 	} {
 		t.Run(deed, func(t *testing.T) {
 			t.Parallel()
@@ -88,6 +92,27 @@ func TestTimePassesForRanksOnlyIfTheyWouldWaitAtHome(t *testing.T) {
 			t.Parallel()
 			if got := outcomeOf(t, f, deed); !strings.Contains(got, want) || want == "" && got != "" {
 				t.Errorf("got %q, want %q", got, want)
+			}
+		})
+	}
+}
+
+func TestARankThatWaitsBesideASleeperSeesWhatItWouldAtHome(t *testing.T) {
+	if os.Getenv("TWINSTEP_THOROUGH") == "" {
+		t.Skip("it needs MPICH; set TWINSTEP_THOROUGH=1")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	must(0, exec.Command("mpicc.mpich", "-O2", "-fopenmp", fmt.Sprint("-DSTARVING_BYTES=", ranksMemory/3), "-o", filepath.Join(dir, "model"), "testdata/naps.c").Run())
+	const script = `case $1 in active) export OMP_WAIT_POLICY=active GOMP_SPINCOUNT=30G; esac; exec mpirun.mpich -np 2 ./model "$1"`
+	must(0, os.WriteFile(filepath.Join(dir, "run"), []byte("#!/bin/sh\n"+script), 0o755))
+	f := captureFamilyIn(t, dir, filepath.Join(dir, "run"), "nothing")
+	f.load(t)
+	for _, deed := range []string{"late probe", "threads", "active", "stop file", "full queue", "full queue, counted", "starved", "starved, testing", "starved, with a short send"} {
+		t.Run(deed, func(t *testing.T) {
+			t.Parallel()
+			if got := outcomeOf(t, f, deed); got != "7" {
+				t.Errorf("got %q, want 7", got)
 			}
 		})
 	}

@@ -45,7 +45,7 @@ static void begin_habit(const struct transfer *t, int count) {
 	memset(unanswered, 0, sizeof unanswered);
 	EACH(count) {
 		if (t[i].peer == ANY_PEER || t[i].tag & COLLECTIVE_LABEL) return;
-		key = (key * 1000003 + t[i].tag) * MAX_RANKS + t[i].peer + (key >> 40), flags |= t[i].flags;
+		key = (key * 1000003 + t[i].tag) * MAX_RANKS + t[i].peer + (key >> 40), flags |= t[i].flags & SENDS ?: t[i].flags;
 		unanswered[t[i].peer] += t[i].flags & SENDS ? 1 : -1;
 	}
 	if ((flags & ~FINISHED) != (SENDS | AWAITED)) return;

@@ -18,7 +18,12 @@ enum {
 	STAGGER_CALL,
 	/* part(kind, index) returns how many processors a part of the lab's machine has, or 0 if there is no such part. */
 	PART_CALL,
+	/* watch(news) follows hold. From then on the kernel sets the bytes of that struct news. */
+	WATCH_CALL,
 };
+
+/* A message has come for the rank, or it has made a system call that is no exchange. */
+struct news { char has_mail, has_called; };
 
 enum { PROCESSOR, CORE, CACHE, MEMORY_NODE, PACKAGE };
 
@@ -32,6 +37,8 @@ enum until { ALL_FINISHED, ONE_FINISHED, STANDSTILL };
 enum { PEEK_BYTES = 32 << 10 };
 
 enum { SENDS = 1, AWAITED = 2, PEEKS = 4, FINISHED = 8 };
+/* An exchange may leave a send with this flag unfinished, if the job has no memory for it. */
+enum { OFFERED = PEEKS };
 enum { ANY_PEER = -1 };
 
 /* A receive takes a message whose tag agrees with its own in the bits of the mask. The kernel then sets

@@ -144,6 +144,8 @@ void add_receive(struct request *, struct data, int rank, int64_t label); /* whi
 bool cancel_receive(struct request *);
 bool probe(struct communicator *, int rank, int tag, bool waits, MPI_Status *);
 void flush_sends(void);
+/* This is the same, but does not wait for those for which the job has no memory. */
+void offer_sends(void);
 void exchange(enum until);
 enum { TRANSFERS_AHEAD = 32 }; /* which this adds to those that it is given */
 long exchange_transfers(struct transfer[], int count, enum until, long unasked_tests);

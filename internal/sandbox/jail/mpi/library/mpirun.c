@@ -190,13 +190,14 @@ static void set_numbers(const char *const names[], int n) {
 static _Noreturn void become_rank(int rank) {
 	struct command *c = commands;
 	for (int first = 0; rank >= first + c->ranks; c++) first += c->ranks;
-	setpgid(0, 0), syscall(STAGGER_CALL), bind_rank(rank, world_size);
+	setpgid(0, 0), syscall(STAGGER_CALL);
 	if (rank != reader) close(0), open("/dev/null", O_RDONLY);
 	SET(rank, RANK_VARIABLES), SET(world_size, SIZE_VARIABLES), SET(c - commands, COMMAND_NUMBER);
 	for (struct variable *v = variables; v < variables + variable_count; v++)
 		if (v->command == ALL_COMMANDS) setenv(v->name, v->value, true);
 	for (struct variable *v = variables; v < variables + variable_count; v++)
 		if (v->command == c - commands) setenv(v->name, v->value, true);
+	bind_rank(rank, world_size);
 	if (c->directory && chdir(c->directory) < 0) refuse("%.150s: %s", c->directory, strerror(errno));
 #ifdef OPEN_MPI
 	if (c->directory) setenv("PWD", getcwd(NULL, 0), true);

@@ -56,17 +56,18 @@ static void exchange_for(enum until until, int n, const MPI_Request requests[]) 
 
 static void wait_for_all(int n, const MPI_Request requests[]) {
 	while (!is_enough(true, n, requests)) exchange_for(ALL_FINISHED, n, requests);
-	flush_sends();
+	offer_sends();
 }
 
 /* The kernel waits for a receive, but it may be a send that finishes first. */
 static void wait_for_one(int n, const MPI_Request requests[]) {
-	flush_sends();
+	offer_sends();
+	if (!is_enough(false, n, requests)) flush_sends();
 	while (!is_enough(false, n, requests)) exchange_for(ONE_FINISHED, n, requests);
 }
 
 static bool test(bool needs_all, int n, const MPI_Request requests[]) {
-	flush_sends();
+	offer_sends();
 	if (!is_enough(needs_all, n, requests)) exchange_for(STANDSTILL, n, requests);
 	return is_enough(needs_all, n, requests);
 }

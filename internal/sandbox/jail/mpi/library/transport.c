@@ -40,13 +40,15 @@ static void set_held(long count) {
 	atomic_signal_fence(memory_order_seq_cst);
 }
 
+static volatile struct news news;
+
 int world_rank, world_size = 1;
 
 void join_world(void) {
 	if (!getenv(LAUNCHER_ID)) return;
 	long place = syscall(RANK_CALL);
 	world_size = place >> 32, world_rank = (int)place;
-	if (world_size > 1) syscall(HOLD_CALL, &held);
+	if (world_size > 1) syscall(HOLD_CALL, &held), syscall(WATCH_CALL, &news);
 }
 
 /* A thread's turn can end while it is in an exchange. If another then changed the lists, messages would be lost. */
@@ -152,15 +154,16 @@ static struct transfer wanted(const struct communicator *c, int rank, int64_t la
 }
 
 /* A test takes 20 ns on the job's clock, and a standstill hundreds of times as long on a real one. So after thousands of tests in a row
- * have found nothing new, more and more are answered here. That delays a message by under 0.3% of the tests so far.
+ * have found nothing new, more and more are answered here. That ends when any message comes.
+ * A short loop that also makes system calls is not counted, so that the kernel can see it repeat itself.
  * The longest round is a prime number of tests, so that a loop over several does not always ask for the same one. */
-enum { PATIENT_TESTS = 4096, TESTS_PER_STRIDE = 16, MOST_UNASKED = 1020 };
+enum { SHORT_LOOP_TESTS = 64, PATIENT_TESTS = 4096, TESTS_PER_STRIDE = 16, MOST_UNASKED = 1020 };
 static struct { long in_vain, unasked, waiting; struct transfer peek; } tests;
 
 static bool answers_test_itself(const struct transfer *peek) {
 	bool may_find_old_message = peek && tests.waiting && memcmp(peek, &tests.peek, sizeof *peek);
 	if (peek) tests.peek = *peek;
-	if (sends.first || may_find_old_message) tests.in_vain = 0;
+	if (sends.first || may_find_old_message || news.has_mail || (news.has_called && tests.in_vain < SHORT_LOOP_TESTS)) tests.in_vain = 0;
 	if (tests.unasked >= (tests.in_vain - PATIENT_TESTS) / TESTS_PER_STRIDE) return false;
 	return check_alone(), ++tests.unasked;
 }
@@ -189,18 +192,25 @@ bool cancel_receive(struct request *r) {
 	return false;
 }
 
-/* Makes the system call. With awaits unset, it returns as soon as the sends have gone. */
-static void call_kernel(enum until until, bool awaits, struct transfer *peek) {
+enum purpose { TO_FLUSH, TO_OFFER, TO_AWAIT };
+
+/* Makes the system call. */
+static void call_kernel(enum until until, enum purpose purpose, struct transfer *peek) {
 	static struct transfer transfers[MAX_TRANSFERS];
 	struct transfer *t = transfers;
 	check_alone(), in_exchange = pthread_self();
 	EACH_LINK(receives) {
 		*t = (*link)->transfer;
-		t++->flags = awaits && (*link)->request->awaited ? AWAITED : 0;
+		t++->flags = purpose == TO_AWAIT && (*link)->request->awaited ? AWAITED : 0;
 	}
 	set_held(0);
-	t = mempcpy(t, held.transfers, sends.count * sizeof *t);
+	memcpy(t, held.transfers, sends.count * sizeof *t);
+	EACH_LINK(sends) {
+		bool must_finish = purpose == TO_FLUSH || (purpose == TO_AWAIT && until != STANDSTILL && t->size > EAGER_BYTES && (*link)->request->awaited);
+		t++->flags |= must_finish ? 0 : OFFERED;
+	}
 	if (peek) *t++ = *peek;
+	news.has_mail = false, news.has_called = false;
 	note_exchange(until, exchange_transfers(transfers, t - transfers, until, tests.unasked));
 	in_exchange = 0;
 	if (peek && (*peek = t[-1]).flags & FINISHED) tests.in_vain = 0;
@@ -214,18 +224,30 @@ static void call_kernel(enum until until, bool awaits, struct transfer *peek) {
 		if (t->flags & FINISHED) append(&arrived, take(&receives, link));
 		else link = &(*link)->next;
 	}
-	while (sends.first) finish_part(take(&sends, &sends.first));
+	int staying = 0;
+	for (struct part **link = &sends.first; *link; t++) {
+		struct request *r = (*link)->request;
+		if (r && t->size <= EAGER_BYTES) (*link)->request = NULL, finish_one(r); /* it has been copied, so it may wait behind a long one */
+		t->flags &= ~OFFERED;
+		if (t->flags & FINISHED) finish_part(take(&sends, link));
+		else held.transfers[staying++] = *t, link = &(*link)->next;
+	}
+	set_held(staying);
 	while (arrived.first) finish_receive(take(&arrived, &arrived.first));
-	flush_sends();
+	if (sends.count > staying) offer_sends();
 }
 
 void flush_sends(void) {
-	if (sends.first) call_kernel(ALL_FINISHED, false, NULL);
+	if (sends.first) call_kernel(ALL_FINISHED, TO_FLUSH, NULL);
+}
+
+void offer_sends(void) {
+	if (sends.first) call_kernel(ALL_FINISHED, TO_OFFER, NULL);
 }
 
 static void exchange_and_peek(enum until until, struct transfer *peek) {
 	if (until == STANDSTILL && answers_test_itself(peek)) return;
-	if (world_size > 1) call_kernel(until, true, peek);
+	if (world_size > 1) call_kernel(until, TO_AWAIT, peek);
 	else if (until != STANDSTILL) stop("the program waits for a message that nobody has sent, or that nobody receives, and it has one rank: start it with mpirun -np N");
 }
 

@@ -57,7 +57,7 @@ CALL(Init, (int *argc, char ***argv), MPI_Init_thread(argc, argv, MPI_THREAD_SIN
 CALL(Initialized, (int *is), *is = started)
 CALL(Query_thread, (int *level), *level = thread_level)
 CALL(Is_thread_main, (int *is), *is = pthread_self() == main_thread)
-CALL(Finalize, (void), delete_attributes(MPI_COMM_SELF); delete_attributes(MPI_COMM_WORLD); MPI_Barrier(MPI_COMM_WORLD); ended = true; forbid_exit(false))
+CALL(Finalize, (void), delete_attributes(MPI_COMM_SELF); delete_attributes(MPI_COMM_WORLD); MPI_Barrier(MPI_COMM_WORLD); flush_sends(); ended = true; forbid_exit(false))
 CALL(Finalized, (int *is), *is = ended)
 CALL(Abort, (MPI_Comm comm, int status), dprintf(2, "MPI_Abort was called with the code %d\n", status); aborted = true; end_all_ranks(status); exit(status))
 CALL(Pcontrol, (int level, ...), )
