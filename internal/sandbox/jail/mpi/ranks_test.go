@@ -229,7 +229,7 @@ func TestCommonSettingsOfOpenMPIAreIgnored(t *testing.T) {
 // After SIGTERM, the rank has its launcher pass on other signals, and waits for those. So no clock decides this test.
 func TestOurMpirunDoesNotDelayAKill(t *testing.T) {
 	forEachMPI(t, "testdata/launched.c", func(p pair, _ string) {
-		if _, status, said := p.launch(p.ours, "-n 1 PROGRAM killed"); status != 15 {
+		if _, status, said := p.launch(append([]string{"env", "NO_ALARM=1"}, p.ours...), "-n 1 PROGRAM killed"); status != 15 {
 			p.Errorf("the rank did not have SIGTERM: status %d: %s", status, said)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 )
@@ -104,10 +105,11 @@ func TestARankThatWaitsBesideASleeperSeesWhatItWouldAtHome(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	must(0, exec.Command("mpicc.mpich", "-O2", "-fopenmp", fmt.Sprint("-DSTARVING_BYTES=", ranksMemory/3), "-o", filepath.Join(dir, "model"), "testdata/naps.c").Run())
-	const script = `case $1 in active) export OMP_WAIT_POLICY=active GOMP_SPINCOUNT=30G; esac; exec mpirun.mpich -np 2 ./model "$1"`
+	const script = `case $1 in active) export OMP_WAIT_POLICY=active; esac; exec mpirun.mpich -np 2 ./model "$1"`
 	must(0, os.WriteFile(filepath.Join(dir, "run"), []byte("#!/bin/sh\n"+script), 0o755))
 	f := captureFamilyIn(t, dir, filepath.Join(dir, "run"), "nothing")
 	f.load(t)
+	f.Home.Session = &home.Session{Cores: 4, UsableCores: 4} // with fewer cores than threads, OpenMP hardly spins
 	for _, deed := range []string{"late probe", "threads", "active", "stop file", "full queue", "full queue, counted", "starved", "starved, testing", "starved, with a short send"} {
 		t.Run(deed, func(t *testing.T) {
 			t.Parallel()
