@@ -18,10 +18,11 @@ For a thread that has stopped inside libgomp, a look leaves out the registers th
 
 ## Test
 
-`TestARankThatWaitsBesideASleeperSeesWhatItWouldAtHome`, cases `threads` and `active`.
+`TestARankThatWaitsBesideASleeperSeesWhatItWouldAtHome`, cases `threads` and `active`. At first they passed without the fix: their job had one core, and libgomp then hardly spins.
 
 ## Cost
 
+The case took 53 s on a busy machine, so it may still be slower than on 88c8937c: the two were not timed side by side.
 The kernel knows one library by its name. Any other spin that counts its passes still waits out a sleep pass by pass ([jail-6](b2-jail-6-polling-stopped-the-clock.md)). So does libgomp's in a static program without symbols.
 
 ## What else was tried or weighed
