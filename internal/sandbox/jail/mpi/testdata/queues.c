@@ -4,6 +4,7 @@
 #include "../library/jail.h"
 #include <dlfcn.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -25,9 +26,14 @@ static long launch(long size, int *pids) {
 	pthread_mutexattr_init(&m), pthread_mutexattr_setpshared(&m, true), pthread_mutex_init(&world->lock, &m);
 	pthread_condattr_init(&c), pthread_condattr_setpshared(&c, true), pthread_cond_init(&world->news, &c);
 	world->size = size;
-	for (int rank = 0; rank < size; rank++)
-		if ((pids[rank] = fork()) == 0) return setenv("RANK", (char[]){'0' + rank, 0}, true), rank;
-	return size;
+	/* As in the jail, no handler runs before the IDs are stored. The launcher could not pass its signal on. */
+	sigset_t all, before;
+	sigfillset(&all), sigprocmask(SIG_BLOCK, &all, &before);
+	int rank = 0;
+	while (rank < size && (pids[rank] = fork()) != 0) rank++;
+	if (rank < size) setenv("RANK", (char[]){'0' + rank, 0}, true);
+	sigprocmask(SIG_SETMASK, &before, NULL);
+	return rank;
 }
 
 static int rank(void) { return *getenv("RANK") - '0'; }
