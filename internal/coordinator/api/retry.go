@@ -42,7 +42,7 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 			return apierror.Invalid("a retry of %s cannot belong to another lab", b.Name)
 		case b.Paused != "":
 			return apierror.Precondition("%s is paused; resume it or cancel it first", b.Name)
-		case ledger.Running(b) || b.OpenRecalls > 0:
+		case ledger.Running(b) || ledger.ReadRechecking(r, b.Id):
 			return apierror.Precondition("%s is still running; wait for it or cancel it first", b.Name)
 		}
 		if plan, err = planRetry(r, name, b, files.copies); err != nil || plan.needs != "" || len(plan.jobs) > 0 {

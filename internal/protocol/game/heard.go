@@ -162,6 +162,8 @@ func HasCheckedEnough(job *Job, checker *Attempt, signed trace.Prefix) bool {
 	switch {
 	case job.Result == nil || Agreed(job) || len(signed) == 0:
 		return false
+	case Trusted(checker) && Granted(checker) && job.WantsOpponent: // a verdict takes a whole trace
+		return false
 	case Trusted(checker): // a finish has not taken the first steps
 		return checker.Finishes == 0 && !has(job, func(a *Attempt) bool { return inQuestion(a) && !bearsOut(signed, a) })
 	}

@@ -30,7 +30,13 @@ func (t *tx) settleUnended(job *ledgerpb.Job) {
 		return
 	}
 	for _, a := range job.Attempts {
-		if game.Stands(job, a) && !game.Opposed(job, a) {
+		switch {
+		case !game.Stands(job, a) || game.Opposed(job, a):
+		case sought(job, a): // it may have flipped a bit, and the traces that could show that may be gone, so it is only a witness
+			if t.judgeOverruled(job, []*ledgerpb.Attempt{a}) {
+				return
+			}
+		default:
 			t.refuteOverruled(job, a)
 			t.exposeFalseDrift(Held{a, job})
 		}

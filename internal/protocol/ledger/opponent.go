@@ -42,9 +42,16 @@ func (t *tx) lacksOpponent(job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, unopposed) || t.lacksWitness(job)
 }
 
-// searchedInVain reports whether a job has had a search that ended by itself, and not because its witness was lost. Another would end alike.
+// sought reports whether an attempt is a replay of its job's latest search.
+func sought(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return job.OpponentFrom != 0 && game.Trusted(a) && a.Id >= job.OpponentFrom
+}
+
+// searchedInVain reports whether a job has had a search that ended by itself, and not because its witness was lost, wrong or barred. Another would end alike.
 func (t *tx) searchedInVain(job *ledgerpb.Job) bool {
-	lost := func(a *ledgerpb.Attempt) bool { return game.Trusted(a) && a.Id >= job.OpponentFrom && a.Silent }
+	lost := func(a *ledgerpb.Attempt) bool {
+		return sought(job, a) && (a.Silent || !t.replays(job, a))
+	}
 	return job.OpponentFrom != 0 && !(slices.ContainsFunc(job.Attempts, lost) && t.lacksWitness(job))
 }
 
@@ -86,6 +93,16 @@ func auditsForOpponent(job *ledgerpb.Job) bool {
 
 // SeeksOpponent reports whether a job is open for that search alone.
 func SeeksOpponent(job *ledgerpb.Job) bool { return job.WantsOpponent || auditsForOpponent(job) }
+
+// ReadRechecking reports whether a batch has an open recall that is more than such a search.
+func ReadRechecking(r Reader, batch uint32) bool {
+	for id, recall := range ReadPendingRecalls(r, batch) {
+		if !recall.Blocked && !SeeksOpponent(ReadJob(r, id)) {
+			return true
+		}
+	}
+	return false
+}
 
 func (t *tx) setWantsOpponent(job *ledgerpb.Job, wants bool) {
 	b := t.batches[job.Batch]

@@ -132,3 +132,49 @@ func TestARunThatHasPassedTheTrueEndIsStoppedAndJudged(t *testing.T) {
 		})
 	}
 }
+
+func TestAWitnessIsNotCutShortWhereEveryRootIsRefuted(t *testing.T) {
+	q := newInquest(t)
+	eve := q.join("eve", "e", Player{Kind: Flip, Step: 200})
+	job := q.refutedBy(eve, q.join("ada", "a", Player{Kind: Lie, Step: 900}))
+	q.finish(job, q.join("bob", "b", Player{Kind: Lazy, Step: 900}))
+	replay := q.give(job, q.pool)
+	if signed := q.Leave(replay, 2).Prefix.Outline; len(signed) == 0 || game.HasCheckedEnough(job, replay.Attempt, signed) {
+		t.Error("the leader would close it:", Describe(job))
+	}
+}
+
+func TestAWitnessThatFlipsABitRefutesNoTrueRootOfACancelledJob(t *testing.T) {
+	for _, step := range []int{50, 200, 900} {
+		for _, always := range []bool{false, true} {
+			q := newInquest(t)
+			eve, flip, later := q.join("eve", "e", Player{Kind: Lie, Step: 200}), Player{Kind: Flip, Step: step}, truthful
+			q.measure(q.pool, pb.Action_ACTION_DRAIN)
+			q.refutedBy(eve, q.north)
+			q.do(&ledgerpb.CancelJob{Batch: 1})
+			if q.leadFor(time.Minute, q.north); always {
+				later = flip
+			}
+			q.Cast(q.Horizon(), flip)
+			q.leadFor(2*time.Minute, q.north, q.join(ledger.Referee, "faulty", later))
+			if a := q.job(1).Attempts; len(a) < 3 || a[1].Refuted != nil || a[1].Exposed || !game.Refuted(a[2]) || q.Job(monday) != nil {
+				t.Error(step, always, Describe(q.job(1)))
+			}
+			q.measure(q.pool, pb.Action_ACTION_REINSTATE)
+			if q.leadFor(2*time.Minute, q.north, q.pool); !always && eve.Faults != 1 {
+				t.Error("a sound replay must name the liar:", step, Describe(q.job(1)))
+			}
+		}
+	}
+}
+
+func TestTheSearchForAWitnessDoesNotHoldUpARetry(t *testing.T) {
+	q := newInquest(t)
+	job := q.wiped(q.join("eve", "e", liar))
+	if q.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); !ledger.Recalled(job) || ledger.ReadRechecking(q.Store, 1) {
+		t.Error("a search counts as a check:", Describe(job))
+	}
+	if q.audit(1); !ledger.ReadRechecking(q.Store, 1) {
+		t.Error("an audit does not:", Describe(job))
+	}
+}
