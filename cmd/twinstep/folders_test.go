@@ -437,6 +437,13 @@ func TestAMajorityThatReachesNoRestoredNodeLearnsOfTheRestoreFromTheBucket(t *te
 	if !strings.Contains(err.Error(), "from before a restore") && !strings.Contains(err.Error(), "another node has been restored from a backup") {
 		t.Fatal(err)
 	}
+	for _, node := range s.Coordinators[:2] { // a claim does not hold at the next start, but the write's proof must
+		node.Kill()
+	}
+	s.must(s.Coordinators[0].Start("--lost", "3"), s.Coordinators[1].Start("--lost", "3"))
+	if err := s.Until(t.Context(), "it to stop again", func() (bool, error) { return false, nil }); !strings.Contains(err.Error(), "from before a restore") {
+		t.Fatal(err)
+	}
 	s.twinstep("owner", "add", "west", "--slots", "1", "--token-file", filepath.Join("new", "admin.token"))
 }
 

@@ -14,7 +14,8 @@ The test was wrong. A restored ledger leaves its claim in the bucket when it sta
 
 ## Fix
 
-The test takes either reason. The old nodes reach no restored node, so both come from the bucket. The restored cluster must still confirm a write afterwards.
+The test takes either reason. The old nodes reach no restored node, so both come from the bucket. An independent tester found that alone to be weaker, since a claim does not hold at the next start.
+So the old nodes are then started again, and must stop for the write. The restored cluster must still confirm a write afterwards.
 
 ## Test
 

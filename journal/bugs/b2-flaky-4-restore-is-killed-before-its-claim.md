@@ -24,3 +24,7 @@ The test waits for the claim. Its check is as it was.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester found the test narrower, since the manual promised the stop with no exception. The manual now says that the restored cluster must have served. Nobody has attacked the argument that the window cannot be closed.

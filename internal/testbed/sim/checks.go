@@ -84,6 +84,7 @@ func (n *Night) checkEnd() {
 	if n.err != nil {
 		return
 	}
+	defer n.failOnPanic()
 	store := n.Store
 	n.fail(n.auditor.Close(n.log.ledger, store))
 	for _, node := range n.nodes {

@@ -135,14 +135,17 @@ func (n *Night) Every(d time.Duration, do func()) {
 // Pass lets time pass.
 func (n *Night) Pass(d time.Duration) { n.Until(d, func() bool { return false }) }
 
+// failOnPanic is to be deferred. A panic then fails only this night, and is told with its seed.
+func (n *Night) failOnPanic() {
+	if cause := recover(); cause != nil {
+		n.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+	}
+}
+
 // Until lets time pass until done is true, and reports whether that happened
 // within the limit. Time stops for good once something has gone wrong.
 func (n *Night) Until(limit time.Duration, done func() bool) bool {
-	defer func() {
-		if cause := recover(); cause != nil {
-			n.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
-		}
-	}()
+	defer n.failOnPanic()
 	end := n.now + limit
 	for !done() {
 		if n.err != nil {

@@ -130,10 +130,17 @@ func TestOurMpirunStartsAndEndsRanksAsTheRealOnesDo(t *testing.T) {
 			"openmpi": "--oversubscribe --bind-to none --mca btl self,vader -x DRAG=a=b -np 1 PROGRAM one : -x WIND=3 -n 2 PROGRAM two",
 			"mpich":   "-bind-to none -genv DRAG 2 -n 1 PROGRAM one : -env WIND=3 -np 2 PROGRAM two",
 		}[mpi], 0)
-		p.compare("-n 2 PROGRAM abort", 7)
+		// Open MPI's own launcher may crash or hang if a rank ends while another is in MPI_Init or MPI_Finalize.
+		endsEarly := func(arguments string, want int) {
+			p.compare(arguments+" in-mid-run", want)
+			if _, status, said := p.launch(p.ours, arguments); status != want {
+				p.Errorf("%s: status %d: %s", arguments, status, said)
+			}
+		}
+		endsEarly("-n 2 PROGRAM abort", 7)
 		p.compare("-n 2 PROGRAM fail", 5)
 		if mpi == "openmpi" { // MPICH may give the status of a rank that it has killed
-			p.compare("-n 2 PROGRAM leave 3", 3)
+			endsEarly("-n 2 PROGRAM leave 3", 3)
 			p.compare("-n 1 PROGRAM one : -n 1 false", 1)
 			if _, _, said := p.launch(p.ours, "--mca mca_base_env_list A=5 -n 2 PROGRAM one"); !strings.Contains(said, "set variables with -x") {
 				p.Error("it has ignored a list of variables: ", said)

@@ -84,6 +84,10 @@ int main(int argc, char **argv) {
 	int rank, size, found, *command;
 	char name[32], line[32] = "";
 	MPI_Init(&argc, &argv), MPI_Comm_rank(W, &rank), MPI_Comm_size(W, &size), MPI_Comm_get_attr(W, MPI_APPNUM, &command, &found);
+	if (!strcmp(argv[argc - 1], "in-mid-run")) {
+		MPI_Barrier(W);
+		if (rank != 1) pause();
+	}
 	if (rank == 1 && !strcmp(argv[1], "abort")) MPI_Abort(W, 7);
 	if (rank == 1 && !strcmp(argv[1], "leave")) exit(argc > 2 ? atoi(argv[2]) : 0);
 	if (!strcmp(argv[1], "window")) MPI_Win_create(line, 1, 1, MPI_INFO_NULL, W, &(MPI_Win){0});
