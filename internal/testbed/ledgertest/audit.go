@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,7 @@ type Auditor struct {
 	dropped  map[uint64]bool       // attempts that were taken back
 	commits  map[uint64]commit     // by attempt
 	states   map[uint64]game.State // by attempt
+	alarmed  map[string]bool       // by BATCH/JOB, and by BATCH for any of its jobs
 	trail
 }
 
@@ -49,7 +51,7 @@ func NewAuditor() *Auditor {
 	return &Auditor{
 		deeds: map[uint64]Deed{}, results: map[ledger.JobID]*pb.Result{}, recalls: map[ledger.JobID]pb.Recall{},
 		verdicts: map[uint64]uint64{}, dropped: map[uint64]bool{}, commits: map[uint64]commit{}, states: map[uint64]game.State{},
-		trail: newTrail(),
+		alarmed: map[string]bool{}, trail: newTrail(),
 	}
 }
 
@@ -66,9 +68,10 @@ func (au *Auditor) Deed(attempt uint64) Deed {
 
 // Check returns the first promise that an entry has broken.
 func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.Changes) error {
+	au.noteAlarms(store, changes.Jobs)
 	for _, changed := range changes.Jobs {
 		job := ledger.ReadJob(store, ledger.IDOf(changed))
-		if err := errors.Join(au.checkHeard(l, job), au.checkResult(store, job), checkAlarm(job), au.checkRecall(l, job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
+		if err := errors.Join(au.checkHeard(l, job), au.checkResult(store, job), au.checkAlarm(job), au.checkRecall(l, job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
 			return fmt.Errorf("%w, in %s", err, Describe(job))
 		}
 	}
@@ -165,10 +168,27 @@ func checkStatement(store ledger.Reader, job *ledgerpb.Job) error {
 	return nil
 }
 
-// checkAlarm objects to a true result being taken for wrong. A true run on the wrong
-// output of another job has an alarm too, so a job with input files or copies is let off. [CheckLegs] judges the alarms of later legs.
-func checkAlarm(job *ledgerpb.Job) error {
-	if (job.Alarm && job.Spec.Leg.GetStart() == nil && len(job.Copied) == 0 || job.Recall == pb.Recall_RECALL_REFUTED) && len(job.Spec.Files) == 0 {
+// noteAlarms remembers the names that have had an alarm, since a source may be dropped before the jobs built on it.
+func (au *Auditor) noteAlarms(store ledger.Reader, jobs []*ledgerpb.Job) {
+	for _, job := range jobs {
+		if job.Alarm {
+			batch := ledger.ReadBatchByID(store, job.Batch).GetName()
+			au.alarmed[batch], au.alarmed[batch+"/"+job.Name] = true, true
+		}
+	}
+}
+
+func (au *Auditor) hasAlarmedSource(job *ledgerpb.Job) bool {
+	return slices.ContainsFunc(slices.Concat(job.Spec.Files, job.Copied), func(m *pb.Mount) bool {
+		batch, _, _ := strings.Cut(m.OutputOf, "/")
+		return au.alarmed[m.OutputOf] || ledger.IsWholeBatch(m) && au.alarmed[batch]
+	})
+}
+
+// checkAlarm objects to a true result being taken for wrong. A true run has an alarm only if
+// it was built on an output that has one. [CheckLegs] judges the alarms of later legs.
+func (au *Auditor) checkAlarm(job *ledgerpb.Job) error {
+	if job.Alarm && job.Spec.Leg.GetStart() == nil && !au.hasAlarmedSource(job) || job.Recall == pb.Recall_RECALL_REFUTED {
 		if root, _ := Replay(job.Spec); bytes.Equal(root, job.Result.GetRoot()) {
 			return errors.New("a true result was taken for wrong")
 		}
