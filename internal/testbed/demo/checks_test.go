@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/twinstep/twinstep/client"
@@ -11,6 +12,19 @@ import (
 )
 
 // The whole demo is tested through its command, in cmd/twinstep.
+
+func TestTheCheatsNeverGoWrongInTheSameStep(t *testing.T) {
+	for range 100 {
+		plans, steps := drawPlans(2), map[string]bool{}
+		for _, plan := range plans {
+			_, step, _ := strings.Cut(plan, "step=")
+			steps[step] = true
+		}
+		if len(plans) != 2 || !steps["1"] || !steps["2"] {
+			t.Fatalf("the plans for jobs of two steps are %v", plans)
+		}
+	}
+}
 
 func TestAVerdictWithoutItsConfessionFailsTheDemo(t *testing.T) {
 	confessions := map[string][]cheat.Misdeed{"liar": {{Misdeed: "lie", Attempt: "4", Step: 70}}}

@@ -132,14 +132,29 @@ func (d *demo) linger(ctx context.Context, tokenFile string) error {
 	return nil
 }
 
+// drawPlans returns each cheat's plan, by its name. Each has a step of its own, while there are enough:
+// a job whose two workers go wrong in the same step ends both-wrong, and the story is that all are accepted.
+func drawPlans(steps uint64) map[string]string {
+	plans, taken := map[string]string{}, map[uint64]bool{}
+	for _, m := range fleet {
+		if m.misbehave == "" {
+			continue
+		}
+		step := 1 + rand.Uint64N(max(steps, 1))
+		for taken[step] && uint64(len(taken)) < steps {
+			step = 1 + step%steps
+		}
+		taken[step] = true
+		plans[m.name] = fmt.Sprintf("%s:seed=%d,step=%d", m.misbehave, rand.Int32(), step)
+	}
+	return plans
+}
+
 func (d *demo) hire(ctx context.Context) error {
 	var rows [][]any
+	plans := drawPlans(d.jobs[0].Steps)
 	for _, m := range fleet {
-		w := local.Worker{Name: m.name, Owner: m.owner}
-		if m.misbehave != "" {
-			w.Misbehave = fmt.Sprintf("%s:seed=%d", m.misbehave, rand.Int32())
-		}
-		p, err := d.cluster.AddWorker(ctx, w)
+		p, err := d.cluster.AddWorker(ctx, local.Worker{Name: m.name, Owner: m.owner, Misbehave: plans[m.name]})
 		if err != nil {
 			return err
 		}
