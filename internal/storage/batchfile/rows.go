@@ -17,19 +17,35 @@ import (
 // Cells has, by column and then by the name of a row, a digest of what is there.
 type Cells map[string]map[string]string
 
-// Set adds a cell. A number counts by its value, since a spreadsheet saves 2e-05 as 2.00E-05.
-func (c Cells) Set(column, row, text string) {
+// digestOfCell goes by the value of a number, since a spreadsheet saves 2e-05 as 2.00E-05.
+func digestOfCell(text string) string {
 	const digestBytes, bits, longestNumber = 6, 200, 50
 	if len(text) <= longestNumber && isNumber().MatchString(text) {
 		if n, _, err := big.ParseFloat(strings.Replace(strings.ToLower(text), "d", "e", 1), 10, bits, big.ToNearestEven); err == nil {
 			text = n.Text('p', 0)
 		}
 	}
+	digest := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(digest[:digestBytes])
+}
+
+// Set adds a cell.
+func (c Cells) Set(column, row, text string) {
 	if c[column] == nil {
 		c[column] = map[string]string{}
 	}
-	digest := sha256.Sum256([]byte(text))
-	c[column][row] = hex.EncodeToString(digest[:digestBytes])
+	c[column][row] = digestOfCell(text)
+}
+
+// Finder returns a function that reports whether some cell has a text.
+func (c Cells) Finder() func(text string) bool {
+	has := map[string]bool{}
+	for _, cells := range c {
+		for _, value := range cells {
+			has[value] = true
+		}
+	}
+	return func(text string) bool { return has[digestOfCell(text)] }
 }
 
 // Cells returns nil unless there is a table, and its rows are named by their places.
@@ -102,15 +118,47 @@ func (c Cells) counterparts(then Cells) map[string]string {
 			}
 		}
 	}
+	// A column of 1, 2, 3 may have been {name}, which is like any small numbers. If another column tells the rows apart, no guess is needed.
+	for old, column := range pairs {
+		if !arePlaces(then[old]) && tellsApart(then[old], c[column]) {
+			maps.DeleteFunc(pairs, func(old, column string) bool { return old != column && arePlaces(then[old]) })
+			break
+		}
+	}
 	return pairs
+}
+
+func arePlaces(cells map[string]string) bool {
+	for row, value := range cells {
+		if value != digestOfCell(row) {
+			return false
+		}
+	}
+	return true
+}
+
+// tellsApart reports whether each row had a value of its own, and each that stays still has it.
+func tellsApart(then, now map[string]string) bool {
+	for row, value := range then {
+		if now[row] != "" && now[row] != value {
+			return false
+		}
+	}
+	return len(then) > 1 && len(distinct(then)) == len(then)
 }
 
 // CheckPlaces refuses a row that may have had another place on the night that is called where. Any column may be the one that says which member
 // a row is. So no row may get a value from another that has changed too. If rows have come or gone, each that stays must be told by its old values.
-func (c Cells) CheckPlaces(then Cells, where string) error {
+// If then may be short of its last rows, a longer table has grown only if a row beyond them has an old value of one that has changed.
+func (c Cells) CheckPlaces(then Cells, where string, mayBeShort bool) error {
 	pairs, was, is := c.counterparts(then), map[string][]string{}, map[string][]string{}
-	for old, cells := range then {
-		for row, value := range cells {
+	for _, old := range slices.Sorted(maps.Keys(then)) {
+		for row, value := range c[pairs[old]] {
+			if then[old][row] == "" {
+				is[row] = append(is[row], old+value)
+			}
+		}
+		for row, value := range then[old] {
 			if was[row] == nil {
 				was[row] = []string{}
 			}
@@ -133,6 +181,12 @@ func (c Cells) CheckPlaces(then Cells, where string) error {
 			for _, cell := range was[row] {
 				displaced[cell] = true
 			}
+		}
+	}
+	if last := then.lastPlace(); mayBeShort && c.lastPlace() > last {
+		isResized = false
+		for place := c.lastPlace(); place > last && !isResized; place-- {
+			isResized = slices.ContainsFunc(is[strconv.Itoa(place)], func(cell string) bool { return displaced[cell] })
 		}
 	}
 	for _, row := range rows {

@@ -11,18 +11,16 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"unicode"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
-
-// The cluster keeps no table, but it has the jobs that were made of one. A word that differs among those stands for a column.
 
 // EarlierJobs are those that a night goes on from. Batches has that of each, by its name.
 type EarlierJobs struct {
@@ -38,51 +36,40 @@ func (b EarlierJobs) CheckRows(ctx context.Context, cells batchfile.Cells, jobs 
 	if len(b.Batches) == 0 || cells == nil {
 		return nil
 	}
-	then, now := batchfile.Cells{}, maps.Clone(cells)
-	texts, err := b.texts(ctx, asFile)
+	specs, err := forEachRow(ctx, oneForEachRow(slices.Collect(maps.Keys(b.Batches))), func(ctx context.Context, name string) (*pb.Spec, error) {
+		return b.specOf(ctx, b.Batches[name], name)
+	})
 	if err != nil {
 		return err
 	}
-	var first []string
-	varies := map[int]bool{}
-	for _, row := range slices.Sorted(maps.Keys(texts)) {
-		words := wordsOf(texts[row])
-		if first == nil {
-			first = words
-		}
-		for at, word := range words {
-			if len(texts) == 1 || at >= len(first) || word != first[at] {
-				varies[at] = true
-			}
-		}
+	maps.DeleteFunc(specs, func(_ string, spec *pb.Spec) bool { return spec == nil })
+	files := textsThatDiffer(specs)
+	if asFile != "" {
+		files[path.Clean(asFile)] = true
 	}
-	add := func(to batchfile.Cells, row, text string) {
-		words := append(wordsOf(text), "")
-		for at := range varies {
-			to.Set("word "+strconv.Itoa(at), row, words[min(at, len(words)-1)])
-		}
+	texts, err := forEachRow(ctx, specs, func(ctx context.Context, spec *pb.Spec) (string, error) { return b.textOf(ctx, spec, files) })
+	if err != nil {
+		return err
 	}
-	for row, text := range texts {
-		add(then, row, text)
+	mayBeShort, err := b.mayLackLastRows(ctx, specs)
+	if err != nil {
+		return err
 	}
 	var names []string
 	for name := range jobs {
 		names = append(names, name)
 	}
-	chosen := oneForEachRow(names)
+	chosen, tonight := oneForEachRow(names), map[string]string{}
 	for name, text := range jobs {
 		if row, _, _ := strings.Cut(name, ","); chosen[row] == name {
-			add(now, row, text)
+			tonight[row] = text
 		}
 	}
-	if err := now.CheckPlaces(then, b.Called); err != nil {
+	then, now := columnsOfWords(texts, tonight, cells)
+	if err := now.CheckPlaces(then, b.Called, mayBeShort); err != nil {
 		return cli.Exit(err, cli.ExitBadInput, batchfile.NameTheRows)
 	}
 	return nil
-}
-
-func wordsOf(text string) []string {
-	return strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`=,:;"'{}[]()`, r) })
 }
 
 // oneForEachRow picks among the names of jobs. With a pattern beside the table, a row has several, such as 1,seed=7.
@@ -96,32 +83,71 @@ func oneForEachRow(names []string) map[string]string {
 	return chosen
 }
 
-// texts returns, by row, the arguments and the input of a job, and its file of this name.
-func (b EarlierJobs) texts(ctx context.Context, file string) (map[string]string, error) {
+// forEachRow makes a request for each row, several at once.
+func forEachRow[In, Out any](ctx context.Context, rows map[string]In, ask func(context.Context, In) (Out, error)) (map[string]Out, error) {
 	const atOnce = 16
 	var mu sync.Mutex
-	texts := map[string]string{}
+	answers := map[string]Out{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	for row, name := range oneForEachRow(slices.Collect(maps.Keys(b.Batches))) {
+	for row, in := range rows {
 		group.Go(func() error {
-			reply, err := b.Job(ctx, b.Batches[name], name)
-			if errors.Is(err, client.ErrNotFound) { // a saved output can outlive its batch
-				return nil
-			} else if err != nil {
-				return err
-			}
-			text, err := b.textOf(ctx, reply.GetJob().GetSpec(), file)
+			answer, err := ask(ctx, in)
 			mu.Lock()
 			defer mu.Unlock()
-			texts[row] = text
+			answers[row] = answer
 			return err
 		})
 	}
-	return texts, group.Wait()
+	return answers, group.Wait()
 }
 
-func (b EarlierJobs) textOf(ctx context.Context, spec *pb.Spec, file string) (string, error) {
+// specOf returns nil if there is no such job. A saved output can outlive its batch.
+func (b EarlierJobs) specOf(ctx context.Context, batch, name string) (*pb.Spec, error) {
+	reply, err := b.Job(ctx, batch, name)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, nil
+	}
+	return reply.GetJob().GetSpec(), err
+}
+
+// mayLackLastRows reports whether the table may have been longer than these jobs show. A night leaves out the rows that the one before
+// has no output for, and a job that has failed is not saved.
+func (b EarlierJobs) mayLackLastRows(ctx context.Context, specs map[string]*pb.Spec) (bool, error) {
+	last := 0
+	for row := range specs {
+		place, _ := strconv.Atoi(row)
+		last = max(last, place)
+	}
+	row := strconv.Itoa(last)
+	if specs[row] == nil {
+		return false, nil
+	} else if slices.ContainsFunc(specs[row].Files, func(m *pb.Mount) bool { return m.OutputOf != "" }) {
+		return true, nil
+	}
+	name := oneForEachRow(slices.Collect(maps.Keys(b.Batches)))[row]
+	next, err := b.specOf(ctx, b.Batches[name], strconv.Itoa(last+1)+name[len(row):])
+	return next != nil, err
+}
+
+// textsThatDiffer returns the names of the files that --as-file may have given: they came from no path, and are not alike in all jobs.
+func textsThatDiffer(specs map[string]*pb.Spec) map[string]bool {
+	roots, differs := map[string][]byte{}, map[string]bool{}
+	for _, spec := range specs {
+		for _, m := range spec.Files {
+			if m.Origin != 0 || m.OutputOf != "" || m.Name == folder.StartName {
+				continue
+			} else if root, isSeen := roots[m.Name]; isSeen && !slices.Equal(root, m.Root) {
+				differs[m.Name] = true
+			}
+			roots[m.Name] = m.Root
+		}
+	}
+	return differs
+}
+
+// textOf returns the arguments and the input of a job, and its files of these names.
+func (b EarlierJobs) textOf(ctx context.Context, spec *pb.Spec, files map[string]bool) (string, error) {
 	const maxBytes = 1 << 20 // no INPUT is as long
 	disk, release, err := b.Blobs(ctx)
 	if err != nil {
@@ -137,7 +163,7 @@ func (b EarlierJobs) textOf(ctx context.Context, spec *pb.Spec, file string) (st
 		parts = append(parts, string(input))
 	}
 	for _, m := range spec.GetFiles() {
-		if err == nil && file != "" && m.Name == path.Clean(file) && m.OutputOf == "" && m.Pack.GetSize() <= maxBytes {
+		if err == nil && files[m.Name] && m.OutputOf == "" && m.Pack.GetSize() <= maxBytes {
 			err = pack.EachFile(disk, m.Pack, m.Root, func(_ string, _ uint64, contents io.Reader) error {
 				text, err := io.ReadAll(contents)
 				parts = append(parts, string(text))

@@ -21,15 +21,15 @@ func (e *execution) checkRows() error {
 			}
 		}
 	}
-	if err := now.CheckPlaces(then, strings.TrimSuffix(e.after.dir, "/")); err != nil {
+	if err := now.CheckPlaces(then, strings.TrimSuffix(e.after.dir, "/"), false); err != nil {
 		return cli.Exit(err, cli.ExitBadInput, batchfile.NameTheRows)
 	}
 	return nil
 }
 
-// checkRowsOfBatch is for a night that another command has saved, and that so has no memo with its table.
+// checkRowsOfBatch is for a night that another command or an earlier release has saved, and that so has no memo with its table.
 func (e *execution) checkRowsOfBatch(ctx context.Context, c *client.Client) error {
-	if e.after.last == nil || e.after.last.Command != "" {
+	if e.after.last == nil || e.after.last.Night.Began != 0 || e.after.last.Night.Cells != nil {
 		return nil
 	}
 	last := EarlierJobs{Called: e.after.dir, Batches: map[string]string{}, Client: c}

@@ -52,7 +52,7 @@ func (e *execution) continueIn(m *Member, dir string) error {
 		var start folder.Record
 		if f.OutputOf != "" {
 			from, name := path.Clean(f.From), path.Clean(f.Name)
-			if err := refuseStaleCopy(record, held, dir, from); err != nil {
+			if err := refuseStaleCopy(record, held, e.after.last.Folders[m.Name].Files, dir, from); err != nil {
 				return err
 			}
 			if start, f.Path = e.withRenamed(record, m.Name, from).Start(held, from, name), dir; f.From != "" {
@@ -189,8 +189,8 @@ func behindLinks(links map[string]string, name string) string {
 	return name
 }
 
-// refuseStaleCopy is for a job that takes the copy which stands for a link, without what that leads to. The lab may have changed only the latter.
-func refuseStaleCopy(record folder.Record, held map[string]folder.Held, dir, from string) error {
+// refuseStaleCopy is for a job that takes the copy which stands for a link, without what that leads to. The lab may have changed or removed only the latter.
+func refuseStaleCopy(record folder.Record, held map[string]folder.Held, saved digests.Files, dir, from string) error {
 	links, taken := map[string]string{}, map[string]bool{from: true}
 	for _, i := range record {
 		if i.Kind == folder.CopiedLink {
@@ -202,9 +202,9 @@ func refuseStaleCopy(record folder.Record, held map[string]folder.Held, dir, fro
 	}
 	for name, h := range held {
 		end := behindLinks(links, name)
-		if _, isHeld := held[end]; !isHeld || h.Dir || !folder.IsAtOrBelow(taken, name) || folder.IsAtOrBelow(taken, end) {
+		if _, isHeld := held[end]; !isHeld && saved[end] == "" || h.Dir || !folder.IsAtOrBelow(taken, name) || folder.IsAtOrBelow(taken, end) {
 			continue
-		} else if !haveSameContents(hostpath.Join(dir, name), hostpath.Join(dir, end)) {
+		} else if !isHeld || !haveSameContents(hostpath.Join(dir, name), hostpath.Join(dir, end)) {
 			for links[name] == "" {
 				name = path.Dir(name)
 			}
