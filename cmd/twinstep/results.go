@@ -127,7 +127,13 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch string, f
 			ours[r.GetName()] = true
 		}
 	}
-	if err := show.Downloads(a.Out, results, shownDir); err != nil {
+	where := func() string {
+		if _, absent := os.Stat(shownDir); missing != nil && absent != nil && dir != shownDir {
+			return outputs.Incomplete(shownDir, b)
+		}
+		return shownDir
+	}
+	if err := show.Downloads(a.Out, results, where); err != nil {
 		return err
 	}
 	if b.DroppedMs == 0 {

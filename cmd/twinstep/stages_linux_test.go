@@ -76,3 +76,48 @@ func TestATakenLinkDoesNotKeepAFileThatWasRemovedWhereItLeads(t *testing.T) {
 	d.sh(0, "rm n1/job/now/STOP; "+taking)
 	d.has("n2/job/stdout", "r\n")
 }
+
+func TestExecSaysHowToGoOnFromABatchThatIsNotWhole(t *testing.T) {
+	d := sweepingDesk(t)
+	const second = execInto + "../tue --after ../mon --table ../t.csv -- ./run.sh '{x}'"
+	d.says(3, sweepOf("x a fail", "--as-args '{x}'", "mon")+" >&2", "Saved 1 output in ../mon.incomplete-")
+	d.says(2, second, "`twinstep results mon --out ../mon`")
+	d.says(0, "twinstep results mon --out ../mon; "+second, "left out 1 member")
+}
+
+func TestTheRefusalOfAMendedMemberNamesACureThatKeepsIt(t *testing.T) {
+	d := sweepingDesk(t)
+	const second = execInto + "../tue --after ../mon -- ./run.sh '{1..2}'"
+	d.sh(3, "mkdir ../mon; "+sweepOf("x a fail", "--as-args '{x}'", "mon"))
+	d.sh(0, sweepOf("name,x 2,b", "--as-args '{x}'", "fix")+" && mv ../fix/2 ../mon")
+	d.says(2, second, "`twinstep results BATCH --out ../mon`")
+	d.sh(0, "twinstep results fix --out ../mon && "+second)
+	d.has("../tue/2/stdout", "")
+}
+
+func TestAnOlderNightThatIsFetchedAgainAndTidiedKeepsItsPlaceInTime(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "[ $1 != 3 ] || ls -t r1 r2; echo $1 | tee r$1 >history")
+	d.sh(0, compared+"../n1 -- ./run.sh 1 && "+compared+"../n2 --after ../n1 -- ./run.sh 2")
+	d.sh(0, "rm ../n1/job/history; sleep 4; "+compared+"../n1 -- ./run.sh 1") // a download's times reach back a second for each file
+	d.sh(0, "rm ../n1/job/history; "+compared+"../n3 --after ../n2 -- ./run.sh 3")
+	d.has("../n3/job/stdout", "r2\nr1\n")
+}
+
+func TestATakenNameMustNotHaveAColumnWithoutATable(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", countDays)
+	const rest = " -- ./run.sh '{1..2}.in'"
+	d.says(2, compared+"n1"+rest+" && "+compared+"n2 --after n1 --take '{name}.in=out/restart'"+rest, "Repeat the pattern")
+	d.sh(0, compared+"n2 --after n1 --take '{1..2}.in=out/restart'"+rest+" && cat n2/*/out/restart >days")
+	d.has("days", "2\n2\n")
+}
+
+func TestARemovedDirectoryThatTheLabHasInstalledAgainIsNotIgnored(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "rmdir work && echo had; true")
+	const second = compared + "n2 --after n1 -- ./run.sh"
+	d.says(2, "mkdir work; "+compared+"n1 -- ./run.sh && install -d -m 750 work && "+second, "`touch` it")
+	d.sh(0, "touch work; "+second)
+	d.has("n2/job/stdout", "had\n")
+}

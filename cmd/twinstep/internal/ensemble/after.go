@@ -7,12 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 // A sequel is what --after and --take say: each member goes on in the folder that its namesake has left. start.go works out what is in that.
@@ -30,6 +33,8 @@ type sequel struct {
 	// withRecord has last night's members by the digests of their records. asSaved is by the folder of an older output.
 	withRecord map[string][]string
 	asSaved    map[string]bool
+	// isTidied says of the same folders whether the lab has removed a file there.
+	isTidied map[string]bool
 	// tonight is what an earlier command into the same --out has started from.
 	tonight night
 }
@@ -95,7 +100,7 @@ func (e *execution) inherit() error {
 	}
 	e.night.After, _ = filepath.Rel(resolved(e.dir), resolved(s.dir))
 	e.night.Sources, e.night.CopyOf, e.night.Missing, s.asSaved = map[string]string{}, map[string]string{}, map[string]folder.Record{}, map[string]bool{}
-	e.night.Listings = map[string]string{}
+	e.night.Listings, s.isTidied = map[string]string{}, map[string]bool{}
 	if err := e.checkRows(); err != nil {
 		return err
 	}
@@ -112,7 +117,7 @@ func (e *execution) inherit() error {
 			continue
 		} else if isMember && saved.Batch == "" && s.last.Version == memoVersion {
 			return cli.Exit(fmt.Errorf("--after: the job %s has no output, so %s holds something else, such as the files of a job that failed", m.Name, dir), cli.ExitBadInput,
-				"Move that away, and the member is left out. To go on from it all the same, give --after a copy of the members' folders alone.")
+				"Move that away, and the member is left out. If a later batch has its output, save that there with `twinstep results BATCH --out "+show.ShellWord(s.dir)+"`. To go on from it all the same, give --after a copy of the members' folders alone.")
 		}
 		if err := e.continueIn(&e.members[i], dir); err != nil {
 			return err
@@ -120,10 +125,28 @@ func (e *execution) inherit() error {
 		e.night.Sources[m.Name], e.night.Listings[m.Name] = saved.Batch, saved.Files.Listing()
 	}
 	if e.members = slices.DeleteFunc(e.members, func(m Member) bool { return m.Name == "" }); len(e.members) == 0 {
-		return cli.BadInput(fmt.Errorf("--after: %s has a folder for none of the members, such as %s", s.dir, s.leftOut[0]))
+		return s.noMembers()
 	}
 	e.night.LeftOut = slices.Sorted(slices.Values(s.leftOut))
 	return nil
+}
+
+// noMembers says why none has an output to go on from.
+func (s sequel) noMembers() error {
+	dir := filepath.Clean(s.dir)
+	beside, _ := os.ReadDir(filepath.Dir(dir))
+	at := slices.IndexFunc(beside, func(e os.DirEntry) bool {
+		return strings.HasPrefix(e.Name(), filepath.Base(dir)+workspace.IncompleteMark)
+	})
+	if _, absent := os.Stat(s.dir); absent == nil || at < 0 {
+		return cli.BadInput(fmt.Errorf("--after: %s has a folder for none of the members, such as %s", s.dir, s.leftOut[0]))
+	}
+	left, batch := filepath.Join(filepath.Dir(dir), beside[at].Name()), "BATCH"
+	if m := readSaved(left); m != nil && len(m.batches()) == 1 {
+		batch = m.batches()[0]
+	}
+	return cli.Exit(fmt.Errorf("--after: the batch that was to make %s is not whole, so its outputs are in %s", s.dir, left), cli.ExitBadInput,
+		fmt.Sprintf("To go on with the members that have one, first run `twinstep results %s --out %s`.", show.ShellWord(batch), show.ShellWord(s.dir)))
 }
 
 func (s sequel) warn() {

@@ -169,7 +169,7 @@ func (e *execution) namesakesOf(start folder.Record, dir string) (namesakes map[
 func (e *execution) ageOf(local string, labs fs.FileInfo, i folder.Item, dir string) age {
 	if isMoved := e.isMovedIn(local); isMoved && labs.IsDir() || e.isNewAtHome(local, labs, i, dir) {
 		return renewed
-	} else if began := e.after.last.Night.Began; isMoved || began != 0 && !labs.IsDir() && home.StatusTime(labs) > began {
+	} else if began := e.after.last.Night.Began; isMoved || began != 0 && (!labs.IsDir() || i.Kind == folder.Removed && labs.ModTime().UnixNano() <= began) && home.StatusTime(labs) > began {
 		return handled
 	}
 	return untouched

@@ -232,7 +232,7 @@ func (e *execution) isSaved(ctx context.Context, c *client.Client, b *pb.Batch) 
 func (e *execution) show(batch string, results []*pb.JobResult) error {
 	e.shown[batch] = true
 	warnIfAlike(results)
-	return cmp.Or(show.Downloads(e.app.Out, show.These(results...), e.dir), e.app.Out.Flush())
+	return cmp.Or(show.Downloads(e.app.Out, show.These(results...), func() string { return e.dir }), e.app.Out.Flush())
 }
 
 // collect waits for a batch, and saves its outputs. It finds out what can be done for the members that have none.

@@ -18,6 +18,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -85,7 +86,7 @@ func oneForEachRow(names []string) map[string]string {
 
 // forEachRow makes a request for each row, several at once.
 func forEachRow[In, Out any](ctx context.Context, rows map[string]In, ask func(context.Context, In) (Out, error)) (map[string]Out, error) {
-	const atOnce = 16
+	const atOnce = 64
 	var mu sync.Mutex
 	answers := map[string]Out{}
 	group, ctx := errgroup.WithContext(ctx)
@@ -149,11 +150,16 @@ func textsThatDiffer(specs map[string]*pb.Spec) map[string]bool {
 // textOf returns the arguments and the input of a job, and its files of these names.
 func (b EarlierJobs) textOf(ctx context.Context, spec *pb.Spec, files map[string]bool) (string, error) {
 	const maxBytes = 1 << 20 // no INPUT is as long
-	disk, release, err := b.Blobs(ctx)
-	if err != nil {
-		return "", err
+	mounts := slices.DeleteFunc(slices.Clone(spec.Files), func(m *pb.Mount) bool { return !files[m.Name] || m.OutputOf != "" || m.Pack.GetSize() > maxBytes })
+	var disk pack.Disk
+	var err error
+	if content.IsBlob(spec.Input) || slices.ContainsFunc(mounts, func(m *pb.Mount) bool { return content.IsBlob(m.Pack) }) {
+		var release func()
+		if disk, release, err = b.Blobs(ctx); err != nil {
+			return "", err
+		}
+		defer release()
 	}
-	defer release()
 	parts := slices.Clone(spec.GetArgs())
 	if size := spec.GetInput().GetSize(); size > 0 && size <= maxBytes {
 		input, err := pack.ReadAll(disk, spec.Input)
@@ -162,8 +168,8 @@ func (b EarlierJobs) textOf(ctx context.Context, spec *pb.Spec, files map[string
 		}
 		parts = append(parts, string(input))
 	}
-	for _, m := range spec.GetFiles() {
-		if err == nil && files[m.Name] && m.OutputOf == "" && m.Pack.GetSize() <= maxBytes {
+	for _, m := range mounts {
+		if err == nil {
 			err = pack.EachFile(disk, m.Pack, m.Root, func(_ string, _ uint64, contents io.Reader) error {
 				text, err := io.ReadAll(contents)
 				parts = append(parts, string(text))

@@ -288,6 +288,10 @@ func (e *execution) expand(t Template) error {
 	for i, m := range members {
 		members[i].InputFile = cmp.Or(m.InputFile, e.InputFile)
 		members[i].Files, members[i].taken = m.Files[:given:given], m.Files[given:]
+		if at := slices.IndexFunc(members[i].taken, batchfile.HasName); at >= 0 && table == nil {
+			return cli.Exit(fmt.Errorf("--take: the name in braces in %s is that of no pattern, and there is no table", members[i].taken[at]), cli.ExitBadInput,
+				"Repeat the pattern there, as in 'restart_{1..9}.in=restart.out'. If those braces are meant as text, give --literal.")
+		}
 	}
 	if len(spelled) > 0 {
 		e.typedIncludes = slices.Clone(included)

@@ -15,6 +15,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	"github.com/twinstep/twinstep/internal/storage/spool"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
 // This file keeps a member to the older files that are its own, whatever the lab has done to the saved folders.
@@ -62,8 +63,21 @@ func (e *execution) isAsSaved(member string, i folder.Item) bool {
 	dir, saved := e.earlierOutput(member, i.Nights)
 	if _, looked := e.after.asSaved[dir]; !looked {
 		e.after.asSaved[dir] = len(spool.DatesIn(dir, slices.Collect(maps.Keys(saved.Files))).OfMount) > 0
+		for name := range saved.Files {
+			if _, err := os.Lstat(hostpath.Join(dir, name)); err != nil || e.after.asSaved[dir] {
+				e.after.isTidied[dir] = err != nil
+				break
+			}
+		}
 	}
-	return e.after.asSaved[dir]
+	return e.after.asSaved[dir] || e.after.isTidied[dir] && isUntouched(dir, i.Target)
+}
+
+// isUntouched is for a folder that lacks a file, so that its seal cannot be checked. A download writes its record after it has dated the files.
+func isUntouched(dir, name string) bool {
+	file, _ := os.Stat(hostpath.Join(dir, name))
+	record, _ := os.Stat(hostpath.Join(filepath.Dir(dir), workspace.RecordName))
+	return file != nil && record != nil && home.StatusTime(file) <= record.ModTime().UnixNano()
 }
 
 // findPutBack adds to a member's start the files that an earlier night has missed in a saved folder, and that are there again.

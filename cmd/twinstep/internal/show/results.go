@@ -80,8 +80,8 @@ func usableOutput(r *pb.Result) (digest []byte, size uint64) {
 	return content.OfResult(r)
 }
 
-// Downloads lists only the jobs that fell short, and counts the outputs saved in dir.
-func Downloads(out *terminal.Output, results iter.Seq2[*pb.JobResult, error], dir string) error {
+// Downloads lists only the jobs that fell short, and counts the outputs saved in dir. It asks for that name last, since it may depend on them.
+func Downloads(out *terminal.Output, results iter.Seq2[*pb.JobResult, error], dir func() string) error {
 	if out.JSON {
 		return Results.Print(out, results)
 	}
@@ -98,6 +98,6 @@ func Downloads(out *terminal.Output, results iter.Seq2[*pb.JobResult, error], di
 		}
 	}
 	others.Write(out, "")
-	out.Line("Saved %s in %s.", terminal.Count(saved, "output"), dir)
+	out.Line("Saved %s in %s.", terminal.Count(saved, "output"), dir())
 	return nil
 }
