@@ -14,7 +14,7 @@ A column with none of last night's texts was skipped, as if it were a date. With
 
 ## Fix
 
-`Cells.CheckPlaces` is the one rule for `exec`, `map` and `sweep`. Numbers count by their values. If rows have come or gone, each that stays must be told by its old values. `sweep` has no memo, so it asks the cluster for the earlier jobs, and takes each word that differs among them for a column. `exec` does the same after a night that `submit --out` has saved, though it cannot tell which file an `--as-file` was.
+`Cells.CheckPlaces` is the one rule for `exec`, `map` and `sweep`. Numbers count by their values. If rows have come or gone, each that stays must be told by its old values. `sweep` has no memo, so it asks the cluster for the earlier jobs, and takes each word that differs among them for a column. `exec` does the same after a night that `submit --out` has saved.
 
 Open (b2-lab-8c): a sweep that is written with no token, or before the earlier batch exists, is not checked. `TestKnownBugASweepThatIsWrittenAheadGoesOnFromANeighboursRow` shows it.
 
