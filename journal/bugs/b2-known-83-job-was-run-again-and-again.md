@@ -14,7 +14,7 @@ The second cheat's root waited in a dispute with the refuted liar, so it never m
 
 ## Fix
 
-A dispute with a late side that no longer stands gives way, when its other side has a standing root to meet. Until that side is late, the job counts as busy, and nobody is drawn.
+A dispute with a late side that no longer stands gives way, when its other side has two standing runs to meet (see b2-flaky-6). Until that side is late, the job counts as busy, and nobody is drawn.
 
 ## Test
 

@@ -36,14 +36,18 @@ func (g Game) Pairs() iter.Seq2[*Attempt, *Attempt] {
 
 // Obstructs reports whether a late side, whose root no longer stands, keeps the other side of its dispute from meeting
 // a root that does. That dispute must give way. The late side can have another with whoever checks the winner.
+//
+// A late side may only have lost a message, so one more run is tried first. If that agrees with the other side, it meets the root instead.
 func Obstructs(job *Job, late *Attempt) bool {
 	d := DisputeOf(job, late)
 	if d == nil || job.Result != nil || !Is(late, Bypassed) || Stands(job, late) {
 		return false
 	}
 	return has(job, func(a *Attempt) bool {
-		return DisputeOf(job, a) == d && Stands(job, a) && !Unresponsive(a) &&
-			has(job, func(b *Attempt) bool { return Differ(a, b) && Stands(job, b) && !Unresponsive(b) })
+		waits := func(b *Attempt) bool { return Differ(a, b) && Stands(job, b) && !Unresponsive(b) }
+		return DisputeOf(job, a) == d && Stands(job, a) && !Unresponsive(a) && has(job, func(b *Attempt) bool {
+			return waits(b) && has(job, func(c *Attempt) bool { return c != b && waits(c) })
+		})
 	})
 }
 

@@ -178,3 +178,17 @@ func TestTheSearchForAWitnessDoesNotHoldUpARetry(t *testing.T) {
 		t.Error("an audit does not:", Describe(job))
 	}
 }
+
+func TestALateSideKeepsItsDisputeUntilOneMoreRunHasNotHelped(t *testing.T) {
+	q := newInquest(t)
+	ada, job := q.join("ada", "a", Player{Kind: Lie, Step: 900}), q.executable()
+	lie := q.give(job, q.join("eve", "e", Player{Kind: Lie, Step: 5}))
+	q.Do(q.Run(lie))
+	for _, w := range []*ledger.Worker{ada, q.north} {
+		q.Do(q.Run(q.give(job, w)))
+		q.answerAllBut(lie)
+	}
+	if game.DisputeOf(job, lie.Attempt) != job.Disputes[0] {
+		t.Error(Describe(job))
+	}
+}
