@@ -140,6 +140,19 @@ func (l *Ledger) MayYetNeed(w *Worker, canRunSome func(*Batch) bool, canRun func
 	return false
 }
 
+// AwaitsWorker reports whether a batch has a job that could be given a run, and has none under way.
+func (l *Ledger) AwaitsWorker(b *Batch) bool {
+	if Starting(b.Batch) && b.Started < b.Jobs {
+		return true
+	}
+	for _, job := range l.jobs {
+		if job.Batch == b.Id && Undecided(job) && game.Quiet(job) && !l.Parked(job.Spec) && !l.heldBack(job) && !game.AwaitsReplay(job) {
+			return true
+		}
+	}
+	return false
+}
+
 // hasFreePlace reports whether w may be given a job although its party was not drawn.
 func (l *Ledger) hasFreePlace(job *ledgerpb.Job, w *Worker) bool {
 	switch {

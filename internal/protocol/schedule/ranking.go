@@ -30,7 +30,9 @@ type ranking struct {
 	room *pb.Capacity
 	// The weight of all parties and of those that it lists, and the part of each that is invited.
 	total, totalInvited, listed, listedInvited uint64
-	// The weight of the listed parties whose roots can be checked, and of those among them that are not in doubt.
+	// Whether any listed party could make a root that can be checked.
+	hasStarter bool
+	// The weight of those that do not stall legs, and of those among them that are not in doubt.
 	checkable, beyondDoubt uint64
 	// The weight of the listed parties that could start the job, and whose machines are interchangeable.
 	withHeirs uint64
@@ -125,7 +127,8 @@ func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
 		if c.canStart && s.party(c.Name).hasHeirs {
 			r.withHeirs += uint64(c.Weight())
 		}
-		if c.canStart && s.ledger.MayStart(c.Name) && r.canCheck(q, c.Party) && !s.stallsLegs(q, c.Name) {
+		starts := c.canStart && s.ledger.MayStart(c.Name) && r.canCheck(q, c.Party)
+		if r.hasStarter = r.hasStarter || starts && c.Weight() > 0; starts && !s.stallsLegs(q, c.Name) {
 			if r.checkable += uint64(c.Weight()); !c.InDoubt() {
 				r.beyondDoubt += uint64(c.Weight())
 			}

@@ -86,14 +86,14 @@ func (s *Scheduler) awaitsRunBy(q *queue, job *ledgerpb.Job, p *party) bool {
 // reserveFor has room kept for a job in each party that lacks it only because of other batches' smaller jobs.
 func (s *Scheduler) reserveFor(q *queue, job *ledgerpb.Job) {
 	var chosen []*worker
-	parties, size, shared := 0, resources.SizeOf(job.Spec), s.ledger.Shared(job.Batch)
+	parties, shared := 0, s.ledger.Shared(job.Batch)
 	overdue := max(s.now-q.grantedAt, q.undrawn.waited(job, s.now), q.untried.waited(job, s.now)) > absentAfter || len(job.Draws) > 0
-	inTheWay := func(a *attempt) bool {
+	inTheWay := func(w *worker, a *attempt) bool {
 		other := s.queues[a.Job.Batch]
 		if other == nil || other == q {
 			return false
 		}
-		return s.stranded(a.Job) || (other.priority() < q.priority() || other.priority() == q.priority() && overdue) && !size.Within(resources.SizeOf(a.Job.Spec))
+		return s.stranded(a.Job) || (other.priority() < q.priority() || other.priority() == q.priority() && overdue) && s.needsMore(w, job, a.Job)
 	}
 	for p := range each(s, s.allParties) {
 		var best *worker
@@ -109,7 +109,8 @@ func (s *Scheduler) reserveFor(q *queue, job *ledgerpb.Job) {
 			}
 			// A check comes before a first run, since it frees a trace.
 			free := r == nil || r.q.priority() < q.priority() || r.q.priority() == q.priority() && len(r.job.Attempts) == 0 && len(job.Attempts) > 0
-			if free && (takes || !admitted) && !s.hasRoom(w, job) && (best == nil || s.clearsSooner(w, best, job)) && slices.ContainsFunc(w.attempts, inTheWay) {
+			if free && (takes || !admitted) && !s.hasRoom(w, job) && (best == nil || s.clearsSooner(w, best, job)) &&
+				slices.ContainsFunc(w.attempts, func(a *attempt) bool { return inTheWay(w, a) }) {
 				best = w
 			}
 		}
@@ -135,6 +136,17 @@ func (s *Scheduler) reserveFor(q *queue, job *ledgerpb.Job) {
 		}
 		w.reservation = &reservation{job, q, s.now, s.now, w.used.DiskBytes}
 	}
+}
+
+// needsMore reports whether the room that comes free on w would do for a job like other, which w holds, before it does for job.
+// What other's batch shares is there already, so its next job needs no room for that.
+func (s *Scheduler) needsMore(w *worker, job, other *ledgerpb.Job) bool {
+	if !resources.SizeOf(job.Spec).Within(resources.SizeOf(other.Spec)) {
+		return true
+	}
+	shared := s.ledger.Shared(other.Batch)
+	next := resources.ToStart(other.Spec, shared, w.capacity).DiskBytes - resources.ToStage(shared).DiskBytes
+	return w.capacity.GetDiskBytes() > 0 && w.used.Plus(s.toReserve(w, job)).DiskBytes > w.used.DiskBytes+next
 }
 
 func (s *Scheduler) hasRoom(w *worker, job *ledgerpb.Job) bool {
@@ -209,7 +221,7 @@ func (s *Scheduler) putsOffCheck(q *queue, w *worker, job *ledgerpb.Job) bool {
 // canBeChecked reports whether enough parties could run a job at present.
 func (s *Scheduler) canBeChecked(q *queue, job *ledgerpb.Job) bool {
 	enough := func(r *ranking) bool {
-		return r.checkable > 0 && (len(r.parties) > 1 || !q.batch.Options.GetBothAtOnce())
+		return r.hasStarter && (len(r.parties) > 1 || !q.batch.Options.GetBothAtOnce())
 	}
 	r := s.ranked(q, job)
 	if !enough(r) && r.job != nil && s.visits < maxVisits && !resources.SizeOf(r.job.Spec).Within(resources.SizeOf(job.Spec)) {
@@ -227,20 +239,23 @@ func (s *Scheduler) canStandIn(job *ledgerpb.Job) bool {
 // wouldStrandDisk reports whether a job that cannot be checked at present must leave w's disk to others.
 // If the referee can stand in, such traces go in time. They may then take half of a disk, and the batch may always have
 // one for each trusted slot. Otherwise they stay for as long as that lasts, so only a party that is alone makes them.
+// A batch may also have the one run whose length its checkers wait to see.
 func (s *Scheduler) wouldStrandDisk(q *queue, job *ledgerpb.Job, w *worker) bool {
 	disk := w.capacity.GetDiskBytes()
 	if disk == 0 || s.canBeChecked(q, job) {
 		return false
 	}
 	withinHalf := w.used.Plus(s.toJoin(job, w.capacity)).DiskBytes <= disk/2
+	begun := q.runsUnderWay() - len(q.untried.entries)
 	switch {
 	case s.now < w.wantedUntil:
 		return true
+	case begun == 0 && s.othersAwaitPace(job, w):
+		return false
 	case !s.canStandIn(job):
 		return !withinHalf || slices.ContainsFunc(s.allParties, func(p *party) bool { return len(p.workers) > 0 && p != s.partyOf(w) })
 	case withinHalf:
 		return false
 	}
-	begun := q.runsUnderWay() - len(q.untried.entries)
 	return begun >= max(s.trustedSlots, 1) || w.grantedAt == s.now || slices.ContainsFunc(w.Held, func(h ledger.Held) bool { return h.Job.Batch == job.Batch })
 }

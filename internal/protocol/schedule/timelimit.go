@@ -92,6 +92,14 @@ func (s *Scheduler) tooLong(t *timing) bool {
 	return t.tooLong
 }
 
+// othersAwaitPace reports whether another party may have the time for a job, once a run by w has shown how long it takes.
+func (s *Scheduler) othersAwaitPace(job *ledgerpb.Job, w *worker) bool {
+	t := s.timing(job)
+	return t.tooLong && t.otherPace > 0 && !t.shown && slices.ContainsFunc(s.active, func(other *worker) bool {
+		return !other.Trusted && other.Party() != w.Party() && s.working(other) && other.suits(job) && s.onTrial(other, job) && other.lasts(t.least)
+	})
+}
+
 // onTrial reports whether w may be given a job only because the estimate is in doubt.
 func (s *Scheduler) onTrial(w *worker, job *ledgerpb.Job) bool {
 	return w.capacity.GetSecondsLeft() > 0 && !w.lasts(w.runOn(s.timing(job), job))

@@ -14,10 +14,8 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -296,7 +294,7 @@ func (s *Scheduler) describeNeeds(job *ledgerpb.Job) string {
 	least := s.toJoin(job, resources.Smallest)
 	needs := fmt.Sprintf("a job that needs %s of memory and %s of disk", humanize.Bytes(least.MemoryBytes()), humanize.Bytes(least.DiskBytes))
 	const worthNaming = 10 << 20
-	if marks := job.Spec.Steps * trace.MaxSumsBytes; program.KindOf(job.Spec) != program.Executable && marks > max(worthNaming, resources.ToRun(job.Spec, nil).DiskBytes/2) {
+	if resources.MostlyForSums(job.Spec) > worthNaming {
 		needs += fmt.Sprintf(", mostly for its %s steps; give workers a larger --disk, or submit it with --leg", humanize.Comma(int64(job.Spec.Steps)))
 	}
 	return needs

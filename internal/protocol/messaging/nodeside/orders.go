@@ -37,7 +37,7 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 	batches, demand := d.Waves.state()
 	var unstaged []uint32
 	orders.Stagings, unstaged = d.stagings(l, w, batches, demand, now)
-	d.shelve(w, orders.Stagings, now)
+	d.shelve(l, w, orders.Stagings, tests, now)
 	testAt := d.examine(l, w, afterStaging(l, tests, unstaged), d.capacity, now)
 	if d.test != nil {
 		orders.Probes = []*pb.Probe{d.test.Probe}

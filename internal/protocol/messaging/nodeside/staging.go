@@ -61,8 +61,9 @@ func peersOf(w *ledger.Worker, c *pb.Capacity, b *ledger.Batch, demand fit.Deman
 }
 
 // A worker stages batches in order, as far as its disk goes. One that stands still must not keep that disk from a later one.
-// So a worker that has had no run of a staged batch for shelveAfter, and has left out another, has the ones that it holds put last.
-// They come forward again only when it is given one of their runs. Batches that all stand still are therefore not fetched in turn for ever.
+// So a worker that has had no run of a staged batch for shelveAfter, and has left out another that is not paused, has the ones that it holds put last.
+// They come forward again only when it is given one of their runs, or can sit the first test, without which it gets none.
+// Batches that all stand still are therefore not fetched in turn for ever.
 type shelf struct {
 	batches      []uint32
 	crowdedSince time.Time // zero unless it is idle, and has left out a batch that is not shelved
@@ -71,13 +72,18 @@ type shelf struct {
 const shelveAfter = 20 * time.Second
 
 // shelve moves the shelved batches to the end of orders.
-func (d *Conversation) shelve(w *ledger.Worker, orders []*pb.Staging, now time.Time) {
+func (d *Conversation) shelve(l *ledger.Ledger, w *ledger.Worker, orders []*pb.Staging, tests []Test, now time.Time) {
 	s := &d.shelf
 	s.batches = slices.DeleteFunc(s.batches, func(id uint32) bool {
-		return !slices.ContainsFunc(orders, func(o *pb.Staging) bool { return o.Id == id }) ||
+		firstTest := func(t Test) bool {
+			return t.Batch == id && w.Admission(t.Probe.Spec.Program) == nil && fit.OfMachine(d.capacity, t.Probe.Spec) == fit.Unadmitted
+		}
+		return !slices.ContainsFunc(orders, func(o *pb.Staging) bool { return o.Id == id }) || slices.ContainsFunc(tests, firstTest) ||
 			slices.ContainsFunc(w.Held, func(h ledger.Held) bool { return h.Job.Batch == id && h.State == ledger.Granted })
 	})
-	leftOut := func(o *pb.Staging) bool { return !o.Wait && !d.hasStaged(o.Id) && !slices.Contains(s.batches, o.Id) }
+	leftOut := func(o *pb.Staging) bool {
+		return !o.Wait && !d.hasStaged(o.Id) && !slices.Contains(s.batches, o.Id) && len(l.Batch(o.Id).Paused) == 0
+	}
 	usesStaged := func(h ledger.Held) bool { return h.State == ledger.Granted && d.hasStaged(h.Job.Batch) }
 	switch {
 	case !slices.ContainsFunc(orders, leftOut) || len(d.capacity.GetStaging()) > 0 || d.test != nil || slices.ContainsFunc(w.Held, usesStaged):
@@ -95,6 +101,9 @@ func (d *Conversation) shelve(w *ledger.Worker, orders []*pb.Staging, now time.T
 	}
 	// The one that was shelved last is the one on the disk, so it stays ahead of the others.
 	place := func(o *pb.Staging) int {
+		if len(l.Batch(o.Id).Paused) > 0 {
+			return len(s.batches) + 1
+		}
 		if i := slices.Index(s.batches, o.Id); i >= 0 {
 			return len(s.batches) - i
 		}

@@ -54,8 +54,10 @@ type wave struct {
 	// When those were last counted, and whether anybody has been told to wait since.
 	countedAt time.Time
 	refused   bool
-	// A party needs no more like workers than there are jobs left.
+	// A party needs no more like workers than there are jobs left, unless those take none. See [wave.mostTurns].
 	jobsLeft int
+	// When it last looked for a job that waits for a worker, and when it last found none.
+	lookedAt, servedAt time.Time
 
 	periodFrom, movedOnAt time.Time
 	periodBytes           uint64
@@ -74,9 +76,10 @@ type place struct {
 	peers
 	turn, done    bool
 	heardAt       time.Time
-	receivedBytes uint64  // by its latest report
-	countedBytes  uint64  // toward the rate
-	due           float64 // its party's turns before it, for each unit of weight
+	fetchedAt     time.Time // when it got its turn, or last said that it was fetching
+	receivedBytes uint64    // by its latest report
+	countedBytes  uint64    // toward the rate
+	due           float64   // its party's turns before it, for each unit of weight
 }
 
 func (v *Waves) state() (batches []uint32, _ fit.Demand) {
@@ -100,7 +103,7 @@ func (v *Waves) ask(batch, worker uint32, like peers, c *pb.Capacity, now time.T
 	if p == nil {
 		p = &place{worker: worker, peers: like, receivedBytes: c.GetReceivedBytes()}
 		if q.places[worker] = p; q.waiting == 0 && q.fetching < q.size && q.turns[p.peers] < q.jobsLeft {
-			q.begin(p)
+			q.begin(p, now)
 		}
 	}
 	if p.turn && !p.done && now.After(q.periodFrom) {
@@ -111,8 +114,12 @@ func (v *Waves) ask(batch, worker uint32, like peers, c *pb.Capacity, now time.T
 	if done && !p.done && p.turn {
 		q.movedOnAt = now
 	}
+	fetching := slices.Contains(c.GetStaging(), batch)
+	if fetching {
+		p.fetchedAt = now
+	}
 	// A worker keeps the turn that another node gave it.
-	p.turn = p.turn || done || slices.Contains(c.GetStaging(), batch)
+	p.turn = p.turn || done || fetching
 	p.peers, p.done, p.heardAt, p.receivedBytes = like, done, now, c.GetReceivedBytes()
 	q.refused = q.refused || !p.turn
 	return p.turn
@@ -138,6 +145,11 @@ func (v *Waves) Advance(l *ledger.Ledger, store ledger.Reader, now time.Time) (w
 			q.size = max(firstWave, int(firstWaveBytes/max(q.bytes, 1)))
 		}
 		q.jobsLeft = int(b.Jobs - b.Accepted - b.BothWrong - b.Unresolved)
+		if now.Sub(q.lookedAt).Abs() >= ratePeriod { // a look may visit all open jobs
+			if q.lookedAt = now; len(q.places) <= q.jobsLeft || !l.AwaitsWorker(b) {
+				q.servedAt = now
+			}
+		}
 		order, queues[b.Id], workers = append(order, b.Id), q, append(workers, q.advance(l, now)...)
 	}
 	all = !slices.Equal(order, v.order)
@@ -150,7 +162,7 @@ func (q *wave) advance(l *ledger.Ledger, now time.Time) (workers []uint32) {
 	// For most of a night nobody waits, and there is room for all who come. The counts are then in no hurry.
 	if q.refused || q.waiting > 0 || 2*q.fetching >= q.size || now.Sub(q.countedAt).Abs() > placeLasts {
 		maps.DeleteFunc(q.places, func(_ uint32, p *place) bool { return now.Sub(p.heardAt) > placeLasts })
-		line, q.countedAt, q.refused = q.line(l), now, false
+		line, q.countedAt, q.refused = q.line(l, now), now, false
 	}
 	if len(line) == 0 {
 		q.periodFrom, q.periodBytes, q.movedOnAt = now.Add(firstReports), 0, now
@@ -158,22 +170,22 @@ func (q *wave) advance(l *ledger.Ledger, now time.Time) (workers []uint32) {
 		q.size, q.movedOnAt, q.periodFrom = min(2*q.size, max(q.size, len(q.places))), now, now.Add(firstReports)
 	}
 	for len(line) > 0 && q.fetching < q.size {
-		q.begin(line[0])
+		q.begin(line[0], now)
 		workers, line = append(workers, line[0].worker), line[1:]
 	}
 	q.waiting = len(line)
 	return workers
 }
 
-func (q *wave) begin(p *place) {
-	p.turn = true
+func (q *wave) begin(p *place, now time.Time) {
+	p.turn, p.fetchedAt = true, now
 	q.fetching++
 	q.turns[p.peers]++
 }
 
 // line counts the turns afresh, and returns those who wait. Every party has one before any has a second,
 // since a draw needs many parties. The others go by weight, so that more names bring no more turns.
-func (q *wave) line(l *ledger.Ledger) (line []*place) {
+func (q *wave) line(l *ledger.Ledger, now time.Time) (line []*place) {
 	q.fetching = 0
 	clear(q.turns)
 	for _, p := range q.places {
@@ -187,7 +199,7 @@ func (q *wave) line(l *ledger.Ledger) (line []*place) {
 		return nil
 	}
 	slices.SortFunc(line, func(a, b *place) int { return cmp.Compare(a.worker, b.worker) })
-	ahead, ofParty := maps.Clone(q.turns), map[string]int{}
+	ahead, ofParty, most := maps.Clone(q.turns), map[string]int{}, q.mostTurns(now)
 	for like, turns := range q.turns {
 		ofParty[like.party] += turns
 	}
@@ -197,7 +209,7 @@ func (q *wave) line(l *ledger.Ledger) (line []*place) {
 			weight = max(weight, float64(party.Weight()))
 		}
 		p.due = float64(ofParty[p.party]) / weight
-		if ahead[p.peers]++; ahead[p.peers] > q.jobsLeft {
+		if ahead[p.peers]++; ahead[p.peers] > max(q.jobsLeft, most[p.peers]) {
 			return true
 		}
 		ofParty[p.party]++
@@ -205,6 +217,24 @@ func (q *wave) line(l *ledger.Ledger) (line []*place) {
 	})
 	slices.SortFunc(line, func(a, b *place) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.worker, b.worker)) })
 	return line
+}
+
+// mostTurns doubles the turns of the peers who have fetched nothing for a minute, if a job has waited
+// for as long. Those who have had the turns may be busy, full, short of time, or too small for that job.
+func (q *wave) mostTurns(now time.Time) map[peers]int {
+	if now.Sub(q.servedAt) < shortestTurn {
+		return nil
+	}
+	most := map[peers]int{}
+	for like, turns := range q.turns {
+		most[like] = 2 * turns
+	}
+	for _, p := range q.places {
+		if now.Sub(p.fetchedAt) < shortestTurn {
+			delete(most, p.peers)
+		}
+	}
+	return most
 }
 
 // tooSmall reports whether more workers at once might move more bytes.
