@@ -1,7 +1,7 @@
 # A night with a shared input starved an urgent job
 
 Ids: b2-rooms-3
-State: fixed
+State: open
 Found by: an independent attempt to break the scheduler's fixes, on ba50507e
 
 ## How it showed
@@ -14,16 +14,18 @@ Room was kept only against smaller jobs. That comparison counted the night's sha
 
 ## Fix
 
-`needsMore` also compares the disk that the job would add on that worker with what the other batch's next job would add.
+None yet.
 
 ## Test
 
-`TestANightWithASharedInputDoesNotStarveAnUrgentJob` in `internal/testbed/sim` fails without the fix. The script that first showed it passes on the real programs.
+`TestKnownBugANightWithASharedInputStarvesAnUrgentJob` in `internal/testbed/sim` is expected to fail.
 
 ## Cost
 
-Slots stand idle while room is gathered, in more cases than before.
+None.
 
 ## What else was tried or weighed
 
-Keeping room for every higher priority, whatever the sizes, would not help a job of equal priority. It was not built.
+One attempt also compared the disk that the job would add on that worker with what the other batch's next job would add. This test and the script passed with it.
+But `TestAnInputOf50GBCountsOnceAgainstADisk` failed: of two batches whose inputs do not fit together, 97 jobs were open after three times the ideal time. So it was undone.
+Using that comparison only for a higher priority was not tried.

@@ -86,14 +86,14 @@ func (s *Scheduler) awaitsRunBy(q *queue, job *ledgerpb.Job, p *party) bool {
 // reserveFor has room kept for a job in each party that lacks it only because of other batches' smaller jobs.
 func (s *Scheduler) reserveFor(q *queue, job *ledgerpb.Job) {
 	var chosen []*worker
-	parties, shared := 0, s.ledger.Shared(job.Batch)
+	parties, size, shared := 0, resources.SizeOf(job.Spec), s.ledger.Shared(job.Batch)
 	overdue := max(s.now-q.grantedAt, q.undrawn.waited(job, s.now), q.untried.waited(job, s.now)) > absentAfter || len(job.Draws) > 0
-	inTheWay := func(w *worker, a *attempt) bool {
+	inTheWay := func(a *attempt) bool {
 		other := s.queues[a.Job.Batch]
 		if other == nil || other == q {
 			return false
 		}
-		return s.stranded(a.Job) || (other.priority() < q.priority() || other.priority() == q.priority() && overdue) && s.needsMore(w, job, a.Job)
+		return s.stranded(a.Job) || (other.priority() < q.priority() || other.priority() == q.priority() && overdue) && !size.Within(resources.SizeOf(a.Job.Spec))
 	}
 	for p := range each(s, s.allParties) {
 		var best *worker
@@ -109,8 +109,7 @@ func (s *Scheduler) reserveFor(q *queue, job *ledgerpb.Job) {
 			}
 			// A check comes before a first run, since it frees a trace.
 			free := r == nil || r.q.priority() < q.priority() || r.q.priority() == q.priority() && len(r.job.Attempts) == 0 && len(job.Attempts) > 0
-			if free && (takes || !admitted) && !s.hasRoom(w, job) && (best == nil || s.clearsSooner(w, best, job)) &&
-				slices.ContainsFunc(w.attempts, func(a *attempt) bool { return inTheWay(w, a) }) {
+			if free && (takes || !admitted) && !s.hasRoom(w, job) && (best == nil || s.clearsSooner(w, best, job)) && slices.ContainsFunc(w.attempts, inTheWay) {
 				best = w
 			}
 		}
@@ -136,17 +135,6 @@ func (s *Scheduler) reserveFor(q *queue, job *ledgerpb.Job) {
 		}
 		w.reservation = &reservation{job, q, s.now, s.now, w.used.DiskBytes}
 	}
-}
-
-// needsMore reports whether the room that comes free on w would do for a job like other, which w holds, before it does for job.
-// What other's batch shares is there already, so its next job needs no room for that.
-func (s *Scheduler) needsMore(w *worker, job, other *ledgerpb.Job) bool {
-	if !resources.SizeOf(job.Spec).Within(resources.SizeOf(other.Spec)) {
-		return true
-	}
-	shared := s.ledger.Shared(other.Batch)
-	next := resources.ToStart(other.Spec, shared, w.capacity).DiskBytes - resources.ToStage(shared).DiskBytes
-	return w.capacity.GetDiskBytes() > 0 && w.used.Plus(s.toReserve(w, job)).DiskBytes > w.used.DiskBytes+next
 }
 
 func (s *Scheduler) hasRoom(w *worker, job *ledgerpb.Job) bool {
