@@ -31,3 +31,7 @@ None.
 ## What else was tried or weighed
 
 To refuse these instructions would turn away GROMACS.
+
+## Attempt to break it
+
+An independent tester: The cause is plausible, but "None is possible" is too strong. On an EPYC, rcpss and rsqrtss depended only on the exponent and the top 12 bits of the mantissa, for all floats from 1 to 4, so tables of 4,096 and 8,192 entries recorded at the lab could give every worker the lab's digits. That was not built, and K22 is better called a chosen limit than disputed.

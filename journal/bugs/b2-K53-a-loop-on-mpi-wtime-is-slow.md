@@ -30,3 +30,7 @@ None.
 ## What else was tried or weighed
 
 A longer exchange on the job's clock would bring b2-jail-3 back.
+
+## Attempt to break it
+
+An independent tester: The dispute holds: a round of MPI_Wtime and MPI_Allreduce took 262 ns natively and 500 ns on the job's clock, each in the best of 100 blocks of 500 rounds. So a native run makes at least as many rounds, and the clock cannot be faster. The slowness is real, and should stay listed as a limit.

@@ -31,3 +31,5 @@ An independent tester: Its script was run again, and passes. Rows that are lette
 ## Why the fix was undone
 
 It caused b2-last-4, a wrong result. `oslo,5 rome,7` becoming `oslo,7 rome,9` cannot be told from `a,5 b,7` becoming `a,7 b,9`, where the member with 7 has moved up. Only the lab knows which column names a member. So such a table is refused again, until it has the column `name`. The test is now `TestNoRowOfATableWithoutNamesTakesAValueFromAnotherThatHasChanged`.
+
+An independent tester: The dispute holds: its table and that of b2-last-4 differ only in their labels, so no rule can pass one and refuse the other. The refusal is loud, documented and has a cure.

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 The test could have accepted any error for any other. It would then miss those that programs tell apart, such as EEXIST and ENOENT.
+
+## Attempt to break it
+
+An independent tester: Forty random sequences of calls were restored at every second step, in plain, translated and checking runs. No state differed or was refused.

@@ -27,3 +27,7 @@ One more lookup for each directory of a path, unless the lab is root. That was n
 ## What else was tried or weighed
 
 The jail walks a relative path from `/`. To test every directory on that way would refuse a program whose working directory lies below a closed one.
+
+## Attempt to break it
+
+An independent tester: A user who is not root ran ten scripts that move, copy, unpack and remove read-only directories. None was worse than on 88c8937c, and one was mended. On both, a copy of a lab's directory of mode 555 is writable, and rm -f of a missing file in /usr is denied.

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 To refuse whenever a job has removed an empty directory of the lab's would stop chains that give right answers. To remove it from the lab's folder would break the promise that no job changes that.
+
+## Attempt to break it
+
+An independent tester: The dispute holds for mkdir -p, which leaves no trace, but the answer is still wrong in silence and the page on nights does not say so. After touch, rm with mkdir, or mkdir -p of a subdirectory, the job found it. install -d -m 750 does leave a trace, and the directory is still missing (b2-stages-14).

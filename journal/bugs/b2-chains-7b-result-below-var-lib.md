@@ -27,3 +27,7 @@ A program that reads the state of software which only the lab has is refused, un
 ## What else was tried or weighed
 
 To merge the directories that both have would mix two databases of packages. `/usr` and `/etc` stay the image's for that reason.
+
+## Attempt to break it
+
+An independent tester: Only regressions were sought. Reads of /var/lib/dbus/machine-id and of a missing file there still pass. A listing of /var/lib is now refused, with advice to include the host's own state.

@@ -27,3 +27,7 @@ Software that reads its settings there now needs `--include` or `--hide`. Data i
 ## What else was tried or weighed
 
 The expected failure asked for the file with no flag. That would send workers a file of the home that nobody has named.
+
+## Attempt to break it
+
+An independent tester: Only regressions were sought. A read of a missing file in ~/.local/share, and writes there and in ~/.local/state, ended as on the last release.

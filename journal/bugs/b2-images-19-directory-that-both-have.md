@@ -27,3 +27,7 @@ A listing still has only the image's names if no trial has made it, or if it is 
 ## What else was tried or weighed
 
 To put the lab's names in every listing would send workers names that nobody has included.
+
+## Attempt to break it
+
+An independent tester: A listing of / still passes. One of /opt, which both have, is now refused with the cure.

@@ -28,3 +28,7 @@ Ranks that count their polls while another sleeps wait longer than they did.
 ## What else was tried or weighed
 
 See [the decision](../when-the-clock-jumps.md#the-options).
+
+## Attempt to break it
+
+An independent tester: Tried probes followed by sleeps, and ranks that wait beside a sleeper. The library's own answers hide a message for many seconds, and a wrong output is accepted (b2-sleeps-1). Naps beside OpenMP ranks, and a loop of MPI_Test and access, are far slower than on 88c8937c (b2-sleeps-2, b2-sleeps-3).

@@ -29,3 +29,7 @@ The loops of bash and Python are of that kind: they change some memory in each p
 ## What else was tried or weighed
 
 To jump when only memory is unchanged would end a counted loop at its `timeout`. To count `sigprocmask` as a poll was built for bash, and did not help.
+
+## Attempt to break it
+
+An independent tester: Polling jobs had the same states when restored at every second step, and the same outputs on a cluster with a worker that was restarted. The jump wrongly passes a sender whose queue could grow (b2-sleeps-4), and a signal that is pending for a spinning thread (b2-sleeps-6).

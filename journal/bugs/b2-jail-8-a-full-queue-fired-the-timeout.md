@@ -27,3 +27,7 @@ A job fails by name if it lacks that memory, has a rank that sleeps, and sends a
 ## What else was tried or weighed
 
 To wait only for a sleep in the receiver's lane misses a receiver that waits for a third rank. It also lets a receiver that naps in a loop reach the timer.
+
+## Attempt to break it
+
+An independent tester: A receiver that naps between probes fails, as it should. One that naps for a file, with a deadline of its own, gives up and is accepted (b2-sleeps-5). One that polls for a file brings back day 9 of 30, with memory to spare (b2-sleeps-4).

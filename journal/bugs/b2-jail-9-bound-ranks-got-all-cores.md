@@ -31,3 +31,7 @@ Workers learn those counts. Add a program again to get the fix. Slots in a host 
 
 To refuse every threaded rank without `OMP_NUM_THREADS` would turn away runs that are right today. One processor for each bound rank is wrong on any machine with hyperthreads.
 We first assumed that Open MPI keeps within `taskset`. It does not, so the counts are those of the control group.
+
+## Attempt to break it
+
+An independent tester: About 20 ways of binding with Open MPI and MPICH gave the native counts of processors. A binding that ran before is refused with the advice to set OMP_NUM_THREADS, though -x sets it (b2-sleeps-7).

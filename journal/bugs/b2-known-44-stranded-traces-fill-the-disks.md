@@ -29,3 +29,7 @@ Such a batch has no first runs ready when a second party comes.
 ## What else was tried or weighed
 
 No root can give its trace up, since an honest one must be able to answer. Half of each disk for all such batches together would still shut out a job that needs more than the other half.
+
+## Attempt to break it
+
+An independent tester: Looked for jobs that are wrongly taken for uncheckable. A batch in legs never starts after lost runs (b2-rooms-5), and a party with no time limit and one with a limit wait for each other (b2-rooms-7).

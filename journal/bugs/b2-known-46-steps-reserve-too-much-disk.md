@@ -27,3 +27,7 @@ A spec has the new field `spare_sums_bytes`, which is signed and in receipts whe
 ## What else was tried or weighed
 
 One measurement for each program would be cheaper, but the size may depend on the input.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Repeated and simultaneous submissions, a repeated retry, legs, receipts, evidence, an audit and an upgrade from 88c8937c all held with measured sums. The reason in status still assumes 64 bytes a step (b2-rooms-6).

@@ -33,3 +33,7 @@ To log only the run's prefix would give a range. To name a step from it, every h
 The first form believed any step that a worker reported. `TestAStallerCannotKeepTheDecidedJobOfASmallBatchOpen` failed, so a run must now have signed a prefix.
 
 `TestRealPrograms` would have waited in vain after such a flip. We did not show that this caused its one failure, in `numpy`. That model's own loop has a fixed count, and [another bug](jail-20-liar-in-openblas-escaped.md) showed in just that way.
+
+## Attempt to break it
+
+An independent tester: A hostile trusted worker and an accomplice had an honest late run stopped, three times: both were convicted, and the honest worker got no verdict or suspicion, though its run stays marked as refuted. The original script timed out once on a loaded machine, and passed with a longer wait. Legs, heirs and ranks were not run.

@@ -27,3 +27,7 @@ One trusted replay for each such job. Its claims stay in the ledger while that i
 ## What else was tried or weighed
 
 See [the decision](../owed-opponents.md).
+
+## Attempt to break it
+
+An independent tester: The script passes, and a search that was put off names the liar after a drop or a cancel. But a flipped bit in the witness of a cancelled job refutes the true root and recalls the honest worker's results (b2-witnesses-2). And retry is refused after a cancel while a witness runs (b2-witnesses-3).

@@ -27,3 +27,7 @@ One trusted replay for each such job.
 ## What else was tried or weighed
 
 See [the decision](../owed-opponents.md).
+
+## Attempt to break it
+
+An independent tester: The script passes. With runs of four seconds the witness is called off 64 times, and the liar is never named (b2-witnesses-1).

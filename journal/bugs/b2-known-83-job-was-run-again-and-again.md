@@ -27,3 +27,7 @@ The late side's dispute begins again with a later run. The silent liar is still 
 ## What else was tried or weighed
 
 We first kept the dispute, and judged the two roots by a witness. The ledger's test passed, but the real program did not: the second cheat got only a range, was drawn three times, and the job then waited for a trusted replay.
+
+## Attempt to break it
+
+An independent tester: The script passes. With two silent liars and a third cheat no honest worker ran twice, but the job waited for a trusted replay, as it does at 88c8937c.

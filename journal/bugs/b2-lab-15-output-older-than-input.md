@@ -29,3 +29,5 @@ A job that writes more files than it takes seconds has several in one second, as
 ## Attempt to break it
 
 An independent tester: With 300 outputs the restart was newer than the namelist, and older once the lab had touched that. Directories are in the wrong order for ls -td, which is documented, and those of the last night gave a false exit 3.
+
+An independent tester: Its script passes. After submit --out, files that were written two seconds apart now share a second, which the last release got right (b2-stages-6). So the changed newest_restart.txtar is weaker than the old one.

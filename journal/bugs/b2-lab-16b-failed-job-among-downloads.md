@@ -27,3 +27,7 @@ One more synced write for a page of results that has a failure. A retry's output
 ## What else was tried or weighed
 
 To note only what `job --out` saves would miss files that are moved into place.
+
+## Attempt to break it
+
+An independent tester: A failed job's files were refused, and a rerun that was saved into the same folder was accepted. One that was moved there is refused (b2-stages-9). If submit has made the folder, the next night finds no member at all (b2-stages-8).

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 A set of the directories on the way would be a second rule beside the packer's.
+
+## Attempt to break it
+
+An independent tester: Its script ends at once in a refusal. No other input was tried.

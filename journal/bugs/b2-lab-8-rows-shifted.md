@@ -27,3 +27,5 @@ A lab that gives one row another's values on purpose must add the column. For `s
 ## Attempt to break it
 
 An independent tester: A deleted row is refused, also after a night of 88c8937c. It passes if the moved row has an edited cell, or if an argument has changed since such an old night (b2-chains-4).
+
+An independent tester: Its script meets the refusal. Rows still shift in b2-stages-1, b2-stages-2 and b2-stages-4. An unchanged table that the last release had run went on for two nights.

@@ -29,3 +29,7 @@ The memo has a line for each older file that the lab has changed, or that a job 
 To keep only the removed names would have left the same bug for a `chmod` and an edit. The first fix excused the input itself and not the directories above it, so the second test still failed.
 
 Never to look at the older folders again would also end the refusal of b2-again-6. But a lab that removes `STOP` in order to run a night again would get its old outputs with exit 0. That needs jobs to report the older names that they have found, which was not built.
+
+## Attempt to break it
+
+An independent tester: Its script passes. No other input was tried.

@@ -27,3 +27,7 @@ That of b2-last-1.
 ## What else was tried or weighed
 
 See b2-last-1.
+
+## Attempt to break it
+
+An independent tester: Its script passes. No other input was tried.

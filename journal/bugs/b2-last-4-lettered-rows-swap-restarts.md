@@ -27,3 +27,7 @@ More tables need the column `name`, among them that of b2-again-2, in which no r
 ## What else was tried or weighed
 
 Two more exceptions were weighed. To refuse only a column that is permuted misses a table that loses its first row and gains a last. To let only numbers pass between rows misses `a,0.1 b,0.2` becoming `a,0.2 b,0.3`, which has just the shape of `oslo,5 rome,7` becoming `oslo,7 rome,9`. To refuse only ties misses a table with two columns that go by the place.
+
+## Attempt to break it
+
+An independent tester: Its script meets the refusal. Sorted rows still pass in sweep if the cell shares a word with the date (b2-stages-2).

@@ -27,3 +27,7 @@ Once a trial has followed a link to `/` or to the home, the glob holds for all b
 ## What else was tried or weighed
 
 A refusal of such links would have stopped commands that read nothing private.
+
+## Attempt to break it
+
+An independent tester: Its script passes. No other input was tried.

@@ -14,7 +14,7 @@ A restore takes a note that reaches the backup as proof that the list beside it 
 
 ## Fix
 
-Every write of a note first puts back the node's other files, if they are missing.
+Every write of a note first puts back the node's other files, if they are missing or changed (b2-copies-2).
 
 ## Test
 
@@ -22,7 +22,7 @@ Every write of a note first puts back the node's other files, if they are missin
 
 ## Cost
 
-Two calls of `stat` for each note.
+The list is read once for each note.
 
 ## What else was tried or weighed
 

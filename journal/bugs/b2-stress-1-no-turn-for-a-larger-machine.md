@@ -27,3 +27,7 @@ Each node reads a new batch's jobs twice, 1,024 at a time: for staging and for a
 ## What else was tried or weighed
 
 See the table in [fit](../fit.md).
+
+## Attempt to break it
+
+An independent tester: Its script passes. Large machines still get no turn while a small job of the batch is left (b2-rooms-1), and a busy machine keeps its party's only turn from an idle one (b2-rooms-2).

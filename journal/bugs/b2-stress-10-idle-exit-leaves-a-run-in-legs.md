@@ -27,3 +27,7 @@ None found.
 ## What else was tried or weighed
 
 Nothing else: it has the cause of b2-stress-9.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was run.

@@ -27,3 +27,7 @@ None found.
 ## What else was tried or weighed
 
 Changing the worker would have made a second copy of that test.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was run.

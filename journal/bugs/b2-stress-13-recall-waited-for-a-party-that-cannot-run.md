@@ -27,3 +27,7 @@ A party whose only machine is still being admitted may now cost a replay, where 
 ## What else was tried or weighed
 
 A cap on the draw's allowance would only have shortened the stall. It was not built.
+
+## Attempt to break it
+
+An independent tester: The script passes, and the change was read. No other input was tried.

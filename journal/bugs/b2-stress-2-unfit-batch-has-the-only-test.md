@@ -27,3 +27,7 @@ A node sets a few more tests for a program whose jobs differ in size.
 ## What else was tried or weighed
 
 Always testing on the smallest job would let one bad job spoil every test. The first test, and the one after a failure, are still on a job drawn at random.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The choice of admission tests was read, and no other input was run.

@@ -29,3 +29,7 @@ Slots stand idle on a worker while it gathers room. If that is in vain, it ends 
 ## What else was tried or weighed
 
 The first fix passed 100 seeds of the uneven night, and failed 9 of 600. A worker took small checks the moment that it was idle, so no draw ever found it free. One that could only check never had the room to stage, so it was never admitted. A reservation ran out while traces were still going. `TestEveryJobWithRoomEndsBesideAStream` keeps five of those seeds.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A night whose jobs share a large input counts as larger than an urgent job, and still starves it (b2-rooms-3).

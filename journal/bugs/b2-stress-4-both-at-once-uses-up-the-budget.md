@@ -27,3 +27,7 @@ None found.
 ## What else was tried or weighed
 
 The referee still does not stand in for such a batch, which has no draw. It waits for a second party, and `status` says so.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Batches with both runs at once ended beside liars, also in legs; two new ways in which they never start come from the fix of K44.

@@ -27,3 +27,7 @@ Such a worker keeps fewer checkpoints than its disk's share would allow.
 ## What else was tried or weighed
 
 Nothing else.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A job that needs 655 MB ran on workers with 900 MB, where the earlier release left it waiting.

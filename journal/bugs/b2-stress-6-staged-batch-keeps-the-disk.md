@@ -27,3 +27,7 @@ The second batch waits 20 s, and the first may be fetched twice.
 ## What else was tried or weighed
 
 Staging only what a worker could start would shut out those that can only check. Rotating the batches would fetch them in turn for ever.
+
+## Attempt to break it
+
+An independent tester: Its script passes. If an admission test takes over 20 s to set, a paused batch now takes the disks from an urgent one for good (b2-rooms-4).

@@ -28,3 +28,7 @@ None found.
 
 The first fix told workers that they were not needed until their node had read a new batch, and for a check that was owed after a batch's last outcome. With it the simulated `invited-night` took 1.105 times the ideal, over its limit of 1.10. With both mended it took 1.044, and 1.035 before any change.
 No worker of that night has `--idle-exit`, so the extra messages probably only shifted its random choices. Its late job was one whose drawn party did not start for 48 minutes, and that was not explained.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was run.

@@ -27,3 +27,7 @@ A taken name that really has a pattern's braces needs `--literal`.
 ## What else was tried or weighed
 
 A refusal, as `sweep` has. The expansion was no longer.
+
+## Attempt to break it
+
+An independent tester: Its script passes. With members from a pattern and no table, {name} in --take is still text, and all start cold (b2-stages-13).

@@ -27,3 +27,7 @@ One more item in the memo for each renamed take.
 ## What else was tried or weighed
 
 The first fix only failed by name in the tester's case. `TestATakenLinkMayLeadToWhatItsNightHadTaken` is for the second.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was tried.

@@ -27,3 +27,7 @@ Its order among the files of its own night is still lost.
 ## What else was tried or weighed
 
 To record its own time would make every such output depend on the job's clock.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A dropped stamp that was written before the restart comes back newer, and the next night starts cold with exit 0 (b2-stages-10).

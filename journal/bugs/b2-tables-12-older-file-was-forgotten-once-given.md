@@ -29,3 +29,7 @@ None.
 ## What else was tried or weighed
 
 To hand on every single file would give a record to each output of a job that only reads another's file.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was tried.

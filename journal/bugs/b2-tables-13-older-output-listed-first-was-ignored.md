@@ -27,3 +27,7 @@ A job that lists an old output gets that version, even if a night that it does n
 ## What else was tried or weighed
 
 To let any given file count would bring back the first restart from a directory of the lab's.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was tried.

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 To refuse generators. They are what `glob` returns.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was tried.

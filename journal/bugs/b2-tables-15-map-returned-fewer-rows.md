@@ -27,3 +27,7 @@ A program that goes on with the survivors adds `partial=True`.
 ## What else was tried or weighed
 
 A warning would leave the pairs wrong.
+
+## Attempt to break it
+
+An independent tester: Its script meets the exception. Dropping the left-out row and calling again returned the others, and adding such a row to a finished night raised Incomplete.

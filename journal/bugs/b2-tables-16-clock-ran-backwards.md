@@ -27,3 +27,7 @@ Such a batch's clocks can be hours ahead, as those of a large batch are. Only be
 ## What else was tried or weighed
 
 To begin after the last second of the earlier batch would add 11 hours with each stage of 40,000 jobs.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was tried.

@@ -27,3 +27,7 @@ The lab changes the flag.
 ## What else was tried or weighed
 
 To follow the link in silence would let a record, which workers write, choose where the lab's file goes.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was tried.

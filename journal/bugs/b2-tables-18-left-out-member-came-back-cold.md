@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 To distrust every folder that the memo lacks would stop a lab from adding a member by hand.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A copy of another member's output in the place of a left-out one went on rightly.

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A flag that was removed two nights later was gone, and one that was put back was found.

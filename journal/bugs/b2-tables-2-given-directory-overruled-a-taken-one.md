@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 To put every directory first. But one that is given below a taken name is the more exact wish, and still counts.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The spellings INPUT/ and ./INPUT were refused by name.

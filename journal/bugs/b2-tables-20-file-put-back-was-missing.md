@@ -29,3 +29,7 @@ The memo has an item for each file that the lab has tidied away.
 ## What else was tried or weighed
 
 To take whatever an older folder holds would bring back files that a later job has removed, and a plot that is saved there would make a finished night run again.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A nested directory that was moved away for one night and put back was found again.

@@ -27,3 +27,7 @@ Both files are read once more.
 ## What else was tried or weighed
 
 To take the target instead would not cover a link inside a taken directory.
+
+## Attempt to break it
+
+An independent tester: Its script meets the refusal. A file that is removed where a taken link leads is still given (b2-stages-5).

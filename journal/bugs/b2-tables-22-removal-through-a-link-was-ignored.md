@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 To refuse every such removal would stop a lab that tidies with `find -delete`.
+
+## Attempt to break it
+
+An independent tester: Its script meets the refusal. A removal at the link's other end is ignored with --take (b2-stages-5).

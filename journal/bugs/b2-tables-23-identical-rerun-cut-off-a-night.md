@@ -27,3 +27,7 @@ One more digest for each member. A folder with another output still counts as pu
 ## What else was tried or weighed
 
 To go by the digest alone would cut off the memos that lack it.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was tried.

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 To put the paths into each member's digest would run every such finished command again.
+
+## Attempt to break it
+
+An independent tester: Its script passes. New rows ran alone, and edits of included files gave fresh outputs. A folder that the last release had saved did not run again.

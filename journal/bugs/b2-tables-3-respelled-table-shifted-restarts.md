@@ -29,3 +29,7 @@ With a table that has no names, `sweep --after` makes one request for each row. 
 ## What else was tried or weighed
 
 To refuse every table without names would stop chains that are right. To keep the table in the cluster needs a new field in the batch file and in the ledger.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Rows still shift after a sweep with --as-file, if a cell shares a word with the date, and on the first night after the upgrade (b2-stages-1, b2-stages-2, b2-stages-4). An unchanged table is refused after its last member has failed (b2-stages-3), and 20,000 rows take 17 s instead of 0.3 s (b2-stages-11).

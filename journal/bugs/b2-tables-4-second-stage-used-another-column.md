@@ -27,3 +27,7 @@ Values that pass between rows in an unused column now ask for the column `name` 
 ## What else was tried or weighed
 
 To refuse nights with no column in common would stop this chain even if the table were untouched.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A second stage of sweep was refused with an untouched table, since a column had values like the rows' numbers (b2-stages-7).

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 The bound alone would have made a refusal of the hang.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was tried.

@@ -27,3 +27,7 @@ One more `stat` for each older file. If the lab fetches a folder again and then 
 ## What else was tried or weighed
 
 To give a second download the old times. That fails if the whole folder had gone.
+
+## Attempt to break it
+
+An independent tester: Its script passes. If the fetched file is then deleted again, the chain is set back as before (b2-stages-12).

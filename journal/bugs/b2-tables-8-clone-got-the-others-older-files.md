@@ -27,3 +27,7 @@ One digest of a record for each member.
 ## What else was tried or weighed
 
 A refusal would stop every particle filter. The record alone is not enough, since members that were saved in one instant can have the same.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Two members that were swapped, and a copy of one of those, had the right older files on the later nights.

@@ -27,3 +27,7 @@ Such a lab moves its nights out of the folder. A script that lists its folder an
 ## What else was tried or weighed
 
 To hide those nights would silently change a script that reads `mon/*/sst` for a mean. The first advice was `--hide mon`, and the test showed that `--after mon` is then refused.
+
+## Attempt to break it
+
+An independent tester: Its script meets the refusal. So did nights saved in a subdirectory, also when the command was repeated.

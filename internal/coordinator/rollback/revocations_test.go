@@ -151,3 +151,16 @@ func TestARestoreListsTheTokensThatItEndedOnlyOnceItHasWritten(t *testing.T) {
 		e.write()
 	}
 }
+
+func TestAListThatTheBucketRefusesToGiveIsStoredAnew(t *testing.T) {
+	bucket := &pail{objects: map[string][]byte{}, unreadable: true}
+	s := bucket.shelf("revoked.")
+	for _, name := range []string{"first", "second"} {
+		if err := s.recheck(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if err := s.put(t.Context(), func() (string, []byte) { return name, []byte("list") }); err != nil || bucket.objects["revoked."+name] == nil {
+			t.Fatalf("the %s was not stored: %v", name, err)
+		}
+	}
+}

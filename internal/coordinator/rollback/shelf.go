@@ -97,17 +97,13 @@ func (s *shelf) store(ctx context.Context, name string, text []byte) error {
 	return nil
 }
 
-// recheck forgets what was stored last, if the bucket no longer has it.
+// recheck forgets what was stored last, unless the bucket gives it back.
 func (s *shelf) recheck(ctx context.Context) error {
 	return s.inTurn(ctx, func() error {
 		if s.stored == nil {
 			return nil
 		}
-		text, err := s.get(ctx, s.name)
-		if err != nil && !errors.Is(err, s3.ErrGone) {
-			return err
-		}
-		s.stored = text
+		s.stored, _ = s.get(ctx, s.name) // if the whole bucket is down, the next put says so
 		return nil
 	})
 }

@@ -215,13 +215,13 @@ func (n *Notes) WriteFile(suffix string, text []byte) error {
 		return nil
 	}
 	n.texts[suffix] = text
-	err := n.writeMissing(n.own)
+	err := n.mendFiles(n.own)
 	if err == nil {
 		err = write(n.own, suffix, text)
 	}
 	for _, path := range n.paths {
 		// A note is written too often to keep its old copies up to date.
-		if path != n.own && (path == n.spare || suffix != noteSuffix && slices.Contains(n.found[suffix], path)) && n.writeMissing(path) == nil {
+		if path != n.own && (path == n.spare || suffix != noteSuffix && slices.Contains(n.found[suffix], path)) && n.mendFiles(path) == nil {
 			_ = write(path, suffix, text)
 		}
 	}
@@ -238,11 +238,14 @@ func (n *Notes) WriteFile(suffix string, text []byte) error {
 	return err
 }
 
-// writeMissing puts back the files that somebody has removed. It comes before the note,
-// since a reader takes a note with no file beside it for a node that had nothing to put there.
-func (n *Notes) writeMissing(path string) (err error) {
+// mendFiles puts back the files that somebody has removed or changed. It comes before the note,
+// since a reader takes the files beside a note to be as new as that.
+func (n *Notes) mendFiles(path string) (err error) {
 	for suffix, text := range n.texts {
-		if _, missing := os.Stat(path + suffix); missing != nil && suffix != noteSuffix {
+		if suffix == noteSuffix {
+			continue
+		}
+		if found, _ := os.ReadFile(path + suffix); !bytes.Equal(found, text) {
 			err = errors.Join(err, write(path, suffix, text))
 		}
 	}
@@ -250,7 +253,7 @@ func (n *Notes) writeMissing(path string) (err error) {
 }
 
 func (n *Notes) writeAll(path string) error {
-	err := errors.Join(reserve(path+noteSuffix), n.writeMissing(path))
+	err := errors.Join(reserve(path+noteSuffix), n.mendFiles(path))
 	for suffix, text := range n.texts {
 		if err == nil {
 			err = write(path, suffix, text)

@@ -125,3 +125,16 @@ func TestANoteIsNeverWrittenWithoutTheFilesThatItSpeaksFor(t *testing.T) {
 		}
 	}
 }
+
+func TestANoteIsNeverWrittenBesideAnOlderOrBlankFile(t *testing.T) {
+	for _, old := range []string{"", "leaver"} {
+		data, folder := t.TempDir(), t.TempDir()
+		n := find(data, folder)
+		if n.WriteFile(".list", []byte("thieve")) != nil || os.WriteFile(filepath.Join(folder, "n.list"), []byte(old), 0o600) != nil {
+			t.Fatal("cannot write")
+		}
+		if err := n.Write([]byte("2")); err != nil || own(t, find(data, folder), ".list") != "thieve" {
+			t.Errorf("the note is beside the list %q (%v)", old, err)
+		}
+	}
+}
