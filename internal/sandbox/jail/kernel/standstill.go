@@ -243,6 +243,12 @@ func (l *Lane) isSleepingRank() bool {
 	return false
 }
 
+// waitsOnlyHere reports whether a full queue holds a rank in a call that a real MPI would have left.
+func (l *Lane) waitsOnlyHere() bool {
+	const offeredSend = mail.Send | mail.Offered
+	return l.waitingCall != nil && l.lacks != nil && l.lacks.Flags&offeredSend == offeredSend
+}
+
 // relieveSenders comes before time passes, since a sender whose queue is full might not wait at home. It reports whether it has changed anything.
 //
 // It gives full queues more room. If there is no memory for that, the job is starved, and ranks go on that have only offered their sends.

@@ -119,7 +119,7 @@ func (j *Job) countPolls(n uint64) error {
 	changes := j.takeReadings() || j.Repetition.Memory != before.Memory || j.hasProcess(func(p *Process) bool { return p.isReady() && p.hasSignal() })
 	repeats := !changes && j.Repetition.Registers == before.Registers
 	spins := slices.ContainsFunc(j.lanes, func(l *Lane) bool { return l.Checks > 0 })
-	if (repeats || !spins && before.Looks >= patientLooks) && j.relieveSenders(repeats) || changes {
+	if (repeats || !spins && before.Looks >= patientLooks && slices.ContainsFunc(j.lanes, (*Lane).waitsOnlyHere)) && j.relieveSenders(repeats) || changes {
 		return nil
 	}
 	if repeats && j.jump() {

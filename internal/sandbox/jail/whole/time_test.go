@@ -110,7 +110,7 @@ func TestARankThatWaitsBesideASleeperSeesWhatItWouldAtHome(t *testing.T) {
 	f := captureFamilyIn(t, dir, filepath.Join(dir, "run"), "nothing")
 	f.load(t)
 	f.Home.Session = &home.Session{Cores: 4, UsableCores: 4} // with fewer cores than threads, OpenMP hardly spins
-	for _, deed := range []string{"late probe", "threads", "active", "stop file", "full queue", "full queue, counted", "starved", "starved, testing", "starved, with a short send"} {
+	for _, deed := range []string{"late probe", "threads", "active", "stop file", "busy receiver", "full queue", "full queue, counted", "starved", "starved, testing", "starved, with a short send"} {
 		t.Run(deed, func(t *testing.T) {
 			t.Parallel()
 			if got := outcomeOf(t, f, deed); got != "7" {

@@ -27,6 +27,16 @@ int main(int count, char **words) {
 			MPI_Barrier(MPI_COMM_WORLD);
 		}
 		wind /= 2;
+	} else if (HAS("busy receiver")) {
+		static char field[1 << 20];
+		if (rank == 1) {
+			for (volatile int step = 0; step < 100000 && access("ready", F_OK);) step++;
+			char *volatile grid = malloc(2L * STARVING_BYTES);
+			memset(grid, 7, 2L * STARVING_BYTES), wind = grid[0];
+		}
+		for (int day = 0; day < 3 * (STARVING_BYTES >> 20); day++)
+			if (rank == 0) MPI_Send(field, sizeof field, MPI_CHAR, 1, 0, MPI_COMM_WORLD);
+			else MPI_Recv(field, sizeof field, MPI_CHAR, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 	} else if (HAS("full queue") || HAS("starved")) {
 		int bytes = HAS("starved") ? STARVING_BYTES : 8 << 20;
 		char *field = calloc(bytes, 1);
