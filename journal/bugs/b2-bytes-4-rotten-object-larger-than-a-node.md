@@ -28,3 +28,7 @@ A fetch that fails for lack of room now reads the whole object. After a pass, th
 ## What else was tried or weighed
 
 A verdict of rot could be remembered too, to spare readings. But a bucket that had garbled for a while would then have a sound blob called lost from memory. Nothing is deleted on such a verdict.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Reading found no path that deletes a sound object; no other disk sizes were tried.

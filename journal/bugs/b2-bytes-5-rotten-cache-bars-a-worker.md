@@ -28,3 +28,7 @@ The worker still fails one test. One that cannot run the program at all hashes t
 
 Hashing before every test would spare that one failure, but would cost every worker a reading of its inputs for each new build.
 A piece that an idle slot runs ahead reports nothing either. We left that, since its run takes the same steps and reports then.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Nothing else was tried.

@@ -30,3 +30,7 @@ A rotten object in the bucket is called lost 30 s after the report, as before, a
 ## What else was tried or weighed
 
 The pack's reader could report by itself, so that no caller can forget. But a rotten index looks like a chunk that is in another pack, which is usual, so only the caller knows that a reading has failed.
+
+## Attempt to break it
+
+An independent tester: Its script passes. With nine kinds of damage on one and three nodes, the statement in the receipt never changed. But a receipt can lack the listing of a lost output, with no warning (b2-copies-4).

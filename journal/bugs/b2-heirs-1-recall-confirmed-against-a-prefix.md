@@ -27,3 +27,7 @@ The referee runs one section more in such a recall.
 ## What else was tried or weighed
 
 Widening `Challenged` itself. An invariant that stops the node uses it, and records that were confirmed in this way would break that. Those are not recalled by this fix: `audit` checks them.
+
+## Attempt to break it
+
+An independent tester: The original script passes. In the reverse case, a faulty machine left the recall of a right result to a sound heir, and wait exited 0.

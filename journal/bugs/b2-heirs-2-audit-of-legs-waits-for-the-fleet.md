@@ -27,3 +27,7 @@ A trusted worker may compute such an output though a party could.
 ## What else was tried or weighed
 
 Loosening `MayStandIn`. A stand-in only sets `NeedsReplay`, which the earlier replay already meets, so it would need new state.
+
+## Attempt to break it
+
+An independent tester: The original script passes. The audit also ended with a trusted share of 0.9, and the node killed two seconds after it was asked for.

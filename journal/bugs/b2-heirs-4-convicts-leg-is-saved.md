@@ -27,3 +27,7 @@ A batch with only legs or failures now waits for a backlog, as others do.
 ## What else was tried or weighed
 
 Holding a job for an attempt in its running leg. Nothing has been accepted on that attempt's word.
+
+## Attempt to break it
+
+An independent tester: The original script passes. The leg was still refused after the node was killed and the batch was cancelled.

@@ -27,3 +27,7 @@ A rotten object is read twice. While the bucket also garbles it, it is not calle
 ## What else was tried or weighed
 
 A probe as large as the blob would write gigabytes, and could still pass by chance. A bucket that gives one object the same wrong bytes every time cannot be told from rot by any reader. That blob is lost until it is given right.
+
+## Attempt to break it
+
+An independent tester: Only read, with its test. No fault was found.

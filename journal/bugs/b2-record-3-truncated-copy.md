@@ -32,3 +32,7 @@ A caller who gives a wrong size costs the node one hash of the blob. A client of
 
 The tester proposed that the node compare its copy's size with the ledger's. That would be a second way to report, would read the ledger for each range that a peer asks for, and would fail on a node whose ledger is behind.
 Our first version took status 200 in answer to a check for an outage. `TestDownloadDoesNotBelieveTheServer` caught that.
+
+## Attempt to break it
+
+An independent tester: Its script passes. An output was damaged in nine ways (flipped, cut, emptied, lengthened, zeroed, removed) on a lone node and on two of three nodes. It always came back right, at most after one wait.

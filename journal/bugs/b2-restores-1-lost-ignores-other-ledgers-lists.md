@@ -23,3 +23,7 @@ Both call `readBucket`, which takes all.
 ## Cost
 
 A start with `--lost` reads the bucket's notes once more. A token that was revoked in a restore which was taken back ends then too.
+
+## Attempt to break it
+
+An independent tester: Its script passes. But --lost now applies the list that 88c8937c stored for a restore that was taken back, and so ends every token (b2-copies-3).

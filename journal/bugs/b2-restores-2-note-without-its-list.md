@@ -27,3 +27,7 @@ The list is read once for each note.
 ## What else was tried or weighed
 
 The note could say that a list exists. That would also notice a list that is removed by itself after the node's last write, on a majority of the machines. It was not built.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A list that is replaced by an older one, not removed, still revives a token at a restore (b2-copies-2).

@@ -27,3 +27,7 @@ One more field in that file. Those of earlier releases lack it, and keep their m
 ## What else was tried or weighed
 
 `restore` could write the era. A damaged file would then still have given up every milestone.
+
+## Attempt to break it
+
+An independent tester: Its script passes. An image of a restore that had only been looked at still serves. Starts, restores and --lost on notes of 88c8937c did not stop.

@@ -29,3 +29,7 @@ If the only write is a `token revoke` of a token that has already ended, only th
 ## What else was tried or weighed
 
 Never listing such tokens was weighed. But the operator sees them as revoked, so would not revoke a stolen one, and a later restore would revive it.
+
+## Attempt to break it
+
+An independent tester: Its script passes, and so does a restore that is made while the bucket is down and then taken back. The same restore under 88c8937c ends every token at a later --lost (b2-copies-3).

@@ -27,3 +27,7 @@ One more read of the bucket for each note, once a token has been revoked.
 ## What else was tried or weighed
 
 A note could name its list. That would also cover a list that is lost after the last note. It was not built.
+
+## Attempt to break it
+
+An independent tester: Its script passes. But a store that refuses to give the list now keeps every write from being confirmed, until a restart (b2-copies-1).

@@ -27,3 +27,7 @@ Twelve bytes in each list.
 ## What else was tried or weighed
 
 A line of its own for the sum would be unreadable to earlier releases.
+
+## Attempt to break it
+
+An independent tester: Its script passes, and lists of 88c8937c still work after the upgrade, with and without a bucket. A list cut to no bytes still counts as sound (b2-copies-2).

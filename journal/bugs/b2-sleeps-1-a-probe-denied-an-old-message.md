@@ -27,3 +27,7 @@ A state has 8 more bytes for each rank.
 ## What else was tried or weighed
 
 The tester proposed that a sleep, or a clock that has moved, end the run of answers. A sleep misses a rank that computes between its probes, and to read the clock moves it. Neither was built.
+
+## Attempt to break it
+
+An independent tester: The original script passes. A loop of MPI_Iprobe under a timer counted the same polls whole and in legs, with no dispute.

@@ -28,3 +28,7 @@ The kernel knows one library by its name. Any other spin that counts its passes 
 ## What else was tried or weighed
 
 To leave out all registers again would turn a spin of 32 million passes into an hour. To take a thread that waits in MPI out of the ring would save the standstills, but not the 30 billion spins of `active`. Neither was built.
+
+## Attempt to break it
+
+An independent tester: The original script passes. Ranks that nap or poll beside an OpenMP thread gave the same output as at home, and the same counts whole and in legs.

@@ -27,3 +27,7 @@ Such a loop gets no answers from the library. If it also counts its passes, each
 ## What else was tried or weighed
 
 To begin again at every call would slow a loop that makes thousands of tests for each call. To leave the count out of the digest would miss its copies on the stack. Neither was built.
+
+## Attempt to break it
+
+An independent tester: The original script passes. No other input was tried.

@@ -27,3 +27,7 @@ A queue may also grow, within the job's memory, while its receiver only looks at
 ## What else was tried or weighed
 
 To double the queue at every poll would let it fill the memory beside a receiver that calls `stat` once for each message. Not built.
+
+## Attempt to break it
+
+An independent tester: The original script passes. But a rank that looks for a file in each time step now makes a blocking sender's queue take half of the job's memory. Two programs that were right on 88c8937c fail for that (b2-polls-1, b2-polls-2).

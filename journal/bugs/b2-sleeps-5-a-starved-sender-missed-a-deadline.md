@@ -27,3 +27,7 @@ In such a job, a loop that counts its tests of that send waits out the receiver'
 ## What else was tried or weighed
 
 To fail the job at the first poll in vain would refuse a receiver that polls for a third rank, which gives right answers today. Not built.
+
+## Attempt to break it
+
+An independent tester: The original script passes. A job that still computes can now count as starved, and its own timer then fails it (b2-polls-2).

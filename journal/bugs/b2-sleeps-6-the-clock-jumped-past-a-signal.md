@@ -27,3 +27,7 @@ None is known.
 ## What else was tried or weighed
 
 Only to forbid the jump would have left the program spinning. A check at the very next switch would have moved the clock by 1,024 switches for one. Neither was built.
+
+## Attempt to break it
+
+An independent tester: The original script passes. A timer's signal reached a rank's main thread, as at home, in six kinds of waiting beside an OpenMP thread, and in a sleep beside a spinning thread.

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: The original script passes. No other input was tried.
