@@ -10,7 +10,7 @@ The only copy of an output was cut short. `receipt` exited 0, and `verify` then 
 
 ## Cause
 
-A receipt leaves out the list of files of an output that is lost. Since the fix of b2-bytes-6, a damaged last copy counts as lost, where the command used to fail.
+By reading, a receipt leaves out the list of files of an output that is lost, and a damaged last copy counts as lost.
 
 ## Fix
 

@@ -30,3 +30,7 @@ One more cluster in the tests.
 - One worker alone: no job fails, since a failure needs a second party too.
 - One trusted worker: those take no first runs.
 - Over 256 slow jobs: a batch of 100 or more starts with a random sample, whose slow jobs would take every slot.
+
+## Attempt to break it
+
+An independent tester read the change, and found the old test wrong and the checks the same.

@@ -24,3 +24,7 @@ So the old nodes are then started again, and must stop for the write. The restor
 ## Cost
 
 None.
+
+## Attempt to break it
+
+A second tester read the final form, and found it as strict as the original. The log is appended to, so the words of the first stop can satisfy the second check.

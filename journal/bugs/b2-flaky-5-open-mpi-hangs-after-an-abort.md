@@ -24,3 +24,7 @@ That test.
 ## Cost
 
 Three more short runs.
+
+## Attempt to break it
+
+An independent tester read the change, and found it as strict for our launcher.

@@ -37,3 +37,5 @@ The first form believed any step that a worker reported. `TestAStallerCannotKeep
 ## Attempt to break it
 
 An independent tester: A hostile trusted worker and an accomplice had an honest late run stopped, three times: both were convicted, and the honest worker got no verdict or suspicion, though its run stays marked as refuted. The original script timed out once on a loaded machine, and passed with a longer wait. Legs, heirs and ranks were not run.
+
+One lead is unexamined. With a hostile trusted worker and an accomplice, an honest run that is told to stop stays marked as refuted. It gets no verdict, but by reading its worker's earlier results can be recalled.

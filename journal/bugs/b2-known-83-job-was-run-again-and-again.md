@@ -18,7 +18,7 @@ A dispute with a late side that no longer stands gives way, when its other side 
 
 ## Test
 
-`TestARootThatWaitsForASilentLiarIsJudgedWithoutMoreRuns` failed first. The script that first showed the bug passes. Each honest worker ran the job once.
+`TestARootThatWaitsForASilentLiarIsJudgedWithoutMoreRuns` failed first. The script that first showed the bug passes. No worker but the silent liar ran the job more than twice.
 
 ## Cost
 

@@ -39,12 +39,12 @@ func (s *Scheduler) fileDebts(job *ledgerpb.Job, open bool) {
 func (s *Scheduler) grantToHeir(w *worker) bool {
 	for _, p := range []*pool{&w.legacies, &w.owner.legacies, &s.partyOf(w).legacies} {
 		for i := 0; i < min(len(p.entries), maxSearch); i++ {
-			job := p.shuffleTo(s.rand, i).job
-			q := s.queues[job.Batch]
+			filed := p.shuffleTo(s.rand, i)
+			job, q := filed.job, s.queues[filed.job.Batch]
 			if !s.unheard.has(job) || q == nil {
 				p.set(job, false, 0)
 				i--
-			} else if s.fits(w, job) && s.ledger.MayInherit(job, w.Worker) && s.worthInheriting(q, job, w) {
+			} else if s.fits(w, job) && s.ledger.MayInherit(job, w.Worker) && s.worthInheriting(q, job, w, filed.since) {
 				for _, p := range []*pool{p, &s.unheard, &s.replays, &q.undrawn} {
 					p.set(job, false, 0)
 				}
@@ -58,9 +58,10 @@ func (s *Scheduler) grantToHeir(w *worker) bool {
 }
 
 // worthInheriting reports whether w's run is likely to spare a replay, without holding up the batch.
-func (s *Scheduler) worthInheriting(q *queue, job *ledgerpb.Job, w *worker) bool {
+func (s *Scheduler) worthInheriting(q *queue, job *ledgerpb.Job, w *worker, filedAt time.Duration) bool {
 	// That a machine is leaving comes with its heartbeat, which the log can overtake. It would use up its own run's heirs meanwhile.
-	if n := len(job.Attempts); w.owner.Interchangeable && n > 0 && job.Attempts[n-1].Worker == w.Id && s.now-s.at(job.Attempts[n-1].SinceMs) < heartbeatLag {
+	// The log dates the loss by its last tick, which in a quiet cluster is long past.
+	if n := len(job.Attempts); w.owner.Interchangeable && n > 0 && job.Attempts[n-1].Worker == w.Id && s.now-max(filedAt, s.at(job.Attempts[n-1].SinceMs)) < heartbeatLag {
 		return false
 	} else if !s.canReplay(job) {
 		return barren(job, w) < barrenHeirsWithNoReplay
