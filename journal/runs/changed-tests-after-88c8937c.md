@@ -171,14 +171,3 @@ Also, the changelog's step ("run `twinstep cluster status` as the operator") doe
   - `-seed` no longer reaches it.
 - `TestNoOrderOfASweepAndAnEntryLosesANamedBlob` (0eb0ad5e): **as strict** as `TestASweepThatWasPausedAsksTheLedgerAgain` of 88c8937c about loss, and it also covers a node with no bucket. It passes. With both guards removed, in the ledger's `clear` and the node's, all six new cases fail, and none of the earlier ones. With only one removed, it passes. Unlike the old test, it does not check that an unused object is deleted.
 - `TestWhatAVersionLeftBehindIsReadOrRefused` (a9ec2aa8): **as strict about what is read or refused, and weaker about the start.** It passes, and no comparison is changed. Only the first release's archive must still serve on a plain start. The others need `--lost 1`, by the new, documented rule for copies. The test first requires the very message of that rule, so `--lost` hides no refusal for another cause. It does not cover an upgrade in place, which waits too (b2-last-3).
-
-## With the fixes of the jail, the scheduler and naming
-
-The same command on 32 cores, with 88c8937c and 64dcbb14 in turn. Each run has its own seed.
-
-| commit | ratios | trusted work |
-| --- | --- | --- |
-| 88c8937c | 1.110, 1.092, 1.088 | 1.5%, 1.4%, 1.3% |
-| 64dcbb14 | 1.096, 1.108, 1.111 | 1.4%, 1.7%, 1.6% |
-
-All 8,000 answers were right in each run. All six missed the script's limit of 1.08 on the ratio, and no other. The ranges overlap, so three runs each show no difference.

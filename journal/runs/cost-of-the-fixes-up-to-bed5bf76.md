@@ -13,3 +13,14 @@ The medians are 1.104 and 1.111, which is within the spread. The coordinators wo
 One run of bed5bf76 (seed 570994) also missed the limit on trusted replays, with 0.175% for 0.1%. No run of 88c8937c did. We have not looked for the cause.
 
 The notes that each write now stores in a bucket were not timed, nor was the second reading of each download by itself.
+
+## With the fixes of the jail, the scheduler and naming
+
+The same command on 32 cores, with 88c8937c and 64dcbb14 in turn. Each run has its own seed.
+
+| commit | ratios | trusted work |
+| --- | --- | --- |
+| 88c8937c | 1.110, 1.092, 1.088 | 1.5%, 1.4%, 1.3% |
+| 64dcbb14 | 1.096, 1.108, 1.111 | 1.4%, 1.7%, 1.6% |
+
+All 8,000 answers were right in each run. All six missed the script's limit of 1.08 on the ratio, and no other. The ranges overlap, so three runs each show no difference.
