@@ -531,6 +531,7 @@ static int look_at(const char *path, const struct stat *s, int kind, struct FTW 
 int main(int argc, char **argv) {
 	uint32_t third_version[2] = {0x20080522}, no_capabilities[6] = {0};
 	if (argc > 2 && syscall(SYS_capset, third_version, no_capabilities)) return 1;
+	if (argc > 2 && setsid() < 0) return 1; /* the session that it inherits may have the ID 0, as under a bare init */
 	for (int fd = FIRST_FD; fd < OWN_FDS; fd++) close(fd);
 	for (int i = 0; i < 100; i++) sigaction(any_signal(), &(struct sigaction){.sa_sigaction = handle, .sa_flags = SA_SIGINFO}, 0);
 	sigprocmask(SIG_SETMASK, &(sigset_t){0}, 0), umask(022);
