@@ -153,7 +153,17 @@ func (a *api) jobs(ctx context.Context, q url.Values) (any, error) {
 
 func (a *api) job(ctx context.Context, q url.Values) (any, error) {
 	story, err := a.cluster.Job(ctx, q.Get("batch"), q.Get("job"))
-	return record{story}, err
+	if err != nil {
+		return nil, err
+	}
+	notes, verdicts := map[uint64]string{}, []record{}
+	for _, at := range story.Job.GetAttempts() {
+		notes[at.Id] = report.AttemptNote(at)
+	}
+	for _, v := range story.Verdicts {
+		verdicts = append(verdicts, record{v})
+	}
+	return object{"job": record{story.Job}, "workers": story.Workers, "verdicts": verdicts, "notes": notes}, nil
 }
 
 func (a *api) log(ctx context.Context, q url.Values) (any, error) {

@@ -90,7 +90,7 @@ func tallyOf(w *pb.WorkerStatus) tally {
 // worstFirst goes by what seldom changes, so that rows stay put between refreshes.
 func worstFirst(a, b tally) int {
 	return cmp.Or(cmp.Compare(b.Faults, a.Faults), cmp.Compare(b.Barred, a.Barred), cmp.Compare(b.Limited, a.Limited),
-		cmp.Compare(b.Workers, a.Workers), cmp.Compare(a.Name, b.Name))
+		cmp.Compare(min(b.SuspicionMilli, 1), min(a.SuspicionMilli, 1)), cmp.Compare(b.Workers, a.Workers), cmp.Compare(a.Name, b.Name))
 }
 
 // screen returns the rows of the page that q asks for, and the next page or "".

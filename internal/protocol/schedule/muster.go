@@ -13,12 +13,12 @@ import (
 func (s *Scheduler) CountSlots() *pb.SlotCount {
 	var count pb.SlotCount
 	for w := range each(s, s.workers) {
-		if !w.present || w.Owner == ledger.Referee {
+		if !w.present {
 			continue
 		}
 		// What it has been given counts, since a short run can begin and end between two reports.
 		busy, all := uint32(min(w.queued, w.slots)), uint32(w.slots)
-		if !s.working(w) {
+		if !s.working(w) || w.Owner == ledger.Referee { // a node's own slot counts only while it is busy
 			all = busy
 		}
 		switch {

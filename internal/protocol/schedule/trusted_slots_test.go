@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -29,15 +28,13 @@ func behindThePool(t *testing.T) *shift {
 	return s
 }
 
-func TestKnownBugANodesOwnBusySlotIsNotCounted(t *testing.T) {
-	known.Failing(t, "b2-dashboard-4", "no trusted slot is shown as busy")
+func TestANodesOwnBusySlotIsCounted(t *testing.T) {
 	if count := behindThePool(t).scheduler.CountSlots(); count.TrustedBusy == 0 {
 		t.Error("no trusted slot is shown as busy:", count)
 	}
 }
 
-func TestKnownBugABatchThatStillRunsDoesNotSayThatItsLostRunsWait(t *testing.T) {
-	known.Failing(t, "b2-dashboard-5", "nothing tells of the wait")
+func TestABatchThatStillRunsSaysThatItsLostRunsWait(t *testing.T) {
 	s := behindThePool(t)
 	if reason := s.scheduler.Waits(s.Store)["night"]; !strings.Contains(reason, "trusted") {
 		t.Errorf("nothing tells of the wait of %d jobs for a trusted slot: %q", s.owedReplays("night"), reason)

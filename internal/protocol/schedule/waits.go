@@ -58,8 +58,9 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 			}
 		}
 		still := reason == "" && s.now-q.grantedAt > absentAfter && !s.isRunning(q)
+		replays := s.awaitedReplays(q)
 		if len(next) == 0 || still {
-			reason = s.awaitedReplays(q)
+			reason = replays
 		}
 		if reason == "" && still {
 			reason = cmp.Or(s.awaitedIdleSlots(q), s.whyNothingRuns(q, next))
@@ -70,7 +71,7 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 		if reason == "" && ahead == nil && (len(q.undrawn.entries) > 0 || ledger.Running(q.batch)) { // every job has started, and the draws have set the pace
 			reason = s.undersized(q)
 		}
-		if reason = cmp.Or(reason, s.awaitedIdleSlots(q)); reason != "" {
+		if reason = cmp.Or(reason, s.awaitedIdleSlots(q), replays); reason != "" {
 			reasons[q.batch.Name] = reason
 		}
 	}

@@ -1,12 +1,12 @@
 package show
 
 import (
-	"cmp"
 	"encoding/hex"
 	"fmt"
 	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
@@ -151,31 +151,12 @@ func attemptNote(at *pb.Attempt) terminal.Cell {
 	switch {
 	case at.VerdictKind != pb.VerdictKind_VERDICT_KIND_UNSPECIFIED:
 		return coloured(verdictKind(at.VerdictKind))
-	case at.Refuted != nil:
-		return terminal.Cell{Text: fmt.Sprintf("refuted in steps %d to %d", at.Refuted.First, at.Refuted.Last), Colour: terminal.Yellow}
-	case at.Silent && at.Error == "":
-		return terminal.Cell{Text: "left a question unanswered", Colour: terminal.Yellow}
-	case at.FinishedBy != 0:
-		return terminal.Cell{Text: fmt.Sprintf("lost after step %d, and finished by attempt %d", at.SignedSteps, at.FinishedBy)}
+	case at.Refuted != nil, at.Silent && at.Error == "":
+		return terminal.Cell{Text: report.AttemptNote(at), Colour: terminal.Yellow}
 	case at.Running != nil && !at.Late:
 		return terminal.Cell{Text: runSoFar(at.Running)}
-	case at.Late && at.Error == "":
-		return terminal.Cell{Text: "missed its deadline"}
 	}
-	var notes []string
-	if at.Finishes != 0 {
-		notes = append(notes, fmt.Sprint("finishes attempt ", at.Finishes))
-	}
-	if at.Inherits != 0 {
-		notes = append(notes, fmt.Sprint("takes over attempt ", at.Inherits))
-	}
-	if at.SignedSteps != 0 {
-		notes = append(notes, fmt.Sprint("lost after step ", at.SignedSteps))
-	}
-	if why := cmp.Or(at.Error, at.Failure); why != "" {
-		notes = append(notes, why)
-	}
-	return terminal.Cell{Text: strings.Join(notes, "; ")}
+	return terminal.Cell{Text: report.AttemptNote(at)}
 }
 
 type storyLine struct {

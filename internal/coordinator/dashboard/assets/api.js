@@ -23,17 +23,39 @@ export class Refusal extends Error {
 // search drops what is empty, so that one view has one address.
 export const search = (query) => new URLSearchParams(Object.entries(query).filter(([, value]) => value));
 
+function cutOff() {
+  throw new Refusal(0, "the dashboard's process does not answer, or has lost the cluster");
+}
+
 async function request(path, options) {
-  const response = await fetch(path, { headers: { Authorization: `Bearer ${localStorage.getItem("key")}` }, ...options }).catch(() => {
-    throw new Refusal(0, "the dashboard's process has stopped, or lost the cluster");
-  });
-  if (!response.ok) throw new Refusal(response.status, (await response.text()).trim());
+  const response = await fetch(path, { headers: { Authorization: `Bearer ${localStorage.getItem("key")}` }, ...options }).catch(cutOff);
+  if (!response.ok) throw new Refusal(response.status, (await response.text().catch(cutOff)).trim());
   return response;
 }
 
-async function call(name, query) {
+async function call(name, query, signal) {
   if (!hasKey()) throw new Refusal(401, "no key");
-  return request(`api/${name}?${search(query)}`);
+  return request(`api/${name}?${search(query)}`, { signal });
+}
+
+// The process answers or refuses within twice its callTimeout.
+const maxSilenceMs = 15_000;
+
+// textOf gives up when no bytes come, and not on a link that is only slow.
+async function textOf(name, query) {
+  const patience = new AbortController(), giveUp = () => patience.abort();
+  let timer = setTimeout(giveUp, maxSilenceMs);
+  const transform = (bytes, out) => {
+    clearTimeout(timer);
+    timer = setTimeout(giveUp, maxSilenceMs);
+    out.enqueue(bytes);
+  };
+  try {
+    const { body } = await call(name, query, patience.signal);
+    return await new Response(body.pipeThrough(new TransformStream({ transform }))).text().catch(cutOff);
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 export async function logIn(token) {
@@ -46,7 +68,7 @@ export const logOut = () => request("logout", { method: "POST" }).finally(() => 
 const wide = /Ms$|^(steps|step|firstState|lastState|size|stateBytes|vouched|term|applied)$/;
 
 export async function get(name, query = {}) {
-  const text = await (await call(name, query)).text();
+  const text = await textOf(name, query);
   return JSON.parse(text, (field, value) => (wide.test(field) && /^\d+$/.test(value) ? Number(value) : value));
 }
 

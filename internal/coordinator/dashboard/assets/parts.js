@@ -32,6 +32,9 @@ export const card = (title, aside, ...body) => h("section.card", title && h(".ca
 
 export const notice = (tone, title, ...rest) => h(".notice", { tone }, h("strong", title), " ", rest);
 
+// withCode shows as code what a text has between backticks.
+export const withCode = (text) => text.split("`").map((part, i) => (i % 2 ? h("code", part) : part));
+
 export const tiles = (...each) =>
   h(".tiles", each.map(([label, value, note]) => h(".tile", h(".label", label), h(".value", value), h(".note", note))));
 

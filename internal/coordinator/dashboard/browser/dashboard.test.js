@@ -76,17 +76,6 @@ async function rewriting(edit, look) {
 // An outage is logged by the browser itself, and is no error of the page's.
 const forgiveFailedRequests = () => (problems = problems.filter((p) => !p.startsWith("Failed to load resource")));
 
-// knownBug is known.Failing of the Go tests: it says whether the test saw its bug's symptom, and never fails.
-function knownBug(id, symptom, name, body) {
-  test(name, async (t) => {
-    if (process.env.TWINSTEP_SHOW_BUGS) return body(t);
-    const outcome = await body(t).then(
-      () => "NO LONGER SHOWS: if it is fixed, take the mark off its test",
-      ({ message }) => (message.includes(symptom) ? "still shows" : `FAILED IN ANOTHER WAY, so it was not tested: ${message}`));
-    t.skip(`known bug ${id} ${outcome}`);
-  });
-}
-
 before(async () => {
   await cluster.start(3);
   link = await cluster.dashboard();
@@ -150,19 +139,29 @@ test("a running job shows its progress and what it prints, and one that failed s
   await see("It has ended with no output");
 });
 
-knownBug("b2-dashboard-1", "no word of the loss", "a lost run that another attempt has finished is shown as lost", () =>
-  rewriting((field, value) => (field === "attempts" && value.length > 0 ? value.with(0, { ...value[0], finishedBy: "99", signedSteps: "512", runUs: "0" }) : value), async () => {
+test("a lost run that another attempt has finished is shown as lost", () => {
+  const note = "lost after step 512, and finished by attempt 99";
+  const lose = (_, story) => {
+    const first = story?.job?.attempts?.[0];
+    if (first) story.notes[Object.assign(first, { finishedBy: "99", runUs: "0" }).id] = note;
+    return story;
+  };
+  return rewriting(lose, async () => {
     await visit("job", { batch: "first", job: "plain" });
-    assert.match(await page.locator(".timeline").innerText(), /lost/, "no word of the loss");
-  }));
+    await see(note);
+    assert.equal(await page.locator(".timeline .badge", { hasText: "lost" }).count(), 1);
+  });
+});
 
-knownBug("b2-dashboard-2", "a badge says accepted", "a failed job's attempts are not called accepted", async () => {
+test("a failed job's attempts are not called accepted", async () => {
   await visit("job", { batch: "short", job: "unlucky" });
   await see("No result");
   assert.equal(await page.locator(".timeline .badge", { hasText: "accepted" }).count(), 0, "a badge says accepted");
+  const [{ attempts }] = await cluster.list("job", "short", "unlucky"), { note } = attempts.find((a) => a.root);
+  assert.ok(note && (await page.locator(".timeline").innerText()).includes(note), `the page lacks "${note}"`);
 });
 
-knownBug("b2-dashboard-3", "the page still looks live", "a page that has had no answer for a minute says so", async (t) => {
+test("a page that has had no answer for a minute says so", async (t) => {
   const stalled = await newPage();
   t.after(() => stalled.close());
   await stalled.clock.install();
@@ -171,8 +170,7 @@ knownBug("b2-dashboard-3", "the page still looks live", "a page that has had no 
   await stalled.route("**/api/*", () => {});
   await stalled.waitForRequest("**/api/batches*");
   await stalled.clock.runFor(64_000);
-  const told = await stalled.getByText("This page is out of date.").waitFor({ timeout: 2000 }).then(() => true, () => false);
-  assert.ok(told, "the page still looks live");
+  await see("This page is out of date.", stalled);
 });
 
 test("a busy batch counts as running only what has a slot", async () => {

@@ -2,7 +2,7 @@
 
 import { get } from "../api.js";
 import { h } from "../dom.js";
-import { badge, card, figure, finder, heading, link, notice, pager, table, tabs, tiles } from "../parts.js";
+import { badge, card, figure, finder, heading, link, notice, pager, table, tabs, tiles, withCode } from "../parts.js";
 import { clock, count, duration, number, percent, rate, sentence, unitOf } from "../words.js";
 import { jobState, runBar } from "./job.js";
 import { report } from "./report.js";
@@ -71,7 +71,7 @@ export async function batches(query) {
       table(all, [
         ["Batch", (b) => [link("batch", { batch: b.name }, h("strong", b.name)), h(".note", clock(b.submittedMs))], ".name"],
         ["State", (b) => badge(b.state)],
-        ["Progress", (b) => [progress(b), h(".note", b.reason ? sentence(b.reason) : `${number(ended(b))} of ${number(b.jobs)}`)], ".grow"],
+        ["Progress", (b) => [progress(b), h(".note", b.reason ? withCode(sentence(b.reason)) : `${number(ended(b))} of ${number(b.jobs)}`)], ".grow"],
         ["Not accepted", (b) => figure(b.bothWrong + b.unresolved, "warn"), ".number.wide"],
         ["Open disputes", (b) => figure(b.openDisputes, "busy"), ".number.wide"],
         ["Rate", (b) => h(".spark", bars(b, peak(b))), ".wide"],
@@ -109,7 +109,7 @@ export async function batch(query) {
     heading([link("batches", {}, "Batches")], b.name, badge(b.state),
       Boolean(b.options?.priority) && h("span.note", `priority ${b.options.priority}`),
       b.droppedMs > 0 && h("span.note", `outputs dropped at ${clock(b.droppedMs)}`)),
-    h("", b.reason && !b.stopped && notice("warn", "This batch is waiting.", sentence(b.reason))),
+    h("", b.reason && !b.stopped && notice("warn", running > 0 ? "Part of this batch is waiting." : "This batch is waiting.", withCode(sentence(b.reason)))),
     reportLeads && trust,
     tiles(
       ["Done", share(b), `${number(ended(b))} of ${count(b.jobs, "job")} ended`],

@@ -29,8 +29,9 @@ export const runBar = (running, who) => [
 
 function attemptState(job, a) {
   if (a.verdict !== "0") return word(a.verdictKind);
-  if (a.root && a.root === job.result?.root && !a.refuted) return "accepted";
   if (a.refuted) return "refuted";
+  if (a.finishedBy !== "0") return "lost";
+  if (a.root && a.root === job.result?.root) return jobState(job);
   if (word(a.state) === "running" && !a.running) return "queued";
   return a.silent ? "silent" : word(a.state);
 }
@@ -54,14 +55,12 @@ function attemptLane(story, a, nowMs) {
   const notes = [
     a.running && `at step ${number(a.running.step)}, by its own word`,
     a.root && ["root ", h("code", hex(a.root).slice(0, 12))],
-    a.refuted && `refuted in steps ${number(a.refuted.first)} to ${number(a.refuted.last)}`,
-    a.silent && !a.error && "left a question unanswered",
-    a.error,
+    story.notes[a.id],
   ];
   const toMs = a.endedMs || nowMs;
   return {
     who: [workerLink(story, a), h(".note", a.owner)], state, notes, fromMs: a.grantedMs, toMs,
-    queuedMs: (a.root || !a.endedMs) && !a.running ? Math.max(0, toMs - a.grantedMs - Number(a.runUs) / 1000) : 0,
+    queuedMs: (Number(a.runUs) > 0 || !a.endedMs) && !a.running ? Math.max(0, toMs - a.grantedMs - Number(a.runUs) / 1000) : 0,
     // The timeline has room for the rest of a run, so that its bar fills as it goes. One of unknown length stays half way, and fades out.
     leftMs: a.running ? (toMs - a.grantedMs) * (1 / Math.max(a.running.share ?? 0.5, 1e-4) - 1) : 0, running: a.running,
   };

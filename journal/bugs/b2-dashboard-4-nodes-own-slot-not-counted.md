@@ -1,0 +1,29 @@
+# "Trusted: 0 busy", while the node's own slot held the batch up
+
+Ids: b2-dashboard-4
+State: fixed
+Found by: an independent test of the dashboard in a browser, on 88c8937c
+
+## How it showed
+
+The fleet's page and `status` showed no busy trusted slot while 13 jobs waited for one.
+
+## Cause
+
+`CountSlots` skipped the nodes' own workers.
+
+## Fix
+
+Such a slot counts while it is busy. "Worst first" now puts suspected workers above the others, too.
+
+## Test
+
+`TestANodesOwnBusySlotIsCounted` in `internal/protocol/schedule`.
+
+## Cost
+
+None.
+
+## What else was tried or weighed
+
+Counting it while idle would suggest that a cluster has trusted workers when it has none.
