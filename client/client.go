@@ -58,6 +58,8 @@ type Client struct {
 
 	// BeforeSaving, if set, is called between each answer that names outputs and the saving of those. Its error ends the download.
 	BeforeSaving func(context.Context) error
+	// MayShareSeconds spares a download the wait that gives each file of an output a second of its own. That ends 10 s after the submission at the latest.
+	MayShareSeconds bool
 
 	token     identity.Token
 	transport *transfer.Lanes

@@ -66,7 +66,7 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 				err = c.maySave(ctx)
 			}
 			if err == nil {
-				err = c.auditMisfit(ctx, batch, to.save(ctx, origin, time.UnixMilli(b.SubmittedMs), jobs, from))
+				err = c.auditMisfit(ctx, batch, to.save(ctx, origin, c.daterOf(ctx, b), jobs, from))
 			}
 			if err == nil {
 				ended, err = missing.note(jobs, to)
@@ -132,6 +132,16 @@ func (c *Client) MoveAlarmedAside(ctx context.Context, b *pb.Batch, in *Folder) 
 
 func (c *Client) originIn(b *pb.Batch) saved.Output {
 	return saved.Output{Cluster: hex.EncodeToString(c.token.Pin[:]), Batch: b.Name}
+}
+
+// daterOf returns what dates the files of a batch's outputs after its submission, and so after its inputs.
+func (c *Client) daterOf(ctx context.Context, b *pb.Batch) func(dir string) {
+	return func(dir string) {
+		submitted := time.UnixMilli(b.SubmittedMs)
+		if names := spool.DateAllAfter(dir, submitted); !c.MayShareSeconds {
+			spool.AwaitSeconds(ctx, dir, names, submitted)
+		}
+	}
 }
 
 type outputError struct {
@@ -202,7 +212,7 @@ func (f *Folder) recordFailed(origin saved.Output, ended []*pb.JobResult) error 
 }
 
 // save puts the outputs of some jobs on the disk. The cluster's copies may be dropped as soon as it has returned.
-func (f *Folder) save(ctx context.Context, origin saved.Output, submitted time.Time, jobs []*pb.JobResult, from *hoard) error {
+func (f *Folder) save(ctx context.Context, origin saved.Output, date func(dir string), jobs []*pb.JobResult, from *hoard) error {
 	defer from.meter.pause()
 	var mu sync.Mutex
 	var names []string
@@ -247,7 +257,7 @@ func (f *Folder) save(ctx context.Context, origin saved.Output, submitted time.T
 	err = saveAll(ctx, lacking, f.Path, func(ctx context.Context, r *pb.JobResult) error {
 		err := from.deliver(ctx, r.Result, filepath.Join(f.Path, r.Name), func() error { return f.makeRoomFor(r) })
 		if err == nil && r.Result.Files != nil {
-			spool.DateAllAfter(filepath.Join(f.Path, r.Name), submitted)
+			date(filepath.Join(f.Path, r.Name))
 		}
 		if look(r) { // another download into this folder may have got there first
 			return nil

@@ -6,7 +6,6 @@ import (
 	"io"
 	"iter"
 	"path/filepath"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/durable"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	"github.com/twinstep/twinstep/internal/storage/saved"
-	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -118,7 +116,7 @@ func (c *Client) record(ctx context.Context, batch, job string, r *pb.Result, pa
 	} else if origin.Name != job {
 		origin.Job = job
 	}
-	spool.DateAllAfter(path, time.UnixMilli(b.SubmittedMs))
+	c.daterOf(ctx, b)(path)
 	if origin.Files, isThere = filesAt(path, r); !isThere {
 		return fmt.Errorf("something has changed %s while it was being saved", path)
 	}

@@ -21,17 +21,21 @@ import (
 // those whose wrong outputs it was built on, and afterwards those that were built on its own.
 // Each is named in that way, is given the new outputs, and is yielded as it is submitted.
 // So Retry waits for all but the last. If it is interrupted, the same call carries on.
+// A later batch that cannot be retried holds up only those that were built on it. Its error comes last.
 func (c *Client) Retry(ctx context.Context, batch, name string) iter.Seq2[*pb.Batch, error] {
 	return func(yield func(*pb.Batch, error) bool) {
 		chain := retryChain{Client: c, yield: yield, made: map[string]bool{}}
 		heirs, err := chain.retry(ctx, batch, name)
-		for i := 0; i < len(heirs) && err == nil; i++ {
+		for i := 0; i < len(heirs); i++ {
 			if slices.Contains(heirs[:i], heirs[i]) {
 				continue
 			}
-			var more []string
-			more, err = chain.retryOnceSettled(ctx, heirs[i])
-			heirs = append(heirs, more...)
+			more, failure := chain.retryOnceSettled(ctx, heirs[i])
+			if failure == errStopped {
+				return
+			} else if heirs, err = append(heirs, more...), errors.Join(err, failure); failure != nil && ctx.Err() != nil {
+				break
+			}
 		}
 		if err != nil && err != errStopped {
 			yield(nil, err)

@@ -74,3 +74,14 @@ func TestTheLabsCopyOfALostOutputStaysWhereItIs(t *testing.T) {
 		t.Error("the last copy was moved")
 	}
 }
+
+func TestRetryGoesOnPastABranchThatCannotBeRetried(t *testing.T) {
+	const night = "twinstep sweep gyre '{1..1}' --as-args "
+	d := rigged(t, "twinstep program add gyre --jail-only"+inDays+"-- ./model 1", night+"| twinstep submit - --batch mon --out runs")
+	d.sh(0, execInto+"plot --clean-env --literal --file in=runs -- sh -c 'cksum in/*/soil.bin'")
+	d.sh(0, night+"--after mon --take in=soil.bin | twinstep submit - --batch tue --wait")
+	d.expose("mon")
+	d.sh(3, "twinstep wait tue")
+	t.Log(d.sh(0, "! twinstep retry mon --wait"))
+	d.sh(0, "twinstep wait tue-retry")
+}

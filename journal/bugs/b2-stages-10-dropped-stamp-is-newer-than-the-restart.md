@@ -1,7 +1,7 @@
 # A stamp that `--keep` left out is newer than the restart written after it, so night 2 starts cold
 
 Ids: b2-stages-10
-State: open
+State: fixed
 Found by: an independent attempt to break the fixes of tables and nights
 
 ## How it showed
@@ -14,16 +14,16 @@ Wrong answer. Breaks the first promise of docs/nights.md. It is the cost that ta
 
 ## Fix
 
-None was built. The jail would have to record which kept file was written next.
+The record says of each dropped file which kept file was written next, and how many writes later. `DateDropped` dates it that many nanoseconds before that file, for `exec` and for a job of a batch alike. A time that the job has set itself is recorded as it is.
 
 ## Test
 
-`check/bugs/open/stages/10-dropped-stamp-is-newer-than-the-restart.sh` is expected to fail.
+`TestFilesThatKeepHasLeftOutStayInTheOrderOfTheirWrites`, in `cmd/twinstep`, failed without the fix. The tester's script passes.
 
 ## Cost
 
-None.
+The record has one more name for each dropped file. The order shows only in nanoseconds. If the lab changes or removes the kept file, those just before it are dated at the night's end, as they were.
 
 ## What else was tried or weighed
 
-Nothing.
+To record the time of each write would make the output depend on the job's clock.

@@ -1,7 +1,7 @@
 # After `submit --out`, restarts that were written 2 s apart share a second
 
 Ids: b2-stages-6
-State: open
+State: fixed, but for b2-stages-6b
 Found by: an independent attempt to break the fixes of tables and nights
 
 ## How it showed
@@ -14,16 +14,18 @@ Wrong answer (minor), and a regression of lab-15's fix. It is what the old `newe
 
 ## Fix
 
-None was built. The newest input would be a better floor, but the download lacks its time, and six seconds do not fit after an input that is a second old.
+Three things are wanted: no file before its inputs, none in the future, and a second for each. Only time gives all three. So a download waits for the seconds that are lacking, and then puts the files a second apart (`spool.AwaitSeconds`). That ends 10 s after the submission at the latest.
+
+Open (b2-stages-6b): an output of more than ten files, streams included, is still squeezed if it has had fewer seconds than files. So is what `exec` saves, which does not wait. `TestKnownBugTheManyFilesOfAQuickJobShareSeconds` shows the first.
 
 ## Test
 
-`check/bugs/open/stages/6-downloaded-restarts-share-a-second.sh` is expected to fail.
+`TestAQuickJobsDownloadedRestartsHaveASecondEach`, in `cmd/twinstep`, failed without the fix. `newest_restart.txtar` is again that of 88c8937c. The tester's script passes.
 
 ## Cost
 
-None.
+The download of a batch that was submitted less than 10 s ago can last until then, if a job has written several files.
 
 ## What else was tried or weighed
 
-Nothing.
+The newest input would be a lower floor, but six seconds do not fit after an input that is a second old. Times in the future would make the lab's next edit look older than the outputs. A wait with no bound would take five minutes for 300 files.

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
@@ -57,9 +58,8 @@ func DateAfter(dir string, names []string, floor time.Time) {
 	}
 }
 
-// DateAllAfter is [DateAfter] for an output that has just been saved, and so has nothing else in its folder.
-func DateAllAfter(dir string, floor time.Time) {
-	var names []string
+// DateAllAfter is [DateAfter] for an output that has just been saved, and so has nothing else in its folder. It returns the names of its files.
+func DateAllAfter(dir string, floor time.Time) (names []string) {
 	filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if name, _ := filepath.Rel(dir, path); err == nil && !entry.IsDir() {
 			names = append(names, filepath.ToSlash(name))
@@ -67,13 +67,41 @@ func DateAllAfter(dir string, floor time.Time) {
 		return err
 	})
 	DateAfter(dir, names, floor)
+	return names
 }
 
-func dateBetween(dir string, labels map[string]folder.Label, floor, now time.Time) {
-	last, own, ages := time.Second, ownTimes(dir), map[string]folder.Label{}
+// maxSpread is how long after its floor [AwaitSeconds] may return. clockLag bounds how far behind the clock is that dates the lab's next file.
+const maxSpread, clockLag = 10 * time.Second, 20 * time.Millisecond
+
+// AwaitSeconds follows [DateAllAfter], and puts the files a second apart again. A job skips its sleeps, so it can end before each
+// of its files has had a second. No time may be before the floor or in the future, so this waits for those seconds, if they are few.
+func AwaitSeconds(ctx context.Context, dir string, names []string, floor time.Time) {
+	written := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "stdout" || name == "stderr" || name == folder.RecordName })
+	if len(written) < 2 {
+		return
+	}
+	d := DatesIn(dir, names)
+	spread := lastRank(d.labels) - time.Second + 2*sealUnit
+	if has := d.newest.Sub(floor); has < -clockLag || has >= spread+time.Second || spread > maxSpread {
+		return
+	}
+	select {
+	case <-time.After(time.Until(floor.Add(spread + clockLag))):
+		dateBetween(dir, d.labels, time.Time{}, floor.Add(max(spread, d.newest.Sub(floor))))
+	case <-ctx.Done():
+	}
+}
+
+func lastRank(labels map[string]folder.Label) time.Duration {
+	last := time.Second
 	for _, l := range labels {
 		last = max(last, l.Rank)
 	}
+	return last
+}
+
+func dateBetween(dir string, labels map[string]folder.Label, floor, now time.Time) {
+	last, own, ages := lastRank(labels), ownTimes(dir), map[string]folder.Label{}
 	now = now.Truncate(sealUnit)
 	apart := min(time.Second, now.Sub(floor)/(last/time.Second))
 	for name, l := range labels {

@@ -317,6 +317,7 @@ func refuseExpanded(args []string) error {
 }
 
 func (e *execution) run(ctx context.Context, c *client.Client) error {
+	c.MayShareSeconds = true // dateOutputs has the last word on their times
 	err := e.checkRowsOfBatch(ctx, c)
 	if err == nil {
 		err = e.adoptFirst(ctx, c)

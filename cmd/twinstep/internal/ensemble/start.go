@@ -82,7 +82,13 @@ func (e *execution) continueIn(m *Member, dir string) error {
 		m.start = append(slices.DeleteFunc(m.start, overruledBy(f)), start...)
 	}
 	if info, err := os.Stat(hostpath.Join(dir, folder.RecordName)); err == nil { // no file of an output is newer
-		m.start.DateDropped(folder.StoredTime(info.ModTime()))
+		m.start.DateDropped(folder.StoredTime(info.ModTime()), func(name string) int64 {
+			kept, err := os.Stat(hostpath.Join(dir, name))
+			if err != nil {
+				return 0
+			}
+			return folder.StoredTime(kept.ModTime())
+		})
 	}
 	left := slices.Clone(m.start)
 	e.meetOlderFolders(m, dir)

@@ -134,15 +134,23 @@ func (f *Folder) dateAfterInputs(m mounted, own Record, others []int64) error {
 	for _, i := range own {
 		others = append(others, i.Time)
 	}
-	if m.Time != 0 {
-		own.DateDropped(end)
+	if m.Time == 0 {
+		return nil
 	}
 	floor := slices.Max(append(slices.DeleteFunc(others, func(t int64) bool { return t >= end }), m.Time))
+	timeOf := func(name string) int64 {
+		e, _ := m.find(name) // every bucket is loaded
+		if e == nil || e.kind != file || !IsRank(e.time) {
+			return 0
+		}
+		return floor + (end-floor)/max(1, (end-m.Time)/int64(time.Second))*(e.time/int64(time.Second))
+	}
 	for n, i := range own {
-		if e, _ := m.find(i.Target); i.Kind == File && i.Time == 0 && floor > m.Time && m.Time != 0 && e != nil && IsRank(e.time) { // every bucket is loaded
-			own[n].Time = floor + (end-floor)/((end-m.Time)/int64(time.Second))*(e.time/int64(time.Second))
+		if i.Kind == File && i.Time == 0 && floor > m.Time {
+			own[n].Time = timeOf(i.Target)
 		}
 	}
+	own.DateDropped(end, timeOf)
 	return nil
 }
 

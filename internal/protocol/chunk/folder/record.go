@@ -44,7 +44,8 @@ const (
 	File ItemKind = "file"
 	// Earlier is in the output of so many Nights before, as Target.
 	Earlier ItemKind = "earlier"
-	// Dropped is in no output, because the lab did not want it back.
+	// Dropped is in no output, because the lab did not want it back. If it has no Time, it was written so many Nights, which here
+	// count writes, before the output's file Target. With no Target, it was written that many after all of the output.
 	Dropped ItemKind = "dropped"
 	// Rest, in a start, stands for those Earlier items of the given record whose names have no other item.
 	Rest ItemKind = "rest"
@@ -184,12 +185,19 @@ func (r Record) takenLink(link Item, name string) Item {
 	return link
 }
 
-// DateDropped gives the time of a night's end to the files that it has written and not kept. Their own would make its output depend on its clock.
-func (r Record) DateDropped(end int64) {
+// DateDropped dates the files that a night has written and not kept, among those that it has kept. Their own times would make its output depend on its clock.
+// timeOf returns the time of a file of the output, or zero.
+func (r Record) DateDropped(end int64, timeOf func(name string) int64) {
 	for at, i := range r {
-		if i.Kind == Dropped && i.Time == 0 {
-			r[at].Time = end
+		switch {
+		case i.Kind != Dropped || i.Time != 0:
+			continue
+		case ValidName(i.Target):
+			r[at].Time = min(cmp.Or(timeOf(i.Target), end), end) - int64(i.Nights)
+		default:
+			r[at].Time = end + int64(i.Nights)
 		}
+		r[at].Target, r[at].Nights = "", 0
 	}
 }
 

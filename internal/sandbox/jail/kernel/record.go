@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -87,6 +88,7 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 			}
 		}
 	}
+	var writes []lastWrite
 	for _, o := range all {
 		if o.IsRemoved || o.Target != "" || path.IsAbs(o.Name) || fs.isStream(o.Name) {
 			continue
@@ -102,16 +104,53 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 		case o.IsInherited || !fs.Home.Keep.Keeps(o.Name):
 			if i.Kind, i.Size = folder.Dropped, o.Size; o.IsInherited && was.Time != 0 && o.Time == folder.RealTime(was.Time) {
 				i.Time = was.Time
+			} else if !fs.hasOwnTime(o) {
+				writes = append(writes, lastWrite{time: o.Time, item: len(r)})
+			} else if was.Kind != folder.Dropped || was.Time != 0 { // one that came with no time has got it from this job's clock
+				i.Time = storedTime(o.Time)
 			}
 		default: // the pack goes by the folder, which lacks a mode from before the file was the job's own
 			if mode := cmp.Or(i.Mode, usualFileMode) & permissions; (mode^o.Status.Mode)&0o100 != 0 {
 				err = cmp.Or(err, fs.Files.SetStatus(o.Name, folder.Status{Time: o.Status.Time, Mode: hasMode | mode}))
 			}
+			if !fs.hasOwnTime(o) {
+				writes = append(writes, lastWrite{time: o.Time, kept: o.Name})
+			}
 			continue
 		}
 		r = append(r, i)
 	}
+	placeDropped(r, writes)
 	return r, err
+}
+
+// A lastWrite has dated the output's file that is called kept, or else the dropped one of that item in a record.
+type lastWrite struct {
+	time int64
+	kept string
+	item int
+}
+
+// placeDropped says of each [folder.Dropped] file where it comes in the order of the job's writes.
+func placeDropped(r folder.Record, writes []lastWrite) {
+	slices.SortStableFunc(writes, func(a, b lastWrite) int { return cmp.Compare(a.time, b.time) })
+	var waiting []int
+	for _, w := range writes {
+		if w.kept == "" {
+			waiting = append(waiting, w.item)
+			r[w.item].Nights = uint32(len(waiting))
+			continue
+		}
+		for n, item := range waiting {
+			r[item].Target, r[item].Nights = w.kept, uint32(len(waiting)-n)
+		}
+		waiting = nil
+	}
+}
+
+// hasOwnTime reports whether a file's time is not that of a write by this job.
+func (fs *fileSystem) hasOwnTime(o folder.Own) bool {
+	return o.Time < fs.clock.mm.image.Clock.Date(fs.clock.shift()) || o.Status.Time != 0 && o.Time > o.Status.Time+int64(time.Second)
 }
 
 // isBelowLink is true of the copies that an earlier output had in the place of a link.
@@ -171,7 +210,7 @@ func (fs *fileSystem) leaveRecord(r folder.Record) error {
 		if mode := fs.unusualMode(o); mode != folder.HasMode|folder.Executable {
 			i.Mode = mode
 		}
-		if o.Time < fs.clock.mm.image.Clock.Date(fs.clock.shift()) || o.Status.Time != 0 && o.Time > o.Status.Time+int64(time.Second) {
+		if fs.hasOwnTime(o) {
 			i.Time = storedTime(o.Time)
 		}
 		if i.Mode != 0 || i.Time != 0 {
