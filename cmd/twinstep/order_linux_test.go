@@ -28,7 +28,9 @@ func TestFilesThatKeepHasLeftOutStayInTheOrderOfTheirWrites(t *testing.T) {
 	d.script("run.sh", "[ $1 = look ] && echo >k0 || { for f in "+all+"; do echo >$f; sleep 0.02; done; touch -d @1000000000 old; }; ls -t old "+all)
 	slices.Reverse(names)
 	const rest = " --clean-env --keep 'k?' -- ./run.sh "
-	d.sh(0, execInto+"../n1"+rest+"write && "+execInto+"../n2 --after ../n1"+rest+"look && "+execInto+"../n3 --after ../n2"+rest+"look")
+	d.sh(0, execInto+"../n1"+rest+"write")
+	d.sh(0, execInto+"../n2 --after ../n1"+rest+"look")
+	d.sh(0, execInto+"../n3 --after ../n2"+rest+"look")
 	d.sh(0, "twinstep program add m --jail-only"+rest+"write && twinstep sweep m '{1..1}' --arg write | twinstep submit - --batch mon --wait")
 	d.sh(0, "twinstep sweep m '{1..1}' --arg look --after mon | twinstep submit - --batch tue --out ../tue")
 	for _, output := range []string{"n2/job", "n3/job", "tue/1"} {
