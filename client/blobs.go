@@ -40,7 +40,7 @@ func getBlob[T any](ctx context.Context, c *Client, of *pb.Content, use func(con
 	}
 	bulky := of.Size > piece.WholeBytes
 	var taken atomic.Bool // by the first node that answers, since a bulky blob is too dear to fetch twice at once
-	return call(ctx, c, shape{bulky: bulky, bytes: of.Size}, func(ctx context.Context, n *node) (got T, _ error) {
+	return call(ctx, c, shape{bulky: bulky, endsBySilence: true, bytes: of.Size}, func(ctx context.Context, n *node) (got T, _ error) {
 		f, err := n.remote(of).Fetch(ctx, int64(of.Size))
 		if err == nil && bulky && taken.Swap(true) {
 			return none, errOvertaken

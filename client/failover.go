@@ -43,7 +43,9 @@ type shape struct {
 	write bool
 	// Bulky reads go to each node in turn, so that a download has the links and processors of all.
 	bulky bool
-	bytes uint64
+	// A blob's transfer ends by itself when no bytes move. It gets no time limit, since any number may share a slow link.
+	endsBySilence bool
+	bytes         uint64
 }
 
 // read makes one reading call of the API.
@@ -188,6 +190,9 @@ func (s shape) watch(ctx context.Context, t *try, taker *atomic.Pointer[try], id
 			}
 			return nil
 		}
+	}
+	if s.endsBySilence {
+		return context.WithCancel(httptrace.WithClientTrace(ctx, trace))
 	}
 	// Pings find a dead node sooner. This is for one that is alive but stuck.
 	timeout := minTryTimeout + time.Duration(s.bytes/minBytesPerSec)*time.Second

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/release"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 // FetchRelease is for a worker that the cluster has refused for its version. It returns the
@@ -47,7 +48,7 @@ func fetchRelease(ctx context.Context, transport http.RoundTripper, node string,
 		if err != nil {
 			return err
 		}
-		response, err := transport.RoundTrip(request)
+		response, err := transfer.Watched{Next: transport, Patience: transfer.StallTimeout}.RoundTrip(request)
 		if err != nil {
 			return err
 		}

@@ -15,8 +15,9 @@ import (
 
 const (
 	maxPlacesBytes = 16 << 10
-	// A cache is silent while it fetches for another worker, however slow the site's link is.
-	cachePatience = 10 * time.Minute
+	// A cache is silent while it fetches for another worker. After 70 s it lets the next one fetch that slice
+	// (proxy_cache_lock_age in deploy/nginx/cache.conf), and this is time for both.
+	cachePatience = 140 * time.Second
 	// A bucket is silent while the last of a part drains from the sender's buffers.
 	bucketPatience = 2 * StallTimeout
 )

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/opencontainers/go-digest"
@@ -81,7 +82,7 @@ func (a archive) onlyImage() (packedImage, error) {
 		return packedImage{}, errNotOCI
 	}
 	found := map[digest.Digest]packedImage{}
-	if err := a.findImages(index, found); err != nil {
+	if err := a.findImages(index, found, map[digest.Digest]bool{}); err != nil {
 		return packedImage{}, err
 	} else if len(found) > 1 {
 		return packedImage{}, fmt.Errorf("it has %d images: save only one", len(found))
@@ -92,16 +93,34 @@ func (a archive) onlyImage() (packedImage, error) {
 	return packedImage{}, errors.New("it has no image for linux/amd64: build or pull that with `--platform linux/amd64`")
 }
 
-func (a archive) findImages(index v1.Index, found map[digest.Digest]packedImage) error {
-	fits := func(p v1.Platform) bool { return p.OS == "linux" && p.Architecture == "amd64" }
+func fits(p v1.Platform) bool { return p.OS == "linux" && p.Architecture == "amd64" }
+
+// candidates returns the entries of an index that may lead to an image for the jail. An index may list several variants
+// of amd64, and an archive need not have them all. Of those that it has, the one that asks least of a processor counts.
+func (a archive) candidates(index v1.Index) []v1.Descriptor {
+	var variants []string
 	for _, listed := range index.Manifests {
-		if listed.Platform != nil && !fits(*listed.Platform) {
+		if _, err := a.GetBlob(context.Background(), listed.Digest); err == nil && listed.Platform != nil && fits(*listed.Platform) {
+			variants = append(variants, listed.Platform.Variant)
+		}
+	}
+	slices.Sort(variants)
+	return slices.DeleteFunc(index.Manifests, func(listed v1.Descriptor) bool {
+		p := listed.Platform
+		return p != nil && (!fits(*p) || len(variants) > 0 && p.Variant != variants[0])
+	})
+}
+
+func (a archive) findImages(index v1.Index, found map[digest.Digest]packedImage, seen map[digest.Digest]bool) error {
+	for _, listed := range a.candidates(index) {
+		if seen[listed.Digest] {
 			continue
 		}
+		seen[listed.Digest] = true
 		part, err := a.parse(listed)
 		switch part := part.(type) {
 		case v1.Index:
-			err = a.findImages(part, found)
+			err = a.findImages(part, found, seen)
 		case v1.Manifest:
 			part.Config.MediaType = fromDocker.Replace(part.Config.MediaType)
 			for i := range part.Layers {

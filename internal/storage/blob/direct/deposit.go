@@ -36,12 +36,25 @@ func (g *Gate) Spread(ctx context.Context, d blob.Digest, size int64) (done bool
 		if in.size != size {
 			return false, fmt.Errorf("%w: %x has %d bytes, not %d", transfer.ErrMismatch, d, in.size, size)
 		}
-		if err := g.deposit(ctx, in); !errors.Is(err, s3.ErrGone) {
-			return err == nil, err
+		if err := g.deposit(ctx, in); err == nil {
+			return true, nil
+		} else if !errors.Is(err, s3.ErrGone) {
+			return false, g.takeOver(ctx, in)
 		}
 		g.discard(ctx, in)
 	}
 	return !g.store.Has(d) && g.renew(ctx, d, size), nil
+}
+
+// takeOver gives this node an upload that the store has failed to copy, so that the node can put it.
+func (g *Gate) takeOver(ctx context.Context, in intake) error {
+	if !g.store.Has(in.digest) {
+		if err := g.FetchArrived(ctx, in.digest); err != nil {
+			return err
+		}
+	}
+	g.update(in, func(kept *intake) { kept.deposited = time.Now() })
+	return nil
 }
 
 // deposit makes one copy, however often a caller who fails later asks for it.
@@ -71,8 +84,6 @@ func (g *Gate) renew(ctx context.Context, d blob.Digest, size int64) bool {
 	} else if !reusable {
 		return g.copy(ctx, d, o) == nil
 	}
-	ctx, cancel = whileCopying(ctx, size)
-	defer cancel()
 	sound, _ := g.isSound(ctx, d, o)
 	return sound
 }
@@ -86,7 +97,9 @@ func (g *Gate) copy(ctx context.Context, d blob.Digest, from blob.Object) error 
 			return g.bucket.Copy(ctx, from, key)
 		}
 		got, err := g.bucket.CopyAndHash(ctx, from, key)
-		if err == nil && got != d {
+		if err == nil && got == (blob.Digest{}) {
+			err = errors.Join(errors.New("the store has not hashed a copy"), g.bucket.Delete(ctx, key))
+		} else if err == nil && got != d {
 			err = errors.Join(fmt.Errorf("%w: %s has other bytes now", s3.ErrGone, from.Key), g.bucket.Delete(ctx, key))
 		}
 		return err

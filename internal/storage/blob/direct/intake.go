@@ -157,9 +157,9 @@ func (g *Gate) finish(ctx context.Context, in intake, parts []s3.Part) error {
 	if err := g.chargeWrite(in.sending); err != nil {
 		return err
 	}
-	ctx, cancel := whileCopying(ctx, in.size)
-	defer cancel()
 	if in.upload.ID != "" {
+		ctx, cancel := whileCopying(ctx, in.size)
+		defer cancel()
 		if err := g.bucket.Complete(ctx, in.upload, parts); err != nil {
 			return err
 		}
@@ -180,15 +180,19 @@ func (g *Gate) finish(ctx context.Context, in intake, parts []s3.Part) error {
 
 // isSound has the store hash an object if it can, and otherwise reads it. See journal/who-checks-an-upload.md.
 func (g *Gate) isSound(ctx context.Context, d blob.Digest, o blob.Object) (bool, error) {
-	if !g.hashes(o.Size) {
-		return g.cluster.IsSound(ctx, d, o)
+	if g.hashes(o.Size) {
+		ctx, cancel := whileCopying(ctx, o.Size)
+		defer cancel()
+		if got, err := g.bucket.Hash(ctx, o); err != nil || got != (blob.Digest{}) {
+			return got == d, err
+		}
 	}
-	got, err := g.bucket.Hash(ctx, o)
-	return got == d, err
+	return g.cluster.IsSound(ctx, d, o)
 }
 
 func (g *Gate) hashes(size int64) bool { return g.Abilities().Hashes && size <= s3.MaxHashedBytes }
 
+// whileCopying limits work inside the store, whose progress cannot be seen.
 func whileCopying(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
 	const slowestBytesPerSecond = 1 << 20
 	return context.WithTimeout(ctx, bucketTimeout+time.Duration(size/slowestBytesPerSecond)*time.Second)

@@ -3,7 +3,9 @@
 package direct
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -17,6 +19,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
+	"github.com/twinstep/twinstep/internal/notify"
 )
 
 // startCache runs nginx with the configuration that sites are given, and returns its URL and a way to signal all of it.
@@ -140,4 +143,35 @@ func TestAWorkerDoesWithoutACacheThatIsWrongOrFrozenOrDead(t *testing.T) {
 			t.Errorf("after signal %d it went to the node, and not to the bucket", fault)
 		}
 	}
+}
+
+// The lock of a process that has died is one that nobody will release. Here it is that of a fetch which is kept from ending.
+func TestASliceThatStaysLockedIsFetchedAgainByTheCache(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	cache, _ := r.startCache(r.ca)
+	s, locked := r.stored(transfer.LeastShortcutBytes), make(chan struct{})
+	r.misbehave(func(w http.ResponseWriter, request *http.Request, store http.Handler) {
+		if !isSigned(request, http.MethodGet) {
+			store.ServeHTTP(w, request)
+			return
+		}
+		r.intercept.Store(nil)
+		close(locked)
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes 0-%d/%d", s.size-1, s.size))
+		w.WriteHeader(http.StatusPartialContent)
+		for notify.Sleep(t.Context(), time.Second) {
+			w.Write([]byte{0})
+			w.(counted).ResponseWriter.(http.Flusher).Flush()
+		}
+	})
+	worker := r.caller("worker", cache)
+	worker.shortcuts = transfer.NewShortcuts(cache, func(way string, why error) { t.Errorf("%s has failed: %v", way, why) })
+	defer worker.shortcuts.Close()
+	p := worker.places(s)
+	go status(http.MethodGet, cache+p.Cached, nil, http.Header{transfer.HeaderTicket: {p.Ticket}})
+	<-locked
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Second)
+	defer cancel()
+	check(t, must(worker.remote(s).Fetch(ctx, s.size)).To(ctx, io.Discard))
 }

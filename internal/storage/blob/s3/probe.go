@@ -136,9 +136,20 @@ func (p *probe) writes() (hashes bool, err error) {
 	// Nobody has told the store this digest.
 	d, err := p.Hash(p.ctx, blob.Object{Key: p.key})
 	if isAnswer(err) {
-		return false, nil
+		return false, p.copies()
 	}
 	return d == sha256.Sum256([]byte(p.text)), err
+}
+
+// copies tries a plain copy, which each signed write ends with.
+func (p *probe) copies() error {
+	spare := p.key + ".copy"
+	if err := p.Copy(p.ctx, blob.Object{Key: p.key}, spare); isAnswer(err) {
+		return flaw("the store refuses to copy an object")
+	} else if err != nil {
+		return err
+	}
+	return p.Purge(p.ctx, spare)
 }
 
 // complete makes each call that a real upload needs the permission for.

@@ -14,7 +14,6 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -27,12 +26,6 @@ const (
 	// A part is in memory while it is sent. There can be 10,000 of them.
 	minPartBytes = 16 << 20
 	maxParts     = 10_000
-
-	// A transfer is given up if it is slower than this.
-	transferTimeout       = time.Minute
-	slowestBytesPerSecond = 256 << 10
-	// A download resumes where it stopped, so it can be cut short at no cost.
-	downloadTimeout = 2 * time.Minute
 
 	pageLength  = 1000
 	contentType = "application/octet-stream"
@@ -77,7 +70,15 @@ func Open(cfg Config, cluster string) (*Bucket, error) {
 	if mayHaveRole(u.Hostname()) {
 		sources = append(sources, &credentials.IAM{})
 	}
-	client, err := minio.New(u.Host, &minio.Options{Secure: u.Scheme == "https", Region: cfg.Region, Creds: credentials.NewChainCredentials(sources)})
+	plain, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	plain.ResponseHeaderTimeout = 0 // that is one kind of silence
+	client, err := minio.New(u.Host, &minio.Options{
+		Secure: u.Scheme == "https", Region: cfg.Region, Creds: credentials.NewChainCredentials(sources),
+		Transport: transport{transfer.Watched{Next: plain, Patience: patience}},
+	})
 	return &Bucket{client: client, name: name, prefix: strings.TrimPrefix(prefix+"/"+cluster+"/", "/"), cfg: cfg}, err
 }
 
@@ -88,13 +89,13 @@ func mayHaveRole(host string) bool {
 
 // Put has the store check each part against its MD5 before it says yes.
 func (b *Bucket) Put(ctx context.Context, key string, size int64, data io.ReaderAt) error {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout+time.Duration(size/slowestBytesPerSecond)*time.Second)
+	ctx, cancel := untilStalled(ctx)
 	defer cancel()
 	_, err := b.client.PutObject(ctx, b.name, b.prefix+key, io.NewSectionReader(data, 0, size), size, minio.PutObjectOptions{
 		ContentType: contentType, PartSize: uint64(max(minPartBytes, size/maxParts+1)),
 		SendContentMd5: true, DisableContentSha256: true,
 	})
-	return b.explain(err)
+	return b.explain(stalledOr(ctx, err))
 }
 
 // Get returns a reader that may end early, with an error.
@@ -105,14 +106,14 @@ func (b *Bucket) Get(ctx context.Context, key string, offset int64) (io.ReadClos
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, downloadTimeout)
+	ctx, cancel := untilStalled(ctx)
 	body, _, _, err := b.core().GetObject(ctx, b.name, b.prefix+key, options)
 	if err != nil {
 		cancel()
 		if minio.ToErrorResponse(err).StatusCode == http.StatusForbidden {
 			err = fmt.Errorf("%w: %w", blob.ErrRefused, err)
 		}
-		return nil, b.explain(err)
+		return nil, b.explain(stalledOr(ctx, err))
 	}
 	return download{body, cancel}, nil
 }
@@ -123,14 +124,14 @@ func (b *Bucket) ReadAt(ctx context.Context, key string, data []byte, offset int
 	if err := options.SetRange(offset, offset+int64(len(data))-1); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	ctx, cancel := untilStalled(ctx)
 	defer cancel()
 	body, _, _, err := b.core().GetObject(ctx, b.name, b.prefix+key, options)
 	if err == nil {
 		defer body.Close()
 		_, err = io.ReadFull(body, data)
 	}
-	return b.explain(err)
+	return b.explain(stalledOr(ctx, err))
 }
 
 // HasTLS reports whether the bucket's URL is https.
@@ -149,14 +150,16 @@ func (d download) Close() error {
 // List never ends early without an error.
 func (b *Bucket) List(ctx context.Context, prefix string) iter.Seq2[blob.Object, error] {
 	return func(yield func(blob.Object, error) bool) {
+		ctx, cancel := untilStalled(ctx)
+		defer cancel()
 		for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
 			object := blob.Object{Key: strings.TrimPrefix(o.Key, b.prefix), Size: o.Size, Stored: o.LastModified}
-			if !yield(object, b.explain(o.Err)) || o.Err != nil {
+			if !yield(object, b.explain(stalledOr(ctx, o.Err))) || o.Err != nil {
 				return
 			}
 		}
 		if ctx.Err() != nil {
-			yield(blob.Object{}, ctx.Err())
+			yield(blob.Object{}, stalledOr(ctx, ctx.Err()))
 		}
 	}
 }
