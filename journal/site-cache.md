@@ -14,7 +14,7 @@ A digest is no secret, since receipts print it. The node checks that the path is
 
 - nginx cuts the ranges itself, into slices of 1 MiB. If it keyed on the worker's ranges, one worker could flush it with odd ones.
 - A node answers a miss with a redirect to the bucket, which a second server in the same file follows.
-- A worker that waits for another's fetch hears nothing, for as long as the site's link needs. So it asks the cache every two seconds whether it is alive. It waits up to ten minutes for one that is, and 20 s for one that is frozen.
+- A worker that waits for another's fetch hears nothing, for as long as the site's link needs. So it asks the cache every two seconds whether it is alive. It waits 160 s for one that is ([at first ten minutes](bugs/b2-bytes-8-cache-hangs-on-one-slice.md)), and 20 s for one that is frozen.
 - nginx checks one name for all of its upstream servers, so every node's certificate now has `node.twinstep.invalid` too.
 
 The path is the same for two labs that have the same file. So a lab with a worker at the site could tell by timing that somebody has used a file which it has itself.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-here=$(dirname "$(realpath "$0")"); . "$here/../cluster.bash"
+here=$(dirname "$(realpath "$0")"); . "$here/../open/cluster.bash"
 # Expected: "A blob's path is a secret [...] So no path is logged" (deploy/nginx/cache.conf). Here the cache's disk fills up.
 # CONTROL=1 gives it room. Run it in the checkout, or set DEPLOY. It needs Debian's nginx.
 conf=$(cd "$OLDPWD" && realpath -e "${DEPLOY:-deploy}/nginx/cache.conf") || unsure "run this in the checkout, or set DEPLOY"
@@ -12,7 +12,7 @@ echo "daemon off; user root; pid $PWD/nginx.pid; error_log $PWD/error.log; event
 http { $(for t in client_body proxy fastcgi uwsgi scgi; do echo "${t}_temp_path $PWD/tmp;"; done) include $PWD/cache.conf; }" >nginx.conf
 nginx -e "$PWD/error.log" -c "$PWD/nginx.conf" 2>>error.log &
 within 10 curl -sf http://127.0.0.1:7480/livez || unsure "no cache: $(tail -2 error.log)"
-cc -O2 -o bulk "$here/bulk.c" && mkdir trial && (cd trial && ts program add bulk --disk-mib 64 -- ../bulk 1 1 </dev/null >/dev/null 2>&1) || unsure "program add"
+cc -O2 -o bulk "$here/../open/outside/bulk.c" && mkdir trial && (cd trial && ts program add bulk --disk-mib 64 -- ../bulk 1 1 </dev/null >/dev/null 2>&1) || unsure "program add"
 flags="--cache http://127.0.0.1:7480"; worker a; worker b; online a b || unsure "no workers"
 head -c 12000000 /dev/urandom >forcing
 echo '{"name":"1","program":"bulk","args":["1","1","forcing"],"files":["forcing"]}' >jobs.jsonl
