@@ -36,7 +36,7 @@ import (
 
 const (
 	// A trial may use this much, of which it takes only what it touches.
-	trialMemoryBytes, trialDiskBytes = 16 << 30, 1 << 40
+	trialMemoryBytes, trialDiskBytes = home.TrialMemoryBytes, 1 << 40
 	// The rest of a bundle is its manifest.
 	maxCapturedBytes = bundle.MaxBytes - 16<<20
 )

@@ -64,7 +64,7 @@ const blasThreads = "OPENBLAS_NUM_THREADS"
 
 // labsSession describes the session in which this command was given.
 func labsSession() *home.Session {
-	s := &home.Session{UserID: uint32(os.Getuid()), GroupID: uint32(os.Getgid()), UsableCores: min(runtime.NumCPU(), home.MaxCores)}
+	s := &home.Session{UserID: uint32(os.Getuid()), GroupID: uint32(os.Getgid()), UsableCores: min(runtime.NumCPU(), home.MaxCores), Machine: home.LabsMachine()}
 	s.Cores = min(max(outside.OnlineCores(), s.UsableCores), home.MaxCores)
 	cores := outside.CoresOfGroup()
 	s.Parts = home.PartsOf(os.DirFS("/sys/devices/system/cpu"), cores[:min(len(cores), s.Cores)])

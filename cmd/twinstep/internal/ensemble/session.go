@@ -52,6 +52,7 @@ func (e *execution) checkSession() (change string, err error) {
 	}
 	switch {
 	case change == "":
+		e.Recorder.Session.Machine = then.Machine
 	case e.spentInputs:
 		e.Recorder.Session = then
 	case !isOfLogin:

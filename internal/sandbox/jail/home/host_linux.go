@@ -1,10 +1,12 @@
 package home
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -52,3 +54,16 @@ func onOneDevice(a, b fs.FileInfo) bool {
 
 // StatusTime returns when a file was last written, moved or relabelled, in nanoseconds since 1970.
 func StatusTime(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }
+
+// LabsMachine describes this one. It reads the umask from /proc, since the system call would change it for our other threads.
+func LabsMachine() *Machine {
+	var m Machine
+	var info unix.Sysinfo_t
+	status, _ := os.ReadFile("/proc/self/status")
+	_, umask, _ := strings.Cut(string(status), "\nUmask:")
+	if _, err := fmt.Sscanf(umask, "%o", &m.Umask); err != nil || unix.Sysinfo(&info) != nil {
+		return nil
+	}
+	m.MemoryBytes = uint64(info.Totalram) * uint64(info.Unit)
+	return &m
+}

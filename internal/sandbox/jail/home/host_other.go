@@ -19,3 +19,6 @@ func isOwn(fs.FileInfo) bool { return true }
 
 // StatusTime knows only of writes on this system.
 func StatusTime(info fs.FileInfo) int64 { return info.ModTime().UnixNano() }
+
+// LabsMachine needs Linux.
+func LabsMachine() *Machine { return nil }

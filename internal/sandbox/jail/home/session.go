@@ -22,7 +22,18 @@ type Session struct {
 	Cores       int   `json:"cores"`
 	UsableCores int   `json:"usable_cores"`
 	Parts       Parts `json:"parts,omitzero"`
+	// Machine is nil in the programs of earlier releases.
+	Machine *Machine `json:"machine,omitzero"`
 }
+
+// A Machine has the facts of a [Session] that no job needs to run again for. The size of memory can change with each boot.
+type Machine struct {
+	Umask       uint32 `json:"umask"`
+	MemoryBytes uint64 `json:"memory_bytes"`
+}
+
+// TrialMemoryBytes is what a trial may use, unless its jobs are given more.
+const TrialMemoryBytes = 16 << 30
 
 // MaxCores is as many as the C library's set of cores can hold.
 const MaxCores = 1024
@@ -36,6 +47,9 @@ func IsOfSession(name string) bool { return sessionNames.MatchString(name) }
 
 // isSound keeps a submitter from hiding a variable such as LD_PRELOAD here, where a reviewer does not look for one.
 func (s *Session) isSound() bool {
+	if m := s.Machine; m != nil && m.Umask > 0o777 {
+		return false
+	}
 	return 1 <= s.UsableCores && s.UsableCores <= s.Cores && s.Cores <= MaxCores && s.Parts.areSound() && !slices.ContainsFunc(s.Variables, func(variable string) bool {
 		name, _, hasValue := strings.Cut(variable, "=")
 		return !hasValue || !IsOfSession(name)

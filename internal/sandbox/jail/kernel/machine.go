@@ -6,10 +6,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// This file describes the machine that every program sees: the lab's number of cores (cores.go), and plenty of memory.
+// This file describes the machine that every program sees: the lab's number of cores (cores.go), its umask and its size of memory, with a made-up name.
 
 const release = "6.1.0"
 
@@ -24,15 +25,29 @@ func (p *Process) systemName() (name [6][65]byte) {
 	return name
 }
 
-// machineBytes is the machine's memory, which is not the job's limit. glibc's qsort is stable only for
-// arrays up to a quarter of it, so it must be large, and the result should not change with the limit.
+func (fs *fileSystem) firstUmask() uint64 {
+	if labs := fs.Home.JobsSession().Machine; labs != nil {
+		return uint64(labs.Umask)
+	}
+	return 0o22
+}
+
+// machineBytes is the lab's memory, unless the job may use more than that, and more than a usual trial. Then it is made up. glibc's qsort is stable
+// only for arrays up to a quarter of it, so it must be large, and the result should not change with the limit.
 func (p *Process) machineBytes() uint64 {
 	const usual, timesTheLimit = 64 << 30, 4
 	size := max(usual, timesTheLimit*p.mm.image.MemoryBytes)
+	if labs := p.fs.Home.JobsSession().Machine; labs != nil && max(labs.MemoryBytes, home.TrialMemoryBytes) >= p.mm.image.MemoryBytes {
+		size = labs.MemoryBytes
+	}
 	if p.mm.image.Experiment == image.OtherMachine {
 		return 2 * size
 	}
 	return size
+}
+
+func (p *Process) freeBytes() uint64 {
+	return p.machineBytes() - min(p.mm.usedBytes(), p.machineBytes())
 }
 
 // A sysinfo is Linux's struct of that name.
@@ -48,7 +63,7 @@ type sysinfo struct {
 
 func (p *Process) sysinfo() sysinfo {
 	uptime := (p.lane.clock.now() + image.Shift(p.mm.memory)) / uint64(time.Second)
-	return sysinfo{Uptime: uptime, Total: p.machineBytes(), Free: p.machineBytes() - p.mm.usedBytes(), Processes: 1, UnitBytes: 1}
+	return sysinfo{Uptime: uptime, Total: p.machineBytes(), Free: p.freeBytes(), Processes: 1, UnitBytes: 1}
 }
 
 // statfs is Linux's struct of that name, for a tmpfs of 1 TiB that is empty. The job's own limit is met by failing.
@@ -65,7 +80,7 @@ func (p *Process) systemFile(path string) (text string, ok bool) {
 	case "/proc/loadavg":
 		return fmt.Sprintf("0.00 0.00 0.00 1/1 %d\n", p.group.id), true
 	case "/proc/meminfo":
-		free := (p.machineBytes() - used) >> 10
+		free := p.freeBytes() >> 10
 		return fmt.Sprintf("MemTotal: %d kB\nMemFree: %d kB\nMemAvailable: %[2]d kB\nBuffers: 0 kB\nCached: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\n",
 			p.machineBytes()>>10, free), true
 	case "/proc/version":

@@ -46,7 +46,7 @@ func newProcess(l *Lane, id uint32, mm *addressSpace) *Process {
 	p := &Process{job: l.job, lane: l, fs: l.job.fs, mm: mm, limits: new(limits), Parent: initID, Group: id, Session: id, Actions: map[uint32]action{}}
 	p.group = &threadGroup{id: id, lane: l, mm: mm, Threads: []*thread{{ID: id, Context: image.FirstContextAddr}}}
 	p.fds = &descriptorTable{fs: p.fs, limits: p.limits, owner: id, Descriptors: []int{0, 1, 2}}
-	p.paths = &fsContext{process: p, fs: p.fs, Directory: []byte(p.fs.Home.Folder), Umask: 0o22}
+	p.paths = &fsContext{process: p, fs: p.fs, Directory: []byte(p.fs.Home.Folder), Umask: p.fs.firstUmask()}
 	return p
 }
 

@@ -128,3 +128,13 @@ func TestAThreadIsToldOfTheCoresThatItHasChosen(t *testing.T) {
 		t.Error("its choice has outlasted a restore")
 	}
 }
+
+func TestAJobHasTheLabsUmaskAndSizeOfMemory(t *testing.T) {
+	k := capturedKernel(t, withFields(`"session": {"cores": 1, "usable_cores": 1, "machine": {"umask": 23, "memory_bytes": 8000000000}}`))
+	if got := k.sysinfo().Total; got != 8e9 {
+		t.Errorf("it has %d bytes", got)
+	}
+	if got := k.fs.firstUmask(); got != 0o27 {
+		t.Errorf("its umask is %o", got)
+	}
+}

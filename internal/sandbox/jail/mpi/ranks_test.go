@@ -241,3 +241,7 @@ func TestOurMpirunDoesNotDelayAKill(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyOpenMPIsTimeBeginsAtZero(t *testing.T) {
+	forEachMPI(t, "testdata/launched.c", func(p pair, _ string) { p.compare("-n 2 PROGRAM time", 0) })
+}

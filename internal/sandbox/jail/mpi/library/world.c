@@ -69,10 +69,13 @@ CALL(Free_mem, (void *address), free(address))
 
 double MPI_Wtick(void) { return 1e-9; }
 
+/* Open MPI counts from the first call. */
 double MPI_Wtime(void) {
+	static struct timespec origin;
 	struct timespec now;
 	clock_gettime(CLOCK_MONOTONIC, &now);
-	return now.tv_sec + now.tv_nsec * MPI_Wtick();
+	if (IS_OPEN_MPI && !origin.tv_sec && !origin.tv_nsec) origin = now;
+	return now.tv_sec - origin.tv_sec + (now.tv_nsec - origin.tv_nsec) * MPI_Wtick();
 }
 
 /* An error ends the program, whatever its handler. So handlers are only kept, to be given back. */

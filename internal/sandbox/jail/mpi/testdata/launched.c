@@ -101,6 +101,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "signal")) signals(out, rank, atoi(argv[2]));
 	if (!strcmp(argv[1], "sequential")) sequential(out, rank);
 	if (!strcmp(argv[1], "listener")) listener(out, rank);
+	if (!strcmp(argv[1], "time")) fprintf(out, "%d\n", MPI_Wtime() == 0);
 	fclose(out), MPI_Finalize();
 	return rank == 1 && !strcmp(argv[1], "fail") ? 5 : 0;
 }
