@@ -1,7 +1,7 @@
 # A later member reads a made-up umask, host name or size of memory
 
 Ids: b2-known-16
-State: open
+State: fixed in part
 Found by: an independent test of the jail
 
 ## How it showed
@@ -14,19 +14,23 @@ The jail makes them up, and only the first member is compared.
 
 ## Fix
 
-None. The options below were weighed on paper, and none was built.
+The umask and the size of memory travel with the session. A repeated `exec` keeps those of its first batch.
+The host name, the groups, the login shell and `OMP_STACKSIZE` are still open. The options below were weighed on paper.
 
 ## Test
 
-`check/bugs/open/known/16-later-member-sees-a-made-up-machine.sh` is expected to fail.
+`check/bugs/open/known/16-later-member-sees-a-made-up-machine.sh` now differs only in the host name and `OMP_STACKSIZE`, and is still expected to fail.
+`compare.txtar` and `TestAJobHasTheLabsUmaskAndSizeOfMemory` test the rest.
 
 ## Cost
 
-None.
+Workers learn both numbers. Under a umask other than 022, outputs get a `.twinstep-folder`.
 
 ## What else was tried or weighed
 
 - To send the host name tells workers something private.
 - To fail a job that asks would fail good runs: shells call `uname` when they start, and `qsort` asks for the size of memory.
 - To run each job again on another made-up machine, and compare, leaks nothing. It doubles the cost of those jobs.
-- **The umask can be mended:** it is not private, and could travel with the session. But under 002 or 027 every output would then get a `.twinstep-folder`, and a repeated `exec` needs a rule for a changed umask. Try this first.
+- To send `OMP_STACKSIZE` would fail good runs, since each stack counts as memory.
+- With the groups' numbers alone, `id` finds no names. The names can be private.
+- The size was first made up whenever the limit was above the lab's memory. A trial has 16 GiB, so on a small machine it would have seen another size than its jobs.
