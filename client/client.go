@@ -83,8 +83,7 @@ func New(token string) (*Client, error) {
 		return nil, &failure{ErrInvalid, err.Error()}
 	}
 	c := &Client{Timeout: DefaultTimeout, token: t, addresses: t.Nodes, shortcuts: transfer.NewShortcuts("", nil)}
-	c.transport = transfer.WithLanes(&http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
+	c.transport = transfer.WithLanes(transfer.Proxied(&http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     identity.ClientTLS(t.Pin, nil),
 		TLSHandshakeTimeout: connectTimeout,
@@ -95,7 +94,7 @@ func New(token string) (*Client, error) {
 		ExpectContinueTimeout: math.MaxInt64,
 		// A paused node's kernel keeps its connections open. Only pings tell.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: pingTimeout},
-	}, lanes)
+	}), lanes)
 	for _, address := range t.Nodes {
 		c.nodes = append(c.nodes, c.nodeAt(address))
 	}

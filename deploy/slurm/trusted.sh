@@ -60,8 +60,10 @@ decide='
 		| if .worker then "drain \(.worker.name)" else "cancel \(.id)" end
 	  else
 		"needed",
-		# A few long runs can be many hours, and more nodes would not shorten those.
-		(select(all($live[].worker; . == null or .running >= .slots)) | range($wanted - ($live | length)) | "start")
+		# A few long runs can be many hours, and more nodes would not shorten those. So each must lack room for another such run.
+		(select(all($live[].worker; . == null or .slots == 0 or .running_slots * (.running + 1) > .slots * .running))
+		# A drained worker keeps its node until its runs end.
+		| range([$wanted - ($live | length), $max - ($jobs | length)] | min) | "start")
 	  end'
 
 needed_at=$SECONDS hours=0

@@ -9,8 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
+	_ "time/tzdata" // a small container has no zone files
 
 	"github.com/dustin/go-humanize"
 	"github.com/gofrs/flock"
@@ -48,6 +50,17 @@ func (h *Hours) Set(text string) error {
 	from, to, _ := strings.Cut(text, "-")
 	if h.from, h.to = parseClock(from), parseClock(to); h.from == "" || h.to == "" || h.from == h.to {
 		return errors.New("want two different times of day, such as 22:00-07:00")
+	}
+	return checkZone(os.Getenv("TZ"), time.Local)
+}
+
+// A TZ such as UTC0 is UTC, whether or not it can be loaded.
+var meansUTC = regexp.MustCompile(`^(:?(UTC)?|[A-Za-z]{3,}[+-]?0[0:]*|:?/etc/localtime)$`)
+
+// checkZone refuses a TZ in whose place Go has silently taken UTC.
+func checkZone(tz string, local *time.Location) error {
+	if local.String() == "UTC" && !meansUTC.MatchString(tz) {
+		return fmt.Errorf("TZ=%s names no known time zone: set it to one such as Europe/Oslo", tz)
 	}
 	return nil
 }

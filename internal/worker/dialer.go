@@ -196,8 +196,7 @@ func (d *dialer) keepOwnToken() {
 func newTransport(config *tls.Config) *http.Transport {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
-	return &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
+	return transfer.Proxied(&http.Transport{
 		TLSClientConfig:     config.Clone(),
 		TLSHandshakeTimeout: maxDialTimeout,
 		Protocols:           protocols,
@@ -205,7 +204,7 @@ func newTransport(config *tls.Config) *http.Transport {
 		IdleConnTimeout:     blobIdleTimeout,
 		// A transfer that stalls on a dead connection must not be retried on it.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: blobIdleTimeout},
-	}
+	})
 }
 
 // connect waits for the worker's turn at a node.

@@ -1,7 +1,7 @@
 # The last job of a Slurm array gets no time limit
 
 Ids: b2-fleets-1
-State: open
+State: fixed
 Found by: an independent test of Slurm, workers' limits and labs, on 88c8937c
 
 ## How it showed, and its cause
@@ -10,8 +10,15 @@ Kind: promise. Promises: P203, P186.
 Trigger: `sbatch --array 1-3 --time 10 workers.sbatch`, the usual way to ask for the "several small" allocations that docs/fleets.md advises. One worker starts with `time_limit=none`, so nothing keeps it from runs that Slurm will cut off.
 Cause: the last element's `SLURM_JOB_ID` is the array's id, so `squeue --job` prints a line for each element. `work` takes whatever is not one number for "no limit" (deploy/slurm/workers.sbatch).
 Repeats: 3 of 3. Three plain jobs pass.
-A fix that nobody has built: keep only the line whose `%A` is `SLURM_JOB_ID`, and fail on an end that cannot be read.
+
+## Fix
+
+The script takes the line whose `%A` is its own ID, and fails if there is none.
 
 ## Test
 
-`check/bugs/open/fleets/1-last-job-of-an-array-has-no-time-limit.sh` is expected to fail.
+`TestTheJobThatHasItsArraysIDKnowsItsOwnEnd` in `deploy/slurm` fails without the fix. The find's script passes on a real Slurm.
+
+## Cost
+
+None.

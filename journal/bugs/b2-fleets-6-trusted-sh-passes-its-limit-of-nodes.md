@@ -1,7 +1,7 @@
 # `trusted.sh` holds more nodes than its limit
 
 Ids: b2-fleets-6
-State: open
+State: fixed
 Found by: an independent test of Slurm, workers' limits and labs, on 88c8937c
 
 ## How it showed, and its cause
@@ -10,8 +10,15 @@ Kind: promise. Promise: P204 ("at most 10").
 Trigger: a small debt that outlasts `TRUSTED_LINGER`. The script drains its busy worker, the debt stands still, and it rents another. With a limit of 1 and a linger of seconds, it held up to three.
 Cause: the limit applies to `$live`, which leaves out drained workers. Those keep their nodes for the rest of their runs, and then for their idle time.
 Repeats: 3 of 3. With no drain it passes.
-A fix that nobody has built: count every job against the limit, and reinstate a drained worker before renting.
+
+## Fix
+
+Every job of the script counts against the limit, drained or not. A drained worker is not reinstated, since it may have been drained for losing its trust.
 
 ## Test
 
-`check/bugs/open/fleets/6-trusted-sh-passes-its-limit-of-nodes.sh` is expected to fail.
+`TestNodesAreRentedOnlyWhileAllAreFullAndTheLimitAllows` in `deploy/slurm` fails without the fix. The find's script passes on a real Slurm.
+
+## Cost
+
+At the limit, owed work waits until a drained worker has left.

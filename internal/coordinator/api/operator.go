@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	"github.com/twinstep/twinstep/internal/storage/backup"
 	"github.com/twinstep/twinstep/internal/storage/blob"
@@ -69,6 +70,9 @@ func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 			w := l.Worker(status.Worker.Id)
 			standing := w.Standing()
 			status.State, status.Reason, status.Running = standing.State, standing.Reason, uint32(len(w.Queue()))
+			for _, h := range w.Queue() {
+				status.RunningSlots += uint32(resources.Slots(h.Job.Spec, int(status.Slots)))
+			}
 			if standing.State == roster.Active && status.Slots == 0 {
 				status.State = "offline"
 			}

@@ -57,10 +57,10 @@ type Shortcuts struct {
 // NewShortcuts takes the URL of the site's cache, which may be empty. failed, if not nil, is told when a way is left alone.
 func NewShortcuts(cacheURL string, failed func(way string, why error)) *Shortcuts {
 	const connectTimeout = 5 * time.Second
-	secure := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext,
+	secure := Proxied(&http.Transport{
+		DialContext:        (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: 15 * time.Second,
-	}
+	})
 	plain := secure.Clone()
 	plain.Proxy, plain.DialContext = nil, (&net.Dialer{Timeout: connectTimeout, Control: onlyPrivate}).DialContext
 	return &Shortcuts{

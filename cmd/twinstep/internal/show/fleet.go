@@ -26,20 +26,21 @@ var Workers = View[*pb.WorkerStatus]{
 	json: func(s *pb.WorkerStatus) any {
 		w := s.Worker
 		return struct {
-			Name      string  `json:"name"`
-			Owner     string  `json:"owner"`
-			State     string  `json:"state"`
-			Reason    string  `json:"reason,omitempty"`
-			Trusted   bool    `json:"trusted"`
-			Slots     uint32  `json:"slots"`
-			Running   uint32  `json:"running"`
-			Vouched   uint64  `json:"vouched"`
-			Faults    uint32  `json:"faults"`
-			Drifts    uint32  `json:"drifts"`
-			Suspicion float64 `json:"suspicion"`
-			Version   string  `json:"version"`
-			Removed   bool    `json:"removed,omitempty"`
-		}{w.GetName(), w.GetOwner(), s.State, s.Reason, w.GetTrusted(), s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w), w.GetVersion(), w.GetRemoved()}
+			Name         string  `json:"name"`
+			Owner        string  `json:"owner"`
+			State        string  `json:"state"`
+			Reason       string  `json:"reason,omitempty"`
+			Trusted      bool    `json:"trusted"`
+			Slots        uint32  `json:"slots"`
+			Running      uint32  `json:"running"`
+			RunningSlots uint32  `json:"running_slots"`
+			Vouched      uint64  `json:"vouched"`
+			Faults       uint32  `json:"faults"`
+			Drifts       uint32  `json:"drifts"`
+			Suspicion    float64 `json:"suspicion"`
+			Version      string  `json:"version"`
+			Removed      bool    `json:"removed,omitempty"`
+		}{w.GetName(), w.GetOwner(), s.State, s.Reason, w.GetTrusted(), s.Slots, s.Running, s.RunningSlots, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w), w.GetVersion(), w.GetRemoved()}
 	},
 }
 
