@@ -205,12 +205,16 @@ func TestANewRowRunsAloneThoughIncludeNamesAColumn(t *testing.T) {
 	d.has("../runs/c/stdout", "c\n")
 }
 
-func TestKnownBugAFileThatIsAddedToAnOlderNightIsMissing(t *testing.T) {
-	known.Failing(t, "b2-tables-20b", `n3/job/stdout has "", not "added\n"`)
+func TestAFileThatIsAddedToAnOlderNightIsThereUntilAJobRemovesIt(t *testing.T) {
 	d := newDesk(t).staffed()
-	d.script("run.sh", "cat notes; true")
+	d.script("run.sh", "cat notes more/late; rm -f notes")
 	d.sh(0, compared+"n1 -- ./run.sh && "+compared+"n2 --after n1 -- ./run.sh && echo added >n1/job/notes && "+compared+"n3 --after n2 -- ./run.sh")
 	d.has("n3/job/stdout", "added\n")
+	d.sh(0, "mkdir n1/job/more; echo late >n1/job/more/late; "+compared+"n3 --after n2 -- ./run.sh && "+compared+"n4 --after n3 -- ./run.sh")
+	d.has("n3/job/stdout", "added\n")
+	d.has("n4/job/stdout", "late\n")
+	d.sh(0, compared+"n5 --after n4 -- ./run.sh")
+	d.has("n5/job/stdout", "late\n")
 }
 
 func TestKnownBugASweepThatIsWrittenAheadGoesOnFromANeighboursRow(t *testing.T) {

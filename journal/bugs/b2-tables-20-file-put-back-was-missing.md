@@ -1,7 +1,7 @@
 # A file that was put back in an older night's folder was missing
 
-Ids: b2-tables-20, b2-tables-20b
-State: fixed, but for b2-tables-20b
+Ids: b2-tables-20
+State: fixed
 Found by: an independent test of tables, chains and the Python client, on 73c1dd27
 
 ## How it showed
@@ -15,8 +15,6 @@ A name that had left the record was never looked for again.
 ## Fix
 
 The memo carries the missing files from night to night. One that is back, and whose name nothing else has taken, joins the start.
-
-Open (b2-tables-20b): a file that is added or renamed in a folder before last night's is not found. `TestKnownBugAFileThatIsAddedToAnOlderNightIsMissing` shows it.
 
 ## Test
 

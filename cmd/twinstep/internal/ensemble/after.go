@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,6 +71,8 @@ type night struct {
 	Renamed map[string]folder.Record `json:"renamed,omitempty"`
 	// Missing has, by member, the files of earlier nights that the lab has taken from their folders, and may put back.
 	Missing map[string]folder.Record `json:"missing,omitempty"`
+	// Added has, by member, the names of the lab's own files in each saved folder that it goes on from, beginning with last night's.
+	Added map[string][][]string `json:"added,omitempty"`
 }
 
 // ownerOf returns the member of the night before from whose output this one has gone on.
@@ -97,10 +100,11 @@ func (e *execution) inherit() error {
 	}
 	if earlier := readMemo(e.dir); earlier != nil {
 		s.tonight = earlier.Night
+		maps.DeleteFunc(s.tonight.Added, func(member string, _ [][]string) bool { return earlier.Batches[member] == "" })
 	}
 	e.night.After, _ = filepath.Rel(resolved(e.dir), resolved(s.dir))
 	e.night.Sources, e.night.CopyOf, e.night.Missing, s.asSaved = map[string]string{}, map[string]string{}, map[string]folder.Record{}, map[string]bool{}
-	e.night.Listings, s.isTidied = map[string]string{}, map[string]bool{}
+	e.night.Listings, e.night.Added, s.isTidied = map[string]string{}, map[string][][]string{}, map[string]bool{}
 	if err := e.checkRows(); err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func isUntouched(dir, name string) bool {
 	return file != nil && record != nil && home.StatusTime(file) <= record.ModTime().UnixNano()
 }
 
-// findPutBack adds to a member's start the files that an earlier night has missed in a saved folder, and that are there again.
+// findPutBack adds to a member's start the files that an earlier night has missed in a saved folder, and that are there again, or are new there.
 // It notes those that are missing tonight. left is the start before the older folders were looked at, and held is what last night's has.
 func (e *execution) findPutBack(m *Member, left folder.Record, held map[string]folder.Held) {
 	if len(m.taken) > 0 {
@@ -91,6 +91,7 @@ func (e *execution) findPutBack(m *Member, left folder.Record, held map[string]f
 		hasItem[i.Name], isNoDirectory[i.Name] = true, isNoDirectory[i.Name] || i.Kind != folder.Directory && i.Kind != folder.ModeOnly
 	}
 	var missing folder.Record
+	isThere := map[string]bool{}
 	for _, i := range e.after.last.Night.Missing[e.night.ownerOf(m.Name)] {
 		if i.Nights++; hasItem[i.Name] || folder.IsAtOrBelow(isNoDirectory, i.Name) || !folder.ValidName(i.Name) || !folder.ValidName(i.Target) {
 			continue
@@ -99,9 +100,14 @@ func (e *execution) findPutBack(m *Member, left folder.Record, held map[string]f
 			if i.Time == 0 {
 				i.Time = folder.StoredTime(info.ModTime())
 			}
-			m.start = append(m.start, i)
+			m.start, isThere[i.Name] = append(m.start, i), true
 		} else {
 			missing = append(missing, i)
+		}
+	}
+	for _, i := range e.findAdded(m.Name) {
+		if !hasItem[i.Name] && !folder.IsAtOrBelow(isThere, i.Name) && !folder.IsAtOrBelow(isNoDirectory, i.Name) && !m.isGiven(i, e.after.paths) {
+			m.start, isThere[i.Name] = append(m.start, i), true
 		}
 	}
 	for _, i := range left {

@@ -70,6 +70,6 @@ func (e *execution) regroup(command string) {
 	}
 	m.Command, m.Lineup, m.Night.Gone, m.Night.Edited = command, e.lineup, e.night.Gone, e.night.Edited
 	m.Night.LeftOut, m.Night.CopyOf, m.Night.Missing, m.Night.Renamed = e.night.LeftOut, e.night.CopyOf, e.night.Missing, e.night.Renamed
-	m.Night.Listings = e.night.Listings
+	m.Night.Listings, m.Night.Added = e.night.Listings, e.night.Added
 	m.Night.After, m.Night.Sources, m.Night.Cells, m.Night.Executable = e.night.After, e.night.Sources, e.night.Cells, e.night.Executable
 }
