@@ -19,3 +19,7 @@ None was built. We kept the fix of b2-restores-1, since a revoked token that wor
 ## Test
 
 `check/bugs/open/copies/3-old-taken-back-restore-ends-every-token.sh` is expected to fail.
+
+## A fix that waits
+
+One has been built, and [is not in the product](../runs/fixes-that-wait.md).

@@ -19,3 +19,7 @@ None was built.
 ## Test
 
 `check/bugs/open/copies/4-receipt-silently-lacks-a-listing.sh` is expected to fail.
+
+## A fix that waits
+
+One has been built, and [is not in the product](../runs/fixes-that-wait.md).

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Putting the new pack in `Spec.Leg.Start` was weighed, and not built. Statements are written again from that field, so it would void receipts.
+
+## A fix that waits
+
+One has been built, and [is not in the product](../runs/fixes-that-wait.md).

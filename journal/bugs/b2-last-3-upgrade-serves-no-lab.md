@@ -15,3 +15,7 @@ A fix that nobody has built: it may be enough to say in step 5 and the changelog
 ## Test
 
 `check/bugs/open/last/3-upgrade-serves-no-lab.sh` is expected to fail.
+
+## A fix that waits
+
+One has been built, and [is not in the product](../runs/fixes-that-wait.md).

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Nothing was tried, for lack of time. A note could keep every choice since the last write, and not only the latest.
+
+## A fix that waits
+
+One has been built, and [is not in the product](../runs/fixes-that-wait.md).

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Nothing was tried, for lack of time. The image could name its backup's pin, so that only the drops that wait for that one are taken back.
+
+## A fix that waits
+
+One has been built, and [is not in the product](../runs/fixes-that-wait.md).

@@ -29,3 +29,7 @@ None.
 ## What else was tried or weighed
 
 Nothing was tried, for lack of time. The guard could count only a token that has been used.
+
+## A fix that waits
+
+One has been built, and [is not in the product](../runs/fixes-that-wait.md).

@@ -29,3 +29,7 @@ Writes wait up to a second longer when the bucket returns.
 ## Attempt to break it
 
 An independent tester: Its script was run again, and passes. No other input was tried.
+
+## A fix that waits
+
+One has been built, and [is not in the product](../runs/fixes-that-wait.md).

@@ -24,3 +24,8 @@ The siege by one party that sometimes passed its limit on trusted work [has been
 - In the kit's `storm_of_ranks_whole`, on d7413a24, `status` showed nothing open for 115 s. A replay then named the silent liar of a recall.
 - In `drill disputes`, at a load of 260 on 32 cores, 313 workers lost their node and one honest run timed out.
 - In one of three runs of `drill herd` with the leader killed, 505 streams of the other nodes were dropped.
+
+## A night of two jobs that did not end
+
+On ad7baa09, on a busy machine, `TestAnAuditWaitsForTheOutputOfARecallsReplay` waited 180 s in vain for its first batch. Its node's own slot is drained, so a job that came to need a replay would wait like that, but nothing shows that one did.
+It did not come again in 678 runs: 654 of them with 50 or 60 at a time on 8 cores, and 24 with the process paused for 6 s.

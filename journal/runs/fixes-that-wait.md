@@ -1,0 +1,18 @@
+# Fixes that are built, and not in the product
+
+Their commits are in the history. Apply them with `git cherry-pick`.
+
+## Restores, tokens and receipts: 87baca82 and its parent
+
+These mend b2-copies-3, b2-copies-4, b2-last-3, b2-guards-4, b2-restores-4 and b2-restores-5, and parts of b2-restores-8, b2-known-26 and b2-rollbacks-6. They have each bug's journal file.
+The finds' scripts pass. But CI has not run on them, nobody has tried to break them, and one changes what workers sign. Two need a second look:
+
+- The fix of b2-last-3 lets the clock decide that a ledger is current, for one start.
+- With the fix of b2-known-26, `verify --program` needs a new `--allow` after a checkout.
+
+## Recalls of runs in legs: 60e16f03
+
+This is for b2-heirs-3 and K31. If a leg's replay ends in another state, trusted workers replay the later legs from there, and the last output decides. Both scripts pass.
+It showed that packing is not the only cause of b2-heirs-3: the first leg also ends in another state after the upgrade.
+
+Three tests fail with it. Two of the ledger's say "attempt ended again after it had committed", since it rewrites a replay's root. The script with `lie:step=6100` was not examined.
