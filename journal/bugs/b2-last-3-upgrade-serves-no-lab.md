@@ -1,7 +1,7 @@
 # After an upgrade in place, no lab is served until a worker or the operator calls
 
 Ids: b2-last-3
-State: open
+State: fixed
 Found by: an independent attempt to break the last fixes, on bed5bf76
 
 ## How it showed, and its cause
@@ -12,6 +12,18 @@ Cause, by reading: earlier releases wrote no seal, and only an upgrade from the 
 Repeats: 3 of 3. A restart of either version alone serves.
 A fix that nobody has built: it may be enough to say in step 5 and the changelog to run `cluster status`.
 
+## Fix
+
+At the start that converts a directory, the node seals a note that the file system shows to have been in use since this boot. It was written after the boot, later than it was made, and has not had its times set since. A stamp beside it shows that this release has run there before, and then nothing is sealed. A majority of seals opens the cluster, as after any restart.
+
 ## Test
 
-`check/bugs/open/last/3-upgrade-serves-no-lab.sh` is expected to fail.
+The tester's script, with the real 88c8937c, failed before and passes. `TestOnlyANoteThatWasOverwrittenSinceTheBootStandsForASeal` in `internal/storage/offdisk` has the cases. It calls new functions, so it was not run on the old code.
+
+## Cost
+
+For this one start, the boot is judged by the clock. If that is behind the note's time, an image passes, as it did under the earlier release. The node still waits for a worker or the operator if the file system has no times of birth, or if it has noted nothing since its boot.
+
+## What else was tried or weighed
+
+Taking every upgrade for the operator's word is simpler. But a snapshot from just before an upgrade is the likeliest old image, and a container starts the new program on it.

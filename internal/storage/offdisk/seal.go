@@ -1,6 +1,10 @@
 package offdisk
 
-import "os"
+import (
+	"errors"
+	"io/fs"
+	"os"
+)
 
 // Notes that come from an old image say nothing of what was confirmed since. A seal shows that they do not: it
 // names this boot of the machine, and these very files. An image needs another boot, and a copy makes other files.
@@ -11,6 +15,17 @@ func (n *Notes) Seal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.own != "" && !sealed(n.own) {
+		seal(n.own)
+	}
+}
+
+// SealIfInUseSinceBoot is for the notes of a release that made no seals. It seals them if the file system shows what a seal would.
+func (n *Notes) SealIfInUseSinceBoot() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	// With a stamp, this release has run here before, and an old disk has been put back.
+	_, err := os.Lstat(n.own + stampSuffix)
+	if note, _ := read(n.own + noteSuffix); n.own != "" && errors.Is(err, fs.ErrNotExist) && note != nil && inUseSinceBoot(n.own+noteSuffix) {
 		seal(n.own)
 	}
 }

@@ -30,6 +30,12 @@ func withStateVersion(config *tls.Config, stateVersion int) *tls.Config {
 // CheckFormat refuses a directory that this program cannot read, without changing it, as opening it would.
 func CheckFormat(dir string) error { return checkFormat(dir, store.PeekIdentity(standard.fs, dir)) }
 
+// NeedsConversion reports whether an earlier release was the last to run on a directory that has passed [CheckFormat].
+func NeedsConversion(dir string) bool {
+	id := store.PeekIdentity(standard.fs, dir)
+	return id.Format != "" && id.Format != format.Data.Version
+}
+
 func checkFormat(dir string, id store.Identity) error {
 	if id == (store.Identity{}) {
 		return nil // the disk is empty
