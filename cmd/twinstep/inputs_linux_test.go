@@ -87,3 +87,31 @@ func TestAReceiptThatCannotListALostInputSaysSo(t *testing.T) {
 	}
 	d.sh(0, fmt.Sprintf("twinstep verify ../receipt --ca %s --output ../runs", d.Client.Pin()))
 }
+
+func TestAProgramIsVerifiedOnlyWithTheOrderOfItsFilesTimes(t *testing.T) {
+	_, check := published(t, "mkdir data; echo a | tee source cache data/wind; touch -d 2020-01-02 source; touch -d 2020-01-01 cache data/wind")
+	const system, left = "--program model --allow /usr,/lib,/etc", "--allow '*times'"
+	check(0, "EXEC -- ./model 1 source cache", "", system, "is the folder")
+	check(0, "", "touch -d 2021-01-01 source", system, "is the folder")
+	check(2, "", "touch -r source cache", system, left)
+	check(2, "touch -d 2020-01-03 cache; EXEC -- ./model 2 source cache", "", system, left)
+	check(0, "", "", system+" "+left, "is the folder")
+	check(0, "cp -a cache data ..; EXEC --file cache=../cache --file data=../data -- ./model 3 source cache data/wind", "", system, "is the folder")
+	check(2, "", "touch -d 2020-01-03 cache", system, left)
+	check(2, "", "touch -d 2020-01-03 data/wind", system, left)
+}
+
+func TestNoWorkerLearnsTheNameOfTheJobThatItGoesOnFrom(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `twinstep program add model -- ./model 1
+		echo '{"name":"leak-at-well","program":"model","args":["1"]}' | twinstep submit - --batch client-acme --wait
+		echo '{"name":"next","program":"model","args":["2"],"files":[{"output_of":"client-acme/leak-at-well"}]}' | twinstep submit - --batch tue --wait
+		twinstep receipt tue | grep -q client-acme/leak-at-well`)
+	r, err := d.Client.Receipt(t.Context(), "tue", "")
+	d.must(err)
+	// The workers have signed all of their task. So if their signatures fit a task without the name, they had none.
+	r.Entries[0].Spec.Files[0].OutputOf = ""
+	if err := r.Entries[0].Check(); err != nil {
+		t.Error(err)
+	}
+}

@@ -252,7 +252,10 @@ func (c claims) doubt(r *receipt.Receipt, matches []receipt.Match, gaps receipt.
 		rest = slices.Sorted(slices.Values(c.notAllowed(slices.Concat(gaps.Unchecked, gaps.Missed))))
 		rest = append(rest, slices.DeleteFunc(r.Variables(), func(name string) bool { return slices.Contains(c.allowed, name) })...)
 	}
-	rest = slices.Compact(rest)
+	reordered := c.programs != nil && gaps.Reordered != nil && !slices.Contains(c.allowed, receipt.TimesName)
+	if rest = slices.Compact(rest); reordered {
+		rest = append(rest, receipt.TimesName)
+	}
 	if len(rest) == 0 {
 		return nil
 	}
@@ -263,6 +266,8 @@ func (c claims) doubt(r *receipt.Receipt, matches []receipt.Match, gaps receipt.
 	problem := "the jobs had other files or variables too, and any of those could have made the outputs"
 	if missed := c.notAllowed(gaps.Missed); len(missed) > 0 {
 		problem = fmt.Sprintf("a job did not have your %s, and may have looked for it", missed[0])
+	} else if reordered && len(rest) == 1 {
+		problem = fmt.Sprintf("the times of your %s and %s compare otherwise than they did for a job, and a model may go by which file is newer", gaps.Reordered[0], gaps.Reordered[1])
 	}
 	return cli.Exit(errors.New("what you have named is right, but "+problem), cli.ExitBadInput,
 		fmt.Sprintf("Check the jobs' folder with --inputs, and any other file with --file, as NAME=PATH if the jobs had it under another name. Name what you take on trust, or its directory, with --allow. What is left is: --allow %.8000s", flag))

@@ -25,6 +25,8 @@ type File struct {
 	Executable bool
 	// Runnable says that its mode lets it be run.
 	Runnable bool `json:",omitempty"`
+	// ChangedNs is its time, as its program or pack has that.
+	ChangedNs int64 `json:",omitempty"`
 	// Command is that file's variables, and then the arguments that come before a job's own.
 	Command []string `json:",omitempty"`
 	// Session has the variables that every job gets unasked, such as the time zone.
@@ -65,7 +67,7 @@ func (s *server) list(code []byte) ([][]byte, error) {
 	var files []File
 	if home := build.Home; home != nil {
 		for _, path := range home.Sent() {
-			f := File{Name: home.NameOf(path), Runnable: home.Entries[path].Executable, SHA256: sha256.Sum256(home.Entries[path].Data)}
+			f := File{Name: home.NameOf(path), Runnable: home.Entries[path].Executable, ChangedNs: home.Entries[path].Time, SHA256: sha256.Sum256(home.Entries[path].Data)}
 			if e := home.Entries[path]; e.Stored != nil {
 				f.SHA256, f.Other = [sha256.Size]byte{}, fmt.Sprintf("a file of %d bytes whose chunks have the root %x", e.Size, e.Stored)
 			}

@@ -134,7 +134,7 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 			Batch: b.Name, Jobs: b.Jobs, Digest: b.Digest, OneJob: req.Job != "", Issued: time.Now().UTC().Format(time.RFC3339),
 			Files: map[string]receipt.Listing{}, Executables: map[string]receipt.Listing{}, Commands: map[string][]string{},
 			Others: map[string]map[string]string{}, Runnable: map[string][]string{}, Asked: map[string]statement.Hex{}, Sessions: map[string][]string{},
-			Listed: map[string][]uint32{},
+			Listed: map[string][]uint32{}, Times: map[string][]int64{},
 		}
 		if req.Job == "" {
 			resp.NextPage, err = d.addPage(r, b, req.Page)
@@ -157,6 +157,9 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 		// A receipt is still worth having without the files of a blob that is lost, if it says so.
 		if files, err := s.Referee.List(ctx, from.blob, from.root, from.shared); err == nil {
 			d.list(hex.EncodeToString(from.key), files)
+			if from.shared {
+				d.date(hex.EncodeToString(from.key), files)
+			}
 		} else if errors.Is(err, blob.ErrLost) {
 			d.cover.Lost = slices.Compact(append(d.cover.Lost, from.job))
 		} else {
@@ -198,6 +201,15 @@ func (d *draft) list(key string, files []sandbox.File) {
 			d.cover.Commands[key], d.cover.Sessions[key] = f.Command, f.Session
 		}
 		onto[key] = onto[key].With(f.Name, f.SHA256[:])
+	}
+}
+
+// date gives a time to each line that [draft.list] has put in a source's Files.
+func (d *draft) date(key string, files []sandbox.File) {
+	for _, f := range files {
+		if f.Other == "" && !f.Executable && len(d.cover.Files[key]) > 0 {
+			d.cover.Times[key] = append(d.cover.Times[key], f.ChangedNs)
+		}
 	}
 }
 

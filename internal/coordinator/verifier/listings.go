@@ -109,12 +109,16 @@ func listFiles(ctx context.Context, disk pack.Disk, c *pb.Content, root []byte) 
 	if err != nil {
 		return nil, err
 	}
+	times, err := pack.Times(disk, c, root)
+	if err != nil {
+		return nil, err
+	}
 	err = pack.EachFile(disk, c, root, func(name string, _ uint64, contents io.Reader) error {
 		hash := sha256.New()
 		if _, err := io.Copy(hash, contents); err != nil {
 			return err
 		}
-		files = append(files, sandbox.File{Name: name, Runnable: runnable[name], SHA256: [sha256.Size]byte(hash.Sum(nil))})
+		files = append(files, sandbox.File{Name: name, Runnable: runnable[name], ChangedNs: times[name], SHA256: [sha256.Size]byte(hash.Sum(nil))})
 		return ctx.Err()
 	})
 	return files, err

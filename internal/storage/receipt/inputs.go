@@ -98,7 +98,7 @@ func isHiddenBookkeeping(name string) bool {
 func matchOf(local, name string, info fs.FileInfo) (Match, error) {
 	target, _ := filepath.EvalSymlinks(local)
 	f, err := readFile(target, local)
-	return Match{Path: local, SHA256: hex.EncodeToString(f.digest), name: name, runnable: info.Mode()&0o111 != 0}, err
+	return Match{Path: local, SHA256: hex.EncodeToString(f.digest), name: name, runnable: info.Mode()&0o111 != 0, changedNs: info.ModTime().UnixNano()}, err
 }
 
 // walk visits a path and all that is below it. It follows links, as a submission does, but not back into the directories above.
@@ -243,12 +243,15 @@ type Gaps struct {
 	Unchecked, Differing []string
 	// Missed are the reader's that a job did not have, and may have looked for.
 	Missed []string
+	// Reordered has two of the reader's files whose times compare otherwise than they did for some job, or is nil.
+	Reordered []string
 }
 
 // Gaps compares the reader's files with each job's, in both directions. The folder may be nil.
 func (r *Receipt) Gaps(matches []Match, f *Folder) Gaps {
 	f = cmp.Or(f, new(Folder))
 	g := Gaps{Unchecked: r.Unchecked(slices.Concat(matches, f.matches)), Missed: r.missed(matches, f)}
+	g.Reordered = r.reordered(slices.Concat(matches, f.matches))
 	for name, differs := range f.names {
 		if !differs {
 			continue

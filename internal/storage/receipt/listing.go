@@ -68,8 +68,9 @@ type Match struct {
 	SHA256 string `json:"sha256,omitempty"` // of a file, but not of a folder
 	Is     string `json:"is"`
 	// name is what the reader means a job to call a file. runnable says that its mode lets it be run.
-	name     string
-	runnable bool
+	name      string
+	runnable  bool
+	changedNs int64
 	// isBare says that the reader has given only its path, and no name.
 	isBare bool
 	// Jobs are those that were given an input, or the one that made an output. A folder of all outputs has none.

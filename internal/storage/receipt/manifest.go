@@ -27,6 +27,15 @@ type manifest map[string]file
 // A source is the part of a program or a pack that a job is given, and the name that it has for that.
 type source struct{ key, from, as string }
 
+// nameFor returns what the job calls a file of the listing.
+func (s source) nameFor(listed string) (name string, isGiven bool) {
+	if s.from == "." {
+		return path.Join(s.as, listed), true
+	}
+	below, inside := strings.CutPrefix(listed+"/", s.from+"/")
+	return path.Join(s.as, below), inside
+}
+
 // sourcesOf returns those of a job. Of two that have one name, the later counts.
 func sourcesOf(e Entry) (sources []source) {
 	if e.Spec.Bundle != nil {
@@ -46,10 +55,8 @@ func (r *Receipt) filesOf(s source) (files manifest, listed bool) {
 		runnable[name] = true
 	}
 	for name, digest := range listing.files() {
-		if s.from == "." {
-			files[path.Join(s.as, name)] = file{digest, runnable[name]}
-		} else if below, inside := strings.CutPrefix(name+"/", s.from+"/"); inside {
-			files[path.Join(s.as, below)] = file{digest, runnable[name]}
+		if given, isGiven := s.nameFor(name); isGiven {
+			files[given] = file{digest, runnable[name]}
 		}
 	}
 	// A job heeds the record of an output from which it takes a directory. That can hide a file, or put a link in its place.

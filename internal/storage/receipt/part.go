@@ -67,6 +67,7 @@ func decode(signed []byte) (p *part, ok bool) {
 	sections := strings.Split(string(signed), "\n\n")
 	p = &part{cover: Cover{Files: map[string]Listing{}, Executables: map[string]Listing{}, Commands: map[string][]string{}, Others: map[string]map[string]string{}}}
 	p.cover.Asked, p.cover.Sessions, p.cover.Listed = map[string]statement.Hex{}, map[string][]string{}, map[string][]uint32{}
+	p.cover.Times = map[string][]int64{}
 	for ; len(sections) > closingSections; sections = sections[2:] {
 		r := record{statement: []byte(sections[0] + "\n")}
 		index, hashes, _ := strings.Cut(strings.TrimPrefix(sections[1], proofHeader), "\n")

@@ -74,6 +74,8 @@ type Cover struct {
 	Listed map[string][]uint32 `json:"listed,omitempty"`
 	// Runnable has the names of those of the Files whose mode lets them be run. It is nil in a receipt from before version 3.
 	Runnable map[string][]string `json:"runnable,omitzero"`
+	// Times has, for each program and input, the time of each of its Files, in nanoseconds since 1970. In a pack, zero or a rank counts from the mount's time.
+	Times map[string][]int64 `json:"times,omitempty"`
 	// Asked has, by job, its report of the names that it found missing: see package asked.
 	Asked map[string]statement.Hex `json:"asked,omitempty"`
 }
@@ -134,6 +136,7 @@ func (r *Receipt) join(next *Receipt) error {
 	maps.Copy(r.Runnable, next.Runnable)
 	maps.Copy(r.Sessions, next.Sessions)
 	maps.Copy(r.Listed, next.Listed)
+	maps.Copy(r.Times, next.Times)
 	maps.Copy(r.Asked, next.Asked)
 	return nil
 }

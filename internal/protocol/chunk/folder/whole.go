@@ -80,6 +80,16 @@ func Executables(store chunk.Store, root chunk.Digest) (names map[string]bool, e
 	return names, err
 }
 
+// Times returns the time that each file has in an index. That may be zero or a rank, to which a mount adds its own.
+func Times(store chunk.Store, root chunk.Digest) (times map[string]int64, err error) {
+	entries, err := openIndex(store, root).all()
+	times = map[string]int64{}
+	for _, e := range entries {
+		times[e.name] = e.time
+	}
+	return times, err
+}
+
 // A Visitor is shown one file.
 type Visitor func(name string, size uint64, contents io.Reader) error
 

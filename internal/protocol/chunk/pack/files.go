@@ -113,6 +113,15 @@ func Executables(disk Disk, c *pb.Content, root []byte) (map[string]bool, error)
 	return folder.Executables(NewStack(chunk.Map{}, r), chunk.Digest(root))
 }
 
+// Times is [folder.Times] for a pack.
+func Times(disk Disk, c *pb.Content, root []byte) (map[string]int64, error) {
+	r, err := Open(disk, c)
+	if err != nil {
+		return nil, err
+	}
+	return folder.Times(NewStack(chunk.Map{}, r), chunk.Digest(root))
+}
+
 // CheckWhole reads all the files of a mount's pack, and returns an error unless it can.
 func CheckWhole(disk Disk, m *pb.Mount) error { return EachFile(disk, m.Pack, m.Root, folder.Read) }
 
