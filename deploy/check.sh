@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-shellcheck --external-sources --source-path=SCRIPTDIR ./*.sh test/*.sh slurm/* ../proto/*.sh
+shellcheck --external-sources --source-path=SCRIPTDIR ./*.sh test/*.sh slurm/*.sh slurm/*.sbatch ../proto/*.sh
 promtool check config --syntax-only prometheus/prometheus.yml
 promtool test rules prometheus/alerts_test.yml
 

@@ -27,3 +27,7 @@ A node whose disk hangs sends keep-alives for up to ten minutes, and a download 
 ## What else was tried or weighed
 
 Uploads still have a limit of 32 KiB/s for the whole call, which also covers the request that follows them.
+
+## Attempt to break it
+
+An independent tester: Read the fix and reran the original script, which passes. No other input was tried.

@@ -27,3 +27,7 @@ The command still fails, and then does not wait for its last batch. If the clust
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Read the fix and reran the original script, which passes. No other input was tried.

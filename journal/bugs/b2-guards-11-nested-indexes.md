@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Read the fix and reran the original script, which passes. No other input was tried.

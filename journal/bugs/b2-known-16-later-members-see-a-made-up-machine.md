@@ -34,3 +34,9 @@ Workers learn both numbers. Under a umask other than 022, outputs get a `.twinst
 - To send `OMP_STACKSIZE` would fail good runs, since each stack counts as memory.
 - With the groups' numbers alone, `id` finds no names. The names can be private.
 - The size was first made up whenever the limit was above the lab's memory. A trial has 16 GiB, so on a small machine it would have seen another size than its jobs.
+
+## Attempt to break it
+
+An independent tester: First runs and unchanged repeats held under umask 002 and 077, but adding a member under another umask is refused with no reason (b2-masks-1). A model that reserves a sixth of a 125 GiB machine now fails its trial, with clear advice. Later nights and gathers were not reached.
+
+A lead from that attempt, seen once: a model that reserves a sixth of the memory now fails its trial on a machine of 125 GiB. It passed at 88c8937c, with a made-up size.

@@ -27,3 +27,7 @@ Such an upload crosses the node twice.
 ## What else was tried or weighed
 
 The probe alone would miss a policy that changes, and a store that cannot copy in parts.
+
+## Attempt to break it
+
+An independent tester: Read the fix and reran the original script, which passes. No other input was tried.

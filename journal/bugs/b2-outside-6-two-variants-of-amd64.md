@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Taking the first match would choose in silence between two different images.
+
+## Attempt to break it
+
+An independent tester: Read the fix and reran the original script, which passes. No other input was tried.

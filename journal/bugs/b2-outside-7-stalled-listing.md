@@ -27,3 +27,9 @@ A stall costs a minute. A store that trickles is waited for.
 ## What else was tried or weighed
 
 A deadline for each kind of listing would be three more copies of the rule.
+
+## Attempt to break it
+
+An independent tester: The new script fails on 88c8937c as the original does, and passes with the fix in 69 s. The original stops at "no workers" with the fix, and not on 88c8937c.
+
+The find's own script now stops at "no workers", since `owner add` waits for the stalled listing. A copy that adds the owners first passes. An independent tester found it as strict: both fail on 88c8937c.
