@@ -24,3 +24,7 @@ The same command on 32 cores, with 88c8937c and 64dcbb14 in turn. Each run has i
 | 64dcbb14 | 1.096, 1.108, 1.111 | 1.4%, 1.7%, 1.6% |
 
 All 8,000 answers were right in each run. All six missed the script's limit of 1.08 on the ratio, and no other. The ranges overlap, so three runs each show no difference.
+
+## Up to 8d2caaa7
+
+By the same method, 88c8937c took 1.126, 1.091 and 1.094 times the ideal, and 8d2caaa7 took 1.087, 1.103 and 1.095. The first run was disturbed by its host. All six missed the script's 1.08, and every output was right.

@@ -16,3 +16,9 @@ This is for b2-heirs-3 and K31. If a leg's replay ends in another state, trusted
 It showed that packing is not the only cause of b2-heirs-3: the first leg also ends in another state after the upgrade.
 
 Three tests fail with it. Two of the ledger's say "attempt ended again after it had committed", since it rewrites a replay's root. The script with `lie:step=6100` was not examined.
+
+## Chains of nights
+
+- 5737a474 mends b2-tables-12b. The jail's tests and those of stored data have not run on it.
+- 9c76a1d3 mends part of b2-chains-6b, but refuses some right jobs.
+- 3fa01748 is for b2-clients-6 and b2-clients-12. Their scripts pass, but its own test times out.
