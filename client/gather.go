@@ -95,8 +95,8 @@ func (c *Client) samplesOf(ctx context.Context, program, pattern, from string, r
 	if pattern == everyJob { // every name matches that, so a job must go by what is in a member's folder
 		return c.placedAsIn(ctx, runs[0], from, read)
 	}
-	// With no sample of that name, the trial may have had a wider pattern. At the top of the folder, that would match the lab's other data too.
-	if len(names) == 0 && strings.Contains(pattern, "/") && !bundle.WasGiven(build, pattern) {
+	// With no sample of that name, the trial may have had a wider pattern. A bare * at the top would match the script itself.
+	if len(names) == 0 && (strings.Contains(pattern, "/") || path.Ext(pattern[strings.Index(pattern, everyJob):]) != "") && !bundle.WasGiven(build, pattern) {
 		elements := strings.Split(pattern, "/")
 		for i, element := range elements {
 			if _, after, hasStar := strings.Cut(element, everyJob); hasStar {

@@ -190,13 +190,15 @@ func TestKnownBugAnEmptyDirectoryThatTheLabMakesAgainIsMissing(t *testing.T) {
 	d.has("n2/job/stdout", "there\n")
 }
 
-func TestKnownBugAGatheringAtTheTopOfTheFolderIncludesASampleOfAnotherName(t *testing.T) {
-	known.Failing(t, "b2-chains-6b", "exited 0, not 2")
+func TestAGatheringAtTheTopOfTheFolderIsRefusedASampleOfAnotherName(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.script("mean.sh", "cat *.nc")
 	d.sh(0, "twinstep program add m --jail-only -- ./model 1 && twinstep sweep m '{1..2}' --as-args | twinstep submit - --batch mon --wait")
 	d.sh(0, "echo 0 >sample.nc; twinstep program add mean --clean-env -- ./mean.sh")
-	d.sh(2, `echo '{"name": "all", "program": "mean", "files": [{"output_of": "mon/*", "from": "result.txt", "name": "sst_*.nc"}]}' | twinstep submit - --batch mean`)
+	const gather = `echo '{"name": "all", "program": "mean", "files": [{"output_of": "mon/*", "from": "result.txt", "name": "sst_*.nc"}]}' | twinstep submit - --batch mean`
+	d.says(2, gather, "has sample.nc from its trial")
+	d.sh(0, "mv sample.nc ..; echo grid >grid.nc; twinstep program add mean --clean-env --file sst_0.nc=../sample.nc -- ./mean.sh && "+gather+" --out ../out")
+	d.has("../out/all/stdout", "grid\nseed=1\nseed=2\n")
 }
 
 func TestTheAdviceToGoOnWithoutAnOlderNightsFileWorks(t *testing.T) {

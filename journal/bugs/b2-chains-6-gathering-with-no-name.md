@@ -22,7 +22,7 @@ With no name, a submission is refused if the trial has listed its folder, and re
 
 ## Cost
 
-Such a submission may download one member's output. A file that only looks like a sample must be listed among the job's files. At the top of the folder a wider pattern is still not guessed, since `sst_*.nc` beside `grid.nc` is usual.
+Such a submission may download one member's output. A file that only looks like a sample must be listed among the job's files. For the top of the folder, see b2-chains-6b.
 
 ## Attempt to break it
 
