@@ -81,7 +81,7 @@ func TestEveryProcedureBoundsItsRequests(t *testing.T) {
 		var statuses []string
 		for _, web := range callers {
 			request := must(http.NewRequest("POST", r.url()+path, bytes.NewReader([]byte{0, 0x10, 0, 0, 0}))) // the start of 256 MiB
-			request.Close = true // a node keeps a join token's connection only for strangerStay, and all the calls can take longer
+			request.Close = true                                                                              // a node keeps a join token's connection only for strangerStay, and all the calls can take longer
 			request.Header.Set("Content-Type", "application/grpc")
 			request.Header.Set(identity.CommitmentHeader, format.Rules.Version)
 			r.until("the node answers", func() bool {
