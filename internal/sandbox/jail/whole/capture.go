@@ -84,7 +84,7 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 	// A pass that will be repeated ends early, once its start-up seems over.
 	const slice, quiet, startUp = 100 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second
 	c, began := new(Captured), time.Now()
-	for known, learned := 0, time.Duration(0); !c.Exited; {
+	for known, learned, linking := 0, time.Duration(0), time.Duration(0); !c.Exited; {
 		m.allow(slice)
 		err := m.answerCalls(c)
 		if failure, ok := errors.AsType[*jail.Failure](err); ok && failure.OutOfTime && m.lane.kernel.MayBeInterrupted() {
@@ -103,7 +103,12 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 		if c.Took = time.Since(began); len(r.Entries) > known {
 			known, learned = len(r.Entries), c.Took
 		}
-		if ctx.Err() != nil || c.Took > patience && (!r.Changed || c.Took > startUp) || r.Changed && c.Took > learned+quiet && learned < startUp {
+		isOver := c.Took > patience && (!r.Changed || c.Took > startUp) || r.Changed && c.Took > learned+quiet && learned < startUp
+		// However slow this machine is, a build that lacks a library which its program needs at the start is of no use.
+		if isOver && !c.Exited && linking < mostLinking && m.lane.running.isLinking() {
+			isOver, linking = false, linking+slice
+		}
+		if ctx.Err() != nil || isOver {
 			break
 		}
 		tick(c.Took)
@@ -122,6 +127,12 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 		return nil
 	}))
 }
+
+// mostLinking is the processor time for which a pass goes on beyond its end, for a dynamic linker that never finishes.
+const mostLinking = time.Minute
+
+// isLinking reports whether its dynamic linker may have libraries left to map. glibc's sets the thread pointer when it has them all.
+func (p *process) isLinking() bool { return p.image.Linker != nil && p.Regs.Fs_base == 0 }
 
 // answerCalls runs the job until it ends, fails or has used the time that it was allowed.
 func (m *instance) answerCalls(c *Captured) error {
