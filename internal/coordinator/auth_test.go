@@ -80,7 +80,10 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 		for _, path := range procedures() {
 			service, method, _ := strings.Cut(path[strings.LastIndex(path, ".")+1:], "/")
 			// A body that cannot be read gets past the guard and no further.
-			response := must(c.web.Post(r.url()+path, "application/proto", bytes.NewReader([]byte{0xff})))
+			request := must(http.NewRequest(http.MethodPost, r.url()+path, bytes.NewReader([]byte{0xff})))
+			request.Header.Set("Content-Type", "application/proto")
+			request.Close = true // a node ends a stranger's connection after a while, even in the middle of a call
+			response := must(c.web.Do(request))
 			response.Body.Close()
 			refused := slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden}, response.StatusCode)
 			if refused == c.opens(service, method) {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -14,7 +16,8 @@ import (
 // An owner may read the states in the evidence against its worker. So a worker must
 // not get a blob into evidence when it knows no more than the digest.
 func TestAnAnswerNamesOnlyBlobsWhoseBytesTheWorkerHasSent(t *testing.T) {
-	r := newRig(t, 1)
+	// The first question must stay open. A late answer is bypassed after a small part of its timeout.
+	r := newRig(t, 1, func(c *config.Config) { c.AnswerTimeoutMs = (3 * time.Hour).Milliseconds() })
 	victim, cheat, victims, cheats := r.pair(largeSea)
 	victim.commit(victim.run(victims))
 	cheat.commit(cheat.lie(cheats))

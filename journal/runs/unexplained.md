@@ -29,7 +29,3 @@ The siege by one party that sometimes passed its limit on trusted work [has been
 
 On ad7baa09, on a busy machine, `TestAnAuditWaitsForTheOutputOfARecallsReplay` waited 180 s in vain for its first batch. Its node's own slot is drained, so a job that came to need a replay would wait like that, but nothing shows that one did.
 It did not come again in 678 runs: 654 of them with 50 or 60 at a time on 8 cores, and 24 with the process paused for 6 s.
-
-## Three failures under the race detector
-
-On the commit after d8c75d4d, at a load of over 100, these failed once: `TestWhatEachReleaseStoredOpensWhole/d8c75d4d/read` after 401 s, `TestAnAnswerNamesOnlyBlobsWhoseBytesTheWorkerHasSent` after 180 s, and `TestASystemCallKeepsTheFlagsThatAreReadAfterIt`.
