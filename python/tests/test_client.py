@@ -349,6 +349,10 @@ class Datasets(unittest.TestCase):
             xarray.Dataset({"tas": ("x", [value, value + 1])}).to_netcdf(folder / "out.nc", encoding={"tas": packing})
         return ensemble.combine(folders, "*.nc", None, False, None)
 
+    def test_only_what_is_written_as_a_number_becomes_one(self):
+        for texts, values in [(["11_2", "1_12"], ["11_2", "1_12"]), (["-.5", "1e3"], [-0.5, 1000]), (["007", "+8"], [7, 8])]:
+            self.assertEqual(list(self.combine({f"run={text}": 1.0 for text in texts})["run"].values), values)
+
     def test_two_parameters_of_one_name_are_refused(self):
         self.assertRaisesRegex(twinstep.Invalid, "DT", self.combine, {"DT=600,DT=60": 1.0, "DT=1200,DT=60": 2.0})
 

@@ -1,10 +1,14 @@
 """The NetCDF files of many jobs, as one xarray dataset."""
 
 import math
+import re
 
 from .errors import Invalid, NotFound
 
 _PACKING = ("dtype", "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "least_significant_digit", "units")
+
+# Python also reads 1_2 as a number.
+_NUMERAL = re.compile(r"[-+.0-9eE]+")
 
 
 def combine(outputs, file, parameters, grid, preprocess):
@@ -73,6 +77,8 @@ def _unpack_where_members_differ(dataset, members):
 
 
 def _numbers_if_all_are(texts):
+    if not all(map(_NUMERAL.fullmatch, texts)):
+        return texts
     for number in (int, float):
         try:
             values = [number(text) for text in texts]
