@@ -30,6 +30,6 @@ func leaveRoom(config *worker.Config, flags *pflag.FlagSet) {
 	if !flags.Changed("disk") {
 		os.MkdirAll(config.Dir, 0o700)                   // the worker reports a directory that it cannot use
 		usage, _ := vfs.Default.GetDiskUsage(config.Dir) // likewise
-		config.DiskBytes, config.DiskIsAmple = max((usage.AvailBytes+worker.CachedBytes(config.Dir))/2, leastDefaultDiskBytes), true
+		config.DiskBytes, config.DiskIsAmple = max((usage.AvailBytes+worker.HeldBytes(config.Dir))/2, leastDefaultDiskBytes), true
 	}
 }

@@ -32,7 +32,7 @@ const archPrctl = 158 // on x86-64, which alone has the jail
 // the files that it has made in memory. Whatever execve starts is under the same filter.
 var forTheJail = []uint32{
 	unix.SYS_MEMFD_CREATE, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE, unix.SYS_LSEEK, unix.SYS_PWRITE64,
-	unix.SYS_PIPE2, unix.SYS_DUP3, unix.SYS_SETSID, unix.SYS_GETPPID, unix.SYS_EXECVE, unix.SYS_WAITID, unix.SYS_WAIT4,
+	unix.SYS_PIPE2, unix.SYS_DUP3, unix.SYS_GETPPID, unix.SYS_EXECVE, unix.SYS_WAITID, unix.SYS_WAIT4,
 	unix.SYS_CLOSE_RANGE, unix.SYS_PRCTL, archPrctl, unix.SYS_SETITIMER, unix.SYS_SECCOMP, unix.SYS_GETCPU,
 }
 
@@ -55,6 +55,7 @@ func rulesForTheJail() []rule {
 	rules := []rule{
 		{unix.SYS_CLONE, 0, ifEqual, unix.CLONE_VFORK | unix.CLONE_VM | uint32(unix.SIGCHLD)}, // as Go forks
 		{unix.SYS_SCHED_SETAFFINITY, 0, ifEqual, 0},                                           // of the caller
+		{unix.SYS_SETPGID, 1, ifEqual, 0},                                                     // a group of its own, and no other
 		{unix.SYS_FCNTL, 1, ifEqual, unix.F_GETFL}, {unix.SYS_FCNTL, 1, ifEqual, unix.F_SETFD},
 	}
 	const sysEmu = 31

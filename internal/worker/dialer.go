@@ -57,6 +57,8 @@ type dialer struct {
 	strangers int // nodes in a row that were of another cluster
 	// It has had a certificate of this cluster, so its token is right, and a stranger is only an outage.
 	enrolled bool
+	// The nodes that had another version when they last answered.
+	otherVersion map[string]bool
 
 	blobs     atomic.Pointer[blobRoute]
 	shortcuts *transfer.Shortcuts
@@ -71,7 +73,7 @@ type blobRoute struct {
 
 func newDialer(cfg Config, credentials *credentials) *dialer {
 	shortcuts := transfer.NewShortcuts(cfg.Cache, func(way string, why error) { cfg.Log.Warn("doing without "+way+" for a while", "error", why) })
-	return &dialer{cfg: cfg, shortcuts: shortcuts, credentials: credentials, mark: loadMark(cfg.Dir), addressBook: loadAddressBook(cfg)}
+	return &dialer{cfg: cfg, shortcuts: shortcuts, credentials: credentials, mark: loadMark(cfg.Dir), addressBook: loadAddressBook(cfg), otherVersion: map[string]bool{}}
 }
 
 func (d *dialer) Dial(ctx context.Context, urgent bool) (Link, error) {
@@ -134,22 +136,38 @@ func (d *dialer) dial(ctx context.Context, node string, urgent bool) (Link, erro
 
 // checkNode asks a node for its format before the worker offers it any slots. An
 // early build would not refuse the worker, but grant it work and then time it out.
+//
+// One machine may have come back on an old image. So another version is the cluster's only if its node
+// serves, or if most nodes have one: those may be waiting for a worker that follows them.
 func (d *dialer) checkNode(ctx context.Context, conn http.RoundTripper, node string) error {
 	ctx, cancel := context.WithTimeout(ctx, d.timeout())
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+node+"/livez", nil)
+	head := func(path string) (*http.Response, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+node+path, nil)
+		if err != nil {
+			return nil, err
+		}
+		response, err := conn.RoundTrip(request)
+		if err != nil {
+			return nil, err
+		}
+		return response, response.Body.Close()
+	}
+	response, err := head("/livez")
 	if err != nil {
 		return err
 	}
-	response, err := conn.RoundTrip(request)
-	if err != nil {
-		return err
+	mismatch := format.Rules.Check("the coordinator", response.Header.Get(identity.CommitmentHeader))
+	if mismatch == nil {
+		delete(d.otherVersion, node)
+		return nil
 	}
-	response.Body.Close()
-	if err := format.Rules.Check("the coordinator", response.Header.Get(identity.CommitmentHeader)); err != nil {
-		return fmt.Errorf("%w: %w", ErrRefused, err)
+	if d.otherVersion[node] = true; 2*len(d.otherVersion) <= len(d.nodes) {
+		if response, err = head("/readyz"); err != nil || response.StatusCode == http.StatusServiceUnavailable {
+			return fmt.Errorf("this node serves nothing: %v", mismatch)
+		}
 	}
-	return nil
+	return fmt.Errorf("%w: %w", ErrRefused, mismatch)
 }
 
 func (d *dialer) enrol(ctx context.Context, node string, urgent bool) error {

@@ -17,14 +17,17 @@ import (
 // With no limit on disk, inputs that nothing needs may keep this much.
 const spareBytes = 4 << 30
 
-const inputsDir = "inputs"
+const inputsDir, tracesDir = "inputs", "traces"
 
-// CachedBytes returns the disk that the inputs in a worker's directory take. To that worker it is as good as free.
-func CachedBytes(dir string) (bytes uint64) {
-	entries, _ := os.ReadDir(filepath.Join(dir, inputsDir))
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			bytes += uint64(info.Size())
+// HeldBytes returns the disk that the inputs and the traces in a worker's directory take. They count against
+// its own limit, so to that worker their room is as good as free.
+func HeldBytes(dir string) (bytes uint64) {
+	for _, part := range []string{inputsDir, tracesDir} {
+		entries, _ := os.ReadDir(filepath.Join(dir, part))
+		for _, entry := range entries {
+			if info, err := entry.Info(); err == nil {
+				bytes += uint64(info.Size())
+			}
 		}
 	}
 	return bytes

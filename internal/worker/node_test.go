@@ -41,6 +41,8 @@ type cluster struct {
 	blobs   []*blob.Store // by node
 	reports chan *pb.Report
 	header  http.Header // of every response; set it before a worker starts
+	// The nodes that have another version, and what each says at /readyz. Likewise.
+	otherVersion map[int]int
 
 	mu         sync.Mutex
 	orders     *pb.Orders
@@ -77,6 +79,13 @@ func newCluster(t testing.TB, nodes int) *cluster {
 		server := &http.Server{TLSConfig: api, ErrorLog: log.New(io.Discard, "", 0)}
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			maps.Copy(w.Header(), c.header)
+			if other := c.otherVersion[i]; other != 0 && r.Method == http.MethodHead {
+				w.Header().Set(identity.CommitmentHeader, "1.1")
+				if r.URL.Path == "/readyz" {
+					w.WriteHeader(other)
+				}
+				return
+			}
 			mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), requestKey{}, r)))
 		})
 		server.Handler = duplex.Handler(twinstepv1connect.FleetServiceAttendProcedure, server.Handler)

@@ -241,7 +241,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) (e
 	w.alarm = time.AfterFunc(time.Hour, func() { w.tell(func(time.Time) {}) })
 
 	var found []*tracestore.Trace
-	w.traceStore, found = tracestore.Open(filepath.Join(cfg.Dir, "traces"))
+	w.traceStore, found = tracestore.Open(filepath.Join(cfg.Dir, tracesDir))
 	if n := w.traceStore.Unreadable; n > 0 {
 		cfg.Log.Info("deleted traces that were cut short, damaged, or written by another version of twinstep", "files", n)
 	}

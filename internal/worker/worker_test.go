@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -74,6 +75,9 @@ func TestARestartedWorkerKeepsItsKeyAndItsTraces(t *testing.T) {
 	stop, _ := c.start(cfg)
 	c.commit(task)
 	stop()
+	if worker.HeldBytes(cfg.Dir) == 0 {
+		t.Error("its default limit on disk would take its own trace for somebody else's file")
+	}
 
 	c.start(cfg)
 	c.until(func(r *pb.Report) bool { return r.Seq == 1 })
@@ -320,6 +324,35 @@ func TestAWorkerOffersNoSlotsToACoordinatorOfAnotherVersion(t *testing.T) {
 	err := worker.Run(ctx, worker.Config{Token: c.token, Dir: t.TempDir()})
 	if !errors.Is(err, format.ErrOtherVersion) || len(c.reports) > 0 {
 		t.Errorf("it sent %d reports, and ended with %v", len(c.reports), err)
+	}
+}
+
+func TestAWorkerLeavesForAnotherVersionOnlyIfThatIsTheClusters(t *testing.T) {
+	t.Parallel()
+	const waits, serves = http.StatusServiceUnavailable, http.StatusOK
+	for _, others := range []map[int]int{{0: waits}, {0: serves}, {0: waits, 1: waits}} {
+		c := newCluster(t, 3)
+		c.otherVersion = others
+		// The other nodes send it on, so that it comes to each.
+		c.refusal = connect.NewError(connect.CodeUnavailable, errors.New("not now"))
+		stop, ended := c.start(worker.Config{Dir: t.TempDir()})
+		if len(others) > 1 || others[0] == serves {
+			<-ended
+			if err := stop(); !errors.Is(err, format.ErrOtherVersion) {
+				t.Errorf("with %v, it ended with %v", others, err)
+			}
+			continue
+		}
+		for read(c, &c.streams) < 3 { // by then it has been to the old node
+			select {
+			case <-ended:
+				t.Fatalf("one node that serves nothing made it end with %v", stop())
+			case <-time.After(10 * time.Millisecond):
+			}
+		}
+		c.edit(func() { c.refusal = nil })
+		task, _ := oceanTask(1, 16, 100)
+		c.commit(task)
 	}
 }
 

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,27 +38,68 @@ func (w *worker) lasts(run time.Duration) bool {
 	return limit == 0 || scale(run, aboutAsFast)+lead < limit
 }
 
-// hasTimeFor reports whether w's time limit lets it be given a job.
-func (s *Scheduler) hasTimeFor(w *worker, job *ledgerpb.Job) bool {
+// declaredOn returns how long a job takes on w by the lab's word, or zero.
+func (w *worker) declaredOn(t *timing, job *ledgerpb.Job) time.Duration {
+	return scale(max(t.least, milliseconds(job.RunMs)), w.turns(job))
+}
+
+// longestOn is the run time that w's time limit must allow for. The referee may have timed no more than a short trial.
+func (w *worker) longestOn(t *timing, job *ledgerpb.Job) time.Duration {
+	return max(w.runOn(t, job), w.declaredOn(t, job))
+}
+
+// hasTimeFor reports whether w's time limit would let it be given a job, if it had nothing else.
+func (s *Scheduler) hasTimeFor(w *worker, job *ledgerpb.Job) bool { return s.hasTimeAfter(w, job, 0) }
+
+// hasTimeBeside reports whether w has the time for a job after the runs that it would wait for. Among narrow
+// runs, that wait is within the lead.
+func (s *Scheduler) hasTimeBeside(w *worker, job *ledgerpb.Job) bool {
+	lacking := w.queued + w.width(job) - w.slots
+	if w.capacity.GetSecondsLeft() == 0 || w.width(job) == 1 && !w.hasWide {
+		return true
+	}
+	left := func(a *attempt) time.Duration { return max(s.timeLeft(w, a), w.declaredOn(a.timing, a.Job)-a.ran) }
+	wait := s.timeUntilRoom(w, job)
+	for _, a := range slices.SortedStableFunc(slices.Values(w.queue), func(a, b *attempt) int { return cmp.Compare(left(a), left(b)) }) {
+		if lacking > 0 {
+			wait, lacking = max(wait, left(a)), lacking-w.width(a.Job)
+		}
+	}
+	if lacking > 0 { // this plan has granted them, and the next will know for how long
+		return false
+	}
+	t, has := s.timing(job), s.hasTimeAfter(w, job, wait)
+	if !has && !s.onTrial(w, job) {
+		w.pace(t).tooBusyIn = new(w.capacity.Life)
+	}
+	return has
+}
+
+func (s *Scheduler) hasTimeAfter(w *worker, job *ledgerpb.Job, wait time.Duration) bool {
 	if w.capacity.GetSecondsLeft() == 0 {
 		return true
 	}
 	t := s.timing(job)
+	lasts := func(run time.Duration) bool { return w.lasts(wait + run) }
 	switch trial := t.trials[w.Party()]; {
 	case !t.known():
 		return false
-	case w.lasts(w.runOn(t, job)):
+	case lasts(w.longestOn(t, job)):
 		return true
 	case !s.tooLong(t):
 		return false
 	case trial != nil && trial.pace > 0:
-		return w.lasts(scale(duration(trial.pace*workOf(job)), max(w.slowness, 1)))
-	case t.shown || !w.lasts(t.least) || !w.lasts(duration(t.otherPace*workOf(job))):
+		return lasts(scale(duration(trial.pace*workOf(job)), max(w.slowness, 1)))
+	case t.knowsLength() && lasts(w.runOn(t, job)): // only the lab's word is against it
+		return trial == nil || lasts(2*trial.ran)
+	case t.shown || !lasts(w.declaredOn(t, job)) || !lasts(duration(t.otherPace*workOf(job))):
 		return false
 	case trial != nil:
-		return w.lasts(2 * trial.ran)
+		return lasts(2 * trial.ran)
 	}
-	return true
+	// A trial that must wait can be granted later. It is not for a worker that would have had the time, but for its other runs.
+	tooBusyIn := w.pace(t).tooBusyIn
+	return wait <= lead && (tooBusyIn == nil || *tooBusyIn != w.capacity.Life)
 }
 
 // tooLong reports whether time limits keep so many parties from a batch's runs that the others could not check them.
@@ -73,7 +115,7 @@ func (s *Scheduler) tooLong(t *timing) bool {
 		if slices.ContainsFunc(workers, func(w *worker) bool { return w.suits(t.job) }) {
 			suited += uint64(p.Weight())
 		}
-		if slices.ContainsFunc(workers, func(w *worker) bool { return w.suits(t.job) && w.lasts(w.runOn(t, t.job)) }) {
+		if slices.ContainsFunc(workers, func(w *worker) bool { return w.suits(t.job) && w.lasts(w.longestOn(t, t.job)) }) {
 			parties, lasting = parties+1, lasting+uint64(p.Weight())
 		}
 		for _, w := range workers {
@@ -96,13 +138,13 @@ func (s *Scheduler) tooLong(t *timing) bool {
 func (s *Scheduler) othersAwaitPace(job *ledgerpb.Job, w *worker) bool {
 	t := s.timing(job)
 	return t.tooLong && t.otherPace > 0 && !t.shown && slices.ContainsFunc(s.active, func(other *worker) bool {
-		return !other.Trusted && other.Party() != w.Party() && s.working(other) && other.suits(job) && s.onTrial(other, job) && other.lasts(t.least)
+		return !other.Trusted && other.Party() != w.Party() && s.working(other) && other.suits(job) && s.onTrial(other, job) && other.lasts(other.declaredOn(t, job))
 	})
 }
 
 // onTrial reports whether w may be given a job only because the estimate is in doubt.
 func (s *Scheduler) onTrial(w *worker, job *ledgerpb.Job) bool {
-	return w.capacity.GetSecondsLeft() > 0 && !w.lasts(w.runOn(s.timing(job), job))
+	return w.capacity.GetSecondsLeft() > 0 && !w.lasts(w.longestOn(s.timing(job), job))
 }
 
 // awaitsTrial reports whether w should leave a job until its party's trial has ended.

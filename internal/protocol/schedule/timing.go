@@ -177,6 +177,8 @@ func (s *Scheduler) Timed(job *ledgerpb.Job, run time.Duration) {
 type pace struct {
 	timing   *timing
 	ns, work float64
+	// The life of the worker in which only a wait for slots left it too little time for a run, if there was one.
+	tooBusyIn *uint64
 }
 
 func (w *worker) pace(t *timing) *pace {

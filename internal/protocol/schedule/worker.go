@@ -363,7 +363,7 @@ func (w *worker) suits(job *ledgerpb.Job) bool {
 
 // fits reports whether a worker can run a job beside what it holds.
 func (s *Scheduler) fits(w *worker, job *ledgerpb.Job) bool {
-	if !s.canRun(w, job) || s.awaitsTrial(w, job) || w.wouldGainNothing(job) {
+	if !s.canRun(w, job) || s.awaitsTrial(w, job) || w.wouldGainNothing(job) || !s.hasTimeBeside(w, job) {
 		return false
 	} else if !resources.Limited(w.capacity) {
 		return true

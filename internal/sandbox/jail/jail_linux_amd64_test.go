@@ -343,3 +343,13 @@ func BenchmarkStop(b *testing.B) {
 		expect(b, p, SystemCall)
 	}
 }
+
+// Where Linux groups processes by session, a nice value counts only within one.
+func TestAProcessSharesOurSessionButNotOurSignals(t *testing.T) {
+	p := start(t, trap)
+	ours, _ := unix.Getsid(0)
+	session, _ := unix.Getsid(p.pid)
+	if group, err := unix.Getpgid(p.pid); session != ours || group != p.pid {
+		t.Errorf("it has the session %d beside our %d, and the group %d: %v", session, ours, group, err)
+	}
+}

@@ -295,7 +295,9 @@ func (p *Process) startTwin(calls []call) (err error) {
 	defer clear(p.memory[:writeSetup(p.memory, calls)]) // it differs between machines, and the program can read it
 	p.pid, err = syscall.ForkExec("/proc/self/exe", []string{processName}, &syscall.ProcAttr{
 		Files: []uintptr{memoryFD: p.file.Fd(), codeFD: p.program.code.Fd()},
-		Sys:   &syscall.SysProcAttr{Ptrace: true, Setsid: true, Pdeathsig: unix.SIGKILL},
+		// Its own group keeps the terminal's signals from it. Linux would schedule its own session as an
+		// equal of the owner's work, whatever its nice value.
+		Sys: &syscall.SysProcAttr{Ptrace: true, Setpgid: true, Pdeathsig: unix.SIGKILL},
 	})
 	if err != nil {
 		return unfit("starting a process under ptrace, which a seccomp profile, a debugger or kernel.yama.ptrace_scope can forbid", err)

@@ -69,10 +69,14 @@ func readRecipe(c *client.Client, version *pb.Program) (r recipe, kept bool) {
 // orLatest returns the recipe of the latest version of a program, if its trial found the same. A script that is
 // run again then submits the same jobs, and finds its batch. No job gets an old date from that, since its clock follows its submission.
 func (r recipe) orLatest(ctx context.Context, c *client.Client, name string) (recipe, error) {
+	lab, err := c.Lab(ctx)
+	if err != nil {
+		return r, err
+	}
 	for version, err := range c.Programs(ctx) { // the latest of each comes first
 		if err != nil {
 			return r, err
-		} else if labs.Short(version.Name) == labs.Short(name) {
+		} else if version.Name == labs.Lab(lab).FullName(name) {
 			if latest, kept := readRecipe(c, version); kept && latest.Found == r.Found {
 				return latest, nil
 			}

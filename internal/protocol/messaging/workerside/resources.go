@@ -19,7 +19,8 @@ func (a *Planner) hasRoom(t *attempt) bool {
 	}
 	var used resources.Tally
 	for _, other := range a.attempts {
-		if other != t && (other.run != None || other.onDisk()) {
+		// One that has failed is freed as soon as a node hears of that.
+		if other != t && other.failure == nil && (other.run != None || other.onDisk()) {
 			used.Add(other.toKeep(limits))
 		}
 	}

@@ -46,6 +46,17 @@ func TestARunThatWouldOverfillTheDiskIsGivenBack(t *testing.T) {
 	s.says("held 1, held 2, held 3, commit 1, commit 2, fail 3")
 }
 
+func TestARestartWithALittleLessDiskCostsOnlyTheRunThatDoesNotFit(t *testing.T) {
+	s := offline(t, 0)
+	s.Planner = workerside.New(workerside.Config{Slots: 3, DiskBytes: 3*resources.ToKeep(task(1).Spec, nil, 0).DiskBytes - 1})
+	for id := range uint64(3) {
+		s.Interrupted(task(1+id), &pb.Progress{Step: 50})
+	}
+	s.connect()
+	s.orders(run(4, 1, 2, 3))
+	s.expect("run 2, run 3")
+}
+
 func TestAnAttemptThatWaitsBehindATestSaysSo(t *testing.T) {
 	s := connected(t, 1)
 	orders := run(2, 1)
