@@ -1,7 +1,7 @@
-# After an upgrade, a recall blocks a right result in legs
+# After an upgrade, a recall blocked a right result in legs
 
 Ids: b2-heirs-3
-State: open
+State: fixed
 Found by: an independent test of heirs, finishes and legs, on 73c1dd27
 
 ## How it showed
@@ -10,24 +10,22 @@ A model with a file of mode 0755 ran in legs at 88c8937c. A recall after the upg
 
 ## Cause
 
-A freed start comes back only under its old pack's digest, and this version packs an executable file in other bytes (`answeredOlder`).
+A freed start came back only under its old digest, and each leg had to end in its old state. A new release may pack or save a state in other bytes.
 
 ## Fix
 
-None yet, for lack of time. The next leg's record needs a field for the new pack, which its task, parking and the freeing of starts would read.
+A leg takes its start in whatever bytes the trusted replay before it gives (`RunSpec`). If the state differs, the later legs are replayed from it, and the last one's output decides (`astray.go`).
 
 ## Test
 
-`check/bugs/open/heirs/3-upgrade-blocks-right-results-in-legs.sh` is expected to fail.
+`TestAnOlderRunInLegsIsConfirmedByItsOutputThoughItsStatesHaveOtherBytes` in `internal/protocol/ledger`. The script that first showed the bug passes.
 
 ## Cost
 
-None.
+A trusted replay of each later leg, one after the other. Two fields in a job's record.
 
 ## What else was tried or weighed
 
-Putting the new pack in `Spec.Leg.Start` was weighed, and not built. Statements are written again from that field, so it would void receipts.
-
-## A fix that waits
-
-One has been built, and [is not in the product](../runs/fixes-that-wait.md).
+We first blamed the packing alone. On real processes the first leg also ended in another state, so a field for the new pack would not have been enough.
+Putting the new start in `Spec.Leg.Start` would void receipts, which are written again from that field.
+Not tried: a recall that begins at a later leg whose kept start the new jail cannot load. By reading, it stays blocked, and `retry` takes it.

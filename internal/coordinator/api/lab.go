@@ -177,17 +177,19 @@ func (s Lab) GetJob(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobRespo
 func (s Lab) storyOf(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {
 	resp := pb.GetJobResponse{Workers: map[uint32]string{}}
 	return &resp, browseJob(ctx, s.Ledger, req.Batch, req.Job, func(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job) error {
-		legs := ledger.ReadLegs(r, job)
+		legs, superseded := ledger.ReadLegs(r, job), false
 		if req.Leg > uint32(len(legs)) {
 			return apierror.NotFound("%s has no leg %d: its latest is leg %d", job.Name, req.Leg, len(legs))
 		} else if req.Leg > 0 {
-			legs = legs[:req.Leg]
+			legs, superseded = legs[:req.Leg], int(req.Leg) < len(legs) && legs[req.Leg].Astray
 		}
 		alarm := job.Alarm
 		switch job = legs[len(legs)-1]; {
 		case !req.Output:
 		case job.Result.GetOutput() == nil || alarm:
 			return apierror.Precondition("%s has no output, or its output has an alarm", job.Name)
+		case superseded:
+			return apierror.Precondition("the output of leg %d of %s is withheld, because a replay has come to another state by then; ask for the job's own output", req.Leg, job.Name)
 		case b.DroppedMs != 0:
 			return errDropped("outputs", b)
 		case ledger.IsEarlierLeg(job) && content.IsBlob(job.Result.Output) && ledger.ReadBlob(r, job.Result.Output.Sha256) == nil:

@@ -119,7 +119,7 @@ func (f *Fleet) MustSend(uploader string, d blob.Digest) bool {
 // startsFrom reports whether a blob is the start of a leg that a worker holds. It may read that, so it need not send the pieces that the leg has left alone.
 func (f *Fleet) startsFrom(worker uint32, d blob.Digest) (starts bool) {
 	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
-		starts = slices.ContainsFunc(l.Worker(worker).Held, func(h ledger.Held) bool { return bytes.Equal(h.Job.Spec.Leg.GetStart().GetSha256(), d[:]) })
+		starts = slices.ContainsFunc(l.Worker(worker).Held, func(h ledger.Held) bool { return bytes.Equal(ledger.RunSpec(h.Job).Leg.GetStart().GetSha256(), d[:]) })
 	})
 	return starts
 }

@@ -65,7 +65,7 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 	if !ok {
 		return
 	}
-	if t.reconsider(h.Job); Older(h.Job) {
+	if t.reconsider(h.Job); judgedByOutput(h.Job) {
 		t.answeredOlder(h, c.Finding)
 		return
 	}

@@ -143,7 +143,7 @@ func (t *tx) giveUpInputs(job *ledgerpb.Job) []*pb.Content {
 	inputs := content.InputBlobs(trace.WholeRun(job.Spec))
 	for _, leg := range t.legsUpTo(job) {
 		if !leg.StartFreed {
-			inputs = append(inputs, leg.Spec.Leg.GetStart())
+			inputs = append(inputs, startOf(leg))
 		}
 		t.amend(leg, markPruned)
 	}
@@ -151,7 +151,7 @@ func (t *tx) giveUpInputs(job *ledgerpb.Job) []*pb.Content {
 }
 
 func markPruned(job *ledgerpb.Job) {
-	job.Pruned, job.StartFreed = true, content.IsBlob(job.Spec.GetLeg().GetStart())
+	job.Pruned, job.StartFreed = true, job.StartFreed || content.IsBlob(startOf(job))
 }
 
 // amend changes a job that findJob returned, without opening it. Its stored record may lack the result that a reader is shown.

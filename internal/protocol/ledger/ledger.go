@@ -55,7 +55,7 @@ type Held struct {
 
 // Task returns what the attempt's worker may know of it.
 func (h Held) Task() *pb.Task {
-	task := &pb.Task{Attempt: h.Id, Spec: h.Job.Spec, Platform: h.Platform, Jail: jailFor(h.Job.Spec, format.Current)}
+	task := &pb.Task{Attempt: h.Id, Spec: RunSpec(h.Job), Platform: h.Platform, Jail: jailFor(h.Job.Spec, format.Current)}
 	if h.Finishes != 0 {
 		closed := game.WithID(h.Job.Attempts, h.Finishes)
 		task.Finish = &pb.Finish{Prefix: game.PrefixOf(closed), Opened: closed.Opened}

@@ -19,6 +19,7 @@ import (
 // Whatever the recall's reason, a trusted worker runs the job under today's rules and delivers the output. If that is
 // the accepted output, the replay counts as one of the accepted root. If not, the job is blocked, and nobody is blamed.
 // No other worker's word would do, since a liar in such a recall could not be convicted.
+// A leg that is astray (astray.go) is judged in the same way.
 
 // Older reports whether a job has started under other rules than this program's. It has a result then, because an
 // upgrade starts the others again.
@@ -52,7 +53,7 @@ func (l *Ledger) olderLacks(job *ledgerpb.Job) Need {
 	if job.Unrepeated || job.InputsGone || l.Parked(job.Spec) || !game.MayReplay(job) || game.Exhausted(job) {
 		return Need{}
 	}
-	return Need{Replay: true, Background: !l.outputLost(job) && !game.Overturned(job)}
+	return Need{Replay: true, Background: !l.outputLost(job) && !game.Overturned(job) && !job.Astray}
 }
 
 // settleOlder is settle for an older job.
@@ -109,14 +110,22 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 		return
 	}
 	again := game.Delivered(job, h.Attempt, f)
-	if job.ReplayDiffered = !sameAcrossRules(again, job.Result); job.ReplayDiffered {
+	same := sameOutput(again, job.Result) || Older(job) && sameAcrossRules(again, job.Result)
+	if job.ReplayDiffered = !same && !t.laterLegsDecide(job, f); job.ReplayDiffered {
 		// The accepted output may be a lie, so cancelling an audit must not make it pass for a good one.
 		job.Doubted, job.Unrepeated, job.AuditUnasked = true, true, false
-		h.Error = "the job was accepted before an upgrade, and gives another output since"
+		h.Error = whyRootsDiffer(job) + ", and gave another output"
 		t.voidReplayOfOlder(h, cancelled)
+		if wrong := t.refutedLeg(job); wrong != nil {
+			job.Doubted, job.Audited = false, false
+			t.reopen(wrong)
+			t.condemn(wrong, anotherOutput)
+		}
 		return
 	}
-	h.Error = "it ran after an upgrade, and gave the accepted output, so it counts for that root"
+	if h.Error = whyRootsDiffer(job) + ", and gave the accepted output, so it counts for that root"; !same {
+		h.Error = whyRootsDiffer(job) + ", and ended in another state, so the later legs decide"
+	}
 	if h.SameOutput, h.Signature = true, nil; !game.Overturned(job) {
 		h.Root = job.Result.Root
 		for _, a := range job.Attempts {
@@ -131,9 +140,19 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 	t.confirm(job, []*ledgerpb.Attempt{h.Attempt})
 	t.noteVoucher(job, h.Attempt)
 	if bytes.Equal(again.Output.GetSha256(), job.Result.Output.GetSha256()) {
-		t.outputFound(job)
+		t.setLost(job.Result.Output.GetSha256(), false)
+	}
+	if IsEarlierLeg(job) {
+		t.handOn(job, f, same)
 	}
 	job.Unrepeated = t.outputLost(job) // the same files, in a pack with other bytes
+}
+
+func whyRootsDiffer(job *ledgerpb.Job) string {
+	if Older(job) {
+		return "it ran after an upgrade"
+	}
+	return "it ran from the true end of the leg before"
 }
 
 // sameAcrossRules is sameOutput but for the step of a failure, since other rules may cut a run into other steps.

@@ -150,7 +150,7 @@ func (t *tx) isPutOff(job *ledgerpb.Job) bool {
 func (t *tx) resumeSearch(job *ledgerpb.Job) {
 	if job != nil && t.isPutOff(job) {
 		t.store.Delete(putOff.key().job(IDOf(job)))
-		if !Older(job) && Checkable(t.store, job) {
+		if !judgedByOutput(job) && Checkable(t.store, job) {
 			t.reopen(job)
 		}
 	}

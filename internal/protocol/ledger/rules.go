@@ -46,7 +46,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 		return
 	}
 	t.dropHints(job)
-	if t.settleEarly(job); Older(job) {
+	if t.settleEarly(job); judgedByOutput(job) {
 		t.settleOlder(job)
 		return
 	}
@@ -130,7 +130,7 @@ func (l *Ledger) HasOtherHolder(h Held) bool {
 func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
 	result := game.Delivered(job, a, f)
 	if Recalled(job) {
-		t.redelivered(job, a, result)
+		t.redelivered(job, a, f)
 	}
 	vouchers := t.gameOf(job).Agreement()
 	if job.Result != nil || !slices.Contains(vouchers, a) || t.fleet().MayErrAlike(job, vouchers) || t.fleet().AllMarked(job, vouchers) || t.judgeOverruled(job, vouchers) {

@@ -1,10 +1,16 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
 	"math/bits"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // The output of an earlier leg is kept as an input of the next: its start. A run keeps the start of its latest leg, those
@@ -12,7 +18,8 @@ import (
 //
 // The recall of a leg whose start is freed waits, while the leg before is recalled as if its output were lost. So the run
 // is computed again from the last start that is kept, one leg at a time. Anybody may do that, since each output must have
-// its accepted digest. If a leg's root comes out otherwise, that leg is judged, and the later ones are not run at all.
+// its accepted digest. If a leg's root comes out otherwise, that leg is judged, and the later ones go astray (astray.go).
+// A leg that is judged by its output takes its start in whatever bytes a trusted replay gives, and keeps those only while it is open.
 
 // maxSpacedStarts bounds those few. A run of 80 legs keeps one start in eight.
 const maxSpacedStarts = 10
@@ -22,14 +29,37 @@ func spacing(latest uint32) uint32 {
 	return 1 << bits.Len32((latest-1)/(maxSpacedStarts+1))
 }
 
+// RunSpec returns what a new attempt of a job is given. Statements, and the roots of its first runs, are about job.Spec.
+func RunSpec(job *ledgerpb.Job) *pb.Spec {
+	if job.Restarted == nil {
+		return job.Spec
+	}
+	spec := proto.CloneOf(job.Spec)
+	spec.Leg = job.Restarted
+	return spec
+}
+
+// startOf returns the start that a leg's record names, unless that is freed.
+func startOf(leg *ledgerpb.Job) *pb.Content {
+	return cmp.Or(leg.Restarted, leg.Spec.GetLeg()).GetStart()
+}
+
+func (t *tx) nextLeg(leg *ledgerpb.Job) *ledgerpb.Job { return t.findLeg(leg, leg.Spec.Leg.Number+1) }
+
 // freeStart is for a leg that has closed.
 func (t *tx) freeStart(leg *ledgerpb.Job) {
-	if leg.StartFreed || !content.IsBlob(leg.Spec.Leg.GetStart()) {
+	if leg.StartFreed || !content.IsBlob(startOf(leg)) && leg.Restarted == nil {
 		return
 	}
-	if leg.Pruned || IsEarlierLeg(leg) && (leg.Spec.Leg.Number-1)%spacing(t.findJob(RunOf(leg)).Spec.Leg.Number) != 0 {
+	if leg.Pruned || leg.Restarted != nil || IsEarlierLeg(leg) && (leg.Spec.Leg.Number-1)%spacing(t.findJob(RunOf(leg)).Spec.Leg.Number) != 0 {
+		t.releaseStart(leg)
+	}
+}
+
+func (t *tx) releaseStart(leg *ledgerpb.Job) {
+	if !leg.StartFreed {
 		leg.StartFreed = true
-		t.releaseBlob(leg.Spec.Leg.Start)
+		t.releaseBlob(startOf(leg))
 	}
 }
 
@@ -65,14 +95,17 @@ func (t *tx) askForStart(leg *ledgerpb.Job) {
 	}
 }
 
-// restoreStart is for a leg whose accepted output has been delivered again.
-func (t *tx) restoreStart(before *ledgerpb.Job) {
+// restoreStart is for a leg whose output has been delivered again.
+func (t *tx) restoreStart(before *ledgerpb.Job, f *pb.Finding) {
 	if !before.OutputWanted {
 		return
 	}
-	leg := t.findLeg(before, before.Spec.Leg.Number+1)
+	leg := t.nextLeg(before)
 	before.OutputWanted, leg.StartFreed = false, false
-	t.useBlob(leg.Spec.Leg.Start, t.batches[leg.Batch].Name)
+	if leg.Restarted = nil; leg.Astray || !bytes.Equal(f.Output.Sha256, leg.Spec.Leg.Start.Sha256) {
+		leg.Restarted = trace.NextLeg(before.Spec, leg.Spec.Steps, f.Output, f.PausedState).Leg
+	}
+	t.useBlob(startOf(leg), t.batches[leg.Batch].Name)
 	t.reviewRecall(leg, false)
 }
 

@@ -71,7 +71,7 @@ func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.C
 	au.noteAlarms(store, changes.Jobs)
 	for _, changed := range changes.Jobs {
 		job := ledger.ReadJob(store, ledger.IDOf(changed))
-		if err := errors.Join(au.checkHeard(l, job), au.checkResult(store, job), au.checkAlarm(job), au.checkRecall(l, job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
+		if err := errors.Join(au.checkHeard(l, job), au.checkResult(store, job), au.checkAlarm(job), au.checkRecall(l, store, job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
 			return fmt.Errorf("%w, in %s", err, Describe(job))
 		}
 	}
@@ -198,7 +198,7 @@ func (au *Auditor) checkAlarm(job *ledgerpb.Job) error {
 
 // checkRecall extends promise 2 to recalls. Once an honest worker has run the job again,
 // a wrong result is never confirmed, and a wrong output is refuted only with an alarm.
-func (au *Auditor) checkRecall(l *ledger.Ledger, job *ledgerpb.Job) error {
+func (au *Auditor) checkRecall(l *ledger.Ledger, store ledger.Reader, job *ledgerpb.Job) error {
 	ended := job.Recall == pb.Recall_RECALL_CONFIRMED || job.Recall == pb.Recall_RECALL_REFUTED
 	// A late run may end after the recall has, and its root takes some entries to judge. So this
 	// applies when the recall ends, and again once the job has closed.
@@ -209,6 +209,9 @@ func (au *Auditor) checkRecall(l *ledger.Ledger, job *ledgerpb.Job) error {
 		return a.State == ledger.Committed && au.Deed(a.Id).Honest()
 	}) {
 		return nil
+	}
+	if run := ledger.ReadJob(store, ledger.RunOf(job)); run.Astray {
+		return checkAstray(store, run)
 	}
 	switch root, output := Replay(job.Spec); {
 	case job.Recall == pb.Recall_RECALL_CONFIRMED && !bytes.Equal(root, job.Result.Root):

@@ -576,7 +576,11 @@ type Job struct {
 	// The recall of the next leg waits for this one's output, which was let go.
 	OutputWanted bool `protobuf:"varint,603,opt,name=output_wanted,json=outputWanted,proto3" json:"output_wanted,omitempty"`
 	// An upgrade has changed the jail since the leg before was run.
-	StartOlder    bool `protobuf:"varint,604,opt,name=start_older,json=startOlder,proto3" json:"start_older,omitempty"`
+	StartOlder bool `protobuf:"varint,604,opt,name=start_older,json=startOlder,proto3" json:"start_older,omitempty"`
+	// An earlier leg was run again, and ended in another state than the accepted one. So no new run can have this leg's root.
+	Astray bool `protobuf:"varint,605,opt,name=astray,proto3" json:"astray,omitempty"`
+	// What new runs are given in place of the spec's leg, whose start has come back in other bytes or as another state.
+	Restarted     *v1.Leg `protobuf:"bytes,606,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +956,20 @@ func (x *Job) GetStartOlder() bool {
 		return x.StartOlder
 	}
 	return false
+}
+
+func (x *Job) GetAstray() bool {
+	if x != nil {
+		return x.Astray
+	}
+	return false
+}
+
+func (x *Job) GetRestarted() *v1.Leg {
+	if x != nil {
+		return x.Restarted
+	}
+	return nil
 }
 
 // LegPlan fixes where the legs of a run end.
@@ -2925,7 +2943,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x13\n" +
 	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsB\x16\n" +
-	"\x14_unstarted_statement\"\xed\x0e\n" +
+	"\x14_unstarted_statement\"\xb7\x0f\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2983,7 +3001,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x0freplay_differed\x18\xb7\x06 \x01(\bR\x0ereplayDiffered\x12$\n" +
 	"\routput_wanted\x18\xdb\x04 \x01(\bR\foutputWanted\x12 \n" +
 	"\vstart_older\x18\xdc\x04 \x01(\bR\n" +
-	"startOlderB\x14\n" +
+	"startOlder\x12\x17\n" +
+	"\x06astray\x18\xdd\x04 \x01(\bR\x06astray\x12/\n" +
+	"\trestarted\x18\xde\x04 \x01(\v2\x10.twinstep.v1.LegR\trestartedB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
 	"\x10_alarm_statementB\t\n" +
 	"\a_leg_of\"z\n" +
@@ -3249,15 +3269,16 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(*v1.Result)(nil),       // 22: twinstep.v1.Result
 	(v1.Recall)(0),          // 23: twinstep.v1.Recall
 	(*v1.Mount)(nil),        // 24: twinstep.v1.Mount
-	(v1.AttemptState)(0),    // 25: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 26: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 27: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 28: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 29: twinstep.v1.VerdictKind
-	(*v1.Prefix)(nil),       // 30: twinstep.v1.Prefix
-	(*v1.Opened)(nil),       // 31: twinstep.v1.Opened
-	(v1.Hold)(0),            // 32: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 33: twinstep.v1.Admission
+	(*v1.Leg)(nil),          // 25: twinstep.v1.Leg
+	(v1.AttemptState)(0),    // 26: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 27: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 28: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 29: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 30: twinstep.v1.VerdictKind
+	(*v1.Prefix)(nil),       // 31: twinstep.v1.Prefix
+	(*v1.Opened)(nil),       // 32: twinstep.v1.Opened
+	(v1.Hold)(0),            // 33: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 34: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	16, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
@@ -3276,33 +3297,34 @@ var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	23, // 13: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
 	24, // 14: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
 	3,  // 15: twinstep.ledger.Job.leg_plan:type_name -> twinstep.ledger.LegPlan
-	25, // 16: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	26, // 17: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
-	0,  // 18: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	27, // 19: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	26, // 20: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	27, // 21: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
-	28, // 22: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	29, // 23: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	12, // 24: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	12, // 25: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	14, // 26: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	30, // 27: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
-	31, // 28: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
-	32, // 29: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	9,  // 30: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
-	12, // 31: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	33, // 32: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	12, // 33: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	12, // 34: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	12, // 35: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	14, // 36: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	12, // 37: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 16: twinstep.ledger.Job.restarted:type_name -> twinstep.v1.Leg
+	26, // 17: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	27, // 18: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	0,  // 19: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
+	28, // 20: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	27, // 21: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	28, // 22: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
+	29, // 23: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	30, // 24: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	12, // 25: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	12, // 26: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	14, // 27: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
+	31, // 28: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
+	32, // 29: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
+	33, // 30: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	9,  // 31: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
+	12, // 32: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	34, // 33: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	12, // 34: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	12, // 35: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	12, // 36: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	14, // 37: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	12, // 38: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }

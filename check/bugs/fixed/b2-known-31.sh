@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-here=$(dirname "$(realpath "$0")"); . "$here/../cluster.bash"
+here=$(dirname "$(realpath "$0")"); . "$here/../open/cluster.bash"
 # In the second leg of four, two colluders flip a bit that never reaches the output. An audit finds that.
 # An alarm is for good, and must fall on no right output. With CONTROL=1 the run has no legs. Needs gcc and jq.
-. "$here/common.bash"
+. "$here/../open/known/common.bash"
 cluster; add_model; trusted drain
 hire bonnie lie:seed=7,step=25; hire clyde lie:seed=7,step=25
 legs=(--leg 20); [ -z "${CONTROL:-}" ] || legs=()

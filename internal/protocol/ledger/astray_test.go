@@ -1,0 +1,90 @@
+package ledger_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// threeLegs has a pair run a job whose first leg has the index 1, and returns the trusted worker.
+func (y *yard) threeLegs(nature Nature, startBytes uint64, pair Player) *ledger.Worker {
+	y.StartBytes, y.jobs = startBytes, 1
+	y.do(Stage("mon", &pb.BatchOptions{LegSteps: 400}, Spec(nature, 1, 1200)))
+	bonnie, clyde := y.join("bonnie", "b", pair), y.join("clyde", "c", pair)
+	for range 3 {
+		y.again(1, bonnie, clyde)
+	}
+	return y.join(ledger.Referee, "pool", truthful)
+}
+
+func (y *yard) wantSettled(alarm bool) {
+	y.t.Helper()
+	if err := CheckLegs(y.Store, y.job(1)); err != nil || y.job(1).Alarm != alarm || length(ledger.ReadPendingRecalls(y.Store, 1))+len(y.OpenJobs()) > 0 {
+		for _, leg := range ledger.ReadLegs(y.Store, y.job(1)) {
+			y.t.Error(err, Describe(leg))
+		}
+	}
+	if y.dropAll(1); length(ledger.ReadPendingRecalls(y.Store, 1)) == 0 {
+		for blob := range ledger.ReadBlobs(y.Store) {
+			y.t.Error("a drop leaves", blob)
+		}
+	}
+}
+
+func TestTheLastLegDecidesWhetherAFalseOneGetsAnAlarm(t *testing.T) {
+	for _, startBytes := range []uint64{0, 1 << 20} {
+		y := newYard(t)
+		pool := y.threeLegs(Lasting, startBytes, colluder)
+		y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{1}})
+		if y.finish(y.Job(ledger.JobID{Batch: 1, Index: 1}), pool); y.job(1).Alarm || y.allClear() {
+			t.Fatal("the output is not simply held:", Describe(y.job(1)))
+		}
+		y.do(&ledgerpb.Stop{Batch: 1, Recalls: true})
+		second := y.give(y.Job(ledger.JobID{Batch: 1, Index: 2}), pool)
+		y.do(&ledgerpb.SetLost{Digest: second.Task().Spec.Leg.Start.Sha256, Lost: true})
+		y.drain(pool)
+		y.wantSettled(true)
+	}
+}
+
+func TestAnOlderRunInLegsIsConfirmedByItsOutputThoughItsStatesHaveOtherBytes(t *testing.T) {
+	for _, dropped := range []bool{false, true} {
+		y := unaudited(t)
+		pool := y.upgrade(y.threeLegs(Lasting, 1<<20, truthful))[0]
+		statement := func() []byte {
+			s, _ := ledger.ReadStatement(y.Store, ledger.ReadBatchByID(y.Store, 1), y.job(1))
+			return s.Encode()
+		}
+		if dropped {
+			y.dropAll(1) // which frees the starts
+		}
+		before := statement()
+		y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0, 1, 2}})
+		var start []byte
+		for _, index := range []uint32{1, 2, 0} {
+			leg := y.Job(ledger.JobID{Batch: 1, Index: index})
+			if leg == nil || !y.Needs(leg).Replay {
+				t.Fatal("no replay is asked for at index", index)
+			}
+			h := y.give(leg, pool)
+			if !bytes.Equal(h.Task().Spec.Leg.GetStart().GetSha256(), start) {
+				t.Fatal("the replay does not go on from the one before, at index", index)
+			}
+			y.Do(y.Run(h))
+			delivery := y.Answer(h)
+			if index != 0 {
+				start = bytes.Repeat([]byte{byte(index)}, 32)
+				delivery.GetAnswered().Finding.Output.Sha256 = start
+			}
+			y.Do(delivery)
+		}
+		if y.wantSettled(false); !bytes.Equal(statement(), before) {
+			t.Error("its receipt has changed")
+		}
+		y.wantNoBlame()
+	}
+}

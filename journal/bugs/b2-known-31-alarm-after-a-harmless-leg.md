@@ -1,0 +1,31 @@
+# A right output got an alarm after a false but harmless leg
+
+Ids: b2-known-31
+State: fixed, unless the true run has another number of legs
+Found by: an independent test of the known issues, on 88c8937c
+
+## How it showed
+
+Two colluders flipped a bit in the second leg of four. It never reached the output, yet an audit raised an alarm.
+
+## Cause
+
+A leg's output is its whole state, and any difference in it condemned the job.
+
+## Fix
+
+The job is held while trusted workers replay the later legs from the true state. Only another final output raises the alarm (`astray.go`). The outputs of the legs in between are withheld.
+A job that has no output yet still ends with an alarm at once. So does one whose true run ends in an earlier or a later leg.
+
+## Test
+
+`TestTheLastLegDecidesWhetherAFalseOneGetsAnAlarm` in `internal/protocol/ledger` has the hold, and the alarm on a wrong output.
+`check/bugs/fixed/b2-known-31.sh` has the harmless leg, on real processes.
+
+## Cost
+
+A true alarm comes later, by a trusted replay of the rest of the run. Disputes that are open in the later legs end with no verdict, as at an upgrade.
+
+## What else was tried or weighed
+
+One replay of the whole run could take days, with no leg to go on from. To stop as soon as the two states meet again would save replays, but needs one more rule. Neither was built.
