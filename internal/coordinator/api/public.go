@@ -58,8 +58,12 @@ func publicJob(job *ledgerpb.Job) *pb.Job {
 }
 
 func publicAttempt(spec *pb.Spec, a *ledgerpb.Attempt) *pb.Attempt {
+	state := a.State
+	if a.SetAside {
+		state = pb.AttemptState_ATTEMPT_STATE_CANCELLED
+	}
 	return &pb.Attempt{
-		Id: a.Id, Worker: a.Worker, Owner: a.Owner, State: a.State, GrantedMs: a.GrantedMs, EndedMs: a.EndedMs, Root: a.Root,
+		Id: a.Id, Worker: a.Worker, Owner: a.Owner, State: state, GrantedMs: a.GrantedMs, EndedMs: a.EndedMs, Root: game.RootOf(a),
 		Error: a.Error, Serial: a.Serial, Silent: a.Silent, Refuted: a.Refuted, Verdict: a.Verdict,
 		VerdictKind: a.VerdictKind, RunUs: a.RunUs, Late: a.Late, Failure: a.Failure, Steps: a.Steps,
 		SignedSteps: game.PrefixOf(a).LastState(spec), FinishedBy: a.FinishedBy, Finishes: a.Finishes, Inherits: a.Inherits,

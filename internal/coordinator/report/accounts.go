@@ -1,7 +1,6 @@
 package report
 
 import (
-	"bytes"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
@@ -58,7 +57,7 @@ func Accounts(r ledger.Reader, lab labs.Lab, req *pb.ListAccountsRequest) (accou
 
 // stepsTaken stops at a failure. The states after it only repeat the last one.
 func stepsTaken(job *ledgerpb.Job, a *ledgerpb.Attempt) uint64 {
-	if job.Result.FailedStep != nil && bytes.Equal(a.Root, job.Result.Root) {
+	if job.Result.FailedStep != nil && game.HoldsAccepted(job, a) {
 		return min(*job.Result.FailedStep-job.Spec.Leg.GetAfter(), game.Steps(job, a))
 	}
 	return game.Steps(job, a)

@@ -180,8 +180,8 @@ func mayHaveLostTrust(w *ledgerpb.Worker) bool {
 func Replayed(r ledger.Reader, job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		// The output follows from the root, so only one of its holders is asked for it.
-		delivered := func(b *ledgerpb.Attempt) bool { return b.SameOutput && bytes.Equal(a.Root, b.Root) }
-		agrees := bytes.Equal(a.Root, job.Result.Root) || slices.ContainsFunc(job.Attempts, delivered)
+		delivered := func(b *ledgerpb.Attempt) bool { return b.SameOutput && bytes.Equal(game.RootOf(a), game.RootOf(b)) }
+		agrees := game.HoldsAccepted(job, a) || slices.ContainsFunc(job.Attempts, delivered)
 		return a.Owner == ledger.Referee && agrees && trust.StillReplay(ledger.ReadWorker(r, a.Worker), job, a)
 	})
 }
@@ -344,7 +344,7 @@ func (g gatherer) noteAccepted(legs ...*ledgerpb.Job) (doubtful bool) {
 // confirmed reports whether a job's recall has ended, on the word of a third party that is still believed.
 func (g gatherer) confirmed(job *ledgerpb.Job) bool {
 	return (job.Recall == pb.Recall_RECALL_CONFIRMED || job.Recall == pb.Recall_RECALL_REFUTED) && slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
-		agrees := a.Root != nil && a.Refuted == nil && a.Verdict == 0 && (job.Recall == pb.Recall_RECALL_REFUTED || bytes.Equal(a.Root, job.Result.Root))
+		agrees := game.Committed(a) && a.Refuted == nil && a.Verdict == 0 && (job.Recall == pb.Recall_RECALL_REFUTED || game.HoldsAccepted(job, a))
 		return a.VouchedAs == "" && agrees && g.believes(job, a) && trust.MayConfirm(g, job, a) && !g.inAVouchersParty(job, a)
 	})
 }

@@ -42,6 +42,8 @@ func StateOf(a *Attempt) State {
 		return Late
 	case Granted(a):
 		return Running
+	case a.SetAside:
+		return Released
 	case !Committed(a):
 		return Closed
 	case a.FinishedBy != 0:
@@ -66,8 +68,10 @@ func Is(a *Attempt, states State) bool { return StateOf(a)&states != 0 }
 // Granted reports whether an attempt is Running or Late.
 func Granted(a *Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_RUNNING }
 
-// Committed reports whether an attempt has a root, as it has in Finished and in every later state.
-func Committed(a *Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_COMMITTED }
+// Committed reports whether an attempt has a root, as it has in Finished and in every later state, unless that is set aside.
+func Committed(a *Attempt) bool {
+	return a.State == pb.AttemptState_ATTEMPT_STATE_COMMITTED && !a.SetAside
+}
 
 // UnderWay reports whether a job waits for an attempt's run.
 func UnderWay(a *Attempt) bool { return Is(a, Running) }
@@ -133,3 +137,6 @@ func Silence(a *Attempt) { a.Silent = true }
 
 // Release lets an attempt's trace go. One that is Closed or Finished stays so, and its record only says that its job has closed since.
 func Release(a *Attempt) { a.Released = true }
+
+// SetAside releases an attempt whose root nothing can judge, where it would pass for a challenge to the accepted one.
+func SetAside(a *Attempt) { a.SetAside, a.Released = true, true }

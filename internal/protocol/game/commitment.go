@@ -17,14 +17,25 @@ type Commitment struct{ root []byte }
 
 // CommitmentOf returns that of an attempt, of a result, or of a message from a worker.
 func CommitmentOf(holder interface{ GetRoot() []byte }) Commitment {
+	if a, ok := holder.(*Attempt); ok && a != nil {
+		return Commitment{RootOf(a)}
+	}
 	return Commitment{holder.GetRoot()}
+}
+
+// RootOf returns the root that an attempt counts for, or nil. That is its own, except in a job that is judged by its output.
+func RootOf(a *Attempt) []byte {
+	if a.SetAside || a.CountsFor != nil {
+		return a.CountsFor
+	}
+	return a.Root
 }
 
 // Key is the same for two commitments only if they are the same.
 func (c Commitment) Key() []byte { return c.root }
 
 // HeldBy reports whether an attempt has made this commitment.
-func (c Commitment) HeldBy(a *Attempt) bool { return Committed(a) && bytes.Equal(a.Root, c.root) }
+func (c Commitment) HeldBy(a *Attempt) bool { return Committed(a) && bytes.Equal(RootOf(a), c.root) }
 
 // In reports whether any attempt of a job has made this commitment, in which case the host has its outline.
 func (c Commitment) In(job *Job) bool { return has(job, c.HeldBy) }
@@ -39,7 +50,7 @@ func Differ(a, b *Attempt) bool {
 	case Partial(b):
 		return !CommitmentOf(a).Continues(b)
 	}
-	return !bytes.Equal(a.Root, b.Root)
+	return !bytes.Equal(RootOf(a), RootOf(b))
 }
 
 // Partial reports whether an attempt has a prefix, and no root.
@@ -58,7 +69,7 @@ func (g Game) MatchPrefixes() {
 	for _, a := range g.Job.Attempts {
 		for _, b := range g.Job.Attempts {
 			if Partial(a) && Committed(b) && Differ(a, b) && bytes.HasPrefix(g.hashes(b), PrefixOf(a)) {
-				a.ContinuedBy = append(a.ContinuedBy, b.Root)
+				a.ContinuedBy = append(a.ContinuedBy, RootOf(b))
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func RecentDraws(job *Job) int { return len(job.Draws) - int(job.DrawsBeforeReca
 // MayReplay reports whether a job may have one more trusted replay.
 func MayReplay(job *Job) bool {
 	useless := func(a *Attempt) bool {
-		return Trusted(a) && (a.State == pb.AttemptState_ATTEMPT_STATE_FAILED || FailedAsWitness(job, a))
+		return Trusted(a) && (a.State == pb.AttemptState_ATTEMPT_STATE_FAILED || a.SetAside && a.Silent || FailedAsWitness(job, a))
 	}
 	return Count(RecentAttempts(job), useless) < maxFailedReplays
 }

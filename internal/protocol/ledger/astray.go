@@ -57,8 +57,10 @@ func (t *tx) sendAstray(leg *ledgerpb.Job) {
 // awaitNewStart takes its start from a leg that is judged by its output, and calls off the replays that began from there.
 func (t *tx) awaitNewStart(leg *ledgerpb.Job) {
 	for _, a := range leg.Attempts {
-		if game.Held(a) {
-			t.voidReplayOfOlder(Held{a, leg}, cancelled)
+		if game.Granted(a) {
+			t.takeBack(Held{a, leg}, cancelled)
+		} else if game.Held(a) {
+			t.setAside(Held{a, leg})
 		}
 	}
 	t.releaseStart(leg)

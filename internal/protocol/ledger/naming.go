@@ -47,16 +47,16 @@ func (t *tx) dropClaims(job *ledgerpb.Job) {
 }
 
 func readCommitment(r Reader, h Held) *pb.Commitment {
-	outline, _ := r.Get(outlineKey(h.Job, game.CommitmentOf(h)))
+	outline, _ := r.Get(outlineKey(h.Job, game.CommitmentOf(h.Attempt)))
 	c := &pb.Commitment{Attempt: h.Id, Root: h.Root, Signature: h.Signature, Outline: slices.Clone(outline)}
-	stored, _ := r.Get(claimsKey(h.Job, game.CommitmentOf(h)))
+	stored, _ := r.Get(claimsKey(h.Job, game.CommitmentOf(h.Attempt)))
 	c.Claims = slices.Clone(stored)
 	return c
 }
 
 // unnamed reports whether an attempt has signed a root that is refuted, and could be blamed for that but has not been.
 func unnamed(h Held) bool {
-	return h.Refuted != nil && h.Verdict == 0 && !game.Is(h.Attempt, game.Closed|game.Finished) && !trust.Unsure(h.Job)
+	return h.Refuted != nil && h.Verdict == 0 && game.Committed(h.Attempt) && !game.Is(h.Attempt, game.Finished) && !trust.Unsure(h.Job)
 }
 
 // sectionToName returns where a refuted root parts from another, if a verdict could come of that.

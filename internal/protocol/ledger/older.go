@@ -66,9 +66,10 @@ func (t *tx) settleOlder(job *ledgerpb.Job) {
 		switch a.Excused = true; {
 		case !game.Committed(a) || a.Released: // so the rest are replays since the upgrade
 		case a.Silent || game.Refuted(a):
-			t.voidReplayOfOlder(Held{a, job}, failed)
+			game.Silence(a)
+			t.setAside(Held{a, job})
 		case !Recalled(job) || !trust.StillReplay(t.Worker(a.Worker).Worker, job, a):
-			t.voidReplayOfOlder(Held{a, job}, cancelled)
+			t.setAside(Held{a, job})
 		case !game.Questioned(a):
 			t.ask(a, game.Delivering, game.Delivery(job, a, t.rand))
 		}
@@ -106,7 +107,8 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 	t.withdraw(h.Attempt)
 	if f.GetOutput() == nil && (f == nil || f.FailedStep == nil) || f.Ruling != nil || f.FailedCheck != nil {
 		h.Error = "it did not deliver an output"
-		t.voidReplayOfOlder(h, failed)
+		game.Silence(h.Attempt)
+		t.setAside(h)
 		return
 	}
 	again := game.Delivered(job, h.Attempt, f)
@@ -115,7 +117,7 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 		// The accepted output may be a lie, so cancelling an audit must not make it pass for a good one.
 		job.Doubted, job.Unrepeated, job.AuditUnasked = true, true, false
 		h.Error = whyRootsDiffer(job) + ", and gave another output"
-		t.voidReplayOfOlder(h, cancelled)
+		t.setAside(h)
 		if wrong := t.refutedLeg(job); wrong != nil {
 			job.Doubted, job.Audited = false, false
 			t.reopen(wrong)
@@ -126,11 +128,12 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 	if h.Error = whyRootsDiffer(job) + ", and gave the accepted output, so it counts for that root"; !same {
 		h.Error = whyRootsDiffer(job) + ", and ended in another state, so the later legs decide"
 	}
-	if h.SameOutput, h.Signature = true, nil; !game.Overturned(job) {
-		h.Root = job.Result.Root
+	if h.SameOutput = true; !game.Overturned(job) {
+		t.forgetOutline(h)
+		h.CountsFor = job.Result.Root
 		for _, a := range job.Attempts {
 			if a.Released && game.Committed(a) && !game.Refuted(a) && !game.HoldsAccepted(job, a) { // nothing can judge it now
-				a.State, a.Root, a.Signature = cancelled, nil, nil
+				t.setAside(Held{a, job})
 			}
 		}
 	}
@@ -162,9 +165,21 @@ func sameAcrossRules(a, b *pb.Result) bool {
 	return bytes.Equal(first, second) && content.Failed(a) == content.Failed(b) && bytes.Equal(a.GetPausedState(), b.GetPausedState())
 }
 
-// voidReplayOfOlder takes a root out of an older job, where it would pass for a challenge to the accepted one.
-func (t *tx) voidReplayOfOlder(h Held, state pb.AttemptState) {
-	t.withdraw(h.Attempt)
-	h.Root, h.Signature = nil, nil
-	t.takeBack(h, state)
+// setAside takes a root out of a job that is judged by its output.
+func (t *tx) setAside(h Held) {
+	if game.Held(h.Attempt) {
+		t.withdraw(h.Attempt)
+		t.release(h)
+	}
+	t.forgetOutline(h)
+	game.SetAside(h.Attempt)
+	t.reconsider(h.Job)
+}
+
+// forgetOutline is for an attempt that is about to count no more for its own root. A drop would not find what came with that.
+func (t *tx) forgetOutline(h Held) {
+	if own := game.CommitmentOf(h.Attempt); game.Count(h.Job.Attempts, own.HeldBy) == 1 && !game.HoldsAccepted(h.Job, h.Attempt) {
+		t.store.Delete(outlineKey(h.Job, own))
+		t.store.Delete(claimsKey(h.Job, own))
+	}
 }

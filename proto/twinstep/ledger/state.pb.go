@@ -1453,8 +1453,13 @@ type Attempt struct {
 	// A trusted replay has ended in this step, and this run was told to stop once it is past it.
 	StopAfter uint64 `protobuf:"varint,861,opt,name=stop_after,json=stopAfter,proto3" json:"stop_after,omitempty"`
 	// The attempts that have been called to name its wrong step, and the latest that it was called against.
-	Witnesses     []uint64 `protobuf:"varint,520,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
-	Accuses       uint64   `protobuf:"varint,521,opt,name=accuses,proto3" json:"accuses,omitempty"`
+	Witnesses []uint64 `protobuf:"varint,520,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Accuses   uint64   `protobuf:"varint,521,opt,name=accuses,proto3" json:"accuses,omitempty"`
+	// In a job that is judged by its output, its own root can be compared with no other. It stays on record all the same.
+	// The rules go by this one instead, which is the accepted root, since the replay has borne that out.
+	CountsFor []byte `protobuf:"bytes,610,opt,name=counts_for,json=countsFor,proto3" json:"counts_for,omitempty"`
+	// Or it counts for none.
+	SetAside      bool `protobuf:"varint,611,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1942,6 +1947,20 @@ func (x *Attempt) GetAccuses() uint64 {
 		return x.Accuses
 	}
 	return 0
+}
+
+func (x *Attempt) GetCountsFor() []byte {
+	if x != nil {
+		return x.CountsFor
+	}
+	return nil
+}
+
+func (x *Attempt) GetSetAside() bool {
+	if x != nil {
+		return x.SetAside
+	}
+	return false
 }
 
 type Worker struct {
@@ -3042,7 +3061,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xac\x11\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xea\x11\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3118,7 +3137,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"stop_after\x18\xdd\x06 \x01(\x04R\tstopAfter\x12\x1d\n" +
 	"\twitnesses\x18\x88\x04 \x03(\x04R\twitnesses\x12\x19\n" +
-	"\aaccuses\x18\x89\x04 \x01(\x04R\aaccusesB\x0f\n" +
+	"\aaccuses\x18\x89\x04 \x01(\x04R\aaccuses\x12\x1e\n" +
+	"\n" +
+	"counts_for\x18\xe2\x04 \x01(\fR\tcountsFor\x12\x1c\n" +
+	"\tset_aside\x18\xe3\x04 \x01(\bR\bsetAsideB\x0f\n" +
 	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xf5\b\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
