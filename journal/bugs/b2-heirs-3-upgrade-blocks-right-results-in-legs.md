@@ -22,7 +22,7 @@ A leg takes its start in whatever bytes the trusted replay before it gives (`Run
 
 ## Cost
 
-A trusted replay of each later leg, one after the other. Two fields in a job's record.
+A trusted replay of each later leg, one after the other. Three fields in a job's record, and two in an attempt's.
 
 ## What else was tried or weighed
 

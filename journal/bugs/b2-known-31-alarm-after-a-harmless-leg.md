@@ -20,12 +20,15 @@ A job that has no output yet still ends with an alarm at once. So does one whose
 ## Test
 
 `TestTheLastLegDecidesWhetherAFalseOneGetsAnAlarm` in `internal/protocol/ledger` has the hold, and the alarm on a wrong output.
-`check/bugs/fixed/b2-known-31.sh` has the harmless leg, on real processes.
+`TestAFalseLegThatDoesTheOutputNoHarmBringsNoAlarm` has the harmless leg. The script that first showed the bug passes on real processes.
 
 ## Cost
 
 A true alarm comes later, by a trusted replay of the rest of the run. Disputes that are open in the later legs end with no verdict, as at an upgrade.
 
 ## What else was tried or weighed
+
+The first form of this fix had three faults. It drew untrusted parties for legs that only a replay can judge, which the search between legs found. It rewrote a replay's root, which the checker of the ledger forbids. The signed root now stays, and the record says what it counts for.
+And `audit` ended early and called a wrong output right, because it counted the replays that had begun from the false state. `legs.txtar` showed that, and `TestAReplayFromAFalseStartBearsNothingOut` guards it.
 
 One replay of the whole run could take days, with no leg to go on from. To stop as soon as the two states meet again would save replays, but needs one more rule. Neither was built.

@@ -10,13 +10,6 @@ The finds' scripts pass. But CI has not run on them, nobody has tried to break t
 - The fix of b2-last-3 lets the clock decide that a ledger is current, for one start.
 - With the fix of b2-known-26, `verify --program` needs a new `--allow` after a checkout.
 
-## Recalls of runs in legs: 60e16f03
-
-This is for b2-heirs-3 and K31. If a leg's replay ends in another state, trusted workers replay the later legs from there, and the last output decides. Both scripts pass.
-It showed that packing is not the only cause of b2-heirs-3: the first leg also ends in another state after the upgrade.
-
-Three tests fail with it. Two of the ledger's say "attempt ended again after it had committed", since it rewrites a replay's root. The script with `lie:step=6100` was not examined.
-
 ## Chains of nights
 
 - 5737a474 mends b2-tables-12b. The jail's tests and those of stored data have not run on it.

@@ -49,7 +49,7 @@ func (t *tx) sendAstray(leg *ledgerpb.Job) {
 		t.followUpUndecided(leg)
 		t.stopOlder(leg)
 	}
-	leg.Astray, leg.Doubted, leg.ReplayDiffered = true, true, false
+	leg.Astray, leg.AstrayFrom, leg.Doubted, leg.ReplayDiffered = true, t.Horizon(), true, false
 	countAfresh(leg)
 	t.awaitNewStart(leg)
 }

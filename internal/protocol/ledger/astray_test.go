@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -49,6 +50,32 @@ func TestTheLastLegDecidesWhetherAFalseOneGetsAnAlarm(t *testing.T) {
 		y.drain(pool)
 		y.wantSettled(true)
 	}
+}
+
+func TestAFalseLegThatDoesTheOutputNoHarmBringsNoAlarm(t *testing.T) {
+	for _, startBytes := range []uint64{0, 1 << 20} {
+		y := newYard(t)
+		pool := y.threeLegs(Failing, startBytes, colluder) // it fails in the same step from any state
+		y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{1}})
+		if y.drain(pool); !y.job(1).Astray {
+			t.Error("the first leg has ended in the true state:", Describe(y.job(1)))
+		}
+		y.wantSettled(false)
+	}
+}
+
+func TestAReplayFromAFalseStartBearsNothingOut(t *testing.T) {
+	y := newYard(t)
+	pool := y.threeLegs(Lasting, 1<<20, colluder)
+	for _, index := range []uint32{0, 1} { // the last leg, and then the false one
+		y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{index}})
+		y.finish(y.Job(ledger.JobID{Batch: 1, Index: index}), pool)
+		if last := y.job(1); report.Replayed(y.Store, last) != (index == 0) || last.Astray != (index == 1) {
+			t.Fatal("after the replay at index", index, Describe(last))
+		}
+	}
+	y.drain(pool)
+	y.wantSettled(true)
 }
 
 func TestAnOlderRunInLegsIsConfirmedByItsOutputThoughItsStatesHaveOtherBytes(t *testing.T) {

@@ -166,7 +166,7 @@ func (c *relay) events() map[string]func(*relay) {
 		}
 		if !leg.StartFreed {
 			events[fmt.Sprint("the start of leg ", number, " is lost")] = func(c *relay) {
-				c.Do(Command(&ledgerpb.SetLost{Digest: leg.Spec.Leg.Start.Sha256, Lost: true}))
+				c.Do(Command(&ledgerpb.SetLost{Digest: ledger.RunSpec(leg).Leg.Start.Sha256, Lost: true}))
 			}
 		}
 		if ledger.Recalled(leg) && c.Needs(leg).Runs > 0 {
@@ -186,7 +186,7 @@ func (c *relay) visit(eventsLeft int) {
 	legs := c.legs()
 	key := fmt.Sprint(eventsLeft, c.suspected, c.Worker(bonnie).Faults, ledger.ReadLost(c.Store))
 	for _, leg := range legs {
-		key += fmt.Sprint(leg.Recall, leg.Doubted, leg.Audited, leg.Alarm, leg.StartFreed, leg.OutputWanted, leg.Result.GetOutcome())
+		key += fmt.Sprint(leg.Recall, leg.Doubted, leg.Audited, leg.Alarm, leg.StartFreed, leg.OutputWanted, leg.Astray, leg.Result.GetOutcome())
 		for _, a := range leg.Attempts {
 			key += fmt.Sprint(min(a.Worker, lastHonest+1), a.State, a.Verdict != 0, a.Refuted != nil)
 		}
@@ -228,13 +228,14 @@ func (c *relay) check(legs []*ledgerpb.Job) {
 		c.fail("%v", err)
 	}
 	for i, leg := range legs[1:] {
-		stored, before := ledger.ReadBlob(c.Store, leg.Spec.Leg.Start.Sha256) != nil, legs[i]
+		stored, before := ledger.ReadBlob(c.Store, ledger.RunSpec(leg).Leg.Start.Sha256) != nil, legs[i]
+		acceptedIsStored := ledger.ReadBlob(c.Store, leg.Spec.Leg.Start.Sha256) != nil
 		switch {
-		case !stored && (leg == job || c.Needs(leg) != ledger.Need{}):
+		case !stored && (leg == job && !leg.Astray || c.Needs(leg) != ledger.Need{}): // a false start is of no use
 			c.fail("leg %d needs its start, which is not kept", i+2)
 		case before.OutputWanted && leg.Recall != pb.Recall_RECALL_BLOCKED:
 			c.fail("leg %d is computed again for nobody", i+1)
-		case stored && leg.Recall == pb.Recall_RECALL_OPEN && c.lied && i+1 == gambledLeg:
+		case acceptedIsStored && leg.Recall == pb.Recall_RECALL_OPEN && c.lied && i+1 == gambledLeg:
 			c.fail("the start of leg %d counts as stored again, although no run has given it", i+2)
 		case stored && c.Job(ledger.IDOf(leg)) == nil && leg != job:
 			idle++

@@ -43,9 +43,14 @@ func StillReplay(w *ledgerpb.Worker, job *game.Job, a *game.Attempt) bool {
 	return game.Trusted(a) && a.Id >= max(w.ReplaysFrom, w.SoundFrom) && With(w, job.Spec)
 }
 
+// BearsOut reports whether an attempt is such a replay, and began from a start that is still believed.
+func BearsOut(w *ledgerpb.Worker, job *game.Job, a *game.Attempt) bool {
+	return a.Id >= job.AstrayFrom && StillReplay(w, job, a)
+}
+
 // MayConfirm reports whether an attempt can end a recall, as far as these horizons go.
 func MayConfirm(r Records, job *game.Job, a *game.Attempt) bool {
-	return !game.AnyTaker(job, a, func(taker *game.Attempt) bool {
+	return a.Id >= job.AstrayFrom && !game.AnyTaker(job, a, func(taker *game.Attempt) bool {
 		w := r.Record(taker.Worker)
 		if game.Trusted(taker) || taker.Finishes != 0 {
 			return !StillReplay(w, job, taker)

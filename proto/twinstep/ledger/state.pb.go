@@ -580,7 +580,9 @@ type Job struct {
 	// An earlier leg was run again, and ended in another state than the accepted one. So no new run can have this leg's root.
 	Astray bool `protobuf:"varint,605,opt,name=astray,proto3" json:"astray,omitempty"`
 	// What new runs are given in place of the spec's leg, whose start has come back in other bytes or as another state.
-	Restarted     *v1.Leg `protobuf:"bytes,606,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	Restarted *v1.Leg `protobuf:"bytes,606,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	// The first attempt since it last went astray. Those before it began from a start that is no longer believed.
+	AstrayFrom    uint64 `protobuf:"varint,607,opt,name=astray_from,json=astrayFrom,proto3" json:"astray_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,6 +972,13 @@ func (x *Job) GetRestarted() *v1.Leg {
 		return x.Restarted
 	}
 	return nil
+}
+
+func (x *Job) GetAstrayFrom() uint64 {
+	if x != nil {
+		return x.AstrayFrom
+	}
+	return 0
 }
 
 // LegPlan fixes where the legs of a run end.
@@ -2962,7 +2971,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x13\n" +
 	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsB\x16\n" +
-	"\x14_unstarted_statement\"\xb7\x0f\n" +
+	"\x14_unstarted_statement\"\xd9\x0f\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -3022,7 +3031,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\vstart_older\x18\xdc\x04 \x01(\bR\n" +
 	"startOlder\x12\x17\n" +
 	"\x06astray\x18\xdd\x04 \x01(\bR\x06astray\x12/\n" +
-	"\trestarted\x18\xde\x04 \x01(\v2\x10.twinstep.v1.LegR\trestartedB\x14\n" +
+	"\trestarted\x18\xde\x04 \x01(\v2\x10.twinstep.v1.LegR\trestarted\x12 \n" +
+	"\vastray_from\x18\xdf\x04 \x01(\x04R\n" +
+	"astrayFromB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
 	"\x10_alarm_statementB\t\n" +
 	"\a_leg_of\"z\n" +
