@@ -20,7 +20,7 @@ A job that has no output yet still ends with an alarm at once. So does one whose
 ## Test
 
 `TestTheLastLegDecidesWhetherAFalseOneGetsAnAlarm` in `internal/protocol/ledger` has the hold, and the alarm on a wrong output.
-`TestAFalseLegThatDoesTheOutputNoHarmBringsNoAlarm` has the harmless leg. The script that first showed the bug passes on real processes.
+`TestAFalseLegThatDoesTheOutputNoHarmBringsNoAlarm` has the harmless leg. The scenario `forged_end_endless` of `check` shows what is left. The script that first showed the bug passes on real processes.
 
 ## Cost
 
