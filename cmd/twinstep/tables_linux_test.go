@@ -226,8 +226,7 @@ func TestKnownBugASweepThatIsWrittenAheadGoesOnFromANeighboursRow(t *testing.T) 
 	d.sh(2, "twinstep submit ../tue --batch tue")
 }
 
-func TestKnownBugASweepForgetsAFileThatLastNightHasTaken(t *testing.T) {
-	known.Failing(t, "b2-tables-12b", "exited 0, not 3")
+func TestASweepKnowsOfAFileThatLastNightHasTaken(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.script("run.sh", "case $2 in tune) echo tuned >params;; use) cat params; esac")
 	const use = "twinstep sweep m '{1..1} use' --as-args --after "

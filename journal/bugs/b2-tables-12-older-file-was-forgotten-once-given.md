@@ -1,7 +1,7 @@
 # An older file was forgotten once a job had been given it
 
-Ids: b2-tables-12, b2-tables-12b
-State: fixed, but for b2-tables-12b
+Ids: b2-tables-12
+State: fixed
 Found by: an independent test of tables, chains and the Python client, on 73c1dd27
 
 ## How it showed
@@ -15,8 +15,6 @@ A single given file replaced the record's item, and was not handed on.
 ## Fix
 
 An output's file that is given in the place of an older one keeps that one's item.
-
-Open (b2-tables-12b): a file of `sweep --take` is still not handed on. `TestKnownBugASweepForgetsAFileThatLastNightHasTaken` shows it.
 
 ## Test
 

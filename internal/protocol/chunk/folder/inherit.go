@@ -52,9 +52,10 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 			err = f.dateAfterInputs(m, own, labsTimes)
 		}
 		if len(own) == 1 && own[0].Kind == File && own[0].Target == m.From {
-			own[0].Target = ""                       // a single file is an input like any other, and is not handed on
 			if m.Time%int64(time.Millisecond) != 0 { // no node has chosen that: it is the time of the lab's copy, which stands
 				own = nil
+			} else if m.Name != m.From { // no output has it under that name, so it is not handed on
+				own[0].Target = ""
 			}
 		}
 		for n := 0; n < len(own) && err == nil; n++ {
