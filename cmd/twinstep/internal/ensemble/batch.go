@@ -237,10 +237,13 @@ func (e *execution) show(batch string, results []*pb.JobResult) error {
 
 // collect waits for a batch, and saves its outputs. It finds out what can be done for the members that have none.
 func (e *execution) collect(ctx context.Context, c *client.Client, name string, b *pb.Batch) (err error) {
-	parked := false
-	if !e.announced[name] {
+	parked, isEarlier := false, !e.announced[name]
+	if isEarlier {
 		e.announced[name] = true
 		terminal.Note("Carrying on with the batch %s.", b.Name)
+		if err := e.cancelReplaced(ctx, c, b); err != nil {
+			return err
+		}
 		outlooks, _ := c.Outlooks(ctx)
 		if parked = slices.Contains(outlooks.GetParked(), b.Name) && b.Paused == ""; parked {
 			terminal.Note("The cluster has lost one of its files, so the jobs that have no output will be submitted again.")
@@ -274,9 +277,11 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 	if err != nil {
 		return err
 	}
+	// Nothing but a new job brings such an output back. A command makes that only once, in case the cluster goes on losing files.
+	isGone := func(r *pb.JobResult) bool { return isEarlier && r.GetLost() && usable.OfCopy(r) == usable.Blocked }
 	ended, curable, blocked := map[string]*pb.JobResult{}, map[string]bool{}, false
 	for _, r := range results {
-		if ended[r.Name], blocked = r, blocked || usable.OfCopy(r) == usable.Blocked; !orders.stopped && e.isCurable(r.Result) {
+		if ended[r.Name], blocked = r, blocked || usable.OfCopy(r) == usable.Blocked && !isGone(r); !orders.stopped && e.isCurable(r.Result) {
 			curable[r.Name] = true
 		}
 	}
@@ -293,7 +298,7 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 	shortfall := e.explain(b, missing)
 	for _, member := range e.memo.membersOf(name) {
 		r := ended[member]
-		if isSound(r) && e.memo.Folders[member].Batch == name && !(parked && r.Recalled) {
+		if isSound(r) && e.memo.Folders[member].Batch == name && !(parked && r.Recalled) && !isGone(r) {
 			continue
 		}
 		delete(e.memo.Batches, member)
@@ -301,7 +306,7 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 		case curable[member]:
 			e.curable[member], e.dueIfCured[member] = true, true
 		case orders.stopped || orders.cancelled[member]:
-		case b.DroppedMs != 0 || parked && (r == nil || isSound(r)):
+		case b.DroppedMs != 0 || isGone(r) || parked && (r == nil || isSound(r)):
 			e.due[member] = true
 		case r == nil:
 			e.dueIfCured[member] = true

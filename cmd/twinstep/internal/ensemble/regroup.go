@@ -1,12 +1,16 @@
 package ensemble
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // A lineup tells a command's members from what they have in common, so that a command with other members keeps the outputs of those that stay.
@@ -72,4 +76,19 @@ func (e *execution) regroup(command string) {
 	m.Night.LeftOut, m.Night.CopyOf, m.Night.Missing, m.Night.Renamed = e.night.LeftOut, e.night.CopyOf, e.night.Missing, e.night.Renamed
 	m.Night.Listings, m.Night.Added = e.night.Listings, e.night.Added
 	m.Night.After, m.Night.Sources, m.Night.Cells, m.Night.Executable = e.night.After, e.night.Sources, e.night.Cells, e.night.Executable
+}
+
+// cancelReplaced ends the jobs of the members that have left a batch, since its end is waited for.
+func (e *execution) cancelReplaced(ctx context.Context, c *client.Client, b *pb.Batch) error {
+	batch := labs.Short(b.Name)
+	if len(e.memo.membersOf(batch)) == int(b.Jobs) {
+		return nil
+	}
+	runs, err := c.BestRuns(ctx, batch)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(runs, func(member string, r client.Run) bool { return r.Result != nil || e.memo.Batches[member] == batch })
+	_, err = forEachRow(ctx, runs, func(ctx context.Context, r client.Run) (*pb.Job, error) { return c.CancelJob(ctx, batch, r.Name) })
+	return err
 }
