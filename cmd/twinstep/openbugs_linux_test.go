@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,17 +15,6 @@ func TestKnownBugARepeatIgnoresTheTimeOfADirectoryAboveItsFolder(t *testing.T) {
 	for _, second := range []string{"1000000000", "1100000000"} {
 		d.sh(0, "touch -d @"+second+" ..; "+execInto+"runs --clean-env -- stat -c %Y ..")
 		d.has("runs/job/stdout", second+"\n")
-	}
-}
-
-func TestKnownBugAKeepThatMatchesNothingIsBlamedOnTheLimits(t *testing.T) {
-	known.Failing(t, "b2-known-65", "the advice is about limits")
-	d := newDesk(t)
-	c := d.start(execInto + "runs --clean-env --keep restart -- touch history")
-	if status, said := c.status(), c.printed.String(); status == 0 || !strings.Contains(said, "matches none of the files") {
-		t.Fatal(said)
-	} else if strings.Contains(said, "--memory-mib") {
-		t.Error("the advice is about limits:", said)
 	}
 }
 

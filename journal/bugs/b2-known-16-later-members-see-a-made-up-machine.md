@@ -14,7 +14,7 @@ The jail makes them up, and only the first member is compared.
 
 ## Fix
 
-The umask and the size of memory travel with the session. A repeated `exec` keeps those of its first batch.
+The umask and the size of memory travel with the session. Each batch has those of the command that submits it.
 The host name, the groups, the login shell and `OMP_STACKSIZE` are still open. The options below were weighed on paper.
 
 ## Test

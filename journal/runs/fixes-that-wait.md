@@ -12,6 +12,4 @@ The finds' scripts pass. But CI has not run on them, nobody has tried to break t
 
 ## Chains of nights
 
-- 5737a474 mends b2-tables-12b. The jail's tests and those of stored data have not run on it.
 - 9c76a1d3 mends part of b2-chains-6b, but refuses some right jobs.
-- 3fa01748 is for b2-clients-6 and b2-clients-12. Their scripts pass, but its own test times out.

@@ -35,8 +35,7 @@ import (
 )
 
 const (
-	// A trial may use this much, of which it takes only what it touches.
-	trialMemoryBytes, trialDiskBytes = home.TrialMemoryBytes, 1 << 40
+	trialDiskBytes = 1 << 40
 	// The rest of a bundle is its manifest.
 	maxCapturedBytes = bundle.MaxBytes - 16<<20
 )
@@ -399,13 +398,23 @@ func (c *capturing) JobFile(path string) string {
 	return batchfile.FileFlag(strings.TrimPrefix(path, c.Recorder.Folder+"/"), path)
 }
 
+// trialMemoryBytes is what a trial may use, of which it takes only what it touches. It grows with the lab's machine, since a model may reserve a share of that.
+func (c *Check) trialMemoryBytes() uint64 {
+	const shares, largestShare = 4, 512 << 30
+	limit := max(home.TrialMemoryBytes, uint64(c.Limits.memoryMiB)<<20)
+	if labs := c.Recorder.JobsSession().Machine; labs != nil {
+		return max(limit, min(labs.MemoryBytes/shares, largestShare))
+	}
+	return limit
+}
+
 func (c *Check) CaptureOnce(ctx context.Context, patience time.Duration) (*whole.Captured, error) {
 	job, disk, err := c.job()
 	if err != nil {
 		return nil, err
 	}
 	defer disk.Close()
-	roomy := bundle.Bundle{Limits: bundle.Limits{MemoryBytes: max(trialMemoryBytes, uint64(c.Limits.memoryMiB)<<20), DiskBytes: trialDiskBytes}}
+	roomy := bundle.Bundle{Limits: bundle.Limits{MemoryBytes: c.trialMemoryBytes(), DiskBytes: trialDiskBytes}}
 	job.Task.Spec.Bundle, job.Task.Spec.Steps = roomy.Describe(0), trace.DefaultBound
 	job.Cores = bundle.MaxCores // its ranks are not known yet
 	newJob := func() (program.Job, error) {
@@ -428,8 +437,7 @@ func (c *Check) CaptureOnce(ctx context.Context, patience time.Duration) (*whole
 	}
 	seen, err := whole.Capture(ctx, c.Recorder, newJob, roomy.MemoryBytes, patience, tick)
 	if _, isRefusal := errors.AsType[*home.Refusal](err); err != nil && !isRefusal && ctx.Err() == nil {
-		err = cli.Exit(fmt.Errorf("in its trial in the jail, %w", err), cli.ExitFailed,
-			"docs/port-your-model.md has the usual reasons, and what to do.")
+		err = cmp.Or(overwritten(err), cli.Exit(fmt.Errorf("in its trial in the jail, %w", err), cli.ExitFailed, usualReasons))
 	}
 	return seen, err
 }

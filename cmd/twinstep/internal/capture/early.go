@@ -33,7 +33,7 @@ func (c *Check) fitEarly(ctx context.Context) {
 	t, patience := c.Trial, c.fittingTime(c.Patience)
 	t.Limits.Captured, t.inputOfFile = &whole.Build{Home: tree}, maps.Clone(t.inputOfFile)
 	if !c.Given("memory-mib") {
-		t.Limits.memoryMiB = trialMemoryBytes >> 20
+		t.Limits.memoryMiB = uint32(c.trialMemoryBytes() >> 20)
 	}
 	if !c.Given("disk-mib") {
 		t.Limits.diskMiB = trialDiskBytes >> 20

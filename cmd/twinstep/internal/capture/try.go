@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
@@ -154,7 +156,7 @@ func (c *Check) Examine(ctx context.Context) error {
 	if err := sandbox.Check(ctx, builds, job, steps); err != nil && !c.Seen.Exited && strings.Contains(err.Error(), home.UnaskedWords) {
 		return nil // those steps have gone further than the trial did. So will the comparison and the jobs, which can be cured.
 	} else if err != nil {
-		return err
+		return cmp.Or(overwritten(err), err)
 	}
 	c.detail("Every state was the same, over %s: run twice, and restored.", terminal.Count(steps, "step"))
 	return nil
@@ -217,9 +219,21 @@ func (t Trial) measureFor(ctx context.Context, patience time.Duration) (*whole.T
 	return tried, nil
 }
 
+const usualReasons = "docs/port-your-model.md has the usual reasons, and what to do."
+
+// overwritten explains a missing chunk. On this machine, the chunks of large inputs are read from the lab's own files.
+func overwritten(err error) error {
+	if !errors.Is(err, chunk.ErrMissing) {
+		return nil
+	}
+	return cli.Exit(errors.New("a large file that the job is given was overwritten while the job was tried here"), cli.ExitFailed, "Repeat the command once nothing writes to its files.")
+}
+
 func failedInJail(err error) error {
-	return cli.WithHint(fmt.Errorf("in the jail, %w", err), trace.ErrProgram,
-		"Its limits are --step-limit, --memory-mib and --disk-mib. docs/port-your-model.md has the other reasons, and what to do.")
+	if changed := overwritten(err); changed != nil {
+		return changed
+	}
+	return cli.WithHint(fmt.Errorf("in the jail, %w", err), trace.ErrProgram, usualReasons)
 }
 
 func (c *Check) advise(t *whole.Trial) {

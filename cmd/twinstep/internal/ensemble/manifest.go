@@ -25,7 +25,7 @@ import (
 // A manifest is all that the jobs of an exec were given or told of the lab's machine. Their outputs count only while it is true,
 // but for a [doubt] that their reports rule out. Its parts are only added to, so all the batches of one memo have the same inputs.
 type manifest struct {
-	// Session is that of the first batch, which all later ones have too.
+	// Session is that of the first batch, which all later ones have too, but for its [home.Machine].
 	Session *home.Session `json:"session"`
 	// Paths are those that the program knows of.
 	Paths map[string]home.Fact `json:"paths"`

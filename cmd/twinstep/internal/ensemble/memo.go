@@ -144,7 +144,7 @@ func (e *execution) recall() error {
 	}
 	change, command := "The command or the cluster", e.memo.Command
 	if e.keepSession && old.Manifest.Session != nil { // some facts depend on it, such as the user's line in /etc/passwd
-		e.Recorder.Session = old.Manifest.Session
+		e.resumeSession(*old.Manifest.Session)
 	}
 	if old.Version < memoVersion && old.Stamps != nil {
 		if obstacle := e.checkFirst(old); obstacle != "" {

@@ -39,6 +39,12 @@ func pathOf(s *home.Session) string {
 	return ""
 }
 
+// resumeSession gives later jobs an earlier session. They still get today's umask and size of memory, as the run outside the jail does.
+func (e *execution) resumeSession(then home.Session) {
+	then.Machine = e.Recorder.Session.Machine
+	e.Recorder.Session = &then
+}
+
 // checkSession is for a run that could otherwise carry on. It returns a change for which all members run again.
 // Nobody but the lab knows whether another login is meant to change the results, or only to collect them.
 func (e *execution) checkSession() (change string, err error) {
@@ -52,9 +58,8 @@ func (e *execution) checkSession() (change string, err error) {
 	}
 	switch {
 	case change == "":
-		e.Recorder.Session.Machine = then.Machine
 	case e.spentInputs:
-		e.Recorder.Session = then
+		e.resumeSession(*then)
 	case !isOfLogin:
 		return change, nil
 	default:

@@ -32,7 +32,7 @@ type Machine struct {
 	MemoryBytes uint64 `json:"memory_bytes"`
 }
 
-// TrialMemoryBytes is what a trial may use, unless its jobs are given more.
+// TrialMemoryBytes is the least that a trial may use.
 const TrialMemoryBytes = 16 << 30
 
 // MaxCores is as many as the C library's set of cores can hold.
