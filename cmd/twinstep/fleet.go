@@ -64,7 +64,7 @@ puts it in one with others. Do that for owners that one person or firm may contr
 --slots is how many jobs the owner's machines run at once. It is the owner's weight
 when a party is drawn to check a job, so a new owner needs it. With 0 the owner
 is never drawn. Run the command again to change any of these. The tokens that it printed
-before stay valid.
+before stay valid, and a worker's name stays with the token that it first had.
 
 --interchangeable is for rented machines that all start from one image. Any of them may
 then take over a run that another has lost, so no trusted worker need finish it. The price:

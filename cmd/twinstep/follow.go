@@ -55,6 +55,9 @@ func follow(ctx context.Context, config worker.Config, key note.Verifier) error 
 		if !errors.Is(refusal, format.ErrOtherVersion) || config.IdleExit > 0 && time.Since(refusedAt) > config.IdleExit {
 			return refusal
 		}
+		if failures == 0 {
+			defer worker.MarkWaiting(config.Dir)()
+		}
 		if installed != "" {
 			if notify.Sleep(waiting, retry.Jitter(2*time.Second)) { // nodes of two versions could send it to and fro
 				return become(installed, config, os.Environ())

@@ -5,10 +5,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 )
@@ -29,23 +29,6 @@ func buildNextVersion(t *testing.T, dir string) string {
 func TestAWorkerFollowsItsClusterOnlyToWhatItsKeyHasSignedAndBackAgain(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	followAndReturn(t, func(string) {})
-}
-
-func TestKnownBugAFollowerThatWaitsForAReleaseIsCalledStopped(t *testing.T) {
-	known.Failing(t, "b2-known-65", "it runs, and is called stopped")
-	followAndReturn(t, func(data string) {
-		said, _ := exec.Command("twinstep", "worker", "status", "--json", "--data", data).CombinedOutput()
-		if strings.Contains(string(said), `"state":"stopped"`) {
-			t.Fatalf("it runs, and is called stopped: %s", said)
-		} else if !strings.Contains(string(said), `"state":`) {
-			t.Fatalf("%s", said)
-		}
-	})
-}
-
-// followAndReturn calls whileWaiting with the follower's directory, once that has refused a release.
-func followAndReturn(t *testing.T, whileWaiting func(data string)) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -65,6 +48,10 @@ func followAndReturn(t *testing.T, whileWaiting func(data string)) {
 	public := run("release", "key", dir+"/operator.key")
 	run("release", "key", dir+"/thief.key")
 	run("release", "sign", next, "--key", dir+"/thief.key", "--out", releases)
+
+	if said, err := exec.Command("twinstep", "release", "sign", next, "--key", dir+"/operator.key", "--out", releases).CombinedOutput(); err == nil {
+		t.Fatalf("it signed a binary with other rules as one of its own version: %s", said)
+	}
 
 	installed, err := exec.LookPath("twinstep")
 	must(err)
@@ -87,7 +74,11 @@ func followAndReturn(t *testing.T, whileWaiting func(data string)) {
 	await("connected to the cluster", 1)
 	install(next)
 	await("not signed with the key", 1)
-	whileWaiting(follower.Disk())
+	// It is offline for a moment each time that it tries again.
+	said, _ := exec.Command("twinstep", "worker", "status", "--json", "--data", follower.Disk()).CombinedOutput()
+	if !regexp.MustCompile(`"state":"(waiting|offline)"`).Match(said) {
+		t.Errorf("a follower that waits for a release has the status %s", said)
+	}
 	run("release", "sign", next, "--key", dir+"/operator.key", "--out", releases)
 	await("connected to the cluster", 2)
 	install(installed)

@@ -110,6 +110,13 @@ func signRelease(path, dir string, signer note.Signer, expires time.Time) (platf
 		built[setting.Key] = setting.Value
 	}
 	platform = built["GOOS"] + "-" + built["GOARCH"]
+	// A build from outside git, or with changes, has a version that other builds have too.
+	if v := identity.Version(); (v == "(devel)" || strings.HasSuffix(v, "+dirty")) && platform == release.Platform {
+		self, _ := os.Executable()
+		if own, _ := os.ReadFile(self); !bytes.Equal(own, binary) {
+			return "", fmt.Errorf("it is another build than this, and both are called %s: run `release sign` with that binary", v)
+		}
+	}
 	signed, err := release.Release{Platform: platform, Version: identity.Version(), Rules: format.Rules.Version, Expires: expires}.Sign(binary, signer)
 	if err = errors.Join(err, os.MkdirAll(dir, 0o755)); err != nil {
 		return "", err

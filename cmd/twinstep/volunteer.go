@@ -95,7 +95,7 @@ func setPause(dir string, kind workerside.Pause) error {
 	for began := time.Now(); time.Since(began) < patience; time.Sleep(worker.ControlPeriod / looksPerPeriod) {
 		s, _ := worker.ReadStatus(dir)
 		obeyed := (s.State == worker.Paused) == (kind != workerside.NotPaused) && (kind != workerside.HandingBack || s.Running == 0)
-		if obeyed || s.State == worker.Stopped {
+		if obeyed || s.State == worker.Stopped || s.State == worker.Waiting {
 			break
 		}
 	}

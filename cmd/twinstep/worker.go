@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +41,7 @@ func workerCommand(a *cli.App) *cobra.Command {
 		timeLimit time.Duration
 		followKey string
 		cloud     spot.Service
+		ifStopped uint8
 	)
 	command := &cobra.Command{
 		Use:   "worker",
@@ -91,6 +93,9 @@ check one.`,
 	// Gives a spot machine the whole of its notice to save its runs. It is off because no other machine should ask a metadata service.
 	// Turn it on for spot machines. The gain was not measured. See journal/notices.md.
 	flags.Var(&cloud, "spot", "leave as on SIGTERM when the cloud (aws, gcp or azure) gives notice at its metadata service's URL")
+	// Has a Kubernetes Job replace an evicted pod, which it does only if that fails. It is off because other schedulers would report a fault.
+	// Turn it on in a Job. The gain was not measured. See journal/bugs/b2-outside-3-evicted-pod-is-not-replaced.md.
+	flags.Uint8Var(&ifStopped, "stopped-status", 0, "exit with status `N` after a signal or a cloud's notice")
 	// Saves the work of a machine that is lost. It is off because only the machines of an interchangeable owner can use each other's checkpoints.
 	// Turn it on for a rented fleet that has a network file system. See journal/snapshots.md.
 	flags.StringVar(&config.SharedDir, "shared", "", "leave checkpoints in `DIR`, which all machines of an interchangeable owner share")
@@ -158,13 +163,15 @@ check one.`,
 		config.Log = logs.Logger()
 		config.Programs.Report(config.Log)
 		leaveRoom(&config, flags)
-		config.Evicted = cloud.Watch(cmd.Context(), config.Log)
 		if nice > 0 {
 			if err := lowerPriority(nice); err != nil {
 				config.Log.Warn("cannot lower the worker's priority", "error", err)
 			}
 		}
-		if err = work(cmd.Context(), config, operator); errors.Is(err, worker.ErrReplaced) {
+		stopped, err := work(cmd.Context(), config, operator, cloud.Watch(cmd.Context(), config.Log))
+		if err == nil && stopped && ifStopped != 0 {
+			return cli.Exit(errors.New("the worker was told to leave"), int(ifStopped), "")
+		} else if errors.Is(err, worker.ErrReplaced) {
 			return cli.Exit(err, cli.ExitBadInput, "Two workers cannot share a name. Give each its own --name, or leave that flag out.")
 		} else if errors.Is(err, format.ErrOtherVersion) {
 			return cli.Exit(err, cli.ExitFailed, "Ask the operator which version of twinstep to install. Nothing is held against this worker.")
@@ -174,25 +181,37 @@ check one.`,
 	return command
 }
 
-// work runs a worker. SIGTERM drains it; Ctrl-C, or a second SIGTERM, stops it.
-func work(ctx context.Context, config worker.Config, followKey note.Verifier) error {
+// work runs a worker. SIGTERM or a cloud's notice drains it; Ctrl-C, or a second SIGTERM, stops it. It reports whether any of those came.
+func work(ctx context.Context, config worker.Config, followKey note.Verifier, notice <-chan time.Duration) (stopped bool, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	signals, drain := make(chan os.Signal, 2), make(chan struct{})
-	config.Drain = drain
+	signals, drain, evicted := make(chan os.Signal, 2), make(chan struct{}), make(chan time.Duration, 1)
+	config.Drain, config.Evicted = drain, evicted
+	var told atomic.Bool
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
 	go func() {
-		if <-signals == syscall.SIGTERM {
+		first := <-signals
+		if told.Store(true); first == syscall.SIGTERM {
 			close(drain)
 			<-signals
 		}
 		signal.Stop(signals)
 		stop()
 	}()
+	go func() {
+		select {
+		case left := <-notice:
+			told.Store(true)
+			evicted <- left
+		case <-ctx.Done():
+		}
+	}()
 	if followKey != nil {
-		return follow(ctx, config, followKey)
+		err = follow(ctx, config, followKey)
+	} else {
+		err = worker.Run(ctx, config)
 	}
-	return worker.Run(ctx, config)
+	return told.Load(), err
 }
 
 // rehearse wraps the honest worker in the faults that the flags ask for.

@@ -16,6 +16,9 @@ spec:
       - action: FailJob
         onExitCodes: {operator: In, values: [2]}
       # A pod whose machine is taken away is replaced, however often.
+      # A worker that leaves in good order has this status. With 0, it would count as a completion.
+      - action: Ignore
+        onExitCodes: {operator: In, values: [75]}
       - action: Ignore
         onPodConditions: [{type: DisruptionTarget, status: "True"}]
   template:
@@ -42,7 +45,7 @@ spec:
           image: registry.example/twinstep
           # Keep --slots, --memory and --disk in step with the resources below.
           args: [worker, --token-file, /etc/twinstep/join.token, --data, /data/worker, --json, --nice, "0",
-                 --slots, "4", --memory, 7GiB, --disk, 18GiB, --time-limit, 10h, --idle-exit, 10m, --grace, 890s]
+                 --slots, "4", --memory, 7GiB, --disk, 18GiB, --time-limit, 10h, --idle-exit, 10m, --grace, 890s, --stopped-status, "75"]
           resources:
             requests: {cpu: "4", memory: 8Gi, ephemeral-storage: 20Gi}
             limits: {memory: 8Gi}

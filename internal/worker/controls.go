@@ -2,6 +2,7 @@ package worker
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,6 +26,9 @@ import (
 // cluster, works the same on every system, and lets a pause outlast a reboot.
 const (
 	lockFile, statusFile, pauseFile = "lock", "status.json", "paused"
+
+	// A follower that waits for a release holds a lock on this file.
+	waitingFile = "waiting.lock"
 
 	// The file of a pause holds this word if the work in hand is to be handed back.
 	handBackWord = "now"
@@ -92,7 +96,7 @@ func (h Hours) include(t time.Time) bool {
 // Status is what a worker tells its owner.
 type Status struct {
 	Name string `json:"name"`
-	// State is stopped, paused, outside-hours, over-cap, offline, working or idle, whichever comes first in that list.
+	// State is waiting, stopped, paused, outside-hours, over-cap, offline, working or idle, whichever comes first in that list.
 	State string `json:"state"`
 	// Reason says why it gets no work, or less than it could do.
 	Reason string `json:"reason,omitempty"`
@@ -113,6 +117,7 @@ type Status struct {
 
 // The states that callers tell apart.
 const (
+	Waiting = "waiting" // for a release to follow
 	Stopped = "stopped"
 	Paused  = "paused"
 )
@@ -136,7 +141,21 @@ func ReadStatus(dir string) (s Status, err error) {
 			s.Reason = "it will still be paused when it starts"
 		}
 	}
+	waiting := flock.New(filepath.Join(dir, waitingFile), flock.SetFlag(os.O_RDONLY))
+	defer waiting.Close()
+	if free, err := waiting.TryRLock(); s.State == Stopped && err == nil && !free {
+		s.State, s.Reason = Waiting, "the cluster has another version, and it waits for a release that it can accept; its log says more"
+	}
 	return s, nil
+}
+
+// MarkWaiting has [ReadStatus] tell a follower that is between two calls of [Run] from a worker that has stopped.
+func MarkWaiting(dir string) (unmark func()) {
+	lock := flock.New(filepath.Join(dir, waitingFile))
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second) // ReadStatus holds it for a moment
+	defer cancel()
+	lock.TryLockContext(ctx, time.Millisecond) // if that fails, only the status is wrong
+	return func() { lock.Close() }
 }
 
 // SetPause tells the worker in a directory to pause or to go on, whether it is running or not.

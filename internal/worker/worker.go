@@ -13,6 +13,7 @@
 //	status.json   what it is doing and has done, and paused, what its owner wants (controls.go)
 //	traces/       one file for each attempt whose job is still open, finished or not
 //	inputs/       a cache of large inputs, and of programs
+//	waiting.lock  is held while it waits for one of these:
 //	twinstep-*    the cluster's version of this program, if the owner follows that (follow.go)
 //
 // Any of it may be lost at any time. That costs work, and never brings blame.

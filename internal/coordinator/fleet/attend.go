@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -277,6 +278,8 @@ func (a *attendee) judge(ctx context.Context, answer nodeside.Answer) (*pb.Findi
 }
 
 func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
+	outOfTime, _ := a.fleet.outOfTime.Load().([]uint32)
+	_, a.conversation.OutOfTime = slices.BinarySearch(outOfTime, a.worker)
 	a.sharedRead(func(l *ledger.Ledger) {
 		if err = a.stillWelcome(l); err != nil {
 			return

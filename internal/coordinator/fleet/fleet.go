@@ -14,6 +14,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -64,6 +65,7 @@ type Fleet struct {
 	lanes       [lanes]lane
 	outbox      *outbox
 	heartbeats  *heartbeats
+	outOfTime   atomic.Value // the leader's latest list
 	waves       nodeside.Waves
 	newBatch    notify.Notifier
 	cores       int

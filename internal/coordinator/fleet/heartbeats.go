@@ -77,3 +77,6 @@ func (f *Fleet) TakeHeartbeats() []*ledgerpb.Heartbeat {
 
 // RepeatHeartbeats has every worker's latest taken again, for a leader that may lack it.
 func (f *Fleet) RepeatHeartbeats() { f.attendees.each((*attendee).repeatHeartbeat) }
+
+// SetOutOfTime takes the ids, in order, of the workers that have too little time left for any run. Each hears of it after its next report.
+func (f *Fleet) SetOutOfTime(ids []uint32) { f.outOfTime.Store(ids) }

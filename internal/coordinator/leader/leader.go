@@ -51,6 +51,7 @@ type Leadership struct {
 	peers     []ledgerpbconnect.PeerServiceClient // by node, from 1
 	clones    clones
 	chronicle atomic.Pointer[pb.GetFleetResponse]
+	outOfTime atomic.Value // what [schedule.Scheduler.OutOfTime] last said
 	shares    shares
 	outages   outages
 	notifier  notify.Notifier // the ledger has changed
@@ -126,7 +127,7 @@ func (l *Leadership) hear(node uint32, heartbeats []*ledgerpb.Heartbeat) error {
 // never has to allow for another in flight, and a slow log slows the grants.
 func (l *Leadership) Dispatch(ctx context.Context) {
 	const restAfterEmptyPlan = 5 * time.Millisecond
-	var restUntil time.Time
+	var restUntil, outOfTimeAt time.Time
 	for last := time.Now(); l.notifier.Wait(ctx, notify.UntilBeat(schedule.MaxTick/2)); {
 		// The rest comes after the wait, which usually covers it, so an idle node wakes only once.
 		if rest := time.Until(restUntil); rest > 0 {
@@ -139,6 +140,10 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 			l.ledger.SetCommitGap(d.CommitInterval())
 			for _, job := range d.Forgotten() {
 				l.log.Error(schedule.ForgottenJob, "batch", job.Batch, "job", job.Name, "attempts", len(job.Attempts), "draws", len(job.Draws), "disputes", len(job.Disputes))
+			}
+			if began.Sub(outOfTimeAt) >= schedule.OutOfTimeInterval {
+				outOfTimeAt = began
+				l.outOfTime.Store(d.OutOfTime(r))
 			}
 			if len(d.Untimed()) > 0 {
 				l.untimed.Notify()

@@ -33,6 +33,8 @@ type Workers interface {
 	RepeatHeartbeats()
 	// Shed sends so many of them to other nodes.
 	Shed(count int)
+	// SetOutOfTime takes the ids, in order, of those that have too little time left for any run.
+	SetOutOfTime([]uint32)
 	// Outage says what holds them up on the cluster's side, and in which batches.
 	Outage() (summary string, batches []uint32)
 	// Peek returns what an attempt has printed, or nil if its worker does not say.
@@ -80,6 +82,7 @@ func (l *Leadership) RelayHeartbeats(ctx context.Context) {
 		if status.Leader != l.cfg.Node {
 			l.ledger.SetCommitGap(time.Duration(response.CommitGapMs) * time.Millisecond)
 		}
+		workers.SetOutOfTime(response.OutOfTime)
 		workers.Shed(balance.leaving(Surplus(workers.Size(), int(response.FairShare)), time.Now()))
 	}
 }
@@ -136,7 +139,9 @@ func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.Re
 	err := p.hear(req.Node, req.Heartbeats)
 	p.outages.note(req)
 	p.warnOfClones(req.Heartbeats)
+	outOfTime, _ := p.outOfTime.Load().([]uint32)
 	return &ledgerpb.RelayResponse{
+		OutOfTime:   outOfTime,
 		FairShare:   p.shares.note(req.Node, req.Workers, time.Now()),
 		CommitGapMs: uint32(p.ledger.CommitGap().Milliseconds()),
 	}, err

@@ -39,6 +39,7 @@ func (*cutOffFollower) Ready() bool                           { return true }
 func (*cutOffFollower) Size() int                             { return 3 }
 func (*cutOffFollower) TakeHeartbeats() []*ledgerpb.Heartbeat { return nil }
 func (*cutOffFollower) RepeatHeartbeats()                     {}
+func (*cutOffFollower) SetOutOfTime([]uint32)                 {}
 func (*cutOffFollower) Outage() (string, []uint32)            { return "", nil }
 func (f *cutOffFollower) Shed(count int)                      { f.shed.Add(int64(count)) }
 

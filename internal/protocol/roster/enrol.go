@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -96,7 +97,7 @@ func (r *Roster) MayEnrol(c *ledgerpb.Enrol, nowMs int64) error {
 	}
 	// So a stolen token reaches only the workers that enrolled with it.
 	if first := r.tokens[m.Token]; first != nil && !r.TokenRevoked(first) && !first.Lapsed && !Expired(first, nowMs) {
-		return ErrNameTaken
+		return fmt.Errorf("%w. If that token is lost, the operator can free its names with `twinstep token revoke %s`", ErrNameTaken, m.Token)
 	}
 	return nil
 }

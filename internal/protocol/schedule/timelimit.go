@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -169,4 +170,59 @@ func (s *Scheduler) noteTrial(w *worker, job *ledgerpb.Job) {
 		t.trials[w.Party()] = &trial{}
 	}
 	t.trials[w.Party()].by = w
+}
+
+// OutOfTimeInterval is how often [Scheduler.OutOfTime] is to be called.
+const OutOfTimeInterval = time.Second
+
+// OutOfTime returns the idle workers that have too little time left for every run that may still be wanted, in order.
+// Their nodes do not know how long runs take, and would keep them waiting.
+func (s *Scheduler) OutOfTime(store ledger.Reader) (ids []uint32) {
+	idle := slices.DeleteFunc(slices.Clone(s.active), func(w *worker) bool { return w.queued > 0 || w.capacity.GetSecondsLeft() == 0 })
+	if len(idle) == 0 {
+		return nil
+	}
+	jobs := s.shortestJobs(store)
+	for w := range each(s, idle) {
+		if len(jobs) > 0 && !slices.ContainsFunc(jobs, func(job *ledgerpb.Job) bool { return s.mayGetTimeFor(w, job) }) {
+			ids = append(ids, w.Id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// mayGetTimeFor is hasTimeFor, or true while the estimate is still to be made or corrected.
+func (s *Scheduler) mayGetTimeFor(w *worker, job *ledgerpb.Job) bool {
+	t := s.timing(job)
+	return !t.known() || s.hasTimeFor(w, job) || s.tooLong(t) && t.otherPace > 0 && !t.shown && w.lasts(w.declaredOn(t, job))
+}
+
+// shortestJobs returns one for each program of each batch. Of the jobs that have not started, it looks at the next
+// and at the last, since those that declare their lengths start longest first.
+func (s *Scheduler) shortestJobs(store ledger.Reader) (jobs []*ledgerpb.Job) {
+	add := func(job *ledgerpb.Job) {
+		if job == nil {
+			return
+		}
+		if i := slices.IndexFunc(jobs, func(other *ledgerpb.Job) bool {
+			return other.Batch == job.Batch && string(other.Spec.Program) == string(job.Spec.Program)
+		}); i < 0 {
+			jobs = append(jobs, job)
+		} else if workOf(job) < workOf(jobs[i]) {
+			jobs[i] = job
+		}
+	}
+	for _, id := range s.ledger.OpenJobs() {
+		if job := s.ledger.Job(id); ledger.Undecided(job) || len(job.Draws) > 0 {
+			add(job)
+		}
+	}
+	for _, b := range s.ledger.Batches() {
+		if ledger.Starting(b.Batch) && b.Started < b.Jobs {
+			add(ledger.ReadJob(store, ledger.JobID{Batch: b.Id, Index: b.Started}))
+			add(ledger.ReadJob(store, ledger.JobID{Batch: b.Id, Index: b.Jobs - 1}))
+		}
+	}
+	return jobs
 }

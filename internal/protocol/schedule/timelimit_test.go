@@ -68,3 +68,25 @@ func TestAWideRunIsNotTakenIfItsWaitForSlotsLeavesTooLittleTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAnIdleWorkerLeavesOnceItHasTheTimeForNoRunThatIsLeft(t *testing.T) {
+	for last, leaves := range map[time.Duration]bool{5 * time.Hour: true, 10 * time.Minute: false} {
+		n := sim.New(1)
+		n.AddTrusted(1)
+		n.AddMany(3, sim.Machine{})
+		n.DeclareAll()
+		length := func(index int) time.Duration {
+			if index == 9 {
+				return last
+			}
+			return 5 * time.Hour
+		}
+		n.Submit(sim.Batch{Name: "a", Jobs: 10, RunOf: length, DeclaredOf: length, Trial: time.Second, StepTime: time.Minute})
+		n.Pass(time.Minute)
+		n.AddLimited(sim.Machine{Owner: "site"}, sim.Limits{Time: 3 * time.Hour, IdleExit: time.Minute})
+		n.Declare("site", 1)
+		if n.Pass(5 * time.Minute); len(n.Scheduler().Present()) == 4 != leaves {
+			t.Errorf("with a last job of %v, the workers online are %v", last, n.Scheduler().Present())
+		}
+	}
+}

@@ -49,7 +49,10 @@ type nodeMemory struct {
 	ledger  *ledger.Ledger
 	waiters []waiter
 	waves   *nodeside.Waves
-	streams []*stream // by worker, and nil for those that are elsewhere
+	// The leader's latest list, and when that was made.
+	outOfTime   []uint32
+	outOfTimeAt time.Duration
+	streams     []*stream // by worker, and nil for those that are elsewhere
 
 	outbox     []*ledgerpb.Command
 	draining   bool
@@ -223,6 +226,7 @@ func (n *node) relay() {
 			return
 		}
 		leader.scheduler.Hear(n.id, heartbeats)
+		n.outOfTime = leader.outOfTime
 	})
 }
 
@@ -251,7 +255,9 @@ func (n *node) plan() {
 		n.time(job)
 	}
 	plan := n.scheduler.Plan(n.store(), n.now-n.plannedAt, n.clock().UnixMilli())
-	n.plannedAt = n.now
+	if n.plannedAt = n.now; n.now-n.outOfTimeAt >= schedule.OutOfTimeInterval {
+		n.outOfTime, n.outOfTimeAt = n.scheduler.OutOfTime(n.store()), n.now
+	}
 	for _, job := range n.scheduler.Forgotten() {
 		n.fail(fmt.Errorf("%s: %s", schedule.ForgottenJob, ledgertest.Describe(job)))
 	}

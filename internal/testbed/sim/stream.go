@@ -121,6 +121,7 @@ func (s *stream) order() {
 		s.dismiss()
 		return
 	}
+	s.conversation.OutOfTime = slices.Contains(n.outOfTime, s.id)
 	orders, next := s.conversation.Orders(n.ledger, n.tests, n.clock())
 	if orders != nil {
 		s.carry(&w.process, func() {

@@ -106,7 +106,9 @@ type RelayResponse struct {
 	// The mean over the nodes that are taking workers.
 	FairShare uint32 `protobuf:"varint,1,opt,name=fair_share,json=fairShare,proto3" json:"fair_share,omitempty"`
 	// The least time between two of the leader's commits, for now.
-	CommitGapMs   uint32 `protobuf:"varint,2,opt,name=commit_gap_ms,json=commitGapMs,proto3" json:"commit_gap_ms,omitempty"`
+	CommitGapMs uint32 `protobuf:"varint,2,opt,name=commit_gap_ms,json=commitGapMs,proto3" json:"commit_gap_ms,omitempty"`
+	// The idle workers whose time limits are too short for every run that is left, in order.
+	OutOfTime     []uint32 `protobuf:"varint,3,rep,packed,name=out_of_time,json=outOfTime,proto3" json:"out_of_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *RelayResponse) GetCommitGapMs() uint32 {
 		return x.CommitGapMs
 	}
 	return 0
+}
+
+func (x *RelayResponse) GetOutOfTime() []uint32 {
+	if x != nil {
+		return x.OutOfTime
+	}
+	return nil
 }
 
 // Heartbeat is a sign of life from a worker, or word that it has gone.
@@ -545,11 +554,12 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\x06outage\x18\x04 \x01(\tR\x06outage\x12&\n" +
 	"\x0fheld_up_batches\x18\x05 \x03(\rR\rheldUpBatchesB\n" +
 	"\n" +
-	"\b_workers\"R\n" +
+	"\b_workers\"r\n" +
 	"\rRelayResponse\x12\x1d\n" +
 	"\n" +
 	"fair_share\x18\x01 \x01(\rR\tfairShare\x12\"\n" +
-	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\"\xf0\x01\n" +
+	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\x12\x1e\n" +
+	"\vout_of_time\x18\x03 \x03(\rR\toutOfTime\"\xf0\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x121\n" +

@@ -13,7 +13,7 @@ HTTPServer(("127.0.0.1", 24901), Cloud).serve_forever()
 PY
 HOME=$OLD_HOME python3 cloud.py 2>/dev/null & cluster
 cc -O2 -o bulk "$here/bulk.c" && mkdir trial && (cd trial && ts program add bulk --disk-mib 64 -- ../bulk 1 1 </dev/null >/dev/null 2>&1) || unsure "program add"
-flags="--time-limit 10h --idle-exit 10m --grace 890s"; worker a; evicted=$last
+flags="--time-limit 10h --idle-exit 10m --grace 890s --stopped-status 75"; worker a; evicted=$last
 flags+=" --spot gcp=http://127.0.0.1:24901"; worker b; preempted=$last
 online a b || unsure "no workers"
 for i in $(seq 2000); do echo '{"name":"'$i'","program":"bulk","args":["'$i'","1"]}'; done >jobs.jsonl

@@ -42,6 +42,8 @@ type Conversation struct {
 	Pace time.Duration
 	// Current is set by the caller once the ledger has all that was logged before the stream began.
 	Current bool
+	// OutOfTime is the leader's word that the worker has too little time left for any run. The caller keeps that up to date too.
+	OutOfTime bool
 	// Waves is set by the caller, to the same for all of a node's conversations.
 	Waves *Waves
 	// Certificate is the worker's. The caller sets it.

@@ -48,6 +48,9 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 			orders.Idle = "it is staging: it fetches a batch's shared inputs in its turn, before it is given the jobs"
 		}
 		orders.Needed = isNeeded(l, w, demand, d.capacity)
+		if d.OutOfTime && d.capacity.GetSecondsLeft() > 0 && orders.Notice == "" {
+			orders.Idle, orders.Needed = "too little of its --time-limit is left for any run", false
+		}
 	}
 
 	pressing := d.pressing(l, orders)
