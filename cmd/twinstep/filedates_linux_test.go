@@ -6,16 +6,22 @@ import (
 	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
-func TestKnownBugADateAfter2262Wraps(t *testing.T) {
-	known.Failing(t, "b2-mutes-1", `has "old\n", not "new\n"`)
+func TestADateAfter2262KeepsItsOrder(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, `echo 'touch -d 2050-01-01 old; touch -d 2${1}00-01-01 new; ls -t old new | sed -n 1p; rm old new' >run.sh; `+execInto+"runs --clean-env -- sh run.sh '{1..3}'")
 	d.has("runs/3/stdout", "new\n")
 }
 
-func TestKnownBugATimeOfAccessIsDropped(t *testing.T) {
-	known.Failing(t, "b2-mutes-2", `has "t1\n", not "t2\n"`)
+func TestAJobReadsBackATimeOfAccessThatItHasSet(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, `echo 'touch -d 2001-01-01 t2; touch -d 2002-01-01 t1; touch -a t$1; ls -tu t1 t2 | sed -n 1p; rm t1 t2' >run.sh; `+execInto+"runs --clean-env -- sh run.sh '{1..2}'")
 	d.has("runs/2/stdout", "t2\n")
+}
+
+func TestKnownBugASavedFileLacksADateAfter2262(t *testing.T) {
+	known.Failing(t, "b2-mutes-1", `has "2262\n", not "2300\n"`)
+	d := newDesk(t).staffed()
+	d.sh(0, execInto+"runs --clean-env -- touch -d '2{3..4}00-06-01' far")
+	d.sh(0, "date -r runs/*3*/far +%Y >year")
+	d.has("year", "2300\n")
 }

@@ -1,7 +1,7 @@
-# A file that is dated after April 2262 goes back 584 years
+# A file that was dated after April 2262 went back 584 years
 
 Ids: b2-mutes-1
-State: open
+State: fixed in part
 Found by: an independent test of the jail and of silent liars, on aa810495
 
 ## How it showed
@@ -10,16 +10,25 @@ A script dated each restart by its model year. `ls -t` picked 2050 in place of 2
 
 ## Cause
 
-`setTime` (internal/sandbox/jail/kernel/filetimes.go) turns seconds into 64 bits of nanoseconds, with no check.
+A file's time was 64 bits of nanoseconds, and nothing checked the range. Dates before 1677 wrapped too, and so did those of the lab's own files and of inputs.
 
 ## Fix
 
-Not built. The least is to fail the job by name. But that would refuse a job that only unpacks such a date, and never reads it.
+Near each end of the range, some numbers now count whole seconds (`folder.Nanoseconds`). So dates keep their order for 34,000 years each way, in outputs and later nights too.
+The job that has set such a date reads it back to the nanosecond. A script of `touch`, `cp -p`, `mv` and `tar` printed the same in a job as on ext4.
 
 ## Test
 
-`TestKnownBugADateAfter2262Wraps` in `cmd/twinstep`.
+`TestADateAfter2262KeepsItsOrder` in `cmd/twinstep`, which was an expected failure, and `TestAFileKeepsADateOfAnyYear` in the jail's kernel.
+`TestKnownBugASavedFileLacksADateAfter2262` shows what is left, and is expected to fail.
 
 ## Cost
 
-None yet.
+A saved file with such a date shows 29 March 2262, in the right order. A later job reads that as the true date, in whole seconds.
+A real date in those 18 minutes of 2262, or their mirror in 1677, is misread in an input.
+A job keeps dates that ext4 would move to 1901 or 2446.
+
+## What else was tried or weighed
+
+To fail the job would refuse one that only unpacks such a date. To stop at 2262 would lose the order of the restarts.
+Go's `os.Chtimes` has the same 64 bits, so a download cannot give the true date with it.

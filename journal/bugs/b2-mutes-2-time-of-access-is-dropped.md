@@ -1,7 +1,7 @@
-# A time of access that a job sets is dropped
+# A time of access that a job set was dropped
 
 Ids: b2-mutes-2
-State: open
+State: fixed in part
 Found by: an independent test of the jail and of silent liars, on aa810495
 
 ## How it showed
@@ -10,16 +10,25 @@ After `touch -a`, `ls -tu` picked another file than at home, and `exec` exited 0
 
 ## Cause
 
-No file has a time of access in the jail, and `setTime` ignores the one that it is given.
+No file had a time of access in the jail, and `setTime` ignored the one that it was given.
 
 ## Fix
 
-Not built. It cannot be refused, since `cp -p` and `tar` set it too.
+A file that the job has dated has its own, which a read moves as under Linux's `relatime` (internal/sandbox/jail/kernel/utime.go).
+It is in the file's entry, or in a mark if the file is the lab's or has several names, so `touch -a` makes no output. Nanoseconds out of range now give `EINVAL`.
 
 ## Test
 
-`TestKnownBugATimeOfAccessIsDropped` in `cmd/twinstep`.
+`TestAJobReadsBackATimeOfAccessThatItHasSet` in `cmd/twinstep`, which was an expected failure, and two tests in the kernel's utime_test.go.
+`TestKnownBugReadingAFileThatTheJobHasNotDatedLeavesItsTimeOfAccess` shows what is left, and is expected to fail.
 
 ## Cost
 
-None yet.
+About 1 µs for each read of a file, on a busy machine. Each mark counts as one of a job's 65,536 files.
+Any other file's time of access is still that of its contents, and none reaches a later night.
+
+## What else was tried or weighed
+
+It cannot be refused, since `cp -p` and `tar` set it too. A mark for every file would have halved what `tar` can unpack.
+To keep the time but never move it, as under `noatime`, would have made `[ -N file ]` wrong after a read, where it was right before.
+A time for every file would change the state at each first read, and the lab's own times do not travel.

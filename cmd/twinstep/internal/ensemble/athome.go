@@ -169,7 +169,7 @@ func (e *execution) namesakesOf(start folder.Record, dir string) (namesakes map[
 func (e *execution) ageOf(local string, labs fs.FileInfo, i folder.Item, dir string) age {
 	if isMoved := e.isMovedIn(local); isMoved && labs.IsDir() || e.isNewAtHome(local, labs, i, dir) {
 		return renewed
-	} else if began := e.after.last.Night.Began; isMoved || began != 0 && (!labs.IsDir() || i.Kind == folder.Removed && labs.ModTime().UnixNano() <= began) && home.StatusTime(labs) > began {
+	} else if began := e.after.last.Night.Began; isMoved || began != 0 && (!labs.IsDir() || i.Kind == folder.Removed && folder.Nanoseconds(labs.ModTime()) <= began) && home.StatusTime(labs) > began {
 		return handled
 	}
 	return untouched
@@ -223,7 +223,7 @@ func (m Member) takes(name string) bool {
 
 // isNewAtHome reports whether the lab has changed a file of its folder since last night, whose output is saved in dir.
 func (e *execution) isNewAtHome(local string, labs fs.FileInfo, i folder.Item, dir string) bool {
-	last, changed := e.after.last, labs.ModTime().UnixNano()
+	last, changed := e.after.last, folder.Nanoseconds(labs.ModTime())
 	switch then, isKnown := last.Manifest.Paths[local]; {
 	case i.Kind == folder.Removed && i.Time != 0:
 		return changed != folder.RealTime(i.Time)

@@ -65,7 +65,7 @@ func (f *Folder) make(name string, k kind) error {
 		if err := f.mayRewrite(old); err != nil {
 			return err
 		}
-		e.id, e.status = old.id, old.statusIn(mount) // it is the same file, emptied
+		e.id, e.status, e.dates = old.id, old.statusIn(mount), old.dates // it is the same file, emptied
 	}
 	f.touch(e)
 	return f.put(name, e)
@@ -199,7 +199,7 @@ func (f *Folder) takeAs(name string, e *entry, mount uint64) *entry {
 	if k == inherited {
 		k = file
 	}
-	return &entry{name, k, f.take(e, mount), e.time, e.id, e.statusIn(mount), f.leftOf(e, mount), e.wasLinked}
+	return &entry{name, k, f.take(e, mount), e.time, e.id, e.statusIn(mount), f.leftOf(e, mount), e.wasLinked, e.dates}
 }
 
 // Rename moves a file or a link, in place of any file of the new name.
@@ -226,7 +226,7 @@ func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(
 	if mount == 0 && !e.isInherited() {
 		err = cmp.Or(f.mayRewrite(e), f.own.set(name, e))
 	} else {
-		e = &entry{name: name, kind: file, contents: f.take(e, mount), id: e.id, status: e.statusIn(mount), left: f.leftOf(e, mount)}
+		e = &entry{name: name, kind: file, contents: f.take(e, mount), id: e.id, status: e.statusIn(mount), left: f.leftOf(e, mount), dates: e.dates}
 		err = f.put(name, e)
 	}
 	if err != nil {

@@ -191,6 +191,7 @@ type Info struct {
 	// ID is zero unless [Folder.SetID] has set it.
 	ID     uint64
 	Status Status
+	Dates  Dates
 	// Contents and Mount, which is the bit of its input, are set for a file that the job was given.
 	Mount    uint64
 	Contents chunk.Ref
@@ -207,7 +208,7 @@ func (f *Folder) Stat(name string) (Info, error) {
 	if err != nil {
 		return Info{}, err
 	}
-	info := Info{Size: e.contents.Size(), Dir: e.kind == directory, Time: e.time, Given: mount != 0 || name == ".", ID: e.id, Status: e.statusIn(mount), Mount: mount}
+	info := Info{Size: e.contents.Size(), Dir: e.kind == directory, Time: e.time, Given: mount != 0 || name == ".", ID: e.id, Status: e.statusIn(mount), Dates: e.dates, Mount: mount}
 	if mount != 0 {
 		info.Contents, _ = e.contents.Save(false) // an input has no changes, so this cannot fail
 		m := f.mounts[slices.IndexFunc(f.mounts, func(m mounted) bool { return m.bit == mount })]

@@ -73,6 +73,7 @@ type entry struct {
 	left     leftover
 	// wasLinked says that another entry may have its id. See [Folder.Link].
 	wasLinked bool
+	dates     Dates
 }
 
 // A leftover is the part of one of the job's own files that still holds what an input gave it, from one offset up to another.
@@ -90,6 +91,9 @@ func (l *leftover) cutOut(from, to uint64) {
 
 // All but the last are set in the kind of a stored entry in which that field is not zero.
 const hasTime, hasID, hasStatus, hasLeftover, wasLinked, wordBytes = 0x80, 0x40, 0x20, 0x10, 0x08, 8
+
+// hasDates is set in the length of its name, since the kind has no bit left.
+const hasDates = 0x8000
 
 func openIndex(store chunk.Store, root chunk.Digest) *index {
 	return &index{store: store, root: &bucket{digest: root}, loadedBytes: new(int)}
@@ -131,14 +135,15 @@ func (x *index) load(b *bucket, depth int) error {
 	return nil
 }
 
-// An entry is its kind, the length of its name, the name, a [chunk.Ref], and perhaps a time, an id, a status and a leftover.
+// An entry is its kind, the length of its name, the name, a [chunk.Ref], and perhaps a time, an id, a status, a leftover and dates.
 func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 	const headBytes = 3
 	for len(data) > 0 {
 		if len(data) < headBytes || len(entries) == maxBucketEntries {
 			return nil, chunk.ErrMalformed
 		}
-		end := headBytes + int(binary.LittleEndian.Uint16(data[1:]))
+		length := binary.LittleEndian.Uint16(data[1:])
+		end := headBytes + int(length&^hasDates)
 		if len(data) < end+chunk.RefBytes {
 			return nil, chunk.ErrMalformed
 		}
@@ -169,6 +174,12 @@ func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 		if data[0]&hasLeftover != 0 {
 			n, err := binary.Decode(data[end:], binary.LittleEndian, &e.left)
 			if end += n; err != nil {
+				return nil, chunk.ErrMalformed
+			}
+		}
+		if length&hasDates != 0 {
+			n, err := binary.Decode(data[end:], binary.LittleEndian, &e.dates)
+			if end += n; err != nil || !x.isOwn || !e.dates.IsSet {
 				return nil, chunk.ErrMalformed
 			}
 		}
@@ -303,6 +314,10 @@ func (x *index) save(b *bucket, keep bool) error {
 		if e.left != (leftover{}) {
 			data[kindAt] |= hasLeftover
 			data, _ = binary.Append(data, binary.LittleEndian, e.left)
+		}
+		if e.dates.IsSet {
+			binary.LittleEndian.PutUint16(data[kindAt+1:], uint16(len(e.name))|hasDates)
+			data, _ = binary.Append(data, binary.LittleEndian, e.dates)
 		}
 	}
 	b.digest, b.stale = chunk.Sum(data), false

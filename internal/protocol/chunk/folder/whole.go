@@ -156,10 +156,11 @@ const earlyOffset = -1 << 62
 
 // StoredTime returns the time that an input has for a real one.
 func StoredTime(changed time.Time) int64 {
-	if n := changed.UnixNano(); n == 0 || IsRank(n) {
+	n := Nanoseconds(changed)
+	if n == 0 || IsRank(n) {
 		return n + earlyOffset
 	}
-	return changed.UnixNano()
+	return n
 }
 
 // RealTime is the reverse of [StoredTime], in nanoseconds since 1970.

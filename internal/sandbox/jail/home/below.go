@@ -42,7 +42,7 @@ func (r *Recorder) NoteBelow() {
 		for _, entry := range inside {
 			name := path.Join(dirs[0], entry.Name())
 			if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && !hostpath.IsLog(info) && r.Entries[name] == nil && len(r.Stamps) < maxBelow {
-				r.Stamps = append(r.Stamps, stamp(name, uint64(info.Size()), info.ModTime().UnixNano()))
+				r.Stamps = append(r.Stamps, stamp(name, uint64(info.Size()), folder.Nanoseconds(info.ModTime())))
 				if real != dirs[0] {
 					linkStamps = append(linkStamps, linkStamp(name, folder.OriginOf(path.Join(real, entry.Name()))))
 				}

@@ -23,6 +23,7 @@ import (
 	"syscall"
 	"unicode/utf8"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/storage/secret"
 	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
@@ -159,18 +160,18 @@ func (r *Recorder) describe(name string) (*Entry, fs.FileInfo, error) {
 		return nil, nil, &Refusal{Path: name, Why: fmt.Sprintf("could not be looked at (%v)", errors.Unwrap(err))}
 	case err != nil:
 	case info.IsDir():
-		e.Kind, e.Time = Directory, info.ModTime().UnixNano()
+		e.Kind, e.Time = Directory, folder.Nanoseconds(info.ModTime())
 		// A folder that the lab cannot write to at all is only the source of a job's.
 		e.ReadOnly = !r.isWritable(name) && (!Within(r.Folder, name) || isWritable(r.Folder))
 		e.Foreign = e.ReadOnly && (r.HostPath(name) != name || !isOwn(info))
 		e.Unreadable = !r.leadsToBound(name) && isUnreadable(r.HostPath(name))
 	case info.Mode()&fs.ModeSymlink != 0:
-		e.Kind, e.Time = Link, info.ModTime().UnixNano()
+		e.Kind, e.Time = Link, folder.Nanoseconds(info.ModTime())
 		if e.Target, err = os.Readlink(r.HostPath(name)); err != nil {
 			return nil, nil, err
 		}
 	default:
-		e = &Entry{Kind: File, Size: uint64(info.Size()), Time: info.ModTime().UnixNano(), Executable: info.Mode()&0o111 != 0}
+		e = &Entry{Kind: File, Size: uint64(info.Size()), Time: folder.Nanoseconds(info.ModTime()), Executable: info.Mode()&0o111 != 0}
 		if Within(r.Folder, name) {
 			e.Inode, e.Links = sharedInode(info)
 			e.ReadOnly = !isOwn(info) && !isWritable(name) && isWritable(r.Folder)

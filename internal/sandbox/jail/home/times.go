@@ -72,7 +72,7 @@ func (t *Tree) TimeOf(name string, given folder.Info) (int64, Role) {
 // NoteGiven is told of a file that a job other than the trial's is given at a path. It sees to it that [Tree.TimeOf] can tell that from the lab's.
 func (r *Recorder) NoteGiven(name string, given os.FileInfo) {
 	real, err := filepath.EvalSymlinks(name)
-	if e := r.Entries[real]; err == nil && e != nil && !e.Sent && e.Digest == nil && e.Size == uint64(given.Size()) && e.Time/int64(time.Second) == given.ModTime().Unix() {
+	if e := r.Entries[real]; err == nil && e != nil && !e.Sent && e.Digest == nil && e.Size == uint64(given.Size()) && e.Time/int64(time.Second) == time.Unix(0, folder.Nanoseconds(given.ModTime())).Unix() {
 		if labs, err := os.Stat(real); err == nil && !os.SameFile(labs, given) {
 			e.Digest = DescribeFile(real).Contents.Append(nil)
 		}

@@ -201,6 +201,11 @@ func (p *Process) transferEach(f *openFile, write bool, vector, count uint64, of
 }
 
 func (p *Process) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
+	if len(to) > 0 && f.Kind != directory {
+		if err := p.fs.noteRead(f); err != nil {
+			return 0, err
+		}
+	}
 	switch f.Kind {
 	case regular:
 		name, size := string(f.Name), uint64(len(to))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"path"
 	"strings"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
@@ -34,7 +33,7 @@ func (fs *fileSystem) touchParent(abs string) error {
 }
 
 // timeOf gives a device, a pipe or a file of the system the time at which the job began.
-func (fs *fileSystem) timeOf(f *openFile, byName bool) timespec {
+func (fs *fileSystem) timeOf(f *openFile, byName bool) int64 {
 	abs, name, mayBeOwn := fs.pathOf(string(f.Name)), string(f.Name), f.Kind == regular
 	if f.Kind == directory {
 		name, mayBeOwn = fs.folderName(name)
@@ -58,8 +57,7 @@ func (fs *fileSystem) timeOf(f *openFile, byName bool) timespec {
 	if isLabs && fs.Home.MayBeCompared(abs, byName) {
 		fs.Looks.Add(home.Look{Path: []byte(abs), Time: changed, Role: home.Labs})
 	}
-	t := time.Unix(0, changed)
-	return timespec{uint64(t.Unix()), uint64(t.Nanosecond())}
+	return changed
 }
 
 // timeOfOwn is for what the job's folder holds.
@@ -85,59 +83,23 @@ func (fs *fileSystem) keepTime(name string) error {
 }
 
 // directoryDates are the times of the last changes to a directory's contents and to its status. The second is zero unless it differs.
-type directoryDates struct{ contents, status int64 }
+type directoryDates struct {
+	contents, status int64
+	given            folder.Dates
+}
 
 func (fs *fileSystem) datesOf(abs string) directoryDates {
 	f := directoryAt(abs)
 	t := fs.timeOf(f, true)
 	_, info, _ := fs.changedByJob(f)
-	return directoryDates{int64(t.Seconds*uint64(time.Second) + t.Nanoseconds), info.Status.Time}
+	return directoryDates{t, info.Status.Time, fs.givenDates(f)}
 }
 
 func (fs *fileSystem) setDates(abs string, dates directoryDates) error {
 	name, _ := fs.folderName(abs)
 	info, err := fs.Files.Stat(name)
+	if dates.given.IsSet {
+		err = cmp.Or(err, fs.giveDates(directoryAt(abs), dates.given))
+	}
 	return cmp.Or(err, fs.Files.SetTime(name, dates.contents), fs.Files.SetStatus(name, folder.Status{Time: dates.status, Mode: info.Status.Mode}))
-}
-
-// setTime answers utime, utimes and utimensat. Each has a time of access, which no file has here, before that of the change.
-func (fc *fsContext) setTime(call string, from, addr, timesAddr uint64, follow bool) error {
-	const now, unchanged = 1<<30 - 1, 1<<30 - 2
-	times, err := [2]timespec{1: {Nanoseconds: now}}, error(nil)
-	switch {
-	case timesAddr == 0:
-	case call == "utime":
-		err, times[1].Nanoseconds = fc.process.mm.get(timesAddr+8, &times[1].Seconds), 0
-	case call == "utimes":
-		err = fc.process.mm.get(timesAddr, &times)
-		times[1].Nanoseconds *= uint64(time.Microsecond)
-	default:
-		err = fc.process.mm.get(timesAddr, &times)
-	}
-	if err != nil {
-		return err
-	}
-	f, err := fc.process.fds.file(from) // with no path, this is how glibc does futimens
-	if addr != 0 {
-		f, err = fc.lookUp(from, addr, follow)
-	}
-	if f = f.inFolder(); err != nil || times[1].Nanoseconds == unchanged || f.Kind != regular && f.Kind != directory && f.Kind != library {
-		return err
-	}
-	abs := fc.fs.pathOf(string(f.Name))
-	name, _ := fc.fs.folderName(abs)
-	if f.Kind == regular {
-		name = string(f.Name)
-	} else if err := fc.fs.mayChange(abs); err != nil {
-		return err
-	} else if err := fc.fs.takeOver(abs, edited); err != nil {
-		return err
-	}
-	if err := fc.fs.Files.CheckOneName(name); err != nil {
-		return err
-	}
-	if times[1].Nanoseconds == now {
-		return cmp.Or(fc.fs.Files.SetTime(name, fc.fs.timeOfChange()), fc.fs.touchStatus(name))
-	}
-	return cmp.Or(fc.fs.Files.SetTime(name, int64(times[1].Seconds*uint64(time.Second)+times[1].Nanoseconds)), fc.fs.touchStatus(name))
 }

@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
@@ -178,8 +177,8 @@ func (fs *fileSystem) timeOfStatus(f *openFile, modified timespec) timespec {
 	} else if len(fs.ModeTimes) > 0 && len(f.Name) > 0 {
 		changed = fs.ModeTimes[fs.inodeOf(string(f.Name))]
 	}
-	if t := time.Unix(0, changed); changed != 0 {
-		return timespec{uint64(t.Unix()), uint64(t.Nanosecond())}
+	if changed != 0 {
+		return dateOfFile(changed)
 	}
 	return modified
 }

@@ -33,9 +33,9 @@ func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 			return stat{}, err
 		}
 	}
-	changed := fs.timeOf(f, byName)
+	changed, accessed := fs.shownDates(f, byName)
 	s := stat{
-		Accessed: changed, Modified: changed, Changed: fs.timeOfStatus(f, changed),
+		Accessed: accessed, Modified: changed, Changed: fs.timeOfStatus(f, changed),
 		Device: uint64(f.Kind) + 1, Inode: 1, Links: 1, Mode: regularMode | 0o644, User: fs.user(), Group: fs.group(),
 		Size: size, BlockSize: blockBytes, Blocks: (size + sectorBytes - 1) / sectorBytes,
 	}
@@ -129,6 +129,9 @@ func (p *Process) list(f *openFile, addr, size uint64) (uint64, error) {
 	}
 	names, kinds, err := p.paths.contentsOf(string(f.Name))
 	if err != nil {
+		return 0, err
+	}
+	if err := p.fs.noteRead(f); err != nil {
 		return 0, err
 	}
 	if f.Listed != nil {
