@@ -65,7 +65,7 @@ func (c *Client) Backup(ctx context.Context, path string) (Manifest, error) {
 		manifest, err := n.saveBackup(ctx, request, path, dropped)
 		return manifest, ownFault(err)
 	})
-	// If nothing was saved, drops go on waiting for a while, so that another backup can still save their outputs.
+	// If nothing was saved, drops go on waiting for a while, so that the file of another backup still has their blobs.
 	// But this program can never save that of an unknown layout, and a script that repeats it would hold up drops for ever.
 	if _, poorer := errors.AsType[*PoorerBackupError](err); err == nil || poorer || errors.Is(err, format.ErrOtherVersion) {
 		_, _ = write(ctx, c, (*node).EndBackup, &pb.EndBackupRequest{Id: request.Id}) // or else they wait for that while

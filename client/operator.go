@@ -100,7 +100,8 @@ func (c *Client) RefreshToken(ctx context.Context) (string, error) {
 // CreateToken returns a new token for this cluster, which never expires if
 // lifetime is zero. For a join token, see [Client.AddOwner].
 //
-// The secret is drawn here. The cluster learns only its digest.
+// The secret is drawn here. The cluster learns only its digest. If the call was cut off, the token is
+// returned with the error, since the cluster may have it. It then counts as the operator's token that must remain.
 func (c *Client) CreateToken(ctx context.Context, role pb.Role, holder string, lifetime time.Duration) (string, error) {
 	return c.CreateLabToken(ctx, "", role, holder, lifetime)
 }
@@ -151,14 +152,15 @@ func (c *Client) createToken(ctx context.Context, request *pb.CreateTokenRequest
 	token.Secret = identity.NewSecret()
 	digest := token.Secret.Digest()
 	request.SecretDigest, request.ExpiresAfterMs = digest[:], lifetime.Milliseconds()
-	if _, err := write(ctx, c, (*node).CreateToken, request); err != nil {
+	_, err := write(ctx, c, (*node).CreateToken, request)
+	if err != nil && !errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
 		return "", err
 	}
 	// The caller's token may be from before a growth or a move. If it shares no address with the cluster, it goes through a tunnel.
 	if told := c.Addresses(); slices.ContainsFunc(told, func(address string) bool { return slices.Contains(token.Nodes, address) }) {
 		token.Nodes = told
 	}
-	return token.String(), nil
+	return token.String(), err
 }
 
 // Workers yields every enrolled worker that has not been removed.

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -64,4 +66,24 @@ func TestADirectoryWithAnotherExecutableBitIsAnotherBatch(t *testing.T) {
 	if said := d.sh(2, "chmod +x in/hook; "+submit); !strings.Contains(said, "already exists with other jobs") {
 		t.Error(said)
 	}
+}
+
+func TestAReceiptThatCannotListALostInputSaysSo(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "head -c 3000000 /dev/urandom >../large; echo a >small; "+execInto+"../runs --file large=../large -- ./model 1 small")
+	var lost int
+	copies, err := filepath.Glob(filepath.Join(d.Coordinators[0].Disk(), "blobs", "??", "*"))
+	for _, path := range copies {
+		if info, err := os.Stat(path); err == nil && info.Size() > 3_000_000 {
+			d.must(os.Remove(path))
+			lost++
+		}
+	}
+	if lost == 0 {
+		t.Fatalf("the node has no copy: %v", err)
+	}
+	if said := d.sh(1, "twinstep receipt "+d.lastBatch().Name+" >../receipt"); !strings.Contains(said, "does not list all the files") {
+		t.Error(said)
+	}
+	d.sh(0, fmt.Sprintf("twinstep verify ../receipt --ca %s --output ../runs", d.Client.Pin()))
 }

@@ -33,7 +33,8 @@ of the workers that ran each job. It proves that the cluster's append-only log h
 Fetch it before you drop the batch, because the cluster must read the files to list them.
 
 It exits 3 if a job was not accepted or has an alarm. The receipt then says so, and vouches
-only for the other jobs. It also exits 3 while an output is being checked again.`,
+only for the other jobs. It also exits 3 while an output is being checked again. It exits 1 if it
+cannot list some files, because they are lost from storage.`,
 		Example: `  twinstep receipt mon > mon.receipt
   twinstep verify mon.receipt --ca "$PIN" --output outputs`,
 		Args: cli.Arguments("BATCH", "[JOB]"),
@@ -59,6 +60,9 @@ only for the other jobs. It also exits 3 while an output is being checked again.
 		if r.Recalled != nil {
 			err := fmt.Errorf("the output of %s is being checked again, and may yet prove wrong", r.Recalled[0])
 			return cli.Exit(err, cli.ExitNotAccepted, fmt.Sprintf("Run `twinstep wait %s`, and then this command again.", args[0]))
+		}
+		if err := r.Lack(); err != nil {
+			return cli.Exit(err, cli.ExitFailed, fmt.Sprintf("It has been printed all the same. A lost output is computed again: run `twinstep wait %s`, and then this command again.", args[0]))
 		}
 		return nil
 	})
@@ -169,6 +173,9 @@ func verifyReceipt(a *cli.App, file io.Reader, name string, held claims, checkCA
 		return cli.Exit(objection, cli.ExitNotAccepted, "The receipt vouches for no output.")
 	}
 	matches, err := held.check(r)
+	if err != nil && r.Lack() != nil {
+		terminal.Note("Warning: %v. Ask the lab for a new one.", r.Lack())
+	}
 	if err != nil {
 		return err
 	}

@@ -63,8 +63,11 @@ those of every lab.`,
 			terminal.Note("This token reaches the batches of every lab. --lab NAME makes one for a single lab.")
 		}
 		token, err := c.CreateLabToken(ctx, lab, roles[role], holder, expires)
-		if err == nil {
+		if token != "" {
 			a.Out.Line("%s", token)
+		}
+		if token != "" && err != nil {
+			terminal.Note("The token has been printed all the same, since the cluster may have it. If `twinstep token` lists it, keep it or revoke it.")
 		}
 		return err
 	})

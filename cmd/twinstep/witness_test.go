@@ -76,15 +76,43 @@ func TestKnownBugAWorkerFromBeforeARestoreLetsAnImageServeIfThereIsNoBucket(t *t
 	s.expectClosed("")
 }
 
-func TestKnownBugALostMajorityTakesARevokedTokenWhileTheBucketIsDown(t *testing.T) {
-	known.Failing(t, "b2-rollbacks-6", "a token that should be refused gets")
+// loseThoseWhoRevoked leaves one machine of three, and a bucket that is down. Only that knows that the token is revoked.
+func loseThoseWhoRevoked(t *testing.T) (s *site, east string, mendBucket func()) {
 	s, bucket := idleSiteWithBackup(t, 3)
-	east := s.joinToken("east")
+	east = s.joinToken("east")
 	s.must(s.Coordinators[2].Restart())
 	s.healthy()
 	s.Coordinators[2].Kill()
 	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"), s.Coordinators[0].Wipe(), s.Coordinators[1].Wipe(), s.loseNotes())
 	bucket.down.Store(true)
-	s.startEveryNode("--lost", "1,2")
+	return s, east, func() { bucket.down.Store(false) }
+}
+
+func TestALostMajorityWaitsForTheRevocationsInTheBucket(t *testing.T) {
+	long.Test(t)
+	s, east, mendBucket := loseThoseWhoRevoked(t)
+	for _, flags := range [][]string{{"--lost", "1,2"}, nil} {
+		s.startEveryNode(flags...)
+		s.must(s.Until(t.Context(), "every node to wait for the bucket", func() (bool, error) {
+			for _, node := range s.stranger().Nodes(t.Context()) {
+				if !strings.Contains(node.Status.GetWaitingBecause(), "revoked tokens") {
+					return false, nil
+				}
+			}
+			return true, nil
+		}))
+		if output, err := s.try("verdicts", "--token", east, "--timeout", "1s"); err == nil {
+			t.Fatalf("the revoked token gets %q", output)
+		}
+	}
+	mendBucket()
+	s.must(s.write(s.stranger()))
+	s.expectRefused(east, "refused the token")
+}
+
+func TestKnownBugGivingUpTheBucketTooTakesARevokedToken(t *testing.T) {
+	known.Failing(t, "b2-rollbacks-6", "a token that should be refused gets")
+	s, east, _ := loseThoseWhoRevoked(t)
+	s.startEveryNode("--lost", "1,2,3")
 	s.expectRefused(east, "")
 }

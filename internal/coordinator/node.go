@@ -239,6 +239,12 @@ func (n *node) watch(ctx context.Context) error {
 
 // begin is the last step of a start, once the node has caught up.
 func (n *node) begin(ctx context.Context) error {
+	if n.cfg.LostMajority() {
+		// Perhaps only the bucket has a revocation now. A restore has seen to that already, and naming every node gives the bucket up.
+		if err := n.revoked.SetAwaited(!n.cfg.LostAll() && !n.judge.OnTrial()); err != nil {
+			return err
+		}
+	}
 	if len(n.cfg.Lost) > 0 {
 		if err := n.revoked.RevokeAgain(ctx); err != nil {
 			return err

@@ -41,6 +41,9 @@ func (n *node) openToUsers(ctx context.Context) {
 	}
 	needsBucket := n.cfg.Bucket != nil && !(len(n.cfg.Lost) > 0 && own.BeganUnused())
 	mayOpen := func() bool {
+		if n.revoked.Awaited() {
+			return false
+		}
 		if n.cfg.LostMajority() || own.PeerServes(ctx) {
 			return true
 		}
@@ -68,6 +71,11 @@ func (n *node) openToUsers(ctx context.Context) {
 // whyClosed says what a node that has caught up waits for, before it serves users. It
 // names --lost only once the wait that ends by itself is over, since that can give writes up.
 func (n *node) whyClosed() string {
+	everyNode := "1,2,3,4,5"[:2*len(n.cfg.Nodes)-1]
+	if n.revoked.Awaited() {
+		return "waiting for the bucket, which may list revoked tokens that only the lost nodes knew of; " +
+			"to go on without it, start every node once with --lost " + everyNode + ", and repeat the latest revocations"
+	}
 	if !n.overdue.Load() {
 		return fmt.Sprintf("waiting for the workers, for up to %v, since they may show that every machine is an old image", n.cfg.StartWait())
 	}
@@ -75,8 +83,7 @@ func (n *node) whyClosed() string {
 	if n.cfg.Bucket != nil && !n.bucketRead.Load() {
 		what = "the bucket"
 	}
-	return fmt.Sprintf("waiting for %s, since every machine may be an old image; to go on without that, start every node once with --lost %s",
-		what, "1,2,3,4,5"[:2*len(n.cfg.Nodes)-1])
+	return fmt.Sprintf("waiting for %s, since every machine may be an old image; to go on without that, start every node once with --lost %s", what, everyNode)
 }
 
 // upgrade is [convertLedger] at a start. The first release gave nobody a milestone, so there the upgrade itself is the operator's word.

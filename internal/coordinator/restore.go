@@ -66,6 +66,9 @@ func Restore(ctx context.Context, dataDir string, from io.Reader, o RestoreOptio
 
 func finishRestore(dataDir string, m backup.Manifest, o RestoreOptions) error {
 	dir := filepath.Join(dataDir, ledgerDir)
+	if err := replica.Amend(dir, func(w replica.Writer) { ledger.Restored(w, m.Number) }); err != nil {
+		return err
+	}
 	if err := replica.Convert(dir, m.Format, convertLedger); err != nil {
 		return err
 	}
@@ -108,7 +111,6 @@ func unpack(ctx context.Context, cfg *config.Config, dataDir string, from io.Rea
 	dir, history, namings := filepath.Join(dataDir, ledgerDir), "", map[blob.Digest]uint64{}
 	restoreLedger := func(image io.Reader) error {
 		err := replica.Restore(dir, ledger.StateVersion, image, func(w replica.Writer) {
-			ledger.Restored(w)
 			for c := range ledger.ReadBlobs(w) {
 				namings[content.Digest(c)] = ledger.ReadNamings(w, c.Sha256)
 			}

@@ -1,7 +1,7 @@
 # `--lost` revokes every token, if such a restore was taken back under 88c8937c
 
 Ids: b2-copies-3
-State: open
+State: fixed
 Found by: an independent attempt to break the fixes of restores and damaged copies, on 4de5de28
 
 ## How it showed
@@ -14,12 +14,16 @@ Since the fix of b2-restores-1, `--lost` reads every ledger's list in the bucket
 
 ## Fix
 
-None was built. We kept the fix of b2-restores-1, since a revoked token that works is worse. The lists of a restore that was taken back could be left out, if they can hold no confirmed revocation of their own.
+A list in the bucket is left out if it has no rank, is of a restored history, has the operator that a restore makes, and no note of that history has a milestone. 88c8937c stored a milestone with each revocation, or else warned. A note that cannot be read counts as one with a milestone. Restores read the bucket by the same rule.
 
 ## Test
 
-`check/bugs/open/copies/3-old-taken-back-restore-ends-every-token.sh` is expected to fail.
+`TestAnEarlierReleasesRestoreThatEndedEveryTokenCountsOnlyIfItHasWritten` in `internal/coordinator/rollback` failed first. The tester's script, with the real 88c8937c, passes.
 
-## A fix that waits
+## Cost
 
-One has been built, and [is not in the product](../runs/fixes-that-wait.md).
+If somebody deletes such a history's notes from the bucket but not its list, that list no longer counts.
+
+## What else was tried or weighed
+
+The notes' record of restores that were taken back would not do: it rests on claims, which 88c8937c did not store. We also meant to require a note without a milestone, but that release stores its list seconds before its first note.

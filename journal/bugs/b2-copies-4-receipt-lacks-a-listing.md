@@ -1,7 +1,7 @@
 # A receipt silently lacks the files of an output whose only copy is damaged
 
 Ids: b2-copies-4
-State: open
+State: fixed
 Found by: an independent attempt to break the fixes of restores and damaged copies, on 4de5de28
 
 ## How it showed
@@ -14,12 +14,16 @@ By reading, a receipt leaves out the list of files of an output that is lost, an
 
 ## Fix
 
-None was built.
+The signed cover names the jobs whose output, input or program could not be listed. `receipt` still prints the receipt, but exits 1 and says what to do. Python warns, and so does `verify` when it refuses a file.
 
 ## Test
 
-`check/bugs/open/copies/4-receipt-silently-lacks-a-listing.sh` is expected to fail.
+`TestAReceiptThatCannotListALostInputSaysSo` in `cmd/twinstep`. The tester's script, which cuts an output short, passes.
 
-## A fix that waits
+## Cost
 
-One has been built, and [is not in the product](../runs/fixes-that-wait.md).
+`receipt` exits 1 for as long as an input stays lost.
+
+## What else was tried or weighed
+
+Refusing the receipt would leave none at all for a batch whose input is lost for good. Waiting for the output could take a whole run. A dropped file, or a list of over 32 MiB, is still left out with status 0, as the manual says.

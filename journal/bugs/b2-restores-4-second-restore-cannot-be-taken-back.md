@@ -1,7 +1,7 @@
 # A second restore cannot be taken back to a first that has not written
 
 Ids: b2-restores-4
-State: open
+State: fixed
 Found by: an independent test of restores, tokens and old images, on 73c1dd27
 
 ## How it showed
@@ -14,20 +14,16 @@ An unused restore has no note of its own, only `Chosen` in the note before it. `
 
 ## Fix
 
-None yet.
+A note keeps every history that has been chosen since the last write. The first write in any of them ends the others, as before. A start with `--lost` for a majority keeps only its own.
 
 ## Test
 
-`check/bugs/open/restores/4-second-restore-cannot-be-taken-back.sh`.
+`TestAnyRestoreSinceTheLastWriteMayRun` in `internal/storage/replica` failed first. The tester's script passes.
 
 ## Cost
 
-None.
+A note grows by one name for each restore, until the next write.
 
 ## What else was tried or weighed
 
-Nothing was tried, for lack of time. A note could keep every choice since the last write, and not only the latest.
-
-## A fix that waits
-
-One has been built, and [is not in the product](../runs/fixes-that-wait.md).
+A list in the note would have changed its JSON, which earlier releases read. So the names share the old field.

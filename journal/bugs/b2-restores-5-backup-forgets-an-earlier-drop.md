@@ -1,7 +1,7 @@
 # A restore undoes a drop that was confirmed before its backup began
 
 Ids: b2-restores-5
-State: open
+State: fixed
 Found by: an independent test of restores, tokens and old images, on 73c1dd27
 
 ## How it showed
@@ -14,20 +14,16 @@ The drop waits for the failed backup's pin. `Restored` (internal/protocol/ledger
 
 ## Fix
 
-None yet.
+The manifest has the backup's number, and a restore takes back only the drops that came during that backup.
 
 ## Test
 
-`check/bugs/open/restores/5-backup-forgets-an-earlier-drop.sh`.
+`TestARestoreKeepsADropThatWaitedOnlyForAnEarlierBackup` in `internal/coordinator` failed first. The tester's script passes.
 
 ## Cost
 
-None.
+A batch that was dropped during or after a failed backup stays dropped in the next one. Its large outputs are still in that file, as `blobs/DIGEST`.
 
 ## What else was tried or weighed
 
-Nothing was tried, for lack of time. The image could name its backup's pin, so that only the drops that wait for that one are taken back.
-
-## A fix that waits
-
-One has been built, and [is not in the product](../runs/fixes-that-wait.md).
+A new pin could have ended the wait of earlier drops, but another backup may still be running. The backups of earlier releases have no number. They take back every waiting drop, as before, since the other choice could lose outputs.

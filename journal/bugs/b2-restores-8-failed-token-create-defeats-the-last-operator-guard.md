@@ -1,7 +1,7 @@
 # A failed `token create` lets the operator revoke the last usable token, and a restore gives no other
 
 Ids: b2-restores-8
-State: open
+State: fixed
 Found by: an independent test of restores, tokens and old images, on 73c1dd27
 
 ## How it showed
@@ -16,20 +16,18 @@ The record is logged before `confirm` fails (internal/coordinator/notes.go:93), 
 
 ## Fix
 
-None yet.
+`token create` prints the token whenever the cluster may have it, which is after a timeout or an interrupt. It still fails, and says why it has printed it. The Go client returns the token with the error.
 
 ## Test
 
-`check/bugs/open/restores/8-failed-token-create-defeats-the-last-operator-guard.sh`.
+`TestATokenThatMayHaveBeenCreatedIsPrinted` in `cmd/twinstep` failed first. The tester's script passes.
 
 ## Cost
 
-None.
+A failed command can have output.
 
 ## What else was tried or weighed
 
-Nothing was tried, for lack of time. The guard could count only a token that has been used.
+The guard could count only a token that has been used. That would refuse the usual change of tokens, in which the old one revokes itself. A restore could always add its own operator, but that was b2-operator-6.
 
-## A fix that waits
-
-One has been built, and [is not in the product](../runs/fixes-that-wait.md).
+So the guard still cannot know that somebody holds a token. An operator who throws the output away, or kills the command with SIGKILL, and then revokes the old token with itself, is locked out. A failed `owner add` still leaves a record that nobody can use.

@@ -1,7 +1,7 @@
 # `--lost` during an outage of the bucket revived a revoked operator for good
 
 Ids: b2-rollbacks-6
-State: fixed once the bucket is back; open while it is down
+State: fixed, unless the operator names every node while the bucket is down
 Found by: an independent test of the fixes for tokens and old machines, on 57b54489
 
 ## How it showed
@@ -16,20 +16,19 @@ The start tried the bucket's lists once, and only logged a warning.
 
 The empty file `lists-owed` in the data directory records that the lists are unread. The node tries until it has applied them, also after a restart, and confirms no write until then.
 
-While the bucket is still down, the token reads, and its writes take effect unconfirmed. `--lost` is the documented way to go on without the bucket, so we did not make it wait. The known issues list this.
+That left the token reading, and its writes taking effect, while the bucket was down. So after `--lost` for a majority, users now wait for the lists, which `lists-awaited` records. A restore does not wait, since it has ended every token unless it had enough lists.
+
+Naming every node gives the bucket up too, and the node's message says to repeat the latest revocations then. Workers that have enrolled are not held up, so a revoked owner's may get jobs until the bucket is back. The known issues list both.
 
 ## Test
 
-The tester's script, which failed before the fix, passes. `TestListsThatALostMajorityCouldNotReadAreOwedThroughRestarts` in `internal/coordinator/rollback` calls new functions, so it was not run on the old code.
+`TestALostMajorityWaitsForTheRevocationsInTheBucket` in `cmd/twinstep` failed first. `TestListsThatALostMajorityCouldNotReadAreOwedThroughRestarts` in `internal/coordinator/rollback` calls new functions, so it was not run on the old code.
+`TestKnownBugGivingUpTheBucketTooTakesARevokedToken` shows what is left.
 
 ## Cost
 
-Writes wait up to a second longer when the bucket returns.
+After the loss of a majority, reads wait for the bucket too, or for one more start.
 
-## Attempt to break it
+## What else was tried or weighed
 
-An independent tester: Its script was run again, and passes. No other input was tried.
-
-## A fix that waits
-
-One has been built, and [is not in the product](../runs/fixes-that-wait.md).
+Serving only operators meanwhile would not help, since the revoked token may be an operator's. Ending every token cannot be undone when the bucket returns a minute later.

@@ -36,7 +36,7 @@ func (s Operator) Backup(ctx context.Context, req *pb.BackupRequest, stream *con
 }
 
 func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*pb.BackupResponse) error) error {
-	manifest := backup.Manifest{CA: s.Config.CA.Pin().String(), Nodes: s.Config.Nodes, Taken: time.Now().UTC().Truncate(time.Second)}
+	manifest := backup.Manifest{CA: s.Config.CA.Pin().String(), Nodes: s.Config.Nodes, Number: req.Id, Taken: time.Now().UTC().Truncate(time.Second)}
 	unpin, err := s.Blobs.Pin(ctx, req.Id)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
@@ -49,18 +50,19 @@ type source struct {
 	root []byte
 	// shared is false for an output, which is only one job's.
 	shared bool
+	job    string // the first that has it
 }
 
 func sourcesOf(r ledger.Reader, job *ledgerpb.Job) (sources []source) {
 	if program := content.OfProgram(job.Spec); program != nil {
-		sources = append(sources, source{program.Sha256, program, nil, true})
+		sources = append(sources, source{program.Sha256, program, nil, true, job.Name})
 	}
 	for _, m := range job.Spec.Files {
-		sources = append(sources, source{m.Root, m.Pack, m.Root, true})
+		sources = append(sources, source{m.Root, m.Pack, m.Root, true, job.Name})
 	}
 	if files := job.Result.GetFiles(); files != nil {
 		job.Result.Output.Inline = ledger.ReadOutput(r, job)
-		sources = append(sources, source{files.Sha256, job.Result.Output, files.Root, false})
+		sources = append(sources, source{files.Sha256, job.Result.Output, files.Root, false, job.Name})
 	}
 	return sources
 }
@@ -152,10 +154,12 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 		return nil, err
 	}
 	for _, from := range d.sources {
-		// A receipt is still worth having without the files of a blob that is lost.
+		// A receipt is still worth having without the files of a blob that is lost, if it says so.
 		if files, err := s.Referee.List(ctx, from.blob, from.root, from.shared); err == nil {
 			d.list(hex.EncodeToString(from.key), files)
-		} else if !errors.Is(err, blob.ErrLost) {
+		} else if errors.Is(err, blob.ErrLost) {
+			d.cover.Lost = slices.Compact(append(d.cover.Lost, from.job))
+		} else {
 			return nil, apierror.Unavailable("cannot list the files of a job: %w", err)
 		}
 	}

@@ -274,9 +274,12 @@ func (c *Config) FoundingWait(now time.Time) time.Duration {
 }
 
 // LostMajority reports whether the operator has chosen this ledger, whatever it lacks.
-func (c *Config) LostMajority() bool {
-	return len(slices.Compact(slices.Sorted(slices.Values(c.Lost)))) > len(c.Nodes)/2
-}
+func (c *Config) LostMajority() bool { return c.countLost() > len(c.Nodes)/2 }
+
+// LostAll reports whether the operator has named every node as lost.
+func (c *Config) LostAll() bool { return c.countLost() == len(c.Nodes) }
+
+func (c *Config) countLost() int { return len(slices.Compact(slices.Sorted(slices.Values(c.Lost)))) }
 
 // Admin returns a record for the first operator token.
 func (c *Config) Admin() *pb.Token {

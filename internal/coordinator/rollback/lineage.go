@@ -77,8 +77,8 @@ func (j *Judge) readChoices() lineage {
 	return j.lineage
 }
 
-// onTrial reports whether the ledger is a restored one that has confirmed nothing yet.
-func (j *Judge) onTrial() (is bool) {
+// OnTrial reports whether the ledger is a restored one that has confirmed nothing yet.
+func (j *Judge) OnTrial() (is bool) {
 	if replica.WasRestored(j.ledger.History()) {
 		j.mu.Lock()
 		defer j.mu.Unlock()

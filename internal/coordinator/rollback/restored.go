@@ -133,13 +133,31 @@ func (k *Revocations) readBucket(ctx context.Context) (m bucketMemory, _ error) 
 		m.takenBack = slices.AppendSeq(m.takenBack, maps.Values(n.TookBack))
 	}
 	m.whole = err == nil
-	for _, text := range lists {
-		m.whole = text != nil && k.addText(&m.list, text, m.takenBack...) && m.whole
+	for name, text := range lists {
+		if !isOfUnusedRestore(historyOf(name), text, notes) {
+			m.whole = text != nil && k.addText(&m.list, text, m.takenBack...) && m.whole
+		}
 	}
 	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(notes)), maps.Keys(lists)) {
 		m.histories = append(m.histories, historyOf(name))
 	}
 	return m, err
+}
+
+// isOfUnusedRestore reports whether a list is one that [Revocations.SaveUnlessOnTrial] would have held back, as earlier releases did
+// not: its restore has ended every token, and has confirmed nothing. Every confirmed revocation has left a milestone among the notes.
+func isOfUnusedRestore(history string, text []byte, notes map[string][]byte) bool {
+	for name, note := range notes {
+		if historyOf(name) == history {
+			if n := parseBucketNotes([][]byte{note}); n == nil || n[0].Proofs.Latest != "" {
+				return false
+			}
+		}
+	}
+	_, list, err := ParseList(text)
+	return err == nil && list.rank == 0 && replica.WasRestored(history) && slices.ContainsFunc(list.sorted(), func(t *pb.Token) bool {
+		return t.Role == pb.Role_ROLE_OPERATOR && t.Holder == "restore" && !t.Revoked
+	})
 }
 
 func (k *Revocations) operatorPath() string { return filepath.Join(k.dir, OperatorFile) }

@@ -25,7 +25,7 @@ const (
 	// A start with --lost goes on without a bucket that takes longer.
 	bucketPatience = 20 * time.Second
 
-	owedFile = "lists-owed"
+	owedFile, awaitedFile = "lists-owed", "lists-awaited"
 )
 
 // Revocations keeps one node's [List]. It is safe for concurrent use.
@@ -41,6 +41,7 @@ type Revocations struct {
 	changed notify.Notifier
 	atStart List
 	owed    flag // the ledger has given up writes, and has not had the bucket's lists since
+	awaited flag // see [Revocations.SetAwaited]
 
 	mu      sync.Mutex
 	lineage lineage
@@ -53,7 +54,7 @@ type Revocations struct {
 func OpenRevocations(cfg *config.Config, dataDir string, notes *Notebook, l Ledger, log *slog.Logger) (k *Revocations, err error) {
 	k = &Revocations{cfg: cfg, dir: dataDir, ledger: l, notes: notes, log: log, changed: notify.New()}
 	texts, err := notes.ReadFiles(ListSuffix)
-	if err := errors.Join(err, k.owed.open(dataDir, owedFile)); err != nil {
+	if err := errors.Join(err, k.owed.open(dataDir, owedFile), k.awaited.open(dataDir, awaitedFile)); err != nil {
 		return nil, err
 	}
 	for _, text := range texts {
@@ -144,7 +145,7 @@ func (k *Revocations) Save() error {
 
 // SaveUnlessOnTrial lists nothing of a restore that can still be taken back, since that may have ended tokens that nobody revoked.
 func (k *Revocations) SaveUnlessOnTrial(j *Judge) error {
-	if j.onTrial() {
+	if j.OnTrial() {
 		return nil
 	}
 	return k.Save()
@@ -197,7 +198,7 @@ func (k *Revocations) RevokeAgain(ctx context.Context) error {
 		return err
 	}
 	unread, err := k.revokeListed(ctx)
-	if unread != nil {
+	if unread != nil && !k.Awaited() {
 		k.log.Warn("cannot read the bucket's lists of revoked tokens; until it is back, those that only the lost nodes knew of work, so revoke them again", "error", unread)
 	}
 	return err
@@ -205,6 +206,12 @@ func (k *Revocations) RevokeAgain(ctx context.Context) error {
 
 // Owed reports whether the bucket may list revocations that the ledger has forgotten. That outlasts a restart.
 func (k *Revocations) Owed() bool { return k.owed.isSet() }
+
+// SetAwaited records whether users wait while lists are owed. It comes before [Revocations.RevokeAgain].
+func (k *Revocations) SetAwaited(is bool) error { return k.awaited.set(is && k.shelf != nil) }
+
+// Awaited reports whether users must wait for the bucket's lists. That outlasts a restart.
+func (k *Revocations) Awaited() bool { return k.shelf != nil && k.awaited.isSet() && k.Owed() }
 
 // Settle returns nil once nothing is [Revocations.Owed].
 func (k *Revocations) Settle(ctx context.Context) error {
@@ -230,5 +237,5 @@ func (k *Revocations) revokeListed(ctx context.Context) (unread, _ error) {
 	if unread != nil || err != nil {
 		return unread, err
 	}
-	return nil, k.owed.set(false)
+	return nil, errors.Join(k.awaited.set(false), k.owed.set(false))
 }

@@ -164,3 +164,18 @@ func TestAListThatTheBucketRefusesToGiveIsStoredAnew(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierReleasesRestoreThatEndedEveryTokenCountsOnlyIfItHasWritten(t *testing.T) {
+	for _, wrote := range []bool{false, true} {
+		e := loneEstateWithBucket(t)
+		e.history = "0restored"
+		text, err := NewList(-1, &pb.Token{Id: "lab", Revoked: true}, &pb.Token{Id: "new", Role: pb.Role_ROLE_OPERATOR, Holder: "restore"}).Format(e.cfg.CA.Pin())
+		e.must(err, e.bucket.shelf("revoked.").put(t.Context(), func() (string, []byte) { return e.history + ".1.list", text }))
+		if notes := e.greet(e.bucket); wrote {
+			e.must(e.confirm(notes))
+		}
+		if m, err := e.newMachine().readBucket(t.Context()); err != nil || !m.whole || m.list.Token("lab").GetRevoked() != wrote {
+			t.Errorf("after a write (%v), the bucket gives %+v: %v", wrote, m, err)
+		}
+	}
+}

@@ -102,11 +102,12 @@ func DropWaitsFor(r Reader, batch uint32, backup uint64) bool {
 }
 
 // Restored prepares the ledger of a backup for a new cluster. It takes back the drops that were
-// waiting for a backup, and ends the pins, whose backups will never go on.
-func Restored(w Writer) {
+// waiting for this backup, and ends the pins, whose backups will never go on. Earlier
+// releases did not record the number, so with 0 it takes back those that wait for any.
+func Restored(w Writer, backup uint64) {
 	var waiting []uint32
 	for id := range scanIndex(w, dropping.key(), nil) {
-		if dropWaits(w, decodeID(id), 0) {
+		if backup == 0 && dropWaits(w, decodeID(id), 0) || DropWaitsFor(w, decodeID(id), backup) {
 			waiting = append(waiting, decodeID(id))
 		}
 	}

@@ -50,6 +50,8 @@ type Manifest struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// RestoredFrom has the backups that this ledger has been restored from. Earlier versions left it out.
 	RestoredFrom []Point `json:"restored_from,omitempty"`
+	// Number is what the ledger calls this backup, in the drops that came during it. Earlier versions left it out.
+	Number uint64 `json:"number,omitempty,string"`
 	// Taken is a moment before the image. What was confirmed by then is in it.
 	Taken time.Time `json:"taken"`
 	// Statements is the size of the receipt log, which grows with every outcome.

@@ -58,6 +58,8 @@ type Cover struct {
 	Issued string `json:"issued"`
 	// Recalled names the jobs whose outputs are being checked again.
 	Recalled []string `json:"recalled,omitempty"`
+	// Lost names the jobs of which an output, an input or the program is not listed, since it was lost from storage. Of those that share one, it names the first.
+	Lost []string `json:"lost,omitempty"`
 	// Files has what is in each program, input and output, by the digest that the statements have for
 	// it, in hex. Executables has the files that each program starts from. What has been dropped, or has too many names, is left out.
 	Files       map[string]Listing `json:"files,omitempty"`
@@ -124,6 +126,7 @@ func (r *Receipt) join(next *Receipt) error {
 		r.Checkpoint = next.Checkpoint
 	}
 	r.Next, r.Entries, r.Recalled = next.Next, append(r.Entries, next.Entries...), append(r.Recalled, next.Recalled...)
+	r.Lost = append(r.Lost, next.Lost...)
 	maps.Copy(r.Files, next.Files)
 	maps.Copy(r.Executables, next.Executables)
 	maps.Copy(r.Commands, next.Commands)
@@ -155,6 +158,14 @@ func (r *Receipt) Objection() (first error) {
 		return first
 	}
 	return fmt.Errorf("there is no output to rely on for %d of the %d jobs: %w", jobs, r.Jobs, cmp.Or(alarm, first))
+}
+
+// Lack returns an error if the receipt cannot vouch for some true files, since the cluster could not read them.
+func (r *Receipt) Lack() error {
+	if r.Lost == nil {
+		return nil
+	}
+	return fmt.Errorf("the receipt does not list all the files of the job %s, since its output, an input or its program was lost from storage", r.Lost[0])
 }
 
 // Objection returns why a statement vouches for no output, or nil if it does.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
 )
@@ -25,10 +26,12 @@ type note struct {
 	History   string
 	Committed store.Position
 	Nodes     int
-	// Chosen is another history that the operator has put on the disk since, and in which nothing has been
-	// changed yet. Until then either may run, so a restore can be taken back.
+	// Chosen has, with spaces between them, the other histories that the operator has put on the disk since, and
+	// in which nothing has been changed yet. Until then any may run, so a restore can be taken back.
 	Chosen string `json:",omitempty"`
 }
+
+func (n note) allows(history string) bool { return slices.Contains(strings.Fields(n.Chosen), history) }
 
 // A waiver ends the notes of a history up to a position. Only --lost, or a change of history, makes one.
 type waiver struct {
@@ -108,7 +111,9 @@ func (b book) memory() Memory {
 	}
 	for _, n := range b.notes {
 		add(n.History, n.Committed.Index, n.Nodes)
-		add(n.Chosen, 0, n.Nodes)
+		for chosen := range strings.FieldsSeq(n.Chosen) {
+			add(chosen, 0, n.Nodes)
+		}
 	}
 	for _, w := range b.waivers {
 		add(w.History, w.UpTo.Index, w.Nodes)
@@ -147,10 +152,15 @@ func (b book) replaced(id string, notes []note) book {
 func (b book) ruled(id string, verdict ruling, history string, lost bool) book {
 	notes := slices.Clone(b.notes)
 	for i, n := range notes {
-		if n.History != history {
+		switch {
+		case n.History == history:
+			if verdict.givesUp && !verdict.floor.Last.Reaches(n.Committed) {
+				notes[i].Committed = verdict.floor.Last
+			}
+		case lost:
 			notes[i].Chosen = history
-		} else if verdict.givesUp && !verdict.floor.Last.Reaches(n.Committed) {
-			notes[i].Committed = verdict.floor.Last
+		case !n.allows(history):
+			notes[i].Chosen = strings.TrimSpace(n.Chosen + " " + history)
 		}
 	}
 	if !lost && slices.Equal(notes, b.notes) {
@@ -164,7 +174,7 @@ func (b book) covers(n note, changed bool) bool {
 	if own := b.of(n.History); own.History != "" {
 		return len(b.notes) == 1 && own.Committed.Reaches(n.Committed)
 	}
-	return !changed && len(b.notes) > 0 && !slices.ContainsFunc(b.notes, func(other note) bool { return other.Chosen != n.History })
+	return !changed && len(b.notes) > 0 && !slices.ContainsFunc(b.notes, func(other note) bool { return !other.allows(n.History) })
 }
 
 // with returns a book whose only note is of n's history, and reaches n.

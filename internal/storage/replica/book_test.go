@@ -197,3 +197,28 @@ func TestNoFlippedBitMakesANoteSayWhatWasNotWritten(t *testing.T) {
 		}
 	}
 }
+
+func TestAnyRestoreSinceTheLastWriteMayRun(t *testing.T) {
+	at := func(history string) note {
+		return note{History: history, Committed: store.Position{Term: 1, Index: 9}, Nodes: 1}
+	}
+	mayRun := func(b book, history string) bool {
+		r := report{History: history}
+		r.setNotes(b, 1)
+		_, elsewhere := weighNotes(history, map[int]report{1: r})
+		return !elsewhere
+	}
+	all := []string{"live", "0monday", "0tuesday"}
+	tried := book{}.with("1", at("live")).ruled("2", ruling{}, "0monday", false).ruled("3", ruling{}, "0tuesday", false)
+	for _, chosen := range all {
+		if !mayRun(tried, chosen) {
+			t.Errorf("nothing was written, but %s may not run", chosen)
+		}
+		written := tried.ruled("4", ruling{}, chosen, false).with("5", at(chosen))
+		for _, other := range all {
+			if mayRun(written, other) != (other == chosen) {
+				t.Errorf("after a write in %s, %s may run: %v", chosen, other, other != chosen)
+			}
+		}
+	}
+}

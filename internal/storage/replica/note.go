@@ -156,7 +156,7 @@ func weighNotes(history string, reports map[int]report) (committed store.Positio
 			case n.History == history:
 				committed = committed.Max(n.Committed)
 			// A node notes its choice before it gives an empty disk a history. So this disk is from before the note.
-			case n.History != "" && n.Chosen != history && report.History == history && !report.Restored:
+			case n.History != "" && !n.allows(history) && report.History == history && !report.Restored:
 				elsewhere = true
 			}
 		}

@@ -221,5 +221,8 @@ func (s session) receipt(ctx context.Context) error {
 	} else if len(r.Recalled) > 0 {
 		s.warn("an output of %s is being checked again, and may yet prove wrong", s.Batch)
 	}
+	if err := r.Lack(); err != nil {
+		s.warn("%v; wait for the batch, and fetch it again", err)
+	}
 	return s.send(string(r.Text))
 }
