@@ -38,6 +38,10 @@ func TestAFolderIsComparedWithEachJobsInBothDirections(t *testing.T) {
 	check(1, "", "echo c >tuning", "", "other contents or another mode for tuning")
 	check(1, "", "chmod +x tuning", "", "another mode for tuning")
 	check(1, "", "echo c >>model", "", "for model")
+	check(2, "", "rm model", "", "--allow model")
+	check(2, "", "mv model renamed", "", "--allow model")
+	check(0, "", "rm model", "--allow model", "is the folder")
+	check(0, "", "mv model ../elsewhere", "--program ../elsewhere --allow /usr,/lib,/etc", "is the folder")
 
 	// The lab keeps a published file from the model, in a place that the reviewer takes on trust.
 	check(2, "mv tuning doc/notes; EXEC --include doc -- ./model 1 tuning", "", "--allow doc", "did not have your tuning")
@@ -86,4 +90,19 @@ func TestAReceiptThatCannotListALostInputSaysSo(t *testing.T) {
 		t.Error(said)
 	}
 	d.sh(0, fmt.Sprintf("twinstep verify ../receipt --ca %s --output ../runs", d.Client.Pin()))
+}
+
+func TestNoWorkerLearnsTheNameOfTheJobThatItGoesOnFrom(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `twinstep program add model -- ./model 1
+		echo '{"name":"leak-at-well","program":"model","args":["1"]}' | twinstep submit - --batch client-acme --wait
+		echo '{"name":"next","program":"model","args":["2"],"files":[{"output_of":"client-acme/leak-at-well"}]}' | twinstep submit - --batch tue --wait
+		twinstep receipt tue | grep -q client-acme/leak-at-well`)
+	r, err := d.Client.Receipt(t.Context(), "tue", "")
+	d.must(err)
+	// The workers have signed all of their task. So if their signatures fit a task without the name, they had none.
+	r.Entries[0].Spec.Files[0].OutputOf = ""
+	if err := r.Entries[0].Check(); err != nil {
+		t.Error(err)
+	}
 }

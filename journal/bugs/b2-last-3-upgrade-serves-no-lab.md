@@ -16,6 +16,9 @@ A fix that nobody has built: it may be enough to say in step 5 and the changelog
 
 `check/bugs/open/last/3-upgrade-serves-no-lab.sh` is expected to fail.
 
-## A fix that waits
+## What else was tried or weighed
 
-One has been built, and [is not in the product](../runs/fixes-that-wait.md).
+- e1b95356 built a fix, and the script passed. At the start that converts a directory, the node sealed a note whose times showed a write since the boot. We took it out. It found the boot's time from the clock, so an old image passed whenever the clock was behind the note. [No timer or date may say that a ledger is current.](../no-timer-says-current.md)
+- Every upgrade could count as the operator's word. But a snapshot from just before an upgrade is the likeliest old image, and a container starts the new program on it.
+
+Earlier releases record nothing of the boot. So apart from files' times, an upgrade in place reads the same bytes as an upgrade of an old image. The last step of the documented upgrade is a command of the operator's, which opens the cluster.

@@ -1,7 +1,7 @@
-# `verify --inputs` passes a folder that lacks the executable
+# `verify --inputs` passed a folder that lacked the executable
 
 Ids: b2-receipts-1
-State: open
+State: fixed
 Found by: an independent check of the promises, on aa810495
 
 ## How it showed
@@ -10,16 +10,20 @@ The jobs ran `./model`, and the published folder lacked it. `verify --inputs` ca
 
 ## Cause
 
-`Receipt.Unchecked` never reads `Executables`. `Gaps` makes up for that only if the folder has something under that name.
+`Receipt.Unchecked` never reads `Executables`. `Gaps` made up for that only if the folder had something under that name.
 
 ## Fix
 
-Not built.
+With a folder, an executable that lay in the jobs' folder is unchecked like any other file, until the folder has it or `--program` names it.
 
 ## Test
 
-`check/bugs/open/receipts/1-inputs-passes-without-the-executable.sh` is expected to fail.
+`TestAFolderIsComparedWithEachJobsInBothDirections` in `cmd/twinstep` has the new cases, and failed first. The tester's script passes.
 
 ## Cost
 
-None yet.
+A reviewer whose folder lacks the executable needs `--program` or `--allow`, as the manual always said of a missing file.
+
+## What else was tried or weighed
+
+`Unchecked` could list every executable. But a plain `--output` would then print one more name, and an interpreter in `/usr` is no part of the folder.

@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -55,7 +56,7 @@ type Held struct {
 
 // Task returns what the attempt's worker may know of it.
 func (h Held) Task() *pb.Task {
-	task := &pb.Task{Attempt: h.Id, Spec: RunSpec(h.Job), Platform: h.Platform, Jail: jailFor(h.Job.Spec, format.Current)}
+	task := &pb.Task{Attempt: h.Id, Spec: trace.ForWorker(RunSpec(h.Job)), Platform: h.Platform, Jail: jailFor(h.Job.Spec, format.Current)}
 	if h.Finishes != 0 {
 		closed := game.WithID(h.Job.Attempts, h.Finishes)
 		task.Finish = &pb.Finish{Prefix: game.PrefixOf(closed), Opened: closed.Opened}

@@ -61,6 +61,9 @@ func (s *Statement) checkSigners(version format.Numbers, spec *pb.Spec) error {
 
 // signed reports whether a worker signed the root, or else a prefix from which its finisher came to the root.
 func (s *Statement) signed(version format.Numbers, spec *pb.Spec, c Commitment) bool {
+	if version.Commitment >= 11 {
+		spec = trace.ForWorker(spec)
+	}
 	task := func(c Signer) *pb.Task {
 		return &pb.Task{Attempt: c.Attempt, Spec: spec, Platform: c.Platform, Jail: s.Jail}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -60,6 +61,17 @@ func Beginning(spec *pb.Spec, steps uint64) *pb.Spec {
 	short := proto.CloneOf(spec)
 	short.Steps, short.Partial = steps, spec.Partial || program.KindOf(spec) == program.Executable && steps < spec.Steps
 	return short
+}
+
+// ForWorker returns a spec as workers are given it, and sign it: without the names of the batches and jobs that its files come from.
+func ForWorker(spec *pb.Spec) *pb.Spec {
+	if slices.ContainsFunc(spec.GetFiles(), func(m *pb.Mount) bool { return m.OutputOf != "" }) {
+		spec = proto.CloneOf(spec)
+		for _, m := range spec.Files {
+			m.OutputOf = ""
+		}
+	}
+	return spec
 }
 
 // ForProgram returns the job as the program is given it.

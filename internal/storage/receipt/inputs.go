@@ -129,6 +129,8 @@ type Folder struct {
 	matches []Match
 	// names are all that it has. They are true if some job had something else there.
 	names map[string]bool
+	// executables are those that lay in the jobs' folder.
+	executables []use
 }
 
 // CheckFolder reads a folder, for [Receipt.Gaps]. It leaves out some paths that came after the jobs, such as their outputs.
@@ -150,10 +152,12 @@ func (r *Receipt) CheckFolder(dir string, later ...string) (*Folder, error) {
 			note(name, f)
 		}
 	}
+	f, sums := &Folder{names: map[string]bool{}}, map[uint32]bool{}
 	for key, listing := range r.Executables {
 		for name, digest := range listing.files() {
-			if r.Commands[key] != nil {
+			if r.Commands[key] != nil && !path.IsAbs(name) {
 				note(name, file{digest, true})
+				f.executables = append(f.executables, use{file{digest, true}, name})
 			}
 		}
 	}
@@ -163,7 +167,6 @@ func (r *Receipt) CheckFolder(dir string, later ...string) (*Folder, error) {
 			others[use{file{digest: what}, name}] = true
 		}
 	}
-	f, sums := &Folder{names: map[string]bool{}}, map[uint32]bool{}
 	var laterFiles []fs.FileInfo
 	for _, local := range later {
 		if info, err := os.Stat(local); err == nil {
@@ -249,11 +252,17 @@ type Gaps struct {
 func (r *Receipt) Gaps(matches []Match, f *Folder) Gaps {
 	f = cmp.Or(f, new(Folder))
 	g := Gaps{Unchecked: r.Unchecked(slices.Concat(matches, f.matches)), Missed: r.missed(matches, f)}
+	named := digestsOf(matches)
+	for _, e := range f.executables {
+		if _, has := f.names[e.name]; !has && !named[e.digest] {
+			g.Unchecked = r.distinct(append(g.Unchecked, escaped(e.name)))
+		}
+	}
 	for name, differs := range f.names {
 		if !differs {
 			continue
 		}
-		// --file may account for every version of it. An executable is never among the unchecked.
+		// --file may account for every version of it, but --program excuses no other file under an executable's name.
 		if listed := r.distinct([]string{escaped(name)})[0]; slices.Contains(g.Unchecked, listed) || r.isExecutable(func(known, _ string) bool { return known == name }) {
 			g.Differing = append(g.Differing, listed)
 		}

@@ -56,7 +56,7 @@ func NewTest(ctx context.Context, prover trace.Prover, real trace.Job, maxSteps 
 	if err != nil && !errors.Is(err, trace.ErrProgram) {
 		return Test{}, err
 	}
-	return Test{Probe: &pb.Probe{Id: r.Uint64(), Spec: spec}, Root: root, Job: job}, nil
+	return Test{Probe: &pb.Probe{Id: r.Uint64(), Spec: trace.ForWorker(spec)}, Root: root, Job: job}, nil
 }
 
 // An examiner puts one test at a time to a worker.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -38,7 +39,7 @@ func (d *Conversation) stagings(l *ledger.Ledger, w *ledger.Worker, batches []ui
 		// A worker that waits for a turn is not idle, so it waits only if the batch may have a run for it.
 		turn := d.Waves.ask(id, w.Id, peersOf(w, c, b, demand), c, now)
 		if turn || mayYetNeed(l, w, demand, c, fit.Unadmitted, func(batch uint32) bool { return batch == id }) {
-			orders = append(orders, &pb.Staging{Id: id, Shared: b.Shared, Wait: !turn})
+			orders = append(orders, &pb.Staging{Id: id, Shared: trace.ForWorker(b.Shared), Wait: !turn})
 		}
 	}
 	return orders, unstaged
