@@ -25,6 +25,15 @@ int isWind(const struct dirent *e) { return e->d_name[0] == 'w'; }
 int main(int count, char **arg) { struct dirent **found; printf("%d", scandir(arg[1], &found, isWind, 0)); }
 END`)
 	d.says(2, exec+"runs -- count "+data, "--include "+data+"/wind1")
+	// Only the second member, which has no trial at first, lists it.
+	if c := d.start(exec + "late -- count '{/usr," + data + "}'"); c.status() == 0 || !strings.Contains(c.printed.String(), "--include "+data+"/wind1") {
+		t.Errorf("a listing that no trial has made:\n%s", &c.printed)
+	}
+	d.sh(0, exec+"later --include '"+data+"/wind{1..2}' -- count '{/usr,"+data+"}'")
+	second := strings.ReplaceAll(data, "/", "_") + "/stdout"
+	d.has("later/"+second, "2")
+	d.sh(0, exec+"hidden --hide '"+data+"/wind{1..2}' -- count '{/usr,"+data+"}'")
+	d.has("hidden/"+second, "0")
 	d.sh(0, exec+"runs --include '"+data+"/wind{1..2}' -- count "+data)
 	d.has("runs/job/stdout", d.sh(0, "../image/usr/bin/count "+data))
 }

@@ -15,14 +15,17 @@ A listing was the image's alone, and jobs did not report the names that they mis
 ## Fix
 
 A trial that lists such a directory is refused, until the lab's names are included or hidden. Jobs report what they miss there, and a repeat weighs a new name as it does one in `/tmp`.
+A job that lists one which no trial has listed fails by name, and `exec` then tries that member. Workers get only a checksum of the directory for that.
 
 ## Test
 
 `TestAListingOfADirectoryThatAnImageHasTooLacksNoFileOfTheLabs` and `TestARepeatFindsTheLabsNewFileInADirectoryThatAnImageHasToo`, in `cmd/twinstep`. Their cases were expected failures before.
+The first also has a listing by a later member, for which `exec` had exited 0.
 
 ## Cost
 
-A listing still has only the image's names if no trial has made it, or if it is of the home or of a directory above the folder.
+A listing still has only the image's names if it is of the home or of a directory above the folder.
+A job that lists such a directory and ignores the lab's names now needs `--hide` or `--include`, as a trial does.
 
 ## What else was tried or weighed
 

@@ -123,6 +123,7 @@ type Tree struct {
 	// Roots are the directories that are stored, by path.
 	Roots map[string]*Entry `json:"roots,omitzero"`
 	// BesideImage has, in order, the checksums of [View.Beside]. A job must not be told that those are missing.
+	// It also has, with a slash, each directory whose stored listing lacks one of them.
 	BesideImage []uint32 `json:"beside_image,omitzero"`
 	// SharedWithImage has those of [View.Shared]. A job reports what it misses there, since the lab may yet make that.
 	SharedWithImage []uint32 `json:"shared_with_image,omitzero"`
@@ -389,7 +390,7 @@ func (t *Tree) List(name string) (map[string]Kind, error) {
 		return t.recorder.list(name)
 	}
 	entries, err := t.storedIn(name)
-	if entries == nil {
+	if _, lacksLabs := slices.BinarySearch(t.BesideImage, checksum(name+"/")); entries == nil || lacksLabs {
 		return nil, cmp.Or[error](err, Unasked(name+"/"))
 	}
 	kinds := map[string]Kind{}

@@ -160,15 +160,26 @@ func (r *Recorder) noteBeside() {
 		r.SharedWithImage = append(r.SharedWithImage, checksum(dir))
 	}
 	slices.Sort(r.SharedWithImage)
+	homes := Homes()
 	for _, name := range r.Beside {
 		if !r.Hides(name) {
 			r.BesideImage = append(r.BesideImage, checksum(name))
+		}
+		if r.isLackingInListing(name, homes) {
+			r.BesideImage = append(r.BesideImage, checksum(path.Dir(name)+"/"))
 		}
 		if name == removableDisks { // the image may lack the way to it
 			r.BesideImage = append(r.BesideImage, checksum(path.Dir(name)))
 		}
 	}
 	slices.Sort(r.BesideImage)
+	r.BesideImage = slices.Compact(r.BesideImage)
+}
+
+// isLackingInListing takes one of [View.Beside], and reports whether nobody may list its directory without it.
+func (r *Recorder) isLackingInListing(name string, homes []string) bool {
+	dir := path.Dir(name)
+	return !Within(dir, r.Folder) && !slices.Contains(homes, dir) && !exists(r.Root.Dir+name) && !r.Hides(name) && !r.IsAboveBound(name)
 }
 
 // UnnamedBesideImage returns the lab's files that a trial in an image has read, and the directories that it has listed, unless they are
@@ -195,8 +206,7 @@ func (r *Recorder) UnnamedBesideImage(included []string) (unnamed []string) {
 		}
 	}
 	for _, name := range r.Beside { // a listing of a directory that the image has too has lacked these
-		dir := path.Dir(name)
-		if e := r.Entries[dir]; e != nil && e.Names != nil && !Within(dir, r.Folder) && !slices.Contains(homes, dir) && !exists(r.Root.Dir+name) && !r.Hides(name) && !isAtOrBelow(named, name) && !r.IsAboveBound(name) {
+		if e := r.Entries[path.Dir(name)]; e != nil && e.Names != nil && r.isLackingInListing(name, homes) && !isAtOrBelow(named, name) {
 			unnamed = append(unnamed, name)
 		}
 	}
