@@ -61,6 +61,7 @@ func (t *tx) closeRun(c *ledgerpb.Close) {
 func (t *tx) takeBack(h Held, state pb.AttemptState) {
 	game.Close(h.Attempt, state)
 	h.EndedMs, h.SinceMs = t.nowMs, t.ClockMs()
+	t.expectLateRoot(h)
 	t.stopped(h)
 	t.release(h)
 	t.reconsider(h.Job)

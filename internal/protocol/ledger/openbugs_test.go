@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -55,22 +54,6 @@ func TestKnownBugAnUpgradeEndsADisputeWithNoVerdict(t *testing.T) {
 		t.Fatal(Describe(job))
 	} else if y.Worker(eve.Id).Faults == 0 {
 		t.Error("the liar has no verdict:", Describe(job))
-	}
-}
-
-func TestKnownBugALateTrueRootCastsNoDoubtOnWhatATrustedWorkerConfirmed(t *testing.T) {
-	known.Failing(t, "b2-known-14", "the wrong result still passes")
-	y := unaudited(t)
-	job := y.finish(y.open(&pb.BatchOptions{}, Spec(Lasting, 1, 400)), y.join("bonnie", "b", colluder))
-	honest := y.give(job, y.join("north", "n", truthful))
-	trueRoot := y.Run(honest)
-	y.do(TimeOut(honest.Id))
-	y.finish(job, y.join(ledger.Referee, "bad", colluder))
-	if root, _ := Replay(job.Spec); !game.Agreed(job) || bytes.Equal(job.Result.Root, root) {
-		t.Fatal(Describe(job))
-	}
-	if y.Do(trueRoot); y.job(1).Recall == pb.Recall_RECALL_UNSPECIFIED {
-		t.Error("the wrong result still passes:", Describe(y.job(1)))
 	}
 }
 

@@ -50,7 +50,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 		t.settleOlder(job)
 		return
 	}
-	if job.Result == nil {
+	if t.heedLateRoots(job); job.Result == nil {
 		if reason := t.deadEnd(job); reason != "" {
 			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: reason})
 			t.doubtStart(job)

@@ -582,9 +582,11 @@ type Job struct {
 	// What new runs are given in place of the spec's leg, whose start has come back in other bytes or as another state.
 	Restarted *v1.Leg `protobuf:"bytes,606,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// The first attempt since it last went astray. Those before it began from a start that is no longer believed.
-	AstrayFrom    uint64 `protobuf:"varint,607,opt,name=astray_from,json=astrayFrom,proto3" json:"astray_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AstrayFrom uint64 `protobuf:"varint,607,opt,name=astray_from,json=astrayFrom,proto3" json:"astray_from,omitempty"`
+	// A late root has taken the trust from a replay. No other will.
+	LateRootHeeded bool `protobuf:"varint,608,opt,name=late_root_heeded,json=lateRootHeeded,proto3" json:"late_root_heeded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -979,6 +981,13 @@ func (x *Job) GetAstrayFrom() uint64 {
 		return x.AstrayFrom
 	}
 	return 0
+}
+
+func (x *Job) GetLateRootHeeded() bool {
+	if x != nil {
+		return x.LateRootHeeded
+	}
+	return false
 }
 
 // LegPlan fixes where the legs of a run end.
@@ -1468,7 +1477,9 @@ type Attempt struct {
 	// The rules go by this one instead, which is the accepted root, since the replay has borne that out.
 	CountsFor []byte `protobuf:"bytes,610,opt,name=counts_for,json=countsFor,proto3" json:"counts_for,omitempty"`
 	// Or it counts for none.
-	SetAside      bool `protobuf:"varint,611,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	SetAside bool `protobuf:"varint,611,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// What its worker sent after it was closed. That is no commitment.
+	LateRoot      []byte `protobuf:"bytes,612,opt,name=late_root,json=lateRoot,proto3" json:"late_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1972,6 +1983,13 @@ func (x *Attempt) GetSetAside() bool {
 	return false
 }
 
+func (x *Attempt) GetLateRoot() []byte {
+	if x != nil {
+		return x.LateRoot
+	}
+	return nil
+}
+
 type Worker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2030,7 +2048,9 @@ type Worker struct {
 	// It does not count among its owner's workers, and gets no work, until it returns.
 	Removed bool `protobuf:"varint,41,opt,name=removed,proto3" json:"removed,omitempty"`
 	// The latest of its vouchers.
-	Latest        *Voucher `protobuf:"bytes,60,opt,name=latest,proto3" json:"latest,omitempty"`
+	Latest *Voucher `protobuf:"bytes,60,opt,name=latest,proto3" json:"latest,omitempty"`
+	// Those that it may not have heard of, oldest first.
+	ClosedRuns    []*ClosedRun `protobuf:"bytes,610,rep,name=closed_runs,json=closedRuns,proto3" json:"closed_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2303,6 +2323,92 @@ func (x *Worker) GetLatest() *Voucher {
 	return nil
 }
 
+func (x *Worker) GetClosedRuns() []*ClosedRun {
+	if x != nil {
+		return x.ClosedRuns
+	}
+	return nil
+}
+
+// ClosedRun is an attempt that the cluster has closed, and whose root may yet come.
+type ClosedRun struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The job that the lab knows, and the number of the leg if it has any.
+	Batch uint32 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Leg   uint32 `protobuf:"varint,4,opt,name=leg,proto3" json:"leg,omitempty"`
+	// The first attempt that was granted afterwards.
+	Horizon       uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosedRun) Reset() {
+	*x = ClosedRun{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedRun) ProtoMessage() {}
+
+func (x *ClosedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedRun.ProtoReflect.Descriptor instead.
+func (*ClosedRun) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ClosedRun) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ClosedRun) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *ClosedRun) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ClosedRun) GetLeg() uint32 {
+	if x != nil {
+		return x.Leg
+	}
+	return 0
+}
+
+func (x *ClosedRun) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 // Watch is what is left of a worker's mark for drifts that showed.
 type Watch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2316,7 +2422,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2434,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2447,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Watch) GetProgram() []byte {
@@ -2391,7 +2497,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2509,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2522,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Owner) GetName() string {
@@ -2543,7 +2649,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2661,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2674,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Party) GetName() string {
@@ -2650,7 +2756,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2768,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2781,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Voucher) GetBatch() uint32 {
@@ -2740,7 +2846,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2858,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2871,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Backlog) GetWorker() uint32 {
@@ -2823,7 +2929,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2941,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2954,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Moment) GetStatements() int64 {
@@ -2876,7 +2982,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2994,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3007,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Milestone) GetAtMs() int64 {
@@ -2971,7 +3077,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x13\n" +
 	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsB\x16\n" +
-	"\x14_unstarted_statement\"\xd9\x0f\n" +
+	"\x14_unstarted_statement\"\x84\x10\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -3033,7 +3139,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06astray\x18\xdd\x04 \x01(\bR\x06astray\x12/\n" +
 	"\trestarted\x18\xde\x04 \x01(\v2\x10.twinstep.v1.LegR\trestarted\x12 \n" +
 	"\vastray_from\x18\xdf\x04 \x01(\x04R\n" +
-	"astrayFromB\x14\n" +
+	"astrayFrom\x12)\n" +
+	"\x10late_root_heeded\x18\xe0\x04 \x01(\bR\x0elateRootHeededB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
 	"\x10_alarm_statementB\t\n" +
 	"\a_leg_of\"z\n" +
@@ -3072,7 +3179,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xea\x11\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\x88\x12\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3151,8 +3258,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aaccuses\x18\x89\x04 \x01(\x04R\aaccuses\x12\x1e\n" +
 	"\n" +
 	"counts_for\x18\xe2\x04 \x01(\fR\tcountsFor\x12\x1c\n" +
-	"\tset_aside\x18\xe3\x04 \x01(\bR\bsetAsideB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xf5\b\n" +
+	"\tset_aside\x18\xe3\x04 \x01(\bR\bsetAside\x12\x1c\n" +
+	"\tlate_root\x18\xe4\x04 \x01(\fR\blateRootB\x0f\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xb3\t\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3195,7 +3303,15 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\tplatforms\x18\x1e \x03(\tR\tplatforms\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
 	"\aremoved\x18) \x01(\bR\aremoved\x120\n" +
-	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\";\n" +
+	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\x12<\n" +
+	"\vclosed_runs\x18\xe2\x04 \x03(\v2\x1a.twinstep.ledger.ClosedRunR\n" +
+	"closedRuns\"}\n" +
+	"\tClosedRun\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x14\n" +
+	"\x05batch\x18\x02 \x01(\rR\x05batch\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\x12\x10\n" +
+	"\x03leg\x18\x04 \x01(\rR\x03leg\x12\x18\n" +
+	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\";\n" +
 	"\x05Watch\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12\x18\n" +
 	"\aresults\x18\x02 \x01(\rR\aresults\"\xea\x03\n" +
@@ -3275,7 +3391,7 @@ func file_twinstep_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinstep_ledger_state_proto_goTypes = []any{
 	(Purpose)(0),            // 0: twinstep.ledger.Purpose
 	(*Batch)(nil),           // 1: twinstep.ledger.Batch
@@ -3286,78 +3402,80 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(*Draw)(nil),            // 6: twinstep.ledger.Draw
 	(*Attempt)(nil),         // 7: twinstep.ledger.Attempt
 	(*Worker)(nil),          // 8: twinstep.ledger.Worker
-	(*Watch)(nil),           // 9: twinstep.ledger.Watch
-	(*Owner)(nil),           // 10: twinstep.ledger.Owner
-	(*Party)(nil),           // 11: twinstep.ledger.Party
-	(*Voucher)(nil),         // 12: twinstep.ledger.Voucher
-	(*Backlog)(nil),         // 13: twinstep.ledger.Backlog
-	(*Moment)(nil),          // 14: twinstep.ledger.Moment
-	(*Milestone)(nil),       // 15: twinstep.ledger.Milestone
-	(*v1.BatchOptions)(nil), // 16: twinstep.v1.BatchOptions
-	(*v1.Program)(nil),      // 17: twinstep.v1.Program
-	(*v1.Spec)(nil),         // 18: twinstep.v1.Spec
-	(*v1.Odds)(nil),         // 19: twinstep.v1.Odds
-	(*v1.Dispute)(nil),      // 20: twinstep.v1.Dispute
-	(*v1.Hint)(nil),         // 21: twinstep.v1.Hint
-	(*v1.Result)(nil),       // 22: twinstep.v1.Result
-	(v1.Recall)(0),          // 23: twinstep.v1.Recall
-	(*v1.Mount)(nil),        // 24: twinstep.v1.Mount
-	(*v1.Leg)(nil),          // 25: twinstep.v1.Leg
-	(v1.AttemptState)(0),    // 26: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 27: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 28: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 29: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 30: twinstep.v1.VerdictKind
-	(*v1.Prefix)(nil),       // 31: twinstep.v1.Prefix
-	(*v1.Opened)(nil),       // 32: twinstep.v1.Opened
-	(v1.Hold)(0),            // 33: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 34: twinstep.v1.Admission
+	(*ClosedRun)(nil),       // 9: twinstep.ledger.ClosedRun
+	(*Watch)(nil),           // 10: twinstep.ledger.Watch
+	(*Owner)(nil),           // 11: twinstep.ledger.Owner
+	(*Party)(nil),           // 12: twinstep.ledger.Party
+	(*Voucher)(nil),         // 13: twinstep.ledger.Voucher
+	(*Backlog)(nil),         // 14: twinstep.ledger.Backlog
+	(*Moment)(nil),          // 15: twinstep.ledger.Moment
+	(*Milestone)(nil),       // 16: twinstep.ledger.Milestone
+	(*v1.BatchOptions)(nil), // 17: twinstep.v1.BatchOptions
+	(*v1.Program)(nil),      // 18: twinstep.v1.Program
+	(*v1.Spec)(nil),         // 19: twinstep.v1.Spec
+	(*v1.Odds)(nil),         // 20: twinstep.v1.Odds
+	(*v1.Dispute)(nil),      // 21: twinstep.v1.Dispute
+	(*v1.Hint)(nil),         // 22: twinstep.v1.Hint
+	(*v1.Result)(nil),       // 23: twinstep.v1.Result
+	(v1.Recall)(0),          // 24: twinstep.v1.Recall
+	(*v1.Mount)(nil),        // 25: twinstep.v1.Mount
+	(*v1.Leg)(nil),          // 26: twinstep.v1.Leg
+	(v1.AttemptState)(0),    // 27: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 28: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 29: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 30: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 31: twinstep.v1.VerdictKind
+	(*v1.Prefix)(nil),       // 32: twinstep.v1.Prefix
+	(*v1.Opened)(nil),       // 33: twinstep.v1.Opened
+	(v1.Hold)(0),            // 34: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 35: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
-	16, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	17, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
-	18, // 2: twinstep.ledger.Batch.shared:type_name -> twinstep.v1.Spec
-	19, // 3: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
-	18, // 4: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	17, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
+	18, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
+	19, // 2: twinstep.ledger.Batch.shared:type_name -> twinstep.v1.Spec
+	20, // 3: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
+	19, // 4: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
 	4,  // 5: twinstep.ledger.Job.rules:type_name -> twinstep.ledger.Rules
 	7,  // 6: twinstep.ledger.Job.earlier_attempts:type_name -> twinstep.ledger.Attempt
-	20, // 7: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
+	21, // 7: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
 	7,  // 8: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	20, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	21, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
 	6,  // 10: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	21, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
-	22, // 12: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	23, // 13: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
-	24, // 14: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
+	22, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
+	23, // 12: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	24, // 13: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	25, // 14: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
 	3,  // 15: twinstep.ledger.Job.leg_plan:type_name -> twinstep.ledger.LegPlan
-	25, // 16: twinstep.ledger.Job.restarted:type_name -> twinstep.v1.Leg
-	26, // 17: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	27, // 18: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	26, // 16: twinstep.ledger.Job.restarted:type_name -> twinstep.v1.Leg
+	27, // 17: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	28, // 18: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
 	0,  // 19: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	28, // 20: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	27, // 21: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	28, // 22: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
-	29, // 23: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	30, // 24: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	12, // 25: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	12, // 26: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	14, // 27: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	31, // 28: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
-	32, // 29: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
-	33, // 30: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	9,  // 31: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
-	12, // 32: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	34, // 33: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	12, // 34: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	12, // 35: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	12, // 36: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	14, // 37: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	12, // 38: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	29, // 20: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	28, // 21: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	29, // 22: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
+	30, // 23: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	31, // 24: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	13, // 25: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	13, // 26: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	15, // 27: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
+	32, // 28: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
+	33, // 29: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
+	34, // 30: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	10, // 31: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
+	13, // 32: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	35, // 33: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	13, // 34: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	9,  // 35: twinstep.ledger.Worker.closed_runs:type_name -> twinstep.ledger.ClosedRun
+	13, // 36: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	13, // 37: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	15, // 38: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	13, // 39: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }
@@ -3369,14 +3487,14 @@ func file_twinstep_ledger_state_proto_init() {
 	file_twinstep_ledger_state_proto_msgTypes[1].OneofWrappers = []any{}
 	file_twinstep_ledger_state_proto_msgTypes[4].OneofWrappers = []any{}
 	file_twinstep_ledger_state_proto_msgTypes[6].OneofWrappers = []any{}
-	file_twinstep_ledger_state_proto_msgTypes[9].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_state_proto_rawDesc), len(file_twinstep_ledger_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

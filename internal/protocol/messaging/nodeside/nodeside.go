@@ -8,6 +8,7 @@ package nodeside
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"slices"
 	"strings"
 	"time"
@@ -151,6 +152,10 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 	for _, c := range r.Commitments {
 		if h, ok := d.take(l, item{attempt: c.Attempt}); ok {
 			news.commitments = append(news.commitments, commitment{c, h.Task(), game.CommitmentOf(c).ClaimedFrom(h.Job, 0, h.Attempt)})
+		} else if it := (item{attempt: c.Attempt}); l.Worker(d.worker).MaySendLateRoot(c.Attempt) && !d.inHand[it] && len(c.Root) == sha256.Size {
+			d.inHand[it] = true // it can be used against nobody, so its signature does not matter
+			late := &ledgerpb.Commit{Attempt: c.Attempt, Root: c.Root}
+			news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Commit{Commit: late}})
 		}
 	}
 	for _, a := range r.Answers {

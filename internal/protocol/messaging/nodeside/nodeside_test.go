@@ -102,6 +102,21 @@ func TestNewsIsPassedOnOnceAndOnlyFromItsOwnWorker(t *testing.T) {
 	}
 }
 
+func TestTheRootOfAClosedRunIsPassedOnOnce(t *testing.T) {
+	v := newVisit(t)
+	own, partners := v.commitment(1), v.commitment(2)
+	v.Do(ledgertest.Command(ledgertest.TimeOut(1)), ledgertest.Command(ledgertest.TimeOut(2)))
+	late, _ := v.report(own)
+	v.ordersWithin(0)
+	repeated, _ := v.report(own)
+	foreign, _ := v.report(partners)
+	v.Do(late...)
+	v.ordersWithin(0)
+	if logged, _ := v.report(own); len(late) != 1 || len(repeated)+len(foreign)+len(logged) > 0 {
+		t.Error(late, repeated, foreign, logged)
+	}
+}
+
 func TestAReportThatWasOvertakenIsLost(t *testing.T) {
 	v := newVisit(t)
 	v.seq = 5

@@ -56,7 +56,7 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 	pressing := d.pressing(l, orders)
 	maps.DeleteFunc(d.inHand, func(it item, _ bool) bool {
 		_, ok := d.wanted(l, it)
-		return !ok
+		return !ok && !w.MaySendLateRoot(it.attempt)
 	})
 	maps.DeleteFunc(d.drops, func(it item, _ int) bool {
 		_, ok := d.wanted(l, it)
