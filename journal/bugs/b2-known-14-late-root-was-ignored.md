@@ -22,6 +22,7 @@ If the trusted run was only a finish, the job gets a whole replay.
 ## Test
 
 `TestALateTrueRootUndoesWhatABadTrustedWorkerConfirmed` was the expected failure. `late_test.go` has the other orders of events, and `TestTheRootOfAClosedRunIsPassedOnOnce` the node's part.
+On real processes, a checker was cut off while a trusted worker repeated a colluder's lie. The result was accepted, and got its alarm once the link was back.
 
 ## Cost
 
@@ -29,5 +30,6 @@ A cheat that stalls and then sends a false root costs its job one more replay, o
 
 ## What else was tried or weighed
 
+In the first form, the replay that had lost its trust still vouched, and so kept a second one from the job. The simulator found that hang in 2 nights of 1,000.
 A plain audit would do nothing, since the job has had its replay, and the same machine would make the next.
 The late root cannot count as a commitment: its worker has seen how the job ended, and is told to let its trace go.

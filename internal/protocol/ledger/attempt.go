@@ -90,7 +90,6 @@ func (t *tx) running(id uint64) (Held, bool) {
 func (t *tx) commit(c *ledgerpb.Commit) {
 	h, ok := t.running(c.Attempt)
 	if !ok {
-		t.noteLateRoot(c)
 		return
 	}
 	if t.forgetClosedRuns(h); t.stoppedInVain(h) {

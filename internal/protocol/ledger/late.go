@@ -45,14 +45,12 @@ func (t *tx) forgetClosedRuns(h Held) {
 	}
 }
 
-// noteLateRoot takes a commit of an attempt that is not running.
-func (t *tx) noteLateRoot(c *ledgerpb.Commit) {
-	at := slices.IndexFunc(t.Workers(), func(w *Worker) bool { return w.MaySendLateRoot(c.Attempt) })
-	if at < 0 {
+func (t *tx) noteLateRoot(c *ledgerpb.LateRoot) {
+	w := t.Worker(c.Worker)
+	if w == nil || !w.MaySendLateRoot(c.Attempt) {
 		return
 	}
-	w := t.Workers()[at]
-	at = w.closedRun(c.Attempt)
+	at := w.closedRun(c.Attempt)
 	closed := w.ClosedRuns[at]
 	w.ClosedRuns = slices.Delete(w.ClosedRuns, at, at+1)
 	t.dirtyWorkers.add(w)
@@ -72,7 +70,7 @@ func (t *tx) heedLateRoots(job *ledgerpb.Job) {
 			continue
 		}
 		for _, a := range t.contradicted(job, late) {
-			job.LateRootHeeded = job.LateRootHeeded || a.Finishes == 0
+			a.Gainsaid, job.LateRootHeeded = true, job.LateRootHeeded || a.Finishes == 0
 			t.Worker(a.Worker).demote(a)
 			if t.updateParties(job); job.Result != nil {
 				t.recall(job)

@@ -297,6 +297,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.holdDraws(c.HoldDraws)
 	case *ledgerpb.Command_Deal:
 		t.deal(c.Deal)
+	case *ledgerpb.Command_LateRoot:
+		t.noteLateRoot(c.LateRoot)
 	case *ledgerpb.Command_Hasten:
 		t.hasten(c.Hasten)
 	case *ledgerpb.Command_FreeTrace:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -72,11 +73,14 @@ func (w *Worker) sign(r *run) *pb.Prefix {
 }
 
 // unsigned stands for the signature of a prefix, until that is logged. Nothing reads it before then, and few prefixes get so far.
-var unsigned = bytes.Repeat([]byte{'?'}, ed25519.SignatureSize)
+// It names its attempt, so that a prefix which is logged under another gets no signature, and counts for as little as a real one would.
+func unsigned(attempt uint64) []byte {
+	return binary.BigEndian.AppendUint64(bytes.Repeat([]byte{'?'}, ed25519.SignatureSize-8), attempt)
+}
 
 func (w *Worker) signPrefix(r *run) {
 	if w.Behaviour == nil && w.weather.lasts == 0 { // or its key may change
-		r.prefix.Signature = unsigned
+		r.prefix.Signature = unsigned(r.Task.Attempt)
 	} else {
 		trace.SignPrefix(w.disk.key, r.Task, r.prefix)
 	}
@@ -85,7 +89,7 @@ func (w *Worker) signPrefix(r *run) {
 // signLogged makes the signatures that a proposal lacks.
 func (n *Night) signLogged(p *ledgerpb.Proposal) {
 	for _, command := range p.Commands {
-		if c := command.GetClose(); bytes.Equal(c.GetPrefix().GetSignature(), unsigned) {
+		if c := command.GetClose(); c.GetPrefix() != nil && bytes.Equal(c.Prefix.Signature, unsigned(c.Attempt)) {
 			if h, held := n.Ledger().Attempt(c.Attempt); held {
 				c.Prefix = &pb.Prefix{Outline: c.Prefix.Outline}
 				trace.SignPrefix(n.worker(h.Worker).disk.key, h.Task(), c.Prefix)

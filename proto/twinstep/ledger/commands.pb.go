@@ -84,7 +84,7 @@ func (x Close_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Close_Reason.Descriptor instead.
 func (Close_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40, 0}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // Proposal is a group of commands, applied in order and atomically.
@@ -280,6 +280,7 @@ type Command struct {
 	//	*Command_Hasten
 	//	*Command_GiveUp
 	//	*Command_FreeTrace
+	//	*Command_LateRoot
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -716,6 +717,15 @@ func (x *Command) GetFreeTrace() *FreeTrace {
 	return nil
 }
 
+func (x *Command) GetLateRoot() *LateRoot {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LateRoot); ok {
+			return x.LateRoot
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -898,6 +908,10 @@ type Command_FreeTrace struct {
 	FreeTrace *FreeTrace `protobuf:"bytes,161,opt,name=free_trace,json=freeTrace,proto3,oneof"`
 }
 
+type Command_LateRoot struct {
+	LateRoot *LateRoot `protobuf:"bytes,610,opt,name=late_root,json=lateRoot,proto3,oneof"`
+}
+
 func (*Command_Stage) isCommand_Kind() {}
 
 func (*Command_Stop) isCommand_Kind() {}
@@ -983,6 +997,8 @@ func (*Command_Hasten) isCommand_Kind() {}
 func (*Command_GiveUp) isCommand_Kind() {}
 
 func (*Command_FreeTrace) isCommand_Kind() {}
+
+func (*Command_LateRoot) isCommand_Kind() {}
 
 // Stage adds a run of jobs to a batch. The last run brings the batch into being.
 type Stage struct {
@@ -3189,6 +3205,67 @@ func (x *Miss) GetOverranTo() uint64 {
 	return 0
 }
 
+// LateRoot is what a worker has sent for a run that was closed. It is no commitment.
+type LateRoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Attempt       uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateRoot) Reset() {
+	*x = LateRoot{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateRoot) ProtoMessage() {}
+
+func (x *LateRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateRoot.ProtoReflect.Descriptor instead.
+func (*LateRoot) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *LateRoot) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *LateRoot) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *LateRoot) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
 // Hasten makes a queued attempt urgent.
 type Hasten struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3199,7 +3276,7 @@ type Hasten struct {
 
 func (x *Hasten) Reset() {
 	*x = Hasten{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3288,7 @@ func (x *Hasten) String() string {
 func (*Hasten) ProtoMessage() {}
 
 func (x *Hasten) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3301,7 @@ func (x *Hasten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hasten.ProtoReflect.Descriptor instead.
 func (*Hasten) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Hasten) GetAttempt() uint64 {
@@ -3244,7 +3321,7 @@ type FreeTrace struct {
 
 func (x *FreeTrace) Reset() {
 	*x = FreeTrace{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3333,7 @@ func (x *FreeTrace) String() string {
 func (*FreeTrace) ProtoMessage() {}
 
 func (x *FreeTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3346,7 @@ func (x *FreeTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeTrace.ProtoReflect.Descriptor instead.
 func (*FreeTrace) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FreeTrace) GetAttempt() uint64 {
@@ -3300,7 +3377,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3389,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3402,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Close) GetReason() Close_Reason {
@@ -3395,7 +3472,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3407,7 +3484,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3420,7 +3497,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Open) GetBatch() uint32 {
@@ -3450,7 +3527,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3539,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3552,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -3508,7 +3585,7 @@ type RecallMore struct {
 
 func (x *RecallMore) Reset() {
 	*x = RecallMore{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3597,7 @@ func (x *RecallMore) String() string {
 func (*RecallMore) ProtoMessage() {}
 
 func (x *RecallMore) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3610,7 @@ func (x *RecallMore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMore.ProtoReflect.Descriptor instead.
 func (*RecallMore) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
 }
 
 // Fade lowers all suspicion, because time has passed.
@@ -3547,7 +3624,7 @@ type Fade struct {
 
 func (x *Fade) Reset() {
 	*x = Fade{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3636,7 @@ func (x *Fade) String() string {
 func (*Fade) ProtoMessage() {}
 
 func (x *Fade) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3649,7 @@ func (x *Fade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fade.ProtoReflect.Descriptor instead.
 func (*Fade) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Fade) GetAfter() uint64 {
@@ -3593,7 +3670,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3682,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3695,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -3661,7 +3738,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +3750,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +3763,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{46}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -3779,7 +3856,7 @@ type Statements struct {
 
 func (x *Statements) Reset() {
 	*x = Statements{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3868,7 @@ func (x *Statements) String() string {
 func (*Statements) ProtoMessage() {}
 
 func (x *Statements) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3881,7 @@ func (x *Statements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statements.ProtoReflect.Descriptor instead.
 func (*Statements) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{47}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Statements) GetBefore() int64 {
@@ -3836,7 +3913,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +3925,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +3938,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{48}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -3904,7 +3981,7 @@ type Clearing struct {
 
 func (x *Clearing) Reset() {
 	*x = Clearing{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3993,7 @@ func (x *Clearing) String() string {
 func (*Clearing) ProtoMessage() {}
 
 func (x *Clearing) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4006,7 @@ func (x *Clearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clearing.ProtoReflect.Descriptor instead.
 func (*Clearing) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{49}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Clearing) GetCount() uint64 {
@@ -3956,7 +4033,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3968,7 +4045,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3981,7 +4058,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{50}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -4005,7 +4082,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\fR\x03try\x12\x1a\n" +
-	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xcb\x12\n" +
+	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\x86\x13\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
@@ -4059,7 +4136,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06hasten\x18\xa0\x01 \x01(\v2\x17.twinstep.ledger.HastenH\x00R\x06hasten\x123\n" +
 	"\agive_up\x18\x96\x01 \x01(\v2\x17.twinstep.ledger.GiveUpH\x00R\x06giveUp\x12<\n" +
 	"\n" +
-	"free_trace\x18\xa1\x01 \x01(\v2\x1a.twinstep.ledger.FreeTraceH\x00R\tfreeTraceB\x06\n" +
+	"free_trace\x18\xa1\x01 \x01(\v2\x1a.twinstep.ledger.FreeTraceH\x00R\tfreeTrace\x129\n" +
+	"\tlate_root\x18\xe2\x04 \x01(\v2\x19.twinstep.ledger.LateRootH\x00R\blateRootB\x06\n" +
 	"\x04kindJ\x04\b\r\x10\x0eJ\x04\b\x15\x10\x16J\x04\bg\x10h\"{\n" +
 	"\x05Stage\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.twinstep.ledger.BatchR\x05batch\x12\x14\n" +
@@ -4225,7 +4303,11 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Miss\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1d\n" +
 	"\n" +
-	"overran_to\x18\x02 \x01(\x04R\toverranTo\"\"\n" +
+	"overran_to\x18\x02 \x01(\x04R\toverranTo\"P\n" +
+	"\bLateRoot\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\"\n" +
 	"\x06Hasten\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\"%\n" +
 	"\tFreeTrace\x12\x18\n" +
@@ -4303,7 +4385,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(Close_Reason)(0),       // 0: twinstep.ledger.Close.Reason
 	(*Proposal)(nil),        // 1: twinstep.ledger.Proposal
@@ -4344,42 +4426,43 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Deal)(nil),            // 36: twinstep.ledger.Deal
 	(*DrawFor)(nil),         // 37: twinstep.ledger.DrawFor
 	(*Miss)(nil),            // 38: twinstep.ledger.Miss
-	(*Hasten)(nil),          // 39: twinstep.ledger.Hasten
-	(*FreeTrace)(nil),       // 40: twinstep.ledger.FreeTrace
-	(*Close)(nil),           // 41: twinstep.ledger.Close
-	(*Open)(nil),            // 42: twinstep.ledger.Open
-	(*Silence)(nil),         // 43: twinstep.ledger.Silence
-	(*RecallMore)(nil),      // 44: twinstep.ledger.RecallMore
-	(*Fade)(nil),            // 45: twinstep.ledger.Fade
-	(*Bypass)(nil),          // 46: twinstep.ledger.Bypass
-	(*Counters)(nil),        // 47: twinstep.ledger.Counters
-	(*Statements)(nil),      // 48: twinstep.ledger.Statements
-	(*BlobUse)(nil),         // 49: twinstep.ledger.BlobUse
-	(*Clearing)(nil),        // 50: twinstep.ledger.Clearing
-	(*Versions)(nil),        // 51: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 52: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 53: twinstep.v1.Token
-	(*v1.Program)(nil),      // 54: twinstep.v1.Program
-	(*Batch)(nil),           // 55: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 56: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 57: twinstep.v1.Mount
-	(*LegPlan)(nil),         // 58: twinstep.ledger.LegPlan
-	(v1.Action)(0),          // 59: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 60: twinstep.v1.Finding
-	(*v1.Hint)(nil),         // 61: twinstep.v1.Hint
-	(*v1.Prefix)(nil),       // 62: twinstep.v1.Prefix
-	(*Backlog)(nil),         // 63: twinstep.ledger.Backlog
+	(*LateRoot)(nil),        // 39: twinstep.ledger.LateRoot
+	(*Hasten)(nil),          // 40: twinstep.ledger.Hasten
+	(*FreeTrace)(nil),       // 41: twinstep.ledger.FreeTrace
+	(*Close)(nil),           // 42: twinstep.ledger.Close
+	(*Open)(nil),            // 43: twinstep.ledger.Open
+	(*Silence)(nil),         // 44: twinstep.ledger.Silence
+	(*RecallMore)(nil),      // 45: twinstep.ledger.RecallMore
+	(*Fade)(nil),            // 46: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 47: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 48: twinstep.ledger.Counters
+	(*Statements)(nil),      // 49: twinstep.ledger.Statements
+	(*BlobUse)(nil),         // 50: twinstep.ledger.BlobUse
+	(*Clearing)(nil),        // 51: twinstep.ledger.Clearing
+	(*Versions)(nil),        // 52: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 53: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 54: twinstep.v1.Token
+	(*v1.Program)(nil),      // 55: twinstep.v1.Program
+	(*Batch)(nil),           // 56: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 57: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 58: twinstep.v1.Mount
+	(*LegPlan)(nil),         // 59: twinstep.ledger.LegPlan
+	(v1.Action)(0),          // 60: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 61: twinstep.v1.Finding
+	(*v1.Hint)(nil),         // 62: twinstep.v1.Hint
+	(*v1.Prefix)(nil),       // 63: twinstep.v1.Prefix
+	(*Backlog)(nil),         // 64: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Proposal.call:type_name -> twinstep.ledger.Call
-	52, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	53, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	4,  // 3: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	6,  // 4: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	7,  // 5: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
 	10, // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
 	8,  // 7: twinstep.ledger.Command.close_accounts:type_name -> twinstep.ledger.CloseAccounts
-	53, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	54, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	19, // 9: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	20, // 10: twinstep.ledger.Command.end_tokens:type_name -> twinstep.ledger.EndTokens
 	21, // 11: twinstep.ledger.Command.readmit:type_name -> twinstep.ledger.Readmit
@@ -4389,7 +4472,7 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	11, // 15: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
 	12, // 16: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
 	13, // 17: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	54, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	55, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
 	28, // 19: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
 	25, // 20: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
 	26, // 21: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
@@ -4402,41 +4485,42 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	15, // 28: twinstep.ledger.Command.clear:type_name -> twinstep.ledger.Clear
 	16, // 29: twinstep.ledger.Command.stored:type_name -> twinstep.ledger.Stored
 	33, // 30: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	41, // 31: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
-	42, // 32: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
-	43, // 33: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	42, // 31: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
+	43, // 32: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
+	44, // 33: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
 	18, // 34: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
 	17, // 35: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	46, // 36: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	45, // 37: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	44, // 38: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
+	47, // 36: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	46, // 37: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	45, // 38: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
 	34, // 39: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
 	35, // 40: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
 	36, // 41: twinstep.ledger.Command.deal:type_name -> twinstep.ledger.Deal
 	38, // 42: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
-	39, // 43: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
+	40, // 43: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
 	9,  // 44: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
-	40, // 45: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
-	55, // 46: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	5,  // 47: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	56, // 48: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	57, // 49: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	58, // 50: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
-	59, // 51: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	60, // 52: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	61, // 53: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
-	37, // 54: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	37, // 55: twinstep.ledger.Deal.jobs:type_name -> twinstep.ledger.DrawFor
-	0,  // 56: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
-	62, // 57: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
-	63, // 58: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	48, // 59: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
-	54, // 60: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	41, // 45: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
+	39, // 46: twinstep.ledger.Command.late_root:type_name -> twinstep.ledger.LateRoot
+	56, // 47: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	5,  // 48: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	57, // 49: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	58, // 50: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	59, // 51: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
+	60, // 52: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	61, // 53: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	62, // 54: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
+	37, // 55: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	37, // 56: twinstep.ledger.Deal.jobs:type_name -> twinstep.ledger.DrawFor
+	0,  // 57: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
+	63, // 58: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
+	64, // 59: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	49, // 60: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
+	55, // 61: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -4489,6 +4573,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Hasten)(nil),
 		(*Command_GiveUp)(nil),
 		(*Command_FreeTrace)(nil),
+		(*Command_LateRoot)(nil),
 	}
 	file_twinstep_ledger_commands_proto_msgTypes[9].OneofWrappers = []any{}
 	file_twinstep_ledger_commands_proto_msgTypes[22].OneofWrappers = []any{}
@@ -4498,7 +4583,7 @@ func file_twinstep_ledger_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1479,7 +1479,9 @@ type Attempt struct {
 	// Or it counts for none.
 	SetAside bool `protobuf:"varint,611,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// What its worker sent after it was closed. That is no commitment.
-	LateRoot      []byte `protobuf:"bytes,612,opt,name=late_root,json=lateRoot,proto3" json:"late_root,omitempty"`
+	LateRoot []byte `protobuf:"bytes,612,opt,name=late_root,json=lateRoot,proto3" json:"late_root,omitempty"`
+	// It stood in for a worker whose late root differs. So it is no longer trusted, and vouches for nothing.
+	Gainsaid      bool `protobuf:"varint,613,opt,name=gainsaid,proto3" json:"gainsaid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1988,6 +1990,13 @@ func (x *Attempt) GetLateRoot() []byte {
 		return x.LateRoot
 	}
 	return nil
+}
+
+func (x *Attempt) GetGainsaid() bool {
+	if x != nil {
+		return x.Gainsaid
+	}
+	return false
 }
 
 type Worker struct {
@@ -3179,7 +3188,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\x88\x12\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xa5\x12\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3259,7 +3268,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"counts_for\x18\xe2\x04 \x01(\fR\tcountsFor\x12\x1c\n" +
 	"\tset_aside\x18\xe3\x04 \x01(\bR\bsetAside\x12\x1c\n" +
-	"\tlate_root\x18\xe4\x04 \x01(\fR\blateRootB\x0f\n" +
+	"\tlate_root\x18\xe4\x04 \x01(\fR\blateRoot\x12\x1b\n" +
+	"\bgainsaid\x18\xe5\x04 \x01(\bR\bgainsaidB\x0f\n" +
 	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xb3\t\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

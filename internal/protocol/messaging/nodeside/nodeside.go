@@ -154,8 +154,8 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 			news.commitments = append(news.commitments, commitment{c, h.Task(), game.CommitmentOf(c).ClaimedFrom(h.Job, 0, h.Attempt)})
 		} else if it := (item{attempt: c.Attempt}); l.Worker(d.worker).MaySendLateRoot(c.Attempt) && !d.inHand[it] && len(c.Root) == sha256.Size {
 			d.inHand[it] = true // it can be used against nobody, so its signature does not matter
-			late := &ledgerpb.Commit{Attempt: c.Attempt, Root: c.Root}
-			news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Commit{Commit: late}})
+			late := &ledgerpb.LateRoot{Worker: d.worker, Attempt: c.Attempt, Root: c.Root}
+			news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_LateRoot{LateRoot: late}})
 		}
 	}
 	for _, a := range r.Answers {
