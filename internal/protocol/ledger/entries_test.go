@@ -84,6 +84,18 @@ func TestNoOrderOfEntriesStopsANodeThatFinishesRuns(t *testing.T) {
 	}
 }
 
+// With these seeds, the roots of closed runs come late, and most are false.
+const firstLateSeed = 1 << 26
+
+func TestNoOrderOfEntriesStopsANodeThatGetsLateRoots(t *testing.T) {
+	for seed := range *entrySeeds / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			playRandomEntries(t, firstLateSeed+seed+seed%2*firstClosingSeed+seed%3/2*firstUpgradingSeed)
+		})
+	}
+}
+
 var historySeeds = flag.Uint64("history", 0, "print a digest of the ledger's history for this many seeds of each kind, to compare two commits")
 
 func TestHistoryTellsSeedsApart(t *testing.T) {
@@ -229,6 +241,11 @@ func playRandomEntries(t *testing.T, seed uint64, watchers ...func(Store, ledger
 			} else {
 				y.failOnce(w)
 			}
+		}
+		if seed&firstLateSeed != 0 && len(w.ClosedRuns) > 0 {
+			closed := w.ClosedRuns[r.IntN(len(w.ClosedRuns))]
+			truth, _ := Replay(y.job(closed.Batch).Spec)
+			do(&ledgerpb.LateRoot{Worker: w.Id, Attempt: closed.Attempt, Root: [][]byte{truth, []byte("false"), []byte("forged")}[r.IntN(3)]})
 		}
 		open := y.OpenJobs()
 		n := r.IntN(100)

@@ -66,7 +66,7 @@ func TestAReplayThatALateRootHasGainsaidKeepsNoOtherFromTheJob(t *testing.T) {
 	for _, pooled := range []bool{true, false} {
 		y := newYard(t)
 		job, _, root := y.cutOff(truthful, liar)
-		y.do(TimeOut(root.Attempt), root)
+		y.Do(Command(TimeOut(root.Attempt)), Command(root))
 		trusted := y.join(map[bool]string{true: ledger.Referee, false: "lab"}[pooled], "w", truthful)
 		y.measure(trusted, pb.Action_ACTION_TRUST)
 		y.finish(job, trusted)
@@ -99,7 +99,7 @@ func TestFalseLateRootsCostAJobOneReplay(t *testing.T) {
 		t.Fatal("it cannot go on without the cheat:", Describe(y.job(1)))
 	}
 	y.again(1, pool)
-	if y.do(first, second); !y.allClear() || y.job(1).Recall != pb.Recall_RECALL_CONFIRMED || !pool.Trusted {
+	if y.Do(Command(first), Command(second)); !y.allClear() || y.job(1).Recall != pb.Recall_RECALL_CONFIRMED || !pool.Trusted {
 		t.Error(Describe(y.job(1)))
 	}
 }
