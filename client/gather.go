@@ -4,7 +4,6 @@ import (
 	"archive/tar"
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +13,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -136,28 +134,19 @@ func (c *Client) placedAsIn(ctx context.Context, run Run, from string, names []s
 
 // nativeBuild returns nil if there is no such program.
 func (c *Client) nativeBuild(ctx context.Context, program string) ([]byte, error) {
-	name, digest, _ := strings.Cut(program, "@")
-	lab, err := c.Lab(ctx)
+	p, err := c.Program(ctx, program)
+	if err != nil || p.GetBundle() == nil {
+		return nil, err // the cluster refuses a job that has none
+	}
+	file, err := c.Fetch(ctx, &pb.Content{Sha256: p.Digest, Size: p.Bundle.Size})
 	if err != nil {
 		return nil, err
 	}
-	for p, err := range c.Programs(ctx) {
-		if err != nil {
-			return nil, err
-		} else if labs.Lab(lab).FullName(p.Name) != labs.Lab(lab).FullName(name) || !strings.HasPrefix(hex.EncodeToString(p.Digest), digest) || p.Bundle == nil {
-			continue
-		}
-		file, err := c.Fetch(ctx, &pb.Content{Sha256: p.Digest, Size: p.Bundle.Size})
-		if err != nil {
-			return nil, err
-		}
-		b, err := bundle.Unpack(file)
-		if err != nil {
-			return nil, err
-		}
-		return b.Builds[bundle.Native], nil
+	b, err := bundle.Unpack(file)
+	if err != nil {
+		return nil, err
 	}
-	return nil, nil // the cluster refuses the job
+	return b.Builds[bundle.Native], nil
 }
 
 // soundRuns fails unless every job of a batch has one. A mean over part of an ensemble would pass for that of the whole.

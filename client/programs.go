@@ -3,7 +3,9 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"iter"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -109,4 +112,19 @@ func (c *Client) Programs(ctx context.Context) iter.Seq2[*pb.Program, error] {
 		r, err := read(ctx, c, (*node).ListPrograms, &pb.ListProgramsRequest{Page: page})
 		return r.GetPrograms(), r.GetNextPage(), err
 	}))
+}
+
+// Program returns the added version that a job's NAME or NAME@DIGEST stands for, or nil if there is none.
+func (c *Client) Program(ctx context.Context, program string) (*pb.Program, error) {
+	name, digest, _ := strings.Cut(program, "@")
+	lab, err := c.Lab(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for p, err := range c.Programs(ctx) {
+		if err != nil || labs.Lab(lab).FullName(p.Name) == labs.Lab(lab).FullName(name) && strings.HasPrefix(hex.EncodeToString(p.Digest), digest) && p.Bundle != nil {
+			return p, err
+		}
+	}
+	return nil, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
@@ -143,6 +144,9 @@ func submitFile(ctx context.Context, c *client.Client, path, name, out string, o
 	}
 	lines, err := batchfile.Read(file, path)
 	if err != nil {
+		return nil, err
+	}
+	if err := ensemble.CheckRowsOfFile(ctx, c, lines); err != nil {
 		return nil, err
 	}
 	if cli.LegIn(options) == (batchfile.Leg{}) {

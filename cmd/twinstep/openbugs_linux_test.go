@@ -18,14 +18,24 @@ func TestKnownBugARepeatIgnoresTheTimeOfADirectoryAboveItsFolder(t *testing.T) {
 	}
 }
 
-func TestKnownBugASweepGoesOnWithANamelistThatTheLabHasSinceEdited(t *testing.T) {
-	known.Failing(t, "b2-lab-17b", `tue/1/stdout has "dt=10 warm\n"`)
+func TestKnownBugASweepMissesAnEditOfAFileThatOnlyALaterMemberHasWritten(t *testing.T) {
+	known.Failing(t, "b2-lab-17b", `tue/2/stdout has "dt=10 warm\n"`)
 	d := newDesk(t).staffed()
-	d.script("run.sh", "cat nml; sed -i s/cold/warm/ nml")
-	const sweep = "twinstep program add m --jail-only --clean-env -- ./run.sh && twinstep sweep m '{1..1}' "
+	d.script("run.sh", "cat nml; [ $1 = 1 ] || sed -i s/cold/warm/ nml")
+	const sweep = "twinstep program add m --jail-only --clean-env -- ./run.sh 2 && twinstep sweep m '{1..2}' --as-args "
 	d.sh(0, "echo dt=10 cold >nml; "+sweep+"| twinstep submit - --batch mon --wait")
 	d.sh(0, "echo dt=5 warm >nml; "+sweep+"--after mon | twinstep submit - --batch tue --out tue")
-	d.has("tue/1/stdout", "dt=5 warm\n")
+	d.has("tue/2/stdout", "dt=5 warm\n")
+}
+
+func TestKnownBugRowsThatMovedDuringAnEarlierReleasesNightSwapTheirRestarts(t *testing.T) {
+	known.Failing(t, "b2-stages-4", "exited 0, not 2")
+	d := newDesk(t)
+	const night, rest = "; unset TWINSTEP_TOKEN; " + execInto, " --clean-env --table ../t.csv -- echo '{site}' "
+	d.sh(0, `printf '%s\n' site oslo rome >../t.csv`+night+"../mon"+rest+"mon")
+	d.sh(0, `printf '%s\n' site rome oslo >../t.csv`)
+	d.asOfEarlierRelease("../mon", -time.Hour)
+	d.sh(2, ":"+night+"../tue --after ../mon"+rest+"tue")
 }
 
 func TestKnownBugHardLinksAreTwoFilesInTheNextNight(t *testing.T) {

@@ -31,6 +31,7 @@ func sweepCommand(a *cli.App) *cobra.Command {
 		Files   []batchfile.File `json:"files,omitempty"`
 		RunTime string           `json:"run_time,omitempty"`
 		Leg     batchfile.Leg    `json:"leg,omitzero"`
+		Row     batchfile.Row    `json:"row,omitempty"`
 	}
 	var (
 		arguments, paths, taken           []string
@@ -109,7 +110,8 @@ ended or are not in that batch, and names each on standard error.`,
 				}
 			}
 		}
-		if err := last.CheckRows(ctx, table.Cells(), tonight, asFile); err != nil {
+		cells := table.Cells()
+		if err := last.CheckRows(ctx, cells, tonight, asFile); err != nil {
 			return err
 		}
 		job.Program = args[0]
@@ -127,6 +129,18 @@ ended or are not in that batch, and names each on standard error.`,
 			return cli.Exit(fmt.Errorf("a batch file holds only UTF-8, and this is not: %.60q", texts[i]), cli.ExitBadInput,
 				`Write each job's text to a file, and give that by its "path".`)
 		}
+		for name := range tonight {
+			if run := earlier[name]; len(taken) == 0 && run.JobResult != nil && run.IsSound() && run.Result.Files != nil {
+				given := slices.Clip(shared)
+				if asFile != "" {
+					given = append(given, batchfile.File{Name: asFile, Text: new("")})
+				}
+				if err := ensemble.CheckEdits(ctx, c, job.Program, run, given); err != nil {
+					return err
+				}
+				break // to look into every output would take minutes
+			}
+		}
 		for p := range sweep.Points() {
 			name, input := p.Name, p.Word(0)
 			job.Name, job.Args, job.Files = name, slices.Clip(arguments), slices.Clip(shared)
@@ -138,6 +152,9 @@ ended or are not in that batch, and names each on standard error.`,
 			}
 			if after != "" {
 				job.Files = batchfile.WithInherited(shared, cmp.Or(run.Batch, after)+"/"+name, taken)
+			}
+			if after != "" && earlier == nil { // so submit must check that no row has moved
+				job.Row = cells.Row(name)
 			}
 			switch {
 			case asFile != "":

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"testing"
-
-	"github.com/twinstep/twinstep/internal/testbed/known"
+	"time"
 )
 
 // These tests are of whose output a member goes on from, and of which parts of it.
@@ -217,13 +219,52 @@ func TestAFileThatIsAddedToAnOlderNightIsThereUntilAJobRemovesIt(t *testing.T) {
 	d.has("n5/job/stdout", "late\n")
 }
 
-func TestKnownBugASweepThatIsWrittenAheadGoesOnFromANeighboursRow(t *testing.T) {
-	known.Failing(t, "b2-lab-8c", "exited 0, not 2")
+func TestTheRowsOfASweepThatIsWrittenAheadAreCheckedWhenItIsSubmitted(t *testing.T) {
+	for name, words := range map[string]string{"args": "'{seed} {day}' --as-args", "input": "'seed={seed} {day}'", "file": "'seed = {seed}, {day}' --as-file nml"} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t).staffed()
+			sweep := func(rows string) string {
+				return `printf '%s\n' seed,day ` + rows + " >../t.csv; twinstep sweep m --table ../t.csv " + words
+			}
+			d.script("run.sh", "echo done")
+			d.sh(0, sweep("8,tue")+" --after mon >../short; twinstep program add m --jail-only --clean-env -- ./run.sh")
+			d.sh(0, sweep("7,mon 8,mon 9,mon")+" | twinstep submit - --batch mon --wait")
+			d.sh(0, "unset TWINSTEP_TOKEN; "+sweep("9,tue 8,tue 7,tue")+" --after mon >../sorted; "+sweep("7,tue 8,tue 9,tue")+" --after mon >../same")
+			d.says(2, "twinstep submit ../short --batch tue", `a column "name"`)
+			d.says(2, "twinstep submit ../sorted --batch tue", `a column "name"`)
+			d.sh(0, "twinstep submit ../same --batch tue && sed -n 2p ../same | twinstep submit - --batch one")
+		})
+	}
+}
+
+func TestASweepDoesNotHideAnEditBehindLastNightsFile(t *testing.T) {
+	for name, more := range map[string]string{"small": "", "large": "; seq 50000 >history"} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t).staffed()
+			d.script("run.sh", "cat nml wind; sed -i s/cold/warm/ nml"+more)
+			const add, sweep = "twinstep program add m --jail-only --clean-env ", " -- ./run.sh && twinstep sweep m '{1..1}' "
+			d.sh(0, "echo dt=10 cold >nml; echo calm >wind; "+add+sweep+"| twinstep submit - --batch mon --wait")
+			d.sh(0, "echo gale >wind; touch nml; "+add+sweep+"--after mon")
+			d.says(2, "echo dt=5 warm >nml; "+add+sweep+"--after mon", "`--file nml=nml`")
+			d.sh(0, "twinstep sweep m '{1..1}' --after mon --as-file nml && twinstep sweep m '{1..1}' --after mon --take nml")
+			d.sh(0, "twinstep sweep m '{1..1}' --after mon --file nml=nml | twinstep submit - --batch ours --out ../ours")
+			d.has("../ours/1/stdout", "dt=5 warm\ngale\n")
+			d.sh(0, add+"--file nml=nml"+sweep+"--after mon | twinstep submit - --batch own --out ../own")
+			d.has("../own/1/stdout", "dt=10 warm\ngale\n")
+		})
+	}
+}
+
+func TestATableThatIsWrittenAfterAnEarlierReleasesNightNeedsNamesIfNoClusterKnowsItsRows(t *testing.T) {
 	d := newDesk(t).staffed()
-	const sweep = " >../t.csv; twinstep sweep m '{seed}' --as-args --table ../t.csv"
-	d.sh(0, `printf 'seed\n8\n'`+sweep+" --after mon >../tue; twinstep program add m --jail-only -- ./model 1")
-	d.sh(0, `printf 'seed\n7\n8\n'`+sweep+" | twinstep submit - --batch mon --wait")
-	d.sh(2, "twinstep submit ../tue --batch tue")
+	const rest = " --jail-only --table ../t.csv -- echo '{site}' "
+	const alone = "unset TWINSTEP_TOKEN; "
+	d.sh(0, `printf '%s\n' site oslo rome >../t.csv; `+compared+"../mon"+rest+"mon")
+	d.asOfEarlierRelease("../mon", -time.Hour)
+	d.sh(0, alone+compared+"../untouched --after ../mon"+rest+"tue")
+	d.asOfEarlierRelease("../mon", time.Hour)
+	d.sh(0, compared+"../asked --after ../mon"+rest+"tue")
+	d.says(2, `printf '%s\n' site rome oslo >../t.csv; `+alone+compared+"../sorted --after ../mon"+rest+"tue", `a column "name"`)
 }
 
 func TestASweepKnowsOfAFileThatLastNightHasTaken(t *testing.T) {
@@ -233,4 +274,15 @@ func TestASweepKnowsOfAFileThatLastNightHasTaken(t *testing.T) {
 	d.sh(0, "echo default >params; twinstep program add m --clean-env -- ./run.sh 1 use && twinstep sweep m '{1..1} tune' --as-args | twinstep submit - --batch mon --wait")
 	d.sh(0, use+"mon --take params | twinstep submit - --batch tue --wait")
 	d.sh(3, use+"tue | twinstep submit - --batch wed --wait")
+}
+
+// asOfEarlierRelease takes from a memo what 88c8937c did not keep. It sets the memo's time, since two writes may share one.
+func (d *desk) asOfEarlierRelease(dir string, age time.Duration) {
+	var memo map[string]any
+	name := dir + "/.twinstep-exec.json"
+	d.must(json.Unmarshal([]byte(d.read(name)), &memo))
+	delete(memo, "night")
+	text, err := json.Marshal(memo)
+	file := filepath.Join(d.dir, name)
+	d.must(err, os.WriteFile(file, text, 0o666), os.Chtimes(file, time.Time{}, time.Now().Add(-age)))
 }

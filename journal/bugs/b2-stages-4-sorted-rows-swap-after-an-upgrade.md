@@ -1,29 +1,31 @@
-# Sorted rows swap restarts on the first night after the upgrade
+# Sorted rows swapped restarts on the first night after the upgrade
 
 Ids: b2-stages-4
-State: open
+State: fixed in part
 Found by: an independent attempt to break the fixes of tables and nights
 
 ## How it showed
 
-Wrong answer (one night only). The promise of stages-1. 88c8937c saved Monday, the arguments have the date, and the table is sorted. Exit 0, with no word that rows could not be checked.
+88c8937c saved Monday with no cluster, the arguments had the date, and the table was sorted. Each member went on from another one's restart, with exit 0.
 
 ## Cause
 
-`checkRows` (ensemble/rows.go) has only digests of whole members, and all differ. It cannot know more, but could warn. For the same reason, taking out the last row is refused on that night.
+That memo has only digests of whole members, and all differ.
 
 ## Fix
 
-`exec` now asks the cluster for the jobs of an old memo. That was not tested with an old release. With no cluster, only digests of whole members remain.
+`exec` asks the cluster for the jobs of an old memo. If no cluster has them, no digest fits, and the table has been written since that memo, it asks for a column `name`.
+
+Open: a table that was changed while last night still ran, or another table that is older. The memo has no time of its start.
 
 ## Test
 
-`check/bugs/open/stages/4-sorted-rows-swap-after-an-upgrade.sh` is expected to fail.
+`TestATableThatIsWrittenAfterAnEarlierReleasesNightNeedsNamesIfNoClusterKnowsItsRows`, in `cmd/twinstep`. The tester's script failed before, and now meets the refusal. `TestKnownBugRowsThatMovedDuringAnEarlierReleasesNightSwapTheirRestarts` shows what is left.
 
 ## Cost
 
-None.
+A right chain is refused on that one night if it has no cluster, a date in its arguments, and a table without names that is written anew. Nothing tells it from the wrong one.
 
 ## What else was tried or weighed
 
-To refuse every such night would stop chains that are right.
+To refuse every such night would also stop the chains whose table has not been touched.

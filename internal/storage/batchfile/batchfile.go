@@ -56,6 +56,8 @@ type Job struct {
 	// The paths among them can be opened from the working directory too.
 	Files []File
 	Leg   Leg
+	// Row is set by a sweep that could not check that the rows of its table are still in their places.
+	Row Row
 }
 
 // An Error is a fault in a batch file.
@@ -163,6 +165,9 @@ func jobOf(fields map[string]string, path string, line int) (job Job, err error)
 			job.Files[i].Path = beside(path, f.Path)
 		}
 	}
+	if text, ok := fields["row"]; ok && json.Unmarshal([]byte(text), &job.Row) != nil {
+		return Job{}, errors.New(`"row" is not as sweep has written it`)
+	}
 	if text, ok := fields["run_time"]; ok {
 		if job.RunTime, err = ParseRunTime(text); err != nil {
 			return Job{}, err
@@ -219,7 +224,7 @@ func decode(text []byte) (map[string]string, error) {
 				return nil, fmt.Errorf("%q must be a string", key)
 			}
 			fields[key], rest = cutString(rest)
-		case "args", "files":
+		case "args", "files", "row":
 			fields[key], rest = cutValue(rest)
 		case "steps":
 			after := strings.TrimLeft(rest, "+-.0123456789eE")

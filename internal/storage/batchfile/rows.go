@@ -62,6 +62,30 @@ func (t *Table) Cells() Cells {
 	return c
 }
 
+// A Row has, by column, the digests of one row's cells.
+type Row map[string]string
+
+// Row returns that of a job. With a pattern beside the table, its name is one such as 1,seed=7.
+func (c Cells) Row(job string) Row {
+	place, _, _ := strings.Cut(job, ",")
+	row := Row{}
+	for column, cells := range c {
+		row[column] = cells[place]
+	}
+	return row
+}
+
+// SetRow is the reverse of [Cells.Row].
+func (c Cells) SetRow(job string, row Row) {
+	place, _, _ := strings.Cut(job, ",")
+	for column, digest := range row {
+		if c[column] == nil {
+			c[column] = map[string]string{}
+		}
+		c[column][place] = digest
+	}
+}
+
 // Len is the number of rows.
 func (c Cells) Len() (rows int) {
 	for _, cells := range c {

@@ -1,0 +1,31 @@
+# A sweep's output hid the lab's edit of its namelist
+
+Ids: b2-lab-17b
+State: fixed in part
+Found by: the work on b2-lab-17
+
+## How it showed
+
+The script ran `sed -i` on the namelist. The lab changed its own, and added the program again. `sweep --after` ran with last night's, and exited 0.
+
+## Cause
+
+An output is laid over the program's files. Only `exec` looked for edits.
+
+## Fix
+
+`sweep` compares tonight's program with last night's. It refuses a file of the folder whose contents have changed, if the first member's output has that name, and no `--file` overrules it.
+
+Open: a file that only later members have written, and a sweep that cannot see the earlier batch.
+
+## Test
+
+`TestASweepDoesNotHideAnEditBehindLastNightsFile`, in `cmd/twinstep`, grew from a test that was expected to fail. `TestKnownBugASweepMissesAnEditOfAFileThatOnlyALaterMemberHasWritten` shows what is left.
+
+## Cost
+
+If the program has changed, `sweep` fetches both versions. A lab that copies a new restart into its folder only for the trial is refused, and must give that to `program add` with `--file`.
+
+## What else was tried or weighed
+
+These were weighed on paper. To look into every output takes several requests for each job, on each night with new forcing. The jail could fail a job whose inherited file is older than the program's, but a fresh checkout would then stop a chain that is right.
