@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -135,7 +136,13 @@ func (w *worker) upload(ctx context.Context, a workerside.Upload, disk *spool.Sp
 	if err != nil && ctx.Err() == nil {
 		w.cfg.Log.Warn("cannot upload a state; will try again", "error", err)
 	}
-	return func(now time.Time) { w.planner.Uploaded(now, a.ID, err == nil) }
+	return func(now time.Time) {
+		if !errors.Is(err, transfer.ErrRemoteDisk) {
+			w.planner.Uploaded(now, a.ID, err == nil)
+		} else if w.planner.NoRoomFor(now, a.ID) {
+			w.freeSpool(a.Trace)
+		}
+	}
 }
 
 func (w *worker) uploadPack(ctx context.Context, c *pb.Content, disk *spool.Spool, a workerside.Upload) error {

@@ -97,7 +97,14 @@ func (s Operator) EndBackup(ctx context.Context, req *pb.EndBackupRequest) (*pb.
 
 func (s Operator) backUpBlob(ctx context.Context, file *backup.Writer, c *pb.Content) error {
 	data, err := s.Blobs.OpenBlob(ctx, c)
-	if err != nil {
+	if errors.Is(err, blob.ErrFull) {
+		stream, err := s.Blobs.StreamBlob(ctx, c)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		return file.Blob(content.Digest(c), int64(c.Size), stream)
+	} else if err != nil {
 		return err
 	}
 	defer data.Close()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"log/slog"
@@ -66,5 +67,33 @@ func TestABackupIsCompleteWithoutAHintUnlessSomethingElseHasTheSameBytes(t *test
 	table.Do(ledgertest.Command(ledgertest.Stage("other", nil, other)))
 	if err := backUp(); connect.CodeOf(err) != connect.CodeDataLoss {
 		t.Errorf("without an input: %v", err)
+	}
+}
+
+// tooLarge has a blob in its bucket that does not fit its disk.
+type tooLarge struct {
+	pinless
+	data []byte
+}
+
+func (tooLarge) OpenBlob(context.Context, *pb.Content) (*os.File, error) { return nil, blob.ErrFull }
+func (b tooLarge) StreamBlob(context.Context, *pb.Content) (io.ReadCloser, error) {
+	return io.NopCloser(bytes.NewReader(b.data)), nil
+}
+
+func TestABackupHasABlobThatFitsOnlyTheBucket(t *testing.T) {
+	ca, err := identity.NewCA()
+	if err != nil {
+		t.Fatal(err)
+	}
+	table, input := ledgertest.NewTable(func(err error) { t.Fatal(err) }), bytes.Repeat([]byte("rain"), content.MaxInlineBytes)
+	spec := ledgertest.Spec(ledgertest.Lasting, 2, 4)
+	spec.Input = content.Of(input)
+	table.Do(ledgertest.Command(ledgertest.Stage("night", nil, spec)))
+	operator := Operator{Config: &config.Config{CA: ca}, Blobs: tooLarge{data: input}, Ledger: imagedLedger{image: table.Store}}
+	var saved []byte
+	err = operator.backUp(t.Context(), new(pb.BackupRequest), func(piece *pb.BackupResponse) error { saved = append(saved, piece.Data...); return nil })
+	if err != nil || !bytes.Contains(saved, input) {
+		t.Errorf("the backup of %d bytes lacks the input: %v", len(saved), err)
 	}
 }

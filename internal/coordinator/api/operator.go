@@ -31,6 +31,7 @@ type Operator struct {
 		EndPin(ctx context.Context, id uint64) error
 		Names(blob.Digest) bool
 		OpenBlob(context.Context, *pb.Content) (*os.File, error)
+		StreamBlob(context.Context, *pb.Content) (io.ReadCloser, error)
 	}
 	Leader Leader
 	Node   interface{ Describe() *pb.GetNodeResponse }

@@ -198,6 +198,11 @@ func (d *Syncer) OpenBlob(ctx context.Context, c *pb.Content) (*os.File, error) 
 	return d.cluster.Open(ctx, content.Digest(c))
 }
 
+// StreamBlob is [blob.Cluster.Stream].
+func (d *Syncer) StreamBlob(ctx context.Context, c *pb.Content) (io.ReadCloser, error) {
+	return d.cluster.Stream(ctx, content.Digest(c))
+}
+
 // Read returns content that the ledger names.
 func (d *Syncer) Read(ctx context.Context, c *pb.Content) ([]byte, error) {
 	if !content.IsBlob(c) {

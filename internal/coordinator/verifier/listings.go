@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -93,11 +94,12 @@ func (b *Verifier) listProgram(ctx context.Context, c *pb.Content) ([]sandbox.Fi
 	return b.sandbox.List(ctx, builds)
 }
 
+// listPack first leaves the pack in the bucket, since it may not fit this node's disk. Only a copy shows why that has failed.
 func (b *Verifier) listPack(ctx context.Context, c *pb.Content, root []byte) (files []sandbox.File, err error) {
-	for range 2 {
-		disk := b.blobs.Spool(ctx)
+	for try, open := range []func(context.Context) *spool.Spool{b.blobs.Glance, b.blobs.Spool, b.blobs.Spool} {
+		disk := open(ctx)
 		files, err = listFiles(ctx, disk, c, root)
-		if disk.Close(); !disk.Report(err) {
+		if disk.Close(); err == nil || !disk.Report(err) && try > 0 {
 			break
 		}
 	}

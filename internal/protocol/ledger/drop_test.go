@@ -439,3 +439,27 @@ func (m *mill) vouch(workers ...*ledger.Worker) {
 		m.measure(w, pb.Action_ACTION_VOUCH)
 	}
 }
+
+func TestABlockedRecallOpensWhenALaterBatchBringsItsInputBack(t *testing.T) {
+	m := newMill(t, 3)
+	eve, mal := m.join("eve", "e", colluder), m.join("mal", "m", colluder)
+	night := func(name string, seed int) {
+		batch := Stage(name, nil, Spec(Lasting, 9, uint64(400+seed)))
+		batch.Jobs[0].Spec.Files = []*pb.Mount{{Pack: blobNamed("forcing")}}
+		m.do(batch)
+	}
+	night("mon", 0)
+	m.again(2, eve, mal)
+	night("tue", 1)
+	m.again(3, m.north, m.south)
+	m.jobs = 3
+	m.dropAll(2)
+	m.dropAll(3)
+	m.work(eve, 1)
+	if m.want(eve, "convicted"); m.holds(2, report.Blocked) != 1 || ledger.InputsKept(m.Store, m.job(2)) {
+		t.Fatal("it is not blocked for its input:", Describe(m.job(2)))
+	}
+	if night("wed", 2); m.holds(2, report.Open) != 1 {
+		t.Error(Describe(m.job(2)))
+	}
+}

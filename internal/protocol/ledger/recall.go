@@ -186,13 +186,14 @@ func (t *tx) cancelAudits(batch uint32) {
 	}
 }
 
-// reviewRecalls follows a change in who may work, or in what is lost. It settles again
+// reviewRecalls follows a change in who may work, or in what is lost or kept. It settles again
 // each recall that now lacks something else, which may block it or open it.
 func (t *tx) reviewRecalls() {
 	var stale []JobID // the store cannot be written while it is scanned
 	for id, was := range ReadPendingRecalls(t.store, 0) {
 		job := t.findJob(id)
-		if lacks := t.recallLacks(job); was.Blocked != (lacks == Need{}) || was.Replay != lacks.Replay || was.AwaitsStart != t.awaitsStart(job) || t.believedAgain(job) {
+		if lacks := t.recallLacks(job); was.Blocked != (lacks == Need{}) || was.Replay != lacks.Replay || was.AwaitsStart != t.awaitsStart(job) || t.believedAgain(job) ||
+			was.InputsGone && t.recallable(job) {
 			stale = append(stale, id)
 		}
 	}

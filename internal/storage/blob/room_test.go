@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"io/fs"
@@ -350,4 +351,22 @@ func TestUploadsGiveWayToALedgerThatGrows(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABlobThatIsLargerThanTheDiskIsReadFromTheBucket(t *testing.T) {
+	s, b := newStore(t), newSample(1, 100*unit)
+	shrink(s)
+	c, _ := inBucket(s, 0)
+	s.Named = func(Digest) bool { return true }
+	must(t, c.putNamed(t.Context(), b.digest, b.size, newSample(2, 100*unit).reader())) // a rotten copy
+	must(t, c.putNamed(t.Context(), b.digest, b.size, b.reader()))
+	if _, err := c.Open(t.Context(), b.digest); !errors.Is(err, ErrFull) {
+		t.Fatal("it fits:", err)
+	}
+	data, err := c.Stream(t.Context(), b.digest)
+	must(t, err)
+	defer data.Close()
+	if got, err := io.ReadAll(data); err != nil || sha256.Sum256(got) != b.digest {
+		t.Errorf("it gave %d other bytes, and %v", len(got), err)
+	}
 }

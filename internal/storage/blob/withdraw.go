@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/network/transfer"
@@ -53,6 +54,23 @@ func (c *Cluster) withdraw(ctx context.Context, d Digest, keep func(*draft) erro
 		return noRoom
 	}
 	return failure
+}
+
+// Stream reads d from a sound object in the bucket, for a caller that has met [ErrFull]. The caller checks the digest, since the link may garble it.
+func (c *Cluster) Stream(ctx context.Context, d Digest) (io.ReadCloser, error) {
+	if c.bucket == nil {
+		return nil, errNoRoom
+	}
+	for o, err := range c.bucket.List(ctx, keyPrefix(d)) {
+		if err != nil {
+			return nil, err
+		} else if c.judge(ctx, d, o) == nil {
+			from, to := io.Pipe()
+			go func() { to.CloseWithError(c.readObject(ctx, o, to)) }()
+			return from, nil
+		}
+	}
+	return nil, fmt.Errorf("%w, and the bucket gives no sound copy of %x", errNoRoom, d)
 }
 
 // FetchObject gives this node a copy of d from one object.

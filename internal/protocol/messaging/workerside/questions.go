@@ -2,6 +2,7 @@ package workerside
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	maxLargeStateBytes = 16 << 20
 
 	uploadRetry = 500 * time.Millisecond
+	// An answer for which a node has no room keeps its place for this long, or for as long as it took to make.
+	leastTurn = 3 * time.Second
 )
 
 // A question is an ask in the latest orders, and what has been done about it.
@@ -41,6 +44,9 @@ type question struct {
 	upload   ID
 	uploaded bool // to the current node
 	retryAt  time.Time
+
+	begunAt, refusedAt time.Time
+	gaveWayAt          time.Time // the line is in this order
 
 	news news
 }
@@ -85,6 +91,26 @@ func (a *Planner) Uploaded(now time.Time, id ID, ok bool) {
 	}
 }
 
+// NoRoomFor ends an [Upload] that the node's disk could not take. That may last for hours, while smaller answers would
+// fit. So such answers take turns with those that wait. It reports whether this one is forgotten, to be made again.
+func (a *Planner) NoRoomFor(now time.Time, id ID) (forgotten bool) {
+	q := find(a.questions, func(q *question) bool { return q.upload == id })
+	if a.Uploaded(now, id, false); q == nil {
+		return false
+	}
+	q.refusedAt = cmp.Or(q.refusedAt, now)
+	if now.Sub(q.refusedAt) < max(leastTurn, q.refusedAt.Sub(q.begunAt)) || find(a.questions, func(q *question) bool { return !q.begun() }) == nil {
+		return false
+	}
+	*q = question{ask: q.ask, task: q.task, gaveWayAt: now}
+	a.lineUp()
+	return true
+}
+
+func (a *Planner) lineUp() {
+	slices.SortStableFunc(a.questions, func(p, q *question) int { return p.gaveWayAt.Compare(q.gaveWayAt) })
+}
+
 func (a *Planner) matchQuestions(asks []*pb.Ask, tasks map[uint64]*pb.Task) {
 	before := a.questions
 	a.questions = nil
@@ -105,6 +131,7 @@ func (a *Planner) matchQuestions(asks []*pb.Ask, tasks map[uint64]*pb.Task) {
 			a.questions = append(a.questions, &question{ask: ask, task: task})
 		}
 	}
+	a.lineUp()
 	for _, q := range before {
 		if q != nil {
 			a.stop(&q.reply)
@@ -146,7 +173,7 @@ func (a *Planner) planReplies(now time.Time) {
 		default:
 			count(q)
 			from := a.traceFor(q.ask)
-			q.reply = a.begin(replying, from)
+			q.reply, q.begunAt = a.begin(replying, from), now
 			a.do(Reply{q.reply, from, q.task, q.ask})
 		}
 	}

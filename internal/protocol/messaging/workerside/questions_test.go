@@ -160,3 +160,28 @@ func TestAnAnswerIsNotKeptForAnotherJobWithTheSameNumbers(t *testing.T) {
 	s.orders(o)
 	s.expect("reply 1.1, excuse 1.1, free found 1")
 }
+
+func TestAnAnswerThatFitsNoNodeTakesTurnsWithTheOthers(t *testing.T) {
+	s := connected(t, 1)
+	o := ask(9, 1, 1, 2)
+	o.Tasks[0].Spec.StateBytes, o.Tasks[1].Spec.StateBytes = 256<<20, 256<<20
+	givesWay := func(answer string) bool {
+		s.orders(o)
+		s.expect(answer)
+		s.Replied(s.ids[answer], &pb.Answer{States: []*pb.Content{{Size: 256 << 20}}}, [][]byte{nil})
+		for range 10 {
+			s.wait(time.Second)
+			s.orders(o)
+			if s.expect("upload"); s.NoRoomFor(s.now, s.ids["upload"]) {
+				return true
+			}
+		}
+		return false
+	}
+	if !givesWay("excuse 1.1") || !givesWay("excuse 2.1") {
+		t.Fatal("an answer keeps the other waiting")
+	}
+	if o.Asks = o.Asks[:1]; givesWay("excuse 1.1") {
+		t.Error("the only answer is made again")
+	}
+}
