@@ -77,6 +77,7 @@ func NewCluster(store *Store, peers []string, client *http.Client, log *slog.Log
 	c.running, c.stop = context.WithCancel(context.Background())
 	replace := c.replace
 	store.onCorrupt.Store(&replace)
+	store.cluster.Store(c)
 	return c
 }
 

@@ -132,7 +132,7 @@ func (c *Cluster) Awaits(d Digest) bool {
 // Run fetches wanted blobs and scrubs the store until ctx ends, and then returns
 // nil. If an fsync fails anywhere in the store, it returns that [ErrDisk]: the
 // node should stop, since it will acknowledge nothing more. So it should after an
-// [ErrFull], which means that there is no room for a blob that the log names, and none to be made.
+// [ErrFull], which means that there is no room for a blob that the log names, and none to be made, and that the other nodes can carry on.
 func (c *Cluster) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -181,6 +181,7 @@ func (c *Cluster) repairNext(ctx context.Context) (tried bool, fatal error) {
 		c.OnMissing(w.digest)
 	}
 	noHope := errors.Is(err, ErrFull) && (c.Tidy == nil || !c.Tidy(ctx))
+	canBeSpared := noHope && c.othersHaveRoom(fetching)
 	optional := noHope && c.bucket != nil && c.Irreplaceable(w.digest)
 
 	c.mu.Lock()
@@ -190,7 +191,7 @@ func (c *Cluster) repairNext(ctx context.Context) (tried bool, fatal error) {
 	case c.wants[w.digest] != w || ctx.Err() != nil:
 	case err == nil || !w.named && errors.Is(err, transfer.ErrMissing):
 		delete(c.wants, w.digest)
-	case neverFits && w.named:
+	case neverFits && w.named && canBeSpared:
 		return true, err
 	case neverFits && optional: // each try empties the cache
 		delete(c.wants, w.digest)
@@ -223,4 +224,33 @@ func (c *Cluster) take(cancel context.CancelFunc) *want {
 		}
 	}
 	return nil
+}
+
+// askForRoom is the digest of no blob. A node that is short of room says so to another that asks for it.
+var askForRoom Digest
+
+// isShortOfRoom is true from a try before this node would stop. So of two that ask each other, at most one hears that the other has room.
+func (c *Cluster) isShortOfRoom() bool {
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, w := range c.wants {
+		if w.named && w.noHope {
+			return true
+		}
+	}
+	return false
+}
+
+// othersHaveRoom reports whether every peer is up, and none is short of room. Equal disks fill up together,
+// and a cluster in which most nodes have stopped cannot even drop a batch.
+func (c *Cluster) othersHaveRoom(ctx context.Context) bool {
+	return !slices.ContainsFunc(c.peers, func(peer string) bool {
+		r := transfer.NewRemote(c.client, peer, askForRoom)
+		r.Local = true
+		_, err := r.Head(ctx)
+		return !errors.Is(err, transfer.ErrMissing)
+	})
 }

@@ -181,6 +181,36 @@ func TestANodeWithNoRoomForANamedBlobStopsOnlyIfNoneIsToCome(t *testing.T) {
 	})
 }
 
+func TestANodeWithNoRoomStaysWhileAnotherHasNoneOrIsDown(t *testing.T) {
+	long.Test(t)
+	b := newSample(100, unit)
+	inCluster(t, 3, func(t *testing.T, m []*member) {
+		m[2].put(t, b)
+		stopped := make(chan error, 2)
+		var full []*Cluster
+		for _, member := range m[:2] {
+			c := NewCluster(newStore(t), member.peers, member.client, member.log)
+			shrink(c.store)
+			flood(t, c.store, "", 1)
+			member.handler.store, full = c.store, append(full, c)
+		}
+		for _, c := range full {
+			c.Want(b.digest)
+			go func() { stopped <- c.Run(t.Context()) }()
+		}
+		if time.Sleep(10 * time.Minute); len(stopped) > 0 {
+			t.Fatalf("%d of three nodes have stopped", len(stopped))
+		}
+		m[1].down.Store(true)
+		full[1].Forget(b.digest)
+		if time.Sleep(10 * time.Minute); len(stopped) > 0 {
+			t.Fatal("a node has stopped while another is down")
+		}
+		m[1].down.Store(false)
+		wantError(t, <-stopped, ErrFull)
+	})
+}
+
 // A memoryBucket dates its objects by a clock that is behind by so much.
 type memoryBucket struct {
 	behind  time.Duration

@@ -96,6 +96,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case ofList:
 		w.Header().Set("Allow", "GET, POST")
 		http.Error(w, "want GET or POST", http.StatusMethodNotAllowed)
+	case s.ForNodes && d == askForRoom && s.store.cluster.Load().isShortOfRoom():
+		WriteError(w, errNoRoom, 0)
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 		s.get(w, r, d)
 	case r.Method == http.MethodPut:

@@ -84,6 +84,7 @@ type Store struct {
 	fail    context.CancelCauseFunc
 
 	onCorrupt atomic.Pointer[func(Digest)]
+	cluster   atomic.Pointer[Cluster] // nil if it is in none
 
 	checks checks
 }
