@@ -227,7 +227,8 @@ func TestBlockedRecallsOpenWhenTheirVouchersAreFoundToHaveHeldAWrongResult(t *te
 	y.play(Lasting, a, b)
 	y.Cast(y.Horizon(), Player{Kind: Mute, Step: 200})
 	y.Cast(y.Horizon()+1, truthful)
-	if y.play(Lasting, a, b, pool); y.job(2).Recall != pb.Recall_RECALL_BLOCKED {
+	y.play(Lasting, a, b, pool)
+	if y.do(&ledgerpb.GiveUp{Batch: 2, After: 2}); y.job(2).Recall != pb.Recall_RECALL_BLOCKED { // as when no trusted worker is online
 		t.Fatal(Describe(y.job(2)))
 	}
 	if !y.again(y.audit(1), pool).Alarm || !ledger.Recalled(y.job(2)) || !y.again(2, pool).Alarm {

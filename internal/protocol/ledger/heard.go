@@ -91,7 +91,7 @@ func (t *tx) giveUp(c *ledgerpb.GiveUp) {
 		return
 	}
 	// A job that has been tried so often that it wants a replay anyway is held up by its debts all the same.
-	if t.Needs(job).Hearing || job.Result == nil && t.withDebts(job, Need{}).Hearing {
+	if need := t.Needs(job); need.Hearing || LacksThirdParty(job, need) || job.Result == nil && t.withDebts(job, Need{}).Hearing {
 		job.GivenUp = true
 		t.reconsider(job)
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -399,12 +401,37 @@ func TestABlockedRecallOpensWhicheverWayAThirdPartyComes(t *testing.T) {
 	} {
 		p := newPlot(t, Lasting)
 		p.catchBonnie()
+		p.measure(p.pool, pb.Action_ACTION_DRAIN)
 		if comeAndGo(p, false); p.job(1).Recall != pb.Recall_RECALL_BLOCKED || p.Batch(1) != nil || len(p.clyde.Held) > 0 {
 			t.Errorf("before it is %s: %s", way, Describe(p.job(1)))
 		}
-		if comeAndGo(p, true); p.Needs(p.job(1)).Runs != 1 || !p.replayForAlarm(p.again(1, p.north), p.pool).Alarm {
+		comeAndGo(p, true)
+		runs := p.Needs(p.job(1)).Runs
+		if p.measure(p.pool, pb.Action_ACTION_REINSTATE); runs != 1 || !p.replayForAlarm(p.again(1, p.north), p.pool).Alarm {
 			t.Errorf("once it is %s: %s", way, Describe(p.job(1)))
 		}
+	}
+}
+
+func TestAnIdleTrustedWorkerTakesThePlaceOfAMissingThirdParty(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.catchBonnie()
+	p.measure(p.north, pb.Action_ACTION_DRAIN)
+	for _, step := range []struct {
+		command proto.Message
+		open    bool
+	}{
+		{&ledgerpb.TakeAction{Worker: p.pool.Id, Action: pb.Action_ACTION_DRAIN}, false},
+		{&ledgerpb.TakeAction{Worker: p.pool.Id, Action: pb.Action_ACTION_REINSTATE}, true},
+		{&ledgerpb.GiveUp{Batch: 1, After: 2}, false},
+		{&ledgerpb.GiveUp{Batch: 1, TakeBack: true}, true},
+	} {
+		if p.do(step.command); ledger.Recalled(p.job(1)) != step.open || p.Needs(p.job(1)) != (ledger.Need{Replay: step.open, Background: step.open}) {
+			t.Fatalf("after %v it needs %+v: %s", step.command, p.Needs(p.job(1)), Describe(p.job(1)))
+		}
+	}
+	if job := p.again(1, p.pool); !job.Alarm {
+		t.Error(Describe(job))
 	}
 }
 

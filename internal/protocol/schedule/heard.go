@@ -239,10 +239,13 @@ func (s *Scheduler) checkDebts() {
 }
 
 // checkAccused puts off the replays that are only for a liar's sake, if no trusted worker has taken them in time.
+// It also has a recall blocked that lacks a third party, if no trusted worker can run it.
 func (s *Scheduler) checkAccused() {
 	for _, e := range s.accused.entries {
 		wait := timeToReturn
-		if program.KindOf(e.job.Spec) == program.Executable && !s.canReplay(e.job) {
+		if recall := !ledger.SeeksOpponent(e.job); recall && s.canReplay(e.job) {
+			continue
+		} else if recall || program.KindOf(e.job.Spec) == program.Executable && !s.canReplay(e.job) {
 			wait = absentAfter // or any liar could hold up its batch by keeping silent
 		}
 		if s.now-e.since > wait && s.audits.has(e.job) && !s.full() {

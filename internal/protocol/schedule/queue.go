@@ -152,7 +152,7 @@ func (s *Scheduler) file(job *ledgerpb.Job) {
 	s.fileDebts(job, open && !game.Exhausted(job))
 	s.mishaps.set(job, open && hadMishap(job), s.now)
 	s.hurried.set(job, false, 0)
-	s.accused.set(job, open && ledger.SeeksOpponent(job), s.now)
+	s.accused.set(job, open && (ledger.SeeksOpponent(job) || ledger.LacksThirdParty(job, need)), s.now)
 	s.fileNeeds(job, need)
 }
 

@@ -80,7 +80,7 @@ type Scheduler struct {
 	queues  map[uint32]*queue // by batch
 	replays pool              // jobs that wait for a trusted worker
 	audits  pool              // those that wait for one with nothing else to do
-	accused pool              // those that are audited only so that a liar can be named
+	accused pool              // those that are audited only so that a liar can be named, or for want of a third party
 	unheard pool              // those that are owed a root which is late or lost
 	mishaps pool              // those that have lost a run, or had a dispute
 	hurried pool              // those of them that an idle trusted slot would end sooner
