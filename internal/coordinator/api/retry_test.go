@@ -34,6 +34,7 @@ func chainOnAnUnrepeatedOutput() *Table {
 	// Monday's job is from before an upgrade, and has another output since.
 	monday := ledger.ReadJob(table.Store, ledger.JobID{Batch: 1})
 	monday.Rules.Commitment--
+	monday.Spec.Bundle = &pb.Bundle{Platforms: []string{Platform}}
 	table.Store["j\x00\x00\x00\x01\x00\x00\x00\x00"], _ = proto.Marshal(monday)
 	table.Do(Command(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0}}))
 	run(1, table.Seat(ledger.Referee, "pool", Player{Kind: Lie, Step: 200}))

@@ -7,6 +7,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -18,6 +19,7 @@ import (
 //
 // Whatever the recall's reason, a trusted worker runs the job under today's rules and delivers the output. If that is
 // the accepted output, the replay counts as one of the accepted root. If not, the job is blocked, and nobody is blamed.
+// It gets an alarm if no change of rules can explain that.
 // No other worker's word would do, since a liar in such a recall could not be convicted.
 // A leg that is astray (astray.go) is judged in the same way.
 
@@ -53,7 +55,7 @@ func (l *Ledger) olderLacks(job *ledgerpb.Job) Need {
 	if job.Unrepeated || job.InputsGone || l.Parked(job.Spec) || !game.MayReplay(job) || game.Exhausted(job) {
 		return Need{}
 	}
-	return Need{Replay: true, Background: !l.outputLost(job) && !game.Overturned(job) && !job.Astray}
+	return Need{Replay: true, Background: !l.outputLost(job) && !game.Overturned(job) && !job.Astray && !job.ReplayDiffered}
 }
 
 // settleOlder is settle for an older job.
@@ -122,6 +124,8 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 			job.Doubted, job.Audited = false, false
 			t.reopen(wrong)
 			t.condemn(wrong, anotherOutput)
+		} else if outlastsUpgrades(job) {
+			t.weighOtherOutput(h)
 		}
 		return
 	}
@@ -149,6 +153,26 @@ func (t *tx) answeredOlder(h Held, f *pb.Finding) {
 		t.handOn(job, f, same)
 	}
 	job.Unrepeated = t.outputLost(job) // the same files, in a pack with other bytes
+}
+
+// outlastsUpgrades reports whether a job has one right output under all rules. No jail and no folder has a say in it.
+func outlastsUpgrades(job *ledgerpb.Job) bool {
+	return !platform.NeedsJail(job.Spec) && program.KindOf(job.Spec) == program.StepFunction && len(job.Spec.Files) == 0 && job.Result.Files == nil && !job.Astray
+}
+
+// weighOtherOutput is for a replay of such a job. It may have flipped a bit, and no referee can check it. So an alarm takes two that agree.
+func (t *tx) weighOtherOutput(h Held) {
+	const mostThatDisagree = 3
+	job := h.Job
+	h.OtherOutput = true
+	alike := func(a *ledgerpb.Attempt) bool {
+		return a.SetAside && a.OtherOutput && bytes.Equal(a.Root, h.Root) && trust.StillReplay(t.Worker(a.Worker).Worker, job, a)
+	}
+	if game.Count(job.Attempts, alike) > 1 {
+		t.condemn(job, "it was accepted before an upgrade, and two trusted replays agree on another output")
+	} else {
+		job.Unrepeated = game.Count(game.RecentAttempts(job), (*ledgerpb.Attempt).GetOtherOutput) >= mostThatDisagree
+	}
 }
 
 func whyRootsDiffer(job *ledgerpb.Job) string {

@@ -37,7 +37,7 @@ func TestKnownBugAWrongResultFromBeforeAnUpgradeGetsNoAlarm(t *testing.T) {
 	y := unaudited(t)
 	y.play(Lasting, y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder))
 	pool := y.upgrade(y.join(ledger.Referee, "pool", truthful))[0]
-	if job := y.replayOlder(y.audit(1), pool, truthful); !job.Alarm {
+	if job := y.replayOlder(y.audit(1), y.jail(pool), truthful); !job.Alarm {
 		t.Error("the lie has no alarm:", Describe(job))
 	}
 }

@@ -64,6 +64,17 @@ func (y *yard) upgradeOf(age func(*ledgerpb.Rules), workers ...*ledger.Worker) (
 	return now
 }
 
+// jail gives the job of batch 1 a native build, so that an upgrade may change its output. It returns the worker as it is now.
+func (y *yard) jail(w *ledger.Worker) *ledger.Worker {
+	amend(y.Store, 'j', func(job *ledgerpb.Job) {
+		if job.Batch == 1 {
+			job.Spec.Bundle = &pb.Bundle{Platforms: []string{Platform}}
+		}
+	})
+	y.Ledger = ledger.Load(y.Store)
+	return y.Worker(w.Id)
+}
+
 // newRules stands in for a run under rules that give a job another root. Its output is another too, if errors in the job last.
 var newRules = Player{Kind: Lie, Step: 200}
 
@@ -108,6 +119,7 @@ func TestAnAuditOfAnOlderJobComparesOutputsAndNotRoots(t *testing.T) {
 
 func TestAnOlderJobThatGivesAnotherOutputIsBlockedAndBlamesNobody(t *testing.T) {
 	y, _, pool := olderResult(t, Lasting)
+	pool = y.jail(pool)
 	result := y.job(1).Result
 	y.audit(1)
 	y.replayOlder(1, pool, newRules)
@@ -122,13 +134,39 @@ func TestAnOlderJobThatGivesAnotherOutputIsBlockedAndBlamesNobody(t *testing.T) 
 	}
 }
 
+func TestAWrongResultThatNoUpgradeCanExplainGetsAnAlarmFromTwoReplays(t *testing.T) {
+	flip := func(step int) Player { return Player{Kind: Flip, Step: step} }
+	for name, c := range map[string]struct {
+		pair    Player
+		replays []Player
+		recall  pb.Recall
+	}{
+		"a lie":                        {colluder, []Player{truthful, truthful}, pb.Recall_RECALL_REFUTED},
+		"a lie, and a bad replay":      {colluder, []Player{truthful, flip(100), truthful}, pb.Recall_RECALL_REFUTED},
+		"only a bad replay":            {truthful, []Player{flip(100), truthful}, pb.Recall_RECALL_CONFIRMED},
+		"a machine that is always bad": {truthful, []Player{flip(100), flip(101), flip(102)}, pb.Recall_RECALL_BLOCKED},
+	} {
+		y := unaudited(t)
+		y.play(Lasting, y.join("bonnie", "b", c.pair), y.join("clyde", "c", c.pair))
+		pool := y.upgrade(y.join(ledger.Referee, "pool", truthful))[0]
+		y.audit(1)
+		for _, p := range c.replays {
+			y.replayOlder(1, pool, p)
+		}
+		if job := y.job(1); job.Recall != c.recall || job.Alarm != (c.recall == pb.Recall_RECALL_REFUTED) {
+			t.Error(name, Describe(job))
+		}
+		y.wantNoBlame()
+	}
+}
+
 func TestAConvictionAfterAnUpgradeRecallsOlderResultsToAReplay(t *testing.T) {
 	y := unaudited(t)
 	bonnie, clyde := y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder)
 	y.play(Lasting, bonnie, clyde)
 	now := y.upgrade(bonnie, y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful))
 	y.play(Lasting, now[0], now[1])
-	if job := y.replayOlder(1, now[2], truthful); job.Recall != pb.Recall_RECALL_BLOCKED || !y.MayWork(y.Worker(clyde.Id)) {
+	if job := y.replayOlder(1, y.jail(now[2]), truthful); job.Recall != pb.Recall_RECALL_BLOCKED || !y.MayWork(y.Worker(clyde.Id)) {
 		t.Error(Describe(job))
 	}
 }
@@ -139,7 +177,7 @@ func TestALostOutputOfAnOlderJobIsComputedAgain(t *testing.T) {
 		c.do(Stage("mon", nil, Spec(Lasting, 1, 400)))
 		c.Do(c.Grant(monday, c.join("north", "n", truthful).Id))
 		c.deliver(c.join("south", "s", truthful), "restart")
-		pool := c.upgrade(c.join(ledger.Referee, "pool", truthful))[0]
+		pool := c.jail(c.upgrade(c.join(ledger.Referee, "pool", truthful))[0])
 		if c.setLost("restart", true); c.Needs(c.job(1)) != (ledger.Need{Replay: true}) {
 			t.Fatalf("it needs %+v", c.Needs(c.job(1)))
 		}
