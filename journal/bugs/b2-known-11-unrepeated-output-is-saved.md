@@ -26,7 +26,7 @@ An upgrade still ends open disputes with no verdict. To refuse the conversion me
 ## Test
 
 `TestAnOutputWhoseReplayHasDifferedIsNotSaved` in `client` fails if `usable.Of` ignores the new field. `TestAnOlderJobThatGivesAnotherOutputIsBlockedAndBlamesNobody` checks that the ledger sets and clears it. It was not tried on real processes.
-`TestAWrongResultThatNoUpgradeCanExplainGetsAnAlarmFromTwoReplays` in `internal/protocol/ledger` has the alarm.
+`TestAWrongResultThatNoUpgradeCanExplainGetsAnAlarmFromTwoReplays` in `internal/protocol/ledger` has the alarm. `TestWhatEachReleaseStoredOpensWhole` has it on real processes, with what each release stored.
 
 ## Cost
 
