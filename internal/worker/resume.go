@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"os"
 	"time"
 
@@ -24,24 +25,28 @@ type recording struct {
 	// inherited is the time that other machines had spent on the run.
 	inherited time.Duration
 
+	cfg *Config
+	// allowedBytes is the room that was reserved for it, and what it has been lent since.
+	allowedBytes int64
+
 	savedAt    time.Duration
 	savedBytes int64
 	replaced   bool // an old checkpoint has been written over since then
 }
 
 // record returns a blank trace file for a task, or the unfinished one if from is not nil.
-func (w *worker) record(task *pb.Task, from *tracestore.Trace) (*recording, error) {
+func (w *worker) record(task *pb.Task, from *tracestore.Trace, reservedBytes int64) (*recording, error) {
 	if from != nil {
 		traceFile, err := w.traceStore.Resume(from)
 		if err == nil {
 			ran := time.Duration(from.Progress.RunUs) * time.Microsecond
 			w.cfg.Log.Info("resuming a run from its last checkpoint", "attempt", task.Attempt, "ran", ran.Round(time.Second))
-			return &recording{File: traceFile, task: task, began: time.Now().Add(-ran), step: from.Progress.Step, savedAt: ran}, nil
+			return &recording{File: traceFile, task: task, began: time.Now().Add(-ran), step: from.Progress.Step, savedAt: ran, cfg: &w.cfg, allowedBytes: reservedBytes}, nil
 		}
 		w.cfg.Log.Warn("cannot resume a run, so it starts again", "attempt", task.Attempt, "error", err)
 	}
 	traceFile, err := w.traceStore.Blank()
-	return &recording{File: traceFile, task: task, began: time.Now()}, err
+	return &recording{File: traceFile, task: task, began: time.Now(), cfg: &w.cfg, allowedBytes: reservedBytes}, err
 }
 
 func (r *recording) ran() time.Duration { return time.Since(r.began) + r.inherited }
@@ -57,6 +62,22 @@ func (r *recording) saveWith(snapshot *os.File, state uint64) error {
 		return err
 	}
 	return r.SetSnapshot(snapshot)
+}
+
+// overdraftBytes is how much disk a run is lent at a time.
+const overdraftBytes = 8 << 20
+
+// Write keeps the worker within its limit on disk. A job that rewrites its files may fill the room of checkpoints that this
+// worker has not reserved. Whether a job fails must not depend on its worker, so the run is given back if there is no such room.
+func (r *recording) Write(p []byte) (int, error) {
+	if limit := r.cfg.DiskBytes; limit != 0 && r.Size()+int64(len(p)) > r.allowedBytes {
+		lent := max(int64(len(p)), overdraftBytes)
+		if HeldBytes(r.cfg.Dir)+uint64(lent) > limit {
+			return 0, fmt.Errorf("the old contents of the job's files would take the worker past its --disk of %s; with a higher --disk-mib, room is reserved for them", describeLimit(limit))
+		}
+		r.allowedBytes = r.Size() + lent
+	}
+	return r.File.Write(p)
 }
 
 func (r *recording) WriteAt(p []byte, offset int64) (int, error) {

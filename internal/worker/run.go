@@ -28,7 +28,7 @@ func (w *worker) run(ctx context.Context, a workerside.Run, from *tracestore.Tra
 // compute also returns the time that this machine has spent on the run.
 func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore.Trace) (*tracestore.Trace, time.Duration, error) {
 	w.inputs.MakeRoom()
-	traceFile, err := w.record(a.Task, from)
+	traceFile, err := w.record(a.Task, from, trace.MaxFileBytesWith(a.Task.Spec, a.Checkpoints))
 	if err != nil {
 		return nil, 0, err
 	}

@@ -24,3 +24,10 @@ func TestAShortRunGivesBackTheDiskThatItDidNotUse(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatWentBeyondItsReservedDiskKeepsWhatItTook(t *testing.T) {
+	spec := &pb.Spec{Steps: trace.DefaultBound, StateBytes: uint64(chunk.RefBytes), Bundle: &pb.Bundle{MemoryBytes: 200 << 20, DiskBytes: 20 << 20, StepMs: 5000}}
+	if kept := AfterRun(spec, &pb.Capacity{Slots: 1, DiskBytes: 1e9}, time.Minute, TraceMiB(spec, 800<<20)).DiskBytes; kept < 800<<20 {
+		t.Errorf("a trace of 800 MiB keeps %d bytes", kept)
+	}
+}

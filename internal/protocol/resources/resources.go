@@ -98,6 +98,10 @@ func AfterRun(spec *pb.Spec, c *pb.Capacity, run time.Duration, traceMiB uint32)
 	if traceMiB > 0 && trace.CheckpointsWithin(spec, run) == 0 {
 		r.DiskBytes = min(r.DiskBytes, ToStage(spec).DiskBytes+copies*uint64(traceMiB)<<20)
 	}
+	// A job that rewrites its files may have gone beyond what was reserved, but not beyond the room of all checkpoints.
+	if least := uint64(max(traceMiB, 1)-1) << 20; least > 0 && least <= fileBytes(spec, trace.MaxCheckpoints) {
+		r.DiskBytes = max(r.DiskBytes, ToStage(spec).DiskBytes+least)
+	}
 	return r
 }
 

@@ -83,7 +83,7 @@ func (s *Scheduler) awaitsRunBy(q *queue, job *ledgerpb.Job, p *party) bool {
 	return s.ledger.Job(ledger.IDOf(job)) == job && (len(game.OwedBy(job, p.name)) > 0 || s.unheard.has(job) && p.legacies.has(job))
 }
 
-// reserveFor has room kept for a job in each party that lacks it only because of other batches' smaller jobs.
+// reserveFor has room kept for a job in each party that lacks it only because of other batches' jobs that are smaller, or less urgent.
 func (s *Scheduler) reserveFor(q *queue, job *ledgerpb.Job) {
 	var chosen []*worker
 	parties, size, shared := 0, resources.SizeOf(job.Spec), s.ledger.Shared(job.Batch)
@@ -93,7 +93,7 @@ func (s *Scheduler) reserveFor(q *queue, job *ledgerpb.Job) {
 		if other == nil || other == q {
 			return false
 		}
-		return s.stranded(a.Job) || (other.priority() < q.priority() || other.priority() == q.priority() && overdue) && !size.Within(resources.SizeOf(a.Job.Spec))
+		return s.stranded(a.Job) || other.priority() < q.priority() || other.priority() == q.priority() && overdue && !size.Within(resources.SizeOf(a.Job.Spec))
 	}
 	for p := range each(s, s.allParties) {
 		var best *worker

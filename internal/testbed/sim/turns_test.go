@@ -8,7 +8,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -64,8 +63,7 @@ func fetchedBytes(n *Night) (bytes int64) {
 	return bytes
 }
 
-func TestKnownBugANightWithASharedInputStarvesAnUrgentJob(t *testing.T) {
-	known.Failing(t, "b2-rooms-3", "urgent has not ended")
+func TestANightWithASharedInputDoesNotStarveAnUrgentJob(t *testing.T) {
 	n := New(*seed)
 	addPair(n, 3, Limits{DiskBytes: 3000 << 20})
 	night, urgent := sized("night", 1000, 1, 30), sized("urgent", 1, 1, 300)
