@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -47,16 +48,23 @@ func TestNodesAreRentedOnlyWhileAllAreFullAndTheLimitAllows(t *testing.T) {
 		`"running":0,"running_slots":0`:                    0,
 		`"running":1,"running_slots":1,"reason":"drained"`: 2,
 	} {
-		printed := run(t, map[string]string{
-			"twinstep": `case $1 in
+		wantRented(t, worker, 0, want)
+	}
+	// A worker with free slots, beside jobs that nobody takes, lacks the memory or the disk. One with no run at all may fit none.
+	wantRented(t, `"running":1,"running_slots":1`, 5, 2)
+	wantRented(t, `"running":0,"running_slots":0`, 5, 0)
+}
+
+func wantRented(t *testing.T, worker string, waiting, want int) {
+	printed := run(t, map[string]string{
+		"twinstep": `case $1 in
 				owner) echo '{"name":"replayers"}' ;;
-				status) echo '{"trusted_hours_owed":100}' ;;
+				status) echo '{"trusted_hours_owed":100,"trusted_jobs_waiting":` + strconv.Itoa(waiting) + `}' ;;
 				workers) echo '{"owner":"replayers","name":"w","trusted":true,"slots":4,` + worker + `}' ;;
 			esac`,
-			"squeue": "echo 1 RUNNING w", "sbatch": "echo rented", "sleep": "echo slept; kill $PPID",
-		}, "TRUSTED_MAX_NODES=3", "bash", "trusted.sh", "replayers")
-		if strings.Count(printed, "rented") != want || !strings.Contains(printed, "slept") || strings.Contains(printed, "failed") {
-			t.Errorf("beside a worker with %s it should rent %d, and printed:\n%s", worker, want, printed)
-		}
+		"squeue": "echo 1 RUNNING w", "sbatch": "echo rented", "sleep": "echo slept; kill $PPID",
+	}, "TRUSTED_MAX_NODES=3", "bash", "trusted.sh", "replayers")
+	if strings.Count(printed, "rented") != want || !strings.Contains(printed, "slept") || strings.Contains(printed, "failed") {
+		t.Errorf("beside a worker with %s it should rent %d, and printed:\n%s", worker, want, printed)
 	}
 }

@@ -47,6 +47,7 @@ decide='
 	| [inputs | split(" ") | .[2] as $name | {id: .[0], state: .[1], worker: ($ours | map(select(.name == $name)) | first)}] as $jobs
 	| ($jobs | map(select(.worker.reason != "drained"))) as $live
 	| ($batches | map(.trusted_hours_owed // 0) | add // 0) as $hours
+	| ($batches | any((.trusted_jobs_waiting // 0) > 0)) as $waiting
 	# The coordinators see to a small debt themselves. If it stands still, they cannot.
 	| ($hours * 3600 / $within | if $hours == $before then ceil else floor end) as $slots
 	# Until a worker has shown how large a node is, it asks for one.
@@ -61,7 +62,8 @@ decide='
 	  else
 		"needed",
 		# A few long runs can be many hours, and more nodes would not shorten those. So each must lack room for another such run.
-		(select(all($live[].worker; . == null or .slots == 0 or .running_slots * (.running + 1) > .slots * .running))
+		# One that has runs and leaves other jobs waiting lacks the memory or the disk.
+		(select(all($live[].worker; . == null or .slots == 0 or .running_slots * (.running + 1) > .slots * .running or $waiting and .running > 0))
 		# A drained worker keeps its node until its runs end.
 		| range([$wanted - ($live | length), $max - ($jobs | length)] | min) | "start")
 	  end'

@@ -109,7 +109,7 @@ func assemble(ctx context.Context, cfg *config.Config, dataDir string, programs 
 	n.guard = auth.NewGuard(openRecord{n.record, n.whyClosed}, cfg.AdminDigest)
 	n.verifier = verifier.New(programs, n.blobSync, n.record, &n.outages, log)
 	n.fleet = fleet.New(cfg, n.record, n.verifier, &n.outages, log)
-	n.fleet.Milestone = n.judge.Milestone
+	n.fleet.Milestone, n.fleet.WantsHint = n.judge.Milestone, n.blobSync.WantsHint
 	n.guard.IsLoose = n.blobSync.IsLoose
 	n.blobSync.ChargeUploads(func(uploader string) blob.Origin { return cmp.Or(auth.OriginOf(uploader), n.fleet.OriginOf(uploader)) })
 	n.leader = leader.New(cfg, n.record, n.fleet, peers, log)

@@ -43,6 +43,7 @@ func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.
 	hidden := func(batch string) bool { return !labOf(ctx).Reaches(batch) }
 	maps.DeleteFunc(resp.Reasons, func(batch, _ string) bool { return hidden(batch) })
 	maps.DeleteFunc(resp.TrustedHoursOwed, func(batch string, _ float64) bool { return hidden(batch) })
+	maps.DeleteFunc(resp.TrustedJobsWaiting, func(batch string, _ uint32) bool { return hidden(batch) })
 	maps.DeleteFunc(resp.WouldGainByLegs, func(batch string, _ float64) bool { return hidden(batch) })
 	maps.DeleteFunc(resp.Outlooks, func(batch string, _ *pb.Outlook) bool { return hidden(batch) })
 	resp.Parked = slices.DeleteFunc(resp.Parked, hidden)

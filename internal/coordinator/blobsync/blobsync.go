@@ -60,6 +60,7 @@ type Syncer struct {
 	suspects  sync.Map // the digests of blobs that may be lost, and since when
 	suspected notify.Notifier
 
+	hints    recentHints
 	tidying  tidying
 	pinsSeen pinsSeen
 
@@ -91,7 +92,8 @@ func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, outages
 		}
 	}
 	d := &Syncer{
-		node: uint32(cfg.Node), ledger: l, log: log, outages: outages, store: store, dir: dir,
+		hints: recentHints{nodes: int64(max(len(cfg.Nodes), 1))},
+		node:  uint32(cfg.Node), ledger: l, log: log, outages: outages, store: store, dir: dir,
 		cluster: blob.NewCluster(store, others, client, log), inBucket: cfg.Bucket != nil, freed: notify.New(),
 	}
 	store.Named, d.cluster.Tidy, d.cluster.Clear = d.Names, d.tidy, d.clear

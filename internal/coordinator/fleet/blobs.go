@@ -62,6 +62,7 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 // mayUpload holds the ledger still until the account has seen the worker's questions.
 // An older list, coming late, would make it forget an upload that is still needed.
 func (f *Fleet) mayUpload(worker uint32, d blob.Digest, size int64) (may bool) {
+	wanted := f.WantsHint == nil || f.WantsHint(size)
 	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		var owed []question
 		for _, h := range l.Worker(worker).Held {
@@ -70,12 +71,12 @@ func (f *Fleet) mayUpload(worker uint32, d blob.Digest, size int64) (may bool) {
 				q.stateBytes, q.packBytes = 0, int64(trace.MaxSnapshotBytes(h.Job.Spec, h.Question.LastState))
 			}
 			if game.Awaited(h.Attempt) && q.creditBytes() > 0 {
-				owed = append(owed, q)
+				owed, wanted = append(owed, q), true
 			} else if h.WantsHint() {
 				owed = append(owed, nextHintOf(h))
 			}
 		}
-		may = f.account(worker).mayUpload(d, size, owed)
+		may = wanted && f.account(worker).mayUpload(d, size, owed)
 	})
 	return may
 }

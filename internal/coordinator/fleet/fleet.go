@@ -54,6 +54,8 @@ type Referee interface {
 type Fleet struct {
 	// Milestone, if set, returns the node's latest, for workers to keep.
 	Milestone func() string
+	// WantsHint, if set, says whether the nodes have room for a hint of this size.
+	WantsHint func(bytes int64) bool
 
 	cfg     *config.Config
 	ledger  Ledger

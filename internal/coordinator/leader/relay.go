@@ -163,7 +163,7 @@ func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsRes
 	var resp pb.ListWaitsResponse
 	_, err := p.leading(func(d *schedule.Scheduler, r ledger.Reader) {
 		resp.Reasons, resp.Outlooks = d.Waits(r), maps.Clone(p.surveyed(d, r).outlooks)
-		resp.TrustedHoursOwed, resp.WouldGainByLegs = d.TrustedHoursOwed(), d.WouldGainByLegs()
+		resp.TrustedHoursOwed, resp.TrustedJobsWaiting, resp.WouldGainByLegs = d.TrustedHoursOwed(), d.TrustedJobsWaiting(), d.WouldGainByLegs()
 	})
 	if err != nil {
 		return nil, err

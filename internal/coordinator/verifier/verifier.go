@@ -49,6 +49,7 @@ type Blobs interface {
 	IsFar(*pb.Content) bool
 	Write(*pb.Content, io.Reader) error
 	Spread(context.Context, *pb.Content) error
+	SpreadHint(context.Context, *pb.Content) error
 }
 
 // A Ledger says which programs are in demand.
@@ -235,8 +236,10 @@ func (b *Verifier) mendInputs(ctx context.Context, spec *pb.Spec) error {
 	return nil
 }
 
-// Secure makes a blob that a worker has uploaded durable.
-func (b *Verifier) Secure(ctx context.Context, c *pb.Content) error { return b.blobs.Spread(ctx, c) }
+// Secure makes a hint that a worker has uploaded durable, if there is room for it.
+func (b *Verifier) Secure(ctx context.Context, c *pb.Content) error {
+	return b.blobs.SpreadHint(ctx, c)
+}
 
 // secure makes the blobs that a finding names durable. The store already has the answer's own.
 func (b *Verifier) secure(ctx context.Context, answer *pb.Answer, f *pb.Finding, output []byte, disk pack.Disk) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	"github.com/twinstep/twinstep/internal/testbed/sim"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // ofCores returns a batch of executables whose runs take about a minute.
@@ -101,5 +102,15 @@ func TestOneTrustedSlotMakesUpForALostWideRun(t *testing.T) {
 	r, err := n.Finish(24 * time.Hour)
 	if t.Log(r); err != nil || r.Unresolved+r.Suspected > 0 || r.ExtraRuns > 2 || r.OwedShare == 0 || owed < 2*time.Minute.Hours() {
 		t.Errorf("%.2f hours were owed: %v", owed, err)
+	}
+}
+
+func TestReplaysThatNoTrustedWorkerHasAreCounted(t *testing.T) {
+	n := fleetOfSizes(4, 4)
+	n.Submit(sim.Batch{Name: "a", Jobs: 4, Run: time.Minute, Options: &pb.BatchOptions{TrustedShare: 1}})
+	var most uint32
+	n.Every(time.Second, func() { most = max(most, n.Scheduler().TrustedJobsWaiting()["a"]) })
+	if _, err := n.Finish(time.Hour); err != nil || most != 3 || len(n.Scheduler().TrustedJobsWaiting()) > 0 {
+		t.Errorf("at most %d of four jobs waited for one trusted slot: %v", most, err)
 	}
 }

@@ -128,10 +128,29 @@ func (s *Scheduler) TrustedHoursOwed() map[string]float64 {
 			}
 		}
 	}
-	for i, e := range slices.Concat(s.replays.entries, s.unheard.entries) {
-		if s.pause(); i < len(s.replays.entries) || !s.replays.has(e.job) && !game.Replaying(e.job) && !s.awaitsHeir(e.job) {
-			owe(e.job, scale(s.longestRun(e.job), 1-signedShare(e.job, game.Finishable(e.job).GetPrefix())))
-		}
+	for _, job := range s.awaitingTrusted() {
+		s.pause()
+		owe(job, scale(s.longestRun(job), 1-signedShare(job, game.Finishable(job).GetPrefix())))
 	}
 	return hours
+}
+
+// TrustedJobsWaiting counts, by batch, the replays and finishes that no trusted worker has been given yet.
+func (s *Scheduler) TrustedJobsWaiting() map[string]uint32 {
+	jobs := map[string]uint32{}
+	for _, job := range s.awaitingTrusted() {
+		if b := s.ledger.Batch(job.Batch); b != nil {
+			jobs[b.Name]++
+		}
+	}
+	return jobs
+}
+
+func (s *Scheduler) awaitingTrusted() (jobs []*ledgerpb.Job) {
+	for i, e := range slices.Concat(s.replays.entries, s.unheard.entries) {
+		if s.pause(); i < len(s.replays.entries) || !s.replays.has(e.job) && !game.Replaying(e.job) && !s.awaitsHeir(e.job) {
+			jobs = append(jobs, e.job)
+		}
+	}
+	return jobs
 }

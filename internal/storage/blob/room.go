@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -81,12 +82,23 @@ func (r *room) init(dir string) {
 
 func (r *room) enough(from Origin) bool {
 	free, total := r.measure()
-	reserve := min(total/4, maxReserveBytes)
+	reserve := reserveOf(total)
 	if from == (Origin{}) || from == temporary {
 		reserve /= 2
 	}
 	return total <= 0 || free-r.writing.Load() >= reserve
 }
+
+// SpareBytes returns the room that the disk has above its reserve.
+func (s *Store) SpareBytes() int64 {
+	free, total := s.room.measure()
+	if total <= 0 {
+		return math.MaxInt64
+	}
+	return free - reserveOf(total)
+}
+
+func reserveOf(totalBytes int64) int64 { return min(totalBytes/4, maxReserveBytes) }
 
 // makeRoom returns nil once the writes that are under way would leave the reserve.
 func (s *Store) makeRoom(from Origin) error {

@@ -123,6 +123,8 @@ type ListWaitsResponse struct {
 	Outlooks map[string]*Outlook `protobuf:"bytes,200,rep,name=outlooks,proto3" json:"outlooks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By batch: the hours that one trusted slot would need for the replays and finishes that it is owed, audits apart.
 	TrustedHoursOwed map[string]float64 `protobuf:"bytes,500,rep,name=trusted_hours_owed,json=trustedHoursOwed,proto3" json:"trusted_hours_owed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// By batch: how many of those jobs no trusted worker has been given yet.
+	TrustedJobsWaiting map[string]uint32 `protobuf:"bytes,501,rep,name=trusted_jobs_waiting,json=trustedJobsWaiting,proto3" json:"trusted_jobs_waiting,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By batch, for each that has no legs and would gain by them: the hours that one of its runs takes.
 	WouldGainByLegs map[string]float64 `protobuf:"bytes,600,rep,name=would_gain_by_legs,json=wouldGainByLegs,proto3" json:"would_gain_by_legs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// As in GetFleetResponse.
@@ -185,6 +187,13 @@ func (x *ListWaitsResponse) GetOutlooks() map[string]*Outlook {
 func (x *ListWaitsResponse) GetTrustedHoursOwed() map[string]float64 {
 	if x != nil {
 		return x.TrustedHoursOwed
+	}
+	return nil
+}
+
+func (x *ListWaitsResponse) GetTrustedJobsWaiting() map[string]uint32 {
+	if x != nil {
+		return x.TrustedJobsWaiting
 	}
 	return nil
 }
@@ -1162,12 +1171,13 @@ var File_twinstep_v1_overview_proto protoreflect.FileDescriptor
 const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x1atwinstep/v1/overview.proto\x12\vtwinstep.v1\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x12\n" +
-	"\x10ListWaitsRequest\"\xd2\x05\n" +
+	"\x10ListWaitsRequest\"\x84\a\n" +
 	"\x11ListWaitsResponse\x12E\n" +
 	"\areasons\x18\x01 \x03(\v2+.twinstep.v1.ListWaitsResponse.ReasonsEntryR\areasons\x12\x16\n" +
 	"\x06parked\x18\x02 \x03(\tR\x06parked\x12I\n" +
 	"\boutlooks\x18\xc8\x01 \x03(\v2,.twinstep.v1.ListWaitsResponse.OutlooksEntryR\boutlooks\x12c\n" +
-	"\x12trusted_hours_owed\x18\xf4\x03 \x03(\v24.twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntryR\x10trustedHoursOwed\x12a\n" +
+	"\x12trusted_hours_owed\x18\xf4\x03 \x03(\v24.twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntryR\x10trustedHoursOwed\x12i\n" +
+	"\x14trusted_jobs_waiting\x18\xf5\x03 \x03(\v26.twinstep.v1.ListWaitsResponse.TrustedJobsWaitingEntryR\x12trustedJobsWaiting\x12a\n" +
 	"\x12would_gain_by_legs\x18\xd8\x04 \x03(\v23.twinstep.v1.ListWaitsResponse.WouldGainByLegsEntryR\x0fwouldGainByLegs\x123\n" +
 	"\amissing\x18\x03 \x03(\v2\x19.twinstep.v1.MissingPartyR\amissing\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
@@ -1178,7 +1188,10 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.twinstep.v1.OutlookR\x05value:\x028\x01\x1aC\n" +
 	"\x15TrustedHoursOwedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aB\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aE\n" +
+	"\x17TrustedJobsWaitingEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aB\n" +
 	"\x14WouldGainByLegsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x11\n" +
@@ -1272,7 +1285,7 @@ func file_twinstep_v1_overview_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_overview_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_twinstep_v1_overview_proto_goTypes = []any{
 	(JobFilter)(0),               // 0: twinstep.v1.JobFilter
 	(*ListWaitsRequest)(nil),     // 1: twinstep.v1.ListWaitsRequest
@@ -1296,48 +1309,50 @@ var file_twinstep_v1_overview_proto_goTypes = []any{
 	nil,                          // 19: twinstep.v1.ListWaitsResponse.ReasonsEntry
 	nil,                          // 20: twinstep.v1.ListWaitsResponse.OutlooksEntry
 	nil,                          // 21: twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
-	nil,                          // 22: twinstep.v1.ListWaitsResponse.WouldGainByLegsEntry
-	(*Batch)(nil),                // 23: twinstep.v1.Batch
-	(*Job)(nil),                  // 24: twinstep.v1.Job
-	(VerdictKind)(0),             // 25: twinstep.v1.VerdictKind
-	(*Verdict)(nil),              // 26: twinstep.v1.Verdict
-	(*Alarm)(nil),                // 27: twinstep.v1.Alarm
+	nil,                          // 22: twinstep.v1.ListWaitsResponse.TrustedJobsWaitingEntry
+	nil,                          // 23: twinstep.v1.ListWaitsResponse.WouldGainByLegsEntry
+	(*Batch)(nil),                // 24: twinstep.v1.Batch
+	(*Job)(nil),                  // 25: twinstep.v1.Job
+	(VerdictKind)(0),             // 26: twinstep.v1.VerdictKind
+	(*Verdict)(nil),              // 27: twinstep.v1.Verdict
+	(*Alarm)(nil),                // 28: twinstep.v1.Alarm
 }
 var file_twinstep_v1_overview_proto_depIdxs = []int32{
 	19, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
 	20, // 1: twinstep.v1.ListWaitsResponse.outlooks:type_name -> twinstep.v1.ListWaitsResponse.OutlooksEntry
 	21, // 2: twinstep.v1.ListWaitsResponse.trusted_hours_owed:type_name -> twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
-	22, // 3: twinstep.v1.ListWaitsResponse.would_gain_by_legs:type_name -> twinstep.v1.ListWaitsResponse.WouldGainByLegsEntry
-	6,  // 4: twinstep.v1.ListWaitsResponse.missing:type_name -> twinstep.v1.MissingParty
-	5,  // 5: twinstep.v1.GetFleetResponse.slots:type_name -> twinstep.v1.SlotCount
-	6,  // 6: twinstep.v1.GetFleetResponse.missing:type_name -> twinstep.v1.MissingParty
-	7,  // 7: twinstep.v1.GetFleetResponse.clones:type_name -> twinstep.v1.ClonedWorker
-	11, // 8: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
-	23, // 9: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
-	12, // 10: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
-	0,  // 11: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
-	24, // 12: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
-	25, // 13: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
-	26, // 14: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	27, // 15: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	8,  // 16: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
-	1,  // 17: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	3,  // 18: twinstep.v1.OverviewService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	9,  // 19: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
-	13, // 20: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
-	15, // 21: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
-	17, // 22: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
-	2,  // 23: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	4,  // 24: twinstep.v1.OverviewService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	10, // 25: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
-	14, // 26: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
-	16, // 27: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
-	18, // 28: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
-	23, // [23:29] is the sub-list for method output_type
-	17, // [17:23] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 3: twinstep.v1.ListWaitsResponse.trusted_jobs_waiting:type_name -> twinstep.v1.ListWaitsResponse.TrustedJobsWaitingEntry
+	23, // 4: twinstep.v1.ListWaitsResponse.would_gain_by_legs:type_name -> twinstep.v1.ListWaitsResponse.WouldGainByLegsEntry
+	6,  // 5: twinstep.v1.ListWaitsResponse.missing:type_name -> twinstep.v1.MissingParty
+	5,  // 6: twinstep.v1.GetFleetResponse.slots:type_name -> twinstep.v1.SlotCount
+	6,  // 7: twinstep.v1.GetFleetResponse.missing:type_name -> twinstep.v1.MissingParty
+	7,  // 8: twinstep.v1.GetFleetResponse.clones:type_name -> twinstep.v1.ClonedWorker
+	11, // 9: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
+	24, // 10: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
+	12, // 11: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
+	0,  // 12: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
+	25, // 13: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
+	26, // 14: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	27, // 15: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	28, // 16: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	8,  // 17: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
+	1,  // 18: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	3,  // 19: twinstep.v1.OverviewService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	9,  // 20: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
+	13, // 21: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
+	15, // 22: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
+	17, // 23: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
+	2,  // 24: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	4,  // 25: twinstep.v1.OverviewService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	10, // 26: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
+	14, // 27: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
+	16, // 28: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
+	18, // 29: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
+	24, // [24:30] is the sub-list for method output_type
+	18, // [18:24] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_overview_proto_init() }
@@ -1353,7 +1368,7 @@ func file_twinstep_v1_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_overview_proto_rawDesc), len(file_twinstep_v1_overview_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

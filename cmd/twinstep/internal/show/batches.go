@@ -95,11 +95,12 @@ func ExplainedBatches(heard *pb.ListWaitsResponse) View[*pb.Batch] {
 				Running         uint32   `json:"running,omitempty"`
 				LeftMs          int64    `json:"left_ms,omitempty"`
 				TrustedHours    float64  `json:"trusted_hours_owed,omitempty"`
+				TrustedWaiting  uint32   `json:"trusted_jobs_waiting,omitempty"`
 				Advice          string   `json:"advice,omitempty"`
 			}{b.Name, report.State(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes,
 				b.OpenRecalls, b.BlockedRecalls, b.RecalledSources, b.LostOutputs, b.Recalls, b.Alarms,
 				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.GetOptions().GetBothAtOnce(), b.SubmittedMs, b.EndedMs, b.DroppedMs, cmp.Or(b.Stopped, b.Paused), waits[b.Name],
-				percent(b, outlooks[b.Name]), outlooks[b.Name].GetRunning(), outlooks[b.Name].GetLeftMs(), heard.GetTrustedHoursOwed()[b.Name], report.Advice(b, heard)}
+				percent(b, outlooks[b.Name]), outlooks[b.Name].GetRunning(), outlooks[b.Name].GetLeftMs(), heard.GetTrustedHoursOwed()[b.Name], heard.GetTrustedJobsWaiting()[b.Name], report.Advice(b, heard)}
 		},
 	}
 }
