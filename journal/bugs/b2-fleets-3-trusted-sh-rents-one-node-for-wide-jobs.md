@@ -1,7 +1,7 @@
 # `trusted.sh` keeps to one node for jobs of several cores
 
 Ids: b2-fleets-3
-State: fixed for cores; open for memory
+State: fixed
 Found by: an independent test of Slurm, workers' limits and labs, on 88c8937c
 
 ## How it showed, and its cause
@@ -13,12 +13,16 @@ Repeats: 3 of 3. Jobs of one core pass.
 
 ## Fix
 
-`workers --json` has `running_slots`. The script calls a worker full if another run of its runs' mean width would not fit. Nothing that a client can read says that a worker's memory is full, so that case is left.
+`workers --json` has `running_slots`, and `status --json` has `trusted_jobs_waiting`. The script calls a worker full if another run of its runs' mean width would not fit, or if it has runs while other jobs wait for a trusted worker.
 
 ## Test
 
-`TestNodesAreRentedOnlyWhileAllAreFullAndTheLimitAllows` in `deploy/slurm` fails without the fix. The find's script passes on a real Slurm.
+`TestNodesAreRentedOnlyWhileAllAreFullAndTheLimitAllows` in `deploy/slurm` fails without either half. `TestReplaysThatNoTrustedWorkerHasAreCounted` checks the count. The find's script passes on a real Slurm. The case of memory was run only against stand-ins.
 
 ## Cost
 
-One more field in the API.
+Two more fields in the API. A job that fits no node can have nodes rented for it, up to the limit, while all of them have other runs.
+
+## What else was tried or weighed
+
+Renting one more node whenever none is idle needs no field, but would keep an idle node beside every long run.

@@ -1,7 +1,7 @@
 # One job that rewrites its restart file takes a worker far past `--disk`
 
 Ids: b2-fleets-7
-State: open
+State: fixed
 Found by: an independent test of Slurm, workers' limits and labs, on 88c8937c
 
 ## How it showed, and its cause
@@ -10,8 +10,19 @@ Kind: promise. Promise: P188 (the job does not fit; its exception is only that t
 Trigger: `--memory-mib 200 --disk-mib 20`, and a restart file of 16 MiB that is written 170 times. The worker reserves about 400 MB, the run ends well, and its directory has 1,429 MB, with `--disk 1GB`. By reading, each slot can do that at once.
 Cause: `openChunkFile` (internal/protocol/trace/chunkfile.go) lets the files' old contents fill the room of all 8 checkpoints. `resources.ToKeep` reserves only as many as the worker can afford, here one, and `AfterRun` never raises that.
 Repeats: 2 of 2. With 100 rewrites it had 841 MB. Written once, it passes.
-A fix that nobody has built: bound the files' shelf by `chunkBytes(0)`, or reserve what the file may take.
+
+## Fix
+
+A run that outgrows what was reserved for it is lent more only while the worker's directory stays within `--disk`. Otherwise the worker gives it back, and says to raise `--disk-mib`. A finished run keeps what it really took, in the sums of the worker and of the leader.
 
 ## Test
 
-`check/bugs/open/fleets/7-rewritten-restart-file-passes-the-disk-limit.sh` is expected to fail.
+`TestARunGoesBeyondItsReservedDiskOnlyWhileTheLimitHasRoom` in `internal/worker`, and `TestARunThatWentBeyondItsReservedDiskKeepsWhatItTook` in `internal/protocol/resources`. Both were written with the fix. The find's script waits for the run to end, so it can no longer tell. A copy that watches the directory saw at most 954 MB with `--disk 1GB`, and a finished run of 1,429 MB with `--disk 2GB`.
+
+## Cost
+
+Such a job no longer ends on a worker that lacks the room. Runs that had started before it may still grow into their own reserved room afterwards.
+
+## What else was tried or weighed
+
+A lower bound on old contents would fail jobs that are right today. Reserving the room of all checkpoints would turn most jobs away from small disks.

@@ -1,7 +1,7 @@
 # A night with a shared input starved an urgent job
 
 Ids: b2-rooms-3
-State: open
+State: fixed
 Found by: an independent attempt to break the scheduler's fixes, on ba50507e
 
 ## How it showed
@@ -14,18 +14,16 @@ Room was kept only against smaller jobs. That comparison counted the night's sha
 
 ## Fix
 
-None yet.
+Room is kept against every job of a lower priority, whatever its size. Sizes are compared only at equal priority.
 
 ## Test
 
-`TestKnownBugANightWithASharedInputStarvesAnUrgentJob` in `internal/testbed/sim` is expected to fail.
+`TestANightWithASharedInputDoesNotStarveAnUrgentJob` in `internal/testbed/sim` was a known failure. The find's script passes. Of 400 uneven nights, the same two miss their bound before and after (67 and 229).
 
 ## Cost
 
-None.
+Slots can stand idle for a small urgent job too, while its worker gathers room.
 
 ## What else was tried or weighed
 
-One attempt also compared the disk that the job would add on that worker with what the other batch's next job would add. This test and the script passed with it.
-But `TestAnInputOf50GBCountsOnceAgainstADisk` failed: of two batches whose inputs do not fit together, 97 jobs were open after three times the ideal time. So it was undone.
-Using that comparison only for a higher priority was not tried.
+An earlier attempt compared the disk that each job would add. `TestAnInputOf50GBCountsOnceAgainstADisk` failed with it, so it was undone.
