@@ -24,12 +24,7 @@ func (m *stateMachine) Load(r replica.Reader) error {
 	m.record.ledger = ledger.Load(r)
 	m.leader.Resign()
 	m.revoked.Changed()
-	for c := range ledger.ReadBlobs(r) {
-		m.blobSync.Want(c)
-	}
-	for c := range ledger.ReadEvidenceBlobs(r) {
-		m.blobSync.WantEvidence(c)
-	}
+	m.blobSync.WantOnly(r)
 	m.fleet.WakeAll()
 	m.verifier.Restock()
 	return nil

@@ -3,8 +3,6 @@
 They come from reading, unless it says otherwise. The test of drops and full disks never got past its set-up.
 
 - `sampleJobs` stops at the first job whose inputs are gone, so a recall in a dropped batch may wait for an admission test.
-- A lost output with an alarm is never made again, so backups may stay incomplete until a drop.
-- A snapshot does not clear a node's pending fetches. A full node may fetch dropped blobs, and stop again.
 - `lacksWitness` counts a witness whose hearing gave no ruling.
 - `epollWait` never rotates the descriptors that are ready. `os.nice(3)` was once seen to return 0.
 - `sweep` was seen to name the jobs of `dt={1,2}*3600` `dt=1` and `dt=2`. Python's `dataset` takes its coordinates from names.

@@ -68,8 +68,8 @@ func (s Operator) backUp(ctx context.Context, req *pb.BackupRequest, send func(*
 			// A blob that every node has lost must not stop the backup of the rest. But if the blob has been
 			// dropped since the backup began, it is not lost, and the caller's next try will not need it.
 			err := s.backUpBlob(ctx, file, c)
-			if (errors.Is(err, transfer.ErrMissing) || errors.Is(err, blob.ErrUnreadable)) && hints()[string(c.Sha256)] {
-				continue // the checker computes that state itself
+			if (errors.Is(err, transfer.ErrMissing) || errors.Is(err, blob.ErrUnreadable)) && (hints()[string(c.Sha256)] || ledger.IsOnlyWrongOutput(r, c.Sha256)) {
+				continue // a checker computes the one itself, and nobody may use the other
 			} else if errors.Is(err, transfer.ErrMissing) && s.Blobs.Names(content.Digest(c)) {
 				s.Log.Error("no node has a blob that the ledger names", "sha256", fmt.Sprintf("%x", c.Sha256))
 				manifest.LostBlobs++

@@ -116,6 +116,21 @@ func (d *Syncer) Run(ctx context.Context) error { return d.cluster.Run(ctx) }
 // Want is for a blob that the ledger has begun to name.
 func (d *Syncer) Want(c *pb.Content) { d.cluster.Want(content.Digest(c)) }
 
+// WantOnly is for a ledger that takes the place of another, at a start or from a snapshot.
+func (d *Syncer) WantOnly(r ledger.Reader) {
+	for _, digest := range d.cluster.Wanted() {
+		if ledger.ReadBlob(r, digest[:]) == nil {
+			d.Forget(&pb.Content{Sha256: digest[:]})
+		}
+	}
+	for c := range ledger.ReadBlobs(r) {
+		d.Want(c)
+	}
+	for c := range ledger.ReadEvidenceBlobs(r) {
+		d.WantEvidence(c)
+	}
+}
+
 // WantEvidence is for a blob that a verdict needs.
 func (d *Syncer) WantEvidence(c *pb.Content) { d.cluster.WantBesideBucket(content.Digest(c)) }
 

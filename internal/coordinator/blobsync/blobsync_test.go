@@ -102,3 +102,15 @@ func TestANodeThatLacksRoomSweepsBeforeItIsReady(t *testing.T) {
 		t.Error("with nothing left to sweep, it still hopes for room")
 	}
 }
+
+func TestANodeWantsOnlyWhatItsSnapshotNames(t *testing.T) {
+	d, snapshot := newSyncer(t, "a:1", "b:1", "c:1"), ledgertest.NewTable(func(err error) { t.Error(err) })
+	dropped, _ := newBlob(1)
+	d.Want(dropped)
+	spec := ledgertest.Spec(ledgertest.Lasting, 1, 4)
+	spec.Input, _ = newBlob(2)
+	snapshot.Do(ledgertest.Command(ledgertest.Stage("night", nil, spec)))
+	if d.WantOnly(snapshot.Store); d.Missing() != 1 || !d.cluster.Wants(content.Digest(spec.Input)) {
+		t.Errorf("it wants %x", d.cluster.Wanted())
+	}
+}

@@ -1,16 +1,17 @@
-# Nodes whose disks filled up together stopped together
+# Nodes whose disks filled up together could stop together
 
-Ids: b2-nightly-4
+Ids: b2-leads-3
 State: fixed
-Found by: an independent test of drops and full disks, on f095d7c4
+Found by: an independent test of drops and full disks, on f095d7c4, as a lead
 
 ## How it showed
 
-Three nodes had equal disks with room for a few more outputs, and many workers delivered at once. Two or all three stopped with "the disk is full", and stopped again when they were started. So nobody could cancel or drop a batch.
+Only in a test of the package. The lead was that three nodes with equal disks, and many deliveries at once, could all stop, so that nobody could drop a batch.
+Its script did not bring that about on real processes: in six tries before the fix a majority kept running, as in six after it.
 
 ## Cause
 
-An output needs only a majority. Each node took other ones until it was full, and then had no room for those that the ledger named on the word of the other two.
+An output needs only a majority. Each node can take other ones until it is full, and then has no room for those that the ledger names on the word of the other two.
 A node stops for that, on the assumption that its disk is the odd one.
 
 ## Fix
@@ -20,7 +21,7 @@ A node says that it is short from its first hopeless try, and stops only at a la
 
 ## Test
 
-`TestANodeWithNoRoomStaysWhileAnotherHasNoneOrIsDown` failed first, and the find's script passes.
+`TestANodeWithNoRoomStaysWhileAnotherHasNoneOrIsDown` failed first: two of three nodes stopped.
 
 ## Cost
 
