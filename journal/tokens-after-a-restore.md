@@ -15,6 +15,10 @@ A token survives only if no list ends it, and the lists that were read must have
 - Lists are joined by one function, in which order and repetition do not matter. Ends add up. Operators come only from the highest epoch.
 - One function applies a list, for a restore and for `--lost`. It makes a new operator only if none that lasts would be left.
 
+A start with `--lost` follows the same rule, if most machines have neither a disk nor notes. A restore changes the ledger before any node runs on it, but here
+several nodes run at once. Each logs a random name for the occasion, and all derive the new operator's secret from the first of those and the CA's key.
+So the tokens end once, and every node has the same new token.
+
 ## The options
 
 These were weighed on paper, and only the last was built.

@@ -176,18 +176,6 @@ func TestEmptyMachinesServeNobodyUntilTheyHaveReadTheBucket(t *testing.T) {
 	s.awaitStop(s.stranger(), "began on empty disks")
 }
 
-func TestKnownBugALostMajorityForgetsARevocationIfThereIsNoBucket(t *testing.T) {
-	known.Failing(t, "b2-known-34", "a token that should be refused gets")
-	s := newIdleSite(t, 3)
-	east := s.joinToken("east")
-	s.must(s.Coordinators[2].Restart())
-	s.healthy()
-	s.Coordinators[2].Kill()
-	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"), s.Coordinators[0].Wipe(), s.Coordinators[1].Wipe(), s.loseNotes())
-	s.startEveryNode("--lost", "1,2")
-	s.expectRefused(east, "refused the token")
-}
-
 func TestKnownBugOldImagesLackOutcomesThatWereReadWhileTheBucketWasDown(t *testing.T) {
 	known.Failing(t, "b2-known-1", "a write was confirmed on a ledger that may be old")
 	s, bucket := idleSiteWithBackup(t, 1)

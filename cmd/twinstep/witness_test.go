@@ -110,9 +110,64 @@ func TestALostMajorityWaitsForTheRevocationsInTheBucket(t *testing.T) {
 	s.expectRefused(east, "refused the token")
 }
 
-func TestKnownBugGivingUpTheBucketTooTakesARevokedToken(t *testing.T) {
-	known.Failing(t, "b2-rollbacks-6", "a token that should be refused gets")
+func TestGivingUpTheBucketTooEndsEveryToken(t *testing.T) {
+	long.Test(t)
 	s, east, _ := loseThoseWhoRevoked(t)
 	s.startEveryNode("--lost", "1,2,3")
-	s.expectRefused(east, "")
+	s.must(s.Until(t.Context(), "the nodes to give up on the bucket", func() (bool, error) {
+		output, err := s.try("verdicts", "--token", east, "--timeout", "1s")
+		return err == nil || strings.Contains(output, "refused the token"), nil
+	}))
+	s.expectRefused(east, "refused the token")
+}
+
+func TestALostMajorityEndsEveryTokenOnceUnlessMostMachinesAreLeft(t *testing.T) {
+	long.Test(t)
+	for name, goneNotes := range map[string]string{"one new machine": "node-1.*.*", "two new machines": "node-[12].*.*"} {
+		t.Run(name, func(t *testing.T) {
+			s := newIdleSite(t, 3)
+			east, west := s.joinToken("east"), s.joinToken("west")
+			s.must(s.Coordinators[2].Restart())
+			s.healthy()
+			s.Coordinators[2].Kill()
+			s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"), s.Coordinators[0].Wipe(), s.Coordinators[1].Wipe())
+			s.removeNotes(goneNotes)
+			s.startEveryNode("--lost", "1,2")
+			if name == "one new machine" {
+				s.healthy()
+				s.expectRevoked(east, true)
+				s.expectRevoked(west, false)
+				return
+			}
+			s.expectRefused(east, "refused the token")
+			s.expectRefused(west, "refused the token")
+			tokens := map[string]bool{}
+			s.must(s.Until(t.Context(), "every node to have the new operator's token", func() (bool, error) {
+				for _, node := range s.Coordinators {
+					text, err := os.ReadFile(filepath.Join(node.Disk(), "operator.token"))
+					if err != nil {
+						return false, nil
+					}
+					tokens[string(text)] = true
+				}
+				return true, nil
+			}))
+			if len(tokens) != 1 {
+				t.Errorf("the nodes have made %d tokens", len(tokens))
+			}
+			s.twinstep("owner", "readmit", "west", "--token-file", filepath.Join(s.Coordinators[0].Disk(), "operator.token"))
+			s.startEveryNode()
+			s.expectRevoked(west, false)
+			s.expectRefused(east, "refused the token")
+		})
+	}
+}
+
+func TestKnownBugOldDisksWithoutTheirNotesForgetARevocationIfThereIsNoBucket(t *testing.T) {
+	known.Failing(t, "b2-known-34", "a token that should be refused gets")
+	s := newIdleSite(t, 1)
+	node, east := s.Coordinators[0], s.joinToken("east")
+	s.must(node.CopyDisk(), s.Client.RevokeOwnerTokens(t.Context(), "east"), node.RollBack(), s.loseNotes())
+	s.startEveryNode("--lost", "1")
+	s.expectRefused(east, "refused the token")
 }

@@ -159,7 +159,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	n.monitor.CertificateEnds = time.Now().Add(identity.NodeLifetime)
 	replicaConfig.SeenOverrides, replicaConfig.Notebook, replicaConfig.Watch = n.judge.SeenOverrides(), n.notes, peerWatch{n.judge, n.record}
 	replicaConfig.Kept, replicaConfig.KeptUpTo, replicaConfig.AmendRestored = n.revoked.Text(), n.noted.Load, n.revoked.Amend
-	replicaConfig.Sealed, replicaConfig.Convert = n.notes.Sealed(), n.upgrade
+	replicaConfig.Sealed, replicaConfig.Convert, replicaConfig.Forgetting = n.notes.Sealed(), n.upgrade, n.revoked
 	n.record.replica, err = replica.Open(replicaConfig, (*stateMachine)(n))
 	if err != nil {
 		return err
@@ -239,13 +239,13 @@ func (n *node) watch(ctx context.Context) error {
 
 // begin is the last step of a start, once the node has caught up.
 func (n *node) begin(ctx context.Context) error {
-	if n.cfg.LostMajority() {
+	if n.cfg.LostMajority() || n.revoked.Forgot() {
 		// Perhaps only the bucket has a revocation now. A restore has seen to that already, and naming every node gives the bucket up.
 		if err := n.revoked.SetAwaited(!n.cfg.LostAll() && !n.judge.OnTrial()); err != nil {
 			return err
 		}
 	}
-	if len(n.cfg.Lost) > 0 {
+	if len(n.cfg.Lost) > 0 || n.revoked.Forgot() {
 		if err := n.revoked.RevokeAgain(ctx); err != nil {
 			return err
 		}

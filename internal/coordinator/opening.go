@@ -74,7 +74,7 @@ func (n *node) whyClosed() string {
 	everyNode := "1,2,3,4,5"[:2*len(n.cfg.Nodes)-1]
 	if n.revoked.Awaited() {
 		return "waiting for the bucket, which may list revoked tokens that only the lost nodes knew of; " +
-			"to go on without it, start every node once with --lost " + everyNode + ", and repeat the latest revocations"
+			"to go on without it, start every node once with --lost " + everyNode + ", which ends every token if most machines are new"
 	}
 	if !n.overdue.Load() {
 		return fmt.Sprintf("waiting for the workers, for up to %v, since they may show that every machine is an old image", n.cfg.StartWait())

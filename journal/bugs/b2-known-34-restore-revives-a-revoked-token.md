@@ -1,7 +1,7 @@
 # A restore revived a token that its one surviving machine had not seen revoked
 
 Ids: b2-known-34
-State: fixed for a restore; open for a lost majority with no bucket
+State: fixed for a restore and for a lost majority; open for old disks whose notes are old too
 Found by: an independent test of the known limits, on 88c8937c
 
 ## How it showed
@@ -16,16 +16,24 @@ One machine's list was enough to keep the tokens. A revocation was confirmed whe
 
 By [one rule](../tokens-after-a-restore.md), a revocation waits for a majority of the lists and for the bucket, and a restore ends every token unless it has a majority of the lists or the bucket's.
 
-A start with `--lost` for a majority still forgets a revocation that only the lost machines had, if there is no bucket. So does a restore on machines that are old images, and the latter is [known-1](b2-known-1-old-images-serve.md).
+A start with `--lost` now follows that rule too. If the gate passes over a majority of machines that have neither disks nor notes, each node records that in `lists-lost`, and tells the nodes that come later. Before it serves, it applies the bucket's lists, or else ends every token.
+
+With no bucket, `--lost` or a restore on old images still forgets a revocation. That is [known-1](b2-known-1-old-images-serve.md).
 
 ## Test
 
 `TestARestoreOnTheOneMachineThatMissedARevocationEndsEveryToken` in `cmd/twinstep` fails without the fix. It also showed that only one of the two running nodes had the list when the revocation was confirmed. The tester's script passes.
-`TestKnownBugALostMajorityForgetsARevocationIfThereIsNoBucket` shows what is left.
+`TestALostMajorityEndsEveryTokenOnceUnlessMostMachinesAreLeft` failed first. `TestKnownBugOldDisksWithoutTheirNotesForgetARevocationIfThereIsNoBucket` shows what is left.
 
 ## Cost
 
-More restores end every token. `token revoke` fails while the bucket is down, though the token stops working. It and `backup` can take up to a second longer.
+More restores end every token, and so does the loss of most machines with no bucket. `token revoke` fails while the bucket is down, though the token stops working. It and `backup` can take up to a second longer.
+
+## What else was tried or weighed
+
+- Each node could end the tokens with an operator of its own. But the nodes become ready in the same moment, so each would revoke the others' new token.
+- Only the survivor could do it. The new machines would then serve the revoked token until it had.
+- A machine could count only if it has notes, whatever its disk. But `--lost` on the right disks is documented to lose nothing, and a container has no notes after a restart.
 
 ## Attempt to break it
 

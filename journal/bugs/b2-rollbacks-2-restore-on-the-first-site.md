@@ -23,3 +23,11 @@ The tester's script shows it.
 ## Cost
 
 None.
+
+## What else was tried or weighed
+
+These were weighed again, on paper.
+
+- The backup's file could record that it has been restored. But a copy of the file, or one on read-only media, would not.
+- Site b's workers and users have its milestones, and the first to call stops the new ledger. The `--lost` that follows could end every token. But the revoked owner may call before any of them, as in the script.
+- The age of site a's notes could end the tokens. No date may decide that, and site b may have run for a minute.

@@ -34,6 +34,7 @@ type lineage struct {
 const (
 	chose  = "choose this ledger"
 	gaveUp = "give up lost data"
+	forgot = "give up lists of tokens"
 )
 
 // NextEpoch returns an epoch above a known one. The clock makes it likely to be above the unknown ones too, which saves a needless stop.
@@ -95,18 +96,19 @@ func (j *Judge) choose(ctx context.Context, over []milestone) error {
 	for _, m := range over {
 		epoch = max(epoch, m.Epoch)
 	}
-	// The history takes only commands that write something. A pin that ends at once does, and leaves nothing.
-	entry := func(action, subject string) *ledgerpb.Command {
-		return &ledgerpb.Command{
-			Asked: &pb.HistoryEntry{Holder: "--lost", Action: action, Subject: subject},
-			Kind:  &ledgerpb.Command_Pin{Pin: &ledgerpb.Pin{Node: uint32(j.cfg.Node)}},
-		}
-	}
-	commands := []*ledgerpb.Command{entry(chose, strconv.FormatInt(NextEpoch(epoch), 10))}
+	commands := []*ledgerpb.Command{lostEntry(j.cfg.Node, chose, strconv.FormatInt(NextEpoch(epoch), 10))}
 	if j.lone() { // nodes that join it later must know which of its milestones are void
-		commands = append(commands, entry(gaveUp, j.era.ID))
+		commands = append(commands, lostEntry(j.cfg.Node, gaveUp, j.era.ID))
 	}
 	return j.ledger.ProposeNow(ctx, commands...)
+}
+
+// lostEntry only adds to the history. That takes only commands that write something. A pin that ends at once does, and leaves nothing.
+func lostEntry(node int, action, subject string) *ledgerpb.Command {
+	return &ledgerpb.Command{
+		Asked: &pb.HistoryEntry{Holder: "--lost", Action: action, Subject: subject},
+		Kind:  &ledgerpb.Command_Pin{Pin: &ledgerpb.Pin{Node: uint32(node)}},
+	}
 }
 
 // hasGivenUp is for the milestone of another history.

@@ -67,7 +67,7 @@ func (k *Revocations) Amend(ctx context.Context, backupIndex uint64, memories []
 		}
 		a.Replaces = slices.AppendSeq(a.Replaces, maps.Keys(m.Reached))
 	}
-	complete := bucket.whole && slices.Contains(bucket.histories, origin) || areMajority(sound, origin, backupIndex)
+	complete := bucket.hasAllOf(origin) || areMajority(sound, origin, backupIndex)
 
 	operator, rehearsal := k.cfg.Admin(), pin != "" && pin != k.cfg.CA.Pin().String()
 	if !rehearsal {
@@ -82,10 +82,8 @@ func (k *Revocations) Amend(ctx context.Context, backupIndex uint64, memories []
 		if rehearsal {
 			apply(w, endTokens(operator.SecretDigest))
 		} else if !complete {
-			// The first operator token is valid without a record, so it needs one to be revoked.
-			apply(w, addToken(operator), addToken(k.cfg.Admin()), endTokens(operator.SecretDigest))
-			k.log.Warn("too few lists of revoked tokens have survived, so every token has ended; run `twinstep owner readmit` with the new operator's",
-				"token_file", k.operatorPath())
+			apply(w, k.toEndAllBut(operator)...)
+			k.warnOfEndingAll()
 		}
 	}
 	return a, err
@@ -105,6 +103,11 @@ type bucketMemory struct {
 	whole     bool     // every list could be read
 	histories []string // that have stored anything
 	takenBack []int64  // the epochs of the restores that were taken back
+}
+
+// hasAllOf reports whether the lists must have every revocation that a history has confirmed.
+func (m bucketMemory) hasAllOf(history string) bool {
+	return m.whole && slices.Contains(m.histories, history)
 }
 
 // recallBucket waits for the bucket, unless the operator has given data up.
@@ -168,8 +171,11 @@ func (k *Revocations) newOperator() (*pb.Token, error) {
 	if err != nil {
 		token.Secret = identity.NewSecret()
 	}
-	token.Pin, token.Nodes = k.cfg.CA.Pin(), k.cfg.Nodes
-	digest := token.Secret.Digest()
+	return k.writeOperator(token.Secret)
+}
+
+func (k *Revocations) writeOperator(secret identity.Secret) (*pb.Token, error) {
+	token, digest := identity.Token{Secret: secret, Pin: k.cfg.CA.Pin(), Nodes: k.cfg.Nodes}, secret.Digest()
 	return &pb.Token{SecretDigest: digest[:], Role: pb.Role_ROLE_OPERATOR, Holder: "restore"},
 		errors.Join(durable.Replace(k.operatorPath(), []byte(token.String()+"\n"), 0o600), durable.SyncDir(k.dir))
 }

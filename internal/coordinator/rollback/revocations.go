@@ -25,7 +25,7 @@ const (
 	// A start with --lost goes on without a bucket that takes longer.
 	bucketPatience = 20 * time.Second
 
-	owedFile, awaitedFile = "lists-owed", "lists-awaited"
+	owedFile, awaitedFile, forgotFile = "lists-owed", "lists-awaited", "lists-lost"
 )
 
 // Revocations keeps one node's [List]. It is safe for concurrent use.
@@ -42,6 +42,7 @@ type Revocations struct {
 	atStart List
 	owed    flag // the ledger has given up writes, and has not had the bucket's lists since
 	awaited flag // see [Revocations.SetAwaited]
+	forgot  flag // see [Revocations.Forgot]
 
 	mu      sync.Mutex
 	lineage lineage
@@ -54,7 +55,7 @@ type Revocations struct {
 func OpenRevocations(cfg *config.Config, dataDir string, notes *Notebook, l Ledger, log *slog.Logger) (k *Revocations, err error) {
 	k = &Revocations{cfg: cfg, dir: dataDir, ledger: l, notes: notes, log: log, changed: notify.New()}
 	texts, err := notes.ReadFiles(ListSuffix)
-	if err := errors.Join(err, k.owed.open(dataDir, owedFile), k.awaited.open(dataDir, awaitedFile)); err != nil {
+	if err := errors.Join(err, k.owed.open(dataDir, owedFile), k.awaited.open(dataDir, awaitedFile), k.forgot.open(dataDir, forgotFile)); err != nil {
 		return nil, err
 	}
 	for _, text := range texts {
@@ -197,8 +198,9 @@ func (k *Revocations) RevokeAgain(ctx context.Context) error {
 	if err := k.owed.set(k.shelf != nil); err != nil {
 		return err
 	}
+	endsAll := k.Forgot()
 	unread, err := k.revokeListed(ctx)
-	if unread != nil && !k.Awaited() {
+	if unread != nil && !k.Awaited() && !endsAll {
 		k.log.Warn("cannot read the bucket's lists of revoked tokens; until it is back, those that only the lost nodes knew of work, so revoke them again", "error", unread)
 	}
 	return err
@@ -222,18 +224,28 @@ func (k *Revocations) Settle(ctx context.Context) error {
 }
 
 func (k *Revocations) revokeListed(ctx context.Context) (unread, _ error) {
-	list := k.atStart
+	list, complete := k.atStart, false
 	if k.shelf != nil {
 		reading, cancel := context.WithTimeout(ctx, bucketPatience)
 		defer cancel()
 		bucket, err := k.readBucket(reading)
 		list, unread = Join(list, bucket.list), err
+		complete = bucket.hasAllOf(k.ledger.History())
+	}
+	awaited := unread != nil && k.Awaited()
+	if k.Forgot() && !complete && !awaited {
+		if err := k.endEveryToken(ctx); err != nil {
+			return unread, err
+		}
 	}
 	write := func(commands ...*ledgerpb.Command) error { return k.ledger.ProposeNow(ctx, commands...) }
 	_, err := k.endAgain(list, k.ledger.View, write, func() (*pb.Token, error) {
 		_ = os.Remove(k.operatorPath()) // if it is there, its token is among the revoked
 		return k.newOperator()
 	})
+	if err == nil && !awaited {
+		err = k.forgot.set(false)
+	}
 	if unread != nil || err != nil {
 		return unread, err
 	}

@@ -1,8 +1,12 @@
 package rollback
 
 import (
+	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
@@ -10,7 +14,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// One rule says which tokens survive a restore:
+// One rule says which tokens survive a restore, or a start with --lost:
 //
 //	A token survives only if no list ends it, and the lists that were read must have every revocation.
 //
@@ -65,4 +69,65 @@ func (k *Revocations) endAgain(list List, view func(func(*ledger.Ledger, ledger.
 	}
 	k.log.Warn("every lasting operator's token had been revoked, so there is a new one", "token_file", k.operatorPath())
 	return ids, write(slices.Insert(commands, 0, addToken(operator))...)
+}
+
+// Forget records that a majority of the machines are gone with their disks and their lists.
+func (k *Revocations) Forget() error { return k.forgot.set(true) }
+
+// Forgot is true from [Revocations.Forget] until the bucket's lists have been applied, or every token has ended. That outlasts a restart.
+func (k *Revocations) Forgot() bool { return k.forgot.isSet() }
+
+// endEveryToken ends them once for each override, however many nodes call it. Each of those gets the same new operator's token.
+func (k *Revocations) endEveryToken(ctx context.Context) error {
+	occasion, err := k.agreeOnOccasion(ctx)
+	if err != nil {
+		return err
+	}
+	secret, err := k.cfg.CA.OperatorSecret(occasion)
+	if err != nil {
+		return err
+	}
+	operator, err := k.writeOperator(secret)
+	if err != nil {
+		return err
+	}
+	var done bool
+	if k.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { done = l.Token(operator.SecretDigest) != nil }); !done {
+		if err := k.ledger.ProposeNow(ctx, k.toEndAllBut(operator)...); err != nil {
+			return err
+		}
+	}
+	k.warnOfEndingAll()
+	return nil
+}
+
+// agreeOnOccasion returns the first name that any node has logged for the latest override.
+// It is random, since a copy of this disk could come to the same override again.
+func (k *Revocations) agreeOnOccasion(ctx context.Context) (first string, _ error) {
+	override := fmt.Sprintf("%d ", k.ledger.Status().Overrides)
+	if err := k.ledger.ProposeNow(ctx, lostEntry(k.cfg.Node, forgot, override+rand.Text())); err != nil {
+		return "", err
+	}
+	k.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+		for _, e := range ledger.ReadHistory(r, nil) {
+			if e.Action == forgot && strings.HasPrefix(e.Subject, override) {
+				first = e.Subject
+				break
+			}
+		}
+	})
+	if first == "" {
+		return "", errors.New("the history lacks what this node has just logged")
+	}
+	return first, nil
+}
+
+// toEndAllBut adds the first operator token too. That is valid without a record, so it needs one to be revoked.
+func (k *Revocations) toEndAllBut(operator *pb.Token) []*ledgerpb.Command {
+	return []*ledgerpb.Command{addToken(operator), addToken(k.cfg.Admin()), endTokens(operator.SecretDigest)}
+}
+
+func (k *Revocations) warnOfEndingAll() {
+	k.log.Warn("too few lists of revoked tokens have survived, so every token has ended; run `twinstep owner readmit` with the new operator's",
+		"token_file", k.operatorPath())
 }

@@ -46,6 +46,13 @@ func (ca *CA) MarkKey() ([]byte, error) { return ca.derive("twinstep mark 1") }
 // GateKey returns the secret from which nodes make the names of blobs in a site's cache, and its tickets.
 func (ca *CA) GateKey() ([]byte, error) { return ca.derive("twinstep gate 1") }
 
+// OperatorSecret returns the secret of an operator's token that every node makes alike, for an occasion that never comes again.
+func (ca *CA) OperatorSecret(occasion string) (secret Secret, _ error) {
+	key, err := ca.derive("twinstep operator 1 " + occasion)
+	copy(secret[:], key)
+	return secret, err
+}
+
 func (ca *CA) derive(purpose string) ([]byte, error) {
 	secret, err := ca.key.Bytes()
 	if err != nil {

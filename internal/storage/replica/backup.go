@@ -111,6 +111,14 @@ type Memory struct {
 	Kept    []byte            // see [Config]
 }
 
+// Forgetting hears of an override that has passed over a majority of whole machines. What only a majority had kept may then be nowhere.
+type Forgetting interface {
+	// Forget is called before the node takes part in the log. It must outlast a crash.
+	Forget() error
+	// Forgot is true from then until the state machine has made up for the loss.
+	Forgot() bool
+}
+
 // AwaitKept returns once this node and enough others to make a majority have come to a [Config.KeptUpTo].
 func (r *Replica) AwaitKept(ctx context.Context, upTo uint64) error {
 	for !r.someReport(ctx, r.majority()-1, func(peer report) bool { return peer.KeptUpTo >= upTo }) {

@@ -56,6 +56,7 @@ type ruling struct {
 	overridden bool
 	committed  store.Position // the latest entry that any report knows to be committed
 	givesUp    bool           // the override passes over a loss that the reports show
+	forgets    bool           // a majority of the machines have neither their disks nor their [Memory]
 
 	waitingFor []int
 	why        string
@@ -123,6 +124,7 @@ func judge(self, nodes int, reports map[int]report, override []int, noMachine ..
 	case r.history == "" && self != 1:
 		return ruling{waitingFor: []int{1}, why: "it founds a new cluster"}
 	}
+	r.forgets = countForgotten(slices.Concat(silent, empty), members, reports, r.history) > members/2
 	growing := 0 < members && members < nodes
 	r.givesUp = majorityLost || commitLost
 	if nodes > 1 || (book{notes: reports[self].notes()}).of(r.history).Nodes == 1 {
@@ -140,6 +142,16 @@ func judge(self, nodes int, reports map[int]report, override []int, noMachine ..
 	}
 	r.givesUp = r.givesUp || notedLost
 	return r
+}
+
+// countForgotten counts those of some nodes without disks that were members, and whose machines have no notes of a history.
+func countForgotten(diskless []int, members int, reports map[int]report, history string) (count int) {
+	for _, node := range diskless {
+		if _, ran := reports[node].Memory.Reached[history]; node <= members && !ran {
+			count++
+		}
+	}
+	return count
 }
 
 // namesOldDisks reports whether an override names every node, or a majority of which one is running with data. That
@@ -212,6 +224,9 @@ func (r *Replica) passGate() error {
 			if err := r.amendRestored(reports); err != nil {
 				return err
 			}
+			if err := r.passOnForgetting(verdict, reports); err != nil {
+				return err
+			}
 			return r.enter(verdict)
 		}
 		if warning := fmt.Sprintf("waiting for nodes %v: %s", verdict.waitingFor, verdict.why); warning != warned && time.Since(started) > gateWarnAfter {
@@ -222,6 +237,17 @@ func (r *Replica) passGate() error {
 			return r.Err()
 		}
 	}
+}
+
+// passOnForgetting tells [Config.Forgetting]. Only the first nodes through the gate see the disks as they were, so later ones take their word.
+func (r *Replica) passOnForgetting(verdict ruling, reports map[int]report) error {
+	for _, report := range reports {
+		verdict.forgets = verdict.forgets || report.Forgot && report.History == verdict.history
+	}
+	if !verdict.forgets || r.cfg.Forgetting == nil {
+		return nil
+	}
+	return r.cfg.Forgetting.Forget()
 }
 
 // refuseIfStranger fails if a majority share a history that is not this disk's.

@@ -92,6 +92,7 @@ type report struct {
 	KeptUpTo            uint64 // likewise
 	Sealed, BeganUnused bool   // see [Replica.FewMayBeImages]
 	Memory              Memory // only until its log is used
+	Forgot              bool   // see [Forgetting]
 
 	Voting     bool // it is past the gate, and Raft is running
 	Leading    bool
@@ -117,6 +118,7 @@ func (r *Replica) report() report {
 	}
 	own.Founded, own.HasBucket, own.Sealed, own.BeganUnused = r.cfg.Founded, r.cfg.HasBucket, r.cfg.Sealed, r.noting.beganUnused
 	own.Serving = r.cfg.Watch != nil && r.cfg.Watch.Serving()
+	own.Forgot = r.cfg.Forgetting != nil && r.cfg.Forgetting.Forgot()
 	own.WrittenBy = writtenBy(id, own.Last)
 	own.Used = own.Last.Index > id.Origin
 	own.Restored = id.Origin > 0 && !own.Used

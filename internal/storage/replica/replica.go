@@ -80,8 +80,9 @@ type Config struct {
 	// KeptUpTo, if set, returns the index of the log that this machine's memory covers by now. It must not block.
 	KeptUpTo func() uint64
 
-	// Watch may be nil.
-	Watch Watch
+	// Watch and Forgetting may be nil.
+	Watch      Watch
+	Forgetting Forgetting
 
 	// OnDamage, if set, is called once when the node finds its disk damaged, before
 	// anything else fails of it. The process should then end, or start again: the next
