@@ -140,6 +140,7 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 			if len(lost) == 0 { // which is an order for one start only
 				cfg.OnDamage = func(damage error) { startAgain(log, damage) }
 			}
+			cfg.OnFailedView = func(err error) { cli.ExitNow(fmt.Errorf("node %d has stopped: %w", cfg.Node, err)) }
 			switch err := coordinator.Run(ctx, cfg, dataDir, log); {
 			case errors.Is(err, replica.ErrBeyondRepair):
 				// With this status, a service manager does not keep starting the node.

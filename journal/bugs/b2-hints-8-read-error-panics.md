@@ -1,17 +1,31 @@
-# A read error in the ledger makes a node panic
+# A read error in the ledger made a node panic
 
 Ids: b2-hints-8
-State: open
+State: fixed
 Found by: an independent test of hints, drift and the log under disk faults, on 88c8937c
 
-## How it showed, and its cause
+## How it showed
 
-Kind: crash (small: it was stopping anyway). Promises: P26, and the spirit of P25, which names only writes.
-Trigger: EIO on a read of a state table while an entry is applied, under load. The node often aborts with a stack trace, in place of exit 1. Nor is the ledger marked as damaged, though the scrub and a start take EIO for damage.
-Cause: `View` panics once `unreadable` is set (internal/storage/replica/holds.go:91). Background loops (`SetTests`, `watchCopies`) call it before their context ends, and nothing recovers.
-Repeats: 3 of 3, within five tries each, and once in `kit/failing_calls.sh`.
-A fix that nobody has built: run the node's loops under `store.Catch`, and pass read errors through `readFailure`.
+Under load, a read of a state table got EIO. The node often aborted with a stack trace, in place of exit 1.
+
+## Cause
+
+A view of the ledger has no error to return, so it panics if its own read fails, or if a failed read has torn an entry. Background loops went on viewing until their context ended, and nothing recovered.
+
+## Fix
+
+Every view that meets a failed disk calls one hook. The command prints the error there, and exits 1.
 
 ## Test
 
-`check/bugs/open/hints/8-read-error-panics.sh` is expected to fail.
+The tester's script, which failed before, passes in 11 tries with a read. `TestAViewOfAFailedDiskSaysSoBeforeItPanics` in `internal/storage/replica` uses the new hook, so it was not run on the old code.
+
+## Cost
+
+The node skips its orderly shutdown, as it did with the panic.
+
+## What else was tried or weighed
+
+The loops could run under `store.Catch`, but they start a dozen other goroutines that view the ledger too.
+
+We did not mark the ledger as damaged for EIO. The same code sees failed writes, and one passing error would send a lone node to a restore. The next start and the scrub still mark a block that stays unreadable.

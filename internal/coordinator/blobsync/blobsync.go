@@ -151,15 +151,12 @@ func (d *Syncer) Missing() int { return d.cluster.Missing() }
 // Fetching is [blob.Cluster.Fetching]. With a bucket, a node needs no copy of its own to serve.
 func (d *Syncer) Fetching() bool { return !d.inBucket && d.cluster.Fetching() }
 
-// ForNodes serves other nodes. They are told only what this one holds, or two
-// that lacked a blob would ask each other for ever.
+// ForNodes serves other nodes.
 func (d *Syncer) ForNodes() http.Handler {
-	server := blob.Handler(d.store, func(r *http.Request, _ blob.Digest, _ bool, _ int64) (string, error) {
+	return d.cluster.ForPeers(func(r *http.Request, _ blob.Digest, _ bool, _ int64) (string, error) {
 		peer, _ := identity.PeerOf(r.TLS)
 		return fmt.Sprint("node ", peer.Node), nil
-	}, nil)
-	server.ForNodes = true
-	return server
+	})
 }
 
 // ChargeUploads has the uploads of others go on the accounts that originOf gives. Call it before serving.

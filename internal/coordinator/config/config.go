@@ -87,6 +87,8 @@ type Config struct {
 	// OnDamage, if set, is called when the node has found its ledger damaged. The next
 	// start rebuilds it, so OnDamage may start the process again.
 	OnDamage func(error) `json:"-"`
+	// OnFailedView, if set, is called when the ledger cannot be read, and must end the process. Otherwise the node panics.
+	OnFailedView func(error) `json:"-"`
 
 	// CallerBytes, if set, takes the place of [CallerMemoryBytes].
 	CallerBytes int64 `json:"-"`

@@ -47,6 +47,8 @@ type Remote struct {
 	url    string
 	digest Digest
 	Local  bool // see HeaderLocal
+	// NoBucket sends [HeaderNoBucket].
+	NoBucket bool
 
 	shortcuts *Shortcuts // nil: none
 }

@@ -57,6 +57,9 @@ func (x *exchange) do(r Remote, method string, body io.Reader, bodyBytes int64, 
 	if r.Local {
 		header.Set(HeaderLocal, "1")
 	}
+	if r.NoBucket {
+		header.Set(HeaderNoBucket, "1")
+	}
 	if x.response, err = r.client.Do(request); err != nil {
 		return nil, x.explain(err)
 	}

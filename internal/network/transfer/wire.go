@@ -30,6 +30,8 @@ const (
 	HeaderKeepAlive = "Twinstep-Keep-Alive"
 	// HeaderLocal forbids the server to fetch, lest two nodes wait for each other.
 	HeaderLocal = "Twinstep-Local"
+	// HeaderNoBucket says that the caller is a node that cannot look in the bucket itself.
+	HeaderNoBucket = "Twinstep-No-Bucket"
 	// HeaderCheck has the server check all of its copy before it sends a range.
 	HeaderCheck = "Twinstep-Check"
 

@@ -203,6 +203,9 @@ func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
 		switch taken := s.now - a.began; {
 		case !s.full() && game.HasCheckedEnough(a.Job, a.Attempt, a.prefix.GetOutline()):
 			s.close(a, ledgerpb.Close_REASON_LATE)
+		case !s.full() && s.mustMove(w, a):
+			w.restsUntil = s.now + restAfterOutage
+			s.close(a, ledgerpb.Close_REASON_LATE)
 		case game.Stopping(a.Attempt) && s.overdue(w, a, s.now-s.at(a.SinceMs), s.patience(w, a)):
 			s.close(a, ledgerpb.Close_REASON_LATE)
 		case !s.full() && a.passedAnEnd():

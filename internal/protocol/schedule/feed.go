@@ -78,7 +78,7 @@ func (s *Scheduler) serveSeveral(store ledger.Reader, queues []*queue, w *worker
 // serve plans one grant for w, from the first queue that has one for it.
 func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool {
 	if w.Trusted {
-		return s.serveTrusted(w)
+		return !s.rests(w) && s.serveTrusted(w)
 	}
 	if len(s.unheard.entries) > 0 && s.wants(w, false) && s.grantToHeir(w) {
 		return true
@@ -380,9 +380,9 @@ func (s *Scheduler) take(p *pool, w *worker) *ledgerpb.Job {
 }
 
 func (s *Scheduler) mayTake(w *worker, e waiting) bool {
-	// A worker that has had the job leaves it to others for a while.
+	// A worker that has had the job leaves it to others for a while. A node that has been held up leaves it for good.
 	had := slices.ContainsFunc(e.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Worker == w.Id })
-	return !(had && s.now-e.since < lead) && !s.ledger.Barred(e.job, w.Party()) && s.fits(w, e.job) && !s.poorPlace(w, e.job, s.now-e.since, len(s.active)) && s.mayBegin(s.queues[e.job.Batch], e.job, w)
+	return !(had && (s.now-e.since < lead || w.restsUntil != 0 && s.hasStandIn(w, e.job))) && !s.ledger.Barred(e.job, w.Party()) && s.fits(w, e.job) && !s.poorPlace(w, e.job, s.now-e.since, len(s.active)) && s.mayBegin(s.queues[e.job.Batch], e.job, w)
 }
 
 // grant plans an attempt that has at most so long until its deadline. The job and the

@@ -47,6 +47,7 @@ type worker struct {
 	// When it last answered about a job that has had a dispute.
 	disputedAt  time.Duration
 	wantedUntil time.Duration // a job that can be checked waits for its disk
+	restsUntil  time.Duration // see [Scheduler.rests]
 	reservation *reservation  // or nil
 	evasive     bool          // at the last sweep. See [Scheduler.evades].
 
@@ -100,6 +101,7 @@ type attempt struct {
 	uploads      time.Duration // the most that its worker's answers up to this one may need on the slowest link
 	download     download
 	heldUp       bool // by a failure of the cluster's own
+	heldUpSince  time.Duration
 }
 
 // worker returns a worker by its id, and first meets any that have enrolled since.
@@ -152,6 +154,9 @@ func (s *Scheduler) Hear(node uint32, heartbeats []*ledgerpb.Heartbeat) {
 		for _, a := range w.attempts {
 			if a.heldUp || s.now < w.excusedUntil {
 				a.since = s.now
+			}
+			if !a.heldUp {
+				a.heldUpSince = s.now
 			}
 			a.heldUp, a.unjudged = slices.Contains(beat.HeldUp, a.Id), slices.Contains(beat.Unjudged, a.Id)
 		}

@@ -2,11 +2,14 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 func TestACopyStaysUntilTheBucketHasGivenItBack(t *testing.T) {
@@ -165,6 +168,25 @@ func TestANodeStopsFetchingEvidenceThatCannotFit(t *testing.T) {
 		}
 		if c.Wants(b.digest) {
 			t.Error("it goes on, and each try empties the cache")
+		}
+	})
+}
+
+func TestANodeWithoutABucketGetsWhatOnlyThatHasFromOneThatHasIt(t *testing.T) {
+	inCluster(t, 3, func(t *testing.T, m []*member) {
+		s, b := newStore(t), newSample(1, 1000)
+		uploader, bucket := inBucket(s, 0)
+		must(t, s.Put(b.digest, b.size, b.reader()))
+		must(t, uploader.Spread(t.Context(), b.digest, b.size))
+		m[0].UseBucket(bucket)
+		for _, node := range m {
+			*node.handler = *node.ForPeers(allowAll)
+		}
+		if err := m[1].Fetch(t.Context(), b.digest); err != nil {
+			t.Errorf("a blob in the bucket gives: %v", err)
+		}
+		if err := m[1].Fetch(t.Context(), newSample(2, 1000).digest); !errors.Is(err, transfer.ErrMissing) {
+			t.Errorf("a blob that is nowhere gives: %v", err)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -65,6 +66,16 @@ func (c *Cluster) Fetch(ctx context.Context, d Digest) error {
 	}
 }
 
+// ForPeers serves the other nodes. While a cluster moves to a bucket, a blob may be only there, so a node that has
+// the bucket fetches for those that have none. No other does, or two that lacked a blob would ask each other for ever.
+func (c *Cluster) ForPeers(authorize func(r *http.Request, d Digest, upload bool, size int64) (string, error)) *Server {
+	server := Handler(c.store, authorize, nil)
+	if server.ForNodes = true; c.bucket != nil {
+		server.fetchForNoBucket = c.Fetch
+	}
+	return server
+}
+
 func (c *Cluster) land(d Digest, f *flight) {
 	f.cancel()
 	if c.flights[d] == f {
@@ -103,7 +114,7 @@ func (c *Cluster) downloadFromPeers(ctx context.Context, d Digest, keep func(*dr
 	offers := make(chan answer, len(c.peers))
 	for _, peer := range c.peers {
 		r := transfer.NewRemote(c.client, peer, d)
-		r.Local = true
+		r.Local, r.NoBucket = true, c.bucket == nil
 		go func() {
 			size, err := r.Head(ctx)
 			offers <- answer{r, size, err}

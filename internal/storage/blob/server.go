@@ -56,6 +56,8 @@ type Server struct {
 	store     *Store
 	authorize func(r *http.Request, d Digest, upload bool, size int64) (uploader string, err error)
 	fetch     func(context.Context, Digest) error
+	// See [Cluster.ForPeers].
+	fetchForNoBucket func(context.Context, Digest) error
 }
 
 // Handler returns a server for store.
@@ -146,14 +148,19 @@ func (s *Server) Send(w http.ResponseWriter, r *http.Request, d Digest) {
 
 // open fetches a blob first if it has to, and may.
 func (s *Server) open(w http.ResponseWriter, r *http.Request, d Digest, open func(Digest) (*os.File, error)) (*os.File, error) {
-	mayFetch := s.fetch != nil && r.Method == http.MethodGet && r.Header.Get(transfer.HeaderLocal) == ""
+	var fetch func(context.Context, Digest) error
+	if r.Header.Get(transfer.HeaderNoBucket) != "" {
+		fetch = s.fetchForNoBucket
+	} else if r.Method == http.MethodGet && r.Header.Get(transfer.HeaderLocal) == "" {
+		fetch = s.fetch
+	}
 	return Heartbeat(w, r, func() (*os.File, error) {
 		defer s.store.hold(d)()
 		f, err := open(d)
-		if !mayFetch || !NeedsCopy(err) {
+		if fetch == nil || !NeedsCopy(err) {
 			return f, err
 		}
-		if err := s.fetch(r.Context(), d); err != nil {
+		if err := fetch(r.Context(), d); err != nil {
 			return nil, err
 		}
 		return open(d)

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/storage/replica/store"
 )
 
 // One lock guards the state machine. An entry waits for every view that has begun, and every new view waits for that
@@ -71,7 +74,7 @@ func (r *Replica) ViewInParts(f func(_ Reader, pause func())) {
 	defer r.applying.RUnlock()
 	r.mustBeReadable()
 	began, allowed := time.Now(), partTime
-	f(r.reader, func() {
+	pause := func() {
 		if time.Since(began) < allowed {
 			return
 		}
@@ -82,12 +85,28 @@ func (r *Replica) ViewInParts(f func(_ Reader, pause func())) {
 		r.applying.RLock()
 		r.mustBeReadable()
 		began, allowed = time.Now(), min(max(time.Since(left)/2, partTime), longestPartTime)
-	})
+	}
+	r.read(func() { f(r.reader, pause) })
 	r.holds[viewingInParts].end(began)
 }
 
 func (r *Replica) mustBeReadable() {
 	if r.unreadable != nil {
-		panic(r.unreadable)
+		r.failView(r.unreadable)
 	}
+}
+
+// read runs a view's function, whose reads may fail.
+func (r *Replica) read(f func()) {
+	if err := store.Catch(func() error { f(); return nil }); err != nil {
+		r.failView(err)
+	}
+}
+
+// failView never returns. A view has no error to give, and any goroutine of the node may be its caller.
+func (r *Replica) failView(err error) {
+	if r.cfg.OnFailedView != nil && !errors.Is(err, ErrClosed) {
+		r.cfg.OnFailedView(err)
+	}
+	panic(err)
 }

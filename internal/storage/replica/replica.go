@@ -88,6 +88,8 @@ type Config struct {
 	// anything else fails of it. The process should then end, or start again: the next
 	// Open rebuilds the disk from the other nodes.
 	OnDamage func(error)
+	// OnFailedView, if set, is called in place of each panic by which a view reports a failed disk. It should end the process.
+	OnFailedView func(error)
 }
 
 // tuning is the state machine that a node runs on, and the times and sizes that suit it.

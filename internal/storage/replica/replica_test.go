@@ -256,3 +256,28 @@ func TestRestoreRefusesDamageAndNeverOverwrites(t *testing.T) {
 		t.Errorf("the failed attempts left something behind: %v", err)
 	}
 }
+
+func TestAViewOfAFailedDiskSaysSoBeforeItPanics(t *testing.T) {
+	c := newCluster(t, 1)
+	var told []error
+	if err := c.open(1, func(cfg *Config) { cfg.OnFailedView = func(err error) { told = append(told, err) } }); err != nil {
+		t.Fatal(err)
+	}
+	c.put(1, "k", "v")
+	r := c.nodes[1].Replica
+	for _, unreadable := range []error{syscall.EIO, ErrClosed} {
+		r.applying.Lock()
+		r.unreadable = unreadable // as an entry leaves it, if a read fails halfway
+		r.applying.Unlock()
+		for _, view := range []func(){func() { r.View(func(Reader) {}) }, func() { r.ViewInParts(func(Reader, func()) {}) }} {
+			func() {
+				defer func() { _ = recover() }()
+				view()
+				t.Error("a torn state was shown")
+			}()
+		}
+	}
+	if !slices.Equal(told, []error{syscall.EIO, syscall.EIO}) {
+		t.Errorf("it has said %v", told)
+	}
+}

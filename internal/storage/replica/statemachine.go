@@ -52,13 +52,13 @@ type Writer interface {
 
 // View runs f while no entry is being applied, so that the state machine's memory and
 // its keys agree. f should be brief, and must not call View, Browse, Propose or
-// Sync. View panics after Close, or if a disk failure tore an entry in half.
+// Sync. View panics after Close, or if the disk fails: see [Config.OnFailedView].
 func (r *Replica) View(f func(Reader)) {
 	r.applying.RLock()
 	defer r.applying.RUnlock()
 	r.mustBeReadable()
 	defer r.holds[viewing].end(time.Now())
-	f(r.reader)
+	r.read(func() { f(r.reader) })
 }
 
 // Browse runs f on the keys as they are now, for as long as it takes. Entries

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
@@ -74,3 +75,8 @@ func report(err error) int {
 	}
 	return e.status
 }
+
+// ExitNow ends the process as if its command had returned err. It is for a failure that no caller can pass on.
+func ExitNow(err error) { exiting.Do(func() { os.Exit(report(err)) }) }
+
+var exiting sync.Once
