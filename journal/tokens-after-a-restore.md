@@ -17,7 +17,7 @@ A token survives only if no list ends it, and the lists that were read must have
 
 A start with `--lost` follows the same rule, if most machines have neither a disk nor notes. A restore changes the ledger before any node runs on it, but here
 several nodes run at once. Each logs a random name for the occasion, and all derive the new operator's secret from the first of those and the CA's key.
-So the tokens end once, and every node has the same new token.
+So the tokens end once, and those nodes all have the same new token.
 
 ## The options
 

@@ -3,12 +3,15 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/long"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // removeNotes takes a pattern of the files beside the configurations.
@@ -132,9 +135,14 @@ func TestALostMajorityEndsEveryTokenOnceUnlessMostMachinesAreLeft(t *testing.T) 
 			s.Coordinators[2].Kill()
 			s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"), s.Coordinators[0].Wipe(), s.Coordinators[1].Wipe())
 			s.removeNotes(goneNotes)
-			s.startEveryNode("--lost", "1,2")
+			first := s.Coordinators[1:] // a lost node that does not answer counts as a new machine
+			s.must(first[0].Start("--lost", "1,2"), first[1].Start("--lost", "1,2"))
 			if name == "one new machine" {
-				s.healthy()
+				s.must(s.Until(t.Context(), "both to serve", func() (bool, error) {
+					return !slices.ContainsFunc(s.Client.Nodes(t.Context())[1:], func(n client.Node) bool {
+						return n.Status.GetState() != pb.NodeState_NODE_STATE_FOLLOWER && n.Status.GetState() != pb.NodeState_NODE_STATE_LEADER
+					}), nil
+				}))
 				s.expectRevoked(east, true)
 				s.expectRevoked(west, false)
 				return
@@ -142,8 +150,8 @@ func TestALostMajorityEndsEveryTokenOnceUnlessMostMachinesAreLeft(t *testing.T) 
 			s.expectRefused(east, "refused the token")
 			s.expectRefused(west, "refused the token")
 			tokens := map[string]bool{}
-			s.must(s.Until(t.Context(), "every node to have the new operator's token", func() (bool, error) {
-				for _, node := range s.Coordinators {
+			s.must(s.Until(t.Context(), "both to have the new operator's token", func() (bool, error) {
+				for _, node := range first {
 					text, err := os.ReadFile(filepath.Join(node.Disk(), "operator.token"))
 					if err != nil {
 						return false, nil
@@ -155,7 +163,7 @@ func TestALostMajorityEndsEveryTokenOnceUnlessMostMachinesAreLeft(t *testing.T) 
 			if len(tokens) != 1 {
 				t.Errorf("the nodes have made %d tokens", len(tokens))
 			}
-			s.twinstep("owner", "readmit", "west", "--token-file", filepath.Join(s.Coordinators[0].Disk(), "operator.token"))
+			s.twinstep("owner", "readmit", "west", "--token-file", filepath.Join(first[0].Disk(), "operator.token"))
 			s.startEveryNode()
 			s.expectRevoked(west, false)
 			s.expectRefused(east, "refused the token")

@@ -32,6 +32,7 @@ More restores end every token, and so does the loss of most machines with no buc
 ## What else was tried or weighed
 
 - Each node could end the tokens with an operator of its own. But the nodes become ready in the same moment, so each would revoke the others' new token.
+- Our first test started all three nodes at once, and hung now and then. A lost node that has not answered yet counts as gone, though it may have notes. The gate cannot wait for it, since it may never come. The manual and the test now start new machines last.
 - Only the survivor could do it. The new machines would then serve the revoked token until it had.
 - A machine could count only if it has notes, whatever its disk. But `--lost` on the right disks is documented to lose nothing, and a container has no notes after a restart.
 
