@@ -68,3 +68,23 @@ func wantRented(t *testing.T, worker string, waiting, want int) {
 		t.Errorf("beside a worker with %s it should rent %d, and printed:\n%s", worker, want, printed)
 	}
 }
+
+func TestAWorkerThatHasLostItsTrustIsDrainedAtTheFirstLook(t *testing.T) {
+	if _, err := exec.LookPath("jq"); err != nil {
+		t.Skip(err)
+	}
+	for lost, want := range map[string]string{"false": "asked to trust replayers/w\n", "true": "asked to drain replayers/w\n"} {
+		printed := run(t, map[string]string{
+			"twinstep": `case "$*" in
+				owner*) echo '{"name":"replayers"}' ;;
+				status*) echo '{"trusted_hours_owed":100}' ;;
+				"workers --json") echo '{"owner":"replayers","name":"w","slots":4,"running":0,"running_slots":0,"lost_trust":` + lost + `}' ;;
+				workers*) echo "asked to $2 $3" ;;
+			esac`,
+			"squeue": "echo 1 RUNNING w", "sbatch": "", "sleep": "kill $PPID",
+		}, "bash", "trusted.sh", "replayers")
+		if printed != want {
+			t.Errorf("want %q, and it printed %q", want, printed)
+		}
+	}
+}

@@ -54,7 +54,7 @@ decide='
 	| ($jobs | map(.worker.slots // 0) | max // 0) as $size
 	| ([if $size > 0 then $slots / $size | ceil else $slots, 1 end, $max] | min) as $wanted
 	| "owed \($hours)",
-	  ($live[].worker | select(. and .slots > 0 and .state != "barred") | "\(if .trusted then "trusted" else "untrusted" end) \(.name)"),
+	  ($live[].worker | select(. and .slots > 0 and .state != "barred" and (.trusted | not)) | "\(if .lost_trust then "replace" else "trust" end) \(.name)"),
 	  (($ours | map(select(.slots == 0 and .state != "barred").name)) - [$jobs[].worker.name] | "remove \(.[])"),
 	  if $wanted < ($live | length) then
 		$live | sort_by(.state != "PENDING", .worker.running)[:length - $wanted][]
@@ -69,7 +69,6 @@ decide='
 	  end'
 
 needed_at=$SECONDS hours=0
-declare -A was_trusted
 adjust() {
 	local jobs workers batches plan verb what
 	# Workers are listed first, so that one whose job is not listed is truly over.
@@ -79,9 +78,9 @@ adjust() {
 			--argjson before "$hours" --slurpfile workers <(echo "$workers") --slurpfile batches <(echo "$batches") "$decide") || return
 	while read -r verb what; do
 		case $verb in
-		trusted) was_trusted[$what]=1 ;;
+		trust) twinstep workers trust "$owner/$what" ;;
 		# One that has lost its trust may have been refuted, and must not replay its own results.
-		untrusted) if [ -z "${was_trusted[$what]-}" ]; then twinstep workers trust "$owner/$what"; else twinstep workers drain "$owner/$what"; fi ;;
+		replace) twinstep workers drain "$owner/$what" ;;
 		remove) twinstep workers remove "$owner/$what" ;;
 		owed) hours=$what ;;
 		needed) needed_at=$SECONDS ;;

@@ -22,7 +22,7 @@ No attempt from before a finding is a trusted replay, and an exposed worker lose
 
 ## Cost
 
-A hostile step function can take a worker's trust, until the operator gives it again. The nodes' own workers keep theirs. `trusted.sh` forgets who was trusted when it is restarted.
+A hostile step function can take a worker's trust, until the operator gives it again. The nodes' own workers keep theirs.
 
 ## Attempt to break it
 

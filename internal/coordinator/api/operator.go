@@ -71,6 +71,7 @@ func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 			w := l.Worker(status.Worker.Id)
 			standing := w.Standing()
 			status.State, status.Reason, status.Running = standing.State, standing.Reason, uint32(len(w.Queue()))
+			status.LostTrust = !w.Trusted && w.ReplaysFrom > 0 // which is set when a worker is trusted
 			for _, h := range w.Queue() {
 				status.RunningSlots += uint32(resources.Slots(h.Job.Spec, int(status.Slots)))
 			}

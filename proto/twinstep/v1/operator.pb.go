@@ -810,7 +810,9 @@ type WorkerStatus struct {
 	// Attempts that it has not committed yet.
 	Running uint32 `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
 	// The slots that those need together. A job of several cores needs several.
-	RunningSlots  uint32 `protobuf:"varint,5,opt,name=running_slots,json=runningSlots,proto3" json:"running_slots,omitempty"`
+	RunningSlots uint32 `protobuf:"varint,5,opt,name=running_slots,json=runningSlots,proto3" json:"running_slots,omitempty"`
+	// It was trusted once, and is not now.
+	LostTrust     bool `protobuf:"varint,6,opt,name=lost_trust,json=lostTrust,proto3" json:"lost_trust,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +887,13 @@ func (x *WorkerStatus) GetRunningSlots() uint32 {
 		return x.RunningSlots
 	}
 	return 0
+}
+
+func (x *WorkerStatus) GetLostTrust() bool {
+	if x != nil {
+		return x.LostTrust
+	}
+	return false
 }
 
 type ListTokensRequest struct {
@@ -1992,14 +2001,16 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x0finclude_removed\x18\x02 \x01(\bR\x0eincludeRemoved\"g\n" +
 	"\x13ListWorkersResponse\x123\n" +
 	"\aworkers\x18\x01 \x03(\v2\x19.twinstep.v1.WorkerStatusR\aworkers\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xbf\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xde\x01\n" +
 	"\fWorkerStatus\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.twinstep.v1.WorkerR\x06worker\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x17\n" +
 	"\x06reason\x18\x82\x01 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x18\n" +
 	"\arunning\x18\x04 \x01(\rR\arunning\x12#\n" +
-	"\rrunning_slots\x18\x05 \x01(\rR\frunningSlots\"'\n" +
+	"\rrunning_slots\x18\x05 \x01(\rR\frunningSlots\x12\x1d\n" +
+	"\n" +
+	"lost_trust\x18\x06 \x01(\bR\tlostTrust\"'\n" +
 	"\x11ListTokensRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"]\n" +
 	"\x12ListTokensResponse\x12*\n" +

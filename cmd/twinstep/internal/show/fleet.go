@@ -31,6 +31,7 @@ var Workers = View[*pb.WorkerStatus]{
 			State        string  `json:"state"`
 			Reason       string  `json:"reason,omitempty"`
 			Trusted      bool    `json:"trusted"`
+			LostTrust    bool    `json:"lost_trust,omitempty"`
 			Slots        uint32  `json:"slots"`
 			Running      uint32  `json:"running"`
 			RunningSlots uint32  `json:"running_slots"`
@@ -40,7 +41,7 @@ var Workers = View[*pb.WorkerStatus]{
 			Suspicion    float64 `json:"suspicion"`
 			Version      string  `json:"version"`
 			Removed      bool    `json:"removed,omitempty"`
-		}{w.GetName(), w.GetOwner(), s.State, s.Reason, w.GetTrusted(), s.Slots, s.Running, s.RunningSlots, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w), w.GetVersion(), w.GetRemoved()}
+		}{w.GetName(), w.GetOwner(), s.State, s.Reason, w.GetTrusted(), s.LostTrust, s.Slots, s.Running, s.RunningSlots, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w), w.GetVersion(), w.GetRemoved()}
 	},
 }
 
