@@ -33,3 +33,7 @@ A trial may outlast `--trial-time` by its program's loading. musl sets the threa
 
 The first guess was a late signal or a change of twins that spoils a register. Reading found none, and nor did repeating the test on two cores beside busy loops.
 More time for the tests' trials would only have made the failure rarer.
+
+## Attempt to break it
+
+An independent tester: Python with a trial of 1 ms, and a script that starts 1,500 dynamic programs with one of 500 ms, were built and gave the right outputs.

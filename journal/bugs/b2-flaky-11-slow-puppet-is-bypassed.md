@@ -21,7 +21,7 @@ That test's timeout for answers is three hours, so no bypass comes in the test's
 
 The same search ran the whole package 60 times, on six to eight times as many processes as is usual for its cores. Two more kinds of failure came, both of the rig:
 
-- A node ends a worker's stream when it loses touch with the log, or hears nothing for 30 s. A real worker dials again, and a puppet panicked (5 runs). It now dials again while it only waits or commits.
+- A node ends a worker's stream when it loses touch with the log, or hears nothing for 30 s. A real worker dials again, and a puppet panicked (5 runs). It now dials again while it only waits or commits, at most three times, and repeats a commitment only on a new stream.
 - `TestEachCredentialOpensOnlyItsOwnDoors` outstayed a stranger's connection, as in b2-flaky-9 (1 run). Each call has its own.
 
 CI also ran the detector on everything at once. The packages that only compute now come after those that wait for a cluster.
@@ -38,3 +38,4 @@ None.
 
 - Three hours for every test of the rig. Two of them need a bypass: one then took 146 s, and one never ended.
 - Draining the node's own slot. The answer would still be bypassed, and the test would depend on what follows that.
+- Dialling without a bound, and repeating a commitment until it was logged. An independent reader found that weaker: a node that dropped a commitment would have passed. The other changes were judged as strict.

@@ -29,3 +29,7 @@ A trusted replay of each later leg, one after the other. Three fields in a job's
 We first blamed the packing alone. On real processes the first leg also ended in another state, so a field for the new pack would not have been enough.
 Putting the new start in `Spec.Leg.Start` would void receipts, which are written again from that field.
 Not tried: a recall that begins at a later leg whose kept start the new jail cannot load. By reading, it stays blocked, and `retry` takes it.
+
+## Attempt to break it
+
+An independent tester: A recall that includes the first leg, and an audit, confirmed a run from 88c8937c, and forged older runs were blocked. A recall of later legs alone is still blocked, because their kept starts do not load (b2-astray-3).

@@ -34,3 +34,5 @@ To put the lab's names in every listing would send workers names that nobody has
 ## Attempt to break it
 
 An independent tester: A listing of / still passes. One of /opt, which both have, is now refused with the cure.
+
+An independent tester: Later members' listings were refused with the cure, or were right with --include and --hide. A repeat still keeps a listing after the lab has added a file to that directory (b2-astray-2).

@@ -29,3 +29,5 @@ A drift in mid-run always costs one more run of each result of that machine whos
 ## Attempt to break it
 
 An independent tester: Not reached on real processes, since it needs over 4,096 results. The code that gave up the backlog is gone, and the changed test is stricter.
+
+An independent tester: A worker with 4,400 results drifted in mid-run on real processes, and all were run again after a quarantine and reinstatement of it or of its owner, and after vouch, cancel, revoke and remove. An upgrade also took up the backlog that 88c8937c had given up, and that of a silent liar.

@@ -33,3 +33,7 @@ A cheat that stalls and then sends a false root costs its job one more replay, o
 In the first form, the replay that had lost its trust still vouched, and so kept a second one from the job. The simulator found that hang in 2 nights of 1,000.
 A plain audit would do nothing, since the job has had its replay, and the same machine would make the next.
 The late root cannot count as a commitment: its worker has seen how the job ended, and is told to let its trace go.
+
+## Attempt to break it
+
+An independent tester: With a checker cut off on real processes, a late true root brought the alarm whenever a sound trusted worker existed, and a late false root cost one replay. If the faulty trusted worker is the only one, it confirms its own lie (b2-astray-4).

@@ -29,3 +29,5 @@ That of [known-1](b2-known-1-old-images-serve.md).
 ## Attempt to break it
 
 An independent tester: We ran an old lone node beside its restored copy, with a bucket, and took a restore back. The old node confirmed nothing after the restored one's write, but the write that it refused stopped the restored node too (b2-rollbacks-4). No cut-off majority of three was staged.
+
+An independent tester: A cut-off majority of three, with a bucket and three writers, confirmed nothing once the restored cluster served, and no repeated write exited 0 while the bucket was down. But old nodes that had restarted without the bucket before the restore, or that are started again automatically, confirm writes and stop the restored cluster (b2-upgrades-2). One rotten note keeps an upgraded cluster from confirming any write (b2-upgrades-4).

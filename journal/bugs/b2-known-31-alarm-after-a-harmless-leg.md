@@ -32,3 +32,7 @@ The first form of this fix had three faults. It drew untrusted parties for legs 
 And `audit` ended early and called a wrong output right, because it counted the replays that had begun from the false state. `legs.txtar` showed that, and `TestAReplayFromAFalseStartBearsNothingOut` guards it.
 
 One replay of the whole run could take days, with no leg to go on from. To stop as soon as the two states meet again would save replays, but needs one more rule. Neither was built.
+
+## Attempt to break it
+
+An independent tester: Colluders forged harmless and harmful legs, in runs of 3 to 20 legs, found by audits and by recalls. We added node kills and pauses, a node's lost blobs, an outside trusted worker and its quarantine, a lost output, a drop, a cancel and reinstatements. Every wrong output got its alarm and no right one did, but in mid-replay `report` calls the wrong output right (b2-astray-5).

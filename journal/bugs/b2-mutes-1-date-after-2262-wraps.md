@@ -32,3 +32,7 @@ A job keeps dates that ext4 would move to 1901 or 2446.
 
 To fail the job would refuse one that only unpacks such a date. To stop at 2262 would lose the order of the restarts.
 Go's `os.Chtimes` has the same 64 bits, so a download cannot give the true date with it.
+
+## Attempt to break it
+
+An independent tester: Dates from 2240 to 2400 read and sorted as at home, in one job and over four nights. The run outside gives a lab's file of 2300 the year 2262, so a script that prints it is refused (b2-astray-1).

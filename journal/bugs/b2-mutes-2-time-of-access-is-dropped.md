@@ -32,3 +32,7 @@ Any other file's time of access is still that of its contents, and none reaches 
 It cannot be refused, since `cp -p` and `tar` set it too. A mark for every file would have halved what `tar` can unpack.
 To keep the time but never move it, as under `noatime`, would have made `[ -N file ]` wrong after a read, where it was right before.
 A time for every file would change the state at each first read, and the lab's own times do not travel.
+
+## Attempt to break it
+
+An independent tester: About 35 cases of access times, with hard links, renames, remade names, the lab's files, directories, cp -p and gzip, printed the same in a job as on ext4. Setting them did no harm to later nights.

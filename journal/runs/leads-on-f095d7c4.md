@@ -1,0 +1,29 @@
+# Leads from three independent tests, on f095d7c4
+
+None was shown to the end.
+
+## Drops and full disks
+
+- By reading: one upload that exceeds a node's free room starts a `Storing` outage (`errNoRoom`), during which no awaited answer on that node times out. So a silent liar might excuse itself, against P36.
+- Seen once: an audit whose replay does not fit the nodes' disks was given back over a dozen times in two minutes, and was not blocked. `wait` waited.
+- Seen once: with a full home, `results --out` and `wait` do not say that they remember no checkpoint, so P154 is silently off. The code means that.
+- By reading: a lab's dropped job counts as checkable if another lab has the same bytes, so `audit` may tell it that.
+- By reading: after a drop and two hours, the same `submit` cannot bring back a lost gathered input (as b2-operator-2).
+
+## Backup, restore and upgrade
+
+- b2-heirs-3 is wider than the known issue says. A plain `audit` blocked right results in legs of a script that writes no executable file, and `results --out` then withholds them. `twinstep run` gives the accepted output.
+- Restoring under this version, going back to f12b5150 and upgrading again stopped the node as "from another restore" (once). docs/upgrading.md warns of that only for 7d183a9.
+- This version's `submit` with a large file fails against clusters of 759394f8 and earlier, with advice about tokens. `owner add` fails between it and the first two releases. docs/upgrading.md says "Other commands work".
+- After a silent liar's job was cancelled, its provisional backlog kept `wait` on an older batch waiting for over 500 s, with idle workers. The documents allow an hour.
+- `results --out` keeps a folder that 88c8937c's program has downloaded, though its files lack the executable bit.
+- Not tried: `salvage`, `--image` across the upgrade, and five nodes.
+
+## The clients
+
+- A file that is added to Tuesday's folder after Wednesday is ignored if Monday's has one of that name. Seen once, with exit 0.
+- `exec --after` a folder of `submit --out`, for a file of the night before that: the refusal says "not where it was saved", though it is.
+- A table with a column named `2` turns the `a{2}` of a regular expression into a cell. 88c8937c left it.
+- `submit --out` a dangling link fails with a bare "rename" error, and now leaves its `.partial-*`.
+- `/api/job` of the dashboard no longer has `earlier_legs`. No page reads it, and the page of a job in legs does not mention legs.
+- Not tried: a real proxy, the 160 s for a silent cache, chains with faults of the cluster.
