@@ -27,3 +27,7 @@ Where one slice takes over 70 s, it is fetched again.
 ## What else was tried or weighed
 
 A shorter `proxy_cache_lock_timeout` would send every waiter across the link at once.
+
+## Attempt to break it
+
+An independent tester: The original script passes with a real nginx whose process is killed. A cache that is alive but silent was not tried.

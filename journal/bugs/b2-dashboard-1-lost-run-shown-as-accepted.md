@@ -23,3 +23,7 @@ The rule is `report.AttemptNote`, for the command and the page. The page's copy 
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: After kill -9 of a worker, the page in Chromium shows the run as lost, with its step and its finisher, as the command does. A job in legs with a verdict still shows.

@@ -23,3 +23,7 @@ Such an attempt gets its job's own word: accepted, unresolved, recalled, blocked
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: Both attempts of a failed job are marked unresolved, with the reason.

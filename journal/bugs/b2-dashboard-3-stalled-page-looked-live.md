@@ -27,3 +27,7 @@ None. A download of a file has no such limit, since its first byte can take long
 ## What else was tried or weighed
 
 A limit on the whole answer is one line, but a slow link would never show a page.
+
+## Attempt to break it
+
+An independent tester: 20 s after SIGSTOP the page says that it is out of date, and it recovers by itself after SIGCONT.

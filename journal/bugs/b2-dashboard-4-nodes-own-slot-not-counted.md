@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Counting it while idle would suggest that a cluster has trusted workers when it has none.
+
+## Attempt to break it
+
+An independent tester: While the node's own slot finished a lost run, status said 1 busy. Once it was idle, the fleet's page said 0.

@@ -23,3 +23,7 @@ It tells of them whenever it has no other reason. The page heads that "Part of t
 ## Cost
 
 `status` reads the queue of replays once for each running batch.
+
+## Attempt to break it
+
+An independent tester: With a party gone, the batch's page said why it waits. The case with other jobs still running was not made.

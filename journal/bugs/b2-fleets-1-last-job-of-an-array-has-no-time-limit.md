@@ -22,3 +22,7 @@ The script takes the line whose `%A` is its own ID, and fails if there is none.
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The script passes on a real Slurm, with a limit for all three jobs. An allocation with no time limit still starts its worker.

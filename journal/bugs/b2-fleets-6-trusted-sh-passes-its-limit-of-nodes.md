@@ -22,3 +22,7 @@ Every job of the script counts against the limit, drained or not. A drained work
 ## Cost
 
 At the limit, owed work waits until a drained worker has left.
+
+## Attempt to break it
+
+An independent tester: The script passes on a real Slurm, and with a limit of one no second node is asked for beside a drained worker. But trusted.sh trusts a refuted worker again if it loses its trust before the next look, or if the script is restarted (b2-folders-6).

@@ -23,3 +23,7 @@ The zones are built in. `--hours` is refused under a `TZ` that still cannot be l
 ## Cost
 
 The binary grows by about 450 KB, by the package's documents.
+
+## Attempt to break it
+
+An independent tester: The script passes. Of 16 values of TZ, paths, names with a colon, an empty one and UTC0 are taken, and POSIX rules and unknown names are refused with the cure.

@@ -23,3 +23,7 @@ Go's transport reports only the text of the status. Three transports each set th
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent tester: The script passes for the worker and the client. Only the code was read for other answers of a proxy.

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: With two ranks that first call it at different times, MPI_Wtime and PMPI_Wtime give what Open MPI gives. So do Fortran's use mpi and use mpi_f08.

@@ -27,3 +27,7 @@ Sites must copy the configuration again. nginx no longer reports such a write.
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: The script passes on a full disk, with no path in the log. Nothing else was tried.

@@ -27,3 +27,7 @@ The record has one more name for each dropped file. The order shows only in nano
 ## What else was tried or weighed
 
 To record the time of each write would make the output depend on the job's clock.
+
+## Attempt to break it
+
+An independent tester: The script passes, and so did about 40 random chains with --keep, through exec and sweep, against native runs. A dropped stamp that has a kept file's very time, from touch -r, gets another (b2-folders-8). A kept link whose target is dropped comes back as a plain file (b2-folders-3).

@@ -29,3 +29,7 @@ The download of a batch that was submitted less than 10 s ago can last until the
 ## What else was tried or weighed
 
 The newest input would be a lower floor, but six seconds do not fit after an input that is a second old. Times in the future would make the lab's next edit look older than the outputs. A wait with no bound would take five minutes for 300 files.
+
+## Attempt to break it
+
+An independent tester: The script passes. Random chains that go on from folders of submit --out kept the order of their kept files' times. Nested, linked and long names of --out work as before.

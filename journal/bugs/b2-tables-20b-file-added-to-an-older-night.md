@@ -27,3 +27,7 @@ Each night lists every older folder of each member. That was not timed. The sear
 ## What else was tried or weighed
 
 Times cannot tell what is new, since `cp -r` changes them all. If a repeat looked too, a plot in an old folder would run a finished night again. So a submitted job keeps its start, and the next night gets the file.
+
+## Attempt to break it
+
+An independent tester: Files and directories that are added to an older night are found, also for one member alone. But rewriting or removing such a file runs a finished night again (b2-folders-2), and a filed copy of a namelist overrules the lab's (b2-folders-4); both are new. An edited one is read as empty or refused (b2-folders-1), a linked directory is missing (b2-folders-5), and a night that runs again lacks the file (b2-folders-7).

@@ -26,4 +26,5 @@ None was shown to the end.
 - A table with a column named `2` turns the `a{2}` of a regular expression into a cell. 88c8937c left it.
 - `submit --out` a dangling link fails with a bare "rename" error, and now leaves its `.partial-*`.
 - `/api/job` of the dashboard no longer has `earlier_legs`. No page reads it, and the page of a job in legs does not mention legs.
-- Not tried: a real proxy, the 160 s for a silent cache, chains with faults of the cluster.
+- Under a umask other than 022, a file that the lab edits in last night's folder, or adds to it, has mode 644 in the job.
+- Not tried: a real proxy, and the 160 s for a silent cache.
