@@ -16,7 +16,11 @@ import (
 // had its say, unless a trusted worker has. It does not matter whether the result happens to be true.
 func CheckHeard(l *ledger.Ledger, job *ledgerpb.Job) error {
 	agrees := func(a *ledgerpb.Attempt) bool { return bytes.Equal(a.Root, job.Result.Root) }
-	if slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Owner == ledger.Referee && agrees(a) }) {
+	// A leg that went on from a false state is replayed from the true one, which gives another root. [checkAstray] judges its run's output.
+	replayed := func(a *ledgerpb.Attempt) bool {
+		return a.Owner == ledger.Referee && (agrees(a) || job.Astray && a.Id >= job.AstrayFrom && a.SameOutput)
+	}
+	if slices.ContainsFunc(job.Attempts, replayed) {
 		return nil
 	}
 	for _, a := range job.Attempts {
