@@ -70,18 +70,20 @@ func (c *fileChecker) setClocks(jobs []*ledgerpb.StagedJob, after uint32) {
 }
 
 // overlookTimes gives a new batch its timeless digest. If a submission differs from the
-// batch of its name only by the times in its directories, it gives it that batch's digest.
+// batch of its name only by the times in its directories, or by twinstep's own records there, it gives it that batch's digest.
 func (s Lab) overlookTimes(header *ledgerpb.Batch, jobs []*ledgerpb.StagedJob, files *fileChecker) (err error) {
 	batch := readBatch(s.Ledger, header.Name)
-	if batch != nil && (batch.TimelessDigest == nil || bytes.Equal(batch.Digest, header.Digest)) {
+	if batch != nil && bytes.Equal(batch.Digest, header.Digest) {
 		return nil
 	}
 	header.TimelessDigest, err = files.timelessDigest(jobs)
 	switch {
 	case batch == nil && err != nil:
 		return apierror.Unavailable("cannot read an input: %w", err)
-	case batch == nil || err != nil || !bytes.Equal(batch.TimelessDigest, header.TimelessDigest):
+	case batch == nil || header.TimelessDigest == nil:
 		return nil // and it is refused as another batch, if there is one
+	case !bytes.Equal(batch.TimelessDigest, header.TimelessDigest) && !files.lacksOnlyRecords(batch, jobs):
+		return nil
 	}
 	header.Digest = batch.Digest
 	return s.checkNoDirectoryIsLost(batch)
@@ -118,9 +120,12 @@ func (c *fileChecker) withoutTimes(m *pb.Mount) ([]byte, error) {
 	if err := c.checkUpload(m.Pack); err != nil {
 		return nil, err
 	}
-	var root []byte
-	err := c.read(func(disk *spool.Spool) (err error) {
-		root, err = pack.WithoutTimes(disk, m)
+	return c.readWithoutTimes(m, nil)
+}
+
+func (c *fileChecker) readWithoutTimes(m *pb.Mount, passOver func(name string) bool) (root []byte, err error) {
+	err = c.read(func(disk *spool.Spool) (err error) {
+		root, err = pack.WithoutTimes(disk, m, passOver)
 		return err
 	})
 	return root, err

@@ -42,6 +42,9 @@ func IsBookkeeping(name string) bool {
 	return notADate != nil || match[1][:2] != "19" && match[1][:2] != "20"
 }
 
+// IsRecord reports whether a name is bookkeeping that holds no output.
+func IsRecord(name string) bool { return strings.HasPrefix(name, ".twinstep-") && IsBookkeeping(name) }
+
 // ReadInputs lists what a job is given of a directory.
 func ReadInputs(dir string) ([]fs.DirEntry, error) {
 	entries, err := os.ReadDir(dir)

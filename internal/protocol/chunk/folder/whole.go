@@ -56,10 +56,14 @@ func BuildWithTimes(store chunk.Store, files map[string]chunk.Ref, dirs []string
 }
 
 // WithoutTimes returns a digest of the names, contents and modes that [BuildWithTimes] has stored.
-func WithoutTimes(store chunk.Store, root chunk.Digest) ([]byte, error) {
+// It leaves out each file whose last name passOver chooses. That may be nil.
+func WithoutTimes(store chunk.Store, root chunk.Digest, passOver func(name string) bool) ([]byte, error) {
 	entries, err := openIndex(store, root).all()
 	hash := sha256.New()
 	for _, e := range entries {
+		if passOver != nil && e.kind == file && passOver(path.Base(e.name)) {
+			continue
+		}
 		ref, _ := e.contents.Save(false) // an input has no changes, so this cannot fail
 		if hash.Write(ref.Append(fmt.Appendf(nil, "%q %d ", e.name, e.kind))); e.status.Mode == Executable {
 			hash.Write([]byte("executable"))

@@ -96,12 +96,12 @@ func CheckMount(disk Disk, m *pb.Mount) error {
 }
 
 // WithoutTimes is [folder.WithoutTimes] for a mount's pack.
-func WithoutTimes(disk Disk, m *pb.Mount) ([]byte, error) {
+func WithoutTimes(disk Disk, m *pb.Mount, passOver func(name string) bool) ([]byte, error) {
 	r, err := Open(disk, m.Pack)
 	if err != nil {
 		return nil, err
 	}
-	return folder.WithoutTimes(NewStack(chunk.Map{}, r), chunk.Digest(m.Root))
+	return folder.WithoutTimes(NewStack(chunk.Map{}, r), chunk.Digest(m.Root), passOver)
 }
 
 // Executables is [folder.Executables] for a pack.
