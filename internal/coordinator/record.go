@@ -8,7 +8,6 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
@@ -153,11 +152,6 @@ func (r *record) writeNow(ctx context.Context, p *ledgerpb.Proposal) error {
 		return err
 	}
 	return r.write(ctx, func(ctx context.Context) ([]byte, error) { return r.replica.ProposeNow(ctx, data) })
-}
-
-func encode(p *ledgerpb.Proposal) ([]byte, error) {
-	p.StateVersion = ledger.StateVersion
-	return proto.Marshal(p)
 }
 
 func (r *record) write(ctx context.Context, propose func(context.Context) ([]byte, error)) error {

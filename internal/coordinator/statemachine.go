@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/twinstep/twinstep/internal/coordinator/rollback"
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -31,18 +29,18 @@ func (m *stateMachine) Load(r replica.Reader) error {
 }
 
 func (m *stateMachine) Apply(w replica.Writer, e replica.Entry) []byte {
-	var proposal ledgerpb.Proposal
-	if err := proto.Unmarshal(e.Data, &proposal); err != nil {
+	proposal, err := decode(e.Data)
+	if err != nil {
 		panic(fmt.Sprintf("entry %d of the log is damaged: %v", e.Index, err))
 	}
 	if proposal.StateVersion != ledger.StateVersion { // the replica keeps state versions apart, so this is the last guard
 		panic(fmt.Sprintf("entry %d of the log needs state version %d of the rules, and this twinstep has state version %d: run one version on every node",
 			e.Index, proposal.StateVersion, ledger.StateVersion))
 	}
-	if m.record.ledger.Disowns(&proposal) {
+	if m.record.ledger.Disowns(proposal) {
 		return []byte(disowned)
 	}
-	changes := m.record.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: &proposal})
+	changes := m.record.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: proposal})
 	for _, c := range changes.Blobs {
 		if c.Evidence {
 			m.blobSync.WantEvidence(c.Content)

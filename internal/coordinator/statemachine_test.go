@@ -1,15 +1,20 @@
 package coordinator
 
 import (
+	crand "crypto/rand"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func TestANodeStopsAtAnEntryFromOtherRules(t *testing.T) {
@@ -26,5 +31,29 @@ func TestANodeStopsAtAnEntryFromOtherRules(t *testing.T) {
 			}()
 			new(stateMachine).Apply(nil, replica.Entry{Data: data})
 		})
+	}
+}
+
+func TestTheListOfAllThatAJobCanGatherFitsInOneEntry(t *testing.T) {
+	job, r := new(ledgerpb.StagedJob), rand.New(rand.NewPCG(1, 1))
+	for member := range folder.MaxEntries {
+		job.Copied = append(job.Copied, &pb.Mount{
+			Name: fmt.Sprintf("members/%05d.nc", member), From: "sea_surface_temperature.nc", OutputOf: fmt.Sprintf("night-2027-01-09/%05d", member),
+			ChangedNs: r.Int64(), Root: make([]byte, 32),
+		})
+	}
+	proposal := &ledgerpb.Proposal{Commands: []*ledgerpb.Command{{Kind: &ledgerpb.Command_Stage{Stage: &ledgerpb.Stage{Jobs: []*ledgerpb.StagedJob{job}}}}}}
+	data, err := encode(proposal)
+	if err != nil || len(data) > replica.MaxProposalBytes {
+		t.Fatalf("it takes %d bytes: %v", len(data), err)
+	}
+	if again, err := decode(data); err != nil || !proto.Equal(again, proposal) {
+		t.Errorf("it does not come back: %v", err)
+	}
+
+	job.Copied[0].Root = make([]byte, replica.MaxProposalBytes)
+	crand.Read(job.Copied[0].Root)
+	if _, err := encode(proposal); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("what can never fit gives %v", err)
 	}
 }

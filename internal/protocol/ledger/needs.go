@@ -54,7 +54,7 @@ func (l *Ledger) takesRuns(job *ledgerpb.Job) bool {
 
 // runsLacking is Needs for a job with no result, as if nobody were unheard.
 func (l *Ledger) runsLacking(job *ledgerpb.Job) Need {
-	if l.Parked(job.Spec) || l.heldBack(job) {
+	if l.Parked(job.Spec) || l.HeldBack(job) {
 		return Need{}
 	}
 	if game.AwaitsReplay(job) {
@@ -133,7 +133,7 @@ func (l *Ledger) MayYetNeed(w *Worker, canRunSome func(*Batch) bool, canRun func
 	}
 	for _, job := range l.jobs {
 		wanted := Undecided(job) && !l.Barred(job, w.Party()) || len(game.OwedBy(job, w.Party())) > 0 || l.MayInherit(job, w)
-		if wanted && !l.Parked(job.Spec) && !l.heldBack(job) && !game.AwaitsReplay(job) && canRun(job) {
+		if wanted && !l.Parked(job.Spec) && !l.HeldBack(job) && !game.AwaitsReplay(job) && canRun(job) {
 			return true
 		}
 	}
@@ -146,7 +146,7 @@ func (l *Ledger) AwaitsWorker(b *Batch) bool {
 		return true
 	}
 	for _, job := range l.jobs {
-		if job.Batch == b.Id && Undecided(job) && game.Quiet(job) && !l.Parked(job.Spec) && !l.heldBack(job) && !game.AwaitsReplay(job) {
+		if job.Batch == b.Id && Undecided(job) && game.Quiet(job) && !l.Parked(job.Spec) && !l.HeldBack(job) && !game.AwaitsReplay(job) {
 			return true
 		}
 	}

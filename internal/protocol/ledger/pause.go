@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -61,7 +60,7 @@ func (t *tx) pause(b *Batch, reason string) {
 	}
 	left := b.Started < b.Jobs
 	for _, id := range t.OpenJobs() {
-		if job := t.jobs[id]; id.Batch == b.Id && (untouched(job) || job.Result == nil && trace.MayGoOn(job.Spec)) {
+		if job := t.jobs[id]; id.Batch == b.Id && untouched(job) {
 			left = true
 			t.reconsider(job)
 		}
@@ -72,12 +71,14 @@ func (t *tx) pause(b *Batch, reason string) {
 	}
 }
 
-// untouched reports whether a job has been given to no worker yet. It may count as started all the same, if
+// untouched reports whether a job has been given to no worker yet, in any leg. It may count as started all the same, if
 // the leader has passed over it to reach a job that fits some worker.
-func untouched(job *ledgerpb.Job) bool { return job.Result == nil && len(job.Attempts) == 0 }
+func untouched(job *ledgerpb.Job) bool {
+	return job.Result == nil && len(job.Attempts) == 0 && job.Spec.GetLeg().GetNumber() <= 1
+}
 
-// heldBack reports whether a pause keeps a job from its first run.
-func (l *Ledger) heldBack(job *ledgerpb.Job) bool {
+// HeldBack reports whether a pause keeps a job from its first run.
+func (l *Ledger) HeldBack(job *ledgerpb.Job) bool {
 	return untouched(job) && l.batchOf(job).GetPaused() != ""
 }
 

@@ -53,5 +53,5 @@ func (s *Scheduler) isAttended(job *ledgerpb.Job) bool {
 	pools := []*pool{&q.untried, &q.undrawn, &s.replays, &s.audits, &s.unheard, &s.old.gambles, &s.old.others}
 	return slices.ContainsFunc(pools, func(p *pool) bool { return p.has(job) }) ||
 		slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return game.Owed(d) && q.filed[d] }) ||
-		q.batch.Paused != "" && len(job.Attempts) == 0
+		s.ledger.HeldBack(job)
 }

@@ -147,3 +147,21 @@ func TestStatusDoesNotBlameStepsForTheDiskThatStatesTake(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAPauseLetsAStartedJobRunAllItsLegs(t *testing.T) {
+	n := New(*seed)
+	addPair(n, 1, Limits{})
+	batch := n.Submit(Batch{Name: "night", Jobs: 40, Run: 10 * time.Minute, Steps: 200_000, Options: &pb.BatchOptions{LegSteps: 40_000}})
+	n.Pass(time.Minute)
+	n.Do(&ledgerpb.Pause{Batch: batch, Reason: "asked for"})
+	started := uint32(0)
+	for _, job := range ledger.ReadJobs(n.Store, ledger.ReadBatchByID(n.Store, batch), nil) {
+		if len(job.Attempts) > 0 {
+			started++
+		}
+	}
+	n.Pass(3 * time.Hour)
+	if b := ledger.ReadBatchByID(n.Store, batch); started == 0 || b.Accepted != started || b.Paused == "" {
+		t.Errorf("%d jobs had started, and the batch is %v", started, b)
+	}
+}
