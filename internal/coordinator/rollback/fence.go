@@ -22,6 +22,7 @@ var errGarbled = errors.New("the bucket gives other bytes for the objects note.*
 // A sighting is what the bucket had when this run first read it.
 type sighting struct {
 	names []string
+	known bool // it had a sound note of this history
 	// A start in spite of a claim is how the operator takes a restore back. These are their epochs, by history.
 	claims map[string]int64
 }
@@ -133,19 +134,24 @@ func (b *Notebook) watch(ctx context.Context, j *Judge) (map[string][]byte, erro
 	texts, err := b.shelf.all(ctx)
 	notes := parseBucketNotes(signedOnes(texts))
 	if err == nil && len(texts) > 0 && len(notes) == 0 {
-		err = errGarbled
+		// They may all be rotten, and then they are left out. They are read again, since a garbling may just have ended.
+		if err = b.shelf.probe(ctx); err == nil {
+			texts, err = b.shelf.all(ctx)
+			notes = parseBucketNotes(signedOnes(texts))
+		}
 	}
 	if err != nil {
 		return texts, err
 	}
 	now := &sighting{names: slices.Collect(maps.Keys(texts)), claims: map[string]int64{}}
+	now.known = slices.ContainsFunc(now.names, func(name string) bool { return texts[name] != nil && historyOf(name) == j.ledger.History() })
 	for _, n := range notes {
 		if epoch, named := n.TookBack[j.ledger.History()]; named && j.readChoices().epoch <= epoch {
 			j.stop(fmt.Errorf("%w: this restore was taken back, and the cluster has confirmed writes in another ledger since", ErrBehind))
 		}
 		if claim, ok := j.open(n.Claim); ok && claim.History != j.ledger.History() && !j.hasGivenUp(claim) {
 			now.claims[claim.History] = max(now.claims[claim.History], claim.Epoch)
-			if first := b.first.Load(); first != nil && first.claims[claim.History] < claim.Epoch {
+			if !b.startedInSpiteOf(j, claim) && !wasTakenBack(claim, notes) {
 				j.Meet(n.Claim)
 			}
 		}
@@ -157,13 +163,28 @@ func (b *Notebook) watch(ctx context.Context, j *Judge) (map[string][]byte, erro
 	return texts, nil
 }
 
+// startedInSpiteOf reports whether the start saw a claim. One that could not read the bucket may be from before the restore.
+func (b *Notebook) startedInSpiteOf(j *Judge, claim milestone) bool {
+	return slices.ContainsFunc(parseBucketNotes(b.shelved), func(n bucketNote) bool {
+		seen, ok := j.open(n.Claim)
+		return ok && seen.History == claim.History && seen.Epoch >= claim.Epoch
+	})
+}
+
+func wasTakenBack(claim milestone, notes []bucketNote) bool {
+	return slices.ContainsFunc(notes, func(n bucketNote) bool {
+		epoch, named := n.TookBack[claim.History]
+		return named && claim.Epoch <= epoch
+	})
+}
+
 // Greet is for a node that has just become ready. It judges the bucket's notes, and stakes the claim of a restored ledger.
 // It reports whether the bucket knew this history, and so has shown that the ledger is current.
 func (b *Notebook) Greet(ctx context.Context, j *Judge) (known bool, _ error) {
 	if err := b.watchOnce(ctx, j); err != nil {
 		return false, err
 	}
-	known = slices.ContainsFunc(b.first.Load().names, func(name string) bool { return historyOf(name) == j.ledger.History() })
+	known = b.first.Load().known
 	if j.Milestone() == "" {
 		return known, b.Cover(ctx, j)
 	}

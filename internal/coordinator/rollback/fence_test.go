@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
 func (w *world) must(errs ...error) {
@@ -19,8 +22,10 @@ func (w *world) greet(bucket *pail) *Notebook {
 	w.t.Helper()
 	w.must(w.start())
 	notes := &Notebook{shelf: bucket.shelf("note."), answers: bucket.shelf("note.")}
+	texts, readErr := notes.shelf.all(w.t.Context())
+	notes.shelved = signedOnes(texts)
 	_, err := notes.Greet(w.t.Context(), w.Judge)
-	w.must(err)
+	w.must(readErr, err)
 	return notes
 }
 
@@ -62,4 +67,60 @@ func TestARefusedWriteDoesNotStopTheLedgerThatWroteFirst(t *testing.T) {
 			winner.must(winner.confirm(winner.greet(bucket)))
 		})
 	}
+}
+
+func TestAStartThatCouldNotSeeARestoreDoesNotTakeItBack(t *testing.T) {
+	old, bucket := found(t, 1), &pail{objects: map[string][]byte{}}
+	restored := old.restore("B", 0)
+	old.must(old.confirm(old.greet(bucket)), old.start())
+	cutOff := &Notebook{shelf: bucket.shelf("note."), answers: bucket.shelf("note.")}
+	restored.replaced = []string{old.history}
+	notes := restored.greet(bucket)
+	if err := old.confirm(cutOff); !errors.Is(err, ErrRival) {
+		t.Errorf("a write in the replaced ledger gives %v", err)
+	}
+	restored.must(restored.confirm(notes))
+}
+
+func TestARestoreThatWasTakenBackStopsNoStartThatCouldNotSeeIt(t *testing.T) {
+	old, bucket := found(t, 1), &pail{objects: map[string][]byte{}}
+	old.restore("B", 0).greet(bucket)
+	old.must(old.confirm(old.greet(bucket)))
+	for range 2 {
+		old.must(old.start(), old.confirm(&Notebook{shelf: bucket.shelf("note."), answers: bucket.shelf("note.")}))
+	}
+}
+
+func TestKnownBugAnAutomaticStartTakesARestoreBack(t *testing.T) {
+	known.Failing(t, "b2-upgrades-2", "the replaced ledger has confirmed a write")
+	old, bucket := found(t, 1), &pail{objects: map[string][]byte{}}
+	running := old.greet(bucket)
+	old.restore("B", 0).greet(bucket)
+	if err := old.confirm(running); !errors.Is(err, ErrRival) {
+		t.Fatalf("the running node goes on: %v", err)
+	}
+	if old.confirm(old.greet(bucket)) == nil {
+		t.Error("the replaced ledger has confirmed a write")
+	}
+}
+
+// A garblingPail changes what it gives.
+type garblingPail struct{ *pail }
+
+func (p garblingPail) Get(_ context.Context, key string, _ int64) (io.ReadCloser, error) {
+	return io.NopCloser(strings.NewReader(string(p.objects[key]) + "#")), nil
+}
+
+func TestARottenNoteIsLeftOutButABucketThatGarblesIsNot(t *testing.T) {
+	w, bucket := found(t, 1), &pail{objects: map[string][]byte{"note.A": []byte("rotten")}}
+	notes := &Notebook{shelf: bucket.shelf("note."), answers: bucket.shelf("note.")}
+	notes.shelf.bucket = garblingPail{bucket}
+	if _, err := notes.Greet(t.Context(), w.Judge); !errors.Is(err, errGarbled) {
+		t.Errorf("a bucket that garbles gives %v", err)
+	}
+	notes.shelf.bucket = bucket
+	if speaks, err := notes.Greet(t.Context(), w.Judge); err != nil || speaks || len(bucket.objects) != 1 {
+		t.Fatalf("a rotten note speaks for the ledger (%v), or gives %v, and leaves %d objects", speaks, err, len(bucket.objects))
+	}
+	w.must(w.confirm(notes))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -106,6 +107,21 @@ func (s *shelf) recheck(ctx context.Context) error {
 		s.stored, _ = s.get(ctx, s.name) // if the whole bucket is down, the next put says so
 		return nil
 	})
+}
+
+// probe returns nil if the bucket gives a new object back as it was. No listing of the shelf shows that object.
+func (s *shelf) probe(ctx context.Context) error {
+	aside, name := &shelf{prefix: "probe-" + s.prefix, bucket: s.bucket, key: s.key}, rand.Text()
+	text := make([]byte, 4<<10) // longer than a note, since a bad link may spare what is short
+	if err := aside.store(ctx, name, text); err != nil {
+		return err
+	}
+	got, err := aside.get(ctx, name)
+	_ = s.bucket.Delete(ctx, aside.prefix+name) // if it stays, it only takes room
+	if err == nil && !bytes.Equal(got, text) {
+		return errGarbled
+	}
+	return err
 }
 
 // historyOf takes the name of a note or a list.
