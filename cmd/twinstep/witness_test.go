@@ -179,3 +179,18 @@ func TestKnownBugOldDisksWithoutTheirNotesForgetARevocationIfThereIsNoBucket(t *
 	s.startEveryNode("--lost", "1")
 	s.expectRefused(east, "refused the token")
 }
+
+func TestKnownBugARevokedOwnersWorkerDoesNotWaitForTheBucket(t *testing.T) {
+	known.Failing(t, "b2-rollbacks-6", "the revoked owner's worker has connected")
+	s, bucket := idleSiteWithBackup(t, 3)
+	s.Coordinators[2].Kill()
+	s.must(s.Client.RevokeOwnerTokens(t.Context(), "north"), s.Coordinators[0].Wipe(), s.Coordinators[1].Wipe(), s.loseNotes())
+	bucket.down.Store(true)
+	s.startEveryNode("--lost", "1,2")
+	connections := func() int { return strings.Count(s.north.Log(1<<20), "connected to the cluster") }
+	before := connections()
+	s.must(s.north.Start())
+	if s.Until(t.Context(), "the worker to connect", func() (bool, error) { return connections() > before, nil }) == nil {
+		t.Error("the revoked owner's worker has connected")
+	}
+}

@@ -23,7 +23,7 @@ Naming every node gives the bucket up too, and then [every token ends](b2-known-
 ## Test
 
 `TestALostMajorityWaitsForTheRevocationsInTheBucket` in `cmd/twinstep` failed first. `TestListsThatALostMajorityCouldNotReadAreOwedThroughRestarts` in `internal/coordinator/rollback` calls new functions, so it was not run on the old code.
-`TestGivingUpTheBucketTooEndsEveryToken` was expected to fail, and now passes. No test shows what is left.
+`TestGivingUpTheBucketTooEndsEveryToken` was expected to fail, and now passes. `TestKnownBugARevokedOwnersWorkerDoesNotWaitForTheBucket` shows what is left.
 
 ## Cost
 
