@@ -14,7 +14,7 @@ A directory's pack now has its files' times, and so another root. The old batch 
 
 ## Fix
 
-For such a batch the node reads the stored directories, and matches each given one by its files. It then compares the digest that the jobs would have with the stored roots.
+The fix of b2-upgrades-5 covers this too. The node compares each given directory with the stored one by its files, and then the digest that the jobs would have with the stored roots.
 
 ## Test
 
@@ -26,6 +26,6 @@ A submission that differs from an old batch reads that batch once.
 
 ## What else was tried or weighed
 
-The node could build each root as the first release did, but that would keep that release's code.
+We built the same comparison a second time, for this bug alone, and took it out again. The node could build each root as the first release did, but that would keep that release's code.
 
 The `submit` is still refused if the stored directory is dropped or lost, or has a file that is now stored as executable. We did not try those.

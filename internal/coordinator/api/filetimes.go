@@ -76,13 +76,6 @@ func (s Lab) overlookTimes(header *ledgerpb.Batch, jobs []*ledgerpb.StagedJob, f
 	if batch != nil && bytes.Equal(batch.Digest, header.Digest) {
 		return nil
 	}
-	if batch != nil && batch.TimelessDigest == nil {
-		if !bytes.Equal(batch.Digest, s.digestWithDirectoriesOf(batch, jobs, files)) {
-			return nil
-		}
-		header.Digest = batch.Digest
-		return s.checkNoDirectoryIsLost(batch)
-	}
 	header.TimelessDigest, err = files.timelessDigest(jobs)
 	switch {
 	case batch == nil && err != nil:
@@ -96,61 +89,9 @@ func (s Lab) overlookTimes(header *ledgerpb.Batch, jobs []*ledgerpb.StagedJob, f
 	return s.checkNoDirectoryIsLost(batch)
 }
 
-// digestWithDirectoriesOf is for a batch of the first release, whose directories had no times. It returns the digest that some jobs
-// would have if each of their directories were the batch's that has the same files. It returns nil if it cannot tell.
-func (s Lab) digestWithDirectoriesOf(batch *ledgerpb.Batch, jobs []*ledgerpb.StagedJob, files *fileChecker) []byte {
-	given, err := files.timelessRoots(jobs)
-	if err != nil || len(given) == 0 {
-		return nil
-	}
-	directories := map[string]*pb.Mount{}
-	if s.Ledger.Browse(func(r ledger.Reader) error {
-		for _, job := range ledger.ReadJobs(r, batch, nil) {
-			for _, m := range job.Spec.Files {
-				if isDirectory(m) {
-					directories[string(m.Root)] = m
-				}
-			}
-		}
-		return nil
-	}) != nil {
-		return nil
-	}
-	stored := map[string][]byte{} // the roots, by those without times
-	for _, m := range directories {
-		_ = files.read(func(disk *spool.Spool) error { // one that is gone matches nothing
-			timeless, err := pack.WithoutTimes(disk, m)
-			if err == nil {
-				stored[string(timeless)] = m.Root
-			}
-			return err
-		})
-	}
-	return digestOfJobs(jobs, func(m *pb.Mount) []byte {
-		if isDirectory(m) {
-			return stored[string(given[string(m.Root)])]
-		}
-		return m.Root
-	})
-}
-
 // timelessDigest returns nil if no job is given a directory.
-func (c *fileChecker) timelessDigest(jobs []*ledgerpb.StagedJob) ([]byte, error) {
-	roots, err := c.timelessRoots(jobs)
-	if len(roots) == 0 {
-		return nil, err
-	}
-	return digestOfJobs(jobs, func(m *pb.Mount) []byte {
-		if isDirectory(m) {
-			return roots[string(m.Root)]
-		}
-		return m.Root
-	}), nil
-}
-
-// timelessRoots has one for the root of each directory that a job is given.
-func (c *fileChecker) timelessRoots(jobs []*ledgerpb.StagedJob) (roots map[string][]byte, err error) {
-	roots = map[string][]byte{}
+func (c *fileChecker) timelessDigest(jobs []*ledgerpb.StagedJob) (digest []byte, err error) {
+	roots := map[string][]byte{}
 	for _, job := range jobs {
 		for _, m := range job.Spec.Files {
 			if isDirectory(m) && roots[string(m.Root)] == nil {
@@ -160,7 +101,15 @@ func (c *fileChecker) timelessRoots(jobs []*ledgerpb.StagedJob) (roots map[strin
 			}
 		}
 	}
-	return roots, nil
+	if len(roots) == 0 {
+		return nil, nil
+	}
+	return digestOfJobs(jobs, func(m *pb.Mount) []byte {
+		if isDirectory(m) {
+			return roots[string(m.Root)]
+		}
+		return m.Root
+	}), nil
 }
 
 // withoutTimes checks the mount again, since that is left out when a submission is repeated.

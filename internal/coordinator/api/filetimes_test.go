@@ -33,7 +33,7 @@ func TestABatchWithNoTimelessDigestIsFoundByTheFilesOfItsDirectories(t *testing.
 	old, jobs := submission("wind", 1e9)
 	table.Do(ledgertest.Command(&ledgerpb.Stage{Batch: old, Jobs: jobs}))
 	open := func() *spool.Spool { return spool.New(t.TempDir(), nil) }
-	files := &fileChecker{glance: open, disk: open, checkUpload: func(*pb.Content) error { return nil }}
+	files := &fileChecker{ledger: tableLedger{table}, glance: open, disk: open, checkUpload: func(*pb.Content) error { return nil }}
 	for _, text := range []string{"wind", "calm"} {
 		header, jobs := submission(text, 2e9)
 		err := Lab{Ledger: tableLedger{table}}.overlookTimes(header, jobs, files)
