@@ -20,7 +20,7 @@ Each pair of directories must also have the same names, contents and modes, once
 ## Test
 
 `TestASubmissionFindsABatchThatWasGivenTheRecordOfAnExec`, in `internal/coordinator/api`, failed before. The tester's script passes.
-By hand, across the upgrade: after a repeat of the `exec`, and with 300 jobs, legs, a gathering job, a 9 MB directory, new times, `--out` inside it, and just after a drop. A changed output is still refused.
+On the real programs, across the upgrade: after a repeat of the `exec`, and with 300 jobs, legs, a gathering job, a 9 MB directory, new times, `--out` inside it, and just after a drop. A changed output is still refused.
 
 ## Cost
 
