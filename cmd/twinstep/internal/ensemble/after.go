@@ -38,6 +38,10 @@ type sequel struct {
 	isTidied map[string]bool
 	// tonight is what an earlier command into the same --out has started from.
 	tonight night
+	// runsAgain are those of its members that are to be submitted anew.
+	runsAgain map[string]bool
+	// asLeft has, by MEMBER/NAME, what last night's record says of the lab's own files in older folders.
+	asLeft map[string]folder.Item
 }
 
 // A night is what a memo keeps for the commands that go on from its outputs.
@@ -100,11 +104,12 @@ func (e *execution) inherit() error {
 	}
 	if earlier := readMemo(e.dir); earlier != nil {
 		s.tonight = earlier.Night
-		maps.DeleteFunc(s.tonight.Added, func(member string, _ [][]string) bool { return earlier.Batches[member] == "" })
+		maps.DeleteFunc(s.tonight.Added, func(member string, _ [][]string) bool { return earlier.Batches[member] == "" || s.runsAgain[member] })
 	}
 	e.night.After, _ = filepath.Rel(resolved(e.dir), resolved(s.dir))
 	e.night.Sources, e.night.CopyOf, e.night.Missing, s.asSaved = map[string]string{}, map[string]string{}, map[string]folder.Record{}, map[string]bool{}
 	e.night.Listings, e.night.Added, s.isTidied = map[string]string{}, map[string][][]string{}, map[string]bool{}
+	s.asLeft = map[string]folder.Item{}
 	if err := e.checkRows(); err != nil {
 		return err
 	}

@@ -236,6 +236,7 @@ func (e *execution) plan(typed []string) error {
 		return err
 	}
 	e.realDir, e.pin = resolved(e.dir), e.cluster()
+	typedMembers := slices.Clone(e.members)
 	if err := e.inherit(); err != nil {
 		return err
 	}
@@ -251,7 +252,10 @@ func (e *execution) plan(typed []string) error {
 		return err
 	}
 	defer terminal.Waiting("looking for what has changed")()
-	return e.recall()
+	if err := e.recall(); err != nil {
+		return err
+	}
+	return e.startAnew(typedMembers)
 }
 
 func (e *execution) list(flag string) pflag.SliceValue {

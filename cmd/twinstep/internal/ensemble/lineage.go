@@ -61,7 +61,9 @@ func (s *sequel) whoseOutput(member, dir string) string {
 // isAsSaved reports whether the times in the folder of an older file are those of a download, and not the lab's.
 func (e *execution) isAsSaved(member string, i folder.Item) bool {
 	dir, saved := e.earlierOutput(member, i.Nights)
-	if _, looked := e.after.asSaved[dir]; !looked {
+	if e.wasAdded(member, i) {
+		return false
+	} else if _, looked := e.after.asSaved[dir]; !looked {
 		e.after.asSaved[dir] = len(spool.DatesIn(dir, slices.Collect(maps.Keys(saved.Files))).OfMount) > 0
 		for name := range saved.Files {
 			if _, err := os.Lstat(hostpath.Join(dir, name)); err != nil || e.after.asSaved[dir] {

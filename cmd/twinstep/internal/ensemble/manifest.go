@@ -93,7 +93,7 @@ func (e *execution) changeSince(b manifest, excused func(path string) bool) (cha
 		changed(e.Recorder.Root.Dir)
 	}
 	for _, path := range slices.Sorted(maps.Keys(b.Paths)) {
-		if !e.Recorder.Holds(path, b.Paths[path]) {
+		if b.Paths[path] = e.Recorder.WithTodaysStandIn(path, b.Paths[path]); !e.Recorder.Holds(path, b.Paths[path]) {
 			changed(path)
 		}
 	}

@@ -139,7 +139,7 @@ func (e *execution) recall() error {
 	}
 	if old == nil {
 		return nil
-	} else if err := e.refuseTidied(old); err != nil {
+	} else if err := cmp.Or(e.refuseTidied(old), e.refuseRedrawn(old)); err != nil {
 		return err
 	}
 	change, command := "The command or the cluster", e.memo.Command

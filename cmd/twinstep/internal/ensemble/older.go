@@ -71,7 +71,7 @@ func (n olderNight) listingOf(member string) string {
 func (e *execution) findEarlier(member string, i folder.Item) string {
 	dir, saved := e.earlierOutput(member, i.Nights)
 	local := filepath.Join(dir, i.Target)
-	if info, err := os.Stat(local); dir == "" || err != nil || !info.Mode().IsRegular() || saved.Files[i.Target] == "" && folder.StoredTime(info.ModTime()) != i.Time {
+	if info, err := os.Stat(local); dir == "" || err != nil || !info.Mode().IsRegular() || saved.Files[i.Target] == "" && folder.StoredTime(info.ModTime()) != i.Time && !e.wasAdded(member, i) {
 		return ""
 	}
 	return local
@@ -150,7 +150,9 @@ func (s sequel) lastSeen(member string) (gone map[string]bool, edited map[string
 func (e *execution) noteEdited(m Member, left folder.Record) {
 	isAsLeft := map[folder.Item]bool{}
 	for _, i := range left {
-		isAsLeft[i] = true
+		if isAsLeft[i] = true; i.Kind == folder.Earlier && e.wasAdded(m.Name, i) {
+			e.after.asLeft[m.Name+"/"+i.Name] = i
+		}
 	}
 	for _, i := range m.start {
 		if i.Kind == folder.Earlier && !isAsLeft[i] {
@@ -238,11 +240,12 @@ func (e *execution) holdsOnly(dir string, saved savedOutput) bool {
 
 var errWorkersLink = errors.New("no trial on this machine has made that link")
 
+func leadsTo(link, target string) string { return digestOf(path.Dir(link) + "\x00" + target) }
+
 // checkLinks follows a trial. Two workers who collude could have written any link into last night's record. The trial
 // would read through that, and the file would be sent to them. So a link that no trial has made leads only to files that workers have had.
 func (e *execution) checkLinks(tried Member) error {
 	last, made, links := e.after.last, maps.Clone(e.Seen.Links), map[string]*home.Entry{}
-	leadsTo := func(name, target string) string { return digestOf(path.Dir(name) + "\x00" + target) }
 	for _, i := range tried.start {
 		if local := path.Join(e.Recorder.Folder, i.Name); i.IsLink() {
 			links[local] = &home.Entry{Kind: home.Link, Target: i.Target}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/mpi"
 )
 
 // A Fact is all that a job can learn from an [Entry], but for the names of a directory, and the time of that or of a link.
@@ -43,6 +45,16 @@ func (f Fact) Agrees(other Fact) bool {
 		f.SHA256, f.Size = other.SHA256, other.Size
 	}
 	return f == other
+}
+
+// WithTodaysStandIn brings up to date the fact of a part of MPI. That has the size and digest of what travels in its place, which each release may change.
+func (r *Recorder) WithTodaysStandIn(name string, f Fact) Fact {
+	if f.SHA256 == "" || !mpi.MayReplace(name) {
+		return f
+	} else if ours, isReplaced := r.replacementFor(name); isReplaced {
+		f.Size, f.SHA256 = uint64(len(ours)), fmt.Sprintf("%x", sha256.Sum256(ours))
+	}
+	return f
 }
 
 // Holds reports whether a trial that began now would learn the same of a path. It does not change the recorder.

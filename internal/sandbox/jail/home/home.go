@@ -417,6 +417,13 @@ func (t *Tree) Replace(name string) {
 	}
 }
 
+// NoteEmptied is told that the program's first use of a path is to write a file there from its start.
+func (t *Tree) NoteEmptied(name string) {
+	if t.recorder != nil {
+		t.recorder.Emptied = append(t.recorder.Emptied, name)
+	}
+}
+
 // Follow returns where a path leads, with each link in it replaced by its target. A link at the end is
 // replaced only if last is set. find is asked about each element.
 func Follow(name string, last bool, find func(string) (*Entry, error)) (string, error) {

@@ -40,6 +40,8 @@ type Recorder struct {
 	HasSettled func() bool
 	// OldOutputs are the files that the trial has replaced, and their likes. Their entries travel, and their contents only if they are read.
 	OldOutputs map[string]bool
+	// Emptied are the paths at which it did not matter to the trial whether there was a file.
+	Emptied []string
 	// PlainFiles are the paths of those among [Tree.Unsent].
 	PlainFiles []string
 	// ReplacedMPI says that our MPI, or our mpirun, travels in place of the lab's.

@@ -52,6 +52,7 @@ func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {
 	} else if flags&onlyPath != 0 {
 		flags = keptFlags(flags)
 	}
+	known := len(fc.fs.Home.Entries)
 	follow := flags&noFollow == 0 && flags&(create|exclusive) != create|exclusive
 	if flags&create != 0 && fc.leadsToSlash(from, addr, follow) {
 		return 0, isDirectory
@@ -66,6 +67,9 @@ func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {
 		return fc.reopen(abs, n, flags)
 	}
 	f, err := fc.find(abs)
+	if flags&(create|truncate|exclusive) == create|truncate && len(fc.fs.Home.Entries) > known {
+		fc.fs.Home.NoteEmptied(abs)
+	}
 	_, inFolder := fc.fs.folderName(abs)
 	// Fortran opens its inputs with O_CREAT too. Only if the file is emptied does it not matter whether the lab has one.
 	if _, unasked := err.(home.Unasked); unasked && inFolder && flags&(create|truncate|exclusive) == create|truncate && fc.fs.Home.IsReplaceable(abs) {

@@ -134,9 +134,16 @@ type lastWrite struct {
 // placeDropped says of each [folder.Dropped] file where it comes in the order of the job's writes.
 func placeDropped(r folder.Record, writes []lastWrite) {
 	slices.SortStableFunc(writes, func(a, b lastWrite) int { return cmp.Compare(a.time, b.time) })
+	keptAt := map[int64]string{}
+	for _, w := range writes {
+		keptAt[w.time] = cmp.Or(w.kept, keptAt[w.time])
+	}
 	var waiting []int
 	for _, w := range writes {
-		if w.kept == "" {
+		if w.kept == "" && keptAt[w.time] != "" { // as after touch -r
+			r[w.item].Target = keptAt[w.time]
+			continue
+		} else if w.kept == "" {
 			waiting = append(waiting, w.item)
 			r[w.item].Nights = uint32(len(waiting))
 			continue
