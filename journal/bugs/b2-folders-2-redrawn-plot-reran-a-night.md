@@ -14,7 +14,7 @@ A job knows the size and time of each added file, so those are part of its start
 
 ## Fix
 
-The repeat is refused before anything runs or moves, as in b2-again-6. It should exit 0. A member that has no output yet still runs again, and so do all that have read the file.
+The repeat is refused before anything runs or moves, as in b2-again-6. It should exit 0. A member that has no output yet still runs again, and so do all that have read the file. So does a member whose added file has gone, or whose older output has a new time. 88c8937c kept the outputs in each case, since its jobs knew nothing of older nights.
 
 ## Test
 
