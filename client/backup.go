@@ -17,7 +17,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/storage/backup"
 	"github.com/twinstep/twinstep/internal/storage/durable"
-	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -99,17 +98,11 @@ func backupTarget(path string) (string, error) {
 }
 
 func (n *node) saveBackup(ctx context.Context, request *pb.BackupRequest, path string, droppedAtStart int) (Manifest, error) {
-	hidden, release, err := workspace.Open(filepath.Dir(path), "backup")
+	partial, err := os.CreateTemp(filepath.Dir(path), ".partial-")
 	if err != nil {
 		return Manifest{}, err
 	}
-	defer release(false)
-	draft := filepath.Join(hidden, "backup")
-	os.Remove(draft) // that of a backup that was killed
-	partial, err := os.OpenFile(draft, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return Manifest{}, err
-	}
+	defer os.Remove(partial.Name())
 	defer partial.Close()
 	if err := n.streamBackup(ctx, request, partial); err != nil {
 		return Manifest{}, err

@@ -1,7 +1,7 @@
-# A backup that was killed left its unfinished file for good
+# A backup that was killed leaves its unfinished file for good
 
 Ids: b2-leads-2
-State: fixed
+State: open; a fix was built, and taken out
 Found by: an independent test of drops, by reading
 
 ## How it showed
@@ -12,18 +12,13 @@ By reading: each killed `backup` left a hidden file, up to the size of a whole b
 
 It made a temporary file of its own, and removed that only on its way out.
 
-## Fix
+## What was tried
 
-It uses the locked hidden folder that downloads use. The next backup into that directory takes over and removes any whose command has gone.
+The locked hidden folder that downloads use, which the next backup took over and removed. Within minutes an independent test showed that it could put one backup in another's place (b2-turns-2, b2-turns-3).
+A file that is left costs only room, so that fix was undone.
+
+A right one needs the machine's name in the file's, since locks on a share may be local, and a lock on the file itself. Removing hidden files by age will not do: a backup may take any time.
 
 ## Test
 
-`TestABackupRemovesWhatAKilledOneHasLeft` failed first. It plants such a folder, and kills no process.
-
-## Cost
-
-None. The `.partial-` files of earlier releases stay, since nothing shows that their command has ended.
-
-## What else was tried or weighed
-
-Removing hidden files by age. A backup may take any time, and no clock may decide a deletion.
+`TestKnownBugAKilledBackupLeavesItsFile`, which is expected to fail.
