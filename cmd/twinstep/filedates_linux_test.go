@@ -25,3 +25,12 @@ func TestKnownBugASavedFileLacksADateAfter2262(t *testing.T) {
 	d.sh(0, "date -r runs/*3*/far +%Y >year")
 	d.has("year", "2300\n")
 }
+
+func TestTheRunOutsideHasTheLabsDateAfter2262(t *testing.T) {
+	d := newDesk(t).staffed()
+	if d.sh(0, "mkdir in; echo a | tee restart in/a >../said; touch -d 2300-06-01 restart in/a; date -r restart +%Y") != "2300\n" {
+		t.Skip("this file system has no such dates")
+	}
+	d.sh(0, `echo 'date -r restart +%Y; date -r a +%Y' >run.sh; twinstep exec --out runs --clean-env --file in -- sh run.sh '{1..2}'`)
+	d.has("runs/2/stdout", "2300\n2300\n")
+}

@@ -16,14 +16,17 @@ func TestAJobInAnImageIsNotToldThatDataInLocalShareIsMissing(t *testing.T) {
 	d.has("runs/job/stdout", "storm\n")
 }
 
-func TestAListingOfADirectoryThatAnImageHasTooLacksNoFileOfTheLabs(t *testing.T) {
-	d, exec, data := imageDesk(t)
-	d.sh(0, "mkdir -p ../image"+data+`/its-own; cc -w -static -o ../image/usr/bin/count -xc - <<'END'
+// countingModel says how many names in a directory begin with a w.
+const countingModel = `cc -w -static -o ../image/usr/bin/count -xc - <<'END'
 #include <dirent.h>
 #include <stdio.h>
 int isWind(const struct dirent *e) { return e->d_name[0] == 'w'; }
 int main(int count, char **arg) { struct dirent **found; printf("%d", scandir(arg[1], &found, isWind, 0)); }
-END`)
+END`
+
+func TestAListingOfADirectoryThatAnImageHasTooLacksNoFileOfTheLabs(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	d.sh(0, "mkdir -p ../image"+data+"/its-own; "+countingModel)
 	d.says(2, exec+"runs -- count "+data, "--include "+data+"/wind1")
 	// Only the second member, which has no trial at first, lists it.
 	if c := d.start(exec + "late -- count '{/usr," + data + "}'"); c.status() == 0 || !strings.Contains(c.printed.String(), "--include "+data+"/wind1") {
@@ -53,4 +56,24 @@ func TestARepeatFindsTheLabsNewFileInADirectoryThatAnImageHasToo(t *testing.T) {
 func TestNoResultBelowVarLibIsLostBesideAnImage(t *testing.T) {
 	d, exec, _ := imageDesk(t)
 	d.sh(2, "unshare --map-root-user --mount sh -c 'mount -t tmpfs none /var/lib && mkdir /var/lib/ocean && "+exec+"runs -- wind /var/lib/ocean/result w'")
+}
+
+func TestARepeatKeepsNoListingInAnImageThatLacksTheLabsNewFile(t *testing.T) {
+	d, exec, data := imageDesk(t)
+	d.sh(0, "rm "+data+"/wind?; mkdir -p ../image"+data+"/later/its-own; "+countingModel)
+	first, second, neither := exec+"first -- count "+data, exec+"second -- count '{/usr,"+data+"}'", exec+"neither -- count /usr"
+	for _, command := range []string{first, second, neither} {
+		d.sh(0, command)
+		d.says(0, command, "already has")
+	}
+	d.says(2, "echo gale >"+data+"/wind3; "+first, "--include "+data+"/wind3")
+	if c := d.start(second); c.status() == 0 || !strings.Contains(c.printed.String(), "--include "+data+"/wind3") {
+		t.Errorf("a listing that no trial has made:\n%s", &c.printed)
+	}
+	d.says(0, neither, "already has")
+
+	// The lab did not have this directory when the job ran.
+	later := exec + "later -- count " + data + "/later"
+	d.sh(0, later)
+	d.says(2, "mkdir "+data+"/later; echo gale >"+data+"/later/wind4; "+later, "--include "+data+"/later/wind4")
 }

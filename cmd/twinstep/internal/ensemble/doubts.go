@@ -42,7 +42,8 @@ func (e *execution) askedOf(doubts ...doubt) string {
 	e.joinReports()
 	for _, d := range doubts {
 		name, report := e.Recorder.NameOf(d.path), e.memo.Asked
-		if d.isTime && report.MayKnowTime(name) || !d.isTime && (report.MayMiss(name) || !path.IsAbs(name) && report.MayList(path.Dir(name))) {
+		wouldBeListed := report.MayList(path.Dir(name)) && (!path.IsAbs(name) || e.Recorder.BelongsInListing(name))
+		if d.isTime && report.MayKnowTime(name) || !d.isTime && (report.MayMiss(name) || wouldBeListed) {
 			return d.String()
 		}
 	}
@@ -120,6 +121,11 @@ func (e *execution) scratchPaths() (paths []string) {
 	return paths
 }
 
+// wasImagesAlone reports whether the lab has a path in a directory that only the image had. Jobs do not report what they ask of such a one.
+func (e *execution) wasImagesAlone(b manifest, name string) bool {
+	return len(b.Shared) > 0 && !b.Shared.have(path.Dir(name)) && slices.Contains(e.Recorder.Shared, path.Dir(name)) && e.Recorder.BelongsInListing(name)
+}
+
 // extendSurroundings adds to the manifest the scratch files and the variables that the next batch is told of.
 func (e *execution) extendSurroundings() {
 	b := &e.memo.Manifest
@@ -127,6 +133,7 @@ func (e *execution) extendSurroundings() {
 		_, isBeside := slices.BinarySearch(e.Recorder.Beside, path)
 		return e.Recorder.Entries[path] == nil && !e.Recorder.IsUnsent(path) && !isBeside
 	}))
+	b.Shared = b.Shared.keep(slices.Clone(e.Recorder.Shared))
 	b.Session, b.Variables = e.Recorder.Session, b.Variables.keep(e.Unreadable())
 	for _, variable := range e.Recorder.Variables {
 		if name, ok := strings.CutSuffix(variable, "="); ok && capture.IsEmptyVariable(name) && !slices.Contains(b.Empty, name) {

@@ -37,6 +37,8 @@ type manifest struct {
 	Names map[string]*knownNames `json:"names"`
 	// Scratch are the names in /tmp and /dev/shm. A job is told that any other is free.
 	Scratch checksums `json:"scratch"`
+	// Shared are the directories that the lab and an image both had.
+	Shared checksums `json:"shared,omitempty"`
 	// Plain are the paths in all those directories that were plain files, and had no entry. A job that empties one relies on that.
 	Plain checksums `json:"plain,omitzero"`
 	// Times are those of the lab's own directories and links. GivenTimes are those of the directories that --file gives.
@@ -110,7 +112,9 @@ func (e *execution) changeSince(b manifest, excused func(path string) bool) (cha
 		}
 	}
 	for _, path := range e.scratchPaths() {
-		if !b.Scratch.have(path) || b.wasPlain(path) {
+		if !b.Scratch.have(path) && !e.spentInputs && e.wasImagesAlone(b, path) {
+			changed(path)
+		} else if !b.Scratch.have(path) || b.wasPlain(path) {
 			doubts = append(doubts, doubt{path: path})
 		}
 	}

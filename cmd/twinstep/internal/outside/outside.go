@@ -102,6 +102,7 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 		return 0, err
 	}
 	j.relabel(top, inputs)
+	giveFarDates(inputs)
 	if slices.Contains(j.Env, "HOME="+j.Home.Folder) {
 		j.Env = append(slices.Clip(j.Env), "HOME="+folder)
 	}

@@ -125,7 +125,7 @@ type Tree struct {
 	// BesideImage has, in order, the checksums of [View.Beside]. A job must not be told that those are missing.
 	// It also has, with a slash, each directory whose stored listing lacks one of them.
 	BesideImage []uint32 `json:"beside_image,omitzero"`
-	// SharedWithImage has those of [View.Shared]. A job reports what it misses there, since the lab may yet make that.
+	// SharedWithImage has those of [View.Shared]. A job reports what it misses there, and that it lists one, since the lab may yet make a file in it.
 	SharedWithImage []uint32 `json:"shared_with_image,omitzero"`
 	// Unsent has, in order, the checksums of the paths in Folder, and at the top of /tmp and of Homes, that exist but have no entry.
 	// Each path ends in a slash, unless it is that of a plain file.
@@ -313,8 +313,13 @@ func (t *Tree) Find(name string) (*Entry, error) {
 
 // IsAtKnownTop reports whether a path outside the folder is in a directory of which the tree knows all the lab's names.
 func (t *Tree) IsAtKnownTop(name string) bool {
-	_, isShared := slices.BinarySearch(t.SharedWithImage, checksum(path.Dir(name)))
-	return isShared || t.isAmongUnsent(name)
+	return t.IsSharedWithImage(path.Dir(name)) || t.isAmongUnsent(name)
+}
+
+// IsSharedWithImage reports whether a directory is one of [View.Shared].
+func (t *Tree) IsSharedWithImage(dir string) bool {
+	_, found := slices.BinarySearch(t.SharedWithImage, checksum(dir))
+	return found
 }
 
 // isAmongUnsent reports whether such a path is in a directory of which [Tree.Unsent] has all the other names.

@@ -182,6 +182,12 @@ func (r *Recorder) isLackingInListing(name string, homes []string) bool {
 	return !Within(dir, r.Folder) && !slices.Contains(homes, dir) && !exists(r.Root.Dir+name) && !r.Hides(name) && !r.IsAboveBound(name)
 }
 
+// BelongsInListing reports whether a path is the lab's beside an image, and nobody may list its directory without it.
+func (r *Recorder) BelongsInListing(name string) bool {
+	_, isBeside := slices.BinarySearch(r.Beside, name)
+	return isBeside && r.isLackingInListing(name, Homes())
+}
+
 // UnnamedBesideImage returns the lab's files that a trial in an image has read, and the directories that it has listed, unless they are
 // named. A link in an included directory names its target. It also returns the lab's data that such a link cannot reach, for the image.
 func (r *Recorder) UnnamedBesideImage(included []string) (unnamed []string) {

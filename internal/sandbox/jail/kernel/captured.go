@@ -165,7 +165,7 @@ func (fs *fileSystem) contentsOf(abs string) (names []string, kinds map[string]h
 	if err != nil {
 		return nil, nil, err
 	}
-	if home.Within(fs.Home.Folder, abs) {
+	if home.Within(fs.Home.Folder, abs) || fs.Home.IsSharedWithImage(abs) {
 		fs.Asked.AddListed(fs.Home.NameOf(abs))
 	}
 	maps.Copy(kinds, captured)
