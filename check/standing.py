@@ -153,6 +153,8 @@ def recalls_shown(w: World) -> None:
     w.take("mon", 90)
     before = listing(w, "mon")
     w.expect("D84", "recalled lines, before any recall", recalled(), 0)
+    for node in w.nodes:  # an idle trusted worker would take the third party's place
+        w.insist("workers", "drain", node.name, patience=30)
     turn(w, ada, SAME_LIE)
     w.submit("tue", [ocean(0, 200_000)])
     until("the results are recalled", counted)

@@ -20,6 +20,7 @@ The recall asks for a replay that waits behind all others. If no trusted worker 
 
 `TestAnIdleTrustedWorkerTakesThePlaceOfAMissingThirdParty` in `internal/protocol/ledger`, and `TestARecallWithNoThirdPartyIsBlockedOnlyWhileNoTrustedWorkerIsThere` in `internal/protocol/schedule`.
 The script that first showed the bug passes.
+The kit's `recalls_shown` needs recalls that last, so it now drains the nodes' slots. What it requires is unchanged.
 
 ## Cost
 
