@@ -28,7 +28,7 @@ A trusted replay of each later leg, one after the other. Three fields in a job's
 
 We first blamed the packing alone. On real processes the first leg also ended in another state, so a field for the new pack would not have been enough.
 Putting the new start in `Spec.Leg.Start` would void receipts, which are written again from that field.
-Not tried: a recall that begins at a later leg whose kept start the new jail cannot load. By reading, it stays blocked, and `retry` takes it.
+A recall that began at a later leg was still blocked: see b2-astray-3.
 
 ## Attempt to break it
 

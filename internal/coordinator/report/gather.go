@@ -280,14 +280,16 @@ func (g gatherer) noteWrongRuns(job *ledgerpb.Job) {
 }
 
 func (g gatherer) noteRecall(legs []*ledgerpb.Job) {
-	var confirmed, refuted, alarm bool
+	var confirmed, refuted, alarm, pending bool
 	for _, leg := range legs {
+		pending = pending || leg.Recall == pb.Recall_RECALL_OPEN || leg.Recall == pb.Recall_RECALL_BLOCKED
 		confirmed, refuted = confirmed || leg.Recall == pb.Recall_RECALL_CONFIRMED, refuted || leg.Recall == pb.Recall_RECALL_REFUTED
 		alarm = alarm || leg.Recall == pb.Recall_RECALL_REFUTED && leg.Alarm
 	}
 	switch {
 	case alarm:
 		g.RecallsWithAlarm++
+	case pending: // another leg may yet show that the output is wrong
 	case refuted:
 		g.RecallsWithWrongTrace++
 	case confirmed:

@@ -44,6 +44,9 @@ func TestTheLastLegDecidesWhetherAFalseOneGetsAnAlarm(t *testing.T) {
 		if y.finish(y.Job(ledger.JobID{Batch: 1, Index: 1}), pool); y.job(1).Alarm || y.allClear() {
 			t.Fatal("the output is not simply held:", Describe(y.job(1)))
 		}
+		if e := report.Gather(y.Store, ledger.ReadBatchByID(y.Store, 1)); e.RecallsWithWrongTrace+e.RecallsConfirmed > 0 {
+			t.Error("the report says that the output is right")
+		}
 		y.do(&ledgerpb.Stop{Batch: 1, Recalls: true})
 		second := y.give(y.Job(ledger.JobID{Batch: 1, Index: 2}), pool)
 		y.do(&ledgerpb.SetLost{Digest: second.Task().Spec.Leg.Start.Sha256, Lost: true})
@@ -76,6 +79,25 @@ func TestAReplayFromAFalseStartBearsNothingOut(t *testing.T) {
 	}
 	y.drain(pool)
 	y.wantSettled(true)
+}
+
+func TestTheRecallOfAnOlderExecutablesLaterLegBeginsAtItsFirst(t *testing.T) {
+	y := unaudited(t)
+	y.StartBytes, y.jobs = 1<<20, 1
+	y.do(Stage("mon", &pb.BatchOptions{LegSteps: 400}, AsExecutable(Spec(Lasting, 1, 1200), 2000, 0)))
+	ada, bob := y.join("ada", "a", truthful), y.join("bob", "b", truthful)
+	for y.job(1).Result == nil {
+		y.again(1, ada, bob)
+	}
+	pool := y.upgrade(y.join(ledger.Referee, "pool", truthful))[0]
+	y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0}})
+	if first := ledger.ReadFirstLeg(y.Store, y.job(1)); y.Needs(y.job(1)).Replay || !y.Needs(first).Replay {
+		t.Fatal("the last leg is replayed from a state of the old jail:", Describe(y.job(1)))
+	}
+	if y.drain(pool); y.job(1).Recall != pb.Recall_RECALL_CONFIRMED {
+		t.Error(Describe(y.job(1)))
+	}
+	y.wantSettled(false)
 }
 
 func TestAnOlderRunInLegsIsConfirmedByItsOutputThoughItsStatesHaveOtherBytes(t *testing.T) {

@@ -70,6 +70,7 @@ func (t *tx) heedLateRoots(job *ledgerpb.Job) {
 			continue
 		}
 		for _, a := range t.contradicted(job, late) {
+			late.SinceMs = t.ClockMs() // the leader waits for its worker anew
 			a.Gainsaid, job.LateRootHeeded = true, job.LateRootHeeded || a.Finishes == 0
 			t.Worker(a.Worker).demote(a)
 			if t.updateParties(job); job.Result != nil {

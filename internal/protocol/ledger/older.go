@@ -83,8 +83,16 @@ func (t *tx) settleOlder(job *ledgerpb.Job) {
 	}
 }
 
+// hasStaleStart reports whether a leg was run from a process that another jail has saved, which today's may not load.
+func hasStaleStart(leg *ledgerpb.Job) bool {
+	return Older(leg) && program.KindOf(leg.Spec) == program.Executable && leg.Spec.Leg.GetNumber() > 1
+}
+
 func (t *tx) settleOlderRecall(job *ledgerpb.Job) {
 	job.Doubted = job.Doubted && !t.believedAgain(job)
+	if hasStaleStart(job) && job.Restarted == nil && t.hasReason(job) && game.Idle(job) {
+		t.releaseStart(job) // so the leg before is asked for a new one
+	}
 	job.Unrepeated = job.Unrepeated || !game.MayReplay(job) || game.Exhausted(job) && game.Idle(job)
 	helps := t.recallLacks(job) != Need{} || !game.Idle(job) && !job.Unrepeated && !t.Parked(job.Spec)
 	if job.AuditUnasked && !helps {

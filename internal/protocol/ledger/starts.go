@@ -102,7 +102,7 @@ func (t *tx) restoreStart(before *ledgerpb.Job, f *pb.Finding) {
 	}
 	leg := t.nextLeg(before)
 	before.OutputWanted, leg.StartFreed = false, false
-	if leg.Restarted = nil; leg.Astray || !bytes.Equal(f.Output.Sha256, leg.Spec.Leg.Start.Sha256) {
+	if leg.Restarted = nil; leg.Astray || hasStaleStart(leg) || !bytes.Equal(f.Output.Sha256, leg.Spec.Leg.Start.Sha256) {
 		leg.Restarted = trace.NextLeg(before.Spec, leg.Spec.Steps, f.Output, f.PausedState).Leg
 	}
 	t.useBlob(startOf(leg), t.batches[leg.Batch].Name)

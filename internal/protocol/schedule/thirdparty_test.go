@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -27,5 +28,28 @@ func TestARecallWithNoThirdPartyIsBlockedOnlyWhileNoTrustedWorkerIsThere(t *test
 	clear(s.stalling)
 	if s.pass(2 * time.Minute); monday() != pb.Recall_RECALL_CONFIRMED {
 		t.Error("once that is back, it is", monday())
+	}
+}
+
+func TestAWorkerWhoseLateRootHasGainsaidAReplayIsAskedBeforeAnother(t *testing.T) {
+	s := newShift(t, manyJobs("mon", 1))
+	monday, ada, north := ledger.JobID{Batch: 1}, s.hire(1), s.hire(1)
+	s.Do(s.Grant(monday, ada))
+	s.work(s.Worker(ada))
+	s.Do(s.Grant(monday, north))
+	lost := s.Worker(north).Held[0].Id
+	s.stalling[north] = gone
+	s.Do(ledgertest.Command(ledgertest.TimeOut(lost)))
+	s.pass(10 * time.Minute)
+	accepted := ledger.ReadJob(s.Store, monday)
+	if accepted.Result == nil {
+		t.Fatal(ledgertest.Describe(accepted))
+	}
+	s.Do(ledgertest.Command(&ledgerpb.LateRoot{Worker: north, Attempt: lost, Root: []byte("another")}))
+	s.pass(2 * time.Second) // its heartbeats take a while
+	clear(s.stalling)
+	s.pass(time.Minute)
+	if job := ledger.ReadJob(s.Store, monday); len(job.Attempts) == len(accepted.Attempts) || job.Attempts[len(accepted.Attempts)].Worker != north || ledger.Recalled(job) {
+		t.Error(ledgertest.Describe(job))
 	}
 }

@@ -211,7 +211,11 @@ func (au *Auditor) checkRecall(l *ledger.Ledger, store ledger.Reader, job *ledge
 		return nil
 	}
 	if run := ledger.ReadJob(store, ledger.RunOf(job)); run.Astray {
-		return checkAstray(store, run)
+		// Only the run's output can judge a leg that is astray, or the refuted one that has sent the next astray.
+		sentAstray := job.Recall == pb.Recall_RECALL_REFUTED && ledger.IsEarlierLeg(job) && ledger.ReadLegs(store, run)[job.Spec.Leg.Number].Astray
+		if err := checkAstray(store, run); err != nil || job.Astray || sentAstray {
+			return err
+		}
 	}
 	switch root, output := Replay(job.Spec); {
 	case job.Recall == pb.Recall_RECALL_CONFIRMED && !bytes.Equal(root, job.Result.Root):
