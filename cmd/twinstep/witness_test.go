@@ -194,3 +194,26 @@ func TestKnownBugARevokedOwnersWorkerDoesNotWaitForTheBucket(t *testing.T) {
 		t.Error("the revoked owner's worker has connected")
 	}
 }
+
+func TestANodeThatReturnsLateEndsNoTokenAgain(t *testing.T) {
+	long.Test(t)
+	s := newIdleSite(t, 3)
+	west, survivor := s.joinToken("west"), s.Coordinators[2]
+	s.must(survivor.Restart())
+	s.healthy()
+	survivor.Kill()
+	s.must(s.Coordinators[0].Wipe(), s.Coordinators[1].Wipe(), s.loseNotes())
+	s.startEveryNode("--lost", "1,2")
+	s.expectRefused(west, "refused the token")
+	operator := filepath.Join(survivor.Disk(), "operator.token")
+	s.must(s.Until(t.Context(), "the new operator's token", func() (bool, error) { _, err := os.Stat(operator); return err == nil, nil }))
+	s.twinstep("owner", "readmit", "west", "--token-file", operator)
+	survivor.Kill()
+	s.must(os.WriteFile(filepath.Join(survivor.Disk(), "lists-lost"), []byte("1"), 0o600)) // as if it had died before it was ready
+	s.startEveryNode("--lost", "1,2,3")
+	s.must(s.Until(t.Context(), "the node to settle its loss", func() (bool, error) {
+		_, err := os.Stat(filepath.Join(survivor.Disk(), "lists-lost"))
+		return err != nil, nil
+	}))
+	s.expectRevoked(west, false)
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -40,9 +42,9 @@ type Revocations struct {
 	changes atomic.Uint64 // counts what may have changed the ledger's tokens
 	changed notify.Notifier
 	atStart List
-	owed    flag // the ledger has given up writes, and has not had the bucket's lists since
-	awaited flag // see [Revocations.SetAwaited]
-	forgot  flag // see [Revocations.Forgot]
+	owed    flag          // the ledger has given up writes, and has not had the bucket's lists since
+	awaited flag          // see [Revocations.SetAwaited]
+	forgot  atomic.Uint64 // see [Revocations.Forget]
 
 	mu      sync.Mutex
 	lineage lineage
@@ -55,7 +57,7 @@ type Revocations struct {
 func OpenRevocations(cfg *config.Config, dataDir string, notes *Notebook, l Ledger, log *slog.Logger) (k *Revocations, err error) {
 	k = &Revocations{cfg: cfg, dir: dataDir, ledger: l, notes: notes, log: log, changed: notify.New()}
 	texts, err := notes.ReadFiles(ListSuffix)
-	if err := errors.Join(err, k.owed.open(dataDir, owedFile), k.awaited.open(dataDir, awaitedFile), k.forgot.open(dataDir, forgotFile)); err != nil {
+	if err := errors.Join(err, k.owed.open(dataDir, owedFile), k.awaited.open(dataDir, awaitedFile), k.readForgotten()); err != nil {
 		return nil, err
 	}
 	for _, text := range texts {
@@ -192,7 +194,7 @@ func (k *Revocations) Shelve(ctx context.Context) error {
 	})
 }
 
-// RevokeAgain ends, through the log, the tokens that this node's list, or one in the bucket, shows as ended.
+// RevokeAgain ends, through the log, the tokens that a machine's list, or one in the bucket, shows as ended.
 // It is for a ledger that has given up writes. Lists that it cannot read are left to [Revocations.Settle].
 func (k *Revocations) RevokeAgain(ctx context.Context) error {
 	if err := k.owed.set(k.shelf != nil); err != nil {
@@ -243,8 +245,10 @@ func (k *Revocations) revokeListed(ctx context.Context) (unread, _ error) {
 		_ = os.Remove(k.operatorPath()) // if it is there, its token is among the revoked
 		return k.newOperator()
 	})
-	if err == nil && !awaited {
-		err = k.forgot.set(false)
+	if err == nil && !awaited && k.Forgot() {
+		if err = errors.Join(os.RemoveAll(filepath.Join(k.dir, forgotFile)), durable.SyncDir(k.dir)); err == nil {
+			k.forgot.Store(0)
+		}
 	}
 	if unread != nil || err != nil {
 		return unread, err

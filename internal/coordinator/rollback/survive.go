@@ -5,10 +5,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -71,13 +74,37 @@ func (k *Revocations) endAgain(list List, view func(func(*ledger.Ledger, ledger.
 	return ids, write(slices.Insert(commands, 0, addToken(operator))...)
 }
 
-// Forget records that a majority of the machines are gone with their disks and their lists.
-func (k *Revocations) Forget() error { return k.forgot.set(true) }
+// Recall adds another machine's list to those that [Revocations.RevokeAgain] applies. That node may be slower, or die first.
+func (k *Revocations) Recall(list []byte) { k.addText(&k.atStart, list) }
 
-// Forgot is true from [Revocations.Forget] until the bucket's lists have been applied, or every token has ended. That outlasts a restart.
-func (k *Revocations) Forgot() bool { return k.forgot.isSet() }
+// Forget records that a majority of the machines are gone with their disks and their lists. A later loss has a higher term.
+func (k *Revocations) Forget(term uint64) error {
+	if term <= k.Forgotten() {
+		return nil
+	}
+	err := errors.Join(durable.Replace(filepath.Join(k.dir, forgotFile), strconv.AppendUint(nil, term, 10), 0o600), durable.SyncDir(k.dir))
+	if err == nil {
+		k.forgot.Store(term)
+	}
+	return err
+}
 
-// endEveryToken ends them once for each override, however many nodes call it. Each of those gets the same new operator's token.
+func (k *Revocations) readForgotten() error {
+	text, err := k.readIfThere(forgotFile)
+	if text != nil {
+		term, _ := strconv.ParseUint(string(text), 10, 64) // if it is damaged, any ending will do
+		k.forgot.Store(max(term, 1))
+	}
+	return err
+}
+
+// Forgotten is the term of [Revocations.Forget], until the bucket's lists have been applied, or every token has ended. That outlasts a restart.
+func (k *Revocations) Forgotten() uint64 { return k.forgot.Load() }
+
+// Forgot reports whether there is such a term.
+func (k *Revocations) Forgot() bool { return k.Forgotten() != 0 }
+
+// endEveryToken ends them once for each loss, however many nodes call it. Each of those gets the same new operator's token.
 func (k *Revocations) endEveryToken(ctx context.Context) error {
 	occasion, err := k.agreeOnOccasion(ctx)
 	if err != nil {
@@ -87,12 +114,19 @@ func (k *Revocations) endEveryToken(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var logged, revoked bool
+	digest := secret.Digest()
+	k.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		logged, revoked = l.Token(digest[:]) != nil, l.Token(digest[:]).GetRevoked()
+	})
+	if revoked { // this node comes late, and the operator has moved on
+		return nil
+	}
 	operator, err := k.writeOperator(secret)
 	if err != nil {
 		return err
 	}
-	var done bool
-	if k.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { done = l.Token(operator.SecretDigest) != nil }); !done {
+	if !logged {
 		if err := k.ledger.ProposeNow(ctx, k.toEndAllBut(operator)...); err != nil {
 			return err
 		}
@@ -101,16 +135,16 @@ func (k *Revocations) endEveryToken(ctx context.Context) error {
 	return nil
 }
 
-// agreeOnOccasion returns the first name that any node has logged for the latest override.
-// It is random, since a copy of this disk could come to the same override again.
+// agreeOnOccasion returns the first name that any node has logged for this loss, or for a later one.
+// It is random, since a copy of this disk could come to the same term again.
 func (k *Revocations) agreeOnOccasion(ctx context.Context) (first string, _ error) {
-	override := fmt.Sprintf("%d ", k.ledger.Status().Overrides)
-	if err := k.ledger.ProposeNow(ctx, lostEntry(k.cfg.Node, forgot, override+rand.Text())); err != nil {
+	if err := k.ledger.ProposeNow(ctx, lostEntry(k.cfg.Node, forgot, fmt.Sprintf("%d %s", k.Forgotten(), rand.Text()))); err != nil {
 		return "", err
 	}
 	k.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
 		for _, e := range ledger.ReadHistory(r, nil) {
-			if e.Action == forgot && strings.HasPrefix(e.Subject, override) {
+			number, _, _ := strings.Cut(e.Subject, " ")
+			if term, _ := strconv.ParseUint(number, 10, 64); e.Action == forgot && term >= k.Forgotten() {
 				first = e.Subject
 				break
 			}

@@ -111,12 +111,15 @@ type Memory struct {
 	Kept    []byte            // see [Config]
 }
 
-// Forgetting hears of an override that has passed over a majority of whole machines. What only a majority had kept may then be nowhere.
+// Forgetting hears what an override has passed over. Its methods are called before the node takes part in the log.
 type Forgetting interface {
-	// Forget is called before the node takes part in the log. It must outlast a crash.
-	Forget() error
-	// Forgot is true from then until the state machine has made up for the loss.
-	Forgot() bool
+	// Recall is given the [Config.Kept] of another machine, which may have lost its disk.
+	Recall(kept []byte)
+	// Forget says that a majority of whole machines are gone, so what only they had kept is nowhere. The
+	// loss is named by the last term in the surviving logs. That must outlast a crash.
+	Forget(term uint64) error
+	// Forgotten returns that term until the state machine has made up for the loss, and otherwise 0. It may be called at any time.
+	Forgotten() uint64
 }
 
 // AwaitKept returns once this node and enough others to make a majority have come to a [Config.KeptUpTo].

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -241,13 +242,32 @@ func (r *Replica) passGate() error {
 
 // passOnForgetting tells [Config.Forgetting]. Only the first nodes through the gate see the disks as they were, so later ones take their word.
 func (r *Replica) passOnForgetting(verdict ruling, reports map[int]report) error {
-	for _, report := range reports {
-		verdict.forgets = verdict.forgets || report.Forgot && report.History == verdict.history
-	}
-	if !verdict.forgets || r.cfg.Forgetting == nil {
+	if r.cfg.Forgetting == nil {
 		return nil
 	}
-	return r.cfg.Forgetting.Forget()
+	var term uint64
+	if verdict.forgets {
+		term = verdict.floor.Last.Term
+	}
+	kept := [][]byte{r.cfg.Kept}
+	for _, report := range reports {
+		if report.History == verdict.history {
+			term = max(term, report.Forgotten)
+		}
+		for _, text := range append(report.Recalled, report.Memory.Kept) {
+			if len(r.cfg.Override) > 0 && !slices.ContainsFunc(kept, func(known []byte) bool { return bytes.Equal(known, text) }) {
+				kept = append(kept, text)
+				r.cfg.Forgetting.Recall(text)
+			}
+		}
+	}
+	if len(r.cfg.Override) > 0 {
+		r.noting.recalled.Store(&kept)
+	}
+	if term == 0 {
+		return nil
+	}
+	return r.cfg.Forgetting.Forget(term)
 }
 
 // refuseIfStranger fails if a majority share a history that is not this disk's.

@@ -224,3 +224,34 @@ func TestNoOrderOfStartsGivesUpTheNewestDiskWhileANodeHasNoMachine(t *testing.T)
 		t.Errorf("a list of disks that are gone is not enough: %+v", r)
 	}
 }
+
+type recollection struct{ texts []string }
+
+func (r *recollection) Recall(kept []byte) { r.texts = append(r.texts, string(kept)) }
+func (*recollection) Forget(uint64) error  { return nil }
+func (*recollection) Forgotten() uint64    { return 0 }
+
+func TestAnOverrideRecallsWhatEveryMachineHasKept(t *testing.T) {
+	c := startCluster(t, 3)
+	c.put(1, "k", "v")
+	c.expect("k", "v")
+	c.crash(1, 2, 3)
+	c.wipe(2, 3)
+	heard := map[int]*recollection{1: {}, 2: {}, 3: {}}
+	start := func(number int, kept string) {
+		if err := c.open(number, func(cfg *Config) { cfg.Override, cfg.Kept, cfg.Forgetting = []int{2, 3}, []byte(kept), heard[number] }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	start(1, "")
+	start(2, "a revocation")
+	c.expect("k", "v")
+	c.crash(2)
+	start(3, "")
+	c.expect("k", "v")
+	for _, number := range []int{1, 3} {
+		if !slices.Contains(heard[number].texts, "a revocation") {
+			t.Errorf("node %d has heard %q", number, heard[number].texts)
+		}
+	}
+}

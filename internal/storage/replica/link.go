@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,15 +85,16 @@ type report struct {
 	Refill    store.Position // see [store.Identity]; zero once the log has reached it
 	Committed store.Position // as far as it knows; its own log may not reach that
 
-	Noted               note   // off the disk
-	AlsoNoted           []note // of other histories
-	WaivedTerm          uint64 // the log goes on above it, so that no waiver names what comes later
-	Founded             bool   // see [Config]
-	HasBucket           bool   // likewise
-	KeptUpTo            uint64 // likewise
-	Sealed, BeganUnused bool   // see [Replica.FewMayBeImages]
-	Memory              Memory // only until its log is used
-	Forgot              bool   // see [Forgetting]
+	Noted               note     // off the disk
+	AlsoNoted           []note   // of other histories
+	WaivedTerm          uint64   // the log goes on above it, so that no waiver names what comes later
+	Founded             bool     // see [Config]
+	HasBucket           bool     // likewise
+	KeptUpTo            uint64   // likewise
+	Sealed, BeganUnused bool     // see [Replica.FewMayBeImages]
+	Memory              Memory   // only until its log is used
+	Forgotten           uint64   // see [Forgetting]
+	Recalled            [][]byte // likewise, until it serves
 
 	Voting     bool // it is past the gate, and Raft is running
 	Leading    bool
@@ -118,7 +120,12 @@ func (r *Replica) report() report {
 	}
 	own.Founded, own.HasBucket, own.Sealed, own.BeganUnused = r.cfg.Founded, r.cfg.HasBucket, r.cfg.Sealed, r.noting.beganUnused
 	own.Serving = r.cfg.Watch != nil && r.cfg.Watch.Serving()
-	own.Forgot = r.cfg.Forgetting != nil && r.cfg.Forgetting.Forgot()
+	if r.cfg.Forgetting != nil {
+		own.Forgotten = r.cfg.Forgetting.Forgotten()
+	}
+	if kept := r.noting.recalled.Load(); kept != nil && !own.Serving {
+		own.Recalled = slices.Clip(*kept)
+	}
 	own.WrittenBy = writtenBy(id, own.Last)
 	own.Used = own.Last.Index > id.Origin
 	own.Restored = id.Origin > 0 && !own.Used

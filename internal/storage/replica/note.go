@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
 )
@@ -30,6 +31,7 @@ type noting struct {
 	own, others [][]byte // what the notebook had at the start
 	memory      Memory   // by its own texts
 	beganUnused bool
+	recalled    atomic.Pointer[[][]byte] // what the machines had kept, as an override found it
 }
 
 func (r *Replica) noted() book {
