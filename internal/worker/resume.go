@@ -25,7 +25,7 @@ type recording struct {
 	// inherited is the time that other machines had spent on the run.
 	inherited time.Duration
 
-	cfg *Config
+	lend func(bytes int64) error
 	// allowedBytes is the room that was reserved for it, and what it has been lent since.
 	allowedBytes int64
 
@@ -41,12 +41,12 @@ func (w *worker) record(task *pb.Task, from *tracestore.Trace, reservedBytes int
 		if err == nil {
 			ran := time.Duration(from.Progress.RunUs) * time.Microsecond
 			w.cfg.Log.Info("resuming a run from its last checkpoint", "attempt", task.Attempt, "ran", ran.Round(time.Second))
-			return &recording{File: traceFile, task: task, began: time.Now().Add(-ran), step: from.Progress.Step, savedAt: ran, cfg: &w.cfg, allowedBytes: reservedBytes}, nil
+			return &recording{File: traceFile, task: task, began: time.Now().Add(-ran), step: from.Progress.Step, savedAt: ran, lend: w.lendDisk, allowedBytes: reservedBytes}, nil
 		}
 		w.cfg.Log.Warn("cannot resume a run, so it starts again", "attempt", task.Attempt, "error", err)
 	}
 	traceFile, err := w.traceStore.Blank()
-	return &recording{File: traceFile, task: task, began: time.Now(), cfg: &w.cfg, allowedBytes: reservedBytes}, err
+	return &recording{File: traceFile, task: task, began: time.Now(), lend: w.lendDisk, allowedBytes: reservedBytes}, err
 }
 
 func (r *recording) ran() time.Duration { return time.Since(r.began) + r.inherited }
@@ -67,13 +67,25 @@ func (r *recording) saveWith(snapshot *os.File, state uint64) error {
 // overdraftBytes is how much disk a run is lent at a time.
 const overdraftBytes = 8 << 20
 
+// lendDisk fails unless the worker's limit has room for so many more bytes. Inputs that nothing needs make way.
+func (w *worker) lendDisk(bytes int64) error {
+	fits := func() bool { return w.cfg.DiskBytes == 0 || HeldBytes(w.cfg.Dir)+uint64(bytes) <= w.cfg.DiskBytes }
+	if fits() {
+		return nil
+	}
+	if w.inputs.DropSpare(); fits() {
+		return nil
+	}
+	return fmt.Errorf("the old contents of the job's files would take the worker past its --disk of %s; with a higher --disk-mib, room is reserved for them", describeLimit(w.cfg.DiskBytes))
+}
+
 // Write keeps the worker within its limit on disk. A job that rewrites its files may fill the room of checkpoints that this
 // worker has not reserved. Whether a job fails must not depend on its worker, so the run is given back if there is no such room.
 func (r *recording) Write(p []byte) (int, error) {
-	if limit := r.cfg.DiskBytes; limit != 0 && r.Size()+int64(len(p)) > r.allowedBytes {
+	if r.Size()+int64(len(p)) > r.allowedBytes {
 		lent := max(int64(len(p)), overdraftBytes)
-		if HeldBytes(r.cfg.Dir)+uint64(lent) > limit {
-			return 0, fmt.Errorf("the old contents of the job's files would take the worker past its --disk of %s; with a higher --disk-mib, room is reserved for them", describeLimit(limit))
+		if err := r.lend(lent); err != nil {
+			return 0, err
 		}
 		r.allowedBytes = r.Size() + lent
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -13,6 +14,9 @@ import (
 // steps, which may be its slowest, and only a finished run can correct that. So if the estimate keeps too many
 // workers from a batch, each party makes one run anyway, and then goes by how that went. While some party does
 // have the time, the others first wait to see how long its runs take.
+//
+// The lab's word on a run's length may be generous, so it never stops work. It only leaves the runs to workers that
+// have the time, and where there are too few of those, each party makes one run at a time until one has finished.
 
 // A trial is what one party has found out about runs that are thought too long for it. It affects no other party.
 type trial struct {
@@ -39,12 +43,19 @@ func (w *worker) lasts(run time.Duration) bool {
 	return limit == 0 || scale(run, aboutAsFast)+lead < limit
 }
 
-// declaredOn returns how long a job takes on w by the lab's word, or zero.
+// declaredOn returns how long a job takes on w by the lab's word, or zero. Finished runs overrule that word.
 func (w *worker) declaredOn(t *timing, job *ledgerpb.Job) time.Duration {
-	return scale(max(t.least, milliseconds(job.RunMs)), w.turns(job))
+	if t.shown {
+		return 0
+	}
+	said := max(t.least, milliseconds(job.RunMs))
+	if t.slowestFinished > 0 {
+		said = min(said, duration(t.slowestFinished*workOf(job)))
+	}
+	return scale(said, w.turns(job))
 }
 
-// longestOn is the run time that w's time limit must allow for. The referee may have timed no more than a short trial.
+// longestOn is the run time for which w's time limit leaves no doubt. The referee may have timed no more than a short trial.
 func (w *worker) longestOn(t *timing, job *ledgerpb.Job) time.Duration {
 	return max(w.runOn(t, job), w.declaredOn(t, job))
 }
@@ -87,13 +98,15 @@ func (s *Scheduler) hasTimeAfter(w *worker, job *ledgerpb.Job, wait time.Duratio
 		return false
 	case lasts(w.longestOn(t, job)):
 		return true
+	case !lasts(w.declaredOn(t, job)) && s.leavesToOthers(w, t, job):
+		return false
+	case lasts(w.runOn(t, job)):
+		return true
 	case !s.tooLong(t):
 		return false
 	case trial != nil && trial.pace > 0:
 		return lasts(scale(duration(trial.pace*workOf(job)), max(w.slowness, 1)))
-	case t.knowsLength() && lasts(w.runOn(t, job)): // only the lab's word is against it
-		return trial == nil || lasts(2*trial.ran)
-	case t.shown || !lasts(w.declaredOn(t, job)) || !lasts(duration(t.otherPace*workOf(job))):
+	case t.shown || !lasts(t.least) || !lasts(duration(t.otherPace*workOf(job))):
 		return false
 	case trial != nil:
 		return lasts(2 * trial.ran)
@@ -103,23 +116,44 @@ func (s *Scheduler) hasTimeAfter(w *worker, job *ledgerpb.Job, wait time.Duratio
 	return wait <= lead && (tooBusyIn == nil || *tooBusyIn != w.capacity.Life)
 }
 
+// leavesToOthers reports whether workers that have all the time that the lab has said can take w's place. They may
+// be stallers, so they are not waited for beyond two such runs.
+func (s *Scheduler) leavesToOthers(w *worker, t *timing, job *ledgerpb.Job) bool {
+	if q := s.queues[job.Batch]; q == nil || s.now-q.openedAt > 2*w.declaredOn(t, job) {
+		return false
+	}
+	if w.Trusted {
+		return slices.ContainsFunc(s.trusted, func(other *worker) bool {
+			return other != w && other.Trusted && s.working(other) && other.suits(job) && other.lasts(other.longestOn(t, job))
+		})
+	}
+	s.tooLong(t) // brings roomy up to date
+	return t.roomy
+}
+
+// tooFewLast counts the parties that have a worker which suits and lasts, and reports whether they could not check each other.
+func (s *Scheduler) tooFewLast(suits, lasts func(*worker) bool) (parties int, tooFew bool) {
+	var suited, lasting uint64
+	for _, p := range s.ledger.Parties() {
+		workers := s.party(p.Name).workers
+		if slices.ContainsFunc(workers, suits) {
+			suited += uint64(p.Weight())
+		}
+		if slices.ContainsFunc(workers, func(w *worker) bool { return suits(w) && lasts(w) }) {
+			parties, lasting = parties+1, lasting+uint64(p.Weight())
+		}
+	}
+	return parties, parties < 2 || 2*lasting <= suited
+}
+
 // tooLong reports whether time limits keep so many parties from a batch's runs that the others could not check them.
 func (s *Scheduler) tooLong(t *timing) bool {
 	if t.tooLongAt == s.sweptAt {
 		return t.tooLong
 	}
-	var parties int
-	var suited, lasting uint64
 	t.otherPace = float64(t.run(t.job)) / workOf(t.job)
 	for _, p := range s.ledger.Parties() {
-		workers := s.party(p.Name).workers
-		if slices.ContainsFunc(workers, func(w *worker) bool { return w.suits(t.job) }) {
-			suited += uint64(p.Weight())
-		}
-		if slices.ContainsFunc(workers, func(w *worker) bool { return w.suits(t.job) && w.lasts(w.longestOn(t, t.job)) }) {
-			parties, lasting = parties+1, lasting+uint64(p.Weight())
-		}
-		for _, w := range workers {
+		for _, w := range s.party(p.Name).workers {
 			for _, pace := range w.paces {
 				if pace.timing == t && pace.finished() > 0 {
 					t.otherPace = min(t.otherPace, pace.finished())
@@ -127,11 +161,15 @@ func (s *Scheduler) tooLong(t *timing) bool {
 			}
 		}
 	}
+	parties, tooLong := s.tooFewLast(func(w *worker) bool { return w.suits(t.job) }, func(w *worker) bool { return w.lasts(w.runOn(t, t.job)) })
 	// A party that has the time may be a staller, so it is not waited for beyond two runs.
 	if q := s.queues[t.job.Batch]; parties == 0 || q != nil && s.now-q.openedAt > 2*t.run(t.job) {
 		t.otherPace = 0
 	}
-	t.tooLong, t.tooLongAt = parties < 2 || 2*lasting <= suited, s.sweptAt
+	// Those that are still to be admitted count here, or a worker with little time could be first by chance.
+	_, tight := s.tooFewLast(func(w *worker) bool { return fit.OfMachine(w.capacity, t.job.Spec) == fit.Unadmitted },
+		func(w *worker) bool { return w.lasts(w.longestOn(t, t.job)) })
+	t.tooLong, t.roomy, t.tooLongAt = tooLong, !tight, s.sweptAt
 	return t.tooLong
 }
 
@@ -139,7 +177,7 @@ func (s *Scheduler) tooLong(t *timing) bool {
 func (s *Scheduler) othersAwaitPace(job *ledgerpb.Job, w *worker) bool {
 	t := s.timing(job)
 	return t.tooLong && t.otherPace > 0 && !t.shown && slices.ContainsFunc(s.active, func(other *worker) bool {
-		return !other.Trusted && other.Party() != w.Party() && s.working(other) && other.suits(job) && s.onTrial(other, job) && other.lasts(other.declaredOn(t, job))
+		return !other.Trusted && other.Party() != w.Party() && s.working(other) && other.suits(job) && s.onTrial(other, job) && other.lasts(t.least)
 	})
 }
 
@@ -195,7 +233,7 @@ func (s *Scheduler) OutOfTime(store ledger.Reader) (ids []uint32) {
 // mayGetTimeFor is hasTimeFor, or true while the estimate is still to be made or corrected.
 func (s *Scheduler) mayGetTimeFor(w *worker, job *ledgerpb.Job) bool {
 	t := s.timing(job)
-	return !t.known() || s.hasTimeFor(w, job) || s.tooLong(t) && t.otherPace > 0 && !t.shown && w.lasts(w.declaredOn(t, job))
+	return !t.known() || s.hasTimeFor(w, job) || s.tooLong(t) && t.otherPace > 0 && !t.shown && w.lasts(t.least)
 }
 
 // shortestJobs returns one for each program of each batch. Of the jobs that have not started, it looks at the next

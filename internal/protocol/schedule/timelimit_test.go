@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/testbed/sim"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -16,26 +17,89 @@ func sites(n *sim.Night, slots int, limit time.Duration) {
 	}
 }
 
-func TestNoWorkerTakesARunThatTheLabHasSaidWillOutlastIt(t *testing.T) {
-	for name, b := range map[string]sim.Batch{
-		"for the batch": {Options: &pb.BatchOptions{RunMs: time.Hour.Milliseconds()}},
-		"for each job":  {DeclaredOf: func(int) time.Duration { return time.Hour }},
-	} {
+// saidToTake returns an executable's batch with a short trial, for each way in which a lab can give its run time.
+func saidToTake(said, run time.Duration, jobs int) map[string]sim.Batch {
+	forBatch := sim.Batch{Name: "a", Jobs: jobs, Run: run, Trial: time.Second, StepTime: time.Second}
+	forEach := forBatch
+	forBatch.Options, forEach.DeclaredOf = &pb.BatchOptions{RunMs: said.Milliseconds()}, func(int) time.Duration { return said }
+	return map[string]sim.Batch{"for the batch": forBatch, "for each job": forEach}
+}
+
+func TestNoWorkerTakesARunThatTheLabHasSaidWillOutlastItWhileOthersHaveTheTime(t *testing.T) {
+	for name, b := range saidToTake(time.Hour, time.Hour, 4) {
 		t.Run(name, func(t *testing.T) {
 			n := sim.New(1)
 			n.AddTrusted(1)
 			sites(n, 2, 10*time.Minute)
+			sites(n, 2, 0)
 			n.DeclareAll()
-			b.Name, b.Jobs, b.Run, b.Trial, b.StepTime = "a", 4, time.Hour, time.Second, time.Second
 			n.Submit(b)
-			if n.Pass(5 * time.Minute); n.Ledger().Horizon() > 1 {
+			if r, err := n.Finish(24 * time.Hour); err != nil || r.Unresolved+r.ExtraRuns > 0 || n.Ledger().Horizon() != 1+2*4 {
+				t.Error(r, err, n.Ledger().Horizon()-1)
+			}
+		})
+	}
+}
+
+func TestEachPartyTriesOnlyOneRunThatTheLabHasSaidWillOutlastAllWorkers(t *testing.T) {
+	for name, b := range saidToTake(time.Hour, time.Hour, 8) {
+		t.Run(name, func(t *testing.T) {
+			n := sim.New(1)
+			n.AddTrusted(1)
+			sites(n, 4, 10*time.Minute)
+			n.DeclareAll()
+			n.Submit(b)
+			if n.Pass(5 * time.Minute); n.Ledger().Horizon() > 1+2 {
 				t.Fatalf("%d runs were granted", n.Ledger().Horizon()-1)
 			}
 			sites(n, 2, 0)
-			if r, err := n.Finish(24 * time.Hour); err != nil || r.Unresolved+r.ExtraRuns > 0 {
+			if r, err := n.Finish(24 * time.Hour); err != nil || r.Unresolved > 0 {
 				t.Error(r, err)
 			}
 		})
+	}
+}
+
+func TestAGenerousRunTimeStopsNoBatchOfAnExecutable(t *testing.T) {
+	for name, b := range saidToTake(5*time.Hour, time.Minute, 20) {
+		t.Run(name, func(t *testing.T) {
+			n := sim.New(1)
+			n.AddTrusted(1)
+			sites(n, 2, time.Hour)
+			n.DeclareAll()
+			n.Submit(b)
+			if r, err := n.Finish(30 * time.Minute); err != nil || r.Unresolved+r.Ousted > 0 {
+				t.Error(r, err)
+			}
+		})
+	}
+}
+
+func TestAGenerousRunTimeStopsNoAudit(t *testing.T) {
+	n := sim.New(1)
+	sites(n, 2, 0)
+	n.AddLimited(sim.Machine{Owner: "lab"}, sim.Limits{Time: time.Hour}).Trust()
+	n.DeclareAll()
+	id := n.Submit(saidToTake(5*time.Hour, time.Second, 4)["for the batch"])
+	if _, err := n.Finish(10 * time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	before := n.Ledger().Horizon()
+	n.Do(&ledgerpb.Audit{Batch: id, Jobs: []uint32{0, 1}})
+	if n.Pass(5 * time.Minute); n.Ledger().Horizon() != before+2 || len(n.Ledger().OpenJobs()) > 0 {
+		t.Errorf("%d replays were granted, and %v are open", n.Ledger().Horizon()-before, n.Ledger().OpenJobs())
+	}
+}
+
+func TestWorkersWithATimeLimitJoinInOnceARunHasRefutedTheLabsTime(t *testing.T) {
+	n := sim.New(1)
+	n.AddTrusted(1)
+	sites(n, 1, 0)
+	limited := n.AddLimited(sim.Machine{Owner: "ada"}, sim.Limits{Time: time.Hour})
+	n.DeclareAll()
+	n.Submit(saidToTake(5*time.Hour, time.Minute, 20)["for the batch"])
+	if _, err := n.Finish(time.Hour); err != nil || limited.Finished == 0 {
+		t.Error(err, limited.Finished)
 	}
 }
 

@@ -28,9 +28,12 @@ type timing struct {
 	shown   bool          // over half of the weight has finished runs that bear typical out
 	least   time.Duration // what the lab says that a run takes
 	live    bool          // its batch is
+	// The slowest pace that any worker has had in its finished runs.
+	slowestFinished float64
 
 	// Whether time limits keep too many workers from its runs, as of a sweep, and what each party has tried since.
 	tooLong   bool
+	roomy     bool // enough of them have all the time that the lab has said
 	tooLongAt time.Duration
 	otherPace float64 // the quickest that those with enough time have shown, or zero if they are not waited for
 	trials    map[string]*trial

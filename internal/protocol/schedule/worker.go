@@ -200,6 +200,7 @@ func (s *Scheduler) matchAttempts(w *worker) {
 			if a.timed, w.finished, w.advancedAt = true, true, s.now; a.Failure == "" && a.Finishes == 0 {
 				w.pace(a.timing).add(scale(max(time.Duration(a.RunUs)*time.Microsecond, s.seenRunning(a)), 1/w.turns(a.Job)), a.Job)
 				a.timing.trials[w.Party()].finish(w.pace(a.timing).finished())
+				a.timing.slowestFinished = max(a.timing.slowestFinished, w.pace(a.timing).finished())
 			}
 		}
 		held := w.holds(i, a)

@@ -231,7 +231,7 @@ func (ca *Cache) download(ctx context.Context, c *pb.Content) error {
 		ca.sound.Store(path, path)
 	} else if ctx.Err() == nil {
 		os.Remove(path + partSuffix)
-		ca.trim(false) // the disk may be full, and traces need it more
+		ca.DropSpare() // the disk may be full, and traces need it more
 	}
 	return err
 }

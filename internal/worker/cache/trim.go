@@ -32,6 +32,9 @@ func (ca *Cache) MakeRoom() {
 	}
 }
 
+// DropSpare removes all the files that are not needed.
+func (ca *Cache) DropSpare() { ca.trim(false) }
+
 // trim removes files that are not needed. With keepSome, it keeps those used last that fit in SpareBytes. Large ones may
 // also have all the disk that is free, since tomorrow's batch will want the same input, or nearly the same.
 func (ca *Cache) trim(keepSome bool) {
