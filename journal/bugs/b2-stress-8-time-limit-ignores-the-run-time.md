@@ -14,16 +14,16 @@ An executable with a short trial, `submit --run-time 1h`, and workers with `--ti
 
 ## Fix
 
-A time limit must allow for the longer of the estimate and the lab's word, for the batch or the job (`schedule/timelimit.go`). If that would stop the batch, and measurements say that the run fits, each party tries one. The measurements are the referee's of a step function, or the finished runs of most of the fleet.
+A worker leaves a run that the lab has said will outlast it to workers that have the time (`leavesToOthers` in `schedule/timelimit.go`). If there are too few, each party makes one such run at a time until one has finished. Finished runs overrule the lab's word.
 
 ## Test
 
-`TestNoWorkerTakesARunThatTheLabHasSaidWillOutlastIt` in `internal/protocol/schedule` failed first. `TestALabsTimeThatIsFarTooLongStopsNoBatchThatTheRefereeCanTime` guards the exception. The find's script passes.
+`TestNoWorkerTakesARunThatTheLabHasSaidWillOutlastItWhileOthersHaveTheTime` and `TestEachPartyTriesOnlyOneRunThatTheLabHasSaidWillOutlastAllWorkers` in `internal/protocol/schedule` fail on 88c8937c for a batch's time. The find's script passes.
 
 ## Cost
 
-An executable's batch whose `--run-time` is longer than every worker's limit now waits, though its runs may be short. `status` names the time limit.
+If the lab is right and no worker has the time, each party wastes one slot on runs that are cut off. If it is generous, each party's first run is made alone.
 
 ## What else was tried or weighed
 
-Letting each party try one run of an executable too was weighed. Workers with a limit can be admitted before those with none, so that would cut off runs in the very case that was found.
+The first fix believed an executable's `--run-time` outright. That [stopped batches and audits](b2-turns-run-time-generous-run-time-stops-a-batch.md) that had run before.
