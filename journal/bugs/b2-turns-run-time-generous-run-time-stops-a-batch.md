@@ -1,4 +1,4 @@
-# A generous `--run-time` stopped a batch or an audit on workers with a time limit
+# A generous `--run-time` stopped a batch, and kept an audit from workers with a time limit
 
 Ids: b2-turns-run-time
 State: fixed
@@ -6,7 +6,7 @@ Found by: an independent test of this round's fixes, on 1ecf0da2. No release has
 
 ## How it showed
 
-An executable whose runs take a second, and `--run-time 1h`. An audit waited beside an idle trusted worker with `--time-limit 50m`. So did the batch itself, if all workers had that limit. In the simulator, 88c8937c ends both.
+An executable whose runs take a second, and `--run-time 1h`. A trusted worker with `--time-limit 50m` got none of an audit's replays, so the node made them all. In the simulator, with no other trusted machine, the audit waited. So did the batch itself, if all workers had such a limit. 88c8937c ends both.
 
 ## Cause
 
@@ -18,7 +18,7 @@ Whether a worker has the time is decided as before that fix. The lab's word only
 
 ## Test
 
-`TestAGenerousRunTimeStopsNoBatchOfAnExecutable`, `TestAGenerousRunTimeStopsNoAudit` and `TestWorkersWithATimeLimitJoinInOnceARunHasRefutedTheLabsTime` in `internal/protocol/schedule` failed first.
+`TestAGenerousRunTimeStopsNoBatchOfAnExecutable`, `TestAGenerousRunTimeStopsNoAudit` and `TestWorkersWithATimeLimitJoinInOnceARunHasRefutedTheLabsTime` in `internal/protocol/schedule` failed first. On the real program, 30 such jobs now end on workers with `--time-limit 50m`, with the time given for the batch or for each job.
 
 ## Cost
 
