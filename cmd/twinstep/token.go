@@ -62,6 +62,8 @@ those of every lab.`,
 		if lab == "" && roles[role] != pb.Role_ROLE_OPERATOR {
 			terminal.Note("This token reaches the batches of every lab. --lab NAME makes one for a single lab.")
 		}
+		ctx, stop := cli.Interruptible(ctx) // to print a token that the cluster may have
+		defer stop()
 		token, err := c.CreateLabToken(ctx, lab, roles[role], holder, expires)
 		if token != "" {
 			a.Out.Line("%s", token)

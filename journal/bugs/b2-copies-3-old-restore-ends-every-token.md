@@ -27,3 +27,7 @@ If somebody deletes such a history's notes from the bucket but not its list, tha
 ## What else was tried or weighed
 
 The notes' record of restores that were taken back would not do: it rests on claims, which 88c8937c did not store. We also meant to require a note without a milestone, but that release stores its list seconds before its first note.
+
+## Attempt to break it
+
+An independent tester: Reran the script with the real 88c8937c, and read the rule. It passes.

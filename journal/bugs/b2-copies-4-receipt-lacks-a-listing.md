@@ -27,3 +27,7 @@ The signed cover names the jobs whose output, input or program could not be list
 ## What else was tried or weighed
 
 Refusing the receipt would leave none at all for a batch whose input is lost for good. Waiting for the output could take a whole run. A dropped file, or a list of over 32 MiB, is still left out with status 0, as the manual says.
+
+## Attempt to break it
+
+An independent tester: Reran the script, and fetched a receipt after a bit flipped in a bucket's object. Nothing broke.

@@ -26,3 +26,7 @@ None. The filter of the jail's supervisor allows `setpgid` for a new group in pl
 ## What else was tried or weighed
 
 The first form forgot that filter. The jail's own tests passed, and no real job could start. Writing to `/proc/PID/autogroup` would need that filter to allow opening files.
+
+## Attempt to break it
+
+An independent tester: Reran the script and read the change. The job took 10%.

@@ -26,3 +26,7 @@ One more field between nodes, and a pass over the open jobs each second while a 
 ## What else was tried or weighed
 
 A node could have gone by the lab's `--run-time` alone, but most batches have none.
+
+## Attempt to break it
+
+An independent tester: Reran the script and read the change. It passes.

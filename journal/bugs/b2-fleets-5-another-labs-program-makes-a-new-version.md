@@ -26,3 +26,7 @@ One more call in `program add`.
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Reran the script and read the change. It passes.

@@ -26,3 +26,7 @@ Such a job no longer ends on a worker that lacks the room. Runs that had started
 ## What else was tried or weighed
 
 A lower bound on old contents would fail jobs that are right today. Reserving the room of all checkpoints would turn most jobs away from small disks.
+
+## Attempt to break it
+
+An independent tester: A run that fits the disk is given back for ever once the cache holds the inputs of dropped batches: b2-turns-1. With an empty cache it is accepted.

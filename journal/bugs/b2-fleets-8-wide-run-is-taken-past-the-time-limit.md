@@ -26,3 +26,7 @@ A worker with a time limit gets a wide run one plan later, if that plan has just
 ## What else was tried or weighed
 
 The first form only added the wait. The rule that each party tries one run that is thought too long then granted it anyway: in the simulator during the wait, and on the real programs after it.
+
+## Attempt to break it
+
+An independent tester: Reran the script and read the change. It passes.

@@ -26,3 +26,7 @@ One more request to a node of another version.
 ## What else was tried or weighed
 
 Counting the nodes that answer would end workers while the other two restart. Readiness alone would leave a follower waiting for an upgraded cluster that waits for a worker.
+
+## Attempt to break it
+
+An independent tester: Reran the script and read the change. It passes.

@@ -27,3 +27,7 @@ A copy of such a spec for each task. Evidence from earlier releases keeps the na
 ## What else was tried or weighed
 
 A keyed digest in their place would bind the signatures to the names. But the ledger has no key, and the signatures already cover the files themselves.
+
+## Attempt to break it
+
+An independent tester: Ran jobs that go on from others before and after an upgrade from 88c8937c, with a liar on each side. Old and new receipts and new evidence verify, a receipt with a changed name is refused, and no new worker's directory has a name.

@@ -22,3 +22,7 @@ A right one needs the machine's name in the file's, since locks on a share may b
 ## Test
 
 `TestKnownBugAKilledBackupLeavesItsFile`, which is expected to fail.
+
+## Attempt to break it
+
+An independent tester: A killed backup's folder is removed. But backups side by side in one directory now fail, or exit 0 with another cluster's file: b2-turns-3. On a share with local locks, an unfinished file replaces a good one: b2-turns-2.

@@ -31,3 +31,7 @@ One request to each peer for each try that does not fit. A node that stays canno
 
 - Never stopping for a blob. That is simpler, but operators are promised that a node with a small disk stops and says why.
 - Accepting an output only once every node has it. One small disk would then hold up the night.
+
+## Attempt to break it
+
+An independent tester: Filled one node's disk while another was down. It stayed, small jobs and a backup went through, and it stopped once the other was back.

@@ -29,3 +29,7 @@ While the nodes are full, a worker with two such answers makes each again and ag
 - Leaving refused answers out of the count. Each keeps a pack on the disk, so a night of large outputs would pass `--disk`.
 - Giving way after any failed upload. A poor link would then throw away answers that are nearly through.
 - Sending only those that were never refused ahead. A small answer that met one outage would wait for ever.
+
+## Attempt to break it
+
+An independent tester: Four outputs that fitted no node waited on two workers. Tiny and middling batches passed them in seconds, and all four were accepted once the disk grew, with no suspicion.

@@ -27,3 +27,7 @@ A backup reads such a blob up to three times: until the disk is full, to find a 
 ## What else was tried or weighed
 
 Always streaming. A stream cannot be taken back, so each object would be read twice, also where one reading does today.
+
+## Attempt to break it
+
+An independent tester: Backed up, restored and listed two outputs that fit only the bucket, and flipped a bit in one. Each backup passed its check, and the receipt had the true digest before the flip.

@@ -27,3 +27,7 @@ Such an entry reads each pending recall, as each change in the fleet does.
 ## What else was tried or weighed
 
 A look by the leader every minute. That needs a command of its own, for what the ledger already knows.
+
+## Attempt to break it
+
+An independent tester: Reran the script and read the change. It passes.

@@ -27,3 +27,7 @@ Such a backup replaces an earlier one, which may have had the last copy of that 
 ## What else was tried or weighed
 
 Giving the blob up at the alarm. The lab may want to see what was wrong, and jobs that were built on it still name it.
+
+## Attempt to break it
+
+An independent tester: Reran the script and read the change. It passes.

@@ -27,3 +27,7 @@ One read for each blob that is still to be fetched.
 ## What else was tried or weighed
 
 Asking the ledger before each fetch. That is a read for every blob of a night, for what only a snapshot can cause.
+
+## Attempt to break it
+
+An independent tester: Reran the script and read the change. It passes.

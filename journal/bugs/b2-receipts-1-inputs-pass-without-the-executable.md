@@ -27,3 +27,7 @@ A reviewer whose folder lacks the executable needs `--program` or `--allow`, as 
 ## What else was tried or weighed
 
 `Unchecked` could list every executable. But a plain `--output` would then print one more name, and an interpreter in `/usr` is no part of the folder.
+
+## Attempt to break it
+
+An independent tester: Tried an executable in the folder, in a subfolder, behind a link, behind a script, above the folder and by its full path, with receipts of this version and of 88c8937c. Whole folders pass, and those without the executable exit 2.

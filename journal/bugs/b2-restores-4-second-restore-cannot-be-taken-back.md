@@ -27,3 +27,7 @@ A note grows by one name for each restore, until the next write.
 ## What else was tried or weighed
 
 A list in the note would have changed its JSON, which earlier releases read. So the names share the old field.
+
+## Attempt to break it
+
+An independent tester: Reran the script and read the change. It passes.

@@ -27,3 +27,7 @@ A batch that was dropped during or after a failed backup stays dropped in the ne
 ## What else was tried or weighed
 
 A new pin could have ended the wait of earlier drops, but another backup may still be running. The backups of earlier releases have no number. They take back every waiting drop, as before, since the other choice could lose outputs.
+
+## Attempt to break it
+
+An independent tester: Ran two overlapping backups, killed one, and dropped batches before, during and after the other. Each restore took back only the drop that came during its own backup.

@@ -31,3 +31,7 @@ A failed command can have output.
 The guard could count only a token that has been used. That would refuse the usual change of tokens, in which the old one revokes itself. A restore could always add its own operator, but that was b2-operator-6.
 
 So the guard still cannot know that somebody holds a token. An operator who throws the output away, or kills the command with SIGKILL, and then revokes the old token with itself, is locked out. A failed `owner add` still leaves a record that nobody can use.
+
+## Attempt to break it
+
+An independent tester: A timeout prints the token, and a refusal prints none. Ctrl-C and SIGTERM print nothing though the cluster has the token: b2-turns-6.

@@ -27,3 +27,7 @@ None. If other programs have filled the disk meanwhile, the runs that no longer 
 ## What else was tried or weighed
 
 Resuming every run whatever the limit was weighed, but an owner who restarts with a lower `--disk` means it.
+
+## Attempt to break it
+
+An independent tester: Reran the script and read the change. It passes.

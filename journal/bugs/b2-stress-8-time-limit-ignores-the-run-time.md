@@ -27,3 +27,7 @@ If the lab is right and no worker has the time, each party wastes one slot on ru
 ## What else was tried or weighed
 
 The first fix believed an executable's `--run-time` outright. That [stopped batches and audits](b2-turns-run-time-generous-run-time-stops-a-batch.md) that had run before.
+
+## Attempt to break it
+
+An independent tester: Gave workers of 30 minutes runs declared at two hours: in legs by time and by steps, per job, mixed, and as step functions. All ran, but for the documented case of an executable without legs. An audit ended too, on the node and not on the trusted worker.

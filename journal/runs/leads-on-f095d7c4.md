@@ -1,4 +1,4 @@
-# Leads from three independent tests, on f095d7c4
+# Leads from independent tests, on f095d7c4 and soon after
 
 None was shown to the end.
 
@@ -28,3 +28,12 @@ None was shown to the end.
 - `/api/job` of the dashboard no longer has `earlier_legs`. No page reads it, and the page of a job in legs does not mention legs.
 - Under a umask other than 022, a file that the lab edits in last night's folder, or adds to it, has mode 644 in the job.
 - Not tried: a real proxy, and the 160 s for a silent cache.
+
+## Attempts to break the later fixes
+
+- b2-stress-8: after 30 runs of under a second with `--run-time 1h`, a trusted worker with `--time-limit 50m` got none of an audit's replays (88c8937c gave it 2 of 8; one run each). The node made them itself, so it costs only time.
+- b2-restores-8: `token create > /dev/full` also leaves an operator that nobody holds. It does exit 1.
+- b2-fleets-4: `shortestJobs` may miss a waiting recall beside a batch of long jobs, so that a worker leaves which could have run it.
+- b2-nightly-4: `IsOnlyWrongOutput` does not ask whether an open job has the same blob as an uploaded input.
+- b2-leads-3: with no bucket, if each node stays and lacks another blob, can any of them make a backup?
+- In one run, killed and repeated starts with `--lost` showed a late node lifting the term by an override of its own, after the others had a leader.
