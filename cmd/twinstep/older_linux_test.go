@@ -32,6 +32,15 @@ func TestAPlotThatIsDrawnAgainReplacesNoOutputOfAFinishedNight(t *testing.T) {
 	d.sh(0, nightOf("4", ""))
 }
 
+func TestAPlotThatIsRemovedReplacesNoOutputOfAFinishedNight(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "echo $1")
+	d.sh(0, nightOf("1", "")+" && "+nightOf("2", "")+" && echo plot >n1/job/plot.png && "+nightOf("3", ""))
+	d.says(2, "mv n1/job/plot.png ..; "+nightOf("3", ""), "stay as they are")
+	d.says(0, "mv ../plot.png n1/job; "+nightOf("3", ""), "already has")
+	d.sh(0, "rm n1/job/plot.png; "+nightOf("4", ""))
+}
+
 func TestACopyThatIsFiledWithAnOlderNightHidesNoFileOfTheLab(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.script("run.sh", "cat nml")

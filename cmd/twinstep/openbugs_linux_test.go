@@ -60,14 +60,6 @@ func TestKnownBugARestartWaitsAgainForANodeThatWasDeclaredLost(t *testing.T) {
 	}
 }
 
-func TestKnownBugALinkThatIsKeptWithoutItsTargetIsAPlainFileInTheNextNight(t *testing.T) {
-	known.Failing(t, "b2-folders-3", `n2/job/stdout has "", not`)
-	d := newDesk(t).staffed()
-	d.script("run.sh", "readlink restart; echo $1 >restart.$1; ln -sf restart.$1 restart")
-	d.sh(0, nightOf("1", "--keep restart")+" && "+nightOf("2", "--keep restart"))
-	d.has("n2/job/stdout", "restart.1\n")
-}
-
 func TestKnownBugAFileThatAnEarlierReleasesNightHasRemovedComesBack(t *testing.T) {
 	known.Failing(t, "b2-upgrades-1", `n2/job/stdout has "cold\n", not`)
 	d := newDesk(t).staffed()

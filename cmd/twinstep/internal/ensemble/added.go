@@ -2,6 +2,7 @@ package ensemble
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -109,12 +110,19 @@ func (e *execution) startAnew(typed []Member) error {
 	return nil
 }
 
-// refuseRedrawn stops the repeat of a finished night if the lab has changed a file of its own in an older night's folder, and no job has read that.
+// refuseRedrawn stops the repeat of a finished night if the lab has changed or removed a file of its own in an older night's folder, and no job has read that.
 // A job may have gone by its size or time. So only the lab knows whether it was a plot, or is a reason to replace the outputs.
 func (e *execution) refuseRedrawn(old *memo) error {
 	for _, m := range e.members {
-		if batch := old.Batches[m.Name]; old.Lineup.Common != e.lineup.Common || batch == "" || len(e.night.Edited[m.Name]) == 0 || old.Folders[m.Name].Batch != batch || old.Night.Sources[m.Name] != e.night.Sources[m.Name] {
+		if batch := old.Batches[m.Name]; old.Lineup.Common != e.lineup.Common || batch == "" || len(e.night.Edited[m.Name])+len(old.Night.Edited[m.Name]) == 0 || old.Folders[m.Name].Batch != batch || old.Night.Sources[m.Name] != e.night.Sources[m.Name] {
 			continue
+		}
+		for _, i := range old.Night.Edited[m.Name] {
+			dir, saved := e.earlierOutput(m.Name, i.Nights)
+			local := filepath.Join(dir, i.Target)
+			if _, err := os.Lstat(local); errors.Is(err, fs.ErrNotExist) && saved.Files != nil && saved.Files[i.Target] == "" && old.Night.Given[local] == "" && holdsFiles(dir) {
+				return e.tidied(m, local)
+			}
 		}
 		_, then := e.after.lastSeen(m.Name)
 		for _, i := range e.night.Edited[m.Name] {

@@ -175,12 +175,16 @@ func (e *execution) refuseTidied(old *memo) error {
 		}
 		for _, name := range e.night.Gone[m.Name] {
 			if _, wasGone := slices.BinarySearch(old.Night.Gone[m.Name], name); !wasGone {
-				return cli.Exit(fmt.Errorf("--after: you have removed %s from an older night's folder since the job %s was submitted with it", name, m.Name), cli.ExitBadInput,
-					fmt.Sprintf("The outputs in %s stay as they are, and the next night can go on from them. To carry on with those jobs, put it back. To run them again without it, move %[1]s away.", e.dir))
+				return e.tidied(m, name)
 			}
 		}
 	}
 	return nil
+}
+
+func (e *execution) tidied(m Member, name string) error {
+	return cli.Exit(fmt.Errorf("--after: you have removed %s from an older night's folder since the job %s was submitted with it", name, m.Name), cli.ExitBadInput,
+		fmt.Sprintf("The outputs in %s stay as they are, and the next night can go on from them. To carry on with those jobs, put it back. To run them again without it, move %[1]s away.", e.dir))
 }
 
 // giveEarlier follows a trial that has lacked a file. Each member gets its own, and those whose names differ from it only in their numbers.

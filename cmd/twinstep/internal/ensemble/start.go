@@ -143,7 +143,11 @@ func settleEdits(record folder.Record, held map[string]folder.Held, dir string, 
 		digest, _ := digests.OfFile(hostpath.Join(dir, name))
 		return saved != nil && digest != saved[name]
 	}
+	holdsOriginal, relinked := map[string]bool{}, map[string]bool{}
 	for at, i := range record {
+		for above := i.Target; i.IsOriginal && above != "."; above = path.Dir(above) {
+			holdsOriginal[above] = true
+		}
 		if i.Kind == folder.File && i.Mode != 0 && isChanged(i.Name) {
 			record[at].Mode = 0
 		}
@@ -151,7 +155,7 @@ func settleEdits(record folder.Record, held map[string]folder.Held, dir string, 
 			continue
 		} else if target, err := os.Readlink(hostpath.Join(dir, i.Name)); err != nil {
 			links[i.Name] = i.Target
-		} else if record[at].Target = target; !filepath.IsLocal(path.Join(path.Dir(i.Name), target)) || path.IsAbs(target) {
+		} else if record[at].Target, relinked[i.Name] = target, true; !filepath.IsLocal(path.Join(path.Dir(i.Name), target)) || path.IsAbs(target) {
 			edited[i.Name] = true
 		}
 	}
@@ -159,7 +163,7 @@ func settleEdits(record folder.Record, held map[string]folder.Held, dir string, 
 		for link := name; link != "." && !h.Dir; link = path.Dir(link) {
 			if links[link] == "" || !isChanged(name) {
 				continue
-			} else if edited[link] = true; link != name {
+			} else if edited[link] = true; link != name && !holdsOriginal[link] {
 				return nil, onlyACopy(dir, name, link, links[link])
 			}
 		}
@@ -174,7 +178,9 @@ func settleEdits(record folder.Record, held map[string]folder.Held, dir string, 
 			}
 		}
 	}
-	return slices.DeleteFunc(record, func(i folder.Item) bool { return i.Kind == folder.CopiedLink && edited[i.Name] }), nil
+	return slices.DeleteFunc(record, func(i folder.Item) bool {
+		return i.Kind == folder.CopiedLink && edited[i.Name] || i.IsOriginal && folder.IsAtOrBelow(relinked, i.Target)
+	}), nil
 }
 
 func onlyACopy(dir, changed, link, target string) error {
@@ -226,13 +232,16 @@ func overruledBy(f batchfile.File) func(folder.Item) bool {
 		f.Name = cmp.Or(f.Name, filepath.Base(f.Path))
 	}
 	name := path.Clean(f.Name)
-	return func(i folder.Item) bool {
+	overrules := func(i folder.Item) bool {
 		below, _ := filepath.Rel(name, i.Name)
 		if !filepath.IsLocal(below) {
 			return strings.HasPrefix(name, i.Name+"/") && i.Kind != folder.Directory && i.Kind != folder.ModeOnly
 		}
 		info, err := os.Stat(strings.TrimSuffix(f.Path+"/"+below, "/."))
 		return err == nil && !(info.IsDir() && i.Kind == folder.Directory)
+	}
+	return func(i folder.Item) bool {
+		return overrules(i) || i.IsOriginal && overrules(folder.Item{Kind: folder.File, Name: i.Target})
 	}
 }
 

@@ -19,6 +19,12 @@ import (
 // resume is for a folder that has only the job's inputs. It returns the names at which the lab's own files must not be put.
 func (j Job) resume(dir *os.Root) (hidden, replaced map[string]bool, err error) {
 	hidden, replaced = map[string]bool{}, map[string]bool{}
+	aside := func(i folder.Item) string { return folder.Item{Target: i.Name}.Source() }
+	for _, i := range j.Start {
+		if i.IsOriginal { // a link will take the place of its copy
+			err = errors.Join(err, dir.MkdirAll(path.Dir(aside(i)), 0o777), dir.Rename(i.Target, aside(i)))
+		}
+	}
 	for _, i := range slices.Backward(j.Start) {
 		if i.Kind != folder.Removed && i.Kind != folder.Withdrawn {
 			continue
@@ -46,6 +52,8 @@ func (j Job) resume(dir *os.Root) (hidden, replaced map[string]bool, err error) 
 				target = dir.Name() + target[len(j.Home.Folder):]
 			}
 			err = errors.Join(err, dir.Symlink(target, i.Name))
+		case i.IsOriginal:
+			err = errors.Join(err, dir.Rename(aside(i), i.Name))
 		case i.Kind == folder.File || i.Kind == folder.Earlier && dir.Rename(i.Source(), i.Name) == nil:
 		default: // the job does not read it
 			file, createErr := dir.Create(i.Name)
@@ -59,7 +67,14 @@ func (j Job) resume(dir *os.Root) (hidden, replaced map[string]bool, err error) 
 
 // relabel gives the inherited files their modes and times.
 func (j Job) relabel(dir *os.Root, copies map[string]fs.FileInfo) {
+	isOriginal := map[string]bool{}
 	for _, i := range slices.Backward(j.Start) {
+		if i.IsOriginal {
+			isOriginal[i.Name] = true
+			copies[path.Join(dir.Name(), i.Name)], _ = dir.Lstat(i.Name)
+		} else if isOriginal[i.Name] {
+			continue
+		}
 		if i.Mode != 0 {
 			dir.Chmod(i.Name, fs.FileMode(i.Mode).Perm())
 		}

@@ -61,7 +61,10 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 		for n := 0; n < len(own) && err == nil; n++ {
 			var e *entry
 			i := own[n]
-			if e, _, err = later.input(i.Name); e == nil {
+			if e, _, err = later.input(i.Name); e == nil && err == nil && i.IsOriginal {
+				e, _, err = later.input(i.Target)
+			}
+			if e == nil {
 				start, taken[i.Name] = append(start, i), taken[i.Name] || i.Kind == File && (m.From != "." || m.Origin == 0)
 			}
 			if i.Kind == Earlier {
@@ -174,6 +177,8 @@ func (f *Folder) Inherit(i Item, time int64, s Status) error {
 	source := i.Name
 	if i.Kind == Earlier {
 		source = i.Source()
+	} else if i.IsOriginal {
+		source = i.Target
 	}
 	switch given, mount, err := f.input(source); {
 	case err != nil:

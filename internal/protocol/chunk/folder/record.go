@@ -61,7 +61,12 @@ type Item struct {
 	// The times are those of [StoredTime].
 	Time, GivenTime int64
 	Nights          uint32
+	// IsOriginal marks a [File] that is [Dropped] too. The output has its contents only as Target, a copy that stands for a link.
+	IsOriginal bool
 }
+
+// original is how a record's text spells the kind of such an item.
+const original ItemKind = "original"
 
 // HasMode tells a mode with no permissions from none.
 const HasMode = 0o10000
@@ -78,6 +83,9 @@ const itemFormat = "%s %q %q %o %d %d %d %d\n"
 func (r Record) Bytes() []byte {
 	text := []byte{}
 	for _, i := range slices.Clone(r).Sorted() {
+		if i.IsOriginal {
+			i.Kind = original
+		}
 		text = fmt.Appendf(text, itemFormat, i.Kind, i.Name, i.Target, i.Mode, i.Size, i.Time, i.GivenTime, i.Nights)
 	}
 	return text
@@ -102,8 +110,11 @@ func ParseRecord(name string, text []byte) (r Record, err error) {
 		} else {
 			_, err = fmt.Sscanf(string(line), itemFormat, &i.Kind, &i.Name, &i.Target, &i.Mode, &i.Size, &i.Time, &i.GivenTime, &i.Nights)
 		}
+		if i.Kind == original {
+			i.Kind, i.IsOriginal = File, true
+		}
 		isTarget := i.Target != "" && len(i.Target) <= MaxTargetBytes && !strings.Contains(i.Target, "\x00")
-		if err != nil || !slices.Contains(kinds, i.Kind) || !ValidName(i.Name) || len(r) == MaxItems || i.IsLink() && !isTarget || i.Kind == Earlier && !ValidName(i.Target) {
+		if err != nil || !slices.Contains(kinds, i.Kind) || !ValidName(i.Name) || len(r) == MaxItems || i.IsLink() && !isTarget || (i.Kind == Earlier || i.IsOriginal) && !ValidName(i.Target) {
 			return nil, ErrBadRecord
 		}
 		r = append(r, i)
@@ -122,16 +133,17 @@ func (r Record) Start(held map[string]Held, from, name string) (start Record) {
 	said, copies := map[string]Item{}, map[string]bool{}
 	top, isOneFile := held[from]
 	isOneFile = isOneFile && !top.Dir
+	originals, mustStay := r.originals(held, from, name)
 	for _, i := range r {
 		ours, isGiven := rebase(i.Name, from, name)
 		_, staysInside := rebase(path.Join(path.Dir(i.Name), i.Target), from, name)
 		switch h, isHeld := held[i.Name]; {
-		case !isGiven || !ValidName(ours) || isOneFile && i.Name != from:
+		case !isGiven || !ValidName(ours) || isOneFile && i.Name != from || i.IsOriginal:
 			continue
 		case i.Kind == File:
 			said[i.Name] = i
 			continue
-		case i.Kind == CopiedLink && (!isHeld || from != "." && (i.Name == from || !staysInside || path.IsAbs(i.Target))): // only the copy has what it led to
+		case i.Kind == CopiedLink && (!isHeld || mustStay[i.Name] || from != "." && (i.Name == from || !staysInside || path.IsAbs(i.Target))): // only the copy has what it led to
 			continue
 		case i.Kind == CopiedLink:
 			copies[i.Name] = true
@@ -143,6 +155,21 @@ func (r Record) Start(held map[string]Held, from, name string) (start Record) {
 		i.Name = ours
 		start = append(start, i)
 	}
+	fileOf := func(ours, theirs string) Item {
+		i := said[theirs]
+		if i.Mode&ownerExecutes != 0 != held[theirs].Executable { // the lab has changed it since
+			i.Mode = 0
+		}
+		return Item{Kind: File, Name: ours, Mode: i.Mode, Time: i.Time, Target: theirs}
+	}
+	isRestored := map[string]bool{}
+	for _, o := range originals {
+		if IsAtOrBelow(copies, o.Target) && !isRestored[o.Name] {
+			i := fileOf(o.Name, o.Target)
+			i.IsOriginal, isRestored[o.Name] = true, true
+			start = append(start, i)
+		}
+	}
 	for _, theirs := range slices.Sorted(maps.Keys(held)) {
 		switch ours, isGiven := rebase(theirs, from, name); {
 		case !isGiven || !ValidName(ours):
@@ -151,14 +178,30 @@ func (r Record) Start(held map[string]Held, from, name string) (start Record) {
 		case held[theirs].Dir:
 			start = append(start, Item{Kind: Directory, Name: ours})
 		default:
-			i := said[theirs]
-			if i.Mode&ownerExecutes != 0 != held[theirs].Executable { // the lab has changed it since
-				i.Mode = 0
-			}
-			start = append(start, Item{Kind: File, Name: ours, Mode: i.Mode, Time: i.Time, Target: theirs})
+			start = append(start, fileOf(ours, theirs))
 		}
 	}
 	return start.Sorted()
+}
+
+// originals returns those that a job can get back from their copies. Each other copy must stay one, so mustStay has its name and those above it.
+func (r Record) originals(held map[string]Held, from, name string) (originals Record, mustStay map[string]bool) {
+	mustStay = map[string]bool{}
+	for _, i := range r {
+		if !i.IsOriginal {
+			continue
+		}
+		_, isGiven := rebase(i.Name, from, name)
+		_, isReplaced := held[i.Name]
+		if h, hasCopy := held[i.Target]; hasCopy && !h.Dir && isGiven && from == name && !isReplaced {
+			originals = append(originals, i)
+			continue
+		}
+		for above := i.Target; above != "."; above = path.Dir(above) {
+			mustStay[above] = true
+		}
+	}
+	return originals, mustStay
 }
 
 // MaxLinksInPath is as in Linux.

@@ -121,12 +121,13 @@ func (fs *fileSystem) settleLinks() (listed folder.Record, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("when its links were made into outputs: %w", err)
 	}
-	// If --keep brings back a copy and not what the link leads to, a later job needs the copy.
-	needsCopy := map[string]bool{}
+	// If --keep brings back a copy and not what the link leads to, a later job gets that from the copy.
 	for _, c := range copies {
-		needsCopy[c[0]] = needsCopy[c[0]] || fs.Home.Keep.Keeps(c[2]) && !fs.Home.Keep.Keeps(c[1])
+		if fs.Home.Keep.Keeps(c[2]) && !fs.Home.Keep.Keeps(c[1]) {
+			listed = append(listed, folder.Item{Kind: folder.File, Name: c[1], Target: c[2], IsOriginal: true})
+		}
 	}
-	return slices.DeleteFunc(listed, func(i folder.Item) bool { return needsCopy[i.Name] }), nil
+	return listed, nil
 }
 
 // endOf returns the name in the folder to which one of the job's links leads. It returns "" if that cannot be an output, or hold any but by a cycle.

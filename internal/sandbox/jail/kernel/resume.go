@@ -83,6 +83,9 @@ func (fs *fileSystem) restore(i folder.Item) error {
 		return err
 	}
 	info, err := fs.Files.Stat(i.Name)
+	if i.IsOriginal && !info.Dir {
+		info, err = fs.Files.Stat(folder.AsGiven + i.Target)
+	}
 	switch isFree := err == folder.ErrNotExist; {
 	case err != nil && !isFree:
 		return err

@@ -1,0 +1,36 @@
+package main
+
+import "testing"
+
+func TestALinkThatIsKeptWithoutItsTargetIsALinkInTheNextNight(t *testing.T) {
+	const keep = "--keep-if-there restart"
+	d := newDesk(t).staffed()
+	d.script("run.sh", "readlink restart; cat restart; stat -Lc %a restart; [ $1 = 3 ] || { echo $1 >restart.$1; chmod 700 restart.$1; ln -sf restart.$1 restart; }")
+	d.sh(0, nightOf("1", keep)+" && "+nightOf("2", keep)+" && "+nightOf("3", keep)+" && "+nightOf("4", keep))
+	d.sh(0, "test ! -e n1/job/restart.1")
+	d.has("n2/job/stdout", "restart.1\n1\n700\n")
+	d.has("n4/job/stdout", "restart.2\n2\n700\n")
+}
+
+func TestALinkToADirectoryThatIsNotKeptIsALinkInTheNextNight(t *testing.T) {
+	const keep = "--keep latest"
+	d := newDesk(t).staffed()
+	d.script("run.sh", "readlink latest; cat latest/state; mkdir day$1; echo $1 >day$1/state; ln -sfn day$1 latest")
+	d.sh(0, nightOf("1", keep)+" && "+nightOf("2", keep))
+	d.has("n2/job/stdout", "day1\n1\n")
+	d.has("n2/job/latest/state", "2\n")
+	d.sh(0, "echo edited >n2/job/latest/state; echo 'cat latest/state; echo >latest/more' >>run.sh; "+nightOf("3", keep))
+	d.sh(0, "grep -q edited n3/job/stdout")
+}
+
+func TestTheLabMayStillReplaceOrTakeTheOnlyCopyBehindALink(t *testing.T) {
+	const keep = "--keep restart"
+	d := newDesk(t).staffed()
+	d.script("run.sh", "cat restart; wc -c <restart.1; echo $1 >restart.$1; ln -sf restart.$1 restart")
+	d.sh(0, nightOf("1", keep)+" && "+nightOf("2", keep+" --take restart"))
+	d.has("n2/job/stdout", "1\n")
+	d.sh(0, "rm -r n2; echo given >../other; sed -i 's/wc -c </stat -c%s /' run.sh; "+nightOf("2", keep+" --file restart=../other"))
+	d.has("n2/job/stdout", "given\n2\n")
+	d.sh(0, "rm -r n2; echo edited >n1/job/restart; "+nightOf("2", keep))
+	d.has("n2/job/stdout", "edited\n2\n")
+}
