@@ -34,3 +34,13 @@ func TestTheLabMayStillReplaceOrTakeTheOnlyCopyBehindALink(t *testing.T) {
 	d.sh(0, "rm -r n2; echo edited >n1/job/restart; "+nightOf("2", keep))
 	d.has("n2/job/stdout", "edited\n2\n")
 }
+
+func TestASweepFindsALinkThatIsKeptWithoutItsTarget(t *testing.T) {
+	const sweep = "twinstep sweep m '{1..1}' "
+	d := newDesk(t).staffed()
+	d.script("run.sh", "readlink restart; cat restart; echo $1 >restart.$1; ln -sf restart.$1 restart")
+	d.sh(0, "twinstep program add m --clean-env --keep restart -- ./run.sh 1")
+	d.sh(0, sweep+"--arg 1 | twinstep submit - --batch mon --wait")
+	d.sh(0, sweep+"--arg 2 --after mon | twinstep submit - --batch tue --out tue")
+	d.has("tue/1/stdout", "restart.1\n1\n")
+}

@@ -89,3 +89,15 @@ func TestTheFirstNightAfterAnUpgradeAsksAboutAnOlderFileThatItLooksFor(t *testin
 	d.sh(0, "rm -r n3; "+nightOf("3", "--hide-if-there grid"))
 	d.has("n3/job/grid", "3\n")
 }
+
+func TestTheFirstNightAfterAnUpgradeAsksAboutAnOlderDirectoryAndARewrittenFile(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "[ $1 != 1 ] || { mkdir mesh; echo grid >mesh/grid; echo tuned >params; }; [ $1 != 3 ] || cat mesh/grid params; true")
+	d.sh(0, "echo default >params; touch -d yesterday params; "+nightOf("1", "")+" && "+nightOf("2", "")+" && rm -f n?/job/.twinstep-folder")
+	d.asOfEarlierRelease("n1", 0)
+	d.asOfEarlierRelease("n2", 0)
+	d.says(2, nightOf("3", ""), "looks for mesh")
+	d.says(2, "cp -r n1/job/mesh n2/job; "+nightOf("3", ""), "reads your params")
+	d.sh(0, "cp n1/job/params n2/job; "+nightOf("3", ""))
+	d.has("n3/job/stdout", "grid\ntuned\n")
+}

@@ -48,6 +48,9 @@ func (p *Progress) Update(b *pb.Batch, ask func() *pb.ListWaitsResponse) {
 	if waiting := p.heard.GetReasons()[b.Name]; stuck && waiting != "" && p.askedAt.After(p.endedAt) {
 		if !p.said[withoutDigits(waiting)] {
 			terminal.Note("%s is waiting: %s.", b.Name, report.Waiting(b.Name, p.heard))
+			if advice := forRoom(b.Name, waiting); advice != "" {
+				terminal.Note("%s", advice)
+			}
 		}
 		p.said[withoutDigits(waiting)] = true
 		text += "  waiting: " + terminal.Printable(waiting)
@@ -58,6 +61,15 @@ func (p *Progress) Update(b *pb.Batch, ask func() *pb.ListWaitsResponse) {
 		terminal.Note("%s: %s", b.Name, text)
 		p.nextLine = now.Add(min(max(now.Sub(p.began)/4, minLineInterval), maxLineInterval))
 	}
+}
+
+// forRoom says what to type if the reason for a wait is that workers are too small, and names no cure itself.
+func forRoom(batch, reason string) string {
+	if !strings.Contains(reason, "room for a job that needs") || strings.Contains(reason, "--disk") {
+		return ""
+	}
+	return fmt.Sprintf("It goes on once workers are started with that much `--memory` and `--disk`. Or run `twinstep cancel %s`, and submit jobs that need less. "+
+		"A model that reserves a share of the memory takes that share of the machine that submits it: give it a fixed size, or submit it from a smaller machine.", batch)
 }
 
 // withoutDigits makes reasons equal that differ only in a count.
