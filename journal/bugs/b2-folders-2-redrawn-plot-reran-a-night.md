@@ -14,11 +14,11 @@ A job knows the size and time of each added file, so those are part of its start
 
 ## Fix
 
-The repeat is refused before anything runs or moves, as in b2-again-6. It should exit 0. A member that has no output yet still runs again, and so do all that have read the file. So does a member whose added file has gone, or whose older output has a new time. 88c8937c kept the outputs in each case, since its jobs knew nothing of older nights.
+The repeat is refused before anything runs or moves, as in b2-again-6. So is a repeat after such a file has been removed. Both should exit 0. A member that has no output yet still runs again, and so do all that have read the file. So does a member whose added link has gone, or whose older output has a new time. 88c8937c kept the outputs in each case, since its jobs knew nothing of older nights.
 
 ## Test
 
-`TestAPlotThatIsDrawnAgainReplacesNoOutputOfAFinishedNight`, in `cmd/twinstep`. The tester's script failed before, and meets the refusal.
+`TestAPlotThatIsDrawnAgainReplacesNoOutputOfAFinishedNight` and `TestAPlotThatIsRemovedReplacesNoOutputOfAFinishedNight`, in `cmd/twinstep`. The tester's script failed before, and meets the refusal.
 
 ## Cost
 

@@ -14,11 +14,11 @@ The fix of K16 told it the lab's size, and no longer 64 GiB. But a trial still h
 
 ## Fix
 
-A trial may use a quarter of the lab's memory, if that is more. So the same shares pass as before.
+A trial may use a quarter of the lab's memory, if that is more. So the same shares pass as before. If no worker is that large, the wait says what to type, and so does the changelog.
 
 ## Test
 
-`TestATrialMayTakeAShareOfALargeMachinesMemory`, in `cmd/twinstep/internal/capture`, failed without the fix.
+`TestATrialMayTakeAShareOfALargeMachinesMemory`, in `cmd/twinstep/internal/capture`, failed without the fix. `TestAWaitForRoomSaysWhatToType`, in `cmd/twinstep/internal/show`, has the advice.
 
 ## Cost
 

@@ -14,7 +14,7 @@ An output of that release has no record, and was taken for all that the member h
 
 ## Fix
 
-`exec` follows the old memos back. If the trial looks in vain for a name that an older output has, it stops and asks whether the file is still to be there. To write a file from its start is not to look for it.
+`exec` follows the old memos back. If the trial looks in vain for a name that an older output has, it stops and asks whether the file is still to be there. So it does for a missing directory above such a name, and for a file of the lab's that an older night has rewritten. To write a file from its start is not to look for it.
 
 Open: a file that only a listing, a later member or a later night would find, and a file of the lab's that an old night has removed. Nothing recorded that removal.
 
