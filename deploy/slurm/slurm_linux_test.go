@@ -27,9 +27,9 @@ func run(t *testing.T, commands map[string]string, line ...string) string {
 
 func TestTheJobThatHasItsArraysIDKnowsItsOwnEnd(t *testing.T) {
 	printed := run(t, map[string]string{
-		"squeue": `case "$*" in *%A*) printf '71 1000\n7 2000\n8 3000\n' ;; *) printf '1000\n2000\n3000\n' ;; esac`,
+		"squeue": `case "$*" in *"--job 7_2 "*) echo 2000 ;; *) printf '1000\n2000\n3000\n' ;; esac`,
 		"srun":   `echo "$@"`,
-	}, "SLURM_JOB_ID=7", "bash", "workers.sbatch")
+	}, "SLURM_JOB_ID=7", "SLURM_ARRAY_JOB_ID=7", "SLURM_ARRAY_TASK_ID=2", "bash", "workers.sbatch")
 	if !strings.Contains(printed, " work 2000 /") {
 		t.Error("it ran srun", printed)
 	}

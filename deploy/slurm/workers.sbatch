@@ -42,8 +42,8 @@ work() {
 }
 export -f work
 
-# One job of an array has the array's own ID, and squeue then lists them all.
-end=$(SLURM_TIME_FORMAT=%s squeue --noheader --job "$SLURM_JOB_ID" --format '%A %e' | sed -n "s/^$SLURM_JOB_ID //p")
-[ -n "$end" ] || { echo "squeue does not say when job $SLURM_JOB_ID ends" >&2; exit 1; }
+# One job of an array has the array's own ID, for which squeue lists them all.
+job=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
+end=$(SLURM_TIME_FORMAT=%s squeue --noheader --job "${job:-$SLURM_JOB_ID}" --format %e)
 # A worker that ends, or a node that fails, must not take the others with it.
 exec srun --ntasks-per-node=1 --cpu-bind=none --export=ALL --label --no-kill --kill-on-bad-exit=0 --wait=0 bash -c 'work "$@"' work "$end" "$@"

@@ -28,3 +28,7 @@ None. A script that prints a date which the file system cannot hold, such as 250
 
 To give each date regardless would lose the order of those after 2446 on ext4. To fall back for one file alone would put 2500 before 2300.
 The first form of the test had `--jail-only`, and so passed without the fix. Downloads still show 2262: see b2-mutes-1.
+
+## Attempt to break it
+
+An independent tester: Its script passes. No other input was tried.

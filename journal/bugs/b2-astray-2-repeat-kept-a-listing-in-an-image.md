@@ -30,3 +30,7 @@ Listings count toward the 128 questions that a job reports from outside its fold
 ## What else was tried or weighed
 
 To report every listing in an image would fill the report of any Python job, and each new name in `/tmp` would then cost a night.
+
+## Attempt to break it
+
+An independent tester: Its script passes. No other input was tried.

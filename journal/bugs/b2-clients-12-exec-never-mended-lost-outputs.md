@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 A command does not do so for a batch that it has submitted itself. Otherwise it would never end on a cluster that goes on losing files.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A repeat after a drop kept the saved outputs; no other loss was staged.

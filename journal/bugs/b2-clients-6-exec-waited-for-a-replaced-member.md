@@ -27,3 +27,7 @@ A member that is taken out and put back runs again, as it did before.
 ## What else was tried or weighed
 
 The fix waited for a while, because its test timed out. The fault was in the test: its shell line began with `exec exec`, so no batch was ever submitted.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Corrected 36 of 40 rows twice while no worker was online, and repeated an exec with a failed member before and after its batch was dropped. The outputs were right, and the next night ran.

@@ -13,7 +13,8 @@ Repeats: 3 of 3. Three plain jobs pass.
 
 ## Fix
 
-The script takes the line whose `%A` is its own ID, and fails if there is none.
+The script asks for its own task of the array, as `JOB_TASK`.
+At first it listed every job's ID and end, and failed if none was its own. That also changed the call outside arrays, and an older check with a stand-in for `squeue` no longer started a worker.
 
 ## Test
 

@@ -27,3 +27,7 @@ A change to such a file now changes the start of later nights. See b2-folders-2.
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Its script passes. An added file was changed and later removed over six nights, each repeated, and every night saw it as it was.

@@ -27,3 +27,7 @@ A lab that wants another run for such a file's size or time must move that night
 ## What else was tried or weighed
 
 To keep the outputs in silence was rejected on paper. Jobs do not report whose size they have asked for, so a stale output would pass with exit 0.
+
+## Attempt to break it
+
+An independent tester: Its script passes. With plots drawn after each night, new nights ran, and a repeat after a plot was drawn again was refused with its outputs kept, as the entry says.

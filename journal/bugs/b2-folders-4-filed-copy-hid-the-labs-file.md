@@ -27,3 +27,7 @@ To overrule its folder for one member, a lab must put the file into last night's
 ## What else was tried or weighed
 
 To refuse would stop a chain that 88c8937c ran rightly.
+
+## Attempt to break it
+
+An independent tester: Its script passes. No other input was tried.

@@ -27,3 +27,7 @@ The link stays in the chain if the lab takes it out of that folder later.
 ## What else was tried or weighed
 
 To follow the link would put every name of a large tree into the start of each member.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Links to a member's own data, to a directory of the output, to the next night and to nothing were added to an older night. Four later nights and their repeats were right, once the data was named with --include.

@@ -27,3 +27,7 @@ Such a repeat looks at the saved folders twice.
 ## What else was tried or weighed
 
 A command that finds only while it waits that it must begin again keeps the starts that it has.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Nights with several --file flags, or with --take and an added member, ran again after a change of the script. They were right, and the next repeat kept them.

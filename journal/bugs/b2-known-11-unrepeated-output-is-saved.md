@@ -36,3 +36,7 @@ A right output that a new jail computes differently must be fetched by itself, o
 
 An independent tester: Had colluders' results accepted by 88c8937c, upgraded, and audited one; results --out called it withheld, kept the lab's copy and exited 3. Python leaves it out in silence (b2-downloads-5), and exec moves the copy aside (b2-downloads-9).
 Wrong dropped runs from 88c8937c were blocked after their replay, with their descendants, and `workers vouch` did not free them. The withholding of the download itself was not tried.
+
+## The kit's rule
+
+The rule of B16 took a withheld output for a lost one, and broke in the scenarios `upgrade_*`. It now lets a download lack an output only if that is recalled, and differs from the native run.

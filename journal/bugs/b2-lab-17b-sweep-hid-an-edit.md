@@ -29,3 +29,7 @@ If the program has changed, `sweep` fetches both versions. A lab that copies a n
 ## What else was tried or weighed
 
 These were weighed on paper. To look into every output takes several requests for each job, on each night with new forcing. The jail could fail a job whose inherited file is older than the program's, but a fresh checkout would then stop a chain that is right.
+
+## Attempt to break it
+
+An independent tester: Chains with rewritten files of 2 bytes to 10 MB were not refused after the upgrade, a touch or new forcing, nor was Python with a stale cache. A log that the model only appends to is refused once the lab has run it by hand, where 88c8937c was right (b2-anew-4).

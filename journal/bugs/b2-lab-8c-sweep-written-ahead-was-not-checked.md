@@ -27,3 +27,7 @@ An earlier release refuses that field. The submission makes a request for each r
 ## What else was tried or weighed
 
 To check every file whose jobs are called 1, 2, 3 needs no field, but would refuse files that come from no table. Files that an earlier release has written are still not checked.
+
+## Attempt to break it
+
+An independent tester: Submitted sweeps that were written ahead, with a date in the arguments, again after the earlier batch was dropped, and again without the field row. Each found or made its batch; a moved row was not tried.

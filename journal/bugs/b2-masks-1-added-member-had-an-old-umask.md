@@ -27,3 +27,7 @@ The members of one folder can have had different umasks.
 ## What else was tried or weighed
 
 Both were weighed on paper. To give the native run the old umask would pass an output that the lab's command would not have made. To refuse the repeat would stop a night that cron carries on, though few models show their umask.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Repeated a finished night under another umask, added a member, went back to the first umask and ran the next night. Outputs were kept, and each batch had its own command's umask.

@@ -29,3 +29,7 @@ A right chain is refused on that one night if it has no cluster, a date in its a
 ## What else was tried or weighed
 
 To refuse every such night would also stop the chains whose table has not been touched.
+
+## Attempt to break it
+
+An independent tester: After a night of 88c8937c with no cluster, a sorted table and one moved into place were refused, and an untouched or named one ran rightly. With a cluster, a table that was written anew ran rightly.

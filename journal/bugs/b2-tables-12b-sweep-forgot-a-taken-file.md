@@ -27,3 +27,7 @@ The output of a job that only reads such a file has a `.twinstep-folder`.
 ## What else was tried or weighed
 
 A file that is taken under another name is not handed on, as with `exec`.
+
+## Attempt to break it
+
+An independent tester: Ran sweeps that take one or two files, repeated one, and went on from them with sweep and with exec. Each read the tuned file or was refused; none read the default.

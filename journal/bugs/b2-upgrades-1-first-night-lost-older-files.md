@@ -29,3 +29,7 @@ A right chain is refused on that one night if it looks for a file that an old ni
 ## What else was tried or weighed
 
 To hand the older files on unasked would bring back those that a night has removed, such as a lock. The first version also refused a model that writes two restarts in turn.
+
+## Attempt to break it
+
+An independent tester: The refusal held on a second try, with a moved chain, an added member, and an old night that ended after the upgrade. A file in a subdirectory (b2-anew-1) and a file that replaced one of the lab's (b2-anew-3) are still lost with exit 0. The advice to use --file lasts one night, and the next starts cold (b2-anew-2).

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Repeats of plain nights without ranks also kept their outputs across the upgrade; no other MPI was tried.

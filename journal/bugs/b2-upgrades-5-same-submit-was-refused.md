@@ -32,3 +32,7 @@ It is refused on purpose if the old jobs were given `.stale-*` or `.partial-*`: 
 
 The first plan was that of b2-downloads-11: the client tries again with the records. A run showed that a repeated `exec` rewrites its record,
 so a script with both commands would still have failed. The second try could also have sent the record to workers.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The same submit and the same sweep with --after found their batch after the upgrade.

@@ -37,3 +37,13 @@ None was shown to the end.
 - b2-nightly-4: `IsOnlyWrongOutput` does not ask whether an open job has the same blob as an uploaded input.
 - b2-leads-3: with no bucket, if each node stays and lacks another blob, can any of them make a backup?
 - In one run, killed and repeated starts with `--lost` showed a late node lifting the term by an override of its own, after the others had a leader.
+
+## Attempts to break the fixes of legs, the jail and chains
+
+- A cheat whose late root is shown false by two replays is not refuted or named, and `report` says "no run differed". `job` then shows the node's honest first replay as "referee (barred)". Seen once (kit/late.sh).
+- By reading: liars in a leg that goes astray before its own replay are never judged, and that leg is "confirmed". So an earlier harmless lie shields a later pair.
+- By reading: an audit of an older run cannot be cancelled once its first leg is replayed, since the later legs are then doubted. Their outputs (`job --leg N --out`) are withheld for good.
+- Not tried: astray legs with a bucket, a restore in mid-replay, MPI jobs.
+- upgrades-1 where `submit --out` has saved the old nights, so that there is no memo to follow back.
+- A repeat of `exec` in a copy of an unfinished `--out`, with fewer members, may cancel jobs that the original waits for (`cancelReplaced`). Read, not run.
+- `isInLabsFolder` is asked anew by each repeat, so a new file in the lab's folder with an added file's name may run a finished night again. Read, not run.
