@@ -40,7 +40,7 @@ None was shown to the end.
 
 ## Attempts to break the fixes of legs, the jail and chains
 
-- A cheat whose late root is shown false by two replays is not refuted or named, and `report` says "no run differed". `job` then shows the node's honest first replay as "referee (barred)". Seen once (kit/late.sh).
+- A cheat whose late root is shown false by two replays is not refuted or named, and `report` says "no run differed". `job` then shows the node's honest first replay as "referee (barred)". Seen once.
 - By reading: liars in a leg that goes astray before its own replay are never judged, and that leg is "confirmed". So an earlier harmless lie shields a later pair.
 - By reading: an audit of an older run cannot be cancelled once its first leg is replayed, since the later legs are then doubted. Their outputs (`job --leg N --out`) are withheld for good.
 - Not tried: astray legs with a bucket, a restore in mid-replay, MPI jobs.
