@@ -27,3 +27,7 @@ A right chain is asked once if it makes a directory that only an older night has
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Ran only the script again. It meets the refusal.

@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Ran only the script again. The bad advice is gone.

@@ -27,3 +27,7 @@ A lab that means its own file must `touch` it once.
 ## What else was tried or weighed
 
 We first compared the lab's time with the saved file's. Our test passed, but the tester's script did not, with the outputs of the real earlier release.
+
+## Attempt to break it
+
+An independent tester: Ran only the script again. It meets the refusal.

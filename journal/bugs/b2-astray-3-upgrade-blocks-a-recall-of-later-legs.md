@@ -27,3 +27,7 @@ A trusted replay of the whole run. The state before that leg can no longer be fe
 ## What else was tried or weighed
 
 To wait for a replay to fail first would cost the trusted worker suspicion for each leg.
+
+## Attempt to break it
+
+An independent tester: Ran only the script again. The recall confirms the result.

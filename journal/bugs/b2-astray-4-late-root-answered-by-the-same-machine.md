@@ -27,3 +27,7 @@ A cheat that sends a false late root can hold its job for that wait, and for one
 ## What else was tried or weighed
 
 To bar that trusted worker from the job for good would let any cheat block a result in a cluster with one trusted worker.
+
+## Attempt to break it
+
+An independent tester: Ran only the script again. It passes, and wait exits 3.

@@ -29,3 +29,7 @@ Such an output has a `.twinstep-folder` with more lines. A file that is given be
 ## What else was tried or weighed
 
 On paper: to keep the target too would double the output, and bring back a name that the lab had left out. To refuse would stop the many models that only read through the link.
+
+## Attempt to break it
+
+An independent tester: Ran eleven models with kept links for four nights, beside 88c8937c. Chains of links, absolute links and links to directories work. A model that clears the link's target before it reads now starts cold in silence, and one that makes its directory fails: b2-lasts-1.

@@ -41,3 +41,5 @@ More restores end every token, and so does the loss of most machines with no buc
 An independent tester: We restored on the same machines, on new ones, and with four earlier binaries, and revoked tokens stayed dead. One came back after a restore on machines that had missed a later ledger (b2-rollbacks-2), and one after --lost while the bucket was down (b2-rollbacks-6).
 
 An independent tester: Lost most of three and of five machines some 40 times, with late starts and kills. A revoked token works until the one node that has its list is ready: b2-turns-5. A node that was away ends every token a second time: b2-turns-4.
+
+An independent tester: The script passes. A revoked token stayed dead on five nodes, and after a loss that followed a restore and two earlier losses; 88c8937c revives it after a loss.

@@ -29,3 +29,7 @@ Idle time of trusted workers. `wait` now waits for those replays, where it exite
 ## What else was tried or weighed
 
 To keep the recall open whenever a trusted worker is enrolled would let `wait` hang if that one is offline or too small.
+
+## Attempt to break it
+
+An independent tester: The script passes, also with a kill of the node. With the one trusted worker killed or stopped, the recall was blocked and wait exited 3; it was whole 35 s after a trusted worker was back.

@@ -29,3 +29,7 @@ Until the move has ended, each new blob crosses a node that has the bucket.
 The node could sign no upload until all have a bucket. But it also deletes its own copies once the bucket has them.
 
 We first reused the header that forbids a fetch, but a node with no bucket must never fetch for another. If the bucket is down for over 30 s during a move, two nodes without it can still call such a blob lost, until it is back.
+
+## Attempt to break it
+
+An independent tester: Ran only the script again. It passes, with 144 runs for 72 jobs.

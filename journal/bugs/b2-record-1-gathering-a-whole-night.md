@@ -27,3 +27,7 @@ Such a job's record is several megabytes, and is written at each change.
 ## What else was tried or weighed
 
 The sources could be logged in several entries, but the ledger would then have jobs that are half staged. A larger entry would hold up the log on slow links.
+
+## Attempt to break it
+
+An independent tester: The script passes. On three nodes with two kills, a job that gathers 14,000 files was run, submitted again, audited, backed up and restored.

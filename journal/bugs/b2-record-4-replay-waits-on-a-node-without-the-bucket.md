@@ -29,3 +29,7 @@ A minute's delay, every six minutes or so, while the link is down. If every node
 The node could stop excusing its replays. But when the bucket is down for all, they would then time out one after another.
 
 For the same reason a job moves only if it has lost no trusted run before. One that has still waits for the link.
+
+## Attempt to break it
+
+An independent tester: The script passes in 65 s, and an audit also ends with both followers cut off. By reading, two nodes that were once held up could leave a job to each other, but we could not stage that.

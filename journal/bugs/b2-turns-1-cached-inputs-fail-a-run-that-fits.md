@@ -27,3 +27,7 @@ A later night may have to download those inputs again.
 ## What else was tried or weighed
 
 Removing only as many inputs as each loan needs would keep more of the cache, for more code on a rare path. Leaving them out of the sum would take the worker past its `--disk`.
+
+## Attempt to break it
+
+An independent tester: Ran only the script again. It passes, with no run given back.

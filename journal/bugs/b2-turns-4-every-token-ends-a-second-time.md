@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 We had seen this case on paper, and called it rare and safe. The count of overrides at the gate would not do either, since each node lifts the term above those that it has heard.
+
+## Attempt to break it
+
+An independent tester: The script passes. Lost most machines before and after a restore, and 33 times on five nodes with random start orders and kills: an operator's token always worked afterwards, and no node stuck.

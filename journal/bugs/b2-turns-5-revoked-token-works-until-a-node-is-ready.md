@@ -29,3 +29,7 @@ Reports carry the lists until a node serves.
 The nodes could wait for the one with the list, but it may never come back.
 
 The lists of others are kept only in memory. If every node that has heard them dies before it is ready, they count again only once their machine starts with `--lost`.
+
+## Attempt to break it
+
+An independent tester: The script passes. In 33 losses of three of five machines, with or without one's notes, in random order and with a kill, the revoked token never worked.

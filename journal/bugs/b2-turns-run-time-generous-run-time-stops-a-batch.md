@@ -27,3 +27,7 @@ Where no worker has the time that the lab has said, each party risks one run at 
 ## What else was tried or weighed
 
 The test of stress-8 demanded that nothing is granted while all workers have too little time by the lab's word. That is this bug, since the scheduler cannot tell a true hour from a generous one. Two tests took its place. A pause before the first try would have kept that test, but delayed every such night and let idle workers leave.
+
+## Attempt to break it
+
+An independent tester: Gave a generous time to a batch on workers with a time limit, after those with no limit were killed, stopped or drained, or with one left. Each batch ended within 23 s.

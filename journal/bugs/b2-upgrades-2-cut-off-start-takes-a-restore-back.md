@@ -31,3 +31,7 @@ To take a restore back while the bucket is down needs a second start once it is 
 Our first version forgot that a claim stays in the bucket after it was taken back. Any later start during an outage would then have stopped the live cluster.
 
 Taking back could need a flag. But the last release documents that a start on the old directories is enough, and a boot reads the same bytes.
+
+## Attempt to break it
+
+An independent tester: The script passes, and starts without the bucket are harmless once a user has written. Before that, such a start stops a cluster whose restore was already taken back, even after it has ended a batch: b2-lasts-2.

@@ -27,3 +27,7 @@ Three more calls to the bucket, until it has a sound note.
 ## What else was tried or weighed
 
 The node could store its real note as the probe. But that may stop another ledger before this one has been judged.
+
+## Attempt to break it
+
+An independent tester: The script passes. Spoiled every note of three nodes while they ran, while they were down, and before a start without the bucket; each time the next write was confirmed.

@@ -47,3 +47,11 @@ None was shown to the end.
 - upgrades-1 where `submit --out` has saved the old nights, so that there is no memo to follow back.
 - A repeat of `exec` in a copy of an unfinished `--out`, with fewer members, may cancel jobs that the original waits for (`cancelReplaced`). Read, not run.
 - `isInLabsFolder` is asked anew by each repeat, so a new file in the lab's folder with an added file's name may run a finished night again. Read, not run.
+
+## The last attempt, on b62ace3a
+
+- By reading, b2-record-4: `restsUntil` is never cleared, and `hasStandIn` does not ask whether the other node would take the job. Two nodes that were each once held up, and each have an attempt at one job, would leave it to each other. It could not be staged.
+- By reading: a job that only a resting node fits waits five minutes.
+
+Three changed checks were judged narrowly looser, each with its reason: `CheckHeard` for a leg that is astray, the kit's rule of B16 for a wrong output that is withheld, and the test of a `--run-time` that no worker has.
+The rig's workers may now lose three streams unseen. Two tests of older jobs no longer cover a plain step function.
