@@ -28,3 +28,15 @@ All 8,000 answers were right in each run. All six missed the script's limit of 1
 ## Up to 8d2caaa7
 
 By the same method, 88c8937c took 1.126, 1.091 and 1.094 times the ideal, and 8d2caaa7 took 1.087, 1.103 and 1.095. The first run was disturbed by its host. All six missed the script's 1.08, and every output was right.
+
+## All of the fixes, up to b62ace3a
+
+By the same method, in turns.
+
+| commit | corrected | raw | `host_slowed` | trusted work |
+| --- | --- | --- | --- | --- |
+| 88c8937c | 1.086, 1.090, 1.097 | 1.025, 0.982, 1.093 | 0.93, 0.89, 0.99 | 1.4%, 1.5%, 1.5% |
+| b62ace3a | 1.096, 1.105, 1.099 | 1.247, 1.049, 1.219 | 1.12, 0.94, 1.10 | 1.5%, 1.7%, 1.6% |
+
+Every output was right, and all six missed the script's 1.08. The third run of 88c8937c also replayed too many jobs, 0.125% for 0.1%.
+The corrected medians are 1.090 and 1.099. The raw ones are far apart, and so is the probe's reading of the host, which was slower during each run of the new commit. Three runs each cannot show that this was chance.
