@@ -1,7 +1,7 @@
 # A chain of sweeps is refused because the lab's own log has grown
 
 Ids: b2-anew-4
-State: disputed
+State: open
 Found by: an independent attempt to break the fix of b2-lab-17b, on 123415d1
 
 ## How it showed
@@ -27,3 +27,7 @@ Such a lab must once type what the refusal says.
 ## What else was tried or weighed
 
 Nothing was built.
+
+## A second reader
+
+The dispute does not hold: a chain that ran rightly is refused. Not yet tried: pass if the output's file equals the lab's new one, or begins with it. That cures only some logs.

@@ -31,3 +31,7 @@ To bar that trusted worker from the job for good would let any cheat block a res
 ## Attempt to break it
 
 An independent tester: Ran only the script again. It passes, and wait exits 3.
+
+## A second reader
+
+What is left is no limit, since the ledger has the root that differs. Not yet tried: prefer another trusted worker for the second replay, for a bounded time. No test shows this case.

@@ -36,3 +36,7 @@ One replay of the whole run could take days, with no leg to go on from. To stop 
 ## Attempt to break it
 
 An independent tester: Colluders forged harmless and harmful legs, in runs of 3 to 20 legs, found by audits and by recalls. We added node kills and pauses, a node's lost blobs, an outside trusted worker and its quarantine, a lost output, a drop, a cancel and reinstatements. Every wrong output got its alarm and no right one did, but in mid-replay `report` calls the wrong output right (b2-astray-5).
+
+## A second reader
+
+Not yet tried: if the true run ends in an earlier leg, compare that replay's output with the accepted one. A longer run needs new legs. The kit's excuse covers one scenario and one message, but does not count the legs.

@@ -21,3 +21,7 @@ But a chain that relied on the copy changes with no error. The changelog has the
 ## What else was weighed
 
 The trial could refuse a model that removes such a target before it has read it. That was not built. No test of the project shows this case.
+
+## A second reader
+
+The argument holds, by reading. A test should still pin the equality with a native run.
