@@ -17,7 +17,8 @@ flags="--cache http://127.0.0.1:7480"; worker a; worker b; online a b || unsure 
 head -c 12000000 /dev/urandom >forcing
 echo '{"name":"1","program":"bulk","args":["1","1","forcing"],"files":["forcing"]}' >jobs.jsonl
 ts submit --batch night --wait jobs.jsonl >said 2>&1 || unsure "submit: $(tail -2 said)"
-[ -n "$(find mnt -type f)" ] || unsure "the cache was not used"
+# On so small a disk nginx removes the slices every ten seconds, but not the folders that it has made for them.
+[ -n "$(find mnt/twinstep -mindepth 2)" ] || unsure "the cache was not used"
 path=$(grep -om1 '/cached/[0-9a-f]\{64\}' error.log | head -1); [ -n "$path" ] || good "no path is logged"
 grep -m1 /cached/ error.log | cut -c1-330
 bad "the error log has a blob's path; with it alone, curl gets $(for i in $(seq 0 11); do curl -sf -m 5 -r $((i << 20))-$(((i + 1 << 20) - 1)) "http://127.0.0.1:7480$path"; done | wc -c) bytes of the lab's input"
