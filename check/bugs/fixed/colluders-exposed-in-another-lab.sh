@@ -12,11 +12,14 @@ ocean=$(twinstep token create --role submitter --lab ocean --name olga 2>/dev/nu
 for t in $ice $ocean; do TWINSTEP_TOKEN=$t twinstep program add m m >/dev/null || exit 2; done
 night() {
 	for i in $(seq $3); do echo "{\"name\":\"j$i\",\"program\":\"m\",\"steps\":2000000,\"input\":\"$2$i\"}"; done | TWINSTEP_TOKEN=$1 twinstep submit - --batch $2 || exit 2
-	TWINSTEP_TOKEN=$1 timeout 20 twinstep wait $2 2>&1 | tail -2; ended=${PIPESTATUS[0]}
 }
-night $ice a 1; TWINSTEP_TOKEN=$ice twinstep audit a; TWINSTEP_TOKEN=$ice timeout 20 twinstep wait a
+# The referee would replay a run that is late, and the lie would not be accepted.
+within 60 twinstep workers drain referee/node-1 >/dev/null 2>&1 || unsure "no pool"
+night $ice a 1; TWINSTEP_TOKEN=$ice twinstep wait a || unsure "the lie was not accepted"
+twinstep workers reinstate referee/node-1 || exit 2
+TWINSTEP_TOKEN=$ice twinstep audit a; TWINSTEP_TOKEN=$ice timeout 20 twinstep wait a
 TWINSTEP_TOKEN=$ice twinstep alarms a && { echo "the audit raised no alarm"; exit 2; }
-night $ocean b 6
+night $ocean b 6; TWINSTEP_TOKEN=$ocean timeout 20 twinstep wait b 2>&1 | tail -2
 wrong=$(TWINSTEP_TOKEN=$ocean twinstep results b --json | grep '"accepted"' | grep bonnie | grep -c clyde)
 [ $wrong = 0 ] || { echo "BUG: two exposed colluders had $wrong more wrong outputs accepted, in another lab"; exit 1; }
 echo "ok: the other lab accepted nothing on their word"
