@@ -3,7 +3,7 @@ set -u
 . check/bugs/preamble/nodes.sh
 cat >s3.py <<'END'
 """The least of S3 that a node needs: s3.py FOLDER PORT. An object is a file, and is as old as that file."""
-import http.server, os, sys, time, urllib.parse
+import http.server, os, sys, tempfile, time, urllib.parse
 
 root = sys.argv[1]
 
@@ -29,8 +29,11 @@ class Store(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["Content-Length"]))
         if os.path.exists("spoil-writes"):
             body = bytes([body[0] ^ 1]) + body[1:]
-        with open(self.file(), "wb") as f:
+        if len(body) < int(self.headers["Content-Length"]):
+            return self.answer(400, b"<Error><Code>IncompleteBody</Code></Error>")
+        with tempfile.NamedTemporaryFile(dir=".", delete=False) as f:  # as in S3, nobody sees a part of an object
             f.write(body)
+        os.replace(f.name, self.file())
         self.answer(200)
 
     def do_DELETE(self):
