@@ -2,11 +2,14 @@
 
 Ids: b2-flaky-20
 State: fixed
-Found by: a reading of the scripts in `check/bugs/fixed` for what they leave to chance
+Found by: a run of CI, and a reading of the scripts in `check/bugs/fixed` for what they leave to chance
 
 ## How it showed
 
 A script ended with "could not tell: the lie failed", or "member 1 was right". Of 99 jobs that two colluders ran with the scripts' model, 2 had the right output.
+
+A run of CI failed on `restore-forgets-alarm-in-dashboard.sh`, and its message was not kept. It failed about 5 s into the script, which is where that check stands.
+So this is the likely cause of that failure, and not a proven one: about 260 more plays of the old script all passed.
 
 ## Cause
 
@@ -21,7 +24,7 @@ The copies of the model are now one file, `check/bugs/preamble/soil.c`. It align
 ## Test
 
 Two builds whose cheats always flip the first bit of that half, or the last. With the last, `restore-forgets-alarm-seen-in-python.sh` said "the lie failed" on the old model.
-On the new one it passes with both.
+So did `restore-forgets-alarm-in-dashboard.sh`. On the new one both pass with both builds.
 
 ## Cost
 

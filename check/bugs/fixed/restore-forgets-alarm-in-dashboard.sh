@@ -4,19 +4,7 @@
 set -u
 . check/bugs/preamble/nodes.sh
 init 1; start_all
-mkdir lab && cd lab && cat >model.c <<'C'
-#include <stdio.h>
-#include <stdlib.h>
-unsigned soil[1 << 18];
-__attribute__((noinline)) void day(int d) { soil[d % 4096] += d; }
-int main(int count, char **arg) {
-  for (int i = 0; i < 1 << 18; i++) soil[i] = i * 2654435761u + atoi(arg[1]);
-  if (count > 2 && !fread(soil, sizeof soil, 1, fopen(arg[2], "r"))) return 1;
-  for (int d = 0; d < 4000; d++) day(d);
-  fwrite(soil, sizeof soil, 1, fopen("soil.bin", "w"));
-}
-C
-cc -w -O1 -o model model.c || unsure "no compiler"
+mkdir lab && cd lab && cc -w -O1 -o model "$here/soil.c" || unsure "no compiler"
 ts program add model --jail-only --function day --every 1 -- ./model 1 >/dev/null 2>&1 </dev/null || unsure "no program"
 within 60 ts workers drain referee/node-1 >/dev/null 2>&1 || unsure "no pool"
 for o in bonnie clyde; do hire $o --misbehave lie:seed=7,step=2000; done
