@@ -449,11 +449,12 @@ def lost_output(w):
     """Every copy of three outputs is lost, and the leader is killed. They must be computed again, though one worker lies."""
     w.worker("ada"), w.worker("bob")
     w.submit("night", [ocean(n, 500, size=128) for n in range(6)]), w.take("night", 60)
-    time.sleep(3)
+    digests = [line["sha256"] for line in w.insist("results", "night", "--json", batch="night")["lines"][:3]]
+    copies = [node.data / "blobs" / name[:2] / name for name in digests for node in w.nodes]
+    until("every node has those outputs", lambda: all(copy.exists() for copy in copies))
     w.note("lose-output", w.nodes)
-    for line in w.results("night")[:3]:
-        for node in w.nodes:
-            (node.data / "blobs" / line["sha256"][:2] / line["sha256"]).unlink()
+    for copy in copies:
+        copy.unlink()
     w.worker("cheat", "lie:rate=1,seed=1", declared=2)
     w.call("results", "night", "--out", w.folder / "lab" / "first", batch="night")
     leader = w.cluster.leader()

@@ -346,9 +346,9 @@ def readme(w):
     text = (PROJECT / "README.md").read_text().replace("go run ./cmd/twinstep", "twinstep") + (PROJECT / "docs/getting-started.md").read_text()
     commands = [line.strip().split(" #")[0].strip() for line in text.splitlines() if re.match(r" {4}(twinstep |export |M=)", line)]
     script, live_jobs = [], w.jobs.folder / "live.jsonl"
-    live_jobs.write_text("".join(json.dumps({"name": f"j{n}", **ocean(n, 200_000)}) + "\n" for n in range(2000)))
+    live_jobs.write_text("".join(json.dumps({"name": f"j{n}", **ocean(n, 4_000_000_000)}) + "\n" for n in range(2000)))
     for n, command in enumerate(commands):
-        live = re.match("twinstep (cancel|pause) ", command)  # these need a batch that has not ended
+        live = re.match("twinstep (cancel|pause) ", command)  # these need a job that has not ended, and no live one ever does
         filled = command.replace("BATCH", "live" if live else "$batch").replace("JOB", "j0" if live else "$job")
         filled = filled.replace("DIR", "../one-job").replace("PIN", "$pin")
         if "invitation.token" in command:

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -20,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/testbed/local"
 )
 
 // startCache runs nginx with the configuration that sites are given, and returns its URL and a way to signal all of it.
@@ -29,10 +29,9 @@ func (r *rig) startCache(ca *identity.CA) (url string, signal func(syscall.Signa
 	}
 	dir := must(os.MkdirTemp("", "cache")) // short enough for a socket, and open to nginx's user
 	r.t.Cleanup(func() { os.RemoveAll(dir) })
-	free := must(net.Listen("tcp", "127.0.0.1:0"))
-	free.Close()
+	address := must(local.FreeAddresses(1))[0]
 	conf := strings.NewReplacer(
-		"coordinator.example.org:7400", strings.TrimPrefix(r.url, "https://"), "listen 7480", "listen "+free.Addr().String(),
+		"coordinator.example.org:7400", strings.TrimPrefix(r.url, "https://"), "listen 7480", "listen "+address,
 		"/var/lib/nginx", dir, "/run", dir, "/etc/nginx", dir,
 	).Replace(string(must(os.ReadFile("../../../../deploy/nginx/cache.conf"))))
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
@@ -45,7 +44,7 @@ func (r *rig) startCache(ca *identity.CA) (url string, signal func(syscall.Signa
 	check(r.t, nginx.Start())
 	signal = func(s syscall.Signal) { syscall.Kill(-nginx.Process.Pid, s) }
 	r.t.Cleanup(func() { signal(syscall.SIGKILL); nginx.Wait() })
-	url = "http://" + free.Addr().String()
+	url = "http://" + address
 	for began := time.Now(); status(http.MethodHead, url+"/livez", nil, nil) != http.StatusOK; time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > 20*time.Second {
 			r.t.Fatal("nginx has not started")
