@@ -1,7 +1,7 @@
 # A late true root was answered by the trusted worker that it contradicted
 
 Ids: b2-astray-4
-State: fixed while the late worker stays. If it goes again, the same machine may still make the second replay
+State: fixed while the late worker stays, or another trusted worker can run the job. With neither, the same machine still makes the second replay
 Found by: an independent test of the fixes to legs and late roots, on 3220693e
 
 ## How it showed
@@ -16,17 +16,22 @@ The leader counted its wait for the checker from when the run was closed, so tha
 
 The wait starts again at the late root. For two runs' time and 20 s, only that worker is offered the job (`awaitsLateWorker`).
 
+If it has left again, the trusted worker that was gainsaid leaves the job to any other that is online and can run it (`passesUp`).
+
 ## Test
 
-`TestAWorkerWhoseLateRootHasGainsaidAReplayIsAskedBeforeAnother` in `internal/protocol/schedule`.
+`TestAWorkerWhoseLateRootHasGainsaidAReplayIsAskedBeforeAnother` and `TestAReplayThatALateRootHasGainsaidIsMadeAgainByAnotherTrustedWorker` in `internal/protocol/schedule`. The second failed before its fix.
 
 ## Cost
 
-A cheat that sends a false late root can hold its job for that wait, and for one more run's deadline.
+A cheat that sends a false late root can hold its job for that wait, and for one more run's deadline. The second replay then waits for the other trusted worker, however busy that is. If that one loses run after run, the recall ends as blocked.
 
 ## What else was tried or weighed
 
 To bar that trusted worker from the job for good would let any cheat block a result in a cluster with one trusted worker.
+
+The first two versions of the second test passed without the fix. A worker that has had a job already leaves it to others for a moment, and an idle or lightly loaded one takes it in that time.
+The bug needs the other trusted worker to have a full queue.
 
 ## Attempt to break it
 
@@ -34,4 +39,4 @@ An independent tester: Ran only the script again. It passes, and wait exits 3.
 
 ## A second reader
 
-What is left is no limit, since the ledger has the root that differs. Not yet tried: prefer another trusted worker for the second replay, for a bounded time. No test shows this case.
+What is left is no limit, since the ledger has the root that differs. The reader proposed to prefer another trusted worker, which is now done. For a cluster with only one, no fix is known, and no test is marked for it.

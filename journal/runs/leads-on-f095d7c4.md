@@ -50,7 +50,7 @@ None was shown to the end.
 
 ## The last attempt, on b62ace3a
 
-- By reading, b2-record-4: `restsUntil` is never cleared, and `hasStandIn` does not ask whether the other node would take the job. Two nodes that were each once held up, and each have an attempt at one job, would leave it to each other. It could not be staged.
+- By reading, b2-record-4: `restsUntil` is never cleared, and `hasStandIn` does not ask whether the other node would take the job. Two nodes that were each once held up, and each have an attempt at one job, would leave it to each other. It could not be staged on processes, but a test of the scheduler later showed it: [b2-leads-4](../bugs/b2-leads-4-two-nodes-leave-a-replay-to-each-other.md).
 - By reading: a job that only a resting node fits waits five minutes.
 
 Three changed checks were judged narrowly looser, each with its reason: `CheckHeard` for a leg that is astray, the kit's rule of B16 for a wrong output that is withheld, and the test of a `--run-time` that no worker has.

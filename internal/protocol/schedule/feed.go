@@ -380,9 +380,35 @@ func (s *Scheduler) take(p *pool, w *worker) *ledgerpb.Job {
 }
 
 func (s *Scheduler) mayTake(w *worker, e waiting) bool {
-	// A worker that has had the job leaves it to others for a while. A node that has been held up leaves it for good.
-	had := slices.ContainsFunc(e.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Worker == w.Id })
-	return !(had && (s.now-e.since < lead || w.restsUntil != 0 && s.hasStandIn(w, e.job))) && !s.ledger.Barred(e.job, w.Party()) && s.fits(w, e.job) && !s.poorPlace(w, e.job, s.now-e.since, len(s.active)) && s.mayBegin(s.queues[e.job.Batch], e.job, w)
+	return !s.passesUp(w, e) && !s.ledger.Barred(e.job, w.Party()) && s.fits(w, e.job) && !s.poorPlace(w, e.job, s.now-e.since, len(s.active)) && s.mayBegin(s.queues[e.job.Batch], e.job, w)
+}
+
+// passesUp reports whether w leaves a job that it has had to others. Any worker does so for a while, and a trusted
+// one for as long as it has a stand-in that is a better choice. The order keeps two from leaving it to each other.
+func (s *Scheduler) passesUp(w *worker, e waiting) bool {
+	own := w.recordOn(e.job)
+	isBetter := func(other *worker) bool { return other.recordOn(e.job) < own }
+	return own > newToIt && s.now-e.since < lead || own > hadIt && slices.ContainsFunc(s.standIns(w, e.job), isBetter)
+}
+
+// A worker's record on a job, from the best choice for its next run to the worst.
+const (
+	newToIt = iota
+	hadIt
+	hadItAndWasHeldUp
+	wasGainsaid
+)
+
+func (w *worker) recordOn(job *ledgerpb.Job) int {
+	switch own := func(a *ledgerpb.Attempt) bool { return a.Worker == w.Id }; {
+	case !slices.ContainsFunc(job.Attempts, own):
+		return newToIt
+	case slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return own(a) && a.Gainsaid }):
+		return wasGainsaid
+	case w.restsUntil != 0:
+		return hadItAndWasHeldUp
+	}
+	return hadIt
 }
 
 // grant plans an attempt that has at most so long until its deadline. The job and the

@@ -20,11 +20,11 @@ func (s *Scheduler) mustMove(w *worker, a *attempt) bool {
 	wasTakenBack := func(b *ledgerpb.Attempt) bool {
 		return game.Trusted(b) && b.State != ledger.Granted && !game.Committed(b)
 	}
-	return w.Owner == ledger.Referee && isStuck(a) && !slices.ContainsFunc(a.Job.Attempts, wasTakenBack) && s.hasStandIn(w, a.Job)
+	return w.Owner == ledger.Referee && isStuck(a) && !slices.ContainsFunc(a.Job.Attempts, wasTakenBack) && len(s.standIns(w, a.Job)) > 0
 }
 
-func (s *Scheduler) hasStandIn(w *worker, job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(s.trusted, func(other *worker) bool { return s.standsInFor(other, w) && s.canRun(other, job) })
+func (s *Scheduler) standIns(w *worker, job *ledgerpb.Job) []*worker {
+	return slices.DeleteFunc(slices.Clone(s.trusted), func(other *worker) bool { return !s.standsInFor(other, w) || !s.canRun(other, job) })
 }
 
 // rests reports whether a node that was lately held up should leave the replays to others.
