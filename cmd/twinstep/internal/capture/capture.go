@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +17,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
-	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -440,73 +437,4 @@ func (c *Check) CaptureOnce(ctx context.Context, patience time.Duration) (*whole
 		err = cmp.Or(overwritten(err), cli.Exit(fmt.Errorf("in its trial in the jail, %w", err), cli.ExitFailed, usualReasons))
 	}
 	return seen, err
-}
-
-// A room says how much more than the trial a job may use. Workers set the whole limit aside, so a large need is given a smaller factor.
-type room struct {
-	factor, largeFactor     float64
-	largeExtraMiB, leastMiB float64
-}
-
-// Most models take their memory at the start, but write their files as they go. A trial that was cut short has seen only some of those.
-var (
-	memoryRoom   = room{factor: 2, largeFactor: 1.25, largeExtraMiB: 256, leastMiB: 64}
-	diskRoom     = room{factor: 4, largeFactor: 1.5, largeExtraMiB: 1024, leastMiB: 64}
-	cutShortRoom = room{factor: 4, largeFactor: 4, leastMiB: 1024}
-)
-
-func (r room) limitMiB(usedBytes uint64) uint32 {
-	const unitMiB = 16
-	usedMiB := float64(usedBytes) / (1 << 20)
-	return unitMiB * uint32(math.Ceil(max(r.leastMiB, min(r.factor*usedMiB, r.largeFactor*usedMiB+r.largeExtraMiB))/unitMiB))
-}
-
-// setLimits never lowers one that an earlier trial has set.
-func (c *Check) setLimits() {
-	set := func(flag string, limit *uint32, miB uint32) {
-		if !c.Given(flag) && (c.Limits.Captured == nil || miB > *limit) {
-			*limit = miB
-		}
-	}
-	disk := diskRoom
-	if !c.Seen.Exited {
-		disk = cutShortRoom
-	}
-	set("memory-mib", &c.Limits.memoryMiB, memoryRoom.limitMiB(c.Seen.MemoryBytes)+c.storedCodeMiB())
-	set("disk-mib", &c.Limits.diskMiB, disk.limitMiB(c.Seen.DiskBytes))
-}
-
-// Announce lists what will be sent, before it is.
-func (c *Check) Announce() {
-	tree, files := c.Recorder.Tree, map[string]uint64{}
-	for _, path := range tree.Sent() {
-		if !c.Recorder.Root.Has(path) {
-			files[path] = tree.Entries[path].Size
-		}
-	}
-	c.eachGiven(func(path string, size uint64) { files[path] = size })
-	for _, line := range show.Sent(files, tree, c.listAll) {
-		c.Say("%s", line)
-	}
-	c.announceRoot()
-	c.announceRanks()
-	old := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Recorder.OldOutputs)), func(path string) bool {
-		_, isSent := files[path]
-		return isSent || tree.Entries[path].Kind != home.File
-	})
-	if len(old) > 0 {
-		c.Say("These stay here, and workers learn only their names, sizes and times: %.500s.", strings.Join(old, ", "))
-	}
-	session := tree.JobsSession()
-	if c.isBrief() {
-		c.Say("They will also learn your user's name, your home's path and your PATH. --all says more.")
-	}
-	c.detail("A job gets your user's name, your %s and this session: %s.", terminal.Count(session.UsableCores, "core"), strings.Join(session.Variables, " "))
-	if c.Seen.Threads > 1 {
-		c.detail("It starts %d threads, which take turns on one core of a worker. Each has its own stack. For OpenMP, `--env OMP_NUM_THREADS=1` saves that memory.", c.Seen.Threads)
-	}
-	c.detail("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.Limits.memoryMiB, c.Limits.diskMiB)
-	if c.Seen.Doubt != nil {
-		c.Say("Warning: %s.", tree.Explain(c.Seen.Doubt, "so a job runs twice, with either as the newer, and fails if its outputs differ"))
-	}
 }
