@@ -92,8 +92,9 @@ func (g *Gate) renew(ctx context.Context, d blob.Digest, size int64) bool {
 func (g *Gate) copy(ctx context.Context, d blob.Digest, from blob.Object) error {
 	ctx, cancel := whileCopying(ctx, from.Size)
 	defer cancel()
-	return g.cluster.NewObject(ctx, d, g.cluster.EraToStore(d), from.Size, func(key string) error {
-		if !g.hashes(from.Size) {
+	var newKey string
+	err := g.cluster.NewObject(ctx, d, g.cluster.EraToStore(d), from.Size, func(key string) error {
+		if newKey = key; !g.hashes(from.Size) {
 			return g.bucket.Copy(ctx, from, key)
 		}
 		got, err := g.bucket.CopyAndHash(ctx, from, key)
@@ -104,6 +105,10 @@ func (g *Gate) copy(ctx context.Context, d blob.Digest, from blob.Object) error 
 		}
 		return err
 	})
+	if err == nil {
+		g.blocks.follow(from.Key, newKey)
+	}
+	return err
 }
 
 // signRead returns a URL for the blob's object, and charges it to the reader.

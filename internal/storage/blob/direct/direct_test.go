@@ -436,3 +436,22 @@ func TestAViewDoesNotKeepTheBytesOfAnObjectThatHasBeenReplaced(t *testing.T) {
 		check(t, r.bucket.Delete(t.Context(), key))
 	}
 }
+
+func TestWhatWasReadOfAnUploadIsNotReadAgainFromItsCopy(t *testing.T) {
+	bothWays(t, func(t *testing.T, r *rig) {
+		s := newSample(leastViewBytes)
+		readAll := func() {
+			t.Helper()
+			if got := must(io.ReadAll(io.NewSectionReader(r.View(t.Context(), s.digest, s.size), 0, s.size))); !bytes.Equal(got, s.data) {
+				t.Error("it gave other bytes")
+			}
+		}
+		check(t, r.caller("lab", "").send(t.Context(), s))
+		readAll()
+		check(t, r.accept(s))
+		r.readByNode.Store(0)
+		if readAll(); r.readByNode.Load() > 0 {
+			t.Errorf("it read %d bytes again", r.readByNode.Load())
+		}
+	})
+}

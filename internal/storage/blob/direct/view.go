@@ -178,6 +178,21 @@ func (b *blocks) put(name blockName, block []byte) {
 	b.fresh[name] = block
 }
 
+// follow gives the blocks of an object to its copy, which has the same bytes, and which views will read from now on.
+func (b *blocks) follow(from, to string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, kept := range []map[blockName][]byte{b.fresh, b.stale} {
+		for name, block := range kept {
+			if name.key == from {
+				delete(kept, name)
+				name.key = to
+				kept[name] = block
+			}
+		}
+	}
+}
+
 func (b *blocks) turnIfDue() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
