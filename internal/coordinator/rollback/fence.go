@@ -25,11 +25,34 @@ type sighting struct {
 	known bool // it had a sound note of this history
 	// A start in spite of a claim is how the operator takes a restore back. These are their epochs, by history.
 	claims map[string]int64
+	// unechoed has those of them that no note of this ledger records yet, by history.
+	unechoed map[string]string
 }
 
 // Cover returns once the bucket has a note of all that this node has applied.
 func (b *Notebook) Cover(ctx context.Context, j *Judge) error {
-	return b.answers.inTurn(ctx, func() error { return b.cover(ctx, j) })
+	if err := b.answers.inTurn(ctx, func() error { return b.cover(ctx, j) }); err != nil {
+		return err
+	}
+	return b.echoClaims(ctx, j)
+}
+
+// echoClaims repeats, in notes of this ledger, the claims in spite of which it was started. A later start that cannot read
+// the bucket learns from them that it is not from before the restore. Unlike TookBack, an echo stops no ledger that the claim would not.
+func (b *Notebook) echoClaims(ctx context.Context, j *Judge) error {
+	first := b.first.Load()
+	if first == nil || b.echoed.Load() {
+		return nil
+	}
+	for history, claim := range first.unechoed {
+		text, _ := json.Marshal(bucketNote{History: j.ledger.History(), Claim: claim}) // it has only plain fields
+		aside := &shelf{prefix: b.answers.prefix, bucket: b.answers.bucket, key: b.answers.key, first: b.answers.first}
+		if err := aside.store(ctx, ownPrefix(j)+history+"."+rand.Text(), text); err != nil {
+			return err
+		}
+	}
+	b.echoed.Store(true)
+	return nil
 }
 
 func (b *Notebook) cover(ctx context.Context, j *Judge) error {
@@ -143,7 +166,7 @@ func (b *Notebook) watch(ctx context.Context, j *Judge) (map[string][]byte, erro
 	if err != nil {
 		return texts, err
 	}
-	now := &sighting{names: slices.Collect(maps.Keys(texts)), claims: map[string]int64{}}
+	now := &sighting{names: slices.Collect(maps.Keys(texts)), claims: map[string]int64{}, unechoed: map[string]string{}}
 	now.known = slices.ContainsFunc(now.names, func(name string) bool { return texts[name] != nil && historyOf(name) == j.ledger.History() })
 	for _, n := range notes {
 		if epoch, named := n.TookBack[j.ledger.History()]; named && j.readChoices().epoch <= epoch {
@@ -151,8 +174,12 @@ func (b *Notebook) watch(ctx context.Context, j *Judge) (map[string][]byte, erro
 		}
 		if claim, ok := j.open(n.Claim); ok && claim.History != j.ledger.History() && !j.hasGivenUp(claim) {
 			now.claims[claim.History] = max(now.claims[claim.History], claim.Epoch)
-			if !b.startedInSpiteOf(j, claim) && !wasTakenBack(claim, notes) {
+			switch echoed := wasEchoed(j, claim, notes); {
+			case wasTakenBack(claim, notes), echoed && !b.shelvedAll:
+			case !b.startedInSpiteOf(j, claim):
 				j.Meet(n.Claim)
+			case !echoed && claim.Epoch == now.claims[claim.History]:
+				now.unechoed[claim.History] = n.Claim
 			}
 		}
 		if err := j.Check(ctx, n.Proofs.Latest); err != nil {
@@ -165,10 +192,16 @@ func (b *Notebook) watch(ctx context.Context, j *Judge) (map[string][]byte, erro
 
 // startedInSpiteOf reports whether the start saw a claim. One that could not read the bucket may be from before the restore.
 func (b *Notebook) startedInSpiteOf(j *Judge, claim milestone) bool {
-	return slices.ContainsFunc(parseBucketNotes(b.shelved), func(n bucketNote) bool {
-		seen, ok := j.open(n.Claim)
-		return ok && seen.History == claim.History && seen.Epoch >= claim.Epoch
-	})
+	return slices.ContainsFunc(parseBucketNotes(b.shelved), func(n bucketNote) bool { return n.has(j, claim) })
+}
+
+func wasEchoed(j *Judge, claim milestone, notes []bucketNote) bool {
+	return slices.ContainsFunc(notes, func(n bucketNote) bool { return n.History == j.ledger.History() && n.has(j, claim) })
+}
+
+func (n bucketNote) has(j *Judge, claim milestone) bool {
+	seen, ok := j.open(n.Claim)
+	return ok && seen.History == claim.History && seen.Epoch >= claim.Epoch
 }
 
 func wasTakenBack(claim milestone, notes []bucketNote) bool {

@@ -23,7 +23,7 @@ func (w *world) greet(bucket *pail) *Notebook {
 	w.must(w.start())
 	notes := &Notebook{shelf: bucket.shelf("note."), answers: bucket.shelf("note.")}
 	texts, readErr := notes.shelf.all(w.t.Context())
-	notes.shelved = signedOnes(texts)
+	notes.shelved, notes.shelvedAll = signedOnes(texts), true
 	_, err := notes.Greet(w.t.Context(), w.Judge)
 	w.must(readErr, err)
 	return notes
@@ -88,6 +88,63 @@ func TestARestoreThatWasTakenBackStopsNoStartThatCouldNotSeeIt(t *testing.T) {
 	old.must(old.confirm(old.greet(bucket)))
 	for range 2 {
 		old.must(old.start(), old.confirm(&Notebook{shelf: bucket.shelf("note."), answers: bucket.shelf("note.")}))
+	}
+}
+
+// startCutOff begins a run of the node while the bucket is down.
+func (w *world) startCutOff(bucket *pail) *Notebook {
+	w.t.Helper()
+	w.must(w.start())
+	return &Notebook{shelf: bucket.shelf("note."), answers: bucket.shelf("note.")}
+}
+
+func TestAStartInSpiteOfARestoreCountsForALaterOneWithoutTheBucket(t *testing.T) {
+	for name, serve := range map[string]func(*world, *Notebook) error{
+		"it has answered": func(w *world, notes *Notebook) error { return notes.Cover(w.t.Context(), w.Judge) },
+		"it has only led": func(w *world, notes *Notebook) error {
+			return notes.Shelve(w.t.Context(), w.Judge, func() []byte { return []byte(`{"History":"` + w.history + `"}`) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old, bucket := found(t, 1), &pail{objects: map[string][]byte{}}
+			restored := old.restore("B", 0)
+			restored.replaced = []string{old.history}
+			notes := restored.greet(bucket)
+			old.restore("C", 0).greet(bucket)
+			old.must(serve(old, old.greet(bucket)))
+			for range 2 {
+				old.must(old.startCutOff(bucket).Watch(t.Context(), old.Judge))
+			}
+			old.must(old.confirm(old.startCutOff(bucket)), old.confirm(old.startCutOff(bucket)))
+			if err := restored.confirm(notes); !errors.Is(err, ErrBehind) {
+				t.Errorf("a write in the restored ledger gives %v", err)
+			}
+		})
+	}
+}
+
+func TestAStartInSpiteOfARestoreDecidesNothingElse(t *testing.T) {
+	for _, next := range []string{"a running node looks", "another restore", "a write in the restored ledger"} {
+		t.Run(next, func(t *testing.T) {
+			old, bucket := found(t, 1), &pail{objects: map[string][]byte{}}
+			restored, running := old.restore("B", 0), old.greet(bucket)
+			restored.replaced = []string{old.history}
+			notes := restored.greet(bucket)
+			old.must(old.greet(bucket).Cover(t.Context(), old.Judge))
+			looking, want := old.startCutOff(bucket), ErrRival
+			switch next {
+			case "a running node looks":
+				looking = running
+			case "another restore":
+				old.restore("C", 0).greet(bucket)
+			default:
+				restored.must(restored.confirm(notes))
+				want = ErrBehind
+			}
+			if err := old.confirm(looking); !errors.Is(err, want) {
+				t.Errorf("a write in the replaced ledger gives %v", err)
+			}
+		})
 	}
 }
 

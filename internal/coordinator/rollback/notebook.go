@@ -23,9 +23,12 @@ type Notebook struct {
 	shelf   *shelf   // nil without a bucket
 	answers *shelf   // the same, for [Notebook.Cover]
 	shelved [][]byte // what that had at the start
+	// shelvedAll says that the start could read every note.
+	shelvedAll bool
 
 	first   atomic.Pointer[sighting] // nil until the notes there have been judged
 	claimed atomic.Bool              // this run has stored a claim, and no milestone since
+	echoed  atomic.Bool              // see [Notebook.echoClaims]
 	tidying sync.Once
 
 	fencesBegun atomic.Uint64
@@ -39,7 +42,7 @@ type bucketNote struct {
 	Committed json.RawMessage
 	Nodes     int
 	Proofs    struct{ Latest string }
-	// Claim is the milestone of a restored ledger that has confirmed nothing yet.
+	// Claim is the milestone of a restored ledger that has confirmed nothing yet. If that is another history's, this ledger has been started in spite of it.
 	Claim string `json:",omitempty"`
 	// TookBack has the epochs, by history, of the claims in spite of which this ledger has been started, and has written.
 	TookBack map[string]int64 `json:",omitempty"`
@@ -75,7 +78,7 @@ func OpenNotebook(ctx context.Context, cfg *config.Config, dataDir string, log *
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	texts, err := b.shelf.all(ctx)
-	if b.shelved = signedOnes(texts); err != nil {
+	if b.shelved, b.shelvedAll = signedOnes(texts), err == nil; err != nil {
 		log.Warn("cannot read the bucket's note of what is confirmed", "error", err)
 	}
 	return b, nil
@@ -106,10 +109,14 @@ func (b *Notebook) Shelve(ctx context.Context, j *Judge, note func() []byte) err
 	if err := b.watchIfClaimed(ctx, j); err != nil {
 		return err
 	}
-	return b.shelf.put(ctx, func() (string, []byte) {
+	err := b.shelf.put(ctx, func() (string, []byte) {
 		n := parseBucketNotes([][]byte{note()})[0]
 		n.Proofs.Latest = j.Milestone()
 		text, _ := json.Marshal(n) // it has just been parsed
 		return n.History, text
 	})
+	if err != nil {
+		return err
+	}
+	return b.echoClaims(ctx, j)
 }
