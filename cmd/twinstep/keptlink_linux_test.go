@@ -44,3 +44,13 @@ func TestASweepFindsALinkThatIsKeptWithoutItsTarget(t *testing.T) {
 	d.sh(0, sweep+"--arg 2 --after mon | twinstep submit - --batch tue --out tue")
 	d.has("tue/1/stdout", "restart.1\n1\n")
 }
+
+func TestAKeptLinkDanglesAsAtHomeOnceTheNextNightClearsItsTarget(t *testing.T) {
+	const keep = "--keep restart"
+	d := newDesk(t).staffed()
+	d.script("run.sh", "rm -rf work; n=$(cat restart 2>/dev/null); readlink restart; echo $((n + 1)); mkdir work; echo $((n + 1)) >work/r; ln -sf work/r restart")
+	d.sh(0, "mkdir ../native && cp run.sh ../native && cd ../native && for n in 1 2 3; do ./run.sh $n >../native.$n; done")
+	d.sh(0, nightOf("1", keep)+" && "+nightOf("2", keep)+" && "+nightOf("3", keep))
+	d.sh(0, "for n in 1 2 3; do cmp n$n/job/stdout ../native.$n || exit; done")
+	d.has("n3/job/stdout", "work/r\n1\n")
+}

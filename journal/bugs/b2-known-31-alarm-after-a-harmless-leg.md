@@ -20,7 +20,7 @@ A job that has no output yet still ends with an alarm at once. So does one whose
 ## Test
 
 `TestTheLastLegDecidesWhetherAFalseOneGetsAnAlarm` in `internal/protocol/ledger` has the hold, and the alarm on a wrong output.
-`TestAFalseLegThatDoesTheOutputNoHarmBringsNoAlarm` has the harmless leg. The scenario `forged_end_endless` of `check` shows what is left. The script that first showed the bug passes on real processes.
+`TestAFalseLegThatDoesTheOutputNoHarmBringsNoAlarm` has the harmless leg. `TestKnownBugARightOutputGetsAnAlarmIfTheTrueRunEndsInAnEarlierLeg` and the scenario `forged_end_endless` of `check` show what is left. The script that first showed the bug passes on real processes.
 
 ## Cost
 
@@ -40,3 +40,8 @@ An independent tester: Colluders forged harmless and harmful legs, in runs of 3 
 ## A second reader
 
 Not yet tried: if the true run ends in an earlier leg, compare that replay's output with the accepted one. A longer run needs new legs. The kit's excuse covers one scenario and one message, but does not count the legs.
+
+## Why the rest stays open
+
+That comparison belongs in `laterLegsDecide`, which runs as entries are applied. An entry that raises an alarm today would then raise none, so a log of the listed release would replay to another state.
+It therefore needs a new version of the ledger's rules, and this release's were closed. It also needs a rule for the legs that the true run never reaches, and for their receipt. It was not built. No wrong output is accepted, and `retry` gives a new result.

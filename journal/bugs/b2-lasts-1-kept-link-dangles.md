@@ -18,10 +18,14 @@ The next night gets the link and its target, where it used to get a copy.
 Four nights in one native folder also print 1 1 1 1, and that is what a chain must equal. The old answer came from the copy, which gave other models wrong answers (b2-folders-3).
 But a chain that relied on the copy changes with no error. The changelog has the step.
 
+## Test
+
+`TestAKeptLinkDanglesAsAtHomeOnceTheNextNightClearsItsTarget` in `cmd/twinstep` compares three nights with three in one native folder.
+
 ## What else was weighed
 
-The trial could refuse a model that removes such a target before it has read it. That was not built. No test of the project shows this case.
+The trial could refuse a model that removes such a target before it has read it. That was not built.
 
 ## A second reader
 
-The argument holds, by reading. A test should still pin the equality with a native run.
+The argument holds, by reading.

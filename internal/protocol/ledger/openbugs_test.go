@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -97,5 +99,27 @@ func TestKnownBugALeaderWithAFastClockEndsABackupsPin(t *testing.T) {
 	y.NowMs += (24 * time.Hour).Milliseconds() // a new leader is a day ahead
 	if y.do(&ledgerpb.Pin{Node: 2, Backup: 2}); len(ledger.ReadPins(y.Store, 1)) == 0 {
 		t.Error("the first backup has lost its pin, because another has ended")
+	}
+}
+
+func TestKnownBugARightOutputGetsAnAlarmIfTheTrueRunEndsInAnEarlierLeg(t *testing.T) {
+	known.Failing(t, "b2-known-31", "a right output has an alarm")
+	run := func(firstLeg ...Player) *yard {
+		y := unaudited(t)
+		y.jobs = 1
+		y.do(Stage("mon", &pb.BatchOptions{LegSteps: 400}, AsExecutable(Spec(Lasting, 1, 300), 2000, 0)))
+		for _, p := range firstLeg {
+			y.again(1, y.join("bonnie", "b", p), y.join("clyde", "c", p))
+		}
+		y.again(1, y.join("ada", "a", truthful), y.join("bob", "o", truthful))
+		return y
+	}
+	y := run(Player{Kind: Unending, Step: 100}) // they stand still, in a true state
+	if job := y.job(1); !game.Agreed(job) || job.Spec.Leg.Number != 2 || !proto.Equal(job.Result.Output, run().job(1).Result.Output) {
+		t.Fatal("the right output has not come from the second leg:", Describe(job))
+	}
+	y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{1}})
+	if y.drain(y.join(ledger.Referee, "pool", truthful)); y.job(1).Alarm {
+		t.Error("a right output has an alarm:", Describe(y.job(1)))
 	}
 }
