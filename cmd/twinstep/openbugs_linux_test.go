@@ -69,3 +69,12 @@ func TestKnownBugAFileThatAnEarlierReleasesNightHasRemovedComesBack(t *testing.T
 	d.sh(0, nightOf("2", ""))
 	d.has("n2/job/stdout", "")
 }
+
+func TestKnownBugASweepRefusesALogToWhichEachMemberAddsOtherLines(t *testing.T) {
+	known.Failing(t, "b2-anew-4", "you have changed your log")
+	d := newDesk(t).staffed()
+	d.script("run.sh", "echo member $1 >>log; cat log")
+	const sweep = "twinstep program add m --jail-only --clean-env -- ./run.sh 1 && twinstep sweep m '{1..2}' --as-args "
+	d.sh(0, "echo head >log; "+sweep+"| twinstep submit - --batch mon --wait")
+	d.sh(0, "./run.sh 1; "+sweep+"--after mon")
+}

@@ -129,17 +129,18 @@ ended or are not in that batch, and names each on standard error.`,
 			return cli.Exit(fmt.Errorf("a batch file holds only UTF-8, and this is not: %.60q", texts[i]), cli.ExitBadInput,
 				`Write each job's text to a file, and give that by its "path".`)
 		}
+		var inherited []client.Run
 		for name := range tonight {
 			if run := earlier[name]; len(taken) == 0 && run.JobResult != nil && run.IsSound() && run.Result.Files != nil {
-				given := slices.Clip(shared)
-				if asFile != "" {
-					given = append(given, batchfile.File{Name: asFile, Text: new("")})
-				}
-				if err := ensemble.CheckEdits(ctx, c, job.Program, run, given); err != nil {
-					return err
-				}
-				break // to look into every output would take minutes
+				inherited = append(inherited, run)
 			}
+		}
+		given := slices.Clip(shared)
+		if asFile != "" {
+			given = append(given, batchfile.File{Name: asFile, Text: new("")})
+		}
+		if err := ensemble.CheckEdits(ctx, c, job.Program, inherited, given); err != nil {
+			return err
 		}
 		for p := range sweep.Points() {
 			name, input := p.Name, p.Word(0)

@@ -255,6 +255,22 @@ func TestASweepDoesNotHideAnEditBehindLastNightsFile(t *testing.T) {
 	}
 }
 
+func TestASweepGoesOnWithALogThatAlreadyHasWhatTheLabHasAdded(t *testing.T) {
+	for name, more := range map[string]string{"small": "", "large": "; seq 50000 >history"} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t).staffed()
+			d.script("run.sh", "echo begun >>log; echo member $1 >>log; cat log"+more)
+			const sweep = "twinstep program add m --jail-only --clean-env -- ./run.sh 1 && twinstep sweep m '{1..2}' --as-args "
+			d.sh(0, "echo head >log; "+sweep+"| twinstep submit - --batch mon --wait")
+			d.sh(0, "echo begun >>log; "+sweep+"--after mon | twinstep submit - --batch tue --out ../tue")
+			d.has("../tue/2/log", "head\nbegun\nmember 2\nbegun\nmember 2\n")
+			d.says(2, "echo member 1 >>log; "+sweep+"--after mon", "2 has left one of its own")
+			d.says(2, `printf 'head\nbegun\nmember 1\nmore\n' >log; `+sweep+"--after mon", "1 has left one of its own")
+			d.says(2, "printf he >log; "+sweep+"--after mon", "1 has left one of its own") // each output begins so, but it was cut short
+		})
+	}
+}
+
 func TestATableThatIsWrittenAfterAnEarlierReleasesNightNeedsNamesIfNoClusterKnowsItsRows(t *testing.T) {
 	d := newDesk(t).staffed()
 	const rest = " --jail-only --table ../t.csv -- echo '{site}' "

@@ -1,7 +1,7 @@
 # A chain of sweeps is refused because the lab's own log has grown
 
 Ids: b2-anew-4
-State: open
+State: fixed in part
 Found by: an independent attempt to break the fix of b2-lab-17b, on 123415d1
 
 ## How it showed
@@ -14,20 +14,21 @@ The fix of b2-lab-17b takes any file with other contents for an edit, if last ni
 
 ## Fix
 
-None. A line that is added to a log looks just like one that is added to a namelist, and to pass the latter would lose the edit with exit 0. The refusal is documented, names its cure, and is the same under `exec`.
+A file that has only grown is no longer refused if each member's own begins with all of it, since then no output hides what the lab has added.
+
+Open: a log to which members add other lines than the lab's run did, and one so large that the program's build does not hold it. A line that is added to such a log looks just like one that is added to a namelist.
+The refusal names its cure, and `exec` still makes it in every case.
 
 ## Test
 
-`TestASweepDoesNotHideAnEditBehindLastNightsFile`, in `cmd/twinstep`, has the refusal and both cures.
+`TestASweepGoesOnWithALogThatAlreadyHasWhatTheLabHasAdded`, in `cmd/twinstep`, failed first. It also has three edits that must still be refused.
+`TestKnownBugASweepRefusesALogToWhichEachMemberAddsOtherLines` shows what is left.
 
 ## Cost
 
-Such a lab must once type what the refusal says.
+Where it used to refuse such a file, `sweep` now looks into every member's output.
 
 ## What else was tried or weighed
 
-Nothing was built.
-
-## A second reader
-
-The dispute does not hold: a chain that ran rightly is refused. Not yet tried: pass if the output's file equals the lab's new one, or begins with it. That cures only some logs.
+We first disputed this find, and a second reader did not agree. Two wider rules were weighed on paper, and each loses an edit with exit 0.
+To pass any file with which the output begins would pass a namelist whose last line the lab has removed. To ask only the first member would pass a value that only this member has.

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"archive/tar"
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -93,6 +94,21 @@ func CheckMount(disk Disk, m *pb.Mount) error {
 		return ErrFileAtTop
 	}
 	return err
+}
+
+// BeginsWith reports whether a mount takes a plain file from its pack, and that begins with some bytes.
+func BeginsWith(disk Disk, m *pb.Mount, start []byte) (bool, error) {
+	r, err := Open(disk, m.Pack)
+	if err != nil {
+		return false, err
+	}
+	files := folder.New(NewStack(chunk.Map{}, r), []folder.Mount{{Name: ".", Root: chunk.Digest(m.Root), From: "."}}, 0)
+	if info, err := files.Stat(m.From); err != nil || info.Dir || info.Target != "" {
+		return false, err
+	}
+	got := make([]byte, len(start))
+	n, err := files.ReadAt(m.From, got, 0)
+	return err == nil && bytes.Equal(got[:n], start), err
 }
 
 // WithoutTimes is [folder.WithoutTimes] for a mount's pack.
