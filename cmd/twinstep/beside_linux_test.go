@@ -61,8 +61,10 @@ func TestATrialSendsNothingThatTwinstepKeepsBesideOutputsUnlessItIsNamed(t *test
 }
 
 func TestAnAlarmFollowsAnOutputThatWasSavedAloneOrInAnIncompleteFolder(t *testing.T) {
-	d := rigged(t, "twinstep program add gyre --jail-only"+inDays+"-- ./model 1 && twinstep sweep gyre '{1..2}' --as-args >../mon",
-		"twinstep submit ../mon --batch mon && twinstep cancel mon 2; twinstep submit ../mon --batch mon --out all; mkdir runs && twinstep job mon 1 --out runs/first")
+	const cancelOne = "for w in bonnie clyde; do twinstep workers drain $w; done; twinstep submit ../mon --batch mon && twinstep cancel mon 2 && " +
+		"for w in bonnie clyde; do twinstep workers reinstate $w; done"
+	d := rigged(t, "twinstep program add gyre --jail-only"+inDays+"-- ./model 1 && twinstep sweep gyre '{1..2}' --as-args >../mon && "+cancelOne,
+		"twinstep submit ../mon --batch mon --out all; mkdir runs && twinstep job mon 1 --out runs/first")
 	d.sh(0, "twinstep workers reinstate referee/node-1; twinstep retry mon --wait")
 	d.expose("mon")
 	if run := d.start(execInto + "next --file in=runs/first/soil.bin -- ./model 1"); run.status() != 3 || !strings.Contains(run.printed.String(), "mon/1, which has an alarm") {
