@@ -30,9 +30,11 @@ func awaitUpgrade(ctx context.Context, cfg Config, tuning tuning) error {
 	if id.Format == "" || !isEarlier || len(cfg.Peers) == 1 {
 		return nil
 	}
-	disk, err := store.Open(tuning.fs, cfg.Dir, cfg.Log, nil)
-	if err != nil {
-		return nil // Open says why, or rebuilds the disk
+	disk, err := store.Open(tuning.fs, cfg.Dir, cfg.Log, cfg.OnDamage)
+	if errors.Is(err, store.ErrMarked) {
+		return nil // Open rebuilds the disk
+	} else if err != nil {
+		return err
 	}
 	if err := errors.Join(disk.Guard(func() error { return checkAllApplied(disk, cfg.Dir) }), disk.Close()); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -287,4 +288,29 @@ func TestNoNodeUpgradesItsDiskUntilEveryNodeCan(t *testing.T) {
 	})
 	c.settle()
 	c.expect("a", "x")
+}
+
+// A node that went on would open its disk again, meet the locks of its first attempt, and take that for damage.
+func TestAnUpgradeOnAFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.put(1, "a", "x")
+	c.expect("a", "x")
+	c.stopCleanly(c.all()...)
+	for _, number := range c.all() {
+		n, tuning := c.nodes[number], c.tuning
+		tuning.fs = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		cfg := Config{Node: number, Peers: n.peers, Dir: "data", Log: slog.New(slog.DiscardHandler), StateVersion: 1}
+		if err := awaitUpgrade(t.Context(), cfg, tuning); err == nil || !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
+			t.Fatalf("node %d has gone on: %v", number, err)
+		}
+		if _, err := store.Open(n.disk, "data", cfg.Log, nil); errors.Is(err, store.ErrDamaged) {
+			t.Errorf("node %d, opened again: %v", number, err)
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"unicode/utf8"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
@@ -77,11 +78,16 @@ func writtenIn(top string) (names []string, err error) {
 	return names, err
 }
 
+// openLeft opens what a run has left. A named pipe reads as an empty file, which is what it is in a job's output.
+func openLeft(dir, name string) (*os.File, error) {
+	return os.OpenFile(filepath.Join(dir, name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+}
+
 func compareFile(dirs [2]string, name string) (d Difference, err error) {
 	d = Difference{Name: name, Line: 1}
 	var files [2]*os.File
 	for i, dir := range dirs {
-		if files[i], err = os.Open(filepath.Join(dir, name)); errors.Is(err, fs.ErrNotExist) {
+		if files[i], err = openLeft(dir, name); errors.Is(err, fs.ErrNotExist) {
 			d.Sides[i].Missing = true
 			return d, nil
 		} else if err != nil {

@@ -7,8 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 )
 
@@ -49,7 +47,7 @@ func (d *Difference) seek(pairs []Experiment) (found bool, err error) {
 	for i, pair := range pairs {
 		var missing [2]bool
 		for side, dir := range pair {
-			file, err := os.Open(filepath.Join(dir, d.Name))
+			file, err := openLeft(dir, d.Name)
 			if missing[side] = errors.Is(err, fs.ErrNotExist); missing[side] {
 				files[i][side] = bufio.NewReader(bytes.NewReader(nil))
 				continue

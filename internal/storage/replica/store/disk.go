@@ -79,7 +79,7 @@ func Open(fs vfs.FS, dir string, logger *slog.Logger, onDamage func(error)) (*Di
 		if err = readFailure(err); errors.Is(err, ErrDamaged) {
 			return nil, errors.Join(d.fail(err), d.lock.Close())
 		}
-		return nil, errors.Join(fmt.Errorf("open %s: %w", dir, err), d.lock.Close())
+		return nil, fmt.Errorf("open %s: %w", dir, err) // with the lock held, as Pebble may hold its own
 	}
 	return d, nil
 }
