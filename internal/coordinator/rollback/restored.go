@@ -67,7 +67,6 @@ func (k *Revocations) Amend(ctx context.Context, backupIndex uint64, memories []
 		}
 		a.Replaces = slices.AppendSeq(a.Replaces, maps.Keys(m.Reached))
 	}
-	complete := bucket.hasAllOf(origin) || areMajority(sound, origin, backupIndex)
 
 	operator, rehearsal := k.cfg.Admin(), pin != "" && pin != k.cfg.CA.Pin().String()
 	if !rehearsal {
@@ -76,12 +75,17 @@ func (k *Revocations) Amend(ctx context.Context, backupIndex uint64, memories []
 	a.Change = func(w replica.Writer) {
 		view := func(f func(*ledger.Ledger, ledger.Reader)) { f(ledger.Load(w), w) }
 		write := func(commands ...*ledgerpb.Command) error { apply(w, commands...); return nil }
+		losses := list.lossesSince(ledger.Load(w))
+		complete := bucket.hasAllOf(origin) || len(losses) == 0 && areMajority(sound, origin, backupIndex)
 		if ids, _ := k.endAgain(list, view, write, func() (*pb.Token, error) { return operator, nil }); ids != nil {
 			k.log.Warn("ended again the tokens that were revoked after the backup", "ids", ids)
 		}
 		if rehearsal {
 			apply(w, endTokens(operator.SecretDigest))
 		} else if !complete {
+			for _, t := range losses { // so that they end, and stay listed for the next restore
+				apply(w, addToken(t))
+			}
 			apply(w, k.toEndAllBut(operator)...)
 			k.warnOfEndingAll()
 		}

@@ -4,10 +4,14 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -176,6 +180,52 @@ func TestAnEarlierReleasesRestoreThatEndedEveryTokenCountsOnlyIfItHasWritten(t *
 		}
 		if m, err := e.newMachine().readBucket(t.Context()); err != nil || !m.whole || m.list.Token("lab").GetRevoked() != wrote {
 			t.Errorf("after a write (%v), the bucket gives %+v: %v", wrote, m, err)
+		}
+	}
+}
+
+func TestARestoreAfterAStartWithLostEndsEveryTokenAgainUnlessItsBackupIsLater(t *testing.T) {
+	e := loneEstateWithBucket(t)
+	e.bucket = nil
+	e.machines = []*machine{e.newMachine()}
+	e.addOperator("")
+	digest := sha256.Sum256([]byte("leaver")) // whose revocation only the lost machines had
+	apply(e.store, addToken(&pb.Token{SecretDigest: digest[:], Role: pb.Role_ROLE_JOIN, Holder: "mallory"}))
+	leaver := fmt.Sprintf("%.8x", digest)
+	save := func() *world {
+		e.write()
+		e.note()
+		backup := *e.world
+		backup.store = maps.Clone(e.store)
+		return &backup
+	}
+	// The machine counts as one of a majority, but what the estate checks of such a restore does not hold here.
+	restore := func(backup *world) {
+		m := e.machines[0]
+		e.story = append(e.story, "restore")
+		e.world = backup.restore(fmt.Sprint(len(e.story)), time.Duration(len(e.story))*time.Hour)
+		m.ledger, m.dir, m.lineage = loadedWorld{e.world}, e.dir, lineage{}
+		e.must(os.WriteFile(filepath.Join(e.dir, OriginFile), []byte(backup.history), 0o600))
+		memory := replica.Memory{Reached: m.reached, Nodes: map[string]int{backup.history: 1}, Kept: m.Text()}
+		amendment, err := m.Amend(t.Context(), ledger.ReadProgress(backup.store).Asked, []replica.Memory{memory})
+		e.must(err)
+		amendment.Change(e.store)
+	}
+	early := save()
+	survivor := e.machines[0]
+	survivor.ledger = loadedWorld{e.world}
+	e.must(survivor.Forget(1))
+	e.must(survivor.RevokeAgain(t.Context()))
+	newcomer := e.addOperator("newcomer")
+	late := save()
+
+	if restore(late); e.takes(leaver) || !e.takes(newcomer) {
+		e.fail("the ended token works: %v; the later one: %v", e.takes(leaver), e.takes(newcomer))
+	}
+	for range 2 {
+		save()
+		if restore(early); e.takes(leaver) || len(e.tokens(operates)) != 1 {
+			e.fail("the ended token works: %v; the operators are %v", e.takes(leaver), e.tokens(operates))
 		}
 	}
 }

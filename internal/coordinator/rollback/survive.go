@@ -37,6 +37,17 @@ func areMajority(machines []replica.Memory, origin string, backupIndex uint64) b
 	return witnesses > nodes/2
 }
 
+// afterLoss is the holder of the operator's token that is made when a start with --lost ends every other. Lists keep operators,
+// so that record shows that some revocations from before it are in no list, though the machines' notes may reach further back.
+const afterLoss = "after-lost-majority"
+
+// lossesSince returns the records of such tokens that a restored ledger has never had.
+func (l List) lossesSince(restored *ledger.Ledger) []*pb.Token {
+	return slices.DeleteFunc(l.sorted(), func(t *pb.Token) bool {
+		return t.Role != pb.Role_ROLE_OPERATOR || t.Holder != afterLoss || restored.Token(t.SecretDigest) != nil
+	})
+}
+
 // endAgain ends the listed tokens in a ledger that has forgotten some of its past, and returns the ids of those that were valid.
 // If an operator is among them, the list's operators take that place. If none of them lasts, spare is asked for one.
 func (k *Revocations) endAgain(list List, view func(func(*ledger.Ledger, ledger.Reader)), write func(...*ledgerpb.Command) error, spare func() (*pb.Token, error)) (ids []string, _ error) {
@@ -126,7 +137,7 @@ func (k *Revocations) endEveryToken(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !logged {
+	if operator.Holder = afterLoss; !logged {
 		if err := k.ledger.ProposeNow(ctx, k.toEndAllBut(operator)...); err != nil {
 			return err
 		}
