@@ -442,6 +442,7 @@ test("hostile names and errors are shown as text on every page", async () => {
   await visit("batch", { batch: markup });
   await titled("Not found");
   await see("<img src=x");
+  await page.goto("about:blank"); // or it goes on asking for that batch, in the tests that follow
   forgiveFailedRequests();
 });
 
@@ -480,6 +481,8 @@ test("the fleet's page says who is missing, and keeps its chart through a failov
   const { node } = (await cluster.list("cluster", "status")).find(({ state }) => state === "leader");
   await page.goto("about:blank");
   await cluster.kill(`node-${node}`);
+  // The chart is in the nodes' memory, so this one must not come back in time to succeed itself.
+  await until("another leader", async () => (await cluster.list("cluster", "status")).some(({ state }) => state === "leader"));
   await cluster.startNodes(node);
   assert.equal(await look(), began);
 });
