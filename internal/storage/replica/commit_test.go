@@ -9,7 +9,7 @@ import (
 
 func TestAnUrgentProposalDoesNotWaitForTheCommitGap(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
+	c := startWithoutTimeouts(t) // an election would leave a proposal's fate unknown
 	c.put(c.settle(), "k", "first")
 	for _, number := range c.all() {
 		c.nodes[number].SetCommitGap(time.Hour)

@@ -33,8 +33,7 @@ func TestALongViewIsCounted(t *testing.T) {
 
 func TestEntriesThatAreProposedTogetherAreAppliedInOrderAndOutliveACrash(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
-	c.settle()
+	c := startWithoutTimeouts(t) // an election would leave a proposal's fate unknown
 	value := func(i int) string { return fmt.Sprint(i, strings.Repeat(".", partBytes/2)) }
 	for _, number := range c.all() {
 		var entries [][]byte
@@ -47,6 +46,7 @@ func TestEntriesThatAreProposedTogetherAreAppliedInOrderAndOutliveACrash(t *test
 		}
 	}
 	c.crash(c.all()...)
+	c.tuning.silence = standard.silence
 	c.start(c.all()...)
 	c.expect("3", value(9))
 }
