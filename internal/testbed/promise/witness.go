@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -134,7 +135,7 @@ func (w *Witness) Collect(ctx context.Context, c *client.Client, b *Batch) error
 		return err
 	}
 	if !b.Dropped {
-		if err := b.download(ctx, c); err != nil {
+		if err := b.download(c.Outputs(ctx, b.Name)); err != nil {
 			return err
 		}
 	}
@@ -159,10 +160,11 @@ func (w *Witness) Collect(ctx context.Context, c *client.Client, b *Batch) error
 	return group.Wait()
 }
 
-func (b *Batch) download(ctx context.Context, c *client.Client) error {
+func (b *Batch) download(outputs iter.Seq2[client.Output, error]) error {
 	b.Downloads = map[string]string{}
-	for output, err := range c.Outputs(ctx, b.Name) {
+	for output, err := range outputs {
 		switch {
+		case onlyRecalled(err):
 		case err != nil:
 			return err
 		case output.Files != nil:
@@ -172,6 +174,13 @@ func (b *Batch) download(ctx context.Context, c *client.Client) error {
 		}
 	}
 	return nil
+}
+
+// onlyRecalled reports whether a download has ended with nothing worse than the news of a recall, which a cheat's
+// conviction can begin at any moment. Every output has arrived by then, and [Check] compares each with a replay.
+func onlyRecalled(err error) bool {
+	e, ok := errors.AsType[*client.IncompleteError](err)
+	return ok && *e == client.IncompleteError{Jobs: e.Jobs, Recalled: e.Recalled, Blocked: e.Blocked}
 }
 
 func (w *Witness) prove(ctx context.Context, c *client.Client, verdict uint64) (Proof, error) {
