@@ -164,3 +164,21 @@ func TestDroppingALostOutputWhoseRecallIsBlockedReleasesItOnce(t *testing.T) {
 		t.Errorf("its output is released, and the batch says {%v}", b)
 	}
 }
+
+func TestAWrongOutputIsStillNeededByAJobThatHasUploadedTheSameBytes(t *testing.T) {
+	c := chain{yard: unaudited(t)}
+	bonnie, clyde, pool := c.join("bonnie", "b", colluder), c.join("clyde", "c", colluder), c.join(ledger.Referee, "pool", truthful)
+	wrong, heir, uploader := blobNamed("wrong"), Spec(Lasting, 2, 400), Spec(Lasting, 3, 400)
+	heir.Files, uploader.Input = []*pb.Mount{{OutputOf: "mon/mon0", Pack: wrong}}, wrong
+	c.do(Stage("mon", nil, Spec(Lasting, 1, 5000)))
+	c.Do(c.Grant(monday, bonnie.Id))
+	c.deliver(clyde, "wrong")
+	c.do(Stage("tue", nil, heir))
+	c.audit(1)
+	if c.deliver(pool, "right"); !c.job(1).Alarm || !ledger.IsOnlyWrongOutput(c.Store, wrong.Sha256) {
+		t.Fatal("it is needed, though only an heir with an alarm has it:", Describe(c.job(1)))
+	}
+	if c.do(Stage("wed", nil, uploader)); ledger.ReadBatch(c.Store, "wed") == nil || ledger.IsOnlyWrongOutput(c.Store, wrong.Sha256) {
+		t.Error("a backup may do without the input of a job that has no alarm")
+	}
+}

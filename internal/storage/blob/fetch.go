@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -166,6 +167,23 @@ func (c *Cluster) downloadFrom(ctx context.Context, r transfer.Remote, key uploa
 		}
 		return f.Check(ctx, w.digest())
 	})
+}
+
+func (c *Cluster) streamFromPeer(ctx context.Context, d Digest) (io.ReadCloser, error) {
+	for _, peer := range c.peers {
+		r := transfer.NewRemote(c.client, peer, d)
+		r.Local, r.NoBucket = true, true
+		size, err := r.Head(ctx)
+		if err != nil {
+			continue
+		}
+		if f, err := r.Fetch(ctx, size); err == nil {
+			from, to := io.Pipe()
+			go func() { to.CloseWithError(f.To(ctx, to)) }()
+			return from, nil
+		}
+	}
+	return nil, fmt.Errorf("%w, and no other node gives %x", errNoRoom, d)
 }
 
 // FetchList asks the peers for the list of a blob, briefly, and reports whether one had it.

@@ -56,10 +56,10 @@ func (c *Cluster) withdraw(ctx context.Context, d Digest, keep func(*draft) erro
 	return failure
 }
 
-// Stream reads d from a sound object in the bucket, for a caller that has met [ErrFull]. The caller checks the digest, since the link may garble it.
+// Stream reads d from a sound object in the bucket, or with none from a peer, for a caller that has met [ErrFull]. The caller checks the digest, since the link may garble it.
 func (c *Cluster) Stream(ctx context.Context, d Digest) (io.ReadCloser, error) {
 	if c.bucket == nil {
-		return nil, errNoRoom
+		return c.streamFromPeer(ctx, d)
 	}
 	for o, err := range c.bucket.List(ctx, keyPrefix(d)) {
 		if err != nil {
