@@ -171,10 +171,11 @@ func (b book) ruled(id string, verdict ruling, history string, lost bool) book {
 
 // covers reports whether the book need not change before a node shows what n says. See [Replica.Note] for changed.
 func (b book) covers(n note, changed bool) bool {
-	if own := b.of(n.History); own.History != "" {
-		return len(b.notes) == 1 && own.Committed.Reaches(n.Committed)
+	if own := b.of(n.History); own.History != "" && len(b.notes) == 1 {
+		return own.Committed.Reaches(n.Committed)
 	}
-	return !changed && len(b.notes) > 0 && !slices.ContainsFunc(b.notes, func(other note) bool { return !other.allows(n.History) })
+	forbids := func(other note) bool { return other.History != n.History && !other.allows(n.History) }
+	return !changed && len(b.notes) > 0 && !slices.ContainsFunc(b.notes, forbids)
 }
 
 // with returns a book whose only note is of n's history, and reaches n.

@@ -222,3 +222,14 @@ func TestAnyRestoreSinceTheLastWriteMayRun(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBucketsNoteOfARestoreThatHasChangedNothingLeavesTheWayBack(t *testing.T) {
+	old := note{History: "A", Committed: store.Position{Term: 1, Index: 9}, Nodes: 1}
+	restored := note{History: "R", Committed: store.Position{Term: 5, Index: 6}, Nodes: 1}
+	machine := book{notes: []note{old}}.ruled("1", ruling{}, restored.History, false)
+	b, _ := readBooks([][]byte{machine.text()}, [][]byte{book{notes: []note{restored}}.text()}, restored.History)
+	restored.Committed = store.Position{Term: 6, Index: 7} // after a restart
+	if !b.covers(restored, false) || b.covers(restored, true) {
+		t.Errorf("the old note stays with no change: %v; with one: %v", b.covers(restored, false), b.covers(restored, true))
+	}
+}
