@@ -116,3 +116,16 @@ func TestANodeWhoseClockIsAheadRespectsABackupsPin(t *testing.T) {
 		}
 	})
 }
+
+func TestAPinRunsOutThoughNoBlobHasWaitedForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newSyncer(t, "a:1")
+		if err := d.proposePin(t.Context(), pinName{2, 1}, pinLifetime); err != nil {
+			t.Fatal(err)
+		}
+		go d.TendPins(t.Context())
+		if time.Sleep(pinLifetime + time.Minute); d.keeps(blob.Digest{}) {
+			t.Error("it begins to run out only when a blob could go")
+		}
+	})
+}

@@ -85,6 +85,7 @@ func (d *Syncer) isWriting(name pinName) bool {
 // ends the others that this node holds, such as one from before a crash.
 func (d *Syncer) TendPins(ctx context.Context) {
 	for notify.Sleep(ctx, pinCheckGap) {
+		d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { d.pinned(r) }) // its time counts from the first look
 		for _, holder := range []uint32{d.node, ledger.HeldByCaller} {
 			var pins map[uint64]int64
 			d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { pins = ledger.ReadPins(r, holder) })
