@@ -33,4 +33,5 @@ None.
 ## What else was tried or weighed
 
 - The first forcing build chose its bit by a variable, and the old script passed with it. A build with the choice compiled in showed the failure, so that variable probably never reached the cheat.
-- One chance is left. The referee samples 1 job in 100, and re-runs one of its stretches, of which these jobs have about 125. So it catches about one lie in 12,000, by calculation. No setting turns that off, and none should.
+- One chance is left. The referee samples 1 job in 100, and re-runs one of its stretches, of which these jobs have 128. So it catches one lie in 12,800.
+  A build that samples every job caught 1 of 60, and six of the scripts passed with it. No setting turns that off, and none should.
