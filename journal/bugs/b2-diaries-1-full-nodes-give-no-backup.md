@@ -1,7 +1,7 @@
 # Nodes that had filled up together could make no backup
 
 Ids: b2-diaries-1
-State: fixed
+State: fixed for `backup`. `receipt` still fails in the same state, and no test is marked for that
 Found by: an independent record of clients' calls under faults, on f22bbd51
 
 ## How it showed
@@ -26,4 +26,4 @@ If that peer fails midway, or its copy is rotten, the backup fails, and must be 
 
 ## What else was tried or weighed
 
-Nothing.
+The tester later saw `receipt` fail too, since a node copies a pack to list it. That reads at any offset, so a stream does not serve it. No fix was tried.
