@@ -19,6 +19,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 )
@@ -312,5 +313,16 @@ func TestAnUpgradeOnAFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 		if _, err := store.Open(n.disk, "data", cfg.Log, nil); errors.Is(err, store.ErrDamaged) {
 			t.Errorf("node %d, opened again: %v", number, err)
 		}
+	}
+}
+
+func TestKnownBugAnUpgradeTakesADiskThatIsStillInUseForAnEmptyOne(t *testing.T) {
+	known.Failing(t, "b2-moves-8", "it would upgrade alone")
+	c := startCluster(t, 3)
+	c.put(1, "a", "x")
+	tuning := c.tuning
+	tuning.fs = c.nodes[1].disk
+	if awaitUpgrade(t.Context(), Config{Node: 1, Peers: c.nodes[1].peers, Dir: "data", StateVersion: 1}, tuning) == nil {
+		t.Error("it would upgrade alone, once the earlier version has ended")
 	}
 }
