@@ -6,12 +6,12 @@ Found by: repeated runs of `drill chaos` on an overloaded machine
 
 ## How it showed
 
-In one run of about 25: "in ocean:night-1: 1 of 8 outputs are recalled, and may yet prove wrong".
+In 2 runs of about 30, such as: "in ocean:night-1: 1 of 8 outputs are recalled, and may yet prove wrong".
 
 ## Cause
 
 The client now ends a download with an error if an output that it has handed over has been recalled since. The drills' witness took any error for a failure.
-In that run a cheat was convicted in the other lab's night, which rightly recalled its results in this one. That needs no overload, and any drill with cheats could meet it.
+In the run that was read, a cheat with results in that night had just been convicted. That needs no overload, and any drill with cheats could meet it.
 
 ## Fix
 
