@@ -13,7 +13,7 @@ Found by: a run of CI, on ad7baa09
 The test was wrong. It needed both of its colluders' jobs to be accepted. But one delivery in 16 has a random stretch re-run, and the lie is in one of 781.
 So one job in 12,500 is refuted. The colluders are the only parties and the referee is drained, so that job waits for other machines, as it should.
 
-A build that always samples the stretch with the lie hangs in the same line every time. That CI's run kept no record of its jobs, so this is the only cause that we know of, and is not proven for that run.
+It did not come again in 5,508 runs of that batch. A build that always samples the stretch with the lie hangs in the same line every time. That CI's run kept no record of its jobs, so this is the only cause that we know of, and is not proven for that run.
 
 ## Fix
 
