@@ -111,6 +111,7 @@ func TestADeadLeaderIsReplacedWithoutAnyTimeout(t *testing.T) {
 	c := startWithoutTimeouts(t)
 	leader := c.settle()
 	c.put(leader, "k", "v")
+	c.expect("k", "v") // an entry that lands while they compare logs can make both stand, which only a timeout ends
 	c.crash(leader)
 	c.put(c.others(leader)[0], "other", "v")
 }
