@@ -6,7 +6,7 @@ Found by: a search for the cause of [a night of two jobs that did not end](../ru
 
 ## How it showed
 
-`TestAnAuditWaitsForTheOutputOfARecallsReplay` once waited 180 s in vain for its first batch. With a tenth of the steps, that part of it hung 4 times in 4,000 runs. At its own size it hung in none of 1,200.
+`TestAnAuditWaitsForTheOutputOfARecallsReplay` once waited 180 s in vain for its first batch. With a tenth of the steps, that part of it hung 4 times in 4,000 runs. At its own size it hung in none of 2,000.
 
 ## Cause
 
