@@ -168,7 +168,11 @@ class Batches(Case):
             rig.hire(owner, "--misbehave", "lie:seed=7,step=200000")
             rig.run("owner", "add", owner, "--slots", "100")  # so that each is drawn to check the other
             self.addCleanup(rig.run, "workers", "quarantine", "--owner", owner)  # the audit suspends nobody, and later tests share the rig
-        self.run_batch(client, "rigged", [Job("a", "ocean", 400000, "nx=4 ny=4 seed=1 wind=100")])
+        with contextlib.ExitStack() as drained:  # a trusted replay would take the place of a liar that is late, and expose both
+            for referee in (f"referee/node-{node}" for node in rig.nodes):
+                until("it has enrolled", lambda: subprocess.run([rig.binary, "workers", "drain", referee, "--token", rig.token], capture_output=True).returncode == 0)
+                drained.callback(rig.run, "workers", "reinstate", referee)
+            self.run_batch(client, "rigged", [Job("a", "ocean", 400000, "nx=4 ny=4 seed=1 wind=100")])
         client.download("rigged", rig.dir / "rigged")
         self.assertRaises(subprocess.CalledProcessError, rig.run, "audit", "rigged")
 
