@@ -40,10 +40,12 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 		}
 		return start, err
 	}
-	older, taken := map[string]Item{}, map[string]bool{} // what records say of older nights, and the files that are taken by name or from the cluster's outputs
+	older, taken := map[string]Item{}, map[string]bool{} // what records say of older nights, and the files that are taken from outputs
 	for at, m := range f.mounts {
 		isAlike := func(other mounted) bool { return other.From == m.From && other.Name != m.Name && other.Root != m.Root }
 		if m.Name != "." && (m.From == "." || slices.ContainsFunc(f.mounts, isAlike)) { // the job gathers those, and goes on from none
+			continue
+		} else if m.Origin != 0 { // what the lab gives by its path is only files, though it may be a saved output
 			continue
 		}
 		later := &Folder{store: f.store, mounts: f.mounts[:at]}
@@ -63,9 +65,11 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 			i := own[n]
 			if e, _, err = later.input(i.Name); e == nil && err == nil && i.IsOriginal {
 				e, _, err = later.input(i.Target)
+			} else if e == nil && err == nil {
+				e, err = f.listedBefore(at, i)
 			}
 			if e == nil {
-				start, taken[i.Name] = append(start, i), taken[i.Name] || i.Kind == File && (m.From != "." || m.Origin == 0)
+				start, taken[i.Name] = append(start, i), taken[i.Name] || i.Kind == File
 			}
 			if i.Kind == Earlier {
 				older[i.Name] = i
@@ -84,6 +88,24 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 		}
 	}
 	return slices.DeleteFunc(start, func(i Item) bool { return i.Kind == Earlier && taken[i.Name] }).Sorted(), nil
+}
+
+// listedBefore returns the input, if any, that overrules an item of a mount's record although the job lists it before that mount.
+// A later output counts only where it has the name. Elsewhere its record gives way to a file that the job lists by name, and its removals
+// give way to any input. But what is taken from an output overrules the lab's directory that holds it, which has the first night's files.
+func (f *Folder) listedBefore(at int, i Item) (*entry, error) {
+	e, bit, err := f.input(i.Name)
+	from := slices.IndexFunc(f.mounts, func(m mounted) bool { return m.bit == bit })
+	if e == nil || err != nil || from <= at || i.Kind == File {
+		return nil, err
+	}
+	output, other := f.mounts[at], f.mounts[from]
+	_, holdsOutput := rebase(output.Name, other.Name, ".")
+	isOverruled := output.From != "." && other.From == "." && other.Origin != 0 && holdsOutput
+	if e.kind == file && other.Name == i.Name || i.Kind == Removed && !isOverruled {
+		return e, nil
+	}
+	return nil, nil
 }
 
 // start returns nil unless the mount is of an output.

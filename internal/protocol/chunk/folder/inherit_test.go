@@ -1,0 +1,42 @@
+package folder
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+)
+
+func TestARecordGivesWayToWhatTheJobListsBeforeIt(t *testing.T) {
+	store := chunk.Map{}
+	text := Mount{Name: "in/data", From: "file", Root: inputs(store, map[string]string{"file": "tonight"})}
+	labs := Mount{Name: ".", From: ".", Root: inputs(store, map[string]string{"in/data": "tonight"}), Origin: 1}
+	other := Mount{Name: ".", From: ".", Root: labs.Root}
+	for _, c := range []struct {
+		what   string
+		kind   ItemKind
+		before Mount
+		from   string
+		stands bool
+	}{
+		{"a text", Removed, text, ".", false},
+		{"a text in what is taken", Removed, text, "in", false},
+		{"a directory", Removed, labs, ".", false},
+		{"a directory that has what is taken", Removed, labs, "in", true},
+		{"another output", Removed, other, ".", false},
+		{"another output that has what is taken", Removed, other, "in", false},
+		{"a text", Link, text, ".", false},
+		{"a text", Dropped, text, ".", false},
+		{"a text", Earlier, text, ".", false},
+		{"a text", ModeOnly, text, ".", false},
+		{"a directory with the first restart file", Dropped, labs, ".", true},
+		{"a directory with the first restart file", Earlier, labs, ".", true},
+	} {
+		record := Record{{Kind: c.kind, Name: "in/data", Target: "else"}}
+		last := Mount{Name: c.from, From: c.from, Root: inputs(store, map[string]string{RecordName: string(record.Bytes()), "in/restart": ""})}
+		start := must(New(store, []Mount{c.before, last}, 1<<20).Start())
+		if stands := slices.ContainsFunc(start, func(i Item) bool { return i.Name == "in/data" && i.Kind == c.kind }); stands != c.stands {
+			t.Errorf("after %s, whether the item %q stands is %v", c.what, c.kind, stands)
+		}
+	}
+}
