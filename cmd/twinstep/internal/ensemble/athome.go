@@ -31,9 +31,6 @@ const (
 	renewed
 )
 
-// ofNoInput is a time that [folder.StoredTime] never gives.
-const ofNoInput = 1
-
 // A namesake is what the lab's folder has under the name of an item.
 type namesake struct {
 	fs.FileInfo
@@ -56,7 +53,7 @@ func (e *execution) meetLabsFolder(m *Member, dir string) error {
 		}
 		switch {
 		case i.Kind == folder.Removed && labs.age == renewed: // the new file may yet be given with the job, as a large one is
-			i.Kind, i.Time, i.GivenTime = folder.Withdrawn, 0, ofNoInput
+			i.Kind, i.Time, i.GivenTime = folder.Withdrawn, 0, folder.NoTime
 		case i.Kind == folder.Removed && !isThere:
 			i.Kind, i.Time = folder.Withdrawn, 0
 		case i.Kind == folder.Removed && labs.age == handled:
@@ -148,7 +145,7 @@ func (e *execution) namesakesOf(start folder.Record, dir string) (namesakes map[
 			inside, _ := os.ReadDir(local)
 			for _, entry := range inside {
 				if name := path.Join(i.Name, entry.Name()); !hasItem[name] && folder.ValidName(name) {
-					all = append(all, folder.Item{Kind: folder.Removed, Name: name, GivenTime: ofNoInput})
+					all = append(all, folder.Item{Kind: folder.Removed, Name: name, GivenTime: folder.NoTime})
 				}
 			}
 		}
@@ -225,7 +222,7 @@ func (m Member) takes(name string) bool {
 func (e *execution) isNewAtHome(local string, labs fs.FileInfo, i folder.Item, dir string) bool {
 	last, changed := e.after.last, folder.Nanoseconds(labs.ModTime())
 	switch then, isKnown := last.Manifest.Paths[local]; {
-	case i.Kind == folder.Removed && i.Time != 0:
+	case i.Kind == folder.Removed && i.Time != 0 && i.Time != folder.NoTime:
 		return changed != folder.RealTime(i.Time)
 	case isKnown && then.Kind == home.File:
 		return changed != then.Time || i.Kind == folder.ModeOnly && then.Executable != (labs.Mode()&0o111 != 0)

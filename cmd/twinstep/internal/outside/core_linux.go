@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"runtime"
 	"strconv"
 	"strings"
@@ -112,4 +113,12 @@ func ForbidsPrograms(dir string) bool {
 func holdForks() (release func()) {
 	syscall.ForkLock.RLock()
 	return syscall.ForkLock.RUnlock
+}
+
+// makePipe makes a named pipe. If it cannot, the comparison shows that.
+func makePipe(dir *os.Root, name string) {
+	if parent, err := dir.Open(path.Dir(name)); err == nil {
+		defer parent.Close()
+		unix.Mkfifoat(int(parent.Fd()), path.Base(name), 0o666)
+	}
 }

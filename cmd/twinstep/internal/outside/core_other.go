@@ -4,11 +4,14 @@ package outside
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"time"
 )
 
 func holdForks() (release func()) { return func() {} }
+
+func makePipe(*os.Root, string) {}
 
 // OnlineCores returns zero, for a number that is not known.
 func OnlineCores() int { return 0 }

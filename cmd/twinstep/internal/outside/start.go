@@ -75,6 +75,11 @@ func (j Job) relabel(dir *os.Root, copies map[string]fs.FileInfo) {
 		} else if isOriginal[i.Name] {
 			continue
 		}
+		if i.Mode&folder.PipeMode != 0 {
+			if info, err := dir.Lstat(i.Name); err == nil && info.Mode().IsRegular() && info.Size() == 0 && dir.Remove(i.Name) == nil {
+				makePipe(dir, i.Name)
+			}
+		}
 		if i.Mode != 0 {
 			dir.Chmod(i.Name, fs.FileMode(i.Mode).Perm())
 		}

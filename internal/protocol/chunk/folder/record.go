@@ -68,8 +68,14 @@ type Item struct {
 // original is how a record's text spells the kind of such an item.
 const original ItemKind = "original"
 
+// NoTime is one that [StoredTime] never gives. A [Removed] item has it where it hides no file.
+const NoTime = 1
+
 // HasMode tells a mode with no permissions from none.
 const HasMode = 0o10000
+
+// PipeMode is in the mode of an empty file that stands for a named pipe.
+const PipeMode = 0o20000
 
 // Source is the name under which a job is given an [Earlier] file, if it is.
 func (i Item) Source() string { return fmt.Sprintf("%s/%d/%s", EarlierName, i.Nights, i.Target) }

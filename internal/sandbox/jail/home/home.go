@@ -311,6 +311,15 @@ func (t *Tree) Find(name string) (*Entry, error) {
 	return nil, Unasked(name)
 }
 
+// Lacks reports whether the lab is known to have nothing at a path, though the trial may have been given a file there.
+func (t *Tree) Lacks(name string) bool {
+	if _, found := slices.BinarySearch(t.Given, checksum(name)); found {
+		return true
+	}
+	e, err := t.Find(name)
+	return err == nil && e.Kind == Missing
+}
+
 // IsAtKnownTop reports whether a path outside the folder is in a directory of which the tree knows all the lab's names.
 func (t *Tree) IsAtKnownTop(name string) bool {
 	return t.IsSharedWithImage(path.Dir(name)) || t.isAmongUnsent(name)

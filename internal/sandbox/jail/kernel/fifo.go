@@ -22,6 +22,18 @@ func (p *Process) mknod(from, addr, mode uint64) error {
 	return nil
 }
 
+// inheritFifo makes a named pipe again of the file that an earlier night has left for one, unless the job has something else there.
+func (fs *fileSystem) inheritFifo(name string) error {
+	if info, err := fs.Files.Stat(name); err != nil || info.Given || info.Dir || info.Size > 0 {
+		return err
+	} else if len(fs.Fifos) == maxPipes {
+		return failure("earlier nights have left over %d named pipes: remove each once it is used", maxPipes)
+	}
+	fs.Made++
+	fs.Fifos = append(fs.Fifos, 2*fs.Made)
+	return fs.Files.SetID(name, 2*fs.Made)
+}
+
 func (fs *fileSystem) isFifo(f *openFile) bool {
 	return len(fs.Fifos) > 0 && f.Kind == regular && slices.Contains(fs.Fifos, fs.inodeOf(string(f.Name)))
 }

@@ -38,10 +38,20 @@ func (fs *fileSystem) unusualMode(o folder.Own) uint32 {
 	if o.Dir {
 		f = directoryAt(fs.pathOf(o.Name))
 	}
-	if mode := fs.permissionsOf(f); mode != usualMode(o.Dir) {
+	if mode := fs.permissionsOf(f); fs.isFifo(f) {
+		return folder.HasMode | folder.PipeMode | mode
+	} else if mode != usualMode(o.Dir) {
 		return folder.HasMode | mode
 	}
 	return 0
+}
+
+// dropCopiedRecord is for a job that has copied a saved output into its folder, as `cp -a last/. .` does. That record is not true of this folder.
+func (fs *fileSystem) dropCopiedRecord() error {
+	if info, missing := fs.Files.Stat(folder.RecordName); missing != nil || info.Given || info.Dir || fs.Home.HasNoRecords {
+		return nil
+	}
+	return fs.Files.Remove(folder.RecordName)
 }
 
 // describeFolder returns all of the record but for the items of the outputs themselves, and those of links.
@@ -86,6 +96,11 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 			} else if before[o.Name].Kind == "" && !given.IsOutput && given.Origin != 0 {
 				i.GivenTime = given.Time
 			}
+		}
+	}
+	for at, i := range r {
+		if i.Kind == folder.Removed && i.Time == 0 && fs.Home.Lacks(fs.pathOf(i.Name)) { // a later program may have a file of that name
+			r[at].Time = folder.NoTime
 		}
 	}
 	var writes []lastWrite
@@ -210,7 +225,7 @@ func (fs *fileSystem) leaveRecord(r folder.Record) error {
 	for _, o := range all {
 		if o.Dir || o.IsRemoved || o.IsInherited || o.Target != "" || path.IsAbs(o.Name) || fs.isStream(o.Name) {
 			continue
-		} else if o.Name == folder.RecordName || o.Name == folder.LinksName || o.Name == folder.StartName {
+		} else if o.Name == folder.LinksName || o.Name == folder.StartName {
 			return failure("it has written a file called %s, and twinstep needs that name: give the file another", o.Name)
 		}
 		i := folder.Item{Kind: folder.File, Name: o.Name}

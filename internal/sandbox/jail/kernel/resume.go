@@ -27,14 +27,18 @@ func (fs *fileSystem) resume() error {
 	}
 	start, err := fs.Files.Start(times...)
 	err = cmp.Or(err, fs.Files.Conceal(folder.StartName), fs.Files.Conceal(folder.EarlierName))
+	renewed := map[string]bool{}
 	for _, i := range slices.Backward(start) { // a directory's files come first
 		if (i.Kind == folder.Removed || i.Kind == folder.Withdrawn) && err == nil {
-			err = fs.removeAgain(i)
+			err = fs.removeAgain(i, renewed)
 		}
 	}
 	for _, i := range start {
 		if err == nil {
 			err = fs.restore(i)
+		}
+		if i.Mode&folder.PipeMode != 0 && err == nil {
+			err = fs.inheritFifo(i.Name)
 		}
 	}
 	if refusal, refused := err.(folder.Error); refused {
@@ -43,18 +47,22 @@ func (fs *fileSystem) resume() error {
 	return answerForHome(err)
 }
 
-func (fs *fileSystem) removeAgain(i folder.Item) error {
+// removeAgain adds to renewed the directories in which the lab has made something again. To write over a file leaves their own times as they were.
+func (fs *fileSystem) removeAgain(i folder.Item, renewed map[string]bool) error {
 	given, err := fs.Files.Stat(i.Name)
 	if err == nil && given.Given && (given.Dir || i.Hides(given.Time)) {
 		err = fs.Files.Remove(i.Name)
 	}
 	if _, refused := err.(folder.Error); err != nil && !refused {
 		return err
-	} else if i.Kind == folder.Withdrawn {
+	} else if i.Kind == folder.Withdrawn || i.Time == folder.NoTime && !fs.Home.Lacks(fs.pathOf(i.Name)) {
 		return nil
 	}
 	abs := fs.pathOf(i.Name)
-	if e := fs.Home.At(abs); e != nil && e.Kind != home.Missing && i.Time != 0 && e.Time != folder.RealTime(i.Time) {
+	if e := fs.Home.At(abs); renewed[i.Name] || e != nil && e.Kind != home.Missing && i.Time != 0 && e.Time != folder.RealTime(i.Time) {
+		for dir := path.Dir(i.Name); dir != "."; dir = path.Dir(dir) {
+			renewed[dir] = true
+		}
 		return nil // the lab has made it again
 	}
 	return fs.mark(hidingMark(abs), abs, i.Time)

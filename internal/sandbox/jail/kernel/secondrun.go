@@ -28,6 +28,8 @@ type SecondRun struct {
 func (j *Job) Conclude() (*SecondRun, error) {
 	if j.Files == nil {
 		return nil, nil
+	} else if err := j.fs.dropCopiedRecord(); err != nil {
+		return nil, err
 	}
 	record, err := j.fs.describeFolder()
 	if err != nil {

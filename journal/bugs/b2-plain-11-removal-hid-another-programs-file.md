@@ -1,0 +1,30 @@
+# A job that removed a file which it was given hid a later program's own file of that name
+
+Ids: b2-plain-11
+State: fixed
+Found by: an independent test of plain use after an upgrade from 88c8937c
+
+## How it showed
+
+A model got `config` from `sweep --as-file`, and renamed it. Another program had its own `config`, and was given that output. It found none, took its defaults, and exited 0.
+
+## Cause
+
+The lab had no such file, so the removal had no time, and that stands for any file of the lab's.
+
+## Fix
+
+If the lab lacks the file, the removal gets a time that no file has. `exec` decides as before, from the lab's folder.
+A removed file that the lab makes again with the very same time is still hidden in a sweep. The known issues have that.
+
+## Test
+
+`TestTheRemovalOfAGivenFileHidesNoFileOfALaterProgram` in `cmd/twinstep` failed first.
+
+## Cost
+
+None.
+
+## What else was tried or weighed
+
+The first attempt missed the usual case, in which the trial was given a sample of the file. The kind `withdrawn` was weighed, but `exec` does not ask whether the lab has made such a file again.
