@@ -15,7 +15,7 @@ for n in 1 2 3 4 5; do
 	ts sweep m "${control:-$n} 50000 {1..1}" --as-args ${last:+--after $last} >../jobs 2>$log || unsure "$(tail -2 $log)"
 	if ! ts submit ../jobs --batch n$n --out ../n$n >$log 2>&1; then
 		grep -q 'too many names' $log && bad "night $n cannot go on from the night before"
-		unsure "night $n: $(tail -2 $log)"
+		unsure "night $n: $(tail -6 $log)"
 	fi
 	last=n$n
 done
