@@ -16,6 +16,7 @@ The test had drained the only other workers, so no second party was left to conf
 ## Fix
 
 The test drains the nodes' own workers until the batch has ended, and reinstates them for the audit. A late colluder then makes its run again.
+The dashboard's test of alarms has the same set-up, and does the same. It was not seen to fail.
 
 ## Test
 

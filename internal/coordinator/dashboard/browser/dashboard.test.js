@@ -348,8 +348,12 @@ test("an alarm is shown above every page", async () => {
   await cluster.withdraw("lefty", "righty");
   await cluster.hire("b", "bonnie", "lie:seed=7,step=200000");
   await cluster.hire("c", "clyde", "lie:seed=7,step=200000");
+  // A trusted replay would take the place of a liar that is late, and expose both.
+  const referees = (action) => Promise.all([1, 2, 3].map((n) => cluster.do("workers", action, `referee/node-${n}`)));
+  await referees("drain");
   await cluster.submit("rigged", ["heist"], 400_000, "nx=4 ny=4");
   await cluster.do("wait", "rigged");
+  await referees("reinstate");
   await assert.rejects(cluster.do("audit", "rigged"), /1 alarm/);
   await visit("fleet");
   await see("1 accepted output is wrong.");
