@@ -1,7 +1,7 @@
 # A late true root was answered by the trusted worker that it contradicted
 
 Ids: b2-astray-4
-State: fixed while the late worker stays, or another trusted worker can run the job. With neither, the same machine still makes the second replay
+State: fixed while the late worker stays, or another trusted worker can run the job. With neither, the same machine still makes the second replay. A finisher that is gainsaid is open too, as b2-mends-2
 Found by: an independent test of the fixes to legs and late roots, on 3220693e
 
 ## How it showed

@@ -22,7 +22,7 @@ A backup does without a lost output that has an alarm. It asked only about the j
 
 ## Cost
 
-A dropped batch is taken to use nothing. So until its blobs are freed, the loss of its wrong output makes a backup incomplete.
+None. The first version took a dropped batch to use nothing, which caused b2-mends-4.
 
 ## What else was tried or weighed
 

@@ -1,7 +1,7 @@
 # A restore after a start with `--lost` revived a revoked token
 
 Ids: b2-moves-3
-State: fixed
+State: fixed, with b2-mends-1. A second `--lost` in the place of the restore is still open, as b2-mends-3
 Found by: an independent test of the operator's tools, on f22bbd51
 
 ## How it showed
@@ -25,7 +25,7 @@ A restore whose backup lacks such a token does not count the machines. It also e
 
 ## Cost
 
-With no bucket, every restore of a backup from before such a loss ends every token.
+Every restore of a backup from before such a loss ends every token.
 
 ## What else was tried or weighed
 

@@ -76,7 +76,7 @@ func (k *Revocations) Amend(ctx context.Context, backupIndex uint64, memories []
 		view := func(f func(*ledger.Ledger, ledger.Reader)) { f(ledger.Load(w), w) }
 		write := func(commands ...*ledgerpb.Command) error { apply(w, commands...); return nil }
 		losses := list.lossesSince(ledger.Load(w))
-		complete := bucket.hasAllOf(origin) || len(losses) == 0 && areMajority(sound, origin, backupIndex)
+		complete := len(losses) == 0 && (bucket.hasAllOf(origin) || areMajority(sound, origin, backupIndex))
 		if ids, _ := k.endAgain(list, view, write, func() (*pb.Token, error) { return operator, nil }); ids != nil {
 			k.log.Warn("ended again the tokens that were revoked after the backup", "ids", ids)
 		}

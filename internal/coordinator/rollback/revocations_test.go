@@ -185,6 +185,11 @@ func TestAnEarlierReleasesRestoreThatEndedEveryTokenCountsOnlyIfItHasWritten(t *
 }
 
 func TestARestoreAfterAStartWithLostEndsEveryTokenAgainUnlessItsBackupIsLater(t *testing.T) {
+	t.Run("with no bucket", func(t *testing.T) { restoreAfterALoss(t, false) })
+	t.Run("with a bucket that came later", func(t *testing.T) { restoreAfterALoss(t, true) })
+}
+
+func restoreAfterALoss(t *testing.T, hasNewBucket bool) {
 	e := loneEstateWithBucket(t)
 	e.bucket = nil
 	e.machines = []*machine{e.newMachine()}
@@ -224,6 +229,10 @@ func TestARestoreAfterAStartWithLostEndsEveryTokenAgainUnlessItsBackupIsLater(t 
 	}
 	for range 2 {
 		save()
+		if hasNewBucket {
+			bucket := &pail{objects: map[string][]byte{"note." + early.history: nil}}
+			survivor.shelf, survivor.notes.shelf = bucket.shelf("revoked."), bucket.shelf("note.")
+		}
 		if restore(early); e.takes(leaver) || len(e.tokens(operates)) != 1 {
 			e.fail("the ended token works: %v; the operators are %v", e.takes(leaver), e.tokens(operates))
 		}

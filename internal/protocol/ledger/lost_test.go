@@ -178,6 +178,13 @@ func TestAWrongOutputIsStillNeededByAJobThatHasUploadedTheSameBytes(t *testing.T
 	if c.deliver(pool, "right"); !c.job(1).Alarm || !ledger.IsOnlyWrongOutput(c.Store, wrong.Sha256) {
 		t.Fatal("it is needed, though only an heir with an alarm has it:", Describe(c.job(1)))
 	}
+	c.do(&ledgerpb.Stop{Batch: 2})
+	c.Applied = nil // each Drop is a further step, so it is no repeat
+	for _, batch := range []uint32{2, 1} {
+		if c.do(&ledgerpb.Drop{Batch: batch}); ledger.ReadBatchByID(c.Store, batch).DroppedMs == 0 || !ledger.IsOnlyWrongOutput(c.Store, wrong.Sha256) {
+			t.Fatal("it is needed after the drop of batch", batch)
+		}
+	}
 	if c.do(Stage("wed", nil, uploader)); ledger.ReadBatch(c.Store, "wed") == nil || ledger.IsOnlyWrongOutput(c.Store, wrong.Sha256) {
 		t.Error("a backup may do without the input of a job that has no alarm")
 	}
