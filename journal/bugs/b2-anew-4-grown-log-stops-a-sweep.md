@@ -32,3 +32,7 @@ Where it used to refuse such a file, `sweep` now looks into every member's outpu
 
 We first disputed this find, and a second reader did not agree. Two wider rules were weighed on paper, and each loses an edit with exit 0.
 To pass any file with which the output begins would pass a namelist whose last line the lab has removed. To ask only the first member would pass a value that only this member has.
+
+## Attempt to break it
+
+An independent tester: Read the change and ran only the script again. It passes.

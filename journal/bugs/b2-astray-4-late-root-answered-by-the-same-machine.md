@@ -40,3 +40,5 @@ An independent tester: Ran only the script again. It passes, and wait exits 3.
 ## A second reader
 
 What is left is no limit, since the ledger has the root that differs. The reader proposed to prefer another trusted worker, which is now done. For a cluster with only one, no fix is known, and no test is marked for it.
+
+An independent tester: The fix holds when the trusted run was a whole replay, and when a sound trusted worker is free. If it was a finish, the same machine confirms its wrong result while the late worker is idle (b2-mends-2).

@@ -27,3 +27,7 @@ None. The first version took a dropped batch to use nothing, which caused b2-men
 ## What else was tried or weighed
 
 To count only the producers is shorter, but then any chain of nights would bring b2-nightly-4 back.
+
+## Attempt to break it
+
+An independent tester: The script passes, and backups do without a wrong output whose heirs are paused, cancelled or gathering. After a drop of one heir every backup is incomplete, which is new (b2-mends-4).

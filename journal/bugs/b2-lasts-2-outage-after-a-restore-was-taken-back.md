@@ -31,3 +31,7 @@ A small object from each node for each restore that is taken back. If the bucket
 ## What else was tried or weighed
 
 On paper: to store `TookBack` at the start would let a mere boot of an old machine stop the restored cluster (b2-rollbacks-4). To delete the claim would let both ledgers write.
+
+## Attempt to break it
+
+An independent tester: The script passes. So did three nodes that were killed after a take-back and started without the bucket, and their first write kept the restored ledger from serving.

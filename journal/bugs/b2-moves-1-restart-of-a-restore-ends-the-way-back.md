@@ -27,3 +27,7 @@ Old nodes that start by themselves can now take back a restarted restore too, as
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: The script passes. On three nodes with a bucket, a restore was killed and restarted three times, taken back, and made again with a restart. The way back worked, no write was lost, and the losing ledger confirmed nothing.

@@ -32,3 +32,7 @@ Every restore of a backup from before such a loss ends every token.
 - To go by any token whose holder is `restore` needs no new name. But a restore also makes one if the last operator was revoked, and the next would then end every token with no need.
 - The tester proposed to note the term of the loss beside the list, which is a new stored field.
 - The test's first leaver was an operator. The survivor lists those as revoked when it ends them, so the test failed for another reason. It is now an owner.
+
+## Attempt to break it
+
+An independent tester: The script passes, and so does a restore after a start with --lost that was killed at its first note. The token is still revived if a bucket was added or made anew after the loss (b2-mends-1), or by a second --lost from the survivor's copy (b2-mends-3).

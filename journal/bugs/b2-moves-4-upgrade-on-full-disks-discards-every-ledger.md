@@ -29,3 +29,7 @@ None.
 ## What else was tried or weighed
 
 The rule that any unknown error is damage stays, since Pebble reports some real damage as plain errors.
+
+## Attempt to break it
+
+An independent tester: The script passes, also with 0 and 200 KiB free. The upgrade went on once there was room.

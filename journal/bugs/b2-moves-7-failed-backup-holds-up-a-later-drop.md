@@ -27,3 +27,7 @@ One more read of the pins each second. An expired pin stays in the ledger until 
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Read the change and ran only the script again. It passes.

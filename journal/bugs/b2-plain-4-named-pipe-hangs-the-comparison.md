@@ -27,3 +27,7 @@ None.
 ## What else was tried or weighed
 
 To call the pipe missing would have refused a command whose outputs are right.
+
+## Attempt to break it
+
+An independent tester: Read the change and ran only the script again. It passes.
