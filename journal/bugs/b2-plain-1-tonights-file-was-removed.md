@@ -15,8 +15,8 @@ The record of an output gave way only to the inputs that were listed after it. A
 
 ## Fix
 
-An output that is listed later counts only where it has the name. Elsewhere, its removals give way to every input, and the rest of its record gives way
-to a file that the job lists by name. So last night's link, mode, or file that `--keep` left out no longer takes the place of tonight's namelist either.
+An output that is listed later counts only where it has the name. Elsewhere, its removals give way to every input, and its modes
+to a file that the job lists by name.
 
 Two things stay. What is taken from an output overrules the lab's directory that holds it, as the manual says of `--take`. And a file of a
 directory does not stand in for one that an earlier night has rewritten and the job lacks. That may be the first restart file, so the job fails by name.
@@ -31,5 +31,7 @@ A job that lists all of Sunday's output and then Monday's finds a file of Sunday
 
 ## What else was tried or weighed
 
-Nothing else was built. A time for each text in the record would make an output depend on when it was submitted. A digest of the removed file would still hide
+The first version let links, and files that the job lacks, give way to such a file too. That caused [three wrong answers](b2-lists-1-first-restart-file-overrules-the-record.md).
+
+A time for each text in the record would make an output depend on when it was submitted. A digest of the removed file would still hide
 a namelist or a forcing that is the same every night.

@@ -91,8 +91,8 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 }
 
 // listedBefore returns the input, if any, that overrules an item of a mount's record although the job lists it before that mount.
-// A later output counts only where it has the name. Elsewhere its record gives way to a file that the job lists by name, and its removals
-// give way to any input. But what is taken from an output overrules the lab's directory that holds it, which has the first night's files.
+// A later output counts only where it has the name. Elsewhere its modes give way to a file that the job lists by name, and its removals
+// to any input. But what is taken from an output overrules the lab's directory that holds it, which has the first night's files.
 func (f *Folder) listedBefore(at int, i Item) (*entry, error) {
 	e, bit, err := f.input(i.Name)
 	from := slices.IndexFunc(f.mounts, func(m mounted) bool { return m.bit == bit })
@@ -102,7 +102,7 @@ func (f *Folder) listedBefore(at int, i Item) (*entry, error) {
 	output, other := f.mounts[at], f.mounts[from]
 	_, holdsOutput := rebase(output.Name, other.Name, ".")
 	isOverruled := output.From != "." && other.From == "." && other.Origin != 0 && holdsOutput
-	if e.kind == file && other.Name == i.Name || i.Kind == Removed && !isOverruled {
+	if i.Kind == ModeOnly && other.Name == i.Name || i.Kind == Removed && !isOverruled {
 		return e, nil
 	}
 	return nil, nil
