@@ -274,3 +274,20 @@ func TestLeadershipIsNeverTransferred(t *testing.T) {
 	}
 	c.put(leader, "k", "v")
 }
+
+func TestOnlyTheFollowerWithTheLatestLogAndThenTheLowestNumberStands(t *testing.T) {
+	t.Parallel()
+	for lengths, want := range map[[2]uint64]int{{5, 5}: 1, {6, 5}: 1, {5, 6}: 2} {
+		reports := map[int]report{}
+		for i, length := range lengths {
+			reports[i+1] = report{History: "h", Term: 1, Last: store.Position{Term: 1, Index: length}, Voting: true, Leaderless: true}
+		}
+		for node := range reports {
+			r := &Replica{cfg: Config{Node: node, Peers: make([]string, 3)}}
+			r.floor.Store(new(floor))
+			if stands := r.shouldStand(reports); stands != (node == want) {
+				t.Errorf("with logs of %v entries, node %d stands: %v", lengths, node, stands)
+			}
+		}
+	}
+}
