@@ -14,6 +14,7 @@ The test was wrong. It needed both of its colluders' jobs to be accepted. But on
 So one job in 12,500 is refuted. The colluders are the only parties and the referee is drained, so that job waits for other machines, as it should.
 
 It did not come again in 5,508 runs of that batch. A build that always samples the stretch with the lie hangs in the same line every time. That CI's run kept no record of its jobs, so this is the only cause that we know of, and is not proven for that run.
+[b2-flaky-43](b2-flaky-43-a-sample-refutes-the-colluders.md) saw it happen with shorter jobs, and lists the tests that it can still stop.
 
 ## Fix
 

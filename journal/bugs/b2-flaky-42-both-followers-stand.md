@@ -25,6 +25,7 @@ The test itself. It hung in none of 9,313 runs after the change.
 ## Cost
 
 The followers' logs are now always equal at the crash. Before, they sometimes differed, by chance.
+`TestOnlyTheFollowerWithTheLatestLogAndThenTheLowestNumberStands` now checks the rule for unequal ones.
 
 ## What else was tried or weighed
 

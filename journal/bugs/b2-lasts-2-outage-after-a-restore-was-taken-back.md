@@ -21,7 +21,7 @@ An echo has only the fields that notes had. It stops no ledger that the claim wo
 
 ## Test
 
-`TestAStartInSpiteOfARestoreCountsForALaterOneWithoutTheBucket` in `internal/coordinator/rollback` failed first. `TestAStartInSpiteOfARestoreDecidesNothingElse` guards the other cases.
+`TestAStartInSpiteOfARestoreCountsForALaterOneWithoutTheBucket` in `internal/coordinator/rollback` failed first. `TestAStartInSpiteOfARestoreDecidesNothingElse` guards the other cases, and `TestAStartKnowsWhetherItHasReadEveryNote` the start itself.
 The tester's script failed before, and passes on one node, and on three that have ended a batch.
 
 ## Cost

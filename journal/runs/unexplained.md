@@ -29,5 +29,4 @@ The siege by one party that sometimes passed its limit on trusted work [has been
 
 On ad7baa09, on a busy machine, `TestAnAuditWaitsForTheOutputOfARecallsReplay` waited 180 s in vain for its first batch. Its node's own slot is drained, so a job that came to need a replay would wait like that, but nothing shows that one did.
 It did not come again in 678 runs: 654 of them with 50 or 60 at a time on 8 cores, and 24 with the process paused for 6 s.
-A [sampled stretch](../bugs/b2-flaky-30-sample-catches-the-colluders.md) causes just such a wait, once in 6,250 runs.
-A sampled stretch [can cause it](../bugs/b2-flaky-43-a-sample-refutes-the-colluders.md), about once in 6,000 runs.
+A [sampled stretch](../bugs/b2-flaky-30-sample-catches-the-colluders.md) causes just such a wait, once in 6,250 runs, and [did so with shorter jobs](../bugs/b2-flaky-43-a-sample-refutes-the-colluders.md). The test now has a spare job.
