@@ -1,6 +1,6 @@
 # Tests that changed after f22bbd51
 
-An independent check read each line of a test, script or checker that was removed or altered between f22bbd51 and 66ef8c12.
+An independent check read each line of a test, script or checker that was removed or altered between f22bbd51 and 5c1efbec.
 No assertion was weakened to hide a fault of the product. Two changes had lost some coverage, and each has a new test. Three more are looser at an edge, and stay so.
 
 ## Looser, and made strict again
@@ -29,6 +29,7 @@ No assertion was weakened to hide a fault of the product. Two changes had lost s
 | `cache-logs-secret-paths.sh` (flaky-21) | It looks for the slices' folders, which only a use of the cache makes. Its check of the log is the same. |
 | the alarm in an incomplete folder (flaky-31), `readme` (flaky-50), `startCache` (flaky-52), the dashboard's tests (flaky-53, 55) and Python's test of alarms (flaky-55) | Only set-up changed. |
 | `lost_output` (flaky-51) | It is stricter: an empty listing no longer deletes nothing in silence. |
+| three rows of `TestARecordGivesWayToWhatTheJobListsBeforeIt` (lists-1) | They were newer than f22bbd51, and had pinned a rule that gave wrong answers. They ask for the opposite, as exactly. |
 | `outage_test.go`, `harness_test.go` and `audit.txtar` | Two helpers moved, a hook was added, and a comment changed. |
 
 ## New ways to wait
