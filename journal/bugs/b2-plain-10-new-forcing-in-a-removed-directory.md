@@ -16,17 +16,22 @@ The jail removed the directory again if its time was the same. A write to a file
 
 A directory is not removed again if the lab has made anything below it again, as in `exec`. Its other files stay removed, since each has its own line.
 
-Two relatives are open. If last night has left a link, or a file that `--keep` left out, that hides a new program's file of the same name. `sweep` looks only at an output's files,
-and not at its record. The link gives a wrong answer, and the other fails by name. Both are in the known issues.
+A relative gave a wrong answer too: last night's link hid a new program's real file of that name. Now a link's line says what the lab had there. If that was nothing, and tonight's program has a file
+or directory, the link gives way. If it was a file, or a directory with one, that the program now sends with another time or size, the job fails and says what to type. `exec` decides as before.
+
+One relative is open, and is no wrong answer. If last night has changed a file that `--keep` left out, a job that reads a new program's file of that name fails by name.
 
 ## Test
 
-`TestASweepHasANewFileInADirectoryThatLastNightHasRemoved` in `cmd/twinstep` failed first. `check/bugs/open/folders/14-sweep-reads-a-link-for-a-new-file.sh` is expected to fail.
+`TestASweepHasANewFileInADirectoryThatLastNightHasRemoved`, `TestASweepHasANewFileWhereLastNightHasLeftALink` and `TestASweepFailsIfALinkWouldHideAnEdit` in `cmd/twinstep` failed first.
+`check/bugs/open/folders/15-sweep-needs-a-file-that-the-lab-has-edited.sh` is expected to fail.
 
 ## Cost
 
-None.
+A mere `touch` of a file that a link has replaced fails the jobs of a sweep with the new program. A link still wins over a name at which tonight's trial has not looked, and over the lab's own link.
 
 ## What else was tried or weighed
 
-Nothing else.
+`sweep` could have read the record, but it looks only at the first member, and a batch file that is written by hand passes it by.
+To let an edit win over the link would silently put a member back to the lab's first restart after a fresh checkout.
+The first attempt took any change below a replaced directory for an edit, so the cure that it named for keeping the link failed too. Nothing was built for the file that `--keep` left out.

@@ -1,7 +1,7 @@
 # A job that removed a file which it was given hid a later program's own file of that name
 
 Ids: b2-plain-11
-State: fixed
+State: fixed in part
 Found by: an independent test of plain use after an upgrade from 88c8937c
 
 ## How it showed
@@ -15,11 +15,13 @@ The lab had no such file, so the removal had no time, and that stands for any fi
 ## Fix
 
 If the lab lacks the file, the removal gets a time that no file has. `exec` decides as before, from the lab's folder.
-A removed file that the lab makes again with the very same time is still hidden in a sweep. The known issues have that.
+A removal also has the size of the lab's file, so one that is made again with its old time and another size is not hidden.
+With the same time and size it still is, in a sweep. The known issues have that.
 
 ## Test
 
-`TestTheRemovalOfAGivenFileHidesNoFileOfALaterProgram` in `cmd/twinstep` failed first.
+`TestTheRemovalOfAGivenFileHidesNoFileOfALaterProgram` and `TestASweepHasARemovedFileThatIsBackWithItsTimeAndAnotherSize` in `cmd/twinstep` failed first.
+`check/bugs/open/folders/14-sweep-lacks-a-file-with-its-old-time-and-size.sh` is expected to fail.
 
 ## Cost
 
@@ -28,3 +30,5 @@ None.
 ## What else was tried or weighed
 
 The first attempt missed the usual case, in which the trial was given a sample of the file. The kind `withdrawn` was weighed, but `exec` does not ask whether the lab has made such a file again.
+
+A digest of the contents would close the rest for files that the program sends. A line of the record has no field for one, and that was not built.

@@ -1,7 +1,7 @@
 # A job fails because "its result depends on" a time that only the record of its folder has
 
 Ids: b2-plain-8
-State: open
+State: fixed
 Found by: an independent test of plain use after an upgrade from 88c8937c
 
 ## How it showed
@@ -14,16 +14,16 @@ The job runs twice, with either file as the newer, and the records are compared 
 
 ## Fix
 
-None yet. `touch` the given files, as the refusal says, or copy them without their times.
+The times that a job gives to files which it leaves out are not compared, as those of its outputs are not. The record gets the first run's, which the second run carries with those of the outputs.
 
 ## Test
 
-`check/bugs/open/folders/12-staged-copy-is-said-to-heed-times.sh` is expected to fail.
+`TestTheTimeOfACopyThatIsNotKeptIsNoResult` in `cmd/twinstep` failed first. It also checks the time that the next night finds.
 
 ## Cost
 
-None.
+The state of a second run has about 9 bytes more for each such file.
 
 ## What else was tried or weighed
 
-Nothing was built. If those times were only left out of the comparison, the record would have the second run's made-up time, and a later night could go by it. The first run's times must be carried over too.
+If those times were only left out of the comparison, the record would have the second run's made-up time, and a later night could go by it.

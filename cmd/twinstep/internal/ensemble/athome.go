@@ -59,7 +59,7 @@ func (e *execution) meetLabsFolder(m *Member, dir string) error {
 		case i.Kind == folder.Removed && labs.age == handled:
 			restaged = append(restaged, i.Name)
 		case i.Kind == folder.Removed:
-			i.Time = folder.StoredTime(labs.ModTime())
+			i.Time, i.Size = folder.StoredTime(labs.ModTime()), uint64(labs.Size())
 		case (i.Kind == folder.Dropped || i.Kind == folder.Earlier && saved == "") && e.Recorder.Hides(local):
 			continue
 		case labs.age == untouched || i.Kind == folder.Withdrawn || labs.IsDir() && (i.Kind == folder.Directory || i.Kind == folder.ModeOnly):

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -30,11 +31,12 @@ type ItemKind string
 
 // The kinds.
 const (
-	// Removed hides the lab's file of that Time, and a given one of that GivenTime. Zero stands for any.
+	// Removed hides the lab's file of that Time and Size, and a given one of that GivenTime. Zero stands for any.
 	Removed ItemKind = "removed"
 	// Withdrawn hides only the given one.
 	Withdrawn ItemKind = "withdrawn"
 	// Link leads to Target. So does CopiedLink, for which the output has a copy of what it leads to.
+	// A Link has the Time and Size of the lab's file that it has replaced. Zero says that there was none, and [NoTime] says nothing.
 	Link, CopiedLink ItemKind = "link", "copied-link"
 	// Directory is one that is empty, or has a Mode.
 	Directory ItemKind = "directory"
@@ -112,6 +114,7 @@ func ParseRecord(name string, text []byte) (r Record, err error) {
 	for line := range bytes.Lines(text) {
 		i := Item{Kind: Link}
 		if name == LinksName {
+			i.Time = NoTime
 			_, err = fmt.Sscanf(string(line), "%q -> %q\n", &i.Name, &i.Target)
 		} else {
 			_, err = fmt.Sscanf(string(line), itemFormat, &i.Kind, &i.Name, &i.Target, &i.Mode, &i.Size, &i.Time, &i.GivenTime, &i.Nights)
@@ -157,6 +160,14 @@ func (r Record) Start(held map[string]Held, from, name string) (start Record) {
 			continue
 		case i.Kind == Link && i.Name == from && !path.IsAbs(i.Target):
 			i = r.takenLink(i, name)
+		case from != name && (i.Kind == Removed || i.Kind == ModeOnly): // that is about the lab's file of the old name
+			continue
+		case from != name && i.Kind == Link && !path.IsAbs(i.Target) && path.Join(path.Dir(i.Name), i.Target) == ours:
+			start = append(start, r.leftAt(ours, held)...)
+			continue
+		}
+		if from != name && i.Kind == Link {
+			i.Time, i.Size = NoTime, 0
 		}
 		i.Name = ours
 		start = append(start, i)
@@ -208,6 +219,16 @@ func (r Record) originals(held map[string]Held, from, name string) (originals Re
 		}
 	}
 	return originals, mustStay
+}
+
+// leftAt returns what a job has for a link that it takes under the very name to which that leads. Nothing stands for the lab's own file.
+func (r Record) leftAt(name string, held map[string]Held) Record {
+	if _, isHeld := held[name]; isHeld { // the job does not take that, so it fails if it reads it
+		return Record{{Kind: Earlier, Name: name, Target: name, Size: 1}}
+	}
+	first := func(name string) int { return sort.Search(len(r), func(at int) bool { return r[at].Name >= name }) }
+	left := slices.Concat(r[first(name):first(name+"\x00")], r[first(name+"/"):first(name+"0")]) // it, and all below it
+	return slices.DeleteFunc(left, func(i Item) bool { return i.Kind == File || i.Kind == CopiedLink })
 }
 
 // MaxLinksInPath is as in Linux.

@@ -106,9 +106,9 @@ func (fs *fileSystem) settleLinks() (listed folder.Record, err error) {
 			return nil, failure("its links would make more than %d copies of its outputs", folder.MaxEntries)
 		}
 		info, statErr := fs.Files.Stat(names[i])
-		listed, err = append(listed, folder.Item{Kind: folder.Link, Name: names[i], Target: info.Target}), cmp.Or(err, statErr)
+		listed, err = append(listed, fs.describeLink(names[i], info.Target)), cmp.Or(err, statErr)
 		if slices.ContainsFunc(copies[len(copies)-len(outputs):], func(c [3]string) bool { return fs.Home.Keep.Keeps(c[2]) }) {
-			listed[i].Kind = folder.CopiedLink
+			listed[i] = folder.Item{Kind: folder.CopiedLink, Name: names[i], Target: info.Target}
 		}
 	}
 	for i := 0; i < len(copies) && err == nil; i++ {

@@ -62,9 +62,12 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 		return nil, err
 	}
 	before, hasOutput, removed := map[string]folder.Item{}, map[string]bool{}, map[string]int{}
+	removedSizes := map[string]uint64{}
 	for _, i := range start {
 		if i.Kind == folder.File || i.Kind == folder.Earlier || i.Kind == folder.Dropped {
 			before[i.Name] = i
+		} else if i.Kind == folder.Removed {
+			removedSizes[i.Name] = i.Size
 		}
 	}
 	for _, o := range all {
@@ -101,6 +104,11 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 	for at, i := range r {
 		if i.Kind == folder.Removed && i.Time == 0 && fs.Home.Lacks(fs.pathOf(i.Name)) { // a later program may have a file of that name
 			r[at].Time = folder.NoTime
+		} else if i.Kind == folder.Removed && i.Time != 0 && i.Time != folder.NoTime {
+			r[at].Size = removedSizes[i.Name] // tonight's trial need not have looked at it
+			if e := fs.Home.At(fs.pathOf(i.Name)); e != nil && e.Kind == home.File {
+				r[at].Size = e.Size
+			}
 		}
 	}
 	var writes []lastWrite
@@ -137,6 +145,19 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 	}
 	placeDropped(r, writes)
 	return r, err
+}
+
+// describeLink returns the item of one of the job's links. It says what the lab has there, so that a later program's new file is not hidden.
+func (fs *fileSystem) describeLink(name, target string) folder.Item {
+	i, abs := folder.Item{Kind: folder.Link, Name: name, Target: target}, fs.pathOf(name)
+	if fs.Home.HasNoRecords || fs.Home.Lacks(abs) {
+		return i
+	} else if e := fs.Home.At(abs); e != nil && e.Kind == home.File {
+		i.Time, i.Size = storedTime(e.Time), e.Size
+	} else {
+		i.Time = folder.NoTime
+	}
+	return i
 }
 
 // A lastWrite has dated the output's file that is called kept, or else the dropped one of that item in a record.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
@@ -26,6 +27,7 @@ func (fs *fileSystem) resume() error {
 		}
 	}
 	start, err := fs.Files.Start(times...)
+	_, unsettled := fs.Files.Stat(folder.StartName) // whoever states a start has looked at the lab's folder
 	err = cmp.Or(err, fs.Files.Conceal(folder.StartName), fs.Files.Conceal(folder.EarlierName))
 	renewed := map[string]bool{}
 	for _, i := range slices.Backward(start) { // a directory's files come first
@@ -34,7 +36,9 @@ func (fs *fileSystem) resume() error {
 		}
 	}
 	for _, i := range start {
-		if err == nil {
+		if i.Kind == folder.Link && unsettled != nil && err == nil {
+			err = fs.linkAgain(i, start)
+		} else if err == nil {
 			err = fs.restore(i)
 		}
 		if i.Mode&folder.PipeMode != 0 && err == nil {
@@ -59,13 +63,38 @@ func (fs *fileSystem) removeAgain(i folder.Item, renewed map[string]bool) error 
 		return nil
 	}
 	abs := fs.pathOf(i.Name)
-	if e := fs.Home.At(abs); renewed[i.Name] || e != nil && e.Kind != home.Missing && i.Time != 0 && e.Time != folder.RealTime(i.Time) {
+	if e := fs.Home.At(abs); renewed[i.Name] || isMadeAgain(e, i) {
 		for dir := path.Dir(i.Name); dir != "."; dir = path.Dir(dir) {
 			renewed[dir] = true
 		}
 		return nil // the lab has made it again
 	}
 	return fs.mark(hidingMark(abs), abs, i.Time)
+}
+
+// isMadeAgain reports whether the lab has something else than what an item has removed or replaced.
+func isMadeAgain(e *home.Entry, i folder.Item) bool {
+	return e != nil && e.Kind != home.Missing && i.Time != 0 && (e.Time != folder.RealTime(i.Time) || e.Kind == home.File && e.Size != i.Size)
+}
+
+// linkAgain gives way to a file or directory that the lab has added since. Between the link and an edit of what it has replaced, only the lab can choose.
+func (fs *fileSystem) linkAgain(i folder.Item, start folder.Record) error {
+	isEdited := func(i folder.Item) bool {
+		e := fs.Home.At(fs.pathOf(i.Name))
+		return i.Time != folder.NoTime && isMadeAgain(e, i) && e.Sent
+	}
+	isEditBelow := func(other folder.Item) bool {
+		return other.Kind == folder.Removed && strings.HasPrefix(other.Name, i.Name+"/") && isEdited(other)
+	}
+	abs := fs.pathOf(i.Name)
+	switch e := fs.Home.At(abs); {
+	case e == nil || e.Kind != home.File && e.Kind != home.Directory || fs.Home.Lacks(abs):
+	case i.Time == 0:
+		return nil
+	case isEdited(i) || e.Kind == home.Directory && slices.ContainsFunc(start, isEditBelow):
+		return failure("you have changed your %.200q, and last night has left a link there: to use yours, give it with --file; to go on with the link, repeat `program add` with it as a --file", i.Name)
+	}
+	return fs.restore(i)
 }
 
 func (fs *fileSystem) restore(i folder.Item) error {
@@ -106,6 +135,8 @@ func (fs *fileSystem) restore(i folder.Item) error {
 		return nil
 	case info.Dir:
 		return cmp.Or(fs.keepTime(i.Name), fs.Files.SetID(i.Name, inodeAt(abs)), fs.Files.SetStatus(i.Name, cmp.Or(status, info.Status)))
+	case i.Kind == folder.Link && path.Clean(i.Target) == abs: // it was taken under the name to which it led. So the job fails if it reads it.
+		return fs.Files.Inherit(folder.Item{Kind: folder.Earlier, Name: i.Name, Target: i.Name, Size: 1}, fs.Home.Began, status)
 	case i.IsLink():
 		return cmp.Or(fs.Files.Symlink(i.Name, i.Target), fs.Files.SetTime(i.Name, fs.Home.Began))
 	case i.Kind != folder.File:

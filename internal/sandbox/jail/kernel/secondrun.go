@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
@@ -18,7 +20,7 @@ type doubts struct {
 // A SecondRun is what a job in doubt keeps of its first.
 type SecondRun struct {
 	home.Doubt
-	// Outputs is a digest of their names and contents, and of the record. Order has their times, which the result keeps.
+	// Outputs is a digest of their names and contents, and of the record. Order has the times of the files that are left out and then theirs, which the result keeps.
 	Outputs, Order []byte
 	// Steps is how many it took.
 	Steps uint64
@@ -46,18 +48,39 @@ func (j *Job) Conclude() (*SecondRun, error) {
 		return nil, cmp.Or(j.fs.leaveRecord(record), j.Files.LeaveReport(j.fs.Asked))
 	}
 	outputs, order, err := j.Files.DescribeOutputs()
-	left := sha256.Sum256(append(outputs, record.Bytes()...))
+	undated, times := withoutTimes(record)
+	left := sha256.Sum256(append(outputs, undated.Bytes()...))
 	switch {
 	case err != nil:
 		return nil, err
 	case j.Again == nil:
-		return &SecondRun{Doubt: *doubt, Outputs: left[:], Order: order}, nil
+		return &SecondRun{Doubt: *doubt, Outputs: left[:], Order: append(times, order...)}, nil
 	case doubt != nil || !bytes.Equal(left[:], j.Again.Outputs): // it can be in a new doubt only if it has taken another way
 		return nil, j.HeedsTimes()
 	}
 	// It leaves no report, since it does not know what the first run has asked for.
-	return nil, cmp.Or(j.Files.Reorder(j.Again.Order), j.fs.leaveRecord(record))
+	order = j.Again.Order // which may be hostile
+	for at, i := range record {
+		if isDated(i) {
+			first, n := binary.Varint(order)
+			record[at].Time, order = first, order[max(n, 0):]
+		}
+	}
+	return nil, cmp.Or(j.Files.Reorder(order), j.fs.leaveRecord(record))
 }
+
+// withoutTimes takes out of a record the times that the job has given to files which it leaves out. They count no more than those of its outputs.
+func withoutTimes(r folder.Record) (undated folder.Record, times []byte) {
+	for _, i := range r {
+		if isDated(i) {
+			times, i.Time = binary.AppendVarint(times, i.Time), folder.NoTime
+		}
+		undated = append(undated, i)
+	}
+	return undated, times
+}
+
+func isDated(i folder.Item) bool { return i.Kind == folder.Dropped && i.Time != 0 }
 
 // HeedsTimes is the failure of a job whose second run has not ended as the first did.
 func (j *Job) HeedsTimes() error {
