@@ -35,3 +35,7 @@ The first version let links, and files that the job lacks, give way to such a fi
 
 A time for each text in the record would make an output depend on when it was submitted. A digest of the removed file would still hide
 a namelist or a forcing that is the same every night.
+
+## Attempt to break it
+
+An independent tester: Its script passes. A first restart file that is listed by name before an output now silently overrules last night's link, an older night's rewrite, and a file that --keep left out (b2-lists-1, b2-lists-2, b2-lists-5). Before the fix the first was right, and the others failed by name.

@@ -35,3 +35,7 @@ A mere `touch` of a file that a link has replaced fails the jobs of a sweep with
 `sweep` could have read the record, but it looks only at the first member, and a batch file that is written by hand passes it by.
 To let an edit win over the link would silently put a member back to the lab's first restart after a fresh checkout.
 The first attempt took any change below a replaced directory for an edit, so the cure that it named for keeping the link failed too. Nothing was built for the file that `--keep` left out.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Removed, moved and remade directories with links, empty directories, given files and hidden parts were right over three nights. One night with --hide forgets a removal, as it did before (b2-lists-3).

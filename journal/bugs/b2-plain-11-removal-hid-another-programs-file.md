@@ -32,3 +32,7 @@ None.
 The first attempt missed the usual case, in which the trial was given a sample of the file. The kind `withdrawn` was weighed, but `exec` does not ask whether the lab has made such a file again.
 
 A digest of the contents would close the rest for files that the program sends. A line of the record has no field for one, and that was not built.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Removed a given file, and went on with the same program, a new one, and exec with and without a new file of the lab's. Nothing was wrong.

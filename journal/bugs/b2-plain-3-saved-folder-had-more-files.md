@@ -27,3 +27,7 @@ A job that is given a saved folder by its path sees `.twinstep-folder` as a plai
 ## What else was tried or weighed
 
 Nothing else was built. Each client could give an empty start, as `exec` does. That would take one of a job's 64 inputs, and switch off the record of an `output_of` in the same job.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Gave saved folders by path over three nights, beside an output_of, and to a trial. They have only their files, as meant, so last night's link to a file of the lab's is missing.

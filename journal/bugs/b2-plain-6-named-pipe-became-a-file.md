@@ -27,3 +27,7 @@ An output with a pipe has a `.twinstep-folder`. Inherited pipes count among the 
 ## What else was tried or weighed
 
 Nothing else was built. To leave pipes out of the record would be right for this script, but not for one that makes its pipe only on the first night.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Pipes were right over three nights when renamed, taken, linked to, dropped by --keep, or edited in the saved folder. A script that removes 520 pipes and makes them again is now refused on its second night (b2-lists-4).

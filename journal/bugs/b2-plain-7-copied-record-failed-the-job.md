@@ -27,3 +27,7 @@ Whatever a job writes under that name at the top of its folder is no output. A c
 ## What else was tried or weighed
 
 To leave the record out of a given directory would change its pack, which then could not come from the cluster's copy of the output.
+
+## Attempt to break it
+
+An independent tester: Its script passes. Copies of a saved folder with --after and --keep were right. A script that prints after it has copied stdout fails by name, as before.
