@@ -1,7 +1,7 @@
 # A job fails because "its result depends on" a time that only the record of its folder has
 
 Ids: b2-plain-8
-State: fixed
+State: fixed in part
 Found by: an independent test of plain use after an upgrade from 88c8937c
 
 ## How it showed
@@ -15,6 +15,10 @@ The job runs twice, with either file as the newer, and the records are compared 
 ## Fix
 
 The times that a job gives to files which it leaves out are not compared, as those of its outputs are not. The record gets the first run's, which the second run carries with those of the outputs.
+
+After the fix, the script that first showed it was refused in one run of two. It writes its bash script just before the job, and bash looks at that file's time.
+The likely cause, from reading alone: the second run's made-up time then falls in the job's first second, so `hasOwnTime` takes it for that of a write, and the line differs.
+That is open, and has no test, since it depends on the clock. The test below has old times only.
 
 ## Test
 
