@@ -80,3 +80,15 @@ func TestTheTimeOfACopyThatIsNotKeptIsNoResult(t *testing.T) {
 	d.sh(0, compared+"../tue --after ../mon -- ./run.sh")
 	d.has("../tue/job/stdout", "2020-01-01\n")
 }
+
+func TestALinkOutlastsANightThatHidesWhatItHasReplaced(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.script("run.sh", "n=$(($(cat restart) + 1)); echo $n >restart.$n; ln -sf restart.$n restart; echo day $n")
+	night := func(flags string) string {
+		return "twinstep program add m --clean-env --keep 'restart.*' " + flags + " -- ./run.sh && twinstep sweep m '{1..1}'"
+	}
+	d.sh(0, "echo 0 >restart && "+night("")+intoMonday)
+	d.sh(0, night("--hide restart")+" --after mon"+intoTuesday)
+	d.sh(0, night("")+" --after tue | twinstep submit - --batch wed --out ../wed")
+	d.has("../wed/1/stdout", "day 3\n")
+}

@@ -31,3 +31,7 @@ A namelist that is to replace last night's link, or a file that `--keep` left ou
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Its three scripts pass. A directory that is listed before the output now loses the mode that last night gave it (b2-links-2).

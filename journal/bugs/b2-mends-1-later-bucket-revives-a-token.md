@@ -27,3 +27,7 @@ If a sound bucket could not be read at the loss, a later restore from before it 
 ## What else was tried or weighed
 
 Nothing.
+
+## Attempt to break it
+
+An independent tester: Its script passes. The change was read, and no other input was tried.

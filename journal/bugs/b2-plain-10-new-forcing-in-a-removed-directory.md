@@ -39,3 +39,5 @@ The first attempt took any change below a replaced directory for an edit, so the
 ## Attempt to break it
 
 An independent tester: Its script passes. Removed, moved and remade directories with links, empty directories, given files and hidden parts were right over three nights. One night with --hide forgets a removal, as it did before (b2-lists-3).
+
+An independent tester: Its script passes, and links in the place of files and directories were right in mixed chains of exec and sweep. After a night with --hide, the lab's unchanged first restart silently replaces the link, which was right before (b2-links-1).

@@ -36,3 +36,5 @@ A digest of the contents would close the rest for files that the program sends. 
 ## Attempt to break it
 
 An independent tester: Its script passes. Removed a given file, and went on with the same program, a new one, and exec with and without a new file of the lab's. Nothing was wrong.
+
+An independent tester: Its script passes. Removed and moved files and directories, one file of 70 MiB among them, stayed away over four and five nights of exec and sweep.

@@ -33,3 +33,7 @@ A link that a job has made to its own whole path is, the next night, a file that
 ## What else was tried or weighed
 
 To drop every such link would give the lab's file in the place of an older night's, with no error. The code that renames a record does not know the folder's path, so it cannot settle a whole path.
+
+## Attempt to break it
+
+An independent tester: Renamed takes with links to the lab's file, and to an older night's file or directory, were right over four to six nights. A link to a link silently gives the lab's first file, where the job failed before (b2-links-3).

@@ -31,3 +31,7 @@ The state of a second run has about 9 bytes more for each such file.
 ## What else was tried or weighed
 
 If those times were only left out of the comparison, the record would have the second run's made-up time, and a later night could go by it.
+
+## Attempt to break it
+
+An independent tester: Its script passes in one run. The change was read, and no other input was tried.

@@ -102,7 +102,7 @@ func (f *Folder) listedBefore(at int, i Item) (*entry, error) {
 	output, other := f.mounts[at], f.mounts[from]
 	_, holdsOutput := rebase(output.Name, other.Name, ".")
 	isOverruled := output.From != "." && other.From == "." && other.Origin != 0 && holdsOutput
-	if i.Kind == ModeOnly && other.Name == i.Name || i.Kind == Removed && !isOverruled {
+	if i.Kind == ModeOnly && e.kind == file && other.Name == i.Name || i.Kind == Removed && !isOverruled {
 		return e, nil
 	}
 	return nil, nil

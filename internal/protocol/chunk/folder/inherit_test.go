@@ -7,6 +7,16 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 )
 
+func TestADirectoryThatIsListedBeforeAnOutputHasTheModeThatItsJobGaveIt(t *testing.T) {
+	store := chunk.Map{}
+	labs := Mount{Name: "in", From: ".", Root: inputs(store, map[string]string{"data": "tonight"}), Origin: 1}
+	record := Record{{Kind: ModeOnly, Name: "in", Mode: HasMode | 0o700}}
+	last := Mount{Name: ".", From: ".", Root: inputs(store, map[string]string{RecordName: string(record.Bytes())})}
+	if start := must(New(store, []Mount{labs, last}, 1<<20).Start()); !slices.Contains(start, record[0]) {
+		t.Errorf("it starts from %v", start)
+	}
+}
+
 func TestARecordGivesWayToWhatTheJobListsBeforeIt(t *testing.T) {
 	store := chunk.Map{}
 	text := Mount{Name: "in/data", From: "file", Root: inputs(store, map[string]string{"file": "tonight"})}

@@ -89,6 +89,8 @@ func (fs *fileSystem) settleLinks() (listed folder.Record, err error) {
 	if len(names) == 0 {
 		return nil, err
 	}
+	before, startErr := fs.linksAtStart()
+	err = cmp.Or(err, startErr)
 	var copies [][3]string // a link, an output, and the name that the link gives it
 	for i, dirs := 0, 0; i < len(names) && err == nil; i++ {
 		var outputs []string
@@ -106,7 +108,7 @@ func (fs *fileSystem) settleLinks() (listed folder.Record, err error) {
 			return nil, failure("its links would make more than %d copies of its outputs", folder.MaxEntries)
 		}
 		info, statErr := fs.Files.Stat(names[i])
-		listed, err = append(listed, fs.describeLink(names[i], info.Target)), cmp.Or(err, statErr)
+		listed, err = append(listed, fs.describeLink(names[i], info.Target, before[names[i]])), cmp.Or(err, statErr)
 		if slices.ContainsFunc(copies[len(copies)-len(outputs):], func(c [3]string) bool { return fs.Home.Keep.Keeps(c[2]) }) {
 			listed[i] = folder.Item{Kind: folder.CopiedLink, Name: names[i], Target: info.Target}
 		}

@@ -148,16 +148,32 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 }
 
 // describeLink returns the item of one of the job's links. It says what the lab has there, so that a later program's new file is not hidden.
-func (fs *fileSystem) describeLink(name, target string) folder.Item {
+// If the lab seems to have nothing, that may only be hidden tonight, so what was known before stands.
+func (fs *fileSystem) describeLink(name, target string, was folder.Item) folder.Item {
 	i, abs := folder.Item{Kind: folder.Link, Name: name, Target: target}, fs.pathOf(name)
 	if fs.Home.HasNoRecords || fs.Home.Lacks(abs) {
-		return i
+		i.Time, i.Size = was.Time, was.Size
 	} else if e := fs.Home.At(abs); e != nil && e.Kind == home.File {
 		i.Time, i.Size = storedTime(e.Time), e.Size
 	} else {
 		i.Time = folder.NoTime
 	}
 	return i
+}
+
+// linksAtStart returns them by name.
+func (fs *fileSystem) linksAtStart() (links map[string]folder.Item, _ error) {
+	if fs.Home.HasNoRecords {
+		return nil, nil
+	}
+	start, err := fs.Files.Start()
+	links = map[string]folder.Item{}
+	for _, i := range start {
+		if i.Kind == folder.Link {
+			links[i.Name] = i
+		}
+	}
+	return links, err
 }
 
 // A lastWrite has dated the output's file that is called kept, or else the dropped one of that item in a record.
