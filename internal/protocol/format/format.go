@@ -42,6 +42,7 @@ var Releases = []Numbers{
 	{Release: "759394f8", Tree: 1, Commitment: 8, Jail: 8, Evidence: 4, Receipt: 3, Data: 3},
 	{Release: "93e004dd", Tree: 1, Commitment: 9, Jail: 9, Evidence: 4, Receipt: 3, Data: 4},
 	{Release: "85913f0d", Tree: 1, Commitment: 10, Jail: 10, Evidence: 4, Receipt: 3, Data: 5},
+	{Release: "88a5a826", Tree: 1, Commitment: 11, Jail: 11, Evidence: 4, Receipt: 3, Data: 6},
 }
 
 // OwnJailSince is the first commitment under which the jail has a version of its own. Before, they had one number.
