@@ -40,3 +40,15 @@ By the same method, in turns.
 
 Every output was right, and all six missed the script's 1.08. The third run of 88c8937c also replayed too many jobs, 0.125% for 0.1%.
 The corrected medians are 1.090 and 1.099. The raw ones are far apart, and so is the probe's reading of the host, which was slower during each run of the new commit. Three runs each cannot show that this was chance.
+
+## Up to 076ff166
+
+By the same method, in turns.
+
+| commit | corrected | raw | `host_slowed` | trusted work |
+| --- | --- | --- | --- | --- |
+| 88c8937c | 1.455, 1.087, 1.085 | 1.284, 1.087, 1.023 | 0.87, 0.99, 0.93 | 1.8%, 1.5%, 1.4% |
+| 076ff166 | 1.096, 1.105, 1.096 | 1.057, 1.070, 1.023 | 0.95, 0.96, 0.92 | 1.7%, 1.8%, 1.6% |
+
+Every output was right. All six missed the script's 1.08, and no other limit. In the first run of 88c8937c, its processors waited 4,771 s for the host's, and in each other run about 1 s.
+All three new runs are above both undisturbed old ones, as the medians were last time. So the fixes probably cost about 1% of a night, and 0.2 points of trusted work.
