@@ -28,6 +28,8 @@ If that peer fails midway, or its copy is rotten, the backup fails, and must be 
 
 The tester later saw `receipt` fail too, since a node copies a pack to list it. That reads at any offset, so a stream does not serve it. No fix was tried.
 
+The test first shrank the disk of a node that was already running, and the race detector failed it in a run of CI. It now makes a node of its own. It asserts the same.
+
 ## Attempt to break it
 
 An independent tester: The script's race did not come about in 20 tries. With one node that had no room, backups were whole though a peer was frozen, was killed midway, or had a rotten copy.

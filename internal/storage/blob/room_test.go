@@ -405,12 +405,13 @@ func TestANodeWithNoRoomAndNoBucketReadsABlobFromAPeer(t *testing.T) {
 	inCluster(t, 3, func(t *testing.T, m []*member) {
 		b := newSample(1, 100*unit)
 		m[2].put(t, b)
-		shrink(m[0].store)
-		m[0].store.Named = func(Digest) bool { return true }
-		if _, err := m[0].Open(t.Context(), b.digest); !errors.Is(err, ErrFull) {
+		c := NewCluster(newStore(t), m[0].peers, m[0].client, m[0].log)
+		shrink(c.store)
+		c.store.Named = func(Digest) bool { return true }
+		if _, err := c.Open(t.Context(), b.digest); !errors.Is(err, ErrFull) {
 			t.Fatal("it fits:", err)
 		}
-		data, err := m[0].Stream(t.Context(), b.digest)
+		data, err := c.Stream(t.Context(), b.digest)
 		must(t, err)
 		defer data.Close()
 		if got, err := io.ReadAll(data); err != nil || sha256.Sum256(got) != b.digest {
