@@ -34,3 +34,7 @@ Each copy goes once through the kept blocks, of which there are at most 1,024.
 
 We first put the failure down to load (K66), which was only a part of it. Under `strace` the node fetched the whole input, and moved gigabytes, so that told us nothing. Stack traces of each view and fetch showed the cause.
 To name blocks by the digest alone would bring back the rotten ones.
+
+## On a quiet machine
+
+The unchanged script passed on 67aad10c, in one run: the node moved 221 MB of 2,900.
