@@ -45,12 +45,16 @@ func TestTheArchivesAreThoseOfTheReleases(t *testing.T) {
 	}
 }
 
-// It is among the long tests, so that a format can go on changing while its number is new, but cannot pass CI without an archive.
-func TestThisVersionIsListedAsARelease(t *testing.T) {
-	long.Test(t)
+// A format may go on changing until the changelog names its release. From then on it needs an archive.
+func TestAVersionThatTheChangelogNamesIsListedAsARelease(t *testing.T) {
+	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	newest := string(regexp.MustCompile(`(?m)^## (.*)$`).FindSubmatch(changelog)[1])
 	last := format.Releases[len(format.Releases)-1]
-	if last.Release = ""; last != format.Current {
-		t.Error("a format's number has been raised: once it has stopped changing, list and keep this version as docs/upgrading.md says")
+	if last.Release = ""; last != format.Current && newest != "Unreleased" {
+		t.Errorf("%s has a new format: list and keep this version as docs/upgrading.md says", newest)
 	}
 }
 

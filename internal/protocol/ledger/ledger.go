@@ -26,7 +26,7 @@ import (
 
 // StateVersion numbers the rules. Raise it with any change to what Apply makes of a command, so that nodes with
 // different rules refuse each other instead of building different ledgers.
-const StateVersion = 22
+const StateVersion = 23
 
 // A Ledger is not safe for concurrent use. The records that it hands out are
 // its own: read them, and only until the next Apply.

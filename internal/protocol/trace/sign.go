@@ -177,6 +177,9 @@ func signsAllOf(version int, t *pb.Task) bool {
 		if version >= 7 {
 			mount.ChangedNs, mount.Origin = m.ChangedNs, m.Origin
 		}
+		if version >= 11 {
+			mount.AlarmsLeftOut = m.AlarmsLeftOut // not signed, and read by no verifier
+		}
 		signed.Files = append(signed.Files, mount)
 	}
 	if version >= 7 {
@@ -196,6 +199,9 @@ func signsAllOf(version int, t *pb.Task) bool {
 		if signed.Leg = s.GetLeg(); signed.Bundle != nil {
 			signed.Bundle.Cores = s.Bundle.Cores
 		}
+	}
+	if version >= 11 {
+		signed.SpareSumsBytes = s.GetSpareSumsBytes()
 	}
 	return proto.Equal(t, task)
 }
