@@ -20,6 +20,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 type (
@@ -39,6 +40,25 @@ type Host interface {
 	BothAtOnce(*Job) bool
 	// Outline returns the outline that came with a commitment.
 	Outline(*Job, Commitment) trace.Outline
+
+	// Only [Game.Wants] asks the rest.
+
+	// Parked reports whether a program or an input is lost.
+	Parked(*pb.Spec) bool
+	// HeldBack reports whether a pause keeps the job from its first run.
+	HeldBack(*Job) bool
+	// OutputLost reports whether the accepted output is to be computed again.
+	OutputLost(*Job) bool
+	// JudgedByOutput reports whether a new run may have another root than the accepted one, with nobody at fault.
+	JudgedByOutput(*Job) bool
+	// RestsOnColluders reports whether every owner that vouched for the result may have colluded.
+	RestsOnColluders(*Job) bool
+	// AnyTrusted reports whether a worker that is trusted with the job may work, online or not.
+	AnyTrusted(*Job) bool
+	// AnyThirdParty is the same for a party that has not vouched for the result.
+	AnyThirdParty(*Job) bool
+	// AnyNewParty is the same for a party whose run would add to those that the job has.
+	AnyNewParty(*Job) bool
 }
 
 // A Game is a job with its host.

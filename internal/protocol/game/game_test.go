@@ -12,7 +12,7 @@ import (
 
 // These are the rules by example. The ledger's tests play them against real cheats, in every order of moves.
 
-type host struct{}
+type host struct{ Host }
 
 func (host) MayVouch(_ *Job, a *Attempt) bool       { return a.Owner != "convict" }
 func (host) Independent(party, other string) bool   { return party != other }

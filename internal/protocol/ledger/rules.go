@@ -28,6 +28,19 @@ func (l host) MayVouch(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 
 func (l host) BothAtOnce(job *ledgerpb.Job) bool { return l.options(job).GetBothAtOnce() }
 
+func (l host) OutputLost(job *ledgerpb.Job) bool       { return l.outputLost(job) }
+func (l host) JudgedByOutput(job *ledgerpb.Job) bool   { return judgedByOutput(job) }
+func (l host) RestsOnColluders(job *ledgerpb.Job) bool { return l.fleet().RestsOnColluders(job) }
+func (l host) AnyTrusted(job *ledgerpb.Job) bool       { return l.anyTrusted(job) }
+
+func (l host) AnyThirdParty(job *ledgerpb.Job) bool {
+	return l.anyParty(job, func(party string) bool { return !l.vouchedFor(job, party) })
+}
+
+func (l host) AnyNewParty(job *ledgerpb.Job) bool {
+	return l.anyParty(job, func(party string) bool { return !l.Barred(job, party) })
+}
+
 // Outline works only during Apply.
 func (l host) Outline(job *ledgerpb.Job, c game.Commitment) trace.Outline {
 	outline, _ := l.applying.Get(outlineKey(job, c))
