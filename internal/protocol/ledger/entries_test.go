@@ -96,27 +96,7 @@ func TestNoOrderOfEntriesStopsANodeThatGetsLateRoots(t *testing.T) {
 	}
 }
 
-var historySeeds = flag.Uint64("history", 0, "print a digest of the ledger's history for this many seeds of each kind, to compare two commits")
-
-func TestHistoryTellsSeedsApart(t *testing.T) {
-	historyOf := func(t *testing.T, seed uint64) (history History) {
-		playRandomEntries(t, seed, history.Add)
-		return history
-	}
-	if first := historyOf(t, 1); first != historyOf(t, 1) || first == historyOf(t, 2) {
-		t.Errorf("seed 1 has the histories %v and %v, and seed 2 has %v", first, historyOf(t, 1), historyOf(t, 2))
-	}
-	for _, first := range []uint64{0, firstUnsureSeed, firstDroppingSeed, firstTestingSeed} {
-		for seed := first; seed < first+*historySeeds; seed++ {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				t.Parallel()
-				fmt.Println("history entries", seed, historyOf(t, seed))
-			})
-		}
-	}
-}
-
-func playRandomEntries(t *testing.T, seed uint64, watchers ...func(Store, ledger.Changes)) {
+func playRandomEntries(t *testing.T, seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	y := &yard{t: t, Table: NewTable(func(error) {})}
 	defer func() {
@@ -125,10 +105,7 @@ func playRandomEntries(t *testing.T, seed uint64, watchers ...func(Store, ledger
 		}
 	}()
 	restarted := Store{}
-	y.Applied = func(e ledger.Entry, changes ledger.Changes) {
-		for _, watch := range watchers {
-			watch(y.Store, changes)
-		}
+	y.Applied = func(e ledger.Entry, _ ledger.Changes) {
 		if seed%10 != 0 {
 			return
 		}

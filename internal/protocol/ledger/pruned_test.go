@@ -99,10 +99,7 @@ func (y *yard) upgradeFromData5() {
 	from := format.Current
 	from.Data = 5
 	amend(y.Store, '#', func(c *ledgerpb.Counters) { c.UpgradedTo = "" })
-	if err := ledger.Upgrade(from, func(change func(ledger.Writer)) error { change(y.Store); return nil }); err != nil {
-		y.t.Fatal(err)
-	}
-	y.Ledger = ledger.Load(y.Store)
+	y.Upgrade(from)
 }
 
 func TestAnUpgradeReleasesTheSoftwareOfEachPrunedJobOnce(t *testing.T) {

@@ -46,10 +46,8 @@ func (y *yard) upgradeOf(age func(*ledgerpb.Rules), workers ...*ledger.Worker) (
 	})
 	amend(y.Store, '#', func(c *ledgerpb.Counters) { c.UpgradedTo = "" })
 	before, progress := y.Workers(), ledger.ReadProgress(y.Store)
-	if err := ledger.Upgrade(format.Current, func(change func(ledger.Writer)) error { change(y.Store); return nil }); err != nil {
-		y.t.Fatal(err)
-	}
-	y.Ledger, y.Auditor = ledger.Load(y.Store), NewAuditor()
+	y.Upgrade(format.Current)
+	y.Auditor = NewAuditor()
 	for i, w := range y.Workers() {
 		if was := before[i]; w.SuspicionMilli > was.SuspicionMilli || w.Faults != was.Faults || w.Hold != was.Hold {
 			y.t.Errorf("the upgrade has made {%v} of {%v}", w.Worker, was.Worker)

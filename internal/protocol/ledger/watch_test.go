@@ -153,11 +153,8 @@ func (y *yard) upgradeFromData(data int) {
 	from.Data = data
 	for range 2 {
 		amend(y.Store, '#', func(c *ledgerpb.Counters) { c.UpgradedTo = "" })
-		if err := ledger.Upgrade(from, func(change func(ledger.Writer)) error { change(y.Store); return nil }); err != nil {
-			y.t.Fatal(err)
-		}
+		y.Upgrade(from)
 	}
-	y.Ledger = ledger.Load(y.Store)
 }
 
 func TestAnUpgradeKeepsForGoodOnlyTheMarksOfHiddenDrifts(t *testing.T) {

@@ -9,11 +9,10 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 )
 
-// A History is a digest of every state that a ledger has been in. A change that only moves code leaves the
-// history of each seed as it was, and same-history.sh checks that.
+// A History is a digest of every state that a ledger has been in.
 type History [sha256.Size]byte
 
-// Add takes in the whole store after an entry, and what the ledger said that the entry had touched.
+// Add takes in the store after an entry, or the part that has changed, and what the ledger said that the entry had touched.
 func (h *History) Add(s Store, changes ledger.Changes) {
 	sum := sha256.New()
 	sum.Write(h[:])
@@ -25,6 +24,9 @@ func (h *History) Add(s Store, changes ledger.Changes) {
 		fmt.Fprint(sum, ledger.IDOf(job))
 	}
 	fmt.Fprint(sum, changes.Workers)
+	for _, blob := range changes.Blobs {
+		fmt.Fprint(sum, blob.Sha256, blob.Named, blob.Evidence)
+	}
 	sum.Sum(h[:0])
 }
 

@@ -110,6 +110,6 @@ func (t *Table) Fork() *Table {
 	au.dropped, au.commits, au.states = maps.Clone(au.dropped), maps.Clone(au.commits), maps.Clone(au.states)
 	fork.Store, fork.Auditor, fork.cast, fork.traceFiles = maps.Clone(t.Store), &au, maps.Clone(t.cast), maps.Clone(t.traceFiles)
 	au.trail, fork.roots, fork.snapshots = au.trail.clone(), maps.Clone(t.roots), maps.Clone(t.snapshots)
-	fork.Ledger = ledger.Load(fork.Store)
+	fork.Ledger, fork.recording = ledger.Load(fork.Store), Recording{}
 	return &fork
 }

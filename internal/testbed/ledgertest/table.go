@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
@@ -39,6 +40,7 @@ type Table struct {
 
 	broken     func(error)
 	entries    uint64
+	recording  Recording
 	provers    map[uint32]trace.Prover // by worker
 	cast       map[uint64]trace.Prover // by attempt, in place of its worker's
 	traceFiles map[uint64]*trace.MemoryFile
@@ -66,7 +68,10 @@ func (t *Table) Log(p *ledgerpb.Proposal) ledger.Changes {
 
 func (t *Table) log(p *ledgerpb.Proposal, seed [32]byte) ledger.Changes {
 	e := ledger.Entry{Term: t.Term, NowMs: t.NowMs, Seed: seed, Proposal: p}
+	after := t.recording.watch(t.Store)
+	t.recording.Entry(e)
 	changes := t.Apply(t.Store, e)
+	after()
 	if err := t.Auditor.Check(t.Ledger, t.Store, changes); err != nil {
 		t.broken(err)
 	}
@@ -74,6 +79,16 @@ func (t *Table) log(p *ledgerpb.Proposal, seed [32]byte) ledger.Changes {
 		t.Applied(e, changes)
 	}
 	return changes
+}
+
+// Upgrade converts the store as that of an earlier release, and loads the ledger from it.
+func (t *Table) Upgrade(from format.Numbers) {
+	defer t.recording.watch(t.Store)()
+	t.recording.upgrade(from)
+	if err := ledger.Upgrade(from, func(change func(ledger.Writer)) error { change(t.Store); return nil }); err != nil {
+		panic(err) // only an update can fail
+	}
+	t.Ledger = ledger.Load(t.Store)
 }
 
 // Do logs the commands, as one entry.

@@ -26,6 +26,7 @@ type log struct {
 	ledger  *ledger.Ledger
 	history ledgertest.History // kept only if the story is told
 
+	recording    ledgertest.Recording
 	leaderlessAt time.Duration
 	owedReplays  map[uint64]bool   // whether promise 2 required each trusted attempt
 	ousted       map[uint64]bool   // honest attempts that were not waited for
@@ -97,6 +98,7 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 	binary.BigEndian.PutUint64(e.Seed[:], l.rand.Uint64())
 	l.signLogged(p)
 	l.narrate(e)
+	l.recording.Entry(e)
 	changes, writes := apply(l.ledger, l.Store, e)
 	if l.story != nil {
 		l.history.Add(l.Store.whole(), changes)
