@@ -2,6 +2,7 @@ package fit
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -19,7 +20,14 @@ const (
 
 // A Demand is the smallest jobs that each working batch has left. A worker that can take none of them can take none of the batch.
 // Its zero value is empty. It is never changed in place, so it is safe for concurrent use.
-type Demand struct{ batches map[uint32]search }
+type Demand struct {
+	batches map[uint32]search
+	// Over all batches, so that an idle worker need not look at each: the smallest jobs of each program,
+	// oldest batch first, and the programs of the batches that have not been read.
+	overall []Job
+	unread  [][]byte
+	newest  uint32
+}
 
 // A search goes through a batch from its last job to its first, a part at a time. Of equal jobs it keeps the last,
 // which is the last to end. It begins again when one that it has kept has ended, or when jobs are recalled.
@@ -33,13 +41,22 @@ type search struct {
 
 // A Job is one that may still need a run.
 type Job struct {
-	Spec  *pb.Spec // that of its present leg, if it has legs
-	Index uint32
-	size  resources.Size
+	Spec         *pb.Spec // that of its present leg, if it has legs
+	Batch, Index uint32
+	size         resources.Size
 }
 
 // Smallest returns the jobs of a batch than which no other of their program needs both less memory and less disk.
 func (d Demand) Smallest(batch uint32) []Job { return d.batches[batch].smallest }
+
+// Overall returns the same over all working batches, oldest batch first.
+func (d Demand) Overall() []Job { return d.overall }
+
+// Unread returns the programs of the batches that may yet have smaller ones.
+func (d Demand) Unread() [][]byte { return d.unread }
+
+// Newest returns the latest batch that those two cover.
+func (d Demand) Newest() uint32 { return d.newest }
 
 // HasRead reports whether all of a batch's jobs have been looked at. Until then it may have smaller ones.
 func (d Demand) HasRead(batch uint32) bool { return d.batches[batch].hasRead }
@@ -56,8 +73,9 @@ func (d Demand) Best(w *ledger.Worker, c *pb.Capacity, b *ledger.Batch) (job *pb
 
 // Refreshed returns the demand as it is now. A large batch takes several calls.
 func (d Demand) Refreshed(l *ledger.Ledger, store ledger.Reader) Demand {
-	next, budget := Demand{map[uint32]search{}}, jobsPerRefresh*endedPerJob
-	for _, b := range slices.Backward(l.Batches()) {
+	next, budget := Demand{batches: map[uint32]search{}}, jobsPerRefresh*endedPerJob
+	batches := l.Batches()
+	for _, b := range slices.Backward(batches) {
 		if !ledger.Working(b.Batch) {
 			continue
 		}
@@ -75,7 +93,36 @@ func (d Demand) Refreshed(l *ledger.Ledger, store ledger.Reader) Demand {
 		s.hasRead = s.hasRead || s.unread == 0
 		next.batches[b.Id] = s
 	}
+	next.sumUp(batches)
 	return next
+}
+
+func (d *Demand) sumUp(batches []*ledger.Batch) {
+	byProgram, unread := map[string][]Job{}, map[string]bool{}
+	for _, b := range batches {
+		s, working := d.batches[b.Id]
+		if working {
+			d.newest = b.Id
+		}
+		for _, job := range s.smallest {
+			if kept := byProgram[string(job.Spec.Program)]; !slices.ContainsFunc(kept, job.isNoSmallerThan) {
+				byProgram[string(job.Spec.Program)] = append(slices.DeleteFunc(kept, func(k Job) bool { return k.isNoSmallerThan(job) }), job)
+			}
+		}
+		for _, program := range b.Programs {
+			if (working && !s.hasRead || !ledger.FullyStaged(b.Batch)) && !unread[string(program)] {
+				unread[string(program)], d.unread = true, append(d.unread, program)
+			}
+		}
+	}
+	for _, jobs := range byProgram {
+		d.overall = append(d.overall, jobs...)
+	}
+	slices.SortFunc(d.overall, func(a, b Job) int { return cmp.Or(cmp.Compare(a.Batch, b.Batch), cmp.Compare(b.Index, a.Index)) })
+}
+
+func (j Job) isNoSmallerThan(other Job) bool {
+	return other.size.Within(j.size) && bytes.Equal(j.Spec.Program, other.Spec.Program)
 }
 
 func isLeft(l *ledger.Ledger, job *ledgerpb.Job) bool {
@@ -95,7 +142,7 @@ func (s *search) goOn(l *ledger.Ledger, store ledger.Reader, budget int) int {
 			continue
 		}
 		if budget -= endedPerJob; isLeft(l, job) {
-			s.offer(Job{job.Spec, job.Index, resources.SizeOf(job.Spec)})
+			s.offer(Job{job.Spec, job.Batch, job.Index, resources.SizeOf(job.Spec)})
 		} else if budget < 0 && l.Parked(job.Spec) { // all of them may be
 			break
 		}
@@ -104,11 +151,10 @@ func (s *search) goOn(l *ledger.Ledger, store ledger.Reader, budget int) int {
 }
 
 func (s *search) offer(job Job) {
-	within := func(a, b Job) bool { return a.size.Within(b.size) && bytes.Equal(a.Spec.Program, b.Spec.Program) }
-	if slices.ContainsFunc(s.smallest, func(kept Job) bool { return within(kept, job) }) {
+	if slices.ContainsFunc(s.smallest, job.isNoSmallerThan) {
 		return
 	}
-	s.smallest = slices.DeleteFunc(slices.Clone(s.smallest), func(kept Job) bool { return within(job, kept) })
+	s.smallest = slices.DeleteFunc(slices.Clone(s.smallest), func(kept Job) bool { return kept.isNoSmallerThan(job) })
 	rivals := 0
 	for _, kept := range s.smallest {
 		if bytes.Equal(kept.Spec.Program, job.Spec.Program) {

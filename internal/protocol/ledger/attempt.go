@@ -153,8 +153,8 @@ func (t *tx) miss(c *ledgerpb.Miss) {
 
 // open brings a job into memory.
 func (l *Ledger) open(job *ledgerpb.Job) {
-	l.jobs[IDOf(job)] = job
-	l.batches[job.Batch].openJobs++
+	l.place(job)
+	l.indexDraws(job)
 	for _, a := range job.Attempts {
 		w := l.Worker(a.Worker)
 		if w.jobs = append(w.jobs, job); game.Held(a) {
@@ -178,7 +178,8 @@ func (t *tx) close(job *ledgerpb.Job) {
 	}
 	t.closed[IDOf(job)] = job
 	b := t.batches[job.Batch]
-	b.openJobs--
+	delete(b.open, job.Index)
+	t.unindexDraws(job)
 	t.dirtyBatches.add(b)
 	delete(t.jobs, IDOf(job))
 	t.store.Delete(openJobs.key().job(IDOf(job)))

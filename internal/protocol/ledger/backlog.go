@@ -157,11 +157,12 @@ func (l *Ledger) MayRecallMore(r Reader) bool { return l.dueBacklog(r) != nil }
 
 func (l *Ledger) dueBacklog(r Reader) *ledgerpb.Backlog {
 	hasWork := func(b *Batch) bool { return Starting(b.Batch) || b.OpenRecalls > 0 } // one that is paused has none
+	anyWork := sync.OnceValue(func() bool { return slices.ContainsFunc(l.inOrder, hasWork) })
 	full := sync.OnceValue(func() bool { return manyRecalls(r, func(*ledgerpb.PendingRecall) bool { return true }) })
 	fullOfRuns := sync.OnceValue(func() bool { return manyRecalls(r, func(p *ledgerpb.PendingRecall) bool { return !p.InputsGone }) })
 	fullOfTonight := sync.OnceValue(func() bool { return manyRecalls(r, func(p *ledgerpb.PendingRecall) bool { return !p.Yields }) })
 	for _, b := range l.counters.Backlogs {
-		due := l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !slices.ContainsFunc(l.Batches(), hasWork)
+		due := l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !anyWork()
 		// Recalls whose inputs are gone never end by themselves. So they hold up only the backlogs that could add very many more.
 		w := l.Worker(b.Worker)
 		mayAdd := l.Owner(w.Owner).GetSuspended() || w.Doubted() || l.Invited(w.Party()) || w.VouchedBefore == 0 && isBeyondChecks(r, b.Next)

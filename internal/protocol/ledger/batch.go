@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -17,7 +16,7 @@ import (
 // while it has open recalls.
 type Batch struct {
 	*ledgerpb.Batch
-	openJobs int
+	open map[uint32]*ledgerpb.Job // by index
 }
 
 // FullyStaged reports whether all of a batch's jobs are in the ledger. Until then no job runs and no client sees
@@ -45,25 +44,6 @@ func (l *Ledger) batchRecord(id uint32) *ledgerpb.Batch {
 		return nil
 	}
 	return ReadBatchByID(l.applying, id)
-}
-
-// Batches returns the live batches, oldest first.
-func (l *Ledger) Batches() []*Batch {
-	return slices.SortedFunc(maps.Values(l.batches), func(a, b *Batch) int { return cmp.Compare(a.Id, b.Id) })
-}
-
-// OpenJobs returns the jobs that have started and not closed, in order.
-func (l *Ledger) OpenJobs() []JobID {
-	numbers := make([]uint64, 0, len(l.jobs)) // which sort several times as fast
-	for id := range l.jobs {
-		numbers = append(numbers, uint64(id.Batch)<<32|uint64(id.Index))
-	}
-	slices.Sort(numbers)
-	ids := make([]JobID, len(numbers))
-	for i, n := range numbers {
-		ids[i] = JobID{uint32(n >> 32), uint32(n)}
-	}
-	return ids
 }
 
 func (t *tx) stage(c *ledgerpb.Stage) {
@@ -116,15 +96,14 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 		return nil
 	}
 	t.counters.Batch++
-	b := &Batch{Batch: &ledgerpb.Batch{
+	b := t.enliven(&ledgerpb.Batch{
 		Id: t.counters.Batch, Name: c.Batch.Name, Digest: c.Batch.Digest, TimelessDigest: c.Batch.TimelessDigest,
 		Options: c.Batch.Options, Programs: c.Batch.Programs, Temporary: c.Batch.Temporary, Jobs: c.Batch.Jobs, RetryOf: c.Batch.RetryOf,
 		ClockSecond: c.Batch.ClockSecond,
-	}}
+	})
 	for _, p := range b.Temporary {
 		t.useBlob(bundleOf(p), b.Name)
 	}
-	t.batches[b.Id] = b
 	t.store.Set(name, encodeID(b.Id))
 	t.store.Set(liveBatches.key().u32(b.Id), nil)
 	t.dirtyBatches.add(b)
@@ -187,8 +166,8 @@ func (t *tx) stop(b *Batch, reason string) {
 	if b.Started < b.Jobs {
 		b.UnstartedStatement = t.log(unstartedStatement(b.Batch, t.nowMs))
 	}
-	for _, id := range t.OpenJobs() {
-		if job := t.jobs[id]; id.Batch == b.Id && job.Result == nil {
+	for _, job := range b.OpenJobs() {
+		if job.Result == nil {
 			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: b.Stopped})
 		}
 	}
@@ -228,12 +207,7 @@ func (t *tx) saveBatch(b *Batch) {
 		return // discarded
 	}
 	put(t.store, batches.key().u32(b.Id), b.Batch)
-	if b.EndedMs != 0 && b.openJobs == 0 {
+	if b.EndedMs != 0 && len(b.open) == 0 {
 		t.retire(b)
 	}
-}
-
-func (t *tx) retire(b *Batch) {
-	delete(t.batches, b.Id)
-	t.store.Delete(liveBatches.key().u32(b.Id))
 }

@@ -47,6 +47,7 @@ func (t *tx) deal(c *ledgerpb.Deal) {
 		list, _ := t.Shortlist(job, job.Attempts[0], ranking)
 		t.countOdds(job, d, list)
 		job.Draws = append(job.Draws, d)
+		t.indexDraws(job)
 		t.reconsider(job)
 	}
 }

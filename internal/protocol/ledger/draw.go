@@ -261,6 +261,7 @@ func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {
 			}
 		}
 		job.Draws = append(job.Draws, d)
+		t.indexDraws(job)
 		t.reconsider(job)
 	}
 }

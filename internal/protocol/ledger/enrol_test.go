@@ -38,6 +38,9 @@ func newYard(t *testing.T) *yard {
 		if len(y.Store) > 100 {
 			return
 		}
+		if err := y.CheckShortcuts(y.Store); err != nil {
+			t.Fatalf("after %v: %v", e.Proposal, err)
+		}
 		if got, want := inMemory(ledger.Load(y.Store)), inMemory(y.Ledger); got != want {
 			t.Fatalf("after %v a restart gives\n%s\nin place of\n%s", e.Proposal, got, want)
 		}

@@ -106,6 +106,9 @@ func playRandomEntries(t *testing.T, seed uint64) {
 	}()
 	restarted := Store{}
 	y.Applied = func(e ledger.Entry, _ ledger.Changes) {
+		if err := y.CheckShortcuts(y.Store); err != nil {
+			t.Fatalf("after %v: %v", e.Proposal, err)
+		}
 		if seed%10 != 0 {
 			return
 		}

@@ -22,6 +22,8 @@ type Worker struct {
 	Held []Held
 	// The open jobs in which it has an attempt, held or not, once for each and in no order.
 	jobs []*ledgerpb.Job
+	// The party for which the census has counted it, or nil.
+	countedIn *Party
 }
 
 // speaksFor returns the owner that the worker's attempts and results name.
@@ -65,12 +67,13 @@ func (t *tx) rosterChanged(record proto.Message) {
 		put(t.store, tokens.key().name(record.Id), record)
 	case *ledgerpb.Party:
 		t.dirtyParties.add(t.Party(record.Name))
-		t.recallsStale = true // its weight may have changed
+		t.countParty(t.Party(record.Name), &t.news)
 	case *ledgerpb.Owner:
 		t.dirtyOwners.add(record)
 	case *ledgerpb.Worker:
 		t.addWorkers()
 		t.dirtyWorkers.add(t.Worker(record.Id))
+		t.countWorker(t.Worker(record.Id), &t.news)
 	}
 }
 
@@ -100,7 +103,7 @@ func (t *tx) review(id uint32) {
 	}
 	left := func(a *ledgerpb.Attempt) bool { return a.Worker == id && a.Prefix != nil } // it holds no such attempt, yet others' roots may rest on it
 	t.reconsiderInOrder(slices.DeleteFunc(slices.Clone(w.jobs), func(job *ledgerpb.Job) bool { return !slices.ContainsFunc(job.Attempts, left) }))
-	t.recallsStale = true
+	t.news.standIns = t.news.standIns || w.Trusted && !t.hasTrustedBesides(w)
 }
 
 // enrol keeps a worker's new key from speaking for the old one's attempts. Otherwise a
@@ -114,6 +117,7 @@ func (t *tx) enrol(c *ledgerpb.Enrol) {
 		return
 	}
 	if wasBarred {
+		t.news.inputs = true // it may no longer resemble a convicted machine
 		w.VouchesFromKey = w.KeyChanges
 	}
 	for _, h := range slices.Clone(t.WorkerNamed(c.Owner, c.Name).Held) {

@@ -22,12 +22,12 @@ func (l *Ledger) MayInherit(job *ledgerpb.Job, w *Worker) bool {
 func (t *tx) excuse(w *Worker) {
 	p := t.PartyOf(w.Owner)
 	alone := p != nil && !t.AnyMember(p, func(m *roster.Member) bool { return m.Hold != pb.Hold_HOLD_CONVICTED })
-	concerned := slices.Values(w.jobs)
+	concerned := slices.Clone(w.jobs)
 	if alone {
-		concerned = maps.Values(t.jobs)
+		concerned = slices.AppendSeq(concerned, maps.Keys(t.drawn[p.Name]))
 	}
 	var changed []*ledgerpb.Job
-	for job := range concerned {
+	for _, job := range concerned {
 		owed := false
 		for _, a := range job.Attempts {
 			if a.Worker == w.Id && a.KeyChanges == w.KeyChanges {

@@ -21,7 +21,7 @@ func (t *tx) assertInvariants() {
 	}
 	for _, b := range t.dirtyBatches.items {
 		// The counts are unsigned, so this also notices one that has gone below zero.
-		if b.Accepted+b.BothWrong+b.Unresolved > b.Jobs || b.OpenRecalls > b.Accepted+b.Failed+b.Legs || b.openJobs == 0 && b.OpenDisputes+b.OpenRecalls+b.WantedOpponents > 0 {
+		if b.Accepted+b.BothWrong+b.Unresolved > b.Jobs || b.OpenRecalls > b.Accepted+b.Failed+b.Legs || len(b.open) == 0 && b.OpenDisputes+b.OpenRecalls+b.WantedOpponents > 0 {
 			panic(fmt.Sprintf("ledger: the counts of batch %d do not add up: %v", b.Id, b.Batch))
 		}
 	}

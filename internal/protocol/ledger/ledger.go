@@ -34,6 +34,9 @@ type Ledger struct {
 	*roster.Roster
 	counters *ledgerpb.Counters
 	batches  map[uint32]*Batch
+	inOrder  []*Batch                          // the same, oldest first
+	drawn    map[string]map[*ledgerpb.Job]bool // for each party, the open jobs for which it has been drawn
+	census   census
 	jobs     map[JobID]*ledgerpb.Job
 	attempts map[uint64]Held // running or committed, in an open job
 	workers  []*Worker       // by id, from 1
@@ -87,6 +90,8 @@ type Entry struct {
 type Changes struct {
 	// Jobs includes those that the entry closed.
 	Jobs []*ledgerpb.Job
+	// Batches that have changed, have become live, or have ceased to be.
+	Batches []uint32
 	// Workers whose record or orders may differ now.
 	Workers []uint32
 	// Blobs that the ledger has begun or ceased to name, in order.
@@ -110,18 +115,22 @@ func Load(r Reader) *Ledger {
 		jobs:     map[JobID]*ledgerpb.Job{},
 		attempts: map[uint64]Held{},
 		lost:     map[string]bool{},
+		drawn:    map[string]map[*ledgerpb.Job]bool{},
+		census:   census{workers: map[*Party]int{}, able: map[*Party]bool{}, trusted: map[*Worker]bool{}},
 	}
 	if c := get[ledgerpb.Counters](r, counters.key()); c != nil {
 		l.counters = c
 	}
 	l.logTail.load(r, l.counters.Statements)
 	l.addWorkers()
+	for _, w := range l.workers {
+		l.countWorker(w, &news{})
+	}
 	for _, digest := range ReadLost(r) {
 		l.lost[string(digest)] = true
 	}
 	for k := range r.Scan(liveBatches.key(), liveBatches.key().end()) {
-		batch := get[ledgerpb.Batch](r, batches.key().bytes(k[1:]))
-		l.batches[batch.Id] = &Batch{Batch: batch}
+		l.enliven(get[ledgerpb.Batch](r, batches.key().bytes(k[1:])))
 	}
 	for k := range r.Scan(openJobs.key(), openJobs.key().end()) {
 		l.open(get[ledgerpb.Job](r, jobs.key().bytes(k[1:])))
@@ -171,8 +180,8 @@ func (t *tx) finish() Changes {
 	}
 	t.settleAll()
 	t.reviewBacklogs()
-	for t.settleAll(); t.recallsStale; t.settleAll() {
-		t.recallsStale = false
+	for t.settleAll(); t.news.concerns(t.counters.RecallsRestOn); t.settleAll() {
+		t.news = news{}
 		t.reviewRecalls()
 	}
 	t.assertInvariants()
@@ -198,8 +207,8 @@ type tx struct {
 	nowMs int64
 	rand  *rand.Rand
 
-	recallsStale bool            // a change may have blocked or unblocked some
-	lostOrFound  map[string]bool // blobs, by digest
+	news        news
+	lostOrFound map[string]bool // blobs, by digest
 
 	unsettled    []*ledgerpb.Job
 	closed       map[JobID]*ledgerpb.Job
@@ -209,6 +218,7 @@ type tx struct {
 	dirtyOwners  orderedSet[*ledgerpb.Owner]
 	dirtyParties orderedSet[*Party]
 	told         orderedSet[uint32]
+	toldBatches  orderedSet[uint32]
 	blobs        []BlobChange
 }
 
@@ -325,6 +335,7 @@ func (t *tx) save() Changes {
 	}
 	for _, batch := range t.dirtyBatches.items {
 		t.saveBatch(batch)
+		t.toldBatches.add(batch.Id)
 	}
 	for _, worker := range t.dirtyWorkers.items {
 		put(t.store, workers.key().u32(worker.Id), worker.Worker)
@@ -338,7 +349,7 @@ func (t *tx) save() Changes {
 	}
 	t.logTail.save(t.store)
 	put(t.store, counters.key(), t.counters)
-	return Changes{Jobs: t.dirtyJobs.items, Workers: t.told.items, Blobs: t.blobs}
+	return Changes{Jobs: t.dirtyJobs.items, Batches: t.toldBatches.items, Workers: t.told.items, Blobs: t.blobs}
 }
 
 // orderedSet remembers the order of insertion, because a map's order would

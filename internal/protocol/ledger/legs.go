@@ -91,7 +91,7 @@ func (t *tx) beginNextLeg(leg *ledgerpb.Job, f *pb.Finding) {
 	b := t.batches[leg.Batch]
 	leg.LegOf, leg.Index = new(leg.Index), b.Jobs+b.Legs
 	b.Legs++
-	t.jobs[IDOf(leg)] = leg
+	t.place(leg)
 	t.store.Set(openJobs.key().job(IDOf(leg)), nil)
 	t.store.Set(legs.key().job(IDOf(next)).u32(leg.Spec.Leg.Number), encodeID(leg.Index))
 	for _, a := range leg.Attempts {

@@ -105,52 +105,12 @@ func muchTried(job *ledgerpb.Job) bool {
 	return max(len(attempts), game.RecentDraws(job)) >= maxAttemptsBeforeReplay || timeouts >= maxTimeoutsBeforeReplay
 }
 
-func (l *Ledger) anyTrusted(job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(l.Workers(), func(w *Worker) bool { return trust.With(w.Worker, job.Spec) && l.MayWork(w) })
-}
-
 // Barred reports whether a run by a party would add nothing to a job, because it, or a
 // party that it may not check, already has an attempt that counts.
 func (l *Ledger) Barred(job *ledgerpb.Job, party string) bool {
 	return l.barredFromRecall(job, party) || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		return !l.Independent(a.Party, party) && (game.UnderWay(a) || l.gameOf(job).Vouches(a) && !game.Unresponsive(a))
 	})
-}
-
-// MayYetNeed reports whether a job that w can run may still want a run from w's party.
-func (l *Ledger) MayYetNeed(w *Worker, canRunSome func(*Batch) bool, canRun func(*ledgerpb.Job) bool) bool {
-	const mostToSearch = 256 // among more open jobs, some are nearly sure to
-	var jobs int
-	for _, b := range l.batches {
-		if Working(b.Batch) || b.Unresolved > 0 {
-			if jobs += int(b.openJobs); (Starting(b.Batch) && b.Started < b.Jobs || len(l.jobs) > mostToSearch) && canRunSome(b) {
-				return true
-			}
-		}
-	}
-	if jobs == 0 {
-		return false
-	}
-	for _, job := range l.jobs {
-		wanted := Undecided(job) && !l.Barred(job, w.Party()) || len(game.OwedBy(job, w.Party())) > 0 || l.MayInherit(job, w)
-		if wanted && !l.Parked(job.Spec) && !l.HeldBack(job) && !game.AwaitsReplay(job) && canRun(job) {
-			return true
-		}
-	}
-	return false
-}
-
-// AwaitsWorker reports whether a batch has a job that could be given a run, and has none under way.
-func (l *Ledger) AwaitsWorker(b *Batch) bool {
-	if Starting(b.Batch) && b.Started < b.Jobs {
-		return true
-	}
-	for _, job := range l.jobs {
-		if job.Batch == b.Id && Undecided(job) && game.Quiet(job) && !l.Parked(job.Spec) && !l.HeldBack(job) && !game.AwaitsReplay(job) {
-			return true
-		}
-	}
-	return false
 }
 
 // hasFreePlace reports whether w may be given a job although its party was not drawn.

@@ -27,6 +27,9 @@ func ReadParties(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Party] {
 // confirm, from its new party, a root that it committed in its old one.
 func (t *tx) setOwner(c *ledgerpb.SetOwner) {
 	before := t.PartyOf(c.Name)
+	if c.Suspended != nil {
+		t.news.standIns, t.news.inputs = true, t.news.inputs || !*c.Suspended
+	}
 	if t.edit.SetOwner(c); before != nil && t.PartyOf(c.Name) != before {
 		owner, after := t.Owner(c.Name), t.PartyOf(c.Name)
 		if !slices.Contains(owner.FormerParties, before.Name) {
@@ -41,6 +44,7 @@ func (t *tx) setOwner(c *ledgerpb.SetOwner) {
 		}
 		after.DoubtHorizon = max(after.DoubtHorizon, before.DoubtHorizon)
 		t.dirtyParties.add(after)
+		t.news.noteParties(0) // any recall may bar other parties now
 		for _, id := range t.OpenJobs() {
 			t.updateParties(t.jobs[id])
 		}

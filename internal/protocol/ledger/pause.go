@@ -59,8 +59,8 @@ func (t *tx) pause(b *Batch, reason string) {
 		return
 	}
 	left := b.Started < b.Jobs
-	for _, id := range t.OpenJobs() {
-		if job := t.jobs[id]; id.Batch == b.Id && untouched(job) {
+	for _, job := range b.OpenJobs() {
+		if untouched(job) {
 			left = true
 			t.reconsider(job)
 		}

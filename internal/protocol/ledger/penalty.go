@@ -105,7 +105,7 @@ func (t *tx) doubt(p *Party, since trust.Since) {
 		return
 	}
 	if p.Doubt == 0 {
-		p.Unsearched, t.recallsStale = p.Latest, true
+		p.Unsearched, t.news.standIns = p.Latest, true
 	}
 	p.Unsearched = t.recallFrom(p.Unsearched, math.MaxInt, since, (*ledgerpb.Attempt).GetEarlierOfParty, wasChecked)
 	p.Doubt = trust.ResultsPerGamble
@@ -222,6 +222,7 @@ func (t *tx) findWrongResult(h Held) {
 		return
 	}
 	p, searched := t.penaltyOf(trust.OfWrongResult(h.Job, h.Attempt), h), trust.Searched(owner, h.Job, h.Attempt)
+	held := t.fleet().HeldWrongResult(owner.Name)
 	if p.Owner != trust.Unconfirmed {
 		owner.WrongResults++
 	}
@@ -238,12 +239,12 @@ func (t *tx) findWrongResult(h Held) {
 	if !searched && p.Owner != trust.Unconfirmed {
 		owner.SearchedForMs = new(h.CommittedAt.GetClockMs())
 	}
-	t.recallsStale = true // those that rest on such owners may now have a trusted replay
 	t.dirtyOwners.add(owner)
 	if t.penalise(p, h); p.Worker != 0 {
 		w.Searched = w.Latest
 		t.dirtyWorkers.add(w)
 	}
+	t.news.standIns = t.news.standIns || held != t.fleet().HeldWrongResult(owner.Name)
 }
 
 // warnOf counts shared wrong roots against their owners, for the operator to see.

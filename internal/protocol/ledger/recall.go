@@ -161,6 +161,7 @@ func (t *tx) setRecall(job *ledgerpb.Job, state pb.Recall) {
 		t.callOff(job)
 	}
 	if k := pendingRecalls.key().job(IDOf(job)); recallPending(job) {
+		t.restOn(job)
 		put(t.store, k, &ledgerpb.PendingRecall{
 			Blocked: !Recalled(job), Checking: job.Doubted || job.Audited, Replay: t.recallLacks(job).Replay, OnlyAudited: job.Audited && !job.Doubted,
 			InputsGone: job.InputsGone, GivenUp: job.GivenUp, Unrepeated: job.Unrepeated, Yields: t.Yields(job),
@@ -183,22 +184,6 @@ func (t *tx) cancelAudits(batch uint32) {
 				t.endRecall(job)
 			}
 		}
-	}
-}
-
-// reviewRecalls follows a change in who may work, or in what is lost or kept. It settles again
-// each recall that now lacks something else, which may block it or open it.
-func (t *tx) reviewRecalls() {
-	var stale []JobID // the store cannot be written while it is scanned
-	for id, was := range ReadPendingRecalls(t.store, 0) {
-		job := t.findJob(id)
-		if lacks := t.recallLacks(job); was.Blocked != (lacks == Need{}) || was.Replay != lacks.Replay || was.AwaitsStart != t.awaitsStart(job) || t.believedAgain(job) ||
-			was.InputsGone && t.recallable(job) {
-			stale = append(stale, id)
-		}
-	}
-	for _, id := range stale {
-		t.openRecall(t.findJob(id)) // afresh, since the recall of one leg may have opened another
 	}
 }
 
@@ -230,7 +215,8 @@ func (t *tx) findJob(id JobID) *ledgerpb.Job {
 // they can be changed. The job closes again by itself unless it is recalled.
 func (t *tx) reopen(job *ledgerpb.Job) {
 	if t.batches[job.Batch] == nil {
-		t.batches[job.Batch] = &Batch{Batch: t.batchRecord(job.Batch)}
+		t.enliven(t.batchRecord(job.Batch))
+		t.toldBatches.add(job.Batch)
 		t.store.Set(liveBatches.key().u32(job.Batch), nil)
 	}
 	if t.jobs[IDOf(job)] == nil {

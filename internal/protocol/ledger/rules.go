@@ -34,11 +34,11 @@ func (l host) RestsOnColluders(job *ledgerpb.Job) bool { return l.fleet().RestsO
 func (l host) AnyTrusted(job *ledgerpb.Job) bool       { return l.anyTrusted(job) }
 
 func (l host) AnyThirdParty(job *ledgerpb.Job) bool {
-	return l.anyParty(job, func(party string) bool { return !l.vouchedFor(job, party) })
+	return l.anyParty(func(party string) bool { return !l.vouchedFor(job, party) })
 }
 
 func (l host) AnyNewParty(job *ledgerpb.Job) bool {
-	return l.anyParty(job, func(party string) bool { return !l.Barred(job, party) })
+	return l.anyParty(func(party string) bool { return !l.Barred(job, party) })
 }
 
 // Outline works only during Apply.

@@ -57,7 +57,7 @@ func (l *Ledger) MayStage(w *Worker) bool {
 
 // Stages returns all that a worker may stage.
 func (l *Ledger) Stages(w *Worker) (shared []*pb.Spec) {
-	for _, b := range l.Batches() {
+	for _, b := range l.inOrder {
 		if b.NeedsStaging() && l.MayStage(w) {
 			shared = append(shared, b.Shared)
 		}

@@ -181,7 +181,7 @@ func (t *tx) useBlob(c *pb.Content, name string) {
 	if use == nil {
 		use = &ledgerpb.BlobUse{Size: c.Size}
 		t.blobs = append(t.blobs, BlobChange{Content: c, Named: true})
-		t.recallsStale = t.recallsStale || ReadNamings(t.store, c.Sha256) > 0 // it may be the input of a dropped job
+		t.news.inputs = t.news.inputs || ReadNamings(t.store, c.Sha256) > 0 // it may be the input of a dropped job
 	}
 	use.Uses++
 	if lab := labs.Of(name); lab != labs.All && !slices.Contains(use.Labs, string(lab)) {

@@ -156,6 +156,7 @@ func (t *tx) stopOlder(job *ledgerpb.Job) {
 	// The one honest worker may be among those that can no longer be heard. Only a trusted replay may stand in for it.
 	job.NeedsReplay = job.NeedsReplay || len(job.Attempts) > 0
 	job.EarlierAttempts, job.EarlierDisputes = slices.Concat(job.EarlierAttempts, job.Attempts), slices.Concat(job.EarlierDisputes, job.Disputes)
+	t.unindexDraws(job)
 	job.Attempts, job.Disputes, job.Draws = nil, nil, nil
 	job.Rules, job.StartOlder = rulesFor(job.Spec, format.Current), job.Spec.Leg.GetStart() != nil
 }

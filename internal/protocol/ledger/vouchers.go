@@ -55,6 +55,7 @@ func (t *tx) list(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 		p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
 		if p.Doubt > 0 {
 			p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()
+			t.news.standIns = t.news.standIns || p.Doubt == 0
 		}
 	}
 	t.dirtyParties.add(p)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
@@ -31,4 +33,45 @@ func (l *Ledger) meets(job *ledgerpb.Job, want game.Want, w *Worker) bool {
 		return trust.With(w.Worker, job.Spec) && !l.Barred(job, party)
 	}
 	return false
+}
+
+// MayYetNeed reports whether a job that w can run may still want a run from w's party. The batches are the working ones
+// in which some job fits w, and canRun says which do.
+func (l *Ledger) MayYetNeed(w *Worker, fitting iter.Seq[*Batch], canRun func(*ledgerpb.Job) bool) bool {
+	// A worker asks this with each of its orders, so no more jobs than this are searched. Among more, some are nearly sure to need it.
+	const mostToSearch = 256
+	for b := range fitting {
+		if Starting(b.Batch) && b.Started < b.Jobs || len(l.jobs) > mostToSearch {
+			return true
+		}
+	}
+	searched := maps.Values(l.jobs)
+	if len(l.jobs) > mostToSearch { // none of which fits, unless it has ended and is still owed a check
+		if searched = maps.Keys(l.drawn[w.Party()]); len(l.drawn[w.Party()]) > mostToSearch {
+			return false
+		}
+	}
+	for job := range searched {
+		if canRun(job) && l.takesUntrustedRuns(job) && (Undecided(job) && !l.Barred(job, w.Party()) || l.Meets(job, w) && !w.Trusted) {
+			return true
+		}
+	}
+	return false
+}
+
+// AwaitsWorker reports whether a batch has a job that could be given a run, and has none under way.
+func (l *Ledger) AwaitsWorker(b *Batch) bool {
+	if Starting(b.Batch) && b.Started < b.Jobs {
+		return true
+	}
+	for _, job := range b.open {
+		if Undecided(job) && game.Quiet(job) && l.takesUntrustedRuns(job) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Ledger) takesUntrustedRuns(job *ledgerpb.Job) bool {
+	return !l.Parked(job.Spec) && !l.HeldBack(job) && !game.AwaitsReplay(job)
 }

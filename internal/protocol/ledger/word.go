@@ -77,6 +77,7 @@ func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 			t.takeUpAgain(id)
 		}
 	}
+	t.news.inputs = t.news.inputs || c.Action == pb.Action_ACTION_VOUCH || c.Action == pb.Action_ACTION_REINSTATE
 	if c.Action == pb.Action_ACTION_VOUCH && w.Faults == c.Faults {
 		for _, m := range append(w.OtherNamesEver(), w.Member) {
 			t.raise(t.Worker(m.Id), &m.VouchedBefore, t.Horizon())

@@ -38,6 +38,11 @@ func With(w *ledgerpb.Worker, spec *pb.Spec) bool {
 	return w.Trusted && (w.Owner == game.Referee || !everDrifted(w, spec))
 }
 
+// WithAll reports whether that holds of every job.
+func WithAll(w *ledgerpb.Worker) bool {
+	return w.Trusted && (w.Owner == game.Referee || !HasDrifted(w) && !slices.ContainsFunc(w.Admissions, (*pb.Admission).GetHasFailed))
+}
+
 // StillReplay reports whether an attempt by this worker was a trusted replay, and still counts as one.
 func StillReplay(w *ledgerpb.Worker, job *game.Job, a *game.Attempt) bool {
 	return game.Trusted(a) && a.Id >= max(w.ReplaysFrom, w.SoundFrom) && With(w, job.Spec)

@@ -3731,7 +3731,8 @@ type Counters struct {
 	// The version of the data format to which the ledger was last converted, if it ever was.
 	UpgradedTo string `protobuf:"bytes,460,opt,name=upgraded_to,json=upgradedTo,proto3" json:"upgraded_to,omitempty"`
 	// The oldest first. A statement must be written again just as it was logged.
-	EarlierStatements []*Statements `protobuf:"bytes,461,rep,name=earlier_statements,json=earlierStatements,proto3" json:"earlier_statements,omitempty"`
+	EarlierStatements []*Statements  `protobuf:"bytes,461,rep,name=earlier_statements,json=earlierStatements,proto3" json:"earlier_statements,omitempty"`
+	RecallsRestOn     *RecallsRestOn `protobuf:"bytes,470,opt,name=recalls_rest_on,json=recallsRestOn,proto3" json:"recalls_rest_on,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3843,6 +3844,77 @@ func (x *Counters) GetEarlierStatements() []*Statements {
 	return nil
 }
 
+func (x *Counters) GetRecallsRestOn() *RecallsRestOn {
+	if x != nil {
+		return x.RecallsRestOn
+	}
+	return nil
+}
+
+// RecallsRestOn says which changes outside their jobs could block or open pending recalls. It only grows, until the next review of them.
+type RecallsRestOn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With this many registered parties that can work, each recall has one that may check it.
+	Parties uint32 `protobuf:"varint,1,opt,name=parties,proto3" json:"parties,omitempty"`
+	// One has no third party.
+	StandIns bool `protobuf:"varint,2,opt,name=stand_ins,json=standIns,proto3" json:"stand_ins,omitempty"`
+	// One lacks an input.
+	Inputs        bool `protobuf:"varint,3,opt,name=inputs,proto3" json:"inputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallsRestOn) Reset() {
+	*x = RecallsRestOn{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallsRestOn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallsRestOn) ProtoMessage() {}
+
+func (x *RecallsRestOn) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallsRestOn.ProtoReflect.Descriptor instead.
+func (*RecallsRestOn) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *RecallsRestOn) GetParties() uint32 {
+	if x != nil {
+		return x.Parties
+	}
+	return 0
+}
+
+func (x *RecallsRestOn) GetStandIns() bool {
+	if x != nil {
+		return x.StandIns
+	}
+	return false
+}
+
+func (x *RecallsRestOn) GetInputs() bool {
+	if x != nil {
+		return x.Inputs
+	}
+	return false
+}
+
 // Statements are those of the receipt log that an earlier release wrote.
 type Statements struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3856,7 +3928,7 @@ type Statements struct {
 
 func (x *Statements) Reset() {
 	*x = Statements{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3940,7 @@ func (x *Statements) String() string {
 func (*Statements) ProtoMessage() {}
 
 func (x *Statements) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3953,7 @@ func (x *Statements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statements.ProtoReflect.Descriptor instead.
 func (*Statements) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{48}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Statements) GetBefore() int64 {
@@ -3913,7 +3985,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +3997,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4010,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{49}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -3981,7 +4053,7 @@ type Clearing struct {
 
 func (x *Clearing) Reset() {
 	*x = Clearing{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4065,7 @@ func (x *Clearing) String() string {
 func (*Clearing) ProtoMessage() {}
 
 func (x *Clearing) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +4078,7 @@ func (x *Clearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clearing.ProtoReflect.Descriptor instead.
 func (*Clearing) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{50}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Clearing) GetCount() uint64 {
@@ -4033,7 +4105,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[51]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4045,7 +4117,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[51]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4058,7 +4130,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{51}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -4341,7 +4413,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\":\n" +
 	"\x06Bypass\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"\x94\x03\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\xdd\x03\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
@@ -4356,7 +4428,12 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x12accounts_closed_ms\x18\x84\x02 \x01(\x03R\x10accountsClosedMs\x12 \n" +
 	"\vupgraded_to\x18\xcc\x03 \x01(\tR\n" +
 	"upgradedTo\x12K\n" +
-	"\x12earlier_statements\x18\xcd\x03 \x03(\v2\x1b.twinstep.ledger.StatementsR\x11earlierStatements\"<\n" +
+	"\x12earlier_statements\x18\xcd\x03 \x03(\v2\x1b.twinstep.ledger.StatementsR\x11earlierStatements\x12G\n" +
+	"\x0frecalls_rest_on\x18\xd6\x03 \x01(\v2\x1e.twinstep.ledger.RecallsRestOnR\rrecallsRestOn\"^\n" +
+	"\rRecallsRestOn\x12\x18\n" +
+	"\aparties\x18\x01 \x01(\rR\aparties\x12\x1b\n" +
+	"\tstand_ins\x18\x02 \x01(\bR\bstandIns\x12\x16\n" +
+	"\x06inputs\x18\x03 \x01(\bR\x06inputs\"<\n" +
 	"\n" +
 	"Statements\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x16\n" +
@@ -4385,7 +4462,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(Close_Reason)(0),       // 0: twinstep.ledger.Close.Reason
 	(*Proposal)(nil),        // 1: twinstep.ledger.Proposal
@@ -4436,33 +4513,34 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Fade)(nil),            // 46: twinstep.ledger.Fade
 	(*Bypass)(nil),          // 47: twinstep.ledger.Bypass
 	(*Counters)(nil),        // 48: twinstep.ledger.Counters
-	(*Statements)(nil),      // 49: twinstep.ledger.Statements
-	(*BlobUse)(nil),         // 50: twinstep.ledger.BlobUse
-	(*Clearing)(nil),        // 51: twinstep.ledger.Clearing
-	(*Versions)(nil),        // 52: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 53: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 54: twinstep.v1.Token
-	(*v1.Program)(nil),      // 55: twinstep.v1.Program
-	(*Batch)(nil),           // 56: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 57: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 58: twinstep.v1.Mount
-	(*LegPlan)(nil),         // 59: twinstep.ledger.LegPlan
-	(v1.Action)(0),          // 60: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 61: twinstep.v1.Finding
-	(*v1.Hint)(nil),         // 62: twinstep.v1.Hint
-	(*v1.Prefix)(nil),       // 63: twinstep.v1.Prefix
-	(*Backlog)(nil),         // 64: twinstep.ledger.Backlog
+	(*RecallsRestOn)(nil),   // 49: twinstep.ledger.RecallsRestOn
+	(*Statements)(nil),      // 50: twinstep.ledger.Statements
+	(*BlobUse)(nil),         // 51: twinstep.ledger.BlobUse
+	(*Clearing)(nil),        // 52: twinstep.ledger.Clearing
+	(*Versions)(nil),        // 53: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 54: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 55: twinstep.v1.Token
+	(*v1.Program)(nil),      // 56: twinstep.v1.Program
+	(*Batch)(nil),           // 57: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 58: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 59: twinstep.v1.Mount
+	(*LegPlan)(nil),         // 60: twinstep.ledger.LegPlan
+	(v1.Action)(0),          // 61: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 62: twinstep.v1.Finding
+	(*v1.Hint)(nil),         // 63: twinstep.v1.Hint
+	(*v1.Prefix)(nil),       // 64: twinstep.v1.Prefix
+	(*Backlog)(nil),         // 65: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Proposal.call:type_name -> twinstep.ledger.Call
-	53, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	54, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	4,  // 3: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	6,  // 4: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	7,  // 5: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
 	10, // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
 	8,  // 7: twinstep.ledger.Command.close_accounts:type_name -> twinstep.ledger.CloseAccounts
-	54, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	55, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	19, // 9: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	20, // 10: twinstep.ledger.Command.end_tokens:type_name -> twinstep.ledger.EndTokens
 	21, // 11: twinstep.ledger.Command.readmit:type_name -> twinstep.ledger.Readmit
@@ -4472,7 +4550,7 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	11, // 15: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
 	12, // 16: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
 	13, // 17: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	55, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	56, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
 	28, // 19: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
 	25, // 20: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
 	26, // 21: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
@@ -4501,26 +4579,27 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	9,  // 44: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
 	41, // 45: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
 	39, // 46: twinstep.ledger.Command.late_root:type_name -> twinstep.ledger.LateRoot
-	56, // 47: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	57, // 47: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
 	5,  // 48: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	57, // 49: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	58, // 50: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	59, // 51: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
-	60, // 52: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	61, // 53: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	62, // 54: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
+	58, // 49: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	59, // 50: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	60, // 51: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
+	61, // 52: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	62, // 53: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	63, // 54: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
 	37, // 55: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
 	37, // 56: twinstep.ledger.Deal.jobs:type_name -> twinstep.ledger.DrawFor
 	0,  // 57: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
-	63, // 58: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
-	64, // 59: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	49, // 60: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
-	55, // 61: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	64, // 58: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
+	65, // 59: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	50, // 60: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
+	49, // 61: twinstep.ledger.Counters.recalls_rest_on:type_name -> twinstep.ledger.RecallsRestOn
+	56, // 62: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -4583,7 +4662,7 @@ func file_twinstep_ledger_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

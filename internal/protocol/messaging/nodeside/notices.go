@@ -3,6 +3,7 @@ package nodeside
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -34,11 +35,12 @@ const noJobJustNow = "a batch is running, but has no job for it just now"
 // whyNoWork tells the owner of a worker in good standing why it has nothing to run. A notice is for what
 // the machine lacks, and idle for what will pass by itself. It names no batch, since owners may not read those.
 func whyNoWork(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, tests []Test, c *pb.Capacity) (notice, idle string) {
-	for _, b := range l.Batches() {
-		job, f := demand.Best(w, c, b)
-		if job == nil || !ledger.Working(b.Batch) {
+	for _, smallest := range demand.Overall() {
+		b := l.Batch(smallest.Batch)
+		if b == nil || !ledger.Working(b.Batch) {
 			continue
 		}
+		job, f := demand.Best(w, c, b)
 		switch {
 		case f < fit.Unadmitted:
 			notice = cmp.Or(notice, whatItLacks(f, c, job))
@@ -69,8 +71,11 @@ func whyNoWork(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, tests []Te
 		return "", idle
 	case notice != "":
 		return notice, ""
-	case slices.ContainsFunc(l.Batches(), func(b *ledger.Batch) bool { return ledger.Working(b.Batch) }):
-		return "", noJobJustNow
+	}
+	for b := range l.LiveBatches() {
+		if ledger.Working(b.Batch) {
+			return "", noJobJustNow
+		}
 	}
 	return "", "no batch is running"
 }
@@ -78,17 +83,27 @@ func whyNoWork(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, tests []Te
 // isNeeded reports whether a worker should stay for a run that is still to come. A checker is drawn only once the
 // first run has ended, however long that takes. A node does not know which of the party's other workers are online.
 func isNeeded(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, c *pb.Capacity) bool {
-	return mayYetNeed(l, w, demand, c, fit.Checks, func(uint32) bool { return true })
+	fits := func(job fit.Job) bool { return fit.ToCheck(w, c, job.Spec) >= fit.Checks }
+	var after uint32
+	if !slices.ContainsFunc(demand.Overall(), fits) && !slices.ContainsFunc(demand.Unread(), w.Admitted) {
+		after = demand.Newest()
+	}
+	return mayYetNeed(l, w, demand, c, fit.Checks, l.BatchesAfter(after), func(uint32) bool { return true })
 }
 
 // mayYetNeed reports whether one of some batches may still want a run from w's party, of a job that fits w at least so well.
-func mayYetNeed(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, c *pb.Capacity, least fit.Fit, among func(batch uint32) bool) bool {
-	return l.MayWork(w) && l.MayYetNeed(w, func(b *ledger.Batch) bool {
-		if among(b.Id) && ledger.Working(b.Batch) && !demand.HasRead(b.Id) && slices.ContainsFunc(b.Programs, w.Admitted) {
-			return true
+// Of those, only the candidates can have such a job left to start.
+func mayYetNeed(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, c *pb.Capacity, least fit.Fit, candidates iter.Seq[*ledger.Batch], among func(batch uint32) bool) bool {
+	fits := func(job fit.Job) bool { return fit.ToCheck(w, c, job.Spec) >= least }
+	fitting := func(yield func(*ledger.Batch) bool) {
+		for b := range candidates {
+			mayFit := !demand.HasRead(b.Id) && slices.ContainsFunc(b.Programs, w.Admitted) || slices.ContainsFunc(demand.Smallest(b.Id), fits)
+			if ledger.Working(b.Batch) && mayFit && !yield(b) {
+				return
+			}
 		}
-		return among(b.Id) && slices.ContainsFunc(demand.Smallest(b.Id), func(job fit.Job) bool { return fit.ToCheck(w, c, job.Spec) >= least })
-	}, func(job *ledgerpb.Job) bool { return among(job.Batch) && fit.ToCheck(w, c, job.Spec) >= least })
+	}
+	return l.MayWork(w) && l.MayYetNeed(w, fitting, func(job *ledgerpb.Job) bool { return among(job.Batch) && fits(fit.Job{Spec: job.Spec}) })
 }
 
 func whatItLacks(f fit.Fit, c *pb.Capacity, job *pb.Spec) string {

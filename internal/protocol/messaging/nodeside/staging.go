@@ -38,7 +38,7 @@ func (d *Conversation) stagings(l *ledger.Ledger, w *ledger.Worker, batches []ui
 		}
 		// A worker that waits for a turn is not idle, so it waits only if the batch may have a run for it.
 		turn := d.Waves.ask(id, w.Id, peersOf(w, c, b, demand), c, now)
-		if turn || mayYetNeed(l, w, demand, c, fit.Unadmitted, func(batch uint32) bool { return batch == id }) {
+		if turn || mayYetNeed(l, w, demand, c, fit.Unadmitted, slices.Values([]*ledger.Batch{b}), func(batch uint32) bool { return batch == id }) {
 			orders = append(orders, &pb.Staging{Id: id, Shared: trace.ForWorker(b.Shared), Wait: !turn})
 		}
 	}
@@ -119,14 +119,18 @@ func afterStaging(l *ledger.Ledger, tests []Test, unstaged []uint32) []Test {
 	if len(unstaged) == 0 {
 		return tests
 	}
-	batches := l.Batches()
 	return slices.DeleteFunc(slices.Clone(tests), func(t Test) bool {
 		same := func(program []byte) bool { return bytes.Equal(program, t.Probe.Spec.Program) }
 		another := func(o Test) bool { return same(o.Probe.Spec.Program) && !slices.Contains(unstaged, o.Batch) }
-		needs := func(b *ledger.Batch) bool {
-			return ledger.Working(b.Batch) && !slices.Contains(unstaged, b.Id) && slices.ContainsFunc(b.Programs, same)
+		needed := func() bool {
+			for b := range l.LiveBatches() {
+				if ledger.Working(b.Batch) && !slices.Contains(unstaged, b.Id) && slices.ContainsFunc(b.Programs, same) {
+					return true
+				}
+			}
+			return false
 		}
-		return slices.Contains(unstaged, t.Batch) && (slices.ContainsFunc(tests, another) || !slices.ContainsFunc(batches, needs))
+		return slices.Contains(unstaged, t.Batch) && (slices.ContainsFunc(tests, another) || !needed())
 	})
 }
 
