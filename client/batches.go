@@ -15,7 +15,7 @@ import (
 
 const (
 	minWatchInterval = 50 * time.Millisecond
-	maxWatchInterval = time.Second
+	maxWatchInterval = 250 * time.Millisecond
 	parkedInterval   = 5 * time.Second
 )
 
@@ -98,9 +98,9 @@ func (c *Client) Watch(ctx context.Context, name string) iter.Seq2[*pb.Batch, er
 	}
 }
 
-// watchInterval lets the end of a wait be noticed at most about 1% late.
+// watchInterval lets the end of a wait be noticed at most about 0.3% late.
 func watchInterval(began time.Time) time.Duration {
-	return min(max(time.Since(began)/100, minWatchInterval), maxWatchInterval)
+	return min(max(time.Since(began)/300, minWatchInterval), maxWatchInterval)
 }
 
 // Wait returns a batch once it is [Settled] or paused. That need not mean that it is [Whole].

@@ -7,25 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/usable"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
-	"github.com/twinstep/twinstep/internal/storage/digests"
-	"github.com/twinstep/twinstep/internal/storage/durable"
 	"github.com/twinstep/twinstep/internal/storage/saved"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
-
-const parallelSaves = 8
 
 // Download is [Client.Results] that also saves each accepted output as dir/NAME,
 // checked against its digest, before it yields the job. It creates dir if need be.
@@ -57,7 +47,9 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 		}
 		missing, handed := new(IncompleteError), map[string]usable.Answer{}
 		origin := c.originIn(b)
-		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, Unended: true}) {
+		// Small outputs come with the list, unless most are here already. A node refuses to list those that have been dropped.
+		request := &pb.ListResultsRequest{Batch: batch, Outputs: !from.hasFetched || b.DroppedMs != 0, Unended: true}
+		for jobs, err := range c.resultPages(ctx, request) {
 			var ended []*pb.JobResult
 			if err == nil {
 				err = checkNames(jobs)
@@ -66,7 +58,7 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 				err = c.maySave(ctx)
 			}
 			if err == nil {
-				err = c.auditMisfit(ctx, batch, to.save(ctx, origin, c.daterOf(ctx, b), jobs, from))
+				err = c.auditMisfit(ctx, batch, to.save(ctx, b, jobs, from))
 			}
 			if err == nil {
 				ended, err = missing.note(jobs, to)
@@ -83,7 +75,7 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 				return
 			}
 		}
-		doubted, err := c.doubtedSince(ctx, batch, handed)
+		doubted, err := c.doubtedSinceListed(ctx, b, handed)
 		if err == nil {
 			for _, job := range doubted { // it is counted anew
 				missing.add(handed[job.Name], -1)
@@ -134,13 +126,14 @@ func (c *Client) originIn(b *pb.Batch) saved.Output {
 	return saved.Output{Cluster: hex.EncodeToString(c.token.Pin[:]), Batch: b.Name}
 }
 
-// daterOf returns what dates the files of a batch's outputs after its submission, and so after its inputs.
-func (c *Client) daterOf(ctx context.Context, b *pb.Batch) func(dir string) {
-	return func(dir string) {
-		submitted := time.UnixMilli(b.SubmittedMs)
-		if names := spool.DateAllAfter(dir, submitted); !c.MayShareSeconds {
-			spool.AwaitSeconds(ctx, dir, names, submitted)
-		}
+// date puts the files of an executable's output after the submission of its batch, and so after its inputs.
+func (c *Client) date(ctx context.Context, b *pb.Batch, r *pb.Result, dir string) {
+	if r.Files == nil {
+		return
+	}
+	submitted := time.UnixMilli(b.SubmittedMs)
+	if names := spool.DateAllAfter(dir, submitted); !c.MayShareSeconds {
+		spool.AwaitSeconds(ctx, dir, names, submitted)
 	}
 }
 
@@ -211,117 +204,3 @@ func (f *Folder) recordFailed(origin saved.Output, ended []*pb.JobResult) error 
 	return saved.Add(f.Path, record...)
 }
 
-// save puts the outputs of some jobs on the disk. The cluster's copies may be dropped as soon as it has returned.
-func (f *Folder) save(ctx context.Context, origin saved.Output, date func(dir string), jobs []*pb.JobResult, from *hoard) error {
-	defer from.meter.pause()
-	var mu sync.Mutex
-	var names []string
-	var lacking []*pb.JobResult
-	var record []saved.Output
-	// The first look records a folder before it appears, so that no crash leaves one without its origin.
-	look := func(r *pb.JobResult) bool {
-		path := filepath.Join(f.Path, r.Name)
-		stamp := digests.StampOf(path)
-		files, isThere := filesAt(path, r.Result)
-		mu.Lock()
-		defer mu.Unlock()
-		if origin.Name, origin.Files = r.Name, nil; isThere {
-			f.stamps.Store(path, stamp)
-			origin.Files, names = files, append(names, r.Name) // also if it was there, since whoever wrote it may have been killed
-		}
-		if r.Result.Files != nil {
-			record = append(record, origin)
-		}
-		return isThere
-	}
-	wanted, err := f.wanted(origin.Batch, jobs)
-	if err != nil {
-		return err
-	}
-	err = saveAll(ctx, wanted, f.Path, func(_ context.Context, r *pb.JobResult) error {
-		if f.skips(r) {
-			return nil
-		} else if from.meter.add(0, blobBytes(r.Result)); look(r) {
-			from.meter.add(blobBytes(r.Result), 0)
-			return nil
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		lacking = append(lacking, r)
-		return nil
-	})
-	if err = cmp.Or(err, saved.Add(f.Path, record...)); err != nil {
-		return err
-	}
-	record = nil
-	err = saveAll(ctx, lacking, f.Path, func(ctx context.Context, r *pb.JobResult) error {
-		err := from.deliver(ctx, r.Result, filepath.Join(f.Path, r.Name), func() error { return f.makeRoomFor(r) })
-		if err == nil && r.Result.Files != nil {
-			date(filepath.Join(f.Path, r.Name))
-		}
-		if look(r) { // another download into this folder may have got there first
-			return nil
-		}
-		return cmp.Or(err, errors.New("something has changed it while it was being saved"))
-	})
-	if err = cmp.Or(err, saved.Add(f.Path, record...)); err != nil {
-		return err
-	}
-	return durable.SyncTrees(f.Path, names...)
-}
-
-// wanted returns the jobs whose outputs belong in the folder. One whose replay has differed is withheld, but may be right.
-// So what may be a copy of it, perhaps with the lab's notes in it, is never moved aside without a fresh one in its place.
-func (f *Folder) wanted(batch string, jobs []*pb.JobResult) (wanted []*pb.JobResult, err error) {
-	var record map[string]saved.Output
-	for _, r := range jobs {
-		if HasOutput(r) {
-			wanted = append(wanted, r)
-		} else if _, absent := os.Lstat(filepath.Join(f.Path, r.Name)); absent == nil && usable.Of(r) == usable.Unrepeated {
-			if record == nil {
-				record, err = saved.Read(f.Path)
-			}
-			if cmp.Or(record[r.Name].Batch, batch) == batch {
-				wanted = append(wanted, r)
-			}
-		}
-	}
-	return wanted, err
-}
-
-func saveAll(ctx context.Context, results []*pb.JobResult, dir string, save func(context.Context, *pb.JobResult) error) error {
-	if err := os.MkdirAll(dir, 0o777); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	var taken atomic.Int64
-	for range parallelSaves {
-		group.Go(func() error {
-			for i := taken.Add(1) - 1; i < int64(len(results)) && ctx.Err() == nil; i = taken.Add(1) - 1 {
-				r := results[i]
-				if err := save(ctx, r); errors.Is(err, ErrLost) {
-					r.Lost = true // this download is the first to find that out
-				} else if err != nil {
-					return &outputError{r.Name, err}
-				}
-			}
-			return ctx.Err()
-		})
-	}
-	return group.Wait()
-}
-
-func blobBytes(r *pb.Result) int64 {
-	if !content.IsBlob(r.Output) {
-		return 0
-	}
-	return int64(r.Output.Size)
-}
-
-// saveOutput puts an output at a path. It calls makeRoom once the output is whole and has been checked.
-func (s *saver) saveOutput(ctx context.Context, r *pb.Result, path string, makeRoom func() error) error {
-	if r.Files != nil {
-		return s.saveFiles(ctx, r, path, makeRoom)
-	}
-	return s.save(ctx, r.Output, path, makeRoom)
-}

@@ -7,26 +7,22 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/notify"
-	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/saved"
 	"github.com/twinstep/twinstep/internal/storage/workspace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// The pause between two looks for new outputs is this many times as long as the list took, within
-// these limits. So the lists of a large batch cost a node about a hundredth of a core.
-const gapsPerList, leastListGap, longestListGap = 100, time.Second, 5 * time.Minute
-
 // DownloadAfter calls wait, and then is [Client.Download]. If wait fails, it yields only that error.
 //
-// While it waits, it fetches the large outputs that have been accepted. A night's outputs can take
-// an hour to download, and this way only the last few are left when it ends. An accepted output may
-// yet get an alarm, so they stay in a hidden folder in dir until the wait is over.
+// While it waits, it fetches and syncs the outputs that have been accepted, so that only the last few are left when it
+// ends. An accepted output may yet get an alarm, so they stay in a hidden folder in dir until the wait is over.
 func (c *Client) DownloadAfter(ctx context.Context, batch, dir string, wait func(context.Context) error) iter.Seq2[*pb.JobResult, error] {
 	return c.DownloadTo(ctx, batch, &Folder{Path: dir}, wait)
 }
@@ -35,7 +31,7 @@ func (c *Client) DownloadAfter(ctx context.Context, batch, dir string, wait func
 func (c *Client) DownloadTo(ctx context.Context, batch string, to *Folder, wait func(context.Context) error) iter.Seq2[*pb.JobResult, error] {
 	return func(yield func(*pb.JobResult, error) bool) {
 		to.Path = hostpath.Clean(to.Path)
-		h, isCutOff := c.newHoard(to.Path), false
+		h, isCutOff := c.newHoard(to), false
 		defer func() { h.release(isCutOff || ctx.Err() != nil) }()
 		pass := func(r *pb.JobResult, err error) bool {
 			isCutOff = errors.Is(err, ErrUnavailable)
@@ -44,7 +40,7 @@ func (c *Client) DownloadTo(ctx context.Context, batch string, to *Folder, wait 
 
 		var fetching sync.WaitGroup
 		waiting, stop := context.WithCancel(ctx)
-		fetching.Go(func() { h.fetchEarly(waiting, batch, to) })
+		fetching.Go(func() { h.follow(waiting, batch, to) })
 		err := wait(ctx)
 		stop()
 		fetching.Wait()
@@ -57,76 +53,97 @@ func (c *Client) DownloadTo(ctx context.Context, batch string, to *Folder, wait 
 	}
 }
 
-// A hoard is the hidden folder of one download. An output appears there, under its digest, only when it is whole and has been checked.
+// A hoard is what one download has fetched while it waited. The last pass trusts none of that: it lists the batch again, and
+// reads each output again. It is spared only the fetching, the writing and the syncing.
 type hoard struct {
 	saver
-	open    func() error // makes the folder, or takes over that of a download that was killed
+	open    func() error // makes the folder of drafts, or takes over that of a download that was killed
 	release func(keep bool)
-	stamps  sync.Map // by their paths, of the outputs that this process has put there
+	// early is in the folder of drafts, unless the download's own folder is hidden.
+	early      Folder
+	hasFetched bool
 }
 
-func (c *Client) newHoard(dir string) *hoard {
-	const name = "download"
-	h := &hoard{saver: saver{Client: c}, release: func(bool) {}}
+func (c *Client) newHoard(to *Folder) *hoard {
+	h := &hoard{saver: saver{Client: c}, release: func(bool) {}, early: Folder{Path: to.Path, Hidden: true}}
 	h.open = sync.OnceValue(func() error {
-		drafts, release, err := workspace.Open(dir, name)
-		if err == nil {
-			h.drafts, h.release = drafts, release
+		drafts, release, err := workspace.Open(to.Path, "download")
+		if err != nil {
+			return err
 		}
-		return err
+		if h.drafts, h.release = drafts, release; !to.Hidden {
+			h.early.Path = filepath.Join(drafts, "outputs")
+		}
+		return nil
 	})
-	if _, err := os.Stat(dir); err == nil {
+	if _, err := os.Stat(to.Path); err == nil {
 		_ = h.open() // so that what a killed download left goes, even if this one has nothing to fetch
 	}
 	return h
 }
 
-func (h *hoard) pathOf(r *pb.Result) string {
-	return filepath.Join(h.drafts, hex.EncodeToString(r.Output.GetSha256()))
-}
-
-// has reads the output again. It may have lain there all night, within reach of whatever tidies the lab's disk.
-func (h *hoard) has(r *pb.Result) bool {
-	stamp, isOurs := h.stamps.Load(h.pathOf(r))
-	return (!isOurs || stamp == digests.StampOf(h.pathOf(r))) && holds(h.pathOf(r), r)
-}
-
-// deliver is [saver.saveOutput] for an output that may be in the hoard.
-func (h *hoard) deliver(ctx context.Context, r *pb.Result, path string, makeRoom func() error) error {
-	if err := h.open(); err != nil {
-		return err
+// inspect reads an early output again. It may have lain there all night, within reach of whatever tidies the lab's disk.
+// One that a killed download has left may have been neither dated nor synced.
+func (h *hoard) inspect(ctx context.Context, b *pb.Batch, r *pb.JobResult) (c localCopy, isSynced, ok bool) {
+	path := filepath.Join(h.early.Path, r.Name)
+	c, ok = copyAt(path, r.Result)
+	if before, isOurs := h.early.copyOf(r.Name); isOurs || !ok {
+		return c, true, ok && c.stamp == before.stamp
 	}
-	if content.IsBlob(r.Output) && h.has(r) && makeRoom() == nil && os.Rename(h.pathOf(r), path) == nil {
-		h.meter.add(blobBytes(r), 0)
-		return nil
-	}
-	return h.saveOutput(ctx, r, path, makeRoom)
+	h.date(ctx, b, r.Result, path)
+	c.stamp = digests.StampOf(path)
+	return c, false, true
 }
 
-// fetchEarly hoards outputs until ctx ends. It tries each only once, and ignores
-// errors: the download that follows fetches what is missing, and reports any that last.
-func (h *hoard) fetchEarly(ctx context.Context, batch string, to *Folder) {
-	tried := map[string]bool{}
-	for gap := leastListGap; notify.Sleep(ctx, gap); {
-		began := time.Now()
-		var fresh []*pb.JobResult
-		for r, err := range h.Results(ctx, batch) {
-			if err == nil && HasOutput(r) && content.IsBlob(r.Result.Output) && !tried[string(r.Result.Output.Sha256)] {
-				fresh, tried[string(r.Result.Output.Sha256)] = append(fresh, r), true
-			}
-		}
-		if gap = min(max(leastListGap, gapsPerList*time.Since(began)), longestListGap); len(fresh) == 0 || h.open() != nil {
+// Each look names the jobs that are running, so the more of those there are, the longer is the pause. It shrinks as the batch ends.
+const leastGap, gapPerJob = 200 * time.Millisecond, 50 * time.Microsecond
+
+// follow saves a batch's outputs in the early folder as they are accepted. It ignores errors: the last pass
+// fetches what is missing, and reports any that last.
+func (h *hoard) follow(ctx context.Context, batch string, to *Folder) {
+	var running []uint32
+	var started, ended uint32
+	isSaved := savedEarlier(to)
+	for began := time.Now(); notify.Sleep(ctx, leastGap+gapPerJob*time.Duration(len(running))-time.Since(began)); {
+		began = time.Now() // a link that is the bottleneck must not rest
+		b, err := h.Batch(ctx, batch)
+		if err != nil || Ended(b) == ended {
 			continue
 		}
-		saveAll(ctx, fresh, h.drafts, func(ctx context.Context, r *pb.JobResult) error {
-			if to.skips(r) || holds(filepath.Join(to.Path, r.Name), r.Result) {
-				return nil
+		for ; started < b.Started; started++ {
+			running = append(running, started)
+		}
+		seen := map[uint32]bool{}
+		for jobs, err := range h.resultsAt(ctx, batch, running) {
+			if err != nil || checkNames(jobs) != nil {
+				break
 			}
-			if path := h.pathOf(r.Result); h.has(r.Result) || h.saveOutput(ctx, r.Result, path, func() error { return os.RemoveAll(path) }) == nil {
-				h.stamps.Store(path, digests.StampOf(path))
+			for _, r := range jobs {
+				seen[r.Index] = true
 			}
-			return nil
-		})
-		gap -= time.Since(began) // a link that is the bottleneck must not rest
+			ended = Ended(b)
+			if jobs = slices.DeleteFunc(jobs, isSaved); len(jobs) > 0 && h.open() == nil {
+				h.hasFetched = true
+				_ = h.early.save(ctx, b, jobs, h)
+			}
+		}
+		running = slices.DeleteFunc(slices.Clone(running), func(index uint32) bool { return seen[index] })
+	}
+}
+
+// savedEarlier returns what tells the jobs that need not be fetched early: they have no output, or the folder has had it already.
+func savedEarlier(to *Folder) func(*pb.JobResult) bool {
+	record := sync.OnceValue(func() map[string]saved.Output {
+		record, _ := saved.Read(to.Path)
+		return record
+	})
+	return func(r *pb.JobResult) bool {
+		switch {
+		case !HasOutput(r) || to.Hidden:
+			return !HasOutput(r)
+		case r.Result.Files != nil && record()[r.Name].Files != nil:
+			return record()[r.Name].Files.Listing() == hex.EncodeToString(r.Result.Files.Sha256)
+		}
+		return holds(filepath.Join(to.Path, r.Name), r.Result)
 	}
 }

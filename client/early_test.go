@@ -31,7 +31,7 @@ func TestOutputsAreFetchedDuringTheWaitAndNamedOnlyAfterIt(t *testing.T) {
 			})
 			wait := func(context.Context) error {
 				for fetched := []string{}; len(fetched) < 2; time.Sleep(10 * time.Millisecond) {
-					fetched, _ = filepath.Glob(filepath.Join(dir, ".partial-*", "[0-9a-f]*"))
+					fetched, _ = filepath.Glob(filepath.Join(dir, ".partial-*", "outputs", "[a-z]*"))
 				}
 				if entries, _ := os.ReadDir(dir); len(entries) != 1 {
 					t.Errorf("during the wait, the folder holds %v", entries)

@@ -1,16 +1,20 @@
 package client
 
 import (
+	"archive/tar"
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,6 +26,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/digests"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
@@ -163,7 +168,7 @@ func (f *fake) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse
 	return &pb.GetNodeResponse{State: pb.NodeState_NODE_STATE_FOLLOWER}, nil
 }
 
-// ListBatches ends one more job of three at each call.
+// ListBatches counts the results. If there are none, it ends one more job of three at each call.
 func (f *fake) ListBatches(ctx context.Context, r *pb.ListBatchesRequest) (*pb.ListBatchesResponse, error) {
 	f.mu.Lock()
 	batch := f.batch
@@ -174,7 +179,23 @@ func (f *fake) ListBatches(ctx context.Context, r *pb.ListBatchesRequest) (*pb.L
 	if err := f.enter(ctx); err != nil {
 		return nil, err
 	}
-	return &pb.ListBatchesResponse{Batches: []*pb.Batch{{Name: r.Batch, Jobs: 3, Accepted: uint32(f.calls.Load())}}}, nil
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.results) == 0 {
+		return &pb.ListBatchesResponse{Batches: []*pb.Batch{{Name: r.Batch, Jobs: 3, Accepted: uint32(f.calls.Load())}}}, nil
+	}
+	batch = &pb.Batch{Name: r.Batch, Jobs: uint32(len(f.results)), Started: uint32(len(f.results))}
+	for _, job := range f.results {
+		for count, counts := range map[*uint32]bool{
+			&batch.Accepted: accepted(job), &batch.Unresolved: job.Result != nil && !accepted(job), &batch.Alarms: job.Alarm,
+			&batch.OpenRecalls: job.Recalled && !job.RecallBlocked, &batch.BlockedRecalls: job.RecallBlocked, &batch.LostOutputs: job.Lost,
+		} {
+			if counts {
+				*count++
+			}
+		}
+	}
+	return &pb.ListBatchesResponse{Batches: []*pb.Batch{batch}}, nil
 }
 
 func (f *fake) Submit(ctx context.Context, r *pb.SubmitRequest) (*pb.SubmitResponse, error) {
@@ -206,12 +227,22 @@ func (f *fake) ListResults(ctx context.Context, r *pb.ListResultsRequest) (*pb.L
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	results := slices.DeleteFunc(slices.Clone(f.results), func(job *pb.JobResult) bool { return job.Result == nil && !r.Unended })
-	from := len(r.Page) * f.pageSize // a page's token is its number, in unary
-	if to := from + f.pageSize; to < len(results) {
-		return proto.CloneOf(&pb.ListResultsResponse{Results: results[from:to], NextPage: append(r.Page, 1)}), nil
+	var resp pb.ListResultsResponse
+	from, _ := strconv.Atoi(string(r.Page))
+	for i, job := range f.results {
+		if _, isNamed := slices.BinarySearch(r.Indexes, uint32(i)); i < from || r.Indexes != nil && !isNamed || job.Result == nil && !r.Unended {
+			continue
+		} else if len(resp.Results) == f.pageSize {
+			resp.NextPage = fmt.Append(nil, i)
+			break
+		}
+		job = proto.CloneOf(job)
+		if job.Index = uint32(i); !r.Outputs && job.Result.GetOutput() != nil {
+			job.Result.Output.Inline = nil
+		}
+		resp.Results = append(resp.Results, job)
 	}
-	return proto.CloneOf(&pb.ListResultsResponse{Results: results[from:]}), nil
+	return &resp, nil
 }
 
 func (f *fake) GetJob(context.Context, *pb.GetJobRequest) (*pb.GetJobResponse, error) {
@@ -231,6 +262,22 @@ func (f *fake) accept(t testing.TB, name string, output []byte) {
 		}
 	}
 	f.results = append(f.results, &pb.JobResult{Name: name, Result: &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Output: c}})
+}
+
+// acceptFiles adds an accepted job of an executable that has written one file.
+func (f *fake) acceptFiles(t testing.TB, name string, data []byte) {
+	var output bytes.Buffer
+	archive, files, size := tar.NewWriter(&output), digests.Files{}, len(data)
+	for _, file := range []string{"result", "stderr", "stdout"} {
+		files[file] = hex.EncodeToString(content.Of(data).Sha256)
+		archive.WriteHeader(&tar.Header{Name: file, Size: int64(len(data)), Mode: 0o644})
+		archive.Write(data)
+		data = nil
+	}
+	archive.Close()
+	f.accept(t, name, output.Bytes())
+	listing, _ := hex.DecodeString(files.Listing())
+	f.results[len(f.results)-1].Result.Files = &pb.Files{Sha256: listing, Count: 3, Size: uint64(size)}
 }
 
 func (f *fake) Audit(_ context.Context, r *pb.AuditRequest) (*pb.AuditResponse, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -19,15 +20,45 @@ import (
 // there. If something else has a job's name, that is moved into a hidden folder.
 type Folder struct {
 	Path string
-	// Skip, if set, picks the jobs whose names are left as they are. Several goroutines call it at once.
+	// Skip, if set, picks the jobs whose names are left as they are. Several goroutines call it at once, after the wait.
 	Skip func(*pb.JobResult) bool
+	// Hidden says that nobody else knows of the folder, and that the caller will rename it once the download has ended.
+	// Outputs are then put under their names during the wait, and what turns out to be no output is deleted.
+	Hidden bool
 
 	// Stale counts the files and folders that have been moved into StaleDir.
 	Stale    int
 	StaleDir string
 	moving   sync.Mutex
 	moved    sync.Map // where each name has gone
-	stamps   sync.Map // by their paths, of the outputs as they were saved
+	copies   sync.Map // by their names, the outputs that have been saved and synced
+}
+
+// A localCopy is an output as it was when it was checked against its digest.
+type localCopy struct {
+	stamp digests.Stamp
+	files digests.Files // if it is a folder
+}
+
+// copyAt reads what is at a path, and reports whether that is exactly this output.
+func copyAt(path string, r *pb.Result) (c localCopy, ok bool) {
+	c.stamp = digests.StampOf(path) // first, so that it does not cover a change that the reading has missed
+	c.files, ok = filesAt(path, r)
+	return c, ok
+}
+
+func (f *Folder) copyOf(name string) (localCopy, bool) {
+	c, ok := f.copies.Load(name)
+	if !ok {
+		return localCopy{}, false
+	}
+	return c.(localCopy), true
+}
+
+// FilesOf returns the SHA-256, in hex, of each file of an executable's output, as a download has checked them. It is nil if that has not saved or found the output.
+func (f *Folder) FilesOf(name string) map[string]string {
+	c, _ := f.copyOf(name)
+	return c.files
 }
 
 func (f *Folder) skips(r *pb.JobResult) bool { return f.Skip != nil && f.Skip(r) }
@@ -37,6 +68,8 @@ func (f *Folder) MoveAside(name string) (err error) {
 	path := filepath.Join(f.Path, name)
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if f.Hidden {
+		return os.RemoveAll(path)
 	}
 	f.moving.Lock()
 	defer f.moving.Unlock()
@@ -79,7 +112,7 @@ func (f *Folder) makeRoomFor(r *pb.JobResult) error {
 	path := filepath.Join(f.Path, r.Name)
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if holds(path, r.Result) {
+	} else if !f.Hidden && holds(path, r.Result) {
 		return &fs.PathError{Op: "save", Path: path, Err: fs.ErrExist} // any other kind would be blamed on the node, and tried again
 	}
 	return f.MoveAside(r.Name)
@@ -87,12 +120,15 @@ func (f *Folder) makeRoomFor(r *pb.JobResult) error {
 
 // HasChanged reports whether something has changed or removed an output since it was saved.
 func (f *Folder) HasChanged() bool {
-	for path, stamp := range f.stamps.Range {
-		if stamp != digests.StampOf(path.(string)) {
-			return true
-		}
+	var names []string
+	for name := range f.copies.Range {
+		names = append(names, name.(string))
 	}
-	return false
+	changed, _ := sift(context.Background(), names, parallelSaves, func(_ context.Context, name string) (bool, error) {
+		c, _ := f.copyOf(name)
+		return c.stamp == digests.StampOf(filepath.Join(f.Path, name)), nil
+	})
+	return len(changed) > 0
 }
 
 // holds reports whether a path has exactly this output, and nothing else.

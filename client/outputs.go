@@ -121,7 +121,7 @@ func (h handing) listed(ctx context.Context) error {
 
 func (h handing) asTheyCome(ctx context.Context) error {
 	// Each look lists all that has ended, so a large batch gets fewer of them.
-	const restPerJob = 200 * time.Microsecond
+	const leastRest, restPerJob = time.Second / 2, 200 * time.Microsecond
 	var next time.Time
 	for b, err := range h.Watch(ctx, h.batch) {
 		if err == nil && (Settled(b) || b.Paused != "" || time.Now().After(next)) {
@@ -131,7 +131,7 @@ func (h handing) asTheyCome(ctx context.Context) error {
 			if err == nil && !Settled(b) {
 				err = h.checkNotParked(ctx, b.Name)
 			}
-			next = time.Now().Add(max(maxWatchInterval/2, time.Duration(b.Accepted)*restPerJob))
+			next = time.Now().Add(max(leastRest, time.Duration(b.Accepted)*restPerJob))
 		}
 		if err != nil {
 			return err

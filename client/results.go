@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"path/filepath"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -116,7 +117,7 @@ func (c *Client) record(ctx context.Context, batch, job string, r *pb.Result, pa
 	} else if origin.Name != job {
 		origin.Job = job
 	}
-	c.daterOf(ctx, b)(path)
+	c.date(ctx, b, r, path)
 	if origin.Files, isThere = filesAt(path, r); !isThere {
 		return fmt.Errorf("something has changed %s while it was being saved", path)
 	}
@@ -135,6 +136,20 @@ func (c *Client) resultPages(ctx context.Context, request *pb.ListResultsRequest
 		}
 		return r.GetResults(), r.GetNextPage(), err
 	})
+}
+
+// resultsAt lists those jobs with some indexes that have ended, with their small outputs. The indexes must ascend.
+func (c *Client) resultsAt(ctx context.Context, batch string, indexes []uint32) iter.Seq2[[]*pb.JobResult, error] {
+	const mostInARequest = 10_000
+	return func(yield func([]*pb.JobResult, error) bool) {
+		for some := range slices.Chunk(indexes, mostInARequest) {
+			for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Indexes: some, Outputs: true, AlarmedOutputs: true}) {
+				if !yield(jobs, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
 }
 
 func accepted(r *pb.JobResult) bool { return r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED }

@@ -42,16 +42,15 @@ func TestADownloadGoesOnWithWhatAKilledOneLeft(t *testing.T) {
 		nodes[0].accept(t, name, output)
 	}
 	dir, asked := t.TempDir(), countPieces(&nodes[0].blobs)
-	leave := func(prefix, name string, data []byte) {
-		hidden := filepath.Join(dir, ".partial-download-0")
-		path := filepath.Join(hidden, prefix+hex.EncodeToString(content.Of(outputs[name]).Sha256))
-		if err := errors.Join(os.MkdirAll(hidden, 0o777), os.WriteFile(path, data, 0o666)); err != nil {
+	leave := func(path string, data []byte) {
+		path = filepath.Join(dir, ".partial-download-0", path)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.WriteFile(path, data, 0o666)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	leave("", "whole", outputs["whole"])
-	leave("", "torn", make([]byte, 2<<20))
-	leave("part-", "begun", outputs["begun"][:2*piece.MaxBytes+5])
+	leave("outputs/whole", outputs["whole"])
+	leave("outputs/torn", make([]byte, 2<<20))
+	leave("part-"+hex.EncodeToString(content.Of(outputs["begun"]).Sha256), outputs["begun"][:2*piece.MaxBytes+5])
 	var last Transfer
 	c.Moved = func(now Transfer) { last = now }
 

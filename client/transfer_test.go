@@ -197,21 +197,6 @@ func TestAHostileNameCannotEscapeTheDirectory(t *testing.T) {
 	}
 }
 
-func BenchmarkDownloadANight(b *testing.B) {
-	c, nodes := fakeCluster(b, 1)
-	nodes[0].pageSize = 1000
-	for i := range 40_000 {
-		nodes[0].accept(b, fmt.Sprintf("m%05d", i), make([]byte, 3104))
-	}
-	for b.Loop() {
-		for _, err := range c.Download(b.Context(), "b", b.TempDir()) {
-			if err != nil {
-				b.Fatal(err)
-			}
-		}
-	}
-}
-
 func TestARecallThatEndsInAnAlarmDuringADownloadIsNoticed(t *testing.T) {
 	for _, saving := range []bool{true, false} {
 		c, nodes := fakeCluster(t, 1)

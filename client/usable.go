@@ -116,6 +116,18 @@ func (c *Client) doubtedSince(ctx context.Context, batch string, handed map[stri
 	return doubted, nil
 }
 
+// doubtedSinceListed is doubtedSince for jobs that a list of this batch has named. While the batch is whole, that takes no second list.
+func (c *Client) doubtedSinceListed(ctx context.Context, b *pb.Batch, handed map[string]usable.Answer) ([]*pb.JobResult, error) {
+	now, err := c.Batch(ctx, b.Name)
+	if err == nil {
+		err = CheckSame(b, now)
+	}
+	if err != nil || Whole(now) {
+		return nil, err
+	}
+	return c.doubtedSince(ctx, b.Name, handed)
+}
+
 // checkSince is doubtedSince for a caller that needs only the error.
 func (c *Client) checkSince(ctx context.Context, batch string, handed map[string]usable.Answer) error {
 	doubted, err := c.doubtedSince(ctx, batch, handed)

@@ -34,7 +34,7 @@ func TestAnEarlyOutputOutlastsAnInterruptionAndIsCheckedBeforeItIsNamed(t *testi
 		var early []string
 		for range c.DownloadAfter(ctx, "mon", dir, func(context.Context) error {
 			for ; early == nil; time.Sleep(10 * time.Millisecond) {
-				early, _ = filepath.Glob(filepath.Join(dir, ".partial-*", "[0-9a-f]*"))
+				early, _ = filepath.Glob(filepath.Join(dir, ".partial-*", "outputs", "[a-z]*"))
 			}
 			if interrupts {
 				interrupt()

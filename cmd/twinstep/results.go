@@ -74,12 +74,13 @@ func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *cl
 	outputs.SitOutOutages(command, c)
 	wait := func(ctx context.Context) (err error) {
 		if b, err = outputs.Follow(ctx, c, b); err == nil && b.Paused != "" {
+			keep = false // the lab may never come back for it
 			return outputs.Paused(b)
 		}
 		return err
 	}
 	for again := true; again; {
-		folder := &client.Folder{Path: draft}
+		folder := &client.Folder{Path: draft, Hidden: draft != dir && draft != outputs.Incomplete(dir, b)}
 		err = download(ctx, a, c, b.Name, folder, dir, wait)
 		missing, incomplete := errors.AsType[*client.IncompleteError](err)
 		if err != nil && !incomplete {

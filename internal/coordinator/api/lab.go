@@ -123,36 +123,6 @@ func (s Lab) ListBatches(ctx context.Context, req *pb.ListBatchesRequest) (*pb.L
 	})
 }
 
-func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.ListResultsResponse, error) {
-	var resp pb.ListResultsResponse
-	return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
-		if req.Outputs && b.DroppedMs != 0 {
-			return errDropped("outputs", b)
-		}
-		recalls := report.NewRecalls(r).In(b)
-		resp.NextPage = fillPage(ledger.ReadJobs(r, b, req.Page), func(job *ledgerpb.Job) int {
-			if job.Result == nil && !req.Unended {
-				return 0
-			}
-			if req.Outputs && job.Result.GetOutput() != nil && (!job.Alarm || req.AlarmedOutputs) {
-				job.Result.Output.Inline = ledger.ReadOutput(r, job)
-			}
-			hold := recalls.Of(job)
-			result := &pb.JobResult{
-				Name: job.Name, Result: job.Result, Alarm: job.Alarm,
-				Recalled: hold != report.Free, RecallBlocked: hold == report.Blocked, Lost: recalls.Lost[job.Index],
-				ReplayDiffered: hold != report.Free && slices.ContainsFunc(ledger.ReadLegs(r, job), (*ledgerpb.Job).GetReplayDiffered),
-			}
-			if first := ledger.ReadFirstLeg(r, job); len(first.Attempts) > 0 {
-				result.StartedMs = first.Attempts[0].GrantedMs
-			}
-			resp.Results = append(resp.Results, result)
-			return len(job.Name) + proto.Size(job.Result)
-		})
-		return nil
-	})
-}
-
 func (s Lab) ListVerdicts(ctx context.Context, req *pb.ListVerdictsRequest) (*pb.ListVerdictsResponse, error) {
 	var resp pb.ListVerdictsResponse
 	return &resp, browseBatchOrAll(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {

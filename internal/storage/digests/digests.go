@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -77,12 +78,15 @@ func OfFolder(dir string) (Files, error) {
 	})
 }
 
-// StampOf returns a digest of the names, sizes, modes and times at or below a path. It reads no file.
-func StampOf(path string) (stamp [sha256.Size]byte) {
+// A Stamp is a digest of the names, sizes, modes and times at or below a path. It stays the same if that path is renamed.
+type Stamp [sha256.Size]byte
+
+// StampOf reads no file.
+func StampOf(path string) (stamp Stamp) {
 	hash := sha256.New()
 	filepath.Walk(path, func(name string, info fs.FileInfo, err error) error {
 		if err == nil && !info.IsDir() {
-			fmt.Fprintln(hash, name, info.Size(), info.Mode(), info.ModTime().UnixNano())
+			fmt.Fprintln(hash, strings.TrimPrefix(name, path), info.Size(), uint32(info.Mode()), info.ModTime().UnixNano())
 		}
 		return nil
 	})

@@ -872,8 +872,11 @@ type ListResultsRequest struct {
 	Unended bool `protobuf:"varint,4,opt,name=unended,proto3" json:"unended,omitempty"`
 	// With outputs: include those that have an alarm.
 	AlarmedOutputs bool `protobuf:"varint,60,opt,name=alarmed_outputs,json=alarmedOutputs,proto3" json:"alarmed_outputs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// List only the jobs that have these indexes. They must ascend, and be at most 10,000. To follow a batch,
+	// ask again and again for those below its count of started jobs that you have not seen end.
+	Indexes       []uint32 `protobuf:"varint,900,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListResultsRequest) Reset() {
@@ -941,6 +944,13 @@ func (x *ListResultsRequest) GetAlarmedOutputs() bool {
 	return false
 }
 
+func (x *ListResultsRequest) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 type ListResultsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*JobResult           `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -999,6 +1009,8 @@ type JobResult struct {
 	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// When its first attempt was granted. Zero if it had none.
 	StartedMs int64 `protobuf:"varint,3,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	// Its place in the order in which the batch's jobs start, from 0.
+	Index uint32 `protobuf:"varint,900,opt,name=index,proto3" json:"index,omitempty"`
 	// The accepted output has been shown to be wrong. This is added for good.
 	Alarm bool `protobuf:"varint,60,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The accepted output, or one that the job was built on, has a recall that is open or
@@ -1061,6 +1073,13 @@ func (x *JobResult) GetResult() *Result {
 func (x *JobResult) GetStartedMs() int64 {
 	if x != nil {
 		return x.StartedMs
+	}
+	return 0
+}
+
+func (x *JobResult) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
@@ -2668,21 +2687,23 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x13ListBatchesResponse\x12,\n" +
 	"\abatches\x18\x01 \x03(\v2\x12.twinstep.v1.BatchR\abatches\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x11\n" +
-	"\x03lab\x18\xd5\x02 \x01(\tR\x03lab\"\x9b\x01\n" +
+	"\x03lab\x18\xd5\x02 \x01(\tR\x03lab\"\xb6\x01\n" +
 	"\x12ListResultsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x18\n" +
 	"\aoutputs\x18\x02 \x01(\bR\aoutputs\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\fR\x04page\x12\x18\n" +
 	"\aunended\x18\x04 \x01(\bR\aunended\x12'\n" +
-	"\x0falarmed_outputs\x18< \x01(\bR\x0ealarmedOutputs\"d\n" +
+	"\x0falarmed_outputs\x18< \x01(\bR\x0ealarmedOutputs\x12\x19\n" +
+	"\aindexes\x18\x84\a \x03(\rR\aindexes\"d\n" +
 	"\x13ListResultsResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.twinstep.v1.JobResultR\aresults\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x82\x02\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x99\x02\n" +
 	"\tJobResult\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12\x1d\n" +
 	"\n" +
-	"started_ms\x18\x03 \x01(\x03R\tstartedMs\x12\x14\n" +
+	"started_ms\x18\x03 \x01(\x03R\tstartedMs\x12\x15\n" +
+	"\x05index\x18\x84\a \x01(\rR\x05index\x12\x14\n" +
 	"\x05alarm\x18< \x01(\bR\x05alarm\x12\x1a\n" +
 	"\brecalled\x18= \x01(\bR\brecalled\x12%\n" +
 	"\x0erecall_blocked\x18n \x01(\bR\rrecallBlocked\x12(\n" +
