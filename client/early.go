@@ -91,7 +91,7 @@ func (h *hoard) inspect(ctx context.Context, b *pb.Batch, r *pb.JobResult) (c lo
 		return c, true, ok && c.stamp == before.stamp
 	}
 	h.date(ctx, b, r.Result, path)
-	c.stamp = digests.StampOf(path)
+	c.stamp = digests.SurveyOf(path).Stamp()
 	return c, false, true
 }
 

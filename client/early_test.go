@@ -3,7 +3,10 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,6 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/storage/saved"
+	"github.com/twinstep/twinstep/internal/storage/workspace"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
@@ -59,6 +65,86 @@ func TestOutputsAreFetchedDuringTheWaitAndNamedOnlyAfterIt(t *testing.T) {
 				t.Errorf("got %v, and the folder holds %v", last, entries)
 			}
 		})
+	}
+}
+
+// Each job's name says what happens to it between its early fetch and the end of the wait.
+func TestTheLastPassTrustsNothingThatWasFetchedEarly(t *testing.T) {
+	for _, isHidden := range []bool{true, false} {
+		for _, areFolders := range []bool{true, false} {
+			t.Run(fmt.Sprintf("hidden=%v,folders=%v", isHidden, areFolders), func(t *testing.T) {
+				t.Parallel()
+				c, nodes := fakeCluster(t, 1)
+				n, to := nodes[0], &Folder{Path: t.TempDir(), Hidden: isHidden}
+				accept, file, early := n.accept, "", filepath.Join(to.Path, ".partial-*", "outputs")
+				if areFolders {
+					accept, file = n.acceptFiles, "result"
+				}
+				if isHidden {
+					early = to.Path
+				}
+				for _, name := range []string{"alarmed", "recalled", "rotten", "removed", "restored", "late", "untouched"} {
+					accept(t, name, []byte(name))
+				}
+				late := n.results[5].Result
+				n.results[5].Result = nil
+				accept(t, "restored", []byte("another"))
+				another := n.results[7].Result
+				n.results = n.results[:7]
+
+				var untouched os.FileInfo
+				wait := func(context.Context) (err error) {
+					fetched := func(name string) string {
+						for ; ; time.Sleep(10 * time.Millisecond) {
+							if found, _ := filepath.Glob(filepath.Join(early, name)); found != nil {
+								return filepath.Join(found[0], file)
+							}
+						}
+					}
+					fetched("alarmed")
+					fetched("restored")
+					if untouched, err = os.Stat(fetched("untouched")); err != nil {
+						return err
+					}
+					rotten, err := os.Stat(fetched("rotten"))
+					if err != nil {
+						return err
+					}
+					err = errors.Join(os.WriteFile(fetched("rotten"), []byte("ROTTEN"), 0), os.Chtimes(fetched("rotten"), time.Time{}, rotten.ModTime()), os.Remove(fetched("removed")))
+					n.mu.Lock()
+					defer n.mu.Unlock()
+					n.results[0].Alarm, n.results[1].Recalled, n.results[4].Result, n.results[5].Result = true, true, another, late
+					return err
+				}
+				var last error
+				for _, last = range c.DownloadTo(t.Context(), "b", to, wait) {
+				}
+				if missing, _ := errors.AsType[*IncompleteError](last); missing == nil || *missing != (IncompleteError{Jobs: 7, Alarmed: 1, Recalled: 1}) {
+					t.Errorf("it ended with %v", last)
+				}
+				got := map[string]string{}
+				entries, _ := os.ReadDir(to.Path)
+				for _, e := range entries {
+					data, _ := os.ReadFile(filepath.Join(to.Path, e.Name(), file))
+					got[e.Name()] = string(data)
+				}
+				delete(got, workspace.RecordName)
+				want := map[string]string{"recalled": "recalled", "rotten": "rotten", "removed": "removed", "restored": "another", "late": "late", "untouched": "untouched"}
+				if !maps.Equal(got, want) {
+					t.Errorf("the folder holds %v", got)
+				}
+				if now, _ := os.Stat(filepath.Join(to.Path, "untouched", file)); !os.SameFile(untouched, now) {
+					t.Error("an output was fetched twice")
+				}
+				record, _ := saved.Read(to.Path)
+				for name, data := range want {
+					digest := hex.EncodeToString(content.Of([]byte(data)).Sha256)
+					if areFolders && (record[name].Files[file] != digest || to.FilesOf(name)[file] != digest) {
+						t.Errorf("of %s, the record has %v, and the folder %v", name, record[name], to.FilesOf(name))
+					}
+				}
+			})
+		}
 	}
 }
 

@@ -42,9 +42,16 @@ type localCopy struct {
 
 // copyAt reads what is at a path, and reports whether that is exactly this output.
 func copyAt(path string, r *pb.Result) (c localCopy, ok bool) {
-	c.stamp = digests.StampOf(path) // first, so that it does not cover a change that the reading has missed
-	c.files, ok = filesAt(path, r)
-	return c, ok
+	survey := digests.SurveyOf(path) // first, so that the stamp does not cover a change that the reading has missed
+	if c.stamp = survey.Stamp(); r.Files == nil {
+		return c, survey.IsFile(r.Output.GetSize(), r.Output.GetSha256())
+	}
+	files, err := survey.Files()
+	if err != nil || files.Listing() != hex.EncodeToString(r.Files.Sha256) {
+		return c, false
+	}
+	c.files = files
+	return c, true
 }
 
 func (f *Folder) copyOf(name string) (localCopy, bool) {
@@ -126,32 +133,15 @@ func (f *Folder) HasChanged() bool {
 	}
 	changed, _ := sift(context.Background(), names, parallelSaves, func(_ context.Context, name string) (bool, error) {
 		c, _ := f.copyOf(name)
-		return c.stamp == digests.StampOf(filepath.Join(f.Path, name)), nil
+		return c.stamp == digests.SurveyOf(filepath.Join(f.Path, name)).Stamp(), nil
 	})
 	return len(changed) > 0
 }
 
 // holds reports whether a path has exactly this output, and nothing else.
 func holds(path string, r *pb.Result) bool {
-	_, ok := filesAt(path, r)
+	_, ok := copyAt(path, r)
 	return ok
-}
-
-// filesAt is [holds] that also returns the files, if the output is a folder.
-func filesAt(path string, r *pb.Result) (_ digests.Files, ok bool) {
-	info, err := os.Lstat(path)
-	switch {
-	case err != nil:
-		return nil, false
-	case r.Files == nil:
-		if !info.Mode().IsRegular() || uint64(info.Size()) != r.Output.GetSize() {
-			return nil, false
-		}
-		digest, err := digests.OfFile(path)
-		return nil, err == nil && digest == hex.EncodeToString(r.Output.GetSha256())
-	}
-	files, err := digests.OfFolder(path)
-	return files, err == nil && files.Listing() == hex.EncodeToString(r.Files.Sha256)
 }
 
 // removeIfEmpty makes room for a folder, or else refuses to.

@@ -110,7 +110,7 @@ func (c *Client) record(ctx context.Context, batch, job string, r *pb.Result, pa
 	if err != nil {
 		return err
 	}
-	origin, isThere := c.originIn(b), false
+	origin := c.originIn(b)
 	path = hostpath.Clean(path)
 	if origin.Name, origin.Failed = filepath.Base(path), r.Outcome != pb.Outcome_OUTCOME_ACCEPTED; origin.Failed {
 		return saved.Add(filepath.Dir(path), origin)
@@ -118,7 +118,8 @@ func (c *Client) record(ctx context.Context, batch, job string, r *pb.Result, pa
 		origin.Job = job
 	}
 	c.date(ctx, b, r, path)
-	if origin.Files, isThere = filesAt(path, r); !isThere {
+	found, isThere := copyAt(path, r)
+	if origin.Files = found.files; !isThere {
 		return fmt.Errorf("something has changed %s while it was being saved", path)
 	}
 	return saved.Add(filepath.Dir(path), origin)

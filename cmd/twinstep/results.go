@@ -74,9 +74,9 @@ func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *cl
 	outputs.SitOutOutages(command, c)
 	wait := func(ctx context.Context) (err error) {
 		if b, err = outputs.Follow(ctx, c, b); err == nil && b.Paused != "" {
-			keep = false // the lab may never come back for it
-			return outputs.Paused(b)
+			err = outputs.Paused(b)
 		}
+		keep = err == nil || ctx.Err() != nil || errors.Is(err, client.ErrUnavailable) // otherwise the lab may never come back for it
 		return err
 	}
 	for again := true; again; {

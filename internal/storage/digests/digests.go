@@ -12,8 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
+	"syscall"
 )
 
 // Files has the SHA-256, in hex, of each of some files, by their names with slashes.
@@ -50,7 +50,11 @@ func OfFile(path string) (string, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // a pipe might never end
 		return "", fmt.Errorf("%s is not a regular file", path)
 	}
-	file, err := os.Open(path)
+	return ofRegular(path)
+}
+
+func ofRegular(path string) (string, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // which spares Go four calls to set and clear that flag
 	if err != nil {
 		return "", err
 	}
@@ -63,33 +67,74 @@ func OfFile(path string) (string, error) {
 }
 
 // OfFolder returns the files below a directory. It fails if that holds what no output does, such as a link.
-func OfFolder(dir string) (Files, error) {
-	files := Files{}
-	return files, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil || entry.IsDir():
-			return err
-		case path == dir || !entry.Type().IsRegular():
-			return fmt.Errorf("%s cannot be part of an output", path)
-		}
-		name, _ := filepath.Rel(dir, path)
-		files[filepath.ToSlash(name)], err = OfFile(path)
-		return err
-	})
+func OfFolder(dir string) (Files, error) { return SurveyOf(dir).Files() }
+
+// A Survey is all that is at or below a path, but for the directories and the contents of the files.
+type Survey struct {
+	entries []entry
+	err     error
 }
 
-// A Stamp is a digest of the names, sizes, modes and times at or below a path. It stays the same if that path is renamed.
+type entry struct {
+	path, name string
+	fs.FileInfo
+}
+
+// SurveyOf reads no file, and follows no link.
+func SurveyOf(path string) (s Survey) {
+	s.err = filepath.Walk(path, func(below string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			name, _ := filepath.Rel(path, below)
+			s.entries = append(s.entries, entry{below, filepath.ToSlash(name), info})
+		}
+		return err
+	})
+	return s
+}
+
+// A Stamp is a digest of names, sizes, modes and times. It stays the same if the path that was surveyed is renamed.
 type Stamp [sha256.Size]byte
 
-// StampOf reads no file.
-func StampOf(path string) (stamp Stamp) {
-	hash := sha256.New()
-	filepath.Walk(path, func(name string, info fs.FileInfo, err error) error {
-		if err == nil && !info.IsDir() {
-			fmt.Fprintln(hash, strings.TrimPrefix(name, path), info.Size(), uint32(info.Mode()), info.ModTime().UnixNano())
+// Stamp tells two surveys apart.
+func (s Survey) Stamp() Stamp {
+	var text []byte
+	for _, e := range s.entries {
+		text = fmt.Appendln(text, e.name, e.Size(), uint32(e.Mode()), e.ModTime().UnixNano())
+	}
+	return sha256.Sum256(text)
+}
+
+// IsFile reports whether the path is a regular file that has this size and digest.
+func (s Survey) IsFile(size uint64, digest []byte) bool {
+	if len(s.entries) != 1 || s.entries[0].name != "." || uint64(s.entries[0].Size()) != size {
+		return false
+	}
+	got, err := s.entries[0].digest()
+	return err == nil && got == hex.EncodeToString(digest)
+}
+
+// Files is [OfFolder].
+func (s Survey) Files() (files Files, err error) {
+	files, err = Files{}, s.err
+	for _, e := range s.entries {
+		if err != nil {
+			break
+		} else if e.name == "." {
+			return files, fmt.Errorf("%s cannot be part of an output", e.path)
 		}
-		return nil
-	})
-	hash.Sum(stamp[:0])
-	return stamp
+		files[e.name], err = e.digest()
+	}
+	return files, err
+}
+
+var ofNothing = fmt.Sprintf("%x", sha256.Sum256(nil))
+
+func (e entry) digest() (string, error) {
+	switch {
+	case !e.Mode().IsRegular():
+		return "", fmt.Errorf("%s cannot be part of an output", e.path)
+	case e.Size() == 0: // as most jobs' standard error is
+		return ofNothing, nil
+	}
+	return ofRegular(e.path)
 }
