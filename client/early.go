@@ -31,8 +31,13 @@ func (c *Client) DownloadAfter(ctx context.Context, batch, dir string, wait func
 func (c *Client) DownloadTo(ctx context.Context, batch string, to *Folder, wait func(context.Context) error) iter.Seq2[*pb.JobResult, error] {
 	return func(yield func(*pb.JobResult, error) bool) {
 		to.Path = hostpath.Clean(to.Path)
-		h, isCutOff := c.newHoard(to), false
-		defer func() { h.release(isCutOff || ctx.Err() != nil) }()
+		_, absent := os.Stat(to.Path)
+		h, isCutOff, waited := c.newHoard(to), false, false
+		defer func() {
+			if h.release(isCutOff || ctx.Err() != nil); absent != nil && !waited {
+				os.Remove(to.Path) // if that was made only for the hoard, and is empty now
+			}
+		}()
 		pass := func(r *pb.JobResult, err error) bool {
 			isCutOff = errors.Is(err, ErrUnavailable)
 			return yield(r, err)
@@ -44,7 +49,7 @@ func (c *Client) DownloadTo(ctx context.Context, batch string, to *Folder, wait 
 		err := wait(ctx)
 		stop()
 		fetching.Wait()
-		if err != nil {
+		if waited = err == nil; !waited {
 			pass(nil, err)
 			return
 		}
@@ -96,7 +101,7 @@ func (h *hoard) inspect(ctx context.Context, b *pb.Batch, r *pb.JobResult) (c lo
 }
 
 // Each look names the jobs that are running, so the more of those there are, the longer is the pause. It shrinks as the batch ends.
-const leastGap, gapPerJob = 200 * time.Millisecond, 50 * time.Microsecond
+const leastGap, gapPerJob = 200 * time.Millisecond, 20 * time.Microsecond
 
 // follow saves a batch's outputs in the early folder as they are accepted. It ignores errors: the last pass
 // fetches what is missing, and reports any that last.

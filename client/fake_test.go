@@ -25,6 +25,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/mask"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/digests"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -229,8 +230,9 @@ func (f *fake) ListResults(ctx context.Context, r *pb.ListResultsRequest) (*pb.L
 	defer f.mu.Unlock()
 	var resp pb.ListResultsResponse
 	from, _ := strconv.Atoi(string(r.Page))
+	indexes := mask.Indexes(r.MaskFrom, r.Mask)
 	for i, job := range f.results {
-		if _, isNamed := slices.BinarySearch(r.Indexes, uint32(i)); i < from || r.Indexes != nil && !isNamed || job.Result == nil && !r.Unended {
+		if _, isNamed := slices.BinarySearch(indexes, uint32(i)); i < from || r.Mask != nil && !isNamed || job.Result == nil && !r.Unended {
 			continue
 		} else if len(resp.Results) == f.pageSize {
 			resp.NextPage = fmt.Append(nil, i)

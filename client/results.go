@@ -6,12 +6,12 @@ import (
 	"io"
 	"iter"
 	"path/filepath"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/mask"
 	"github.com/twinstep/twinstep/internal/storage/durable"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	"github.com/twinstep/twinstep/internal/storage/saved"
@@ -141,10 +141,9 @@ func (c *Client) resultPages(ctx context.Context, request *pb.ListResultsRequest
 
 // resultsAt lists those jobs with some indexes that have ended, with their small outputs. The indexes must ascend.
 func (c *Client) resultsAt(ctx context.Context, batch string, indexes []uint32) iter.Seq2[[]*pb.JobResult, error] {
-	const mostInARequest = 10_000
 	return func(yield func([]*pb.JobResult, error) bool) {
-		for some := range slices.Chunk(indexes, mostInARequest) {
-			for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Indexes: some, Outputs: true, AlarmedOutputs: true}) {
+		for from, bits := range mask.Of(indexes) {
+			for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, MaskFrom: from, Mask: bits, Outputs: true, AlarmedOutputs: true}) {
 				if !yield(jobs, err) || err != nil {
 					return
 				}

@@ -127,6 +127,7 @@ func (s *saving) bring(ctx context.Context, jobs []*pb.JobResult) (err error) {
 	if _, err := sift(ctx, listed, fetchesAtOnce(listed), s.fetch); err != nil {
 		return err
 	}
+	slices.Sort(indexes)
 	for again, err := range s.resultsAt(ctx, s.batch.Name, indexes) {
 		if err != nil {
 			return err

@@ -9,15 +9,16 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/mask"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.ListResultsResponse, error) {
-	indexes := req.Indexes
-	if len(indexes) > pageRecords || !slices.IsSorted(indexes) {
-		return nil, apierror.Invalid("the indexes must ascend, and be at most %d", pageRecords)
+	if len(req.Mask) > mask.MaxBytes {
+		return nil, apierror.Invalid("a mask has at most %d bytes", mask.MaxBytes)
 	}
+	indexes := mask.Indexes(req.MaskFrom, req.Mask)
 	if len(indexes) > 0 && !req.Unended {
 		// Most of the jobs that a follower names are still running, and memory says so far sooner than the disk.
 		b, err := findBatch(ctx, s.Ledger, req.Batch)
@@ -37,8 +38,8 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 			return errDropped("outputs", b)
 		}
 		jobs := ledger.ReadJobs(r, b, req.Page)
-		if len(req.Indexes) > 0 {
-			jobs = ledger.ReadJobsAt(r, b, slices.Compact(indexes), req.Page)
+		if len(req.Mask) > 0 {
+			jobs = ledger.ReadJobsAt(r, b, indexes, req.Page)
 		}
 		recalls := report.NewRecalls(r).In(b)
 		resp.NextPage = fillPage(jobs, func(job *ledgerpb.Job) int {

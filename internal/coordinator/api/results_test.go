@@ -1,12 +1,14 @@
 package api
 
 import (
+	"math"
 	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/mask"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -30,10 +32,11 @@ func TestResultsAreListedByTheirIndexes(t *testing.T) {
 		want    []uint32
 	}{
 		{&pb.ListResultsRequest{}, []uint32{0, 1, 2}},
-		{&pb.ListResultsRequest{Indexes: []uint32{0, 2, 2, 3, 4, 5}}, []uint32{0, 2}},
-		{&pb.ListResultsRequest{Indexes: []uint32{3}}, nil},
-		{&pb.ListResultsRequest{Indexes: []uint32{1, 3, 4, 5}, Unended: true}, []uint32{1, 3, 4}},
-		{&pb.ListResultsRequest{Indexes: []uint32{0, 1, 2}, Page: []byte{0, 0, 0, 1}}, []uint32{1, 2}},
+		{&pb.ListResultsRequest{Mask: []byte{0b111101}}, []uint32{0, 2}},
+		{&pb.ListResultsRequest{MaskFrom: 3, Mask: []byte{1}}, nil},
+		{&pb.ListResultsRequest{MaskFrom: math.MaxUint32, Mask: []byte{0xff}}, nil},
+		{&pb.ListResultsRequest{MaskFrom: 1, Mask: []byte{0b11101}, Unended: true}, []uint32{1, 3, 4}},
+		{&pb.ListResultsRequest{Mask: []byte{0b111}, Page: []byte{0, 0, 0, 1}}, []uint32{1, 2}},
 	} {
 		test.request.Batch, test.request.Outputs = "mon", true
 		asked := test.request.String()
@@ -48,9 +51,7 @@ func TestResultsAreListedByTheirIndexes(t *testing.T) {
 			t.Errorf("%s: got %v: %v", asked, got, err)
 		}
 	}
-	for _, indexes := range [][]uint32{{2, 1}, make([]uint32, pageRecords+1)} {
-		if _, err := lab.ListResults(anOperator{t.Context()}, &pb.ListResultsRequest{Batch: "mon", Indexes: indexes}); connect.CodeOf(err) != connect.CodeInvalidArgument {
-			t.Errorf("%d indexes: %v", len(indexes), err)
-		}
+	if _, err := lab.ListResults(anOperator{t.Context()}, &pb.ListResultsRequest{Batch: "mon", Mask: make([]byte, mask.MaxBytes+1)}); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Error("a mask that is too long gave", err)
 	}
 }

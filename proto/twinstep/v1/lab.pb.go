@@ -872,9 +872,11 @@ type ListResultsRequest struct {
 	Unended bool `protobuf:"varint,4,opt,name=unended,proto3" json:"unended,omitempty"`
 	// With outputs: include those that have an alarm.
 	AlarmedOutputs bool `protobuf:"varint,60,opt,name=alarmed_outputs,json=alarmedOutputs,proto3" json:"alarmed_outputs,omitempty"`
-	// List only the jobs that have these indexes. They must ascend, and be at most 10,000. To follow a batch,
-	// ask again and again for those below its count of started jobs that you have not seen end.
-	Indexes       []uint32 `protobuf:"varint,900,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// If there is a mask, only the jobs whose bits are set are listed. Bit i%8 of byte i/8, counted from the lowest, stands
+	// for the job with the index mask_from + i. It has at most 8,192 bytes. To follow a batch, ask again and again for the
+	// jobs below its count of started ones that you have not seen end.
+	Mask          []byte `protobuf:"bytes,900,opt,name=mask,proto3" json:"mask,omitempty"`
+	MaskFrom      uint32 `protobuf:"varint,901,opt,name=mask_from,json=maskFrom,proto3" json:"mask_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,11 +946,18 @@ func (x *ListResultsRequest) GetAlarmedOutputs() bool {
 	return false
 }
 
-func (x *ListResultsRequest) GetIndexes() []uint32 {
+func (x *ListResultsRequest) GetMask() []byte {
 	if x != nil {
-		return x.Indexes
+		return x.Mask
 	}
 	return nil
+}
+
+func (x *ListResultsRequest) GetMaskFrom() uint32 {
+	if x != nil {
+		return x.MaskFrom
+	}
+	return 0
 }
 
 type ListResultsResponse struct {
@@ -2687,14 +2696,15 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x13ListBatchesResponse\x12,\n" +
 	"\abatches\x18\x01 \x03(\v2\x12.twinstep.v1.BatchR\abatches\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x11\n" +
-	"\x03lab\x18\xd5\x02 \x01(\tR\x03lab\"\xb6\x01\n" +
+	"\x03lab\x18\xd5\x02 \x01(\tR\x03lab\"\xce\x01\n" +
 	"\x12ListResultsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x18\n" +
 	"\aoutputs\x18\x02 \x01(\bR\aoutputs\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\fR\x04page\x12\x18\n" +
 	"\aunended\x18\x04 \x01(\bR\aunended\x12'\n" +
-	"\x0falarmed_outputs\x18< \x01(\bR\x0ealarmedOutputs\x12\x19\n" +
-	"\aindexes\x18\x84\a \x03(\rR\aindexes\"d\n" +
+	"\x0falarmed_outputs\x18< \x01(\bR\x0ealarmedOutputs\x12\x13\n" +
+	"\x04mask\x18\x84\a \x01(\fR\x04mask\x12\x1c\n" +
+	"\tmask_from\x18\x85\a \x01(\rR\bmaskFrom\"d\n" +
 	"\x13ListResultsResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.twinstep.v1.JobResultR\aresults\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x99\x02\n" +
