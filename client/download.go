@@ -203,4 +203,3 @@ func (f *Folder) recordFailed(origin saved.Output, ended []*pb.JobResult) error 
 	}
 	return saved.Add(f.Path, record...)
 }
-
