@@ -72,7 +72,9 @@ func (r *Replica) commit(ctx context.Context, data [][]byte, urgent bool) ([]out
 	entries := make([]raft.Log, len(data))
 	for i := range entries {
 		seed := make([]byte, len(Entry{}.Seed))
-		rand.Read(seed)
+		if copy(seed, r.cfg.FixedSeed) == 0 {
+			rand.Read(seed)
+		}
 		entries[i] = raft.Log{Data: data[i], Extensions: seed}
 	}
 	return r.log(ctx, entries, urgent)

@@ -32,17 +32,18 @@ func (c *testCluster) standForElection(number int) {
 }
 
 func TestASilentLeaderIsReplaced(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	leader := c.settle()
-	call, cancel := c.nodes[c.others(leader)[0]].WhileLeads(t.Context(), leader)
-	defer cancel()
-	c.isolate(leader, true)
-	c.put(c.others(leader)[0], "k", "v")
-	c.eventually("calls to the old leader end", func() bool { return call.Err() != nil })
-	c.eventually("the old leader stands down", func() bool { return !c.nodes[leader].Status().InTouch })
-	c.isolate(leader, false)
-	c.expect("k", "v")
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		leader := c.settle()
+		call, cancel := c.nodes[c.others(leader)[0]].WhileLeads(t.Context(), leader)
+		defer cancel()
+		c.isolate(leader, true)
+		c.put(c.others(leader)[0], "k", "v")
+		c.eventually("calls to the old leader end", func() bool { return call.Err() != nil })
+		c.eventually("the old leader stands down", func() bool { return !c.nodes[leader].Status().InTouch })
+		c.isolate(leader, false)
+		c.expect("k", "v")
+	})
 }
 
 // stopRaftsTimer leaves a follower's Raft believing in its leader for ever.
@@ -58,103 +59,108 @@ func (c *testCluster) stopRaftsTimer(number int) {
 // Raft's timer takes up to three silences, and an election needs it on a majority.
 func TestReplacingASilentLeaderDoesNotWaitForRaftsTimer(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	c := newCluster(t, 3)
-	c.tuning.silence = standard.silence
-	c.start(c.all()...)
-	leader := c.settle()
-	c.put(leader, "k", "v")
-	c.expect("k", "v")
-	for _, follower := range c.others(leader) {
-		c.stopRaftsTimer(follower)
-	}
-	c.isolate(leader, true)
-	c.put(c.others(leader)[0], "other", "v")
+	onFakeClock(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.tuning.silence = standard.silence
+		c.start(c.all()...)
+		leader := c.settle()
+		c.put(leader, "k", "v")
+		c.expect("k", "v")
+		for _, follower := range c.others(leader) {
+			c.stopRaftsTimer(follower)
+		}
+		c.isolate(leader, true)
+		c.put(c.others(leader)[0], "other", "v")
+	})
 }
 
 func TestAFollowerVotesOnceItsLeaderIsSilent(t *testing.T) {
-	t.Parallel()
-	c := startWithoutTimeouts(t)
-	leader := c.settle()
-	c.put(leader, "k", "v")
-	c.expect("k", "v")
-	c.isolate(leader, true)
-	voter, candidate := c.nodes[c.others(leader)[0]], c.nodes[c.others(leader)[1]]
-	own := voter.report()
-	grants := func(last store.Position, term uint64) (preVote, vote bool) {
-		a := voter.handle(&request{Nodes: 3, To: voter.number, History: own.History, PreVote: &raft.RequestPreVoteRequest{
-			RPCHeader: candidate.raftHeader(), Term: term, LastLogTerm: last.Term, LastLogIndex: last.Index}}, nil)
-		if !a.PreVote.Granted {
-			return false, false
+	onFakeClock(t, func(t *testing.T) {
+		c := startWithoutTimeouts(t)
+		leader := c.settle()
+		c.put(leader, "k", "v")
+		c.expect("k", "v")
+		c.isolate(leader, true)
+		voter, candidate := c.nodes[c.others(leader)[0]], c.nodes[c.others(leader)[1]]
+		own := voter.report()
+		grants := func(last store.Position, term uint64) (preVote, vote bool) {
+			a := voter.handle(&request{Nodes: 3, To: voter.number, History: own.History, PreVote: &raft.RequestPreVoteRequest{
+				RPCHeader: candidate.raftHeader(), Term: term, LastLogTerm: last.Term, LastLogIndex: last.Index}}, nil)
+			if !a.PreVote.Granted {
+				return false, false
+			}
+			b := voter.handle(&request{Nodes: 3, To: voter.number, History: own.History, Vote: &raft.RequestVoteRequest{
+				RPCHeader: candidate.raftHeader(), Term: term, LastLogTerm: last.Term, LastLogIndex: last.Index}}, nil)
+			return true, b.Vote.Granted
 		}
-		b := voter.handle(&request{Nodes: 3, To: voter.number, History: own.History, Vote: &raft.RequestVoteRequest{
-			RPCHeader: candidate.raftHeader(), Term: term, LastLogTerm: last.Term, LastLogIndex: last.Index}}, nil)
-		return true, b.Vote.Granted
-	}
-	if preVote, _ := grants(own.Last, own.Term+1); preVote {
-		t.Fatal("it backed a rival of a leader that it has just heard")
-	}
-	silence := func() { voter.contact.at.Store(new(time.Now().Add(-c.tuning.silence))) }
-	silence()
-	if preVote, _ := grants(store.Position{Term: own.Last.Term, Index: own.Last.Index - 1}, own.Term+1); preVote {
-		t.Fatal("it backed a candidate that lacks a confirmed write")
-	}
-	c.eventually("it votes", func() bool { // a message that was on its way may break the silence
+		if preVote, _ := grants(own.Last, own.Term+1); preVote {
+			t.Fatal("it backed a rival of a leader that it has just heard")
+		}
+		silence := func() { voter.contact.at.Store(new(time.Now().Add(-c.tuning.silence))) }
 		silence()
-		_, vote := grants(own.Last, own.Term+1)
-		return vote
+		if preVote, _ := grants(store.Position{Term: own.Last.Term, Index: own.Last.Index - 1}, own.Term+1); preVote {
+			t.Fatal("it backed a candidate that lacks a confirmed write")
+		}
+		c.eventually("it votes", func() bool { // a message that was on its way may break the silence
+			silence()
+			_, vote := grants(own.Last, own.Term+1)
+			return vote
+		})
 	})
 }
 
 func TestADeadLeaderIsReplacedWithoutAnyTimeout(t *testing.T) {
-	t.Parallel()
-	c := startWithoutTimeouts(t)
-	leader := c.settle()
-	c.put(leader, "k", "v")
-	c.expect("k", "v") // an entry that lands while they compare logs can make both stand, which only a timeout ends
-	c.crash(leader)
-	c.put(c.others(leader)[0], "other", "v")
+	onFakeClock(t, func(t *testing.T) {
+		c := startWithoutTimeouts(t)
+		leader := c.settle()
+		c.put(leader, "k", "v")
+		c.expect("k", "v") // an entry that lands while they compare logs can make both stand, which only a timeout ends
+		c.crash(leader)
+		c.put(c.others(leader)[0], "other", "v")
+	})
 }
 
 func TestFollowersLearnOfACommitWithoutAnyTimeout(t *testing.T) {
-	t.Parallel()
-	c := startWithoutTimeouts(t)
-	leader := c.settle()
-	c.put(leader, "k", "v")
-	for _, follower := range c.others(leader) {
-		c.eventually("the follower applies it", func() bool { return read(c.nodes[follower].Replica, "k") == "v" })
-	}
+	onFakeClock(t, func(t *testing.T) {
+		c := startWithoutTimeouts(t)
+		leader := c.settle()
+		c.put(leader, "k", "v")
+		for _, follower := range c.others(leader) {
+			c.eventually("the follower applies it", func() bool { return read(c.nodes[follower].Replica, "k") == "v" })
+		}
+	})
 }
 
 func TestACutOffLeaderNeitherWritesNorServesStaleReads(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	// With no timeouts the leader goes on believing that it leads, as if it had been paused.
-	c := startWithoutTimeouts(t)
-	leader := c.settle()
-	old, successor := c.nodes[leader], c.nodes[c.others(leader)[0]]
-	c.put(leader, "k", "stale")
-	c.expect("k", "stale")
-	c.isolate(leader, true)
-	forwarded := make(chan struct{})
-	go func() {
-		defer close(forwarded)
-		c.put(successor.number, "k", "fresh") // must not hang on the old leader
-	}()
-	c.standForElection(successor.number)
-	<-forwarded
+	onFakeClock(t, func(t *testing.T) {
+		// With no timeouts the leader goes on believing that it leads, as if it had been paused.
+		c := startWithoutTimeouts(t)
+		leader := c.settle()
+		old, successor := c.nodes[leader], c.nodes[c.others(leader)[0]]
+		c.put(leader, "k", "stale")
+		c.expect("k", "stale")
+		c.isolate(leader, true)
+		forwarded := make(chan struct{})
+		go func() {
+			defer close(forwarded)
+			c.put(successor.number, "k", "fresh") // must not hang on the old leader
+		}()
+		c.standForElection(successor.number)
+		<-forwarded
 
-	if old.Status().State != Leader {
-		t.Fatal("the old leader has noticed, so this proves nothing")
-	}
-	if old.Sync(c.within(aWhile/2)) == nil {
-		t.Fatal("the old leader served a read")
-	}
-	if _, err := old.Propose(c.within(aWhile/2), []byte("other=lost")); err == nil {
-		t.Fatal("the old leader confirmed a write")
-	}
-	c.isolate(leader, false) // which releases answers from before the election
-	c.expect("k", "fresh")
+		if old.Status().State != Leader {
+			t.Fatal("the old leader has noticed, so this proves nothing")
+		}
+		if old.Sync(c.within(aWhile/2)) == nil {
+			t.Fatal("the old leader served a read")
+		}
+		if _, err := old.Propose(c.within(aWhile/2), []byte("other=lost")); err == nil {
+			t.Fatal("the old leader confirmed a write")
+		}
+		c.isolate(leader, false) // which releases answers from before the election
+		c.expect("k", "fresh")
+	})
 }
 
 func (c *testCluster) delaySyncs(number int, delay func()) {
@@ -266,13 +272,14 @@ func TestAHeartbeatFromANewLeaderCannotPutEntriesInItsTerm(t *testing.T) {
 
 // hashicorp/raft#696.
 func TestLeadershipIsNeverTransferred(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	leader := c.settle()
-	if c.nodes[leader].engine.Load().LeadershipTransfer().Error() == nil {
-		t.Fatal("the transfer went through")
-	}
-	c.put(leader, "k", "v")
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		leader := c.settle()
+		if c.nodes[leader].engine.Load().LeadershipTransfer().Error() == nil {
+			t.Fatal("the transfer went through")
+		}
+		c.put(leader, "k", "v")
+	})
 }
 
 func TestOnlyTheFollowerWithTheLatestLogAndThenTheLowestNumberStands(t *testing.T) {

@@ -48,12 +48,13 @@ func TestANodeWithABadDiskWaitsAndNothingIsLost(t *testing.T) {
 	t.Parallel()
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
-			t.Parallel()
-			c := loseAllButOneCopy(t, disk)
-			c.start(1, 2)
-			c.expectWaiting([]int{3}, 1, 2)
-			c.start(3)
-			c.expect("k", "confirmed")
+			onFakeClock(t, func(t *testing.T) {
+				c := loseAllButOneCopy(t, disk)
+				c.start(1, 2)
+				c.expectWaiting([]int{3}, 1, 2)
+				c.start(3)
+				c.expect("k", "confirmed")
+			})
 		})
 	}
 }
@@ -63,72 +64,76 @@ func TestAnOverrideGoesOnAndLosesWhatOnlyTheLostNodeHeld(t *testing.T) {
 	t.Parallel()
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
-			t.Parallel()
-			c := loseAllButOneCopy(t, disk)
-			c.startWithOverride([]int{3}, 1, 2)
-			c.expect("k", "old")
-			c.put(1, "k", "new")
-			c.wipe(3)
-			c.start(3)
-			c.expect("k", "new")
+			onFakeClock(t, func(t *testing.T) {
+				c := loseAllButOneCopy(t, disk)
+				c.startWithOverride([]int{3}, 1, 2)
+				c.expect("k", "old")
+				c.put(1, "k", "new")
+				c.wipe(3)
+				c.start(3)
+				c.expect("k", "new")
+			})
 		})
 	}
 }
 
 func TestTheFloorOutlivesTheNodeThatReportedIt(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	c := loseAllButOneCopy(t, "old")
-	// Node 3 answers the others, but none of its own calls get through.
-	c.nodes[1].cutFrom[3].Store(true)
-	c.nodes[2].cutFrom[3].Store(true)
-	c.start(1, 2, 3)
-	c.eventually("1 and 2 pass the gate", func() bool { return c.nodes[1].report().Voting && c.nodes[2].report().Voting })
-	c.crash(3)
-	if c.nodes[1].Sync(c.within(2*aWhile)) == nil {
-		t.Fatalf("a leader was elected that reads %q", read(c.nodes[1].Replica, "k"))
-	}
-	c.isolate(3, false)
-	c.start(3)
-	c.expect("k", "confirmed")
+	onFakeClock(t, func(t *testing.T) {
+		c := loseAllButOneCopy(t, "old")
+		// Node 3 answers the others, but none of its own calls get through.
+		c.nodes[1].cutFrom[3].Store(true)
+		c.nodes[2].cutFrom[3].Store(true)
+		c.start(1, 2, 3)
+		c.eventually("1 and 2 pass the gate", func() bool { return c.nodes[1].report().Voting && c.nodes[2].report().Voting })
+		c.crash(3)
+		if c.nodes[1].Sync(c.within(2*aWhile)) == nil {
+			t.Fatalf("a leader was elected that reads %q", read(c.nodes[1].Replica, "k"))
+		}
+		c.isolate(3, false)
+		c.start(3)
+		c.expect("k", "confirmed")
+	})
 }
 
 func TestANodeThatNeverStoppedCannotWinWithTheVoteOfABadDisk(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.put(1, "k", "old")
-	c.expect("k", "old")
-	oldDisk := c.copyDisk(1)
-	c.isolate(2, true)
-	c.put(1, "k", "confirmed")
-	c.crash(1, 3)
-	c.nodes[1].disk = oldDisk
-	c.nodes[1].cutFrom[3].Store(true)
-	c.start(1, 3)
-	c.eventually("2 gives up on its leader", func() bool { return c.nodes[2].Status().Leader == 0 })
-	c.nodes[1].cutFrom[2].Store(false)
-	c.nodes[2].cutFrom[1].Store(false)
-	c.eventually("1 passes the gate", func() bool { return c.nodes[1].report().Voting })
-	if c.nodes[2].Sync(c.within(2*aWhile)) == nil && read(c.nodes[2].Replica, "k") != "confirmed" {
-		t.Fatal("a leader was elected that lacks a confirmed write")
-	}
-	c.isolate(3, false)
-	c.expect("k", "confirmed")
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.put(1, "k", "old")
+		c.expect("k", "old")
+		oldDisk := c.copyDisk(1)
+		c.isolate(2, true)
+		c.put(1, "k", "confirmed")
+		c.crash(1, 3)
+		c.nodes[1].disk = oldDisk
+		c.nodes[1].cutFrom[3].Store(true)
+		c.start(1, 3)
+		c.eventually("2 gives up on its leader", func() bool { return c.nodes[2].Status().Leader == 0 })
+		c.nodes[1].cutFrom[2].Store(false)
+		c.nodes[2].cutFrom[1].Store(false)
+		c.eventually("1 passes the gate", func() bool { return c.nodes[1].report().Voting })
+		if c.nodes[2].Sync(c.within(2*aWhile)) == nil && read(c.nodes[2].Replica, "k") != "confirmed" {
+			t.Fatal("a leader was elected that lacks a confirmed write")
+		}
+		c.isolate(3, false)
+		c.expect("k", "confirmed")
+	})
 }
 
 func TestALostMajorityWaitsForTheOperator(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.put(3, "k", "survives")
-	c.crash(1, 2)
-	c.wipe(1, 2)
-	c.start(1, 2)
-	c.expectWaiting([]int{1, 2}, 1, 2)
-	c.crash(1)
-	c.startWithOverride([]int{1, 2}, 1)
-	c.expect("k", "survives")
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.put(3, "k", "survives")
+		c.crash(1, 2)
+		c.wipe(1, 2)
+		c.start(1, 2)
+		c.expectWaiting([]int{1, 2}, 1, 2)
+		c.crash(1)
+		c.startWithOverride([]int{1, 2}, 1)
+		c.expect("k", "survives")
+	})
 }
 
 func TestADiskThatWasGivenUpCannotBringItsWritesBack(t *testing.T) {
@@ -152,25 +157,27 @@ func TestADiskThatWasGivenUpCannotBringItsWritesBack(t *testing.T) {
 }
 
 func TestOfFiveNodesOneRejoinsWhileAnotherIsDown(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 5)
-	c.put(1, "k", "v")
-	c.crash(1, 2)
-	c.wipe(1)
-	c.start(1)
-	c.settle()
-	c.expect("k", "v")
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 5)
+		c.put(1, "k", "v")
+		c.crash(1, 2)
+		c.wipe(1)
+		c.start(1)
+		c.settle()
+		c.expect("k", "v")
+	})
 }
 
 func TestANewClusterNeedsEveryNode(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	c := newCluster(t, 3)
-	c.start(1)
-	c.startWithOverride([]int{3}, 2)
-	c.expectWaiting([]int{3}, 1, 2)
-	c.start(3)
-	c.settle()
+	onFakeClock(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.start(1)
+		c.startWithOverride([]int{3}, 2)
+		c.expectWaiting([]int{3}, 1, 2)
+		c.start(3)
+		c.settle()
+	})
 }
 
 func TestTheFloorCoversEveryReportAndBarsEveryEarlierTerm(t *testing.T) {

@@ -32,21 +32,22 @@ func TestALongViewIsCounted(t *testing.T) {
 }
 
 func TestEntriesThatAreProposedTogetherAreAppliedInOrderAndOutliveACrash(t *testing.T) {
-	t.Parallel()
-	c := startWithoutTimeouts(t) // an election would leave a proposal's fate unknown
-	value := func(i int) string { return fmt.Sprint(i, strings.Repeat(".", partBytes/2)) }
-	for _, number := range c.all() {
-		var entries [][]byte
-		for i := range 10 {
-			entries = append(entries, fmt.Append(nil, number, "=", value(i)))
+	onFakeClock(t, func(t *testing.T) {
+		c := startWithoutTimeouts(t) // an election would leave a proposal's fate unknown
+		value := func(i int) string { return fmt.Sprint(i, strings.Repeat(".", partBytes/2)) }
+		for _, number := range c.all() {
+			var entries [][]byte
+			for i := range 10 {
+				entries = append(entries, fmt.Append(nil, number, "=", value(i)))
+			}
+			previous, err := c.nodes[number].ProposeAll(c.within(timeout), entries...)
+			if err != nil || string(previous) != value(8) || read(c.nodes[number].Replica, fmt.Sprint(number)) != value(9) {
+				t.Fatalf("through node %d, the last entry followed %.2s: %v", number, previous, err)
+			}
 		}
-		previous, err := c.nodes[number].ProposeAll(c.within(timeout), entries...)
-		if err != nil || string(previous) != value(8) || read(c.nodes[number].Replica, fmt.Sprint(number)) != value(9) {
-			t.Fatalf("through node %d, the last entry followed %.2s: %v", number, previous, err)
-		}
-	}
-	c.crash(c.all()...)
-	c.tuning.silence = standard.silence
-	c.start(c.all()...)
-	c.expect("3", value(9))
+		c.crash(c.all()...)
+		c.tuning.silence = standard.silence
+		c.start(c.all()...)
+		c.expect("3", value(9))
+	})
 }

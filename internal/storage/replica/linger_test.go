@@ -30,7 +30,7 @@ func TestACallToARivalThatOutlivesCloseFailsWithoutAPanic(t *testing.T) {
 	if err := r.Close(); err != nil {
 		t.Fatal(err)
 	}
-	l := &link{replica: r, node: 2, client: peer.NewClient[request, reply]("127.0.0.1:0", &tls.Config{})}
+	l := &link{replica: r, node: 2, client: peer.NewClient[request, reply]("127.0.0.1:0", &tls.Config{}, standard.dial)}
 	l.rival.Store(true)
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -165,7 +165,7 @@ func (r *Replica) connect() {
 		if i+1 == r.cfg.Node {
 			continue
 		}
-		l := &link{replica: r, node: i + 1, client: peer.NewClient[request, reply](address, r.cfg.ClientTLS), behind: notify.New()}
+		l := &link{replica: r, node: i + 1, client: peer.NewClient[request, reply](address, r.cfg.ClientTLS, r.tuning.dial), behind: notify.New()}
 		l.report.run = func() (*reply, error) { return l.callWithin(r.ctx, callTimeout, &request{Report: true}) }
 		l.writeTime.run = func() (*reply, error) { return l.callWithin(r.ctx, callTimeout, &request{WriteTime: true}) }
 		r.links = append(r.links, l)

@@ -80,6 +80,9 @@ type Config struct {
 	// KeptUpTo, if set, returns the index of the log that this machine's memory covers by now. It must not block.
 	KeptUpTo func() uint64
 
+	// FixedSeed, if set, begins the seed of every entry, and the rest is zero. It is only for tests: anybody could foresee the draws.
+	FixedSeed string
+
 	// Watch and Forgetting may be nil.
 	Watch      Watch
 	Forgetting Forgetting
@@ -96,6 +99,7 @@ type Config struct {
 type tuning struct {
 	fs     vfs.FS
 	listen func(address string) (net.Listener, error)
+	dial   peer.Dial
 	// A leader that is silent for this long is replaced. A leader whose process
 	// dies is replaced at once, so this can be generous.
 	silence time.Duration
@@ -106,7 +110,7 @@ type tuning struct {
 }
 
 var standard = tuning{
-	fs: vfs.Default, listen: peer.Listen, silence: time.Second, appendTimeout: callTimeout,
+	fs: vfs.Default, listen: peer.Listen, dial: new(net.Dialer).DialContext, silence: time.Second, appendTimeout: callTimeout,
 	windowBytes: 64 << 20, windowEntries: 32 << 10,
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/storage/replica/peer"
 	"github.com/twinstep/twinstep/internal/storage/replica/store"
 )
 
@@ -48,7 +49,11 @@ func awaitUpgrade(ctx context.Context, cfg Config, tuning tuning) error {
 	defer listener.Close()
 	greeting.Go(func() { greet(tls.NewListener(listener, withStateVersion(cfg.ServerTLS, cfg.StateVersion))) })
 
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: greetingTimeout}, Config: withStateVersion(cfg.ClientTLS, cfg.StateVersion)}
+	greets := func(address string) bool {
+		ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+		defer cancel()
+		return peer.NewClient[request, reply](address, withStateVersion(cfg.ClientTLS, cfg.StateVersion), tuning.dial).Greet(ctx) == nil
+	}
 	var warned []int
 	for started := time.Now(); ; {
 		var awaited []int
@@ -56,10 +61,8 @@ func awaitUpgrade(ctx context.Context, cfg Config, tuning tuning) error {
 			if i+1 == cfg.Node || slices.Contains(cfg.Override, i+1) {
 				continue
 			}
-			if conn, err := dialer.DialContext(ctx, "tcp", address); err != nil {
+			if !greets(address) {
 				awaited = append(awaited, i+1)
-			} else {
-				conn.Close()
 			}
 		}
 		if awaited == nil {

@@ -40,58 +40,61 @@ func (c *testCluster) stopCleanly(numbers ...int) {
 }
 
 func TestAfterAnUpgradeNoNodeAppliesAnEntryOfTheStateVersionBefore(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.put(1, "early", "v")
-	c.expect("early", "v")
-	c.stopCleanly(c.all()...)
-	c.wipe(3)
-	for _, number := range c.all() {
-		if err := c.startStateVersion(1, number); err != nil {
-			t.Fatal(err)
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.put(1, "early", "v")
+		c.expect("early", "v")
+		c.stopCleanly(c.all()...)
+		c.wipe(3)
+		for _, number := range c.all() {
+			if err := c.startStateVersion(1, number); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	c.settle()
-	c.put(3, "late", "v")
-	c.expect("early", "v")
-	c.expectSnapshotOn(3)
+		c.settle()
+		c.put(3, "late", "v")
+		c.expect("early", "v")
+		c.expectSnapshotOn(3)
 
-	c.stopCleanly(1)
-	if err := c.startStateVersion(0, 1); err == nil || !strings.Contains(err.Error(), "upgrade it") {
-		t.Errorf("going back a state version: %v", err)
-	}
+		c.stopCleanly(1)
+		if err := c.startStateVersion(0, 1); err == nil || !strings.Contains(err.Error(), "upgrade it") {
+			t.Errorf("going back a state version: %v", err)
+		}
+	})
 }
 
 func TestAnUpgradeIsRefusedWhileEntriesWaitToBeApplied(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	c.put(1, "key", "v")
-	c.crash(1)
-	if err := c.startStateVersion(1, 1); err == nil || !strings.Contains(err.Error(), "only the version before") {
-		t.Fatalf("after a crash: %v", err)
-	}
-	c.start(1)
-	c.settle()
-	c.stopCleanly(1)
-	if err := c.startStateVersion(1, 1); err != nil {
-		t.Fatal(err)
-	}
-	c.settle()
-	c.expect("key", "v")
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.put(1, "key", "v")
+		c.crash(1)
+		if err := c.startStateVersion(1, 1); err == nil || !strings.Contains(err.Error(), "only the version before") {
+			t.Fatalf("after a crash: %v", err)
+		}
+		c.start(1)
+		c.settle()
+		c.stopCleanly(1)
+		if err := c.startStateVersion(1, 1); err != nil {
+			t.Fatal(err)
+		}
+		c.settle()
+		c.expect("key", "v")
+	})
 }
 
 func TestNodesOfTwoStateVersionsDoNotTalk(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.stopCleanly(3)
-	if err := c.startStateVersion(1, 3); err != nil {
-		t.Fatal(err)
-	}
-	for _, l := range c.nodes[3].links {
-		if _, err := l.report.do(t.Context()); err == nil {
-			t.Errorf("node %d answered", l.node)
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.stopCleanly(3)
+		if err := c.startStateVersion(1, 3); err != nil {
+			t.Fatal(err)
 		}
-	}
+		for _, l := range c.nodes[3].links {
+			if _, err := l.report.do(t.Context()); err == nil {
+				t.Errorf("node %d answered", l.node)
+			}
+		}
+	})
 }
 
 func TestADiskOfAnotherFormatIsRefusedAndLeftAsItIs(t *testing.T) {
@@ -154,84 +157,86 @@ func (c *testCluster) startConverting(number int) error {
 
 func TestThePowerMayFailAtAnyWriteOfAnUpgrade(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	c := startCluster(t, 1)
-	c.put(1, "a", "x")
-	c.put(1, "b", "y")
-	c.stopCleanly(1)
-	c.leaveAsRelease(1)
-	var mu sync.Mutex
-	var disks []*memdisk.Disk // as a cut before each write would leave it
-	n, chance := c.nodes[1], rand.New(rand.NewPCG(1, 1))
-	n.fault.Store(new(func(op errorfs.Op) error {
-		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			mu.Lock()
-			defer mu.Unlock()
-			disks = append(disks, c.copyDisk(1), n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: chance}))
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.put(1, "a", "x")
+		c.put(1, "b", "y")
+		c.stopCleanly(1)
+		c.leaveAsRelease(1)
+		var mu sync.Mutex
+		var disks []*memdisk.Disk // as a cut before each write would leave it
+		n, chance := c.nodes[1], rand.New(rand.NewPCG(1, 1))
+		n.fault.Store(new(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				mu.Lock()
+				defer mu.Unlock()
+				disks = append(disks, c.copyDisk(1), n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: chance}))
+			}
+			return nil
+		}))
+		if err := c.startConverting(1); err != nil {
+			t.Fatal(err)
 		}
-		return nil
-	}))
-	if err := c.startConverting(1); err != nil {
-		t.Fatal(err)
-	}
-	n.fault.Store(nil)
-	c.crash(1)
-	stages := map[string]int{}
-	for _, n.disk = range append(disks, n.disk) {
-		id := store.PeekIdentity(n.disk, "data")
-		stages[id.Format+" from "+id.ConvertFrom]++
-		if id.Format != format.Data.Version { // the release may still run on it, so it must be as it was
-			disk, err := store.Open(n.disk.CrashClone(vfs.CrashCloneCfg{}), "data", slog.New(slog.DiscardHandler), nil)
-			if err != nil {
+		n.fault.Store(nil)
+		c.crash(1)
+		stages := map[string]int{}
+		for _, n.disk = range append(disks, n.disk) {
+			id := store.PeekIdentity(n.disk, "data")
+			stages[id.Format+" from "+id.ConvertFrom]++
+			if id.Format != format.Data.Version { // the release may still run on it, so it must be as it was
+				disk, err := store.Open(n.disk.CrashClone(vfs.CrashCloneCfg{}), "data", slog.New(slog.DiscardHandler), nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if value, _ := disk.State.Reader().Get([]byte("k/a")); string(value) != "x" || disk.Close() != nil {
+					t.Fatalf("the release would find %q", value)
+				}
+			}
+			if err := c.startConverting(1); err != nil {
 				t.Fatal(err)
 			}
-			if value, _ := disk.State.Reader().Get([]byte("k/a")); string(value) != "x" || disk.Close() != nil {
-				t.Fatalf("the release would find %q", value)
+			c.settle()
+			c.expect("a", "X")
+			c.expect("b", "Y")
+			c.crash(1)
+		}
+		if len(stages) != 3 {
+			t.Errorf("the cuts came at these stages: %v", stages)
+		}
+	})
+}
+
+func TestANodeThatLagsOrHasEntriesToApplyRejoinsAnUpgradedCluster(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 5)
+		c.put(1, "a", "x")
+		c.expect("a", "x")
+		c.stopCleanly(5)
+		c.settle()
+		c.put(1, "b", "y")
+		c.expect("b", "y")
+		c.crash(4)
+		c.settle()
+		c.expect("b", "y")
+		c.stopCleanly(1, 2, 3)
+		for _, number := range c.all() {
+			c.leaveAsRelease(number)
+			if err := c.startConverting(number); (err != nil) != (number == 4) {
+				t.Fatalf("node %d: %v", number, err)
 			}
 		}
-		if err := c.startConverting(1); err != nil {
+		if id := store.PeekIdentity(c.nodes[4].disk, "data"); id.Format == format.Data.Version {
+			t.Errorf("the refusal has left %+v", id)
+		}
+		c.wipe(4)
+		if err := c.startConverting(4); err != nil {
 			t.Fatal(err)
 		}
 		c.settle()
 		c.expect("a", "X")
 		c.expect("b", "Y")
-		c.crash(1)
-	}
-	if len(stages) != 3 {
-		t.Errorf("the cuts came at these stages: %v", stages)
-	}
-}
-
-func TestANodeThatLagsOrHasEntriesToApplyRejoinsAnUpgradedCluster(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 5)
-	c.put(1, "a", "x")
-	c.expect("a", "x")
-	c.stopCleanly(5)
-	c.settle()
-	c.put(1, "b", "y")
-	c.expect("b", "y")
-	c.crash(4)
-	c.settle()
-	c.expect("b", "y")
-	c.stopCleanly(1, 2, 3)
-	for _, number := range c.all() {
-		c.leaveAsRelease(number)
-		if err := c.startConverting(number); (err != nil) != (number == 4) {
-			t.Fatalf("node %d: %v", number, err)
-		}
-	}
-	if id := store.PeekIdentity(c.nodes[4].disk, "data"); id.Format == format.Data.Version {
-		t.Errorf("the refusal has left %+v", id)
-	}
-	c.wipe(4)
-	if err := c.startConverting(4); err != nil {
-		t.Fatal(err)
-	}
-	c.settle()
-	c.expect("a", "X")
-	c.expect("b", "Y")
-	c.expectSnapshotOn(5)
+		c.expectSnapshotOn(5)
+	})
 }
 
 // awaitUpgrade runs a stopped node up to the point at which it would upgrade its disk.
@@ -248,47 +253,48 @@ func (c *testCluster) awaitUpgrade(ctx context.Context, number int) <-chan error
 
 func TestNoNodeUpgradesItsDiskUntilEveryNodeCan(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.put(1, "a", "x")
-	c.expect("a", "x")
-	c.crash(3)
-	c.settle()
-	c.expect("a", "x")
-	c.stopCleanly(1, 2)
-	if err := <-c.awaitUpgrade(t.Context(), 3); err == nil || !strings.Contains(err.Error(), "only the version before") {
-		t.Fatalf("the node that was killed: %v", err)
-	}
-	c.start(3) // with the earlier version, which is no sign that it can
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	for _, done := range []<-chan error{c.awaitUpgrade(ctx, 1), c.awaitUpgrade(ctx, 2)} {
-		if err := <-done; !errors.Is(err, context.DeadlineExceeded) {
-			t.Fatalf("a node has not waited: %v", err)
+	onFakeClock(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.put(1, "a", "x")
+		c.expect("a", "x")
+		c.crash(3)
+		c.settle()
+		c.expect("a", "x")
+		c.stopCleanly(1, 2)
+		if err := <-c.awaitUpgrade(t.Context(), 3); err == nil || !strings.Contains(err.Error(), "only the version before") {
+			t.Fatalf("the node that was killed: %v", err)
 		}
-	}
-	c.start(1, 2)
-	c.settle()
-	c.expect("a", "x")
-	c.stopCleanly(c.all()...)
-
-	// Each starts as soon as it may, as a real node does.
-	waiting := map[int]<-chan error{1: c.awaitUpgrade(t.Context(), 1), 2: c.awaitUpgrade(t.Context(), 2), 3: c.awaitUpgrade(t.Context(), 3)}
-	c.eventually("all are upgraded", func() bool {
-		for number, done := range waiting {
-			select {
-			case err := <-done:
-				if err = cmp.Or(err, c.startStateVersion(1, number)); err != nil {
-					t.Fatal(err)
-				}
-				delete(waiting, number)
-			default:
+		c.start(3) // with the earlier version, which is no sign that it can
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for _, done := range []<-chan error{c.awaitUpgrade(ctx, 1), c.awaitUpgrade(ctx, 2)} {
+			if err := <-done; !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("a node has not waited: %v", err)
 			}
 		}
-		return len(waiting) == 0
+		c.start(1, 2)
+		c.settle()
+		c.expect("a", "x")
+		c.stopCleanly(c.all()...)
+
+		// Each starts as soon as it may, as a real node does.
+		waiting := map[int]<-chan error{1: c.awaitUpgrade(t.Context(), 1), 2: c.awaitUpgrade(t.Context(), 2), 3: c.awaitUpgrade(t.Context(), 3)}
+		c.eventually("all are upgraded", func() bool {
+			for number, done := range waiting {
+				select {
+				case err := <-done:
+					if err = cmp.Or(err, c.startStateVersion(1, number)); err != nil {
+						t.Fatal(err)
+					}
+					delete(waiting, number)
+				default:
+				}
+			}
+			return len(waiting) == 0
+		})
+		c.settle()
+		c.expect("a", "x")
 	})
-	c.settle()
-	c.expect("a", "x")
 }
 
 // A node that went on would open its disk again, meet the locks of its first attempt, and take that for damage.

@@ -64,18 +64,22 @@ func (s stream) Write(p []byte) (int, error) {
 type Client[Request, Reply any] struct {
 	address string
 	tls     *tls.Config
+	dial    Dial
 
 	mu   sync.Mutex
 	idle []*conn
 }
 
+// Dial opens a connection, as [net.Dialer.DialContext] does.
+type Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
 // NewClient returns a client that dials when it needs to.
-func NewClient[Request, Reply any](address string, config *tls.Config) *Client[Request, Reply] {
+func NewClient[Request, Reply any](address string, config *tls.Config, dial Dial) *Client[Request, Reply] {
 	if config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
-	return &Client[Request, Reply]{address: address, tls: config}
+	return &Client[Request, Reply]{address: address, tls: config, dial: dial}
 }
 
 // Call sends request, then whatever body writes if it is not nil, and waits for
@@ -122,7 +126,20 @@ func (c *Client[Request, Reply]) take(ctx context.Context) (*conn, error) {
 
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", c.address)
+	return c.connect(ctx)
+}
+
+// Greet only makes a handshake.
+func (c *Client[Request, Reply]) Greet(ctx context.Context) error {
+	conn, err := c.connect(ctx)
+	if err == nil {
+		conn.secure.Close()
+	}
+	return err
+}
+
+func (c *Client[Request, Reply]) connect(ctx context.Context) (*conn, error) {
+	socket, err := c.dial(ctx, "tcp", c.address)
 	if err != nil {
 		return nil, err
 	}
