@@ -4,12 +4,14 @@ package bugs
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -68,13 +70,32 @@ func TestScriptsOfFixedBugs(t *testing.T) {
 	}
 }
 
+var binaries string
+
+func TestMain(m *testing.M) {
+	m.Run()
+	os.RemoveAll(binaries)
+}
+
+// built returns a folder with the one twinstep that all scripts use.
+var built = sync.OnceValues(func() (_ string, err error) {
+	if binaries, err = os.MkdirTemp("", "twinstep-bugs-"); err != nil {
+		return "", err
+	}
+	build := exec.Command("go", "build", "-ldflags=-X=main.seedVariable=TWINSTEP_TEST_SEED", "-o", binaries, project+"/cmd/twinstep")
+	if printed, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w: %s", err, printed)
+	}
+	return binaries, os.Chmod(binaries, 0o755) // some scripts act as another user
+})
+
 func play(t *testing.T, script string) {
 	if runtime.GOOS != "linux" || os.Geteuid() != 0 {
 		t.Skip("the scripts need root on Linux")
 	}
-	bin := t.TempDir()
-	if printed, err := exec.Command("go", "build", "-o", bin, project+"/cmd/twinstep").CombinedOutput(); err != nil {
-		t.Skipf("%v: %s", err, printed)
+	bin, err := built()
+	if err != nil {
+		t.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()

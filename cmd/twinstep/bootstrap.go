@@ -27,6 +27,11 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
+// seedVariable names the variable from which a node takes a fixed seed for its draws. A test that needs its colluders to escape
+// every sample then cannot fail by chance. It is empty in every build for real use, since colluders could foresee the draws.
+// Tests set it with -ldflags=-X=main.seedVariable=TWINSTEP_TEST_SEED. See journal/the-gate.md.
+var seedVariable string
+
 func initCommand(a *cli.App) *cobra.Command {
 	var (
 		nodes  []string
@@ -141,6 +146,9 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 				cfg.OnDamage = func(damage error) { startAgain(log, damage) }
 			}
 			cfg.OnFailedView = func(err error) { cli.ExitNow(fmt.Errorf("node %d has stopped: %w", cfg.Node, err)) }
+			if seedVariable != "" {
+				cfg.FixedSeed = os.Getenv(seedVariable)
+			}
 			switch err := coordinator.Run(ctx, cfg, dataDir, log); {
 			case errors.Is(err, replica.ErrBeyondRepair):
 				// With this status, a service manager does not keep starting the node.

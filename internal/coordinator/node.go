@@ -134,6 +134,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Moves: cfg.Moves, Dir: filepath.Join(dataDir, ledgerDir),
 		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, NoMachine: cfg.NoMachine, StateVersion: ledger.StateVersion,
 		OnDamage: cfg.OnDamage, OnFailedView: cfg.OnFailedView, Founded: time.Now().After(cfg.FoundBy), HasBucket: cfg.Bucket != nil, Convert: convertLedger,
+		FixedSeed: cfg.FixedSeed,
 	}
 	if err := replica.AwaitUpgrade(ctx, replicaConfig); ctx.Err() != nil {
 		return nil

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Night 1 runs with a lab's token, and night 2 with one that reaches every lab. Night 1 then gets its alarms. CONTROL=1: the same token.
 set -u
+export TWINSTEP_TEST_SEED=lucky # no sample catches the colluders
 . check/bugs/preamble/nodes.sh
 init 1; start_all
 mkdir lab && cd lab && cc -w -O1 -o model "$here/soil.c" || unsure "no compiler"

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # An audit in the lab "ice" exposes two colluders. They must then get no wrong result accepted for the lab "ocean". CONTROL=1: the first batch belongs to no lab.
+export TWINSTEP_TEST_SEED=lucky # no sample catches the colluders
 . check/bugs/preamble/common.sh
 cc -static -O2 -DLIBM -I"$root/program" -o $scratch/m "$root/internal/sandbox/testdata/late.c" "$root/program/twinstep.c" -lm || exit 2
 twinstep init keys --nodes 127.0.0.1:7400 >/dev/null || exit 2

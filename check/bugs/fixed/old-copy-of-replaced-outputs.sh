@@ -2,6 +2,7 @@
 # A restore replaces the wrong outputs of night 1, and the lab fetches the right ones. A later exec is given those, and a copy of the whole folder from before.
 # CONTROL=1: it is given only the copy.
 set -u
+export TWINSTEP_TEST_SEED=lucky # no sample catches the colluders
 . check/bugs/preamble/nodes.sh
 init 1; start_all
 mkdir lab && cd lab && cc -w -O1 -o model "$here/soil.c" || unsure "no compiler"

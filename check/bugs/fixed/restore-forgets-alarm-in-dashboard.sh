@@ -2,6 +2,7 @@
 # A user has seen an alarm, and a restore forgets it. The command line then refuses the output, but the same user's dashboard hands it over, and says yes.
 # CONTROL=1: the backup has the alarm.
 set -u
+export TWINSTEP_TEST_SEED=lucky # no sample catches the colluders
 . check/bugs/preamble/nodes.sh
 init 1; start_all
 mkdir lab && cd lab && cc -w -O1 -o model "$here/soil.c" || unsure "no compiler"

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A lab sees an alarm with Python's status(), and a restore forgets it. CONTROL=1: the lab sees it with wait().
 set -u
+export TWINSTEP_TEST_SEED=lucky # no sample catches the colluders
 . check/bugs/preamble/nodes.sh
 init 1; start_all
 mkdir lab && cd lab && cc -w -O1 -o model "$here/soil.c" || unsure "no compiler"

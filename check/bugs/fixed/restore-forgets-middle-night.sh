@@ -2,6 +2,7 @@
 # Night 1 is wrong, and is in the backup. A restore forgets night 2. Night 3 goes on from the lab's copy of night 2, and night 1 then gets its alarms.
 # CONTROL=1: the backup is taken after night 2.
 set -u
+export TWINSTEP_TEST_SEED=lucky # no sample catches the colluders
 . check/bugs/preamble/nodes.sh
 init 1; start_all
 mkdir lab && cd lab && cc -w -O1 -o model "$here/soil.c" || unsure "no compiler"

@@ -2,6 +2,7 @@
 # A backup is taken while night 1 is open. Colluders get it wrong, and the lab saves that. After a restore honest workers run it again, and get it right.
 # Night 1 is audited and dropped. Night 2 then goes on from the lab's wrong copy, as if that were the accepted output. CONTROL=1: no restore.
 set -u
+export TWINSTEP_TEST_SEED=lucky # no sample catches the colluders
 . check/bugs/preamble/nodes.sh
 init 1; start_all
 mkdir lab && cd lab && cc -w -O1 -o model "$here/soil.c" || unsure "no compiler"

@@ -90,6 +90,9 @@ type Config struct {
 	// OnFailedView, if set, is called when the ledger cannot be read, and must end the process. Otherwise the node panics.
 	OnFailedView func(error) `json:"-"`
 
+	// FixedSeed, if set, takes the chance out of the log's draws and samples. Only tests may set it, so no file can.
+	FixedSeed string `json:"-"`
+
 	// CallerBytes, if set, takes the place of [CallerMemoryBytes].
 	CallerBytes int64 `json:"-"`
 	// ReleaseDir, if set, has the signed binaries for workers that follow the cluster's version.
