@@ -69,6 +69,8 @@ type Siege struct {
 	Jobs     int
 	// Run is how long an honest run takes.
 	Run time.Duration
+	// Untimed lifts the limits on ratios of time.
+	Untimed bool
 	// Damage is filled in once the batch is over, even if a promise was broken.
 	Damage Damage
 }
@@ -121,10 +123,12 @@ func (s *Siege) Excess() error {
 	limit("unrecalled", float64(d.Unrecalled), 0)
 	limit("false_alarms", float64(d.FalseAlarms), 0)
 	limit("unresolved", float64(d.Unresolved), 0)
-	limit("slowdown", d.Slowdown, 1.25)
 	limit("trusted_share", d.TrustedShare, 0.01)
-	if s.Plot == nil {
-		limit("ratio", d.Ratio, 1.15)
+	if !s.Untimed {
+		limit("slowdown", d.Slowdown, 1.25)
+		if s.Plot == nil {
+			limit("ratio", d.Ratio, 1.15)
+		}
 	}
 	return errors.Join(errs...)
 }

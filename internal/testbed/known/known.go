@@ -20,7 +20,7 @@ const unmarked = "TWINSTEP_SHOW_BUGS"
 //
 // It runs the test in a process of its own, so that a panic or a hang cannot stop the other tests, and
 // then skips the caller with a line that says what happened. It never fails the caller, because
-// a bug that depends on timing may not show in every run. `.ci/run` prints those lines.
+// a bug that depends on timing may not show in every run. `.ci/extra` prints those lines.
 func Failing(t *testing.T, id, symptom string) {
 	t.Helper()
 	// Setting this shows the test's real failure. It is off so that an open bug cannot fail CI; turn it on while you fix one. The gain was

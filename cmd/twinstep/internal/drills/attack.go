@@ -46,6 +46,9 @@ workers that were not heard.`,
 	flags.IntVar(&stage.Nodes, "coordinators", 3, "run this many nodes in each cluster: 1, 3 or 5")
 	flags.IntVar(&each.Jobs, "jobs", 540, "run this many jobs under each attack")
 	flags.DurationVar(&each.Run, "run-time", 10*time.Second, "the time of an honest run")
+	// With it, other load on the machine cannot fail the drill. It is off because a slow batch is one of the attackers' aims; turn it on
+	// where the machine is shared. See journal/the-gate.md.
+	flags.BoolVar(&each.Untimed, "untimed", false, "set no limit on how long a batch takes")
 	// Gains output that a program can parse. It is off because people read the default; turn it on in scripts. The gain was not measured. No
 	// journal entry is about it.
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object per attack")
@@ -71,6 +74,7 @@ workers that were not heard.`,
 		var playing sync.WaitGroup
 		for i, siege := range sieges {
 			stage := stage
+			siege.Untimed = each.Untimed
 			stage.Say = func(format string, args ...any) {
 				fmt.Fprintf(os.Stderr, "%v: %s\n", siege.Name, terminal.Printable(fmt.Sprintf(format, args...)))
 			}

@@ -127,13 +127,18 @@ func TestCorpus(t *testing.T) {
 			if build := strings.Fields(line)[1]; *update {
 				pinned[name] = line
 			} else if !strings.Contains(pinned[name], build) {
-				t.Log("its root is not compared, because this machine has other compilers or libraries")
+				if t.Log("its root is not compared, because this machine has other compilers or libraries"); *mustCompare {
+					t.Fail()
+				}
 			} else if line != pinned[name] {
 				t.Errorf("got %swant %s", line, pinned[name])
 			}
 		})
 	}
 }
+
+// It is off so that the tests pass with any compiler. CI turns it on, since there a root that is not compared could change unseen.
+var mustCompare = flag.Bool("must-compare", false, "fail if a pinned root is of a build that this machine's compilers do not make")
 
 // TestKeptBuilds compares roots between machines. This one needs no compiler.
 func TestKeptBuilds(t *testing.T) {
