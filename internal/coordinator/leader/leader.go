@@ -57,12 +57,13 @@ type Leadership struct {
 	notifier  notify.Notifier // the ledger has changed
 	untimed   notify.Notifier // the scheduler wants a batch timed
 
-	inbox inbox
+	inbox  inbox
+	survey memo[survey]
+	waits  memo[*pb.ListWaitsResponse]
 
 	// mu is held for as long as a plan takes. So it is taken before a view, and never by Apply.
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler // nil unless this node leads
-	survey    survey
 }
 
 // New takes the client with which to reach the other nodes.
@@ -73,7 +74,10 @@ func New(cfg *config.Config, l Ledger, workers Workers, client *http.Client, log
 	for i := range cfg.Nodes {
 		peers = append(peers, ledgerpbconnect.NewPeerServiceClient(client, cfg.URL(i+1), noCompression))
 	}
-	return &Leadership{cfg: cfg, ledger: l, workers: workers, log: log, peers: peers, notifier: notify.New(), untimed: notify.New()}
+	return &Leadership{
+		cfg: cfg, ledger: l, workers: workers, log: log, peers: peers, notifier: notify.New(), untimed: notify.New(),
+		survey: newMemo[survey](), waits: newMemo[*pb.ListWaitsResponse](),
+	}
 }
 
 // Notice passes on what an entry has changed.
@@ -163,13 +167,11 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 // Census returns the slots of each worker that is online, how many batches are held up, and
 // how many of those lack the weight for a draw. It fails unless this node leads.
 func (l *Leadership) Census() (present map[uint32]uint32, heldUp, shortOfWeight int, err error) {
-	var reasons map[string]string
-	_, err = l.leading(func(d *schedule.Scheduler, r ledger.Reader) {
-		present, reasons, shortOfWeight = d.Present(), d.Waits(r), d.ShortOfWeight(r)
-	})
-	waits := &pb.ListWaitsResponse{Reasons: l.withOutages(reasons)}
-	l.addParked(waits)
-	return present, len(waits.Reasons), shortOfWeight, err
+	if _, err = l.leading(func(d *schedule.Scheduler, r ledger.Reader) { present, shortOfWeight = d.Present(), d.ShortOfWeight(r) }); err != nil {
+		return nil, 0, 0, err
+	}
+	waits, err := l.waited(context.Background())
+	return present, len(waits.GetReasons()), shortOfWeight, err
 }
 
 // TrustedHoursOwed returns those of all batches, or zero unless this node leads.

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -159,16 +161,16 @@ func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledge
 	return &resp, err
 }
 
-func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
-	var resp pb.ListWaitsResponse
-	_, err := p.leading(func(d *schedule.Scheduler, r ledger.Reader) {
-		resp.Reasons, resp.Outlooks = d.Waits(r), maps.Clone(p.surveyed(d, r).outlooks)
-		resp.TrustedHoursOwed, resp.TrustedJobsWaiting, resp.WouldGainByLegs = d.TrustedHoursOwed(), d.TrustedJobsWaiting(), d.WouldGainByLegs()
-	})
+func (p peer) ListWaits(ctx context.Context, _ *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
+	waits, err := p.waited(ctx)
 	if err != nil {
 		return nil, err
 	}
-	resp.Reasons, resp.Missing = p.withOutages(resp.Reasons), p.chronicle.Load().GetMissing()
-	p.addParked(&resp)
-	return &resp, nil
+	survey, err := p.surveyed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	resp := proto.CloneOf(waits) // the caller takes out what its lab may not see
+	resp.Outlooks, resp.Missing = maps.Clone(survey.outlooks), p.chronicle.Load().GetMissing()
+	return resp, nil
 }

@@ -37,7 +37,7 @@ func (l *Leadership) TimeBatches(ctx context.Context, timer Timer) {
 				continue
 			}
 			var lab labs.Lab
-			l.leading(func(_ *schedule.Scheduler, r ledger.Reader) {
+			l.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
 				lab = labs.Of(ledger.ReadBatchByID(r, job.Batch).GetName())
 			})
 			ctx, cancel := context.WithCancel(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/protocol/throughput"
@@ -13,28 +14,87 @@ import (
 
 // This file serves a person who watches jobs run. All of it is worked out only when somebody asks.
 
-// A survey reads the whole fleet while the log waits. So it is kept for this many times as
-// long as it took, and those who ask cannot take more than 1% of the leader's time with it.
-const surveyLifePerCost = 100
+// A memo keeps an answer for some multiple of the time that it took, so those who ask can take only so much of the leader's
+// time. One caller works it out. The others wait for that, unless they give up first.
+type memo[T any] struct {
+	turn  chan struct{}
+	value T
+	term  uint64
+	until time.Time
+}
+
+func newMemo[T any]() memo[T] { return memo[T]{turn: make(chan struct{}, 1)} }
+
+// get returns the answer, which nobody may change.
+func (m *memo[T]) get(ctx context.Context, term uint64, lifePerCost time.Duration, work func() (_ T, cost time.Duration, _ error)) (value T, err error) {
+	select {
+	case m.turn <- struct{}{}:
+		defer func() { <-m.turn }()
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return value, apierror.Unavailable("the leader has not answered in time: %w", ctx.Err())
+	}
+	if term != m.term || time.Now().After(m.until) {
+		value, cost, err := work()
+		if err != nil {
+			return value, err
+		}
+		m.value, m.term, m.until = value, term, time.Now().Add(lifePerCost*cost)
+	}
+	return m.value, nil
+}
+
+// A survey reads every run, and may take 1% of the leader's time. Waits are cheaper, and should be fresh.
+const surveyLifePerCost, waitsLifePerCost = 100, 30
 
 // A survey is how the running batches stood a moment ago.
 type survey struct {
 	outlooks map[string]*pb.Outlook       // by the batch's name
 	usual    map[uint32]throughput.Length // by its id
-	until    time.Time
 }
 
-// surveyed returns the latest survey, which nobody may change. The caller is [Leadership.leading].
-func (l *Leadership) surveyed(d *schedule.Scheduler, r ledger.Reader) survey {
-	if began := time.Now(); began.After(l.survey.until) {
-		l.survey = survey{outlooks: map[string]*pb.Outlook{}, usual: map[uint32]throughput.Length{}}
-		for id, activity := range d.Activities() {
-			l.survey.usual[id] = throughput.UsualLength(r, activity.Batch)
-			l.survey.outlooks[activity.Batch.Name] = activity.Outlook(r, l.survey.usual[id], began.UnixMilli())
+func (l *Leadership) surveyed(ctx context.Context) (survey, error) {
+	return l.survey.get(ctx, l.ledger.Status().Term, surveyLifePerCost, func() (_ survey, cost time.Duration, err error) {
+		var activities map[uint32]*throughput.Activity
+		if cost, err = l.timed(func(d *schedule.Scheduler, _ ledger.Reader) { activities = d.Activities() }); err != nil {
+			return survey{}, 0, err
 		}
-		l.survey.until = time.Now().Add(surveyLifePerCost * time.Since(began))
-	}
-	return l.survey
+		s, began := survey{outlooks: map[string]*pb.Outlook{}, usual: map[uint32]throughput.Length{}}, time.Now()
+		l.ledger.ViewInParts(func(_ *ledger.Ledger, r ledger.Reader, pause func()) { // plans go on meanwhile
+			for id, activity := range activities {
+				s.usual[id] = throughput.UsualLength(r, activity.Batch)
+				s.outlooks[activity.Batch.Name] = activity.Outlook(r, s.usual[id], began.UnixMilli())
+				pause()
+			}
+		})
+		return s, cost + time.Since(began), nil
+	})
+}
+
+// waited returns what the scheduler said of the batches' waits a moment ago.
+func (l *Leadership) waited(ctx context.Context) (*pb.ListWaitsResponse, error) {
+	return l.waits.get(ctx, l.ledger.Status().Term, waitsLifePerCost, func() (*pb.ListWaitsResponse, time.Duration, error) {
+		var resp pb.ListWaitsResponse
+		cost, err := l.timed(func(d *schedule.Scheduler, r ledger.Reader) {
+			resp.Reasons, resp.WouldGainByLegs = d.Waits(r), d.WouldGainByLegs()
+			resp.TrustedHoursOwed, resp.TrustedJobsWaiting = d.TrustedHoursOwed(), d.TrustedJobsWaiting()
+		})
+		began := time.Now()
+		resp.Reasons = l.withOutages(resp.Reasons)
+		l.addParked(&resp)
+		return &resp, cost + time.Since(began), err
+	})
+}
+
+// timed is [Leadership.leading], and says how long f took.
+func (l *Leadership) timed(f func(*schedule.Scheduler, ledger.Reader)) (cost time.Duration, err error) {
+	_, err = l.leading(func(d *schedule.Scheduler, r ledger.Reader) {
+		began := time.Now()
+		f(d, r)
+		cost = time.Since(began)
+	})
+	return cost, err
 }
 
 // Running asks the leader which of some attempts are running, and where. If it cannot say, the answer is empty.
@@ -60,12 +120,16 @@ func (l *Leadership) Peek(ctx context.Context, node, worker uint32, attempt uint
 	return resp.GetPrinted()
 }
 
-func (p peer) ListRunning(_ context.Context, req *ledgerpb.ListRunningRequest) (*ledgerpb.ListRunningResponse, error) {
+func (p peer) ListRunning(ctx context.Context, req *ledgerpb.ListRunningRequest) (*ledgerpb.ListRunningResponse, error) {
+	survey, err := p.surveyed(ctx)
+	if err != nil {
+		return nil, err
+	}
 	resp := ledgerpb.ListRunningResponse{Running: map[uint64]*pb.Running{}, Nodes: map[uint64]uint32{}}
-	_, err := p.leading(func(d *schedule.Scheduler, r ledger.Reader) {
+	_, err = p.leading(func(d *schedule.Scheduler, _ ledger.Reader) {
 		for _, id := range req.Attempts {
 			if claim, node, running := d.Claim(id); running {
-				resp.Running[id], resp.Nodes[id] = claim.Progress(p.surveyed(d, r).usual[claim.Job.Batch]), node
+				resp.Running[id], resp.Nodes[id] = claim.Progress(survey.usual[claim.Job.Batch]), node
 			}
 		}
 	})

@@ -32,8 +32,12 @@ func (a *attempt) claim() throughput.Claim {
 // Activities returns what the fleet is doing for each batch that has started a job and has not ended.
 func (s *Scheduler) Activities() map[uint32]*throughput.Activity {
 	all, owed := map[uint32]*throughput.Activity{}, s.TrustedHoursOwed()
+	var first []uint32 // only these count on slots that are idle, or trusted
 	for _, b := range s.ledger.Batches() {
 		if ledger.Running(b.Batch) && b.Started > 0 {
+			if len(first) < fewBatches {
+				first = append(first, b.Id)
+			}
 			all[b.Id] = throughput.NewActivity(b.Batch)
 			all[b.Id].TrustedOwed = scale(time.Hour, owed[b.Name])
 		}
@@ -56,9 +60,13 @@ func (s *Scheduler) Activities() map[uint32]*throughput.Activity {
 			busy[a.Job.Batch]++
 			idle = max(idle-w.width(a.Job), 0)
 		}
-		for id, activity := range all {
-			runs := busy[id] + s.queues[id].runsIn(idle)
-			if s.working(w) && !w.Trusted && slices.ContainsFunc(activity.Batch.Programs, w.Admitted) {
+		for _, id := range first {
+			busy[id] += s.queues[id].runsIn(idle)
+		}
+		for id, runs := range busy {
+			if activity := all[id]; activity == nil {
+				continue
+			} else if s.working(w) && !w.Trusted && slices.ContainsFunc(activity.Batch.Programs, w.Admitted) {
 				activity.AddSlots(w.Party(), runs)
 			} else if s.working(w) && w.Trusted {
 				activity.TrustedSlots += runs

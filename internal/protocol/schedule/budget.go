@@ -110,6 +110,8 @@ type party struct {
 	stirred bool
 	changes uint64
 
+	owed []*owed // see [party.owing]
+
 	workers []*worker // untrusted, and may be given work
 	// When a deadline of theirs last stood still for a download.
 	downloadingAt time.Duration

@@ -61,7 +61,7 @@ func (s *Scheduler) wake(queues []*queue) {
 
 // toAmend returns the latest ranking for a job, if only the parties that have changed since need a new place in it.
 func (s *Scheduler) toAmend(q *queue, job *ledgerpb.Job) *ranking {
-	r := s.timing(job).ranking
+	r := s.timing(job).kin.ranking
 	if r == nil || r.sweptAt != s.sweptAt || r.urgent != q.urgent || len(s.active) < leastToAmend || !r.holdsFor(job) {
 		return nil
 	}

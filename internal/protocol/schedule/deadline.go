@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -197,6 +198,9 @@ func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
 		}
 		slowest = max(slowest, patience)
 		allowed, due := s.allowedFor(a)
+		if !a.timing.known() && s.now-a.began > allowed {
+			s.needTiming(a.timing)
+		}
 		if w.Trusted && a.started {
 			allowed = longest // its progress is true, so a second replay would only end later
 		}
@@ -246,7 +250,7 @@ func (s *Scheduler) hasten(w *worker) {
 // outranked reports whether an attempt gives way to a higher priority, for as long as that takes.
 func (s *Scheduler) outranked(a *attempt) bool {
 	q := s.queues[a.Job.Batch]
-	return q != nil && q.priority() < s.topPriority
+	return q != nil && q.priority() < s.line.topPriority
 }
 
 // deserted reports whether a run's worker has gone, at a time when its batch has nothing
@@ -275,23 +279,20 @@ func (s *Scheduler) checkDraws(q *queue) {
 	if len(q.owed) == 0 {
 		return
 	}
-	for record := range each(s, slices.Clone(s.ledger.Parties())) {
-		owed := q.owed[record.Name]
-		if owed == nil {
-			continue
-		}
+	for name := range each(s, slices.Sorted(maps.Keys(q.owed))) {
+		owed := q.owed[name]
 		if q.tidy(owed); len(owed.debts) == 0 {
-			delete(q.owed, record.Name)
+			delete(q.owed, name)
 			continue
 		}
-		if s.partyCanRun(record.Name, owed.debts[0].job) {
+		if s.partyCanRun(name, owed.debts[0].job) {
 			owed.ableAt = s.now
 		}
 		// Its workers may be on their way to this leader, or to another node.
-		gone := s.now-max(owed.ableAt, s.upsetAt+usualReconnection) > s.graceForAbsence(q)+s.party(record.Name).crowded
+		gone := s.now-max(owed.ableAt, s.upsetAt+usualReconnection) > s.graceForAbsence(q)+s.party(name).crowded
 		for _, d := range owed.debts {
 			if (gone || s.isLapsing(q, d) && s.now >= rollCall) && !s.full() {
-				s.party(record.Name).lapsed += s.timing(d.job).load(d.job)
+				s.party(name).lapsed += s.timing(d.job).load(d.job)
 				lapse := &ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: d.job.Batch, Index: d.job.Index, Leg: d.job.Spec.Leg.GetNumber(), Draw: uint32(slices.Index(d.job.Draws, d.Draw))}
 				s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Close{Close: lapse}})
 			}

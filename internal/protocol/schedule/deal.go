@@ -47,7 +47,7 @@ func (s *Scheduler) deal(q *queue, r *ranking) (kept []*ledgerpb.Job) {
 		}
 	}
 	if q.grantedAt == s.now { // the ranking does not know of this plan's grants yet
-		q.drawAt = s.now + s.rankInterval()
+		r.timing.kin.drawAt = s.now + s.rankInterval()
 		return kept
 	}
 	toCome, within := s.rootsToCome(q)

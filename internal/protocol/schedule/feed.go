@@ -25,10 +25,11 @@ func (s *Scheduler) feed(store ledger.Reader, queues []*queue) {
 			n = s.turn(store, queues, n, due)
 		}
 	}
-	for _, q := range queues {
+	for _, q := range slices.Concat(queues, s.line.left) {
 		q.offered = q.mayStart()
 		q.starting = 0 // the ledger counts them from here on
 	}
+	s.line.left = s.line.left[:0]
 	clear(s.refused)
 }
 
@@ -38,7 +39,7 @@ func (s *Scheduler) feed(store ledger.Reader, queues []*queue) {
 func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, due func(*worker) bool) (served int) {
 	swap := func(i, j int) { s.hungry[i], s.hungry[j] = s.hungry[j], s.hungry[i] }
 	for i := 0; i < n; {
-		if s.full() || len(s.replays.entries)+len(s.audits.entries)+len(s.hurried.entries)+len(s.unheard.entries) == 0 && !slices.ContainsFunc(queues, (*queue).hasWork) {
+		if s.full() || len(s.replays.entries)+len(s.audits.entries)+len(s.hurried.entries)+len(s.unheard.entries) == 0 && !s.line.many && !slices.ContainsFunc(queues, (*queue).hasWork) {
 			return 0
 		}
 		s.pause()
@@ -91,9 +92,14 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 	if refused := s.refused[peers]; refused >= maxSearch || refused*len(queues) >= maxRefusals {
 		return false
 	}
-	for _, q := range queues {
+	owing := peers.party.owing()
+	for _, o := range owing {
 		// Whatever its batch's priority, a run that is owed goes first before it would be late.
-		if o := q.owed[w.Party()]; o != nil && s.pressing(o) && s.wants(w, s.young) && s.grantOwed(q, w, s.young) {
+		if s.pressing(o) && s.wants(w, s.young) && s.grantOwed(o.q, w, s.young) {
+			return true
+		}
+		// A batch that has left the front is ahead of its equals there.
+		if q := o.q; !q.inFront && (len(queues) == 0 || q.priority() >= queues[0].priority()) && s.wants(w, s.isYoung(q)) && s.grantOwed(q, w, s.isUrgent(q)) {
 			return true
 		}
 	}
@@ -104,13 +110,19 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 			keptFor = q.priority()
 		}
 		if s.wants(w, s.isYoung(q)) && (mayStart && s.grantFrom(store, q, w) || !mayStart && s.grantOwed(q, w, false)) {
-			for ; i+1 < len(queues) && s.compare(queues[i], queues[i+1]) > 0; i++ {
+			for s.moveUp(queues, i); i+1 < len(queues) && s.compare(queues[i], queues[i+1]) > 0; i++ {
 				queues[i], queues[i+1] = queues[i+1], queues[i]
 			}
 			return true
 		}
 	}
+	for _, o := range owing {
+		if !o.q.inFront && s.wants(w, false) && s.grantOwed(o.q, w, false) {
+			return true
+		}
+	}
 	s.refused[peers]++
+	s.line.passedOver = s.line.passedOver || w.queued == 0
 	return false
 }
 
@@ -442,7 +454,7 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 		s.noteTry(w.owner)
 	}
 	s.noteGrantInStaging(q, job, w)
-	q.vainReservations, q.reservesAt = 0, 0
+	q.vainReservations, q.reservesAt, q.passedOverAt, w.lastGranted = 0, 0, 0, t
 	if w.queued < w.slots && !w.Suspect() && !w.Trusted {
 		s.rush(q.run) // a slot is idle until this is logged
 	}

@@ -49,7 +49,7 @@ func (s *Scheduler) grantToHeir(w *worker) bool {
 					p.set(job, false, 0)
 				}
 				s.partyOf(w).inheritedAt = s.now
-				s.grant(q, job, w, q.priority() >= s.topPriority, 0) // with the shortest deadline, or a staller would have a long one twice
+				s.grant(q, job, w, q.priority() >= s.line.topPriority, 0) // with the shortest deadline, or a staller would have a long one twice
 				return true
 			}
 		}
@@ -174,7 +174,7 @@ func (s *Scheduler) outOfPatienceWith(job *ledgerpb.Job, debts ...game.Debt) boo
 			return s.now-s.at(d.Draw.SinceMs) > grace
 		case d.Draw != nil:
 			p := s.party(d.Party)
-			if q.priority() < s.topPriority && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.urgent > 0 }) {
+			if q.priority() < s.line.topPriority && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.urgent > 0 }) {
 				p.excusedUntil = s.now + absentAfter
 			}
 			// A wrong estimate of a batch's runs makes many draws lapse together, and an honest party has to work through them.

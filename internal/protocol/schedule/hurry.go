@@ -41,10 +41,10 @@ func (s *Scheduler) hurry(q *queue, job *ledgerpb.Job, w *worker, grant *ledgerp
 // each pair of slots. A fleet that is still arriving is taken to be like w, and as large as its weight.
 func (s *Scheduler) wantsHints(q *queue, job *ledgerpb.Job, w *worker) bool {
 	pairs, pair := s.pairsOfSlots(job), 2*resources.Cores(job.Spec)
-	if s.isYoung(q) && w.slots >= pair && s.unended <= s.weight/pair {
-		pairs = max(pairs, s.unended)
+	if s.isYoung(q) && w.slots >= pair && s.line.unended <= s.weight/pair {
+		pairs = max(pairs, s.line.unended)
 	}
-	return s.unstarted-int(q.starting) < pairs && mayHaveHints(q, job, min(s.unended, pairs))
+	return s.line.unstarted-int(q.starting) < pairs && mayHaveHints(q, job, min(s.line.unended, pairs))
 }
 
 // mayHaveHints reports whether so many jobs like this one could, and would not swamp the store.
@@ -60,15 +60,6 @@ func (s *Scheduler) pairsOfSlots(job *ledgerpb.Job) (pairs int) {
 	return min(pairs, s.slots/2)
 }
 
-func (s *Scheduler) countUnended(queues []*queue) {
-	s.unended, s.unstarted = 0, 0
-	for _, q := range queues {
-		b := q.batch
-		s.unstarted += q.unstarted()
-		s.unended += q.unstarted() + max(0, int(b.Started)-int(b.Accepted+b.BothWrong+b.Unresolved))
-	}
-}
-
 func (s *Scheduler) countMachines() {
 	s.machinesBySlots = map[int]int{}
 	for w := range each(s, s.active) {
@@ -80,7 +71,7 @@ func (s *Scheduler) countMachines() {
 
 // spreads reports whether a batch's runs should be spread over the fleet, since their hints need links and slots.
 func (s *Scheduler) spreads(q *queue) bool {
-	return len(q.timings) > 0 && s.unended <= s.pairsOfSlots(q.timings[0].job) && mayHaveHints(q, q.timings[0].job, s.unended)
+	return len(q.timings) > 0 && s.line.unended <= s.pairsOfSlots(q.timings[0].job) && mayHaveHints(q, q.timings[0].job, s.line.unended)
 }
 
 // leavesToIdler reports whether a run that has waited since some time had better go to another of these workers, which

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -16,7 +15,8 @@ import (
 type queue struct {
 	batch    *ledgerpb.Batch
 	timings  []*timing
-	age      time.Duration
+	closed   bool          // its batch is no longer live
+	bornAt   time.Duration // by [Scheduler.lived]
 	openedAt time.Duration
 	service  time.Duration // its place in fair queueing
 
@@ -46,10 +46,14 @@ type queue struct {
 
 	untried   pool // jobs that may go to any party, since no root of theirs needs checking
 	undrawn   pool
-	drawAt    time.Duration    // no draw is asked for before this
 	allBusyAt time.Duration    // when a deal was last put off with no slot idle
 	owed      map[string]*owed // by party
 	filed     map[*ledgerpb.Draw]bool
+
+	// See line.go.
+	inFront, inUndrawn bool
+	passedOverAt       time.Duration // or zero if it has had a grant since
+	wait               wait
 
 	offered bool // it had jobs left to start when the workers last dozed off
 
@@ -61,6 +65,8 @@ type queue struct {
 
 // owed is the runs of one batch that a party was drawn for, and has yet to start.
 type owed struct {
+	q      *queue
+	listed bool          // in its party's
 	debts  []debt        // oldest first
 	ableAt time.Duration // when the party last had a worker that could run them
 }
@@ -71,52 +77,27 @@ type debt struct {
 	ahead bool // it was put in front of older ones
 }
 
-// openQueues returns a queue for each batch that may need workers, and ends overdue batches.
-func (s *Scheduler) openQueues(elapsed time.Duration, wallMs int64) (queues []*queue) {
-	for _, b := range s.ledger.Batches() {
-		if !ledger.FullyStaged(b.Batch) {
-			if wallMs-b.SubmittedMs > abandonedAfter.Milliseconds() {
-				s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: b.Id}}})
-			}
-			continue
-		}
-		if q := s.queue(b.Batch); !ledger.Running(b.Batch) || s.beforeDeadline(q, elapsed) {
-			q.held = s.awaitsSample(q)
-			q.offered = q.offered && q.mayStart()
-			queues = append(queues, q)
-		}
-	}
-	for id, q := range s.queues {
-		if s.ledger.Batch(id) == nil {
-			delete(s.queues, id)
-			for _, t := range q.timings {
-				t.live = false
-			}
-		}
-	}
-	return queues
-}
-
 // queue returns the queue of a live batch, which may be new.
 func (s *Scheduler) queue(b *ledgerpb.Batch) *queue {
 	if q := s.queues[b.Id]; q == nil || q.batch != b {
+		if q != nil {
+			q.close()
+		}
 		s.queues[b.Id] = &queue{
-			batch: b, age: time.Duration(b.AgeMs) * time.Millisecond, openedAt: s.now, grantedAt: s.now, run: lead,
+			batch: b, bornAt: s.lived - milliseconds(b.AgeMs), openedAt: s.now, grantedAt: s.now, run: lead,
 			owed: map[string]*owed{}, filed: map[*ledgerpb.Draw]bool{},
 		}
 	}
 	return s.queues[b.Id]
 }
 
+func (q *queue) close() { q.closed = true }
+
 // beforeDeadline ages a batch, and stops it at its deadline. Unresolved is final, so no
 // wall clock has a say: one that steps ahead would end the night. Each leader
 // counts on from the age that the last one logged.
-func (s *Scheduler) beforeDeadline(q *queue, elapsed time.Duration) bool {
-	if q.openedAt == s.now { // the batch may be newer than a long pause
-		elapsed = min(elapsed, MaxTick)
-	}
-	q.age += elapsed
-	switch b, ageMs := q.batch, q.age.Milliseconds(); {
+func (s *Scheduler) beforeDeadline(q *queue) bool {
+	switch b, ageMs := q.batch, (s.lived - q.bornAt).Milliseconds(); {
 	case b.Options.GetDeadlineAfterMs() == 0:
 	case ageMs >= b.Options.DeadlineAfterMs:
 		stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch's deadline passed"}
@@ -160,10 +141,11 @@ func (s *Scheduler) fileNeeds(job *ledgerpb.Job, need ledger.Need) {
 	s.replays.set(job, need.Replay && !need.Background && (!need.Hearing || !s.awaitsLateWorker(job) && s.turnToTrusted(job)), s.now)
 	s.audits.set(job, need.Background, s.now)
 	held := s.holdsBack(job, need.Runs > 0)
-	q := s.queues[job.Batch]
-	if q == nil {
+	b := s.ledger.Batch(job.Batch)
+	if b == nil {
 		return
 	}
+	q := s.queue(b.Batch)
 	// Even a run that checks nothing is drawn once the job has lost one. Otherwise those
 	// who give jobs back, and so are always idle, could use up all of a job's attempts.
 	free := len(job.Attempts) == 0 || len(job.Attempts) == 1 && q.batch.Options.GetBothAtOnce()
@@ -171,15 +153,23 @@ func (s *Scheduler) fileNeeds(job *ledgerpb.Job, need ledger.Need) {
 	q.untried.set(job, need.Runs > 0 && free, s.now)
 	q.passed.set(job, need.Runs > 0 && len(job.Attempts) == 0, s.now)
 	q.undrawn.set(job, need.Runs > 0 && !free && !s.awaitsHeir(job) && !held, s.now)
+	if len(q.undrawn.entries) > 0 && !q.inUndrawn {
+		q.inUndrawn, s.line.undrawn = true, append(s.line.undrawn, q)
+	}
 	for _, d := range job.Draws {
 		if !game.Owed(d) {
 			delete(q.filed, d)
 		} else if !q.filed[d] {
 			if q.filed[d] = true; q.owed[d.Party] == nil {
-				q.owed[d.Party] = &owed{ableAt: s.now}
+				q.owed[d.Party] = &owed{q: q, ableAt: s.now}
 			}
-			s.stir(s.party(d.Party))
-			o := q.owed[d.Party]
+			p, o := s.party(d.Party), q.owed[d.Party]
+			if s.stir(p); !o.listed && s.isUrgent(q) {
+				p.owed = slices.Insert(p.owed, 0, o)
+			} else if !o.listed {
+				p.owed = append(p.owed, o)
+			}
+			o.listed = true
 			if s.isBehind(job) {
 				o.debts = slices.Insert(o.debts, 0, debt{d, job, true})
 			} else {
@@ -199,40 +189,6 @@ func (q *queue) owedBy(party string) int {
 // tidy forgets the runs that a party no longer owes.
 func (q *queue) tidy(o *owed) {
 	o.debts = slices.DeleteFunc(o.debts, func(d debt) bool { return !game.Owed(d.Draw) })
-}
-
-// inOrder readies the queues that have work to give, and puts them in order.
-func (s *Scheduler) inOrder(queues []*queue) []*queue {
-	lowest := int32(math.MaxInt32)
-	s.topPriority = math.MinInt32
-	for _, q := range queues {
-		if ledger.Running(q.batch) {
-			lowest, s.topPriority = min(lowest, q.priority()), max(s.topPriority, q.priority())
-		}
-	}
-	s.lowestPriority = lowest
-	queues = slices.DeleteFunc(queues, func(q *queue) bool { return !q.hasWork() })
-	for _, q := range queues {
-		q.urgent = q.priority() > lowest || s.isYoung(q)
-	}
-	slices.SortStableFunc(queues, s.compare)
-	return queues
-}
-
-// isYoung reports whether a batch has yet to start a job for each slot. Young batches
-// go ahead of their equals, so that a small one need not wait behind the night.
-func (s *Scheduler) isYoung(q *queue) bool {
-	return ledger.Running(q.batch) && int(q.batch.Started+q.starting) <= max(youngJobs, s.places(q))
-}
-
-func (s *Scheduler) compare(a, b *queue) int {
-	age := func(q *queue) int {
-		if s.isYoung(q) {
-			return 0
-		}
-		return 1
-	}
-	return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(age(a), age(b)), cmp.Compare(a.service, b.service))
 }
 
 func (q *queue) priority() int32 { return q.batch.Options.GetPriority() }
@@ -279,12 +235,15 @@ func (q *queue) passing() bool { return q.batch.Started+q.starting < q.passUntil
 // waiting counts the batch's open jobs that lack a run.
 func (q *queue) waiting() int { return len(q.untried.entries) + len(q.undrawn.entries) + len(q.filed) }
 
+// hasFirstRuns reports whether the batch has runs to give that need no draw.
+func (q *queue) hasFirstRuns() bool { return q.mayStart() || len(q.untried.entries) > 0 }
+
 func (q *queue) hasWork() bool { return q.mayStart() || q.waiting() > 0 }
 
 // backlog returns how long the whole fleet would need for the runs that a batch has yet to grant.
 func (s *Scheduler) backlog(q *queue) time.Duration {
 	work := float64(2*q.unstarted())*float64(cmp.Or(q.outlook.meanRun, q.run)) + float64(2*s.legsToCome(q)+q.waiting())*float64(q.run)
-	return duration(work / float64(max(s.places(q), 1)))
+	return duration(work/float64(max(s.places(q), 1))) + s.workBehind(q)
 }
 
 // startsFirst reports whether a batch is down to its last jobs, which start before any more checks do.

@@ -18,8 +18,9 @@ import (
 // ledger draws among the first of them, so a good ranking keeps every slot busy and
 // gives a batch's last runs to the quickest. A bad one costs time and nothing else.
 type ranking struct {
-	job *ledgerpb.Job
-	at  time.Duration
+	job    *ledgerpb.Job
+	timing *timing
+	at     time.Duration
 	// The sweep that it follows, and whether its batch was urgent.
 	sweptAt time.Duration
 	urgent  bool
@@ -63,7 +64,7 @@ type contender struct {
 // ranked returns a recent ranking that holds for a job. A plan that has spent long enough on
 // rankings makes do with an old one, or with an empty one, which rules out no worker.
 func (s *Scheduler) ranked(q *queue, job *ledgerpb.Job) *ranking {
-	r := s.timing(job).ranking
+	r := s.timing(job).kin.ranking
 	switch holds := r != nil && r.holdsFor(job); {
 	case holds && (s.now-r.at <= max(s.sweepInterval(), s.rankInterval()) || s.visits >= maxVisits):
 		return r
@@ -80,19 +81,20 @@ func (r *ranking) holdsFor(job *ledgerpb.Job) bool {
 	return job == r.job || string(job.Spec.Program) == string(r.job.Spec.Program) && resources.Fits(job.Spec, r.room)
 }
 
-// rankInterval returns the least time between two rankings for one batch. Each visits the
-// whole fleet, so the more batches there are, the less often each is ranked.
+// rankInterval returns the least time between two rankings for one kin. Each visits the
+// whole fleet, so the more of those there are, the less often each is ranked.
 func (s *Scheduler) rankInterval() time.Duration {
-	return time.Duration(len(s.active)*len(s.queues)) * rankTimePerWorker
+	return time.Duration(len(s.active)*cmp.Or(len(s.kin), len(s.queues))) * rankTimePerWorker
 }
 
 // owedElsewhere returns the run time that each party owes to the batches that q does not go ahead of.
 func (s *Scheduler) owedElsewhere(q *queue) map[string]time.Duration {
 	owing := map[string]time.Duration{}
-	for _, other := range s.queues {
-		if other != q && (other.urgent || !q.urgent) {
-			for party, o := range other.owed {
-				owing[party] += scale(other.run, float64(len(o.debts)))
+	for _, p := range s.allParties {
+		p.owing() // which drops those that are over
+		for _, o := range p.owed {
+			if o.q != q && (o.q.urgent || !q.urgent) {
+				owing[p.name] += scale(o.q.run, float64(len(o.debts)))
 			}
 		}
 	}
@@ -101,10 +103,10 @@ func (s *Scheduler) owedElsewhere(q *queue) map[string]time.Duration {
 
 // rank makes a new ranking, and keeps it for [Scheduler.ranked].
 func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
-	r := &ranking{job: job, at: s.now, sweptAt: s.sweptAt, urgent: q.urgent, byParty: make(map[string]*contender, len(s.parties)), room: &pb.Capacity{}}
+	r := &ranking{job: job, timing: s.timing(job), at: s.now, sweptAt: s.sweptAt, urgent: q.urgent, byParty: make(map[string]*contender, len(s.parties)), room: &pb.Capacity{}}
 	var earlier map[string]*contender
 	if old := s.toAmend(q, job); old != nil {
-		r.job, r.room, earlier = old.job, old.room, old.byParty
+		r.job, r.timing, r.room, earlier = old.job, old.timing, old.room, old.byParty
 	}
 	elsewhere := s.owedElsewhere(q)
 	for _, p := range slices.Clone(s.ledger.Parties()) {
@@ -136,7 +138,7 @@ func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
 	}
 	s.rand.Shuffle(len(r.parties), func(i, j int) { r.parties[i], r.parties[j] = r.parties[j], r.parties[i] })
 	slices.SortStableFunc(r.parties, func(a, b *contender) int { return cmp.Compare(a.finish, b.finish) })
-	s.timing(job).ranking = r
+	s.timing(job).kin.ranking = r
 	return r
 }
 
@@ -260,68 +262,117 @@ func (s *Scheduler) mayGoFirst(q *queue, r *ranking, party string) bool {
 		(!p.InDoubt() || float64(r.beyondDoubt) < leastStarters*float64(r.listed))
 }
 
-// requestDraws asks the ledger to draw parties for a batch's jobs that wait for one. Each
+// requestAllDraws goes through the batches that have jobs to draw, those of one kin together.
+func (s *Scheduler) requestAllDraws() {
+	var due []*kin
+	s.line.undrawn = slices.DeleteFunc(s.line.undrawn, func(q *queue) bool {
+		if q.inUndrawn = len(q.undrawn.entries) > 0 && !q.closed; !q.inUndrawn {
+			return true
+		}
+		if len(q.timings) == 0 {
+			s.timing(q.undrawn.entries[0].job)
+		}
+		if len(q.timings) > 0 && s.now >= q.timings[0].kin.drawAt {
+			k := q.timings[0].kin
+			if k.queues = append(k.queues, q); len(k.queues) == 1 {
+				due = append(due, k)
+			}
+		}
+		return false
+	})
+	slices.SortStableFunc(due, func(a, b *kin) int { return s.compare(a.queues[0], b.queues[0]) })
+	for _, k := range due {
+		if !s.full() && s.visits < maxVisits {
+			s.requestDraws(k)
+		}
+		k.queues = nil
+	}
+}
+
+// requestDraws asks the ledger to draw parties for the jobs of one kin that wait for one. Each
 // draw makes the ranking a little less true, and the scheduler learns who won only from the
 // next entry. So a wave of jobs is drawn a part at a time.
-func (s *Scheduler) requestDraws(q *queue) {
-	if len(q.undrawn.entries) == 0 || s.now < q.drawAt || s.full() || s.visits >= maxVisits {
-		return
+func (s *Scheduler) requestDraws(k *kin) {
+	if len(k.queues) > 1 {
+		s.rand.Shuffle(len(k.queues), func(i, j int) { k.queues[i], k.queues[j] = k.queues[j], k.queues[i] })
 	}
-	q.drawAt = s.now + max(s.rankInterval(), negligible(q.run)/2, s.unhurried/2)
+	q := k.queues[0]
+	q.urgent, k.drawAt = s.isUrgent(q), s.now+max(s.rankInterval(), negligible(q.run)/2, s.unhurried/2)
 	r := s.rank(q, q.undrawn.pick(s.rand, func(waiting) bool { return true }))
+	c := &drawing{r: r}
 	// The ledger ranks a party last once it has failed this job, even a large party that has lost only one machine.
 	// Parties that fail every job are worse than that, so a second draw leaves them out if it can.
-	again := s.newDraws(r, func(c *contender) bool { return !c.busy && !s.party(c.Name).failing() })
+	c.again = s.newDraws(r, func(c *contender) bool { return !c.busy && !s.party(c.Name).failing() })
 	// A draw that fell on a busy party would only lapse. To put a draw off does not change its odds.
-	checks := s.newDraws(r, func(c *contender) bool { return !c.busy })
-	starts := s.newDraws(r, func(c *contender) bool { return !c.busy && s.mayGoFirst(q, r, c.Name) })
-	short, sure := s.newShortfall(q, r, checks), &sureDraws{}
-	requested := func() int {
-		return sure.jobs + len(again.Jobs) + len(checks.Jobs) + len(starts.Jobs) + len(short.standIns.Jobs) + len(short.online.Jobs)
-	}
+	c.checks = s.newDraws(r, func(c *contender) bool { return !c.busy })
+	c.starts = s.newDraws(r, func(c *contender) bool { return !c.busy && s.mayGoFirst(q, r, c.Name) })
+	c.short = s.newShortfall(r, c.checks)
 	most := int(max(1, drawsPerSlot*float64(s.slots)*max(1, float64(lead)/float64(max(q.run, 1)))))
 	if s.spreads(q) { // each check then takes several slots
 		most = max(1, most/piecesPerRun)
 	}
 	parties, dealt := len(s.ledger.Parties()), s.deal(q, r)
-	for tries := 0; tries < min(most+maxSearch+len(dealt), len(q.undrawn.entries)) && requested() < min(most, maxCommands); tries++ {
-		if s.pause(); len(s.ledger.Parties()) != parties {
-			break // they have new places
-		}
-		e := q.undrawn.shuffleTo(s.rand, tries)
-		// A party that was wrong about this job goes last, but a new leader has yet to hear from the others.
-		if !r.holdsFor(e.job) || slices.Contains(dealt, e.job) || s.now < rollCall && slices.ContainsFunc(e.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Verdict != 0 }) {
-			continue
-		}
-		candidates := s.ledger.Checkable(e.job)
-		if ledger.Recalled(e.job) {
-			candidates = []*ledgerpb.Attempt{nil}
-		}
-		switch {
-		case slices.ContainsFunc(candidates, func(a *ledgerpb.Attempt) bool {
-			// With a trusted replay, any ranking is enough for a draw. One that left out the only
-			// honest parties would let the others use up the job's attempts.
-			if len(game.RecentAttempts(e.job)) >= game.MaxAttempts/4 && s.requestDraw(short.online, q, r, e.job, a) {
-				return true
+	tries := most + maxSearch + len(dealt)
+	for _, q := range k.queues {
+		c.short.counted = false
+		for i := 0; i < len(q.undrawn.entries) && tries > 0 && c.jobs() < min(most, maxCommands); i, tries = i+1, tries-1 {
+			if s.pause(); len(s.ledger.Parties()) != parties {
+				break // they have new places
 			}
-			return s.requestSureDraw(sure, q, r, e.job, a) || len(e.job.Draws) > 0 && s.requestDraw(again, q, r, e.job, a) || s.requestDraw(checks, q, r, e.job, a)
-		}):
-		case q.batch.Options.GetBothAtOnce() && e.job.Result == nil:
-			s.requestDraw(checks, q, r, e.job, nil)
-		case len(candidates) == 0 && s.requestSureDraw(sure, q, r, e.job, nil):
-		case len(candidates) == 0:
-			s.requestDraw(starts, q, r, e.job, nil)
-		default:
-			s.makeUpFor(short, starts, e, candidates)
+			if e := q.undrawn.shuffleTo(s.rand, i); r.holdsFor(e.job) && !slices.Contains(dealt, e.job) {
+				s.requestDrawFor(c, q, e)
+			}
 		}
 	}
-	for _, c := range append(sure.lists[:], again, checks, starts, short.standIns, short.online) {
-		for jobs := range slices.Chunk(c.GetJobs(), ledger.JobsPerEntry) {
-			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: &ledgerpb.HoldDraws{Ranking: c.Ranking, StandIn: c.StandIn, Jobs: jobs}}})
+	for _, d := range append(c.sure.lists[:], c.again, c.checks, c.starts, c.short.standIns, c.short.online) {
+		for jobs := range slices.Chunk(d.GetJobs(), ledger.JobsPerEntry) {
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: &ledgerpb.HoldDraws{Ranking: d.Ranking, StandIn: d.StandIn, Jobs: jobs}}})
 		}
 	}
-	if requested() == 0 {
-		q.drawAt = s.now + s.sweepInterval()
+	if c.jobs() == 0 {
+		k.drawAt = s.now + s.sweepInterval()
+	}
+}
+
+// A drawing is the commands that are being put together from one ranking.
+type drawing struct {
+	r                     *ranking
+	again, checks, starts draws
+	sure                  sureDraws
+	short                 *shortfall
+}
+
+func (c *drawing) jobs() int {
+	return c.sure.jobs + len(c.again.Jobs) + len(c.checks.Jobs) + len(c.starts.Jobs) + len(c.short.standIns.Jobs) + len(c.short.online.Jobs)
+}
+
+// requestDrawFor adds a job to the command that suits it, if any does.
+func (s *Scheduler) requestDrawFor(c *drawing, q *queue, e waiting) {
+	r, job := c.r, e.job
+	// A party that was wrong about this job goes last, but a new leader has yet to hear from the others.
+	if s.now < rollCall && slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Verdict != 0 }) {
+		return
+	}
+	candidates := s.ledger.Checkable(job)
+	if ledger.Recalled(job) {
+		candidates = []*ledgerpb.Attempt{nil}
+	}
+	switch {
+	case slices.ContainsFunc(candidates, func(a *ledgerpb.Attempt) bool {
+		// With a trusted replay, any ranking is enough for a draw. One that left out the only
+		// honest parties would let the others use up the job's attempts.
+		if len(game.RecentAttempts(job)) >= game.MaxAttempts/4 && s.requestDraw(c.short.online, q, r, job, a) {
+			return true
+		}
+		return s.requestSureDraw(&c.sure, q, r, job, a) || len(job.Draws) > 0 && s.requestDraw(c.again, q, r, job, a) || s.requestDraw(c.checks, q, r, job, a)
+	}):
+	case q.batch.Options.GetBothAtOnce() && job.Result == nil:
+		s.requestDraw(c.checks, q, r, job, nil)
+	case len(candidates) == 0 && s.requestSureDraw(&c.sure, q, r, job, nil):
+	case len(candidates) == 0:
+		s.requestDraw(c.starts, q, r, job, nil)
+	default:
+		s.makeUpFor(c.short, c.starts, q, e, candidates)
 	}
 }
 
@@ -375,7 +426,7 @@ func (s *Scheduler) drawFor(q *queue, r *ranking, job *ledgerpb.Job, checked *le
 	if s.startsFirst(q) {
 		wait += scale(q.run, float64(q.unstarted())/float64(max(s.places(q), 1)))
 	}
-	finish := wait + t.allowedRun(job, float64(last.run)/float64(max(t.run(r.job), 1)))
+	finish := wait + t.allowedRun(job, float64(last.run)/float64(max(r.timing.run(r.job), 1)))
 	return &ledgerpb.DrawFor{
 		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Draws)), Checks: checked.GetId(), AllowedMs: s.allowed(q, job, finish).Milliseconds(),
 	}

@@ -45,6 +45,7 @@ func (s *Scheduler) reserveRoom(store ledger.Reader, queues []*queue) {
 	if len(s.queues) < 2 {
 		return
 	}
+	queues = slices.Concat(queues, s.line.begun)
 	for _, i := range s.rand.Perm(len(queues))[:min(len(queues), maxReservingBatches)] {
 		for _, job := range s.waitingJobs(store, queues[i]) {
 			s.reserveFor(queues[i], job)
@@ -64,7 +65,7 @@ func (s *Scheduler) waitingJobs(store ledger.Reader, q *queue) (jobs []*ledgerpb
 	}
 	if q.mayStart() {
 		ahead := 0
-		if q.priority() > s.lowestPriority { // it is to have the whole fleet
+		if q.priority() > s.line.lowPriority { // it is to have the whole fleet
 			ahead = s.rand.IntN(min(q.unstarted(), max(len(s.active), 1)))
 		}
 		jobs = append(jobs, ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started + uint32(ahead)}))

@@ -36,6 +36,7 @@ type Scheduler struct {
 
 	epoch    time.Duration // the cluster's clock when this leader took over
 	now      time.Duration // since then, less this leader's own pauses
+	lived    time.Duration // and with them
 	tickedAt time.Duration
 	sweptAt  time.Duration
 	fadedAt  time.Duration
@@ -66,12 +67,12 @@ type Scheduler struct {
 	withHeirs     int           // the part of that which is online and interchangeable
 	hasVolunteers bool          // that compete for their party's runs
 	usualSlots    int           // of one worker
-	meanRun       time.Duration // of the attempts that are running, and at least the lead
+	typicalRun    time.Duration // the mean of the attempts that are running
+	meanRun       time.Duration // that, and at least the lead
 	usualRisk     float64       // the mean over the fleet, by weight
 	lag           time.Duration // how long the fleet usually takes to answer
 
-	machinesBySlots    map[int]int // the untrusted ones that have several
-	unended, unstarted int         // jobs of all batches, in this plan
+	machinesBySlots map[int]int // the untrusted ones that have several
 
 	trusted      []*worker // that are working
 	trustedSlots int
@@ -88,8 +89,12 @@ type Scheduler struct {
 	virtual time.Duration     // the clock of fair queueing
 	young   bool              // a young batch has runs to give, in this plan
 
-	topPriority, lowestPriority int32         // of the running batches
-	unhurried                   time.Duration // a delay that matters to no batch
+	line    line
+	kin     map[likeness]*kin
+	guesses map[pastime]float64 // the referee's latest pace
+	untimed []*timing
+
+	unhurried time.Duration // a delay that matters to no batch
 
 	// See room.go.
 	reserved   []*worker
@@ -115,9 +120,9 @@ type Scheduler struct {
 func New(l *ledger.Ledger, timeouts Timeouts, seed [32]byte) *Scheduler {
 	s := &Scheduler{
 		ledger: l, timeouts: timeouts, rand: rand.New(rand.NewChaCha8(seed)), firstGrant: l.Horizon(),
-		epoch: milliseconds(l.ClockMs()), meanRun: lead, sweptAt: -time.Hour, rushInterval: shortCommitInterval,
+		epoch: milliseconds(l.ClockMs()), typicalRun: lead, meanRun: lead, sweptAt: -time.Hour, rushInterval: shortCommitInterval,
 		owners: map[string]*owner{}, parties: map[string]*party{}, nodeHeard: map[uint32]time.Duration{}, queues: map[uint32]*queue{},
-		refused: map[peers]int{},
+		refused: map[peers]int{}, kin: map[likeness]*kin{}, guesses: map[pastime]float64{},
 	}
 	for _, id := range l.OpenJobs() {
 		s.staleJobs = append(s.staleJobs, l.Job(id))
@@ -137,10 +142,10 @@ func (s *Scheduler) Notice(changes ledger.Changes) {
 // Plan returns the commands that are due. elapsed is the time since the last
 // call, and wallMs serves only to notice abandoned submissions.
 func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int64) []*ledgerpb.Command {
-	s.now += min(elapsed, MaxTick)
+	s.now, s.lived = s.now+min(elapsed, MaxTick), s.lived+elapsed
 	s.plan = nil
-	queues := s.openQueues(elapsed, wallMs)
-	s.countUnended(queues)
+	s.lineUp(wallMs)
+	queues := s.line.front
 	for job := range each(s, s.staleJobs) {
 		s.file(job)
 	}
@@ -152,8 +157,11 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 		s.lookOut(store, q)
 		s.unhurried = min(s.unhurried, min(q.run, s.now-q.openedAt)/negligibleDelaysPerRun)
 	}
+	if s.line.many {
+		s.unhurried = 0
+	}
 	if s.now-s.sweptAt >= s.sweepInterval() {
-		s.sweep(queues)
+		s.sweep(s.line.live)
 	}
 	if s.now-s.recalledAt >= backlogInterval {
 		if s.recalledAt = s.now; s.ledger.MayRecallMore(store) {
@@ -172,15 +180,13 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 	s.staleWorkers = s.staleWorkers[:0]
 
 	s.noteRush(queues)
-	queues = s.inOrder(queues)
+	queues = s.inOrder()
 	s.reserveRoom(store, queues)
 	s.wake(queues)
 	s.visits = 0
 	s.feed(store, queues)
 	s.visits = 0 // or draws could wait for ever behind grants
-	for _, q := range queues {
-		s.requestDraws(q)
-	}
+	s.requestAllDraws()
 	s.tick()
 	return s.plan
 }
@@ -202,7 +208,7 @@ func (s *Scheduler) at(clockMs int64) time.Duration { return milliseconds(clockM
 
 // sweepInterval is longer for a large fleet, and while all runs are so long that nothing turns on a few seconds.
 func (s *Scheduler) sweepInterval() time.Duration {
-	least := time.Duration(len(s.active)+s.held) * sweepTimePerItem
+	least := time.Duration(len(s.active)+s.held+len(s.line.behind)) * sweepTimePerItem
 	// A new leader has yet to hear from the fleet, and a new batch to be timed.
 	settled := min(settledSweeps*least, (s.now-s.unsettledAt)/settledSweeps, longestSweepInterval)
 	return max(briefRun/2, least, settled, negligible(s.meanRun), s.unhurried)
@@ -289,7 +295,7 @@ func (s *Scheduler) rush(run time.Duration) {
 // noteRush keeps commits frequent at a batch's start and end, while its runs are
 // brief, and while it has a backlog of disputes.
 func (s *Scheduler) noteRush(queues []*queue) {
-	if len(queues) == 0 {
+	if len(queues) == 0 || s.line.many {
 		s.rush(lead)
 	}
 	for _, q := range queues {

@@ -15,7 +15,6 @@ import (
 
 // A shortfall is what one ranking does for the jobs that it has too little weight for.
 type shortfall struct {
-	q *queue
 	r *ranking
 	// Draws among the parties that could start now and the referee, and among all that are online and have room.
 	standIns, online draws
@@ -24,16 +23,16 @@ type shortfall struct {
 	counted bool
 }
 
-func (s *Scheduler) newShortfall(q *queue, r *ranking, ready draws) *shortfall {
+func (s *Scheduler) newShortfall(r *ranking, ready draws) *shortfall {
 	return &shortfall{
-		q: q, r: r, online: s.newDraws(r, func(c *contender) bool { return !c.full }),
+		r: r, online: s.newDraws(r, func(c *contender) bool { return !c.full }),
 		standIns: draws{HoldDraws: &ledgerpb.HoldDraws{Ranking: ready.Ranking, StandIn: true}, ranks: ready.ranks},
 	}
 }
 
 // makeUpFor finds another way to check one of a job's roots, once the job has waited long enough.
-func (s *Scheduler) makeUpFor(short *shortfall, starts draws, e waiting, candidates []*ledgerpb.Attempt) {
-	q, r, job := short.q, short.r, e.job
+func (s *Scheduler) makeUpFor(short *shortfall, starts draws, q *queue, e waiting, candidates []*ledgerpb.Attempt) {
+	r, job := short.r, e.job
 	grace, waited := max(absentAfter, s.timing(job).run(job)), s.now-e.since
 	if waited <= grace || s.putsOffStandIn(q, job) {
 		return
@@ -57,7 +56,7 @@ func (s *Scheduler) makeUpFor(short *shortfall, starts draws, e waiting, candida
 	case waited <= grace:
 	case !ledger.MayStandIn(job, checked) || !s.canReplay(job):
 		s.requestDraw(short.online, q, r, job, checked)
-	case s.hasPlace(short):
+	case s.hasPlace(short, q):
 		s.requestDraw(short.standIns, q, r, job, checked)
 	}
 }
@@ -70,11 +69,11 @@ func (s *Scheduler) alone(r *ranking, job *ledgerpb.Job, checked *ledgerpb.Attem
 
 // hasPlace reports whether the referee may stand in for one more job. The trusted workers set the pace. The
 // batch's other roots stay undrawn, so they hold back its first attempts, and are drawn as usual if the weight returns.
-func (s *Scheduler) hasPlace(short *shortfall) bool {
+func (s *Scheduler) hasPlace(short *shortfall, q *queue) bool {
 	if !short.counted {
 		short.counted, short.places = true, s.trustedSlots
 		for _, e := range s.replays.entries {
-			if e.job.Batch == short.q.batch.Id && short.places > 0 && s.canReplay(e.job) {
+			if e.job.Batch == q.batch.Id && short.places > 0 && s.canReplay(e.job) {
 				short.places--
 			}
 		}

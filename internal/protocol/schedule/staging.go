@@ -129,10 +129,10 @@ func (s *Scheduler) checkStaging(queues []*queue, elapsed time.Duration) {
 	}
 	for _, q := range queues {
 		st := &q.staging
-		if slices.ContainsFunc(s.receivers, func(w *worker) bool { return s.isAwaited(q, w, online) }) {
+		if (q.inFront || len(q.undrawn.entries) > 0) && slices.ContainsFunc(s.receivers, func(w *worker) bool { return s.isAwaited(q, w, online) }) {
 			st.waitsUntil = s.now + absentAfter + elapsed // the admission test comes next
 		}
-		if st.general = !s.isEarly(q); !st.general {
+		if st.general = !q.inFront || !s.isEarly(q); !st.general {
 			st.settledAt = 0
 		} else if st.settledAt == 0 && q.allStarted() {
 			st.settledAt = max(s.now, 1)
@@ -147,19 +147,22 @@ func (s *Scheduler) isAwaited(q *queue, w *worker, online float64) bool {
 		return s.now < s.endOfStaging(q, q.batch.Shared)
 	}
 	return len(q.undrawn.entries) > 0 && online >= ledger.DrawShare(q.batch) && slices.ContainsFunc(q.timings, func(t *timing) bool {
-		if t.ranking == nil {
+		if t.kin.ranking == nil {
 			return false
 		}
-		c := t.ranking.byParty[w.Party()]
+		c := t.kin.ranking.byParty[w.Party()]
 		return c == nil && !w.Admitted(t.job.Spec.Program) || c != nil && c.unstaged
 	})
 }
 
 // isEarly reports whether a batch is being staged, and a draw for the largest party that has staged could fall on one that has not.
 func (s *Scheduler) isEarly(q *queue) bool {
+	if !s.ledger.Batch(q.batch.Id).NeedsStaging() {
+		return false
+	}
 	staged := func(w *worker) bool { return s.hasStaged(w, q.batch.Id) }
 	busy := s.now-q.openedAt < longestRefusal || slices.ContainsFunc(s.receivers, func(w *worker) bool { return !staged(w) })
-	if !s.ledger.Batch(q.batch.Id).NeedsStaging() || !busy || s.now > s.endOfStaging(q, q.batch.Shared) {
+	if !busy || s.now > s.endOfStaging(q, q.batch.Shared) {
 		return false
 	}
 	var ready, largest, unready uint64

@@ -95,6 +95,7 @@ func (s *Scheduler) hasTimeAfter(w *worker, job *ledgerpb.Job, wait time.Duratio
 	lasts := func(run time.Duration) bool { return w.lasts(wait + run) }
 	switch trial := t.trials[w.Party()]; {
 	case !t.known():
+		s.needTiming(t)
 		return false
 	case lasts(w.longestOn(t, job)):
 		return true
@@ -217,7 +218,7 @@ const OutOfTimeInterval = time.Second
 // Their nodes do not know how long runs take, and would keep them waiting.
 func (s *Scheduler) OutOfTime(store ledger.Reader) (ids []uint32) {
 	idle := slices.DeleteFunc(slices.Clone(s.active), func(w *worker) bool { return w.queued > 0 || w.capacity.GetSecondsLeft() == 0 })
-	if len(idle) == 0 {
+	if len(idle) == 0 || s.line.many { // most of those have yet to be timed
 		return nil
 	}
 	jobs := s.shortestJobs(store)

@@ -16,6 +16,7 @@ import (
 // A timing says how long the runs of one program take in one batch. Its paces are in
 // nanoseconds for each unit of work, and are zero until known.
 type timing struct {
+	q       *queue        // nil if its batch has ended
 	job     *ledgerpb.Job // the first that was seen
 	samples []*sample
 	// The median and the slowest of the samples that ran without failing.
@@ -27,7 +28,10 @@ type timing struct {
 	typical float64
 	shown   bool          // over half of the weight has finished runs that bear typical out
 	least   time.Duration // what the lab says that a run takes
-	live    bool          // its batch is
+	// See kin.go.
+	kin           *kin
+	guess         float64
+	needed, asked bool
 	// The slowest pace that any worker has had in its finished runs.
 	slowestFinished float64
 
@@ -38,8 +42,7 @@ type timing struct {
 	otherPace float64 // the quickest that those with enough time have shown, or zero if they are not waited for
 	trials    map[string]*trial
 
-	ranking *ranking // the latest
-	votes   []vote   // within one sweep
+	votes []vote // within one sweep
 }
 
 // A sample is a job that the referee is to time.
@@ -68,10 +71,15 @@ func guessedWork(spec *pb.Spec) float64 {
 	return float64(max(trace.ExpectedSteps(spec), 1)) * float64(max(spec.StateBytes, 1))
 }
 
+func (t *timing) live() bool { return t.q != nil && !t.q.closed }
+
+// pace returns the best estimate, or zero.
+func (t *timing) pace() float64 { return cmp.Or(t.typical, t.referee, t.guess) }
+
 // run returns a job's typical run time. With nothing known, it guesses just long
 // enough that nothing is queued behind the job.
 func (t *timing) run(job *ledgerpb.Job) time.Duration {
-	if pace := cmp.Or(t.typical, t.referee); pace > 0 {
+	if pace := t.pace(); pace > 0 {
 		return duration(pace * workOf(job))
 	}
 	return max(lead, t.least, milliseconds(job.RunMs))
@@ -104,22 +112,23 @@ func (t *timing) load(job *ledgerpb.Job) float64 {
 func (s *Scheduler) timing(job *ledgerpb.Job) *timing {
 	b := s.ledger.Batch(job.Batch)
 	if b == nil {
-		return &timing{job: job}
+		return &timing{job: job, kin: &kin{}}
 	}
 	q := s.queue(b.Batch)
 	i := slices.IndexFunc(q.timings, func(t *timing) bool { return string(t.job.Spec.Program) == string(job.Spec.Program) })
 	if i < 0 {
-		i, q.timings = len(q.timings), append(q.timings, &timing{job: job, live: true, least: milliseconds(ledger.LeastRunMs(b.Options))})
+		i, q.timings = len(q.timings), append(q.timings, &timing{q: q, job: job, least: milliseconds(ledger.LeastRunMs(b.Options))})
+		s.join(q.timings[i], nil)
 	}
-	if !s.ledger.Parked(job.Spec) {
-		q.timings[i].consider(job)
+	if !s.ledger.Parked(job.Spec) && q.timings[i].consider(job) {
+		s.askForTiming(q.timings[i])
 	}
 	return q.timings[i]
 }
 
 // consider makes a job one of the samples, if more are needed. A batch starts with jobs
 // that were chosen at random, so the first that come are as good as any.
-func (t *timing) consider(job *ledgerpb.Job) {
+func (t *timing) consider(job *ledgerpb.Job) (added bool) {
 	steps, sampled := max(trace.ExpectedSteps(job.Spec), 1), max(trace.ExpectedSteps(t.job.Spec), 1)
 	if steps/comparableSteps > sampled {
 		t.job, t.samples, t.referee, t.slowest = job, nil, 0, 0
@@ -127,29 +136,34 @@ func (t *timing) consider(job *ledgerpb.Job) {
 	useful := 0
 	for _, s := range t.samples {
 		if s.job.Index == job.Index {
-			return
+			return false
 		}
 		if !s.timed || s.pace > 0 {
 			useful++
 		}
 	}
-	if useful < samplesWanted && len(t.samples) < maxSamples && sampled/comparableSteps <= steps {
+	if added = useful < samplesWanted && len(t.samples) < maxSamples && sampled/comparableSteps <= steps; added {
 		t.samples = append(t.samples, &sample{job: job})
 	}
+	return added
 }
 
 // Untimed returns the jobs that the referee has yet to time. A run that is granted before
 // any of its batch's is timed has no deadline until the caller has called [Scheduler.Timed].
 func (s *Scheduler) Untimed() (jobs []*ledgerpb.Job) {
-	for _, b := range s.ledger.Batches() {
-		for _, t := range s.queue(b.Batch).timings {
-			for _, sample := range t.samples {
-				if !sample.timed {
-					jobs = append(jobs, sample.job)
-				}
+	s.untimed = slices.DeleteFunc(s.untimed, func(t *timing) bool {
+		before := len(jobs)
+		if before >= samplesWanted*maxSearch {
+			return false
+		}
+		for _, sample := range t.samples {
+			if !sample.timed && t.live() && (t.needed || t.guess == 0) {
+				jobs = append(jobs, sample.job)
 			}
 		}
-	}
+		t.asked = len(jobs) > before
+		return !t.asked
+	})
 	return jobs
 }
 
@@ -172,6 +186,9 @@ func (s *Scheduler) Timed(job *ledgerpb.Job, run time.Duration) {
 	}
 	if slices.Sort(paces); len(paces) > 0 {
 		t.referee, t.slowest = paces[len(paces)/2], paces[len(paces)-1]
+		if s.line.many && t.live() {
+			s.guesses[t.pastime()] = t.referee
+		}
 	}
 }
 
@@ -230,10 +247,11 @@ func (s *Scheduler) timeRuns(queues []*queue) {
 				total, running = total+float64(a.timing.expected(a.Job)), running+1
 			}
 		}
-		w.paces = slices.DeleteFunc(w.paces, func(p *pace) bool { return !p.timing.live })
+		w.paces = slices.DeleteFunc(w.paces, func(p *pace) bool { return !p.timing.live() })
 	}
 	if running > 0 {
-		s.meanRun = max(lead, duration(total/running))
+		s.typicalRun = duration(total / running)
+		s.meanRun = max(lead, s.typicalRun)
 	}
 	for _, record := range slices.Clone(s.ledger.Parties()) {
 		if record.Invited {
@@ -259,7 +277,7 @@ func (s *Scheduler) timeRuns(queues []*queue) {
 		for _, p := range w.paces {
 			work := max(p.work, workOf(p.timing.job))
 			if pace := w.currentPace(p); pace > 0 {
-				ran, typical = ran+work*pace, typical+work*cmp.Or(p.timing.typical, p.timing.referee)
+				ran, typical = ran+work*pace, typical+work*p.timing.pace()
 			}
 		}
 		if typical > float64(briefRun) {

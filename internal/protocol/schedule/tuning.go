@@ -43,6 +43,10 @@ const (
 	// have settled. That keeps them to a few percent of a core on any fleet. Rankings are a cheaper kind of sweep.
 	settledSweeps                       = 4
 	sweepTimePerItem, rankTimePerWorker = 10 * time.Microsecond, 4 * time.Microsecond
+	// Up to this many batches are all looked at in every plan. More stand in line, which is put in order this seldom for each.
+	fewBatches, lineTimePerBatch = 32, 20 * time.Microsecond
+	// Of more, one question has the waits of this many worked out. The answer for each is given again for so long.
+	waitsPerQuestion, waitLasts = 8, time.Minute
 	// This many workers that have found no work are still offered some in every plan.
 	mostAwake = 64
 	// A smaller fleet than this is ranked afresh each time.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -25,57 +26,88 @@ func (s *Scheduler) KnowsWhoIsOnline(nodes int) bool {
 	return s.now >= rollCall || len(s.nodeHeard) >= nodes
 }
 
-// Waits says what holds up each running batch that is held up, by its name. It
-// changes nothing, and looks at the whole fleet only for a batch that is stuck.
+// A wait is why a batch was held up when that was last worked out.
+type wait struct {
+	reason string
+	at     time.Duration
+}
+
+// Waits says what holds up each running batch that is held up, by its name. It changes no plan. To work that out takes
+// a look at the whole fleet, so many batches take turns at it, and the others' answers are older.
 func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 	reasons := map[string]string{}
 	if s.now < rollCall {
 		return reasons
 	}
+	queues := slices.DeleteFunc(slices.Clone(s.line.live), func(q *queue) bool { return !ledger.Working(q.batch) })
+	due := queues
+	if s.line.many {
+		due = s.dueForWaits(queues)
+	}
+	slices.SortStableFunc(due, func(a, b *queue) int { return cmp.Compare(b.priority(), a.priority()) })
 	var ahead *queue // the first that can use every worker it is offered
-	for _, q := range slices.SortedFunc(maps.Values(s.queues), func(a, b *queue) int {
-		return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.batch.Id, b.batch.Id))
-	}) {
-		if !ledger.Working(q.batch) {
-			continue
+	for _, q := range due {
+		reason, moves := s.waitOf(store, q, ahead)
+		if q.wait = (wait{reason, s.now}); moves {
+			ahead = q
 		}
-		reason := s.whoStages(q)
-		if reason != "" {
-			reasons[q.batch.Name] = reason
-			continue
-		}
-		next := s.nextJobs(store, q)
-		if len(next) > 0 {
-			reason = s.commonObstacle(q, next)
-			if reason == "" && ahead != nil && ahead.priority() > q.priority() {
-				reason = fmt.Sprintf("it is behind %s, which has a higher priority", nameFor(q.batch.Name, ahead.batch.Name))
-			}
-			if reason == "" {
-				reason = s.atAStand(q)
-			}
-			if reason == "" && ahead == nil && !q.allStarted() {
-				ahead, reason = q, s.undersized(q)
-			}
-		}
-		still := reason == "" && s.now-q.grantedAt > absentAfter && !s.isRunning(q)
-		replays := s.awaitedReplays(q)
-		if len(next) == 0 || still {
-			reason = replays
-		}
-		if reason == "" && still {
-			reason = cmp.Or(s.awaitedIdleSlots(q), s.whyNothingRuns(q, next))
-		}
-		if advice := s.undersized(q); reason != "" && advice != "" && ledger.Running(q.batch) && ahead == nil && len(next) == 0 {
-			reason += ". Also, " + advice
-		}
-		if reason == "" && ahead == nil && (len(q.undrawn.entries) > 0 || ledger.Running(q.batch)) { // every job has started, and the draws have set the pace
-			reason = s.undersized(q)
-		}
-		if reason = cmp.Or(reason, s.awaitedIdleSlots(q), replays); reason != "" {
-			reasons[q.batch.Name] = reason
+	}
+	inLine := fmt.Sprintf("it waits for its turn among %d batches", len(queues))
+	for _, q := range queues {
+		switch known := q.wait.at > 0 && q.wait.at >= q.grantedAt && s.now-q.wait.at < waitLasts; {
+		case known && q.wait.reason != "":
+			reasons[q.batch.Name] = q.wait.reason
+		case !known && !q.inFront && q.mayStart() && s.now-q.grantedAt > absentAfter:
+			reasons[q.batch.Name] = inLine
 		}
 	}
 	return reasons
+}
+
+// dueForWaits picks a few of many batches. Those that wait for more than their turn go first.
+func (s *Scheduler) dueForWaits(queues []*queue) []*queue {
+	last := func(q *queue) time.Duration {
+		if q.passedOverAt > 0 || (q.inFront || q.batch.Started > 0) && s.now-q.grantedAt > absentAfter {
+			return q.wait.at - waitLasts
+		}
+		return q.wait.at
+	}
+	return slices.SortedStableFunc(slices.Values(queues), func(a, b *queue) int { return cmp.Compare(last(a), last(b)) })[:min(len(queues), waitsPerQuestion)]
+}
+
+// waitOf says what holds up a batch, or returns "". It reports whether that is the first batch which can use every worker.
+func (s *Scheduler) waitOf(store ledger.Reader, q, ahead *queue) (reason string, isAhead bool) {
+	if reason = s.whoStages(q); reason != "" {
+		return reason, false
+	}
+	next := s.nextJobs(store, q)
+	if len(next) > 0 {
+		reason = s.commonObstacle(q, next)
+		if reason == "" && ahead != nil && ahead.priority() > q.priority() {
+			reason = fmt.Sprintf("it is behind %s, which has a higher priority", nameFor(q.batch.Name, ahead.batch.Name))
+		}
+		if reason == "" {
+			reason = s.atAStand(q)
+		}
+		if reason == "" && ahead == nil && !q.allStarted() {
+			ahead, reason, isAhead = q, s.undersized(q), true
+		}
+	}
+	still := reason == "" && s.now-q.grantedAt > absentAfter && !s.isRunning(q)
+	replays := s.awaitedReplays(q)
+	if len(next) == 0 || still {
+		reason = replays
+	}
+	if reason == "" && still {
+		reason = cmp.Or(s.awaitedIdleSlots(q), s.whyNothingRuns(q, next))
+	}
+	if advice := s.undersized(q); reason != "" && advice != "" && ledger.Running(q.batch) && ahead == nil && len(next) == 0 {
+		reason += ". Also, " + advice
+	}
+	if reason == "" && ahead == nil && (len(q.undrawn.entries) > 0 || ledger.Running(q.batch)) { // every job has started, and the draws have set the pace
+		reason = s.undersized(q)
+	}
+	return cmp.Or(reason, s.awaitedIdleSlots(q), replays), isAhead
 }
 
 // awaitedReplays says how many of a batch's jobs wait for a trusted worker, or returns "".
@@ -196,9 +228,14 @@ func (s *Scheduler) isRunning(q *queue) bool {
 	})
 }
 
-// ShortOfWeight counts the batches that wait because too little of the weight is online for a draw.
+// ShortOfWeight counts the batches that wait because too little of the weight is online for a draw. Of many, it looks only at a few.
 func (s *Scheduler) ShortOfWeight(store ledger.Reader) (batches int) {
-	for _, q := range s.queues {
+	queues := s.line.front
+	if s.line.many {
+		queues = slices.Concat(s.line.undrawn, slices.DeleteFunc(slices.Clone(queues), func(q *queue) bool { return q.inUndrawn }))
+		queues = queues[:min(len(queues), waitsPerQuestion)]
+	}
+	for _, q := range queues {
 		next := s.nextJobs(store, q)
 		if len(next) > 0 && s.now >= rollCall && !slices.ContainsFunc(next, func(job *ledgerpb.Job) bool {
 			able, _ := s.ableParties(job)
@@ -310,10 +347,10 @@ func (s *Scheduler) missingWeight(q *queue, job *ledgerpb.Job, able map[string]b
 	} else if q.batch.Options.GetBothAtOnce() {
 		return ""
 	} else if firsts = s.ledger.Checkable(job); len(firsts) == 0 {
-		for _, p := range s.ledger.Parties() {
-			if able[p.Name] && !p.Invited {
-				firsts = append(firsts, &ledgerpb.Attempt{Party: p.Name})
-			}
+		// The smaller the party that goes first, the more weight is left to check it.
+		if parties := slices.DeleteFunc(slices.Clone(s.ledger.Parties()), func(p *ledger.Party) bool { return !able[p.Name] || p.Invited }); len(parties) > 0 {
+			smallest := slices.MinFunc(parties, func(a, b *ledger.Party) int { return cmp.Compare(a.Weight(), b.Weight()) })
+			firsts = []*ledgerpb.Attempt{{Party: smallest.Name}, {Party: parties[len(parties)-1].Name}}
 		}
 	}
 	reason := "only volunteers are online, and they may not check each other"

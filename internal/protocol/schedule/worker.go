@@ -44,6 +44,7 @@ type worker struct {
 	slowness float64 // its run time over the typical one
 	// When any of its runs last made progress, and when it was last granted one.
 	advancedAt, grantedAt time.Duration
+	lastGranted           *timing
 	// When it last answered about a job that has had a dispute.
 	disputedAt  time.Duration
 	wantedUntil time.Duration // a job that can be checked waits for its disk
@@ -285,7 +286,7 @@ func (s *Scheduler) refresh(w *worker) {
 
 // load is [worker.load] for an attempt that it holds.
 func (a *attempt) load() float64 {
-	if a.cores == 1 && duration(cmp.Or(a.timing.typical, a.timing.referee)*a.work) >= lead {
+	if a.cores == 1 && duration(a.timing.pace()*a.work) >= lead {
 		return 1
 	}
 	return a.worker.load(a.timing, a.Job)
@@ -369,7 +370,7 @@ func (w *worker) suits(job *ledgerpb.Job) bool {
 
 // fits reports whether a worker can run a job beside what it holds.
 func (s *Scheduler) fits(w *worker, job *ledgerpb.Job) bool {
-	if !s.canRun(w, job) || s.awaitsTrial(w, job) || w.wouldGainNothing(job) || !s.hasTimeBeside(w, job) {
+	if !s.canRun(w, job) || s.awaitsTrial(w, job) || w.wouldGainNothing(job) || !s.hasTimeBeside(w, job) || s.line.many && w.hasEnoughOf(s.timing(job)) {
 		return false
 	} else if !resources.Limited(w.capacity) {
 		return true
