@@ -129,7 +129,12 @@ func (s *Scheduler) openQueues(wallMs int64) {
 			}
 			continue
 		}
-		if q := s.queue(b.Batch); !ledger.Running(b.Batch) || s.beforeDeadline(q) {
+		isNew := s.queues[b.Id] == nil
+		q := s.queue(b.Batch)
+		if isNew { // it may be newer than a long pause
+			q.bornAt -= s.step
+		}
+		if !ledger.Running(b.Batch) || s.beforeDeadline(q) {
 			q.held = s.awaitsSample(q)
 			q.offered = q.offered && q.mayStart()
 			live = append(live, q)

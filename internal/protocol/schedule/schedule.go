@@ -37,6 +37,7 @@ type Scheduler struct {
 	epoch    time.Duration // the cluster's clock when this leader took over
 	now      time.Duration // since then, less this leader's own pauses
 	lived    time.Duration // and with them
+	step     time.Duration // by which this plan has advanced now
 	tickedAt time.Duration
 	sweptAt  time.Duration
 	fadedAt  time.Duration
@@ -142,7 +143,8 @@ func (s *Scheduler) Notice(changes ledger.Changes) {
 // Plan returns the commands that are due. elapsed is the time since the last
 // call, and wallMs serves only to notice abandoned submissions.
 func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int64) []*ledgerpb.Command {
-	s.now, s.lived = s.now+min(elapsed, MaxTick), s.lived+elapsed
+	s.step = min(elapsed, MaxTick)
+	s.now, s.lived = s.now+s.step, s.lived+elapsed
 	s.plan = nil
 	s.lineUp(wallMs)
 	queues := s.line.front
