@@ -110,7 +110,9 @@ type party struct {
 	stirred bool
 	changes uint64
 
-	owed []*owed // see [party.owing]
+	// See [party.owing].
+	owed      [2][]*owed
+	firstOwed []*owed
 
 	workers []*worker // untrusted, and may be given work
 	// When a deadline of theirs last stood still for a download.

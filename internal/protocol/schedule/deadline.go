@@ -239,7 +239,7 @@ func (s *Scheduler) hasten(w *worker) {
 			lastUrgent = max(lastUrgent, a.Id)
 		} else if !a.started && a.Id < lastUrgent && !s.outranked(a) && !s.full() {
 			finish := scale(ahead/time.Duration(w.slots)+left, aboutAsFast) + lead/2 + s.timeouts.delay()
-			if allowed, due := s.allowedFor(a); due && s.now-a.began+finish > allowed {
+			if allowed, due := s.allowedFor(a); (due || a.timing.guessed()) && s.now-a.began+finish > allowed {
 				s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Hasten{Hasten: &ledgerpb.Hasten{Attempt: a.Id}}})
 			}
 		}

@@ -21,12 +21,12 @@ type kin struct {
 
 // A likeness is all that a ranking depends on, but for the job's size.
 type likeness struct {
-	program          string
-	priority         int32
-	drawShare        float64
-	bothAtOnce, legs bool
-	length           int    // to within a factor of four
-	staged           uint32 // the batch, if workers stage it
+	program                  string
+	priority                 int32
+	drawShare                float64
+	urgent, bothAtOnce, legs bool
+	length                   int    // to within a factor of four
+	staged                   uint32 // the batch, if workers stage it
 }
 
 // A pastime names the runs whose pace is a guess at each other's.
@@ -70,7 +70,7 @@ func (s *Scheduler) join(t *timing, earlier map[likeness]*kin) {
 	}
 	like := likeness{
 		program: string(t.job.Spec.Program), priority: t.q.priority(), drawShare: ledger.DrawShare(b),
-		bothAtOnce: b.Options.GetBothAtOnce(), legs: ledger.HasLegs(b.Options), length: bits.Len64(uint64(t.run(t.job))) / 2,
+		urgent: s.isUrgent(t.q), bothAtOnce: b.Options.GetBothAtOnce(), legs: ledger.HasLegs(b.Options), length: bits.Len64(uint64(t.run(t.job))) / 2,
 	}
 	if s.ledger.Batch(b.Id).NeedsStaging() {
 		like.staged = b.Id

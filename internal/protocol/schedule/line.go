@@ -61,7 +61,7 @@ func (s *Scheduler) lineUp(wallMs int64) {
 		l.unended += q.unstarted() + max(0, int(b.Started)-int(b.Accepted+b.BothWrong+b.Unresolved))
 	}
 	l.front, l.behind, l.begun, l.behindWork, l.manyYoung = l.front[:0], nil, l.begun[:0], 0, false
-	if s.findKin(); l.many {
+	if l.many {
 		s.chooseFront()
 	} else {
 		l.front = append(l.front, l.live...)
@@ -69,6 +69,10 @@ func (s *Scheduler) lineUp(wallMs int64) {
 	for _, q := range l.front {
 		q.inFront = true
 	}
+	for _, q := range l.begun {
+		q.urgent = s.isUrgent(q)
+	}
+	s.findKin()
 }
 
 // chooseFront fills one half of it with the batches that should go first. Those may fit no worker, so the other
@@ -185,18 +189,22 @@ func (s *Scheduler) workBehind(q *queue) time.Duration {
 	return 0
 }
 
-// owing returns the first few batches whose runs a party owes. Urgent ones come first, and then the oldest debts.
+// owing returns the first few urgent batches whose runs a party owes, and the first few others. The oldest debts come first.
 func (p *party) owing() []*owed {
-	kept, n := 0, 0
-	for ; n < len(p.owed) && kept < maxSearch; n++ {
-		if o := p.owed[n]; len(o.debts) > 0 && !o.q.closed {
-			p.owed[kept], kept = o, kept+1
-		} else {
-			o.listed = false
+	p.firstOwed = p.firstOwed[:0]
+	for i, list := range p.owed {
+		first, n := len(p.firstOwed), 0
+		for ; n < len(list) && len(p.firstOwed)-first < maxSearch; n++ {
+			if o := list[n]; len(o.debts) > 0 && !o.q.closed {
+				p.firstOwed = append(p.firstOwed, o)
+			} else {
+				o.listed = false
+			}
 		}
+		dropped := n - len(p.firstOwed[first:])
+		clear(list[:dropped])
+		p.owed[i] = list[dropped:]
+		copy(p.owed[i], p.firstOwed[first:])
 	}
-	copy(p.owed[n-kept:], p.owed[:kept])
-	clear(p.owed[:n-kept])
-	p.owed = p.owed[n-kept:]
-	return p.owed[:kept]
+	return p.firstOwed
 }

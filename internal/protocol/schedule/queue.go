@@ -165,9 +165,9 @@ func (s *Scheduler) fileNeeds(job *ledgerpb.Job, need ledger.Need) {
 			}
 			p, o := s.party(d.Party), q.owed[d.Party]
 			if s.stir(p); !o.listed && s.isUrgent(q) {
-				p.owed = slices.Insert(p.owed, 0, o)
+				p.owed[0] = append(p.owed[0], o)
 			} else if !o.listed {
-				p.owed = append(p.owed, o)
+				p.owed[1] = append(p.owed[1], o)
 			}
 			o.listed = true
 			if s.isBehind(job) {
@@ -252,5 +252,24 @@ func (s *Scheduler) startsFirst(q *queue) bool {
 	if o := q.outlook; o.lastRun > 0 { // the checks of longer jobs cannot wait for as many
 		jobs *= float64(o.meanRun) / float64(o.lastRun)
 	}
-	return s.mayDeal(q) || jobs <= float64(lastJobsPerSlot*s.places(q)) && !q.batch.Options.GetBothAtOnce()
+	perSlot := max(lastJobsPerSlot, float64(lastJobsLast)/float64(max(q.run, 2*briefRun)))
+	return s.mayDeal(q) || jobs <= perSlot*float64(s.places(q)) && !q.batch.Options.GetBothAtOnce()
+}
+
+// workAhead returns the lead, or less as the work runs out. A job that sits in one worker's queue cannot go to another
+// that is idle, and its check cannot be drawn. See journal/draining-queues.md.
+func (s *Scheduler) workAhead(queues []*queue) time.Duration {
+	if s.line.many {
+		return lead
+	}
+	var left time.Duration
+	least := leastAhead
+	for _, q := range queues {
+		if ledger.Running(q.batch) {
+			left, least = left+s.backlog(q), max(least, q.run)
+		} else if q.waiting() > 0 {
+			return lead
+		}
+	}
+	return min(max(left/2, least), lead)
 }

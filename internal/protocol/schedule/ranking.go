@@ -92,7 +92,7 @@ func (s *Scheduler) owedElsewhere(q *queue) map[string]time.Duration {
 	owing := map[string]time.Duration{}
 	for _, p := range s.allParties {
 		p.owing() // which drops those that are over
-		for _, o := range p.owed {
+		for _, o := range slices.Concat(p.owed[:]...) {
 			if o.q != q && (o.q.urgent || !q.urgent) {
 				owing[p.name] += scale(o.q.run, float64(len(o.debts)))
 			}

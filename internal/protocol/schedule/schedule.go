@@ -88,6 +88,7 @@ type Scheduler struct {
 	hurried pool              // those of them that an idle trusted slot would end sooner
 	old     oldRecalls        // those that wait for idle slots
 	virtual time.Duration     // the clock of fair queueing
+	ahead   time.Duration     // the work to keep queued for each slot, in this plan
 	young   bool              // a young batch has runs to give, in this plan
 
 	line    line
@@ -121,7 +122,7 @@ type Scheduler struct {
 func New(l *ledger.Ledger, timeouts Timeouts, seed [32]byte) *Scheduler {
 	s := &Scheduler{
 		ledger: l, timeouts: timeouts, rand: rand.New(rand.NewChaCha8(seed)), firstGrant: l.Horizon(),
-		epoch: milliseconds(l.ClockMs()), typicalRun: lead, meanRun: lead, sweptAt: -time.Hour, rushInterval: shortCommitInterval,
+		epoch: milliseconds(l.ClockMs()), ahead: lead, typicalRun: lead, meanRun: lead, sweptAt: -time.Hour, rushInterval: shortCommitInterval,
 		owners: map[string]*owner{}, parties: map[string]*party{}, nodeHeard: map[uint32]time.Duration{}, queues: map[uint32]*queue{},
 		refused: map[peers]int{}, kin: map[likeness]*kin{}, guesses: map[pastime]float64{},
 	}
@@ -182,6 +183,7 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 	s.staleWorkers = s.staleWorkers[:0]
 
 	s.noteRush(queues)
+	s.ahead = s.workAhead(queues)
 	queues = s.inOrder()
 	s.reserveRoom(store, queues)
 	s.wake(queues)

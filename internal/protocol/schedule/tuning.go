@@ -84,6 +84,8 @@ const (
 	// or an election. That is a dozen short runs, and nothing behind a long run until
 	// it is nearly done.
 	lead = 2 * time.Second
+	// As the work runs out, that shrinks to this or to one run, which still hides a trip through the log.
+	leastAhead = lead / 4
 	// A slot's queue holds at most this many attempts, and this many before its worker
 	// has shown how fast it is.
 	maxQueuedPerSlot, firstQueuedPerSlot = 64, 2
@@ -103,6 +105,8 @@ const (
 	// more checks do. The checks then keep the fleet busy until the end. No job ends
 	// while these run, so with more of them a batch would seem stuck for several runs.
 	lastJobsPerSlot = 1
+	// If they are short, they are as many as take this long. Their checks have to be drawn before the queues are empty.
+	lastJobsLast = lead / 2
 	// A batch waits for its sample once this many of those jobs are said to have failed
 	// and none has succeeded, but for no longer than this.
 	failuresToHold, longestHold = 3, 30 * time.Second

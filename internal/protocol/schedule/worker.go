@@ -336,7 +336,7 @@ func (s *Scheduler) wants(w *worker, young bool) bool {
 	case s.queued >= s.slots+maxAhead:
 		return false
 	}
-	return w.cover < leads && w.queued < maxQueuedPerSlot*w.slots || young && !w.Trusted && w.front < leads && w.urgent < urgentPerSlot*w.slots
+	return w.cover < time.Duration(w.slots)*s.ahead && w.queued < maxQueuedPerSlot*w.slots || young && !w.Trusted && w.front < leads && w.urgent < urgentPerSlot*w.slots
 }
 
 // usableSlots is one for a suspect worker, whatever it offers.
