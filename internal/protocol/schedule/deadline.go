@@ -114,7 +114,7 @@ func (t *timing) allowedRun(job *ledgerpb.Job, slowness float64) time.Duration {
 // none yet. If the referee or most of the fleet has since found the runs to be longer, that counts.
 func (s *Scheduler) allowedFor(a *attempt) (time.Duration, bool) {
 	if a.AllowedMs > 0 {
-		return max(milliseconds(a.AllowedMs), scale(a.timing.expected(a.Job), a.turns()*(deadlineFactor+deadlineMargin))), true
+		return max(milliseconds(a.AllowedMs), scale(a.timing.expected(a.Job), a.turns()*(deadlineFactor+deadlineMargin))), a.timing.known() || !a.timing.guessed()
 	}
 	usual := s.usualAllowance(a.Job, lead+scale(a.timing.allowedRun(a.Job, unknownSlowness), a.turns()))
 	return scale(usual, doubling(a.Job)), a.timing.known()

@@ -437,7 +437,7 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 		s.hurry(q, job, w, grant)
 	}
 	q.grants, q.grantedSlots = q.grants+1, q.grantedSlots+w.width(job)
-	if q.grantedAt, w.grantedAt, q.run = s.now, s.now, s.usualRun(job); t.known() {
+	if q.grantedAt, w.grantedAt, q.run = s.now, s.now, s.usualRun(job); t.known() || t.guessed() {
 		finish := scale(t.allowedRun(job, w.assumedSlowness()), w.turns(job)) + s.waitForSlots(w, job)
 		if w.queued >= w.slots {
 			finish += min(w.cover/time.Duration(w.slots), lead)

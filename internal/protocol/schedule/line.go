@@ -60,7 +60,7 @@ func (s *Scheduler) lineUp(wallMs int64) {
 		l.unstarted += q.unstarted()
 		l.unended += q.unstarted() + max(0, int(b.Started)-int(b.Accepted+b.BothWrong+b.Unresolved))
 	}
-	l.front, l.behind, l.begun, l.behindWork, l.manyYoung = l.front[:0], nil, l.begun[:0], 0, false
+	l.front, l.behind, l.begun, l.behindWork, l.manyYoung = l.front[:0], nil, l.begun[:0], 0, l.manyYoung && l.many
 	if l.many {
 		s.chooseFront()
 	} else {
@@ -93,12 +93,12 @@ func (s *Scheduler) chooseFront() {
 			continue
 		}
 		p := place{q, q.priority(), q.service}
-		if s.isYoung(q) { // oldest first, so that few are under way at once
+		if s.isNew(q) { // oldest first, so that few are under way at once
 			p.service, young = -1, young+1
 		}
 		places = append(places, p)
 	}
-	l.manyYoung = young > fewBatches
+	l.manyYoung = young > fewBatches || l.manyYoung && young > fewBatches/4
 	slices.SortStableFunc(places, func(a, b place) int {
 		return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.service, b.service))
 	})
@@ -165,10 +165,14 @@ func (s *Scheduler) inOrder() []*queue {
 
 func (s *Scheduler) isUrgent(q *queue) bool { return q.priority() > s.line.lowPriority || s.isYoung(q) }
 
-// isYoung reports whether a batch has yet to start a job for each slot. Young batches
-// go ahead of their equals, so that a small one need not wait behind the night.
+// isYoung reports whether a batch goes ahead of its equals for being new, so that a small one need not wait behind the night.
 func (s *Scheduler) isYoung(q *queue) bool {
-	return ledger.Running(q.batch) && int(q.batch.Started+q.starting) <= max(youngJobs, s.places(q)) && (!s.line.manyYoung || q.priority() > s.line.lowPriority)
+	return s.isNew(q) && (!s.line.manyYoung || q.priority() > s.line.lowPriority)
+}
+
+// isNew reports whether a batch has yet to start a job for each slot.
+func (s *Scheduler) isNew(q *queue) bool {
+	return ledger.Running(q.batch) && int(q.batch.Started+q.starting) <= max(youngJobs, s.places(q))
 }
 
 func (s *Scheduler) compare(a, b *queue) int {
