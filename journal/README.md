@@ -178,6 +178,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Brief jobs go out in groups](scale.md) | 6,702 jobs a second from 30,000 workers, against 3,081. |
 | [Long work gives up the ledger's lock as it goes](short-holds.md) | A plan for 30,000 workers holds it for 16 ms at a time, in place of 386. |
 | [The ledger keeps indexes, and reviews recalls only when that could change one](stalls-in-the-ledger.md) | The loss of an owner's 40 workers reads the pending recalls once, and not 40 times. |
+| [Many batches stand in line, and share their rankings](many-batches.md) | 10,000 batches run as fast as one, and `status` takes the leader 20 ms. |
+| [The last short jobs start first, and the queues drain](draining-queues.md) | A simulated batch of short runs ends 0.6 s over its ideal, in place of 1.4. |
 | [The draws of one command share one line](one-line-for-many-draws.md) | A draw among 1,000 parties takes 0.7 µs in place of 73, with the same odds. |
 | [The leader's time for a job was not halved](leaders-time.md) | It is 3% to 20% above that of 7d183a9. No one cost is large. |
 | [Readers share one view of the ledger](leaders-lock.md) | 30,000 workers keep 86% of the rate, against 76%. |
