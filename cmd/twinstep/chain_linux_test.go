@@ -108,6 +108,7 @@ func TestNightsThroughTwinstepEqualNightsInOneFolder(t *testing.T) {
 					if said := run.exits(2); !strings.Contains(said, "`--file "+edited+"`") {
 						t.Fatal(said)
 					}
+					t.Logf("night %d was refused", night)
 					d.sh(0, command+"--file "+edited+rest)
 				}
 				d.sh(0, fmt.Sprintf("for m in 1 2; do (cd ../$m; ../run.sh $m) | diff - n%d/$m/stdout || exit; done", night))
