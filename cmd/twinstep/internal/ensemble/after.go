@@ -46,8 +46,6 @@ type sequel struct {
 
 // A night is what a memo keeps for the commands that go on from its outputs.
 type night struct {
-	// Digests has those of the lab's files, by path.
-	Digests map[string]string `json:"digests,omitempty"`
 	// After is the way from its folder to that of --after. Sources has, by member, the batch of the output that was there.
 	After   string            `json:"after,omitzero"`
 	Sources map[string]string `json:"sources,omitzero"`
@@ -92,7 +90,7 @@ func (n night) ownerOf(member string) string {
 // inherit gives each member its earlier output, as if by --file. So alarms follow it, and a changed one runs the jobs again.
 func (e *execution) inherit() error {
 	s := &e.after
-	e.night = night{Digests: e.digestsAtHome(), Began: e.Recorder.Began, Cells: e.cells, Executable: map[string]bool{}, Gone: map[string][]string{}, Edited: map[string]folder.Record{}, Renamed: map[string]folder.Record{}}
+	e.night = night{Began: e.Recorder.Began, Cells: e.cells, Executable: map[string]bool{}, Gone: map[string][]string{}, Edited: map[string]folder.Record{}, Renamed: map[string]folder.Record{}}
 	switch {
 	case s.dir == "" && (len(s.taken) > 0 || e.Given("after")):
 		return cli.BadInput(errors.New("--after needs the folder of an earlier exec, and --take goes with it"))

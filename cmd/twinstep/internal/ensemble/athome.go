@@ -164,12 +164,6 @@ func (e *execution) namesakesOf(start folder.Record, dir string) (namesakes map[
 }
 
 func (e *execution) ageOf(local string, labs fs.FileInfo, i folder.Item, dir string) age {
-	if then := e.after.last.Night.Digests; then != nil { // an experiment: no time, size or inode counts
-		if was, isKnown := then[local]; !isKnown || was != digestAtHome(local) {
-			return renewed
-		}
-		return untouched
-	}
 	if isMoved := e.isMovedIn(local); isMoved && labs.IsDir() || e.isNewAtHome(local, labs, i, dir) {
 		return renewed
 	} else if began := e.after.last.Night.Began; isMoved || began != 0 && (!labs.IsDir() || i.Kind == folder.Removed && folder.Nanoseconds(labs.ModTime()) <= began) && home.StatusTime(labs) > began {
@@ -250,18 +244,4 @@ func haveSameContents(local, saved string) bool {
 	ours, err := digests.OfFile(local)
 	theirs, _ := digests.OfFile(saved)
 	return err == nil && ours == theirs
-}
-
-func digestAtHome(local string) string {
-	digest, _ := digests.OfFile(local)
-	return digest
-}
-
-func (e *execution) digestsAtHome() map[string]string {
-	all := map[string]string{}
-	filepath.WalkDir(e.Recorder.Folder, func(local string, _ fs.DirEntry, _ error) error {
-		all[local] = digestAtHome(local)
-		return nil
-	})
-	return all
 }
