@@ -1,17 +1,12 @@
 package main
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
-
-	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
 // The first member has the trial, and asks nothing. The second puts its argument's names together as it runs.
@@ -118,62 +113,6 @@ func TestTheFolderOfAnEarlierReleaseOpensAndLosesNothing(t *testing.T) {
 	d.has("runs/2/result.txt", "seed=day\nseed=day\nseed=2\n")
 }
 
-// asSecondRelease rewrites the memo in runs as that release would have left it, for a command with no flags.
-func (d *desk) asSecondRelease(command ...string) {
-	var memo, manifest map[string]json.RawMessage
-	d.must(json.Unmarshal([]byte(d.read("runs/.twinstep-exec.json")), &memo), json.Unmarshal(memo["basis"], &manifest))
-	manifest["beside"] = fmt.Appendf(nil, `{"variables":%s,"empty":null,"paths":[2],"sought":null}`, manifest["variables"])
-	for _, key := range []string{"version", "session", "asked", "uncompared", "last_second", "scratch", "given_times", "variables", "empty"} {
-		delete(memo, key)
-		delete(manifest, key)
-	}
-	recorder, err := home.NewRecorder("/bin/sh", new(home.Session), nil, home.Options{MaxBytes: 1 << 30})
-	d.must(err)
-	pin := d.Client.Pin()
-	parts := []any{command, d.dir, filepath.Join(d.dir, command[0]), []string(nil), fmt.Sprint(recorder.StackBytes, true), hex.EncodeToString(pin[:])}
-	memo["command"] = fmt.Appendf(nil, `"%x"`, sha256.Sum256(fmt.Appendf(nil, "%q", parts)))
-	memo["basis"], _ = json.Marshal(manifest)
-	text, _ := json.Marshal(memo)
-	d.must(os.WriteFile(filepath.Join(d.dir, "runs/.twinstep-exec.json"), text, 0o666))
-}
-
-// The model prints its zone, in which that release's jobs differed from a run at home, and the time, in which all runs differ.
-func TestOutputsOfAnEarlierReleaseAreKeptIfTheyStillHold(t *testing.T) {
-	d := newDesk(t).staffed()
-	d.sh(0, `echo 'int main() { printf("%.3s\n%ld\n", getenv("TZ"), time(0)); }' | cc -w -include stdio.h -include stdlib.h -include time.h -x c -o zone -`)
-	const command = "unset LD_LIBRARY_PATH; exec twinstep exec --out runs -- ./zone '{1..2}'"
-	for _, c := range []struct {
-		isInterrupted bool
-		change, want  string
-	}{
-		{false, "echo analysis >runs/1/mine", ""},
-		{true, "", ""},
-		{false, "touch more", "more has changed"},
-		{false, "touch zone", "zone has changed"},
-		{false, "TZ=CET-1", "gave the job 1 another stdout"},
-		{true, "TZ=CET-1", "gave the job 1 another stdout"},
-	} {
-		d.sh(0, "rm -rf runs; twinstep workers drain ada; twinstep workers drain bob")
-		before, run := len(d.batches()), d.start("export TZ=UTC0; "+command)
-		if d.awaitBatch(before + 1); c.isInterrupted {
-			d.must(run.Process.Signal(os.Interrupt))
-			run.exits(1)
-		}
-		d.sh(0, "twinstep workers reinstate ada; twinstep workers reinstate bob")
-		run.status()
-		d.asSecondRelease("./zone", "{1..2}")
-		said := d.sh(0, "export TZ=UTC0\n"+c.change+"\n"+command)
-		if more := len(d.batches()) - before - 1; (more == 0) != (c.want == "") || !strings.Contains(said, c.want) || strings.HasPrefix(d.read("runs/2/stdout"), "CET") != (c.change == "TZ=CET-1") {
-			t.Errorf("%v: it took %d more batches, and printed %s", c, more, said)
-		}
-		if c.want != "" {
-			continue
-		} else if said := d.sh(0, "export TZ=UTC0; "+command); strings.Contains(said, "earlier release") || !strings.Contains(said, "already has") {
-			t.Errorf("%v: the next repeat printed %s", c, said)
-		}
-	}
-}
-
 func TestARepeatInAnotherSessionLosesNoNight(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, `echo 'int main() { printf("%s %s", getenv("LC_TIME"), getenv("TZ")); }' | cc -w -include stdio.h -include stdlib.h -x c -o shows -`)
@@ -199,33 +138,4 @@ func TestARepeatInAnotherSessionLosesNoNight(t *testing.T) {
 		t.Error(said)
 	}
 	d.has("runs/2/stdout", "C CET-1")
-}
-
-func TestOutputsOfTheFirstReleaseAreKeptIfTheClusterShowsThatTheyStillHold(t *testing.T) {
-	d := newDesk(t).staffed()
-	const command = "unset LD_LIBRARY_PATH; exec twinstep exec --out runs -- ./model '{1..2}' nml opt_%s"
-	for _, c := range []struct{ change, want string }{
-		{"", "already has the outputs"},
-		{"echo edited >runs/2/result.txt", "Submitted 1 job"},
-		{"touch nml", "nml has changed"},
-		{"touch -r nml ../time; echo b >nml; touch -r ../time nml", "nml has changed"},
-		{"echo new >opt_2", "opt_2 has changed"},
-	} {
-		d.sh(0, "rm -rf runs; echo a >nml; "+command)
-		nml := filepath.Join(d.dir, "nml")
-		info, err := os.Stat(nml)
-		d.must(err)
-		pin := d.Client.Pin()
-		parts := []any{[]string{"./model", "{1..2}", "nml", "opt_%s"}, d.dir, filepath.Join(d.dir, "model"), []string(nil), pin[:]}
-		memo := fmt.Appendf(nil, `{"command":"%x","stamps":{%q:"%[2]s %d %d"},"batch":"","saved":{"1":true,"2":true}}`,
-			sha256.Sum256(fmt.Appendf(nil, "%q", parts)), nml, info.Size(), info.ModTime().UnixNano())
-		d.must(os.WriteFile(filepath.Join(d.dir, "runs/.twinstep-exec.json"), memo, 0o666))
-		if said := d.sh(0, c.change+"\n"+command); !strings.Contains(said, c.want) {
-			t.Errorf("after %q it printed %s", c.change, said)
-		}
-		d.has("runs/2/result.txt", "seed=2\n"+d.read("nml")+d.read("opt_2"))
-		if said := d.sh(0, command); strings.Contains(said, "earlier release") || !strings.Contains(said, "already has") {
-			t.Errorf("after %q the next repeat printed %s", c.change, said)
-		}
-	}
 }

@@ -38,9 +38,6 @@ const MaxLength = 1 + 3*maxOfKind
 // Nothing returns the report of a job that has asked nothing.
 func Nothing() Report { return Report{given} }
 
-// AnythingButScratch stands for the report of a job that gave none, but for the names in /tmp and /dev/shm.
-func AnythingButScratch() Report { return Report{given, inFolder, times} }
-
 // Sum returns the checksum of a name, which does not give the name away.
 func Sum(name string) uint32 {
 	if path.IsAbs(name) {

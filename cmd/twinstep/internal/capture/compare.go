@@ -65,6 +65,9 @@ type JailFailure struct{ error }
 
 func (f JailFailure) Unwrap() error { return f.error }
 
+// IsJailOnly reports whether the lab has waived every comparison with a run outside the jail.
+func (c *Check) IsJailOnly() bool { return c.jailOnly }
+
 // NeedsComparison reports whether no comparison has passed, and the lab has not waived it.
 func (c *Check) NeedsComparison() bool { return !c.compared && !c.jailOnly }
 

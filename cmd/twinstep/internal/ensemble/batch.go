@@ -394,8 +394,6 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 		e.awaitComparison()
 		if err := e.settleDoubts(ctx, c, name); err != nil {
 			return err
-		} else if err := e.confirmEarlier(ctx, c); err != nil {
-			return err
 		} else if err := cli.BeforeSaving(ctx, c); err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func (e *execution) askedOf(doubts ...doubt) string {
 }
 
 func (e *execution) noteReport(r *pb.JobResult) {
-	if isSound(r) && (len(r.Result.Files.GetAsked()) > 0 || !e.memo.Earlier) {
+	if isSound(r) {
 		e.reports = append(e.reports, asked.Parse(r.Result.Files.GetAsked()))
 	}
 }

@@ -68,8 +68,6 @@ type execution struct {
 	local        bool
 	memo         *memo
 	unlock       func()
-	// first is a memo of the first release, whose jobs have yet to be found.
-	first *memo
 	// comparison is nil unless one has been started beside the batch. abort ends the command early.
 	comparison *comparison
 	abort      context.CancelCauseFunc
@@ -324,13 +322,7 @@ func (e *execution) run(ctx context.Context, c *client.Client) error {
 	c.MayShareSeconds = true // dateOutputs has the last word on their times
 	err := e.checkRowsOfBatch(ctx, c)
 	if err == nil {
-		err = e.adoptFirst(ctx, c)
-	}
-	if err == nil {
 		err = e.complete(ctx, c)
-	}
-	if err == nil {
-		err = e.confirmEarlier(ctx, c)
 	}
 	if e.giveUp(err) {
 		err = e.complete(ctx, c)

@@ -22,12 +22,6 @@ func (e *execution) runLocally(ctx context.Context) error {
 	if len(e.disagreements()) > 0 { // only its cluster could have explained those
 		delete(e.memo.Batches, e.memo.Agreed.Member)
 	}
-	if len(e.memo.Batches) > 0 {
-		if err := e.confirmEarlier(ctx, nil); !e.giveUp(err) && err != nil {
-			return err
-		}
-	}
-	e.memo.Unconfirmed = e.memo.Unconfirmed && len(e.memo.Batches) > 0
 	if len(e.unassigned()) == 0 {
 		if err := e.requireComparison(ctx); err != nil {
 			return err

@@ -32,15 +32,15 @@ import (
 
 const memoName = ".twinstep-exec.json"
 
-// memoVersion is raised when a memo of the last release no longer shows that its outputs are right. The memos before
-// version 1 have no number: see earlier.go.
+// memoVersion is raised when a memo of the last release no longer shows that its outputs are right. Those of the first two releases have no number.
 const memoVersion = 1
 
 // A memo is what `twinstep exec` keeps beside its outputs, so that the same command can carry on. It vouches for
 // no output. Before exit 0, each member's batch is asked what its output is, and the member's files are read.
 type memo struct {
 	Version int `json:"version"`
-	firstMemo
+	// Saved is what the first release has in place of Folders.
+	Saved map[string]bool `json:"saved,omitzero"`
 	// Command is a digest of the command, its flags, its folder and the cluster.
 	Command string `json:"command"`
 	Lineup  lineup `json:"lineup,omitzero"`
@@ -57,9 +57,8 @@ type memo struct {
 	// Uncompared is set until a member has given the same files in the jail and outside. See compared.go.
 	Uncompared bool   `json:"uncompared,omitzero"`
 	Agreed     agreed `json:"agreed,omitzero"`
-	// Earlier says that a release whose jobs gave no reports has submitted some. Unconfirmed is set until their outputs have been checked.
-	Earlier     bool `json:"earlier,omitzero"`
-	Unconfirmed bool `json:"unconfirmed,omitzero"`
+	// Earlier says that one of the first two releases has submitted the jobs, and a later one has taken them up.
+	Earlier bool `json:"earlier,omitzero"`
 	// Uncopied is a digest of the variables that were withheld then, if the command copies its environment. Others need a new comparison.
 	Uncopied string `json:"uncopied,omitzero"`
 	// Saving is set from the first download until every member is saved.
@@ -93,17 +92,6 @@ func readMemo(dir string) *memo {
 	b := m.Manifest
 	if b.Paths == nil || b.Names == nil || b.Files == nil || b.Times == nil || b.GivenTimes == nil || slices.ContainsFunc(slices.Collect(maps.Values(b.Names)), func(n *knownNames) bool { return n == nil || n.Has == nil }) {
 		return nil
-	}
-	var second struct {
-		Basis struct {
-			Beside *struct { // where the second release has these
-				Variables checksums
-				Empty     []string
-			}
-		}
-	}
-	if json.Unmarshal(text, &second); m.Version == 0 && second.Basis.Beside != nil {
-		m.Manifest.Variables, m.Manifest.Empty = second.Basis.Beside.Variables, second.Basis.Beside.Empty
 	}
 	for name := range m.Saved {
 		m.Folders[name] = savedOutput{}
@@ -146,20 +134,9 @@ func (e *execution) recall() error {
 	if e.keepSession && old.Manifest.Session != nil { // some facts depend on it, such as the user's line in /etc/passwd
 		e.resumeSession(*old.Manifest.Session)
 	}
-	if old.Version < memoVersion && old.Stamps != nil {
-		if obstacle := e.checkFirst(old); obstacle != "" {
-			e.memo = old
-			e.startOver(command, obstacle)
-		} else {
-			e.first = old
-		}
+	if e.memo = old; old.lacksReports() {
+		e.startOver(command, "The earlier release of twinstep did not record what its jobs asked for")
 		return nil
-	}
-	if e.memo = old; old.Version < memoVersion {
-		if obstacle := e.adopt(old); obstacle != "" {
-			e.startOver(command, obstacle)
-			return nil
-		}
 	}
 	if old.Command == command || e.mayRegroup(old) {
 		// A run that continues in place replaces its own inputs. To begin again from half of them would put members a day apart.
@@ -265,7 +242,7 @@ func (e *execution) refuseHalfSaved() error {
 		return isOutput || name == ""
 	}) {
 		return nil
-	} else if e.halfSaved.Version < memoVersion || e.halfSaved.Earlier {
+	} else if e.halfSaved.lacksReports() {
 		return cli.Exit(fmt.Errorf("it goes on from %s, where an earlier release of twinstep has saved only some of the members", e.dir), cli.ExitNotAccepted,
 			fmt.Sprintf("First save the rest, with `twinstep results BATCH --out %s` for each of %s.", show.ShellWord(e.dir), strings.Join(e.halfSaved.batches(), ", ")))
 	}
@@ -333,15 +310,11 @@ func (e *execution) digest() string {
 	if e.table+e.after.dir != "" || e.ownInputs { // the command's text does not say what the members are
 		process += fmt.Sprintf("%q", e.lineup.Members)
 	}
-	return e.digestWith(process, checkingFlags...)
-}
-
-func (e *execution) digestWith(process string, without ...string) string {
 	parts := []any{e.command, e.Recorder.Folder, e.Recorder.Executable, e.variablesOfCommand(), process, e.cluster()}
 	if !slices.Equal(e.Recorder.Args, e.command[:1]) { // PATH has led to a script or its interpreter, and may lead to others next time
 		parts = append(parts, e.Recorder.Args)
 	}
-	return digestOf(fmt.Sprintf("%q", append(parts, e.flagsWithout(without...)...)))
+	return digestOf(fmt.Sprintf("%q", append(parts, e.flagsWithout(checkingFlags...)...)))
 }
 
 // variablesOfCommand adds where PATH has led, spelled as the digests in memos have it.
@@ -373,6 +346,9 @@ func (e *execution) cluster() string {
 }
 
 func digestOf(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }
+
+// lacksReports is true if nothing can show that the outputs still hold.
+func (m *memo) lacksReports() bool { return m.Version < memoVersion || m.Earlier }
 
 func (m *memo) batches() []string { return slices.Compact(slices.Sorted(maps.Values(m.Batches))) }
 

@@ -150,7 +150,7 @@ func (e *execution) checkLikenesses(tried Member, asked map[string]bool) error {
 		}
 		paths, flags = append(paths, "--include "+show.ShellWord(name)), append(flags, e.flagFor(pattern, name, tried))
 	}
-	if flags == nil || e.memo.Unconfirmed { // an earlier release has given those members their files, and another flag would run them all again
+	if flags == nil {
 		return nil
 	}
 	return cli.Exit(fmt.Errorf("the job %s asks for %s, which %w, since there is also %s", tried.Name, example[0], errLooksOwn, example[1]), cli.ExitBadInput,

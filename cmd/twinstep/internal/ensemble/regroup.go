@@ -59,7 +59,7 @@ func (e *execution) mayRegroup(old *memo) bool {
 	stays := func(m Member) bool {
 		return old.Batches[m.Name] != "" && old.Lineup.Members[m.Name] == e.lineup.Members[m.Name]
 	}
-	return old.Lineup.Common == e.lineup.Common && !old.Earlier && !old.Manifest.SeesOutputs && len(e.inputsInDir(old.Manifest)) == 0 && slices.ContainsFunc(e.members, stays)
+	return old.Lineup.Common == e.lineup.Common && !old.Manifest.SeesOutputs && len(e.inputsInDir(old.Manifest)) == 0 && slices.ContainsFunc(e.members, stays)
 }
 
 // regroup makes a memo this command's. The members that have changed or gone leave their batches.
