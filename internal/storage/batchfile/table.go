@@ -1,6 +1,9 @@
 package batchfile
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -33,6 +36,8 @@ var (
 	// A merged cell leaves empty ones, and a formula that has failed leaves #N/A or the like. A model would read either as zero.
 	noValue  = lazily(`^(#[A-Z]/[A-Z]|#NV|Err:\d{3}|#[A-Z/0]+[!?])?$`)
 	isNumber = lazily(`^` + numeral + `$`)
+	// Spreadsheets write semicolons where one and a half is 1,5, and a thousand may be 1.000.
+	mayBeLocalNumber = lazily(`\d,\d|^ *[-+]?(,\d+|[1-9]\d{0,2}(\.\d{3})+) *$`)
 )
 
 func nameOf(heading string) string {
@@ -71,14 +76,21 @@ func OpenTable(path string) (*Table, error) {
 	return ReadTable(file, path)
 }
 
-// ReadTable takes commas to part the cells, unless the path ends in .tsv, .tab or .txt. It leaves out empty rows and columns.
+// ReadTable takes commas to part the cells, or tabs if the path ends in .tsv, .tab or .txt. Semicolons or tabs do if only
+// they part the first row. It leaves out empty rows and columns.
 func ReadTable(r io.Reader, path string) (*Table, error) {
-	rows := csv.NewReader(textfile.NewReader(io.LimitReader(r, 4*maxFileBytes)))
-	if rows.FieldsPerRecord = -1; IsTable(path) {
-		rows.Comma = separators[strings.ToLower(filepath.Ext(path))]
-	} else if strings.EqualFold(filepath.Ext(path), ".txt") { // as Excel names TSV
-		rows.Comma = '\t'
+	const maxFirstRowBytes = 64 << 10
+	text := bufio.NewReaderSize(textfile.NewReader(io.LimitReader(r, 4*maxFileBytes)), maxFirstRowBytes)
+	usual := cmp.Or(separators[strings.ToLower(filepath.Ext(path))], ',')
+	if strings.EqualFold(filepath.Ext(path), ".txt") { // as Excel names TSV
+		usual = '\t'
 	}
+	start, err := text.Peek(maxFirstRowBytes)
+	if err != nil && err != io.EOF {
+		return nil, &Error{path, 0, err}
+	}
+	rows := csv.NewReader(text)
+	rows.FieldsPerRecord, rows.Comma = -1, separatorOf(start, usual)
 	t := &Table{Path: path, columns: map[string][]string{}}
 	var headings []string
 	for {
@@ -96,7 +108,7 @@ func ReadTable(r io.Reader, path string) (*Table, error) {
 		switch all := strings.Join(row, " "); {
 		case rows.InputOffset() > maxFileBytes:
 			err = fmt.Errorf("the file is over %d MiB: split it into several", maxFileBytes>>20)
-		case strings.Trim(all, " \t\r;") == "":
+		case isEmpty(row):
 		case !utf8.ValidString(all) || strings.ContainsFunc(all, func(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\r", r) }):
 			err = errors.New("the file is not text in UTF-8: " + saveAgain)
 		case headings == nil:
@@ -104,6 +116,8 @@ func ReadTable(r io.Reader, path string) (*Table, error) {
 			headings, err = readHeadings(row)
 		case hasJoinedCells(row, len(headings), string(rows.Comma)):
 			err = errors.New(`a quotation mark here joins several cells into one: remove it, or write a ditto mark as """"`)
+		case rows.Comma != usual && slices.ContainsFunc(row, mayBeLocalNumber().MatchString):
+			err = errors.New("a number here may have a decimal comma, or a point between its thousands, which a model would misread: with decimal points, " + saveAgain)
 		default:
 			err = t.add(headings, row, line)
 		}
@@ -112,6 +126,24 @@ func ReadTable(r io.Reader, path string) (*Table, error) {
 		}
 	}
 }
+
+// separatorOf returns the first that gives the first row of a text several cells, or else the usual one.
+func separatorOf(text []byte, usual rune) rune {
+	for _, separator := range []rune{usual, '\t', ';'} {
+		rows := csv.NewReader(bytes.NewReader(text))
+		rows.FieldsPerRecord, rows.Comma = -1, separator
+		row, err := rows.Read()
+		for err == nil && isEmpty(row) {
+			row, err = rows.Read()
+		}
+		if err == nil && len(row) > 1 {
+			return separator
+		}
+	}
+	return usual
+}
+
+func isEmpty(row []string) bool { return strings.Trim(strings.Join(row, ""), " \t\r;") == "" }
 
 // hasJoinedCells reports whether two quotation marks that are only text, such as ditto marks, have been read as one quoted cell.
 // That cell then has the separators which the row or the next lines lack. Between commas, only marks that stand alone count.
@@ -129,10 +161,6 @@ func readHeadings(row []string) ([]string, error) {
 	switch {
 	case strings.Contains(strings.Join(row, ""), "\r"):
 		return nil, errors.New("the lines end in a carriage return alone, as for an old Macintosh: " + saveAgain)
-	case len(row) == 1 && strings.Contains(row[0], ";"):
-		return nil, errors.New("semicolons part the cells, so the numbers may have decimal commas too: with decimal points, " + saveAgain)
-	case len(row) == 1 && strings.Contains(row[0], "\t"):
-		return nil, errors.New("tabs part the cells: name the file .tsv")
 	case len(row) == 1 && strings.Contains(row[0], ","):
 		return nil, errors.New("commas part the cells, or this is a title: name the file .csv, and begin it with the names of the columns")
 	}

@@ -43,6 +43,9 @@ func TestATableAsSpreadsheetsSaveItHasTheMembersOfACleanOne(t *testing.T) {
 		"margins.csv": ",,,,\n,name, kappa ,site,\n\n,m1, 1.5E-05 ,Tromsø,\n,,,,\n,m2,007,\"Woods Hole, MA\"\n,,,,\n",
 		"notes.csv":   "name,kappa,site,Notes (free)\nm1,1.5E-05,Tromsø\nm2,007,\"Woods Hole, MA\",\"two\nlines\"\n",
 		"tabs.tsv":    tabs,
+		"tabs.csv":    tabs,
+		"german.csv":  ";;\r\n" + strings.ReplaceAll(tabs, "\t", ";"),
+		"quoted.csv":  "\"name\";\"kappa\";\"site\"\n\"m1\";1.5E-05;\"Tromsø\"\n\"m2\";007;\"Woods Hole, MA\"\n",
 		"unicode.txt": wide,
 	} {
 		if got := spelled(path, text, "{kappa}", "{site}"); got != "m1→1.5E-05|Tromsø m2→007|Woods Hole, MA " {
@@ -53,10 +56,11 @@ func TestATableAsSpreadsheetsSaveItHasTheMembersOfACleanOne(t *testing.T) {
 
 func TestATableThatCannotBeReadNamesTheCause(t *testing.T) {
 	for text, want := range map[string]string{
-		"name;kappa\nm1;1,5\n":               ":1: semicolons",
+		"name;kappa\nm1;1,5\n":               ":2: a number here may have a decimal comma",
+		"name;kappa\nm1;1.500\n":             "between its thousands",
+		"name\tkappa\nm1\t-0,5E-3\n":         "decimal comma",
 		"\"name\";\"kappa\"\n\"m1\";1,5\n":   "not semicolons",
-		"Ensemble 4;\nname;kappa\nm1;1\n":    ":1: semicolons",
-		"name\tkappa\nm1\t1\n":               "name the file .tsv",
+		"Ensemble 4;\nname;kappa\nm1;1\n":    "delete any title",
 		"Ensemble 4\nname,kappa\nm1,1\n":     ":2: cell 2 is in a column that the first row does not name: delete any title",
 		"Ensemble 4,\n,\nname,kappa\nm1,1\n": "delete any title",
 		"Ensemble 4\nkappa\n1\n":             "first row gives, which are {Ensemble_4}",
