@@ -41,3 +41,9 @@ func (c *Client) FindAlarms(ctx context.Context, request *pb.FindAlarmsRequest) 
 func (c *Client) Fleet(ctx context.Context) (*pb.GetFleetResponse, error) {
 	return read(ctx, c, (*node).GetFleet, &pb.GetFleetRequest{})
 }
+
+// Timeline says where a batch's time has gone, while it runs and afterwards.
+func (c *Client) Timeline(ctx context.Context, batch string) (*pb.Timeline, error) {
+	r, err := read(ctx, c, (*node).GetTimeline, &pb.GetTimelineRequest{Batch: batch})
+	return r.GetTimeline(), err
+}

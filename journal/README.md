@@ -217,6 +217,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [One name for one idea on the command line](fewer-commands.md) | 72 commands and 98 flags became 64 and 83, with the new ones. |
 | [The client tries a second node after 300 ms](client.md) | A paused node costs `status` 0.3 s, and not a timeout. |
 | [The dashboard runs on the viewer's machine](dashboard.md) | By argument. An open page costs the nodes 0.5% of a core. |
+| [Where a batch's time goes](timeline.md) | Workers keep stopwatches, and each node logs a few kilobytes for a batch. |
 | [The fleet's past is kept in every node's memory](fleet-chronicle.md) | The chart, and who is missing since when. |
 | [The time left comes from the runs under way](time-left.md) | In a mixed batch the first estimate is 0.6 of the truth, where it was 9 times it. |
 | [A running job's log is fetched only while somebody asks](live-logs.md) | Nothing is sent when nobody watches. A killed leader lost no line. |

@@ -188,7 +188,8 @@ func statusCommand(a *cli.App) *cobra.Command {
 		Use:   "status [BATCH]",
 		Short: "Show how far each batch is, and what holds it up",
 		Long: `Shows how far each batch is, what the fleet's slots are doing, and who is missing or cloned.
-With a batch, it lists the first of its jobs that are running.
+With a batch, it counts what its open jobs wait for, and lists the first that are running.
+WORK LEFT is what one slot would need. With --run-time it is known before any worker has come.
 DONE and LEFT rest on what workers say of their runs. An executable runs to its exit, so the
 time left is unknown until one of the batch's runs has finished.`,
 		Example: `  twinstep status
@@ -212,6 +213,7 @@ time left is unknown until one of the batch's runs has finished.`,
 		if err := show.ExplainedBatches(waits).Print(a.Out, show.These(b)); err != nil || a.Out.JSON {
 			return err
 		}
+		show.OpenJobs(a.Out, waits.OpenJobs[b.Name])
 		open, err := c.FindJobs(ctx, &pb.FindJobsRequest{Batch: b.Name, Filter: pb.JobFilter_JOB_FILTER_OPEN})
 		show.RunningJobs(a.Out, open.GetJobs())
 		return err

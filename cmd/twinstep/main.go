@@ -70,7 +70,7 @@ worker at fault, with evidence that anyone can check.`,
 	cobra.EnableCommandSorting = false
 	watch, insist := a.WatchHistory, a.InsistOnHistory
 	heading("To run your model:",
-		drills.Demo(), insist(ensemble.Command(a)), watch(statusCommand(a)), insist(waitCommand(a)), insist(logsCommand(a)), insist(jobCommand(a)), insist(resultsCommand(a)), dashboardCommand(a))
+		drills.Demo(), insist(ensemble.Command(a)), watch(statusCommand(a)), insist(waitCommand(a)), insist(logsCommand(a)), insist(jobCommand(a)), insist(resultsCommand(a)), timelineCommand(a), dashboardCommand(a))
 	heading("To write and steer batches:",
 		programCommand(a), watch(sweepCommand(a)), watch(submitCommand(a)), watch(pauseCommand(a)), watch(resumeCommand(a)), watch(cancelCommand(a)),
 		watch(retryCommand(a)), insist(runCommand(a)))

@@ -13,6 +13,7 @@
 //	outage    what this node cannot do just now, through no fault of a worker
 //	rollback  how nodes learn that all of their disks are old, and how a revocation outlives a restore
 //	monitor   metrics, health checks and the event log
+//	timekeeper  where its workers' time goes
 //
 // Requests reach them through serve.go. They propose commands, and statemachine.go tells
 // them what each committed entry has changed.
@@ -40,6 +41,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/coordinator/rollback"
+	"github.com/twinstep/twinstep/internal/coordinator/timekeeper"
 	"github.com/twinstep/twinstep/internal/coordinator/verifier"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
@@ -83,6 +85,8 @@ type node struct {
 	blobSync *blobsync.Syncer
 	leader   *leader.Leadership
 	monitor  *monitor.Monitor
+
+	timekeeper *timekeeper.Keeper
 }
 
 // assemble leaves the record without its replica, which calls on the other parts as it opens.
@@ -108,12 +112,13 @@ func assemble(ctx context.Context, cfg *config.Config, dataDir string, programs 
 	}
 	n.guard = auth.NewGuard(openRecord{n.record, n.whyClosed}, cfg.AdminDigest)
 	n.verifier = verifier.New(programs, n.blobSync, n.record, &n.outages, log)
-	n.fleet = fleet.New(cfg, n.record, n.verifier, &n.outages, log)
+	n.timekeeper = timekeeper.New(cfg.Node, len(cfg.Nodes), n.record)
+	n.fleet = fleet.New(cfg, n.record, n.verifier, n.timekeeper, &n.outages, log)
 	n.fleet.Milestone, n.fleet.WantsHint = n.judge.Milestone, n.blobSync.WantsHint
 	n.guard.IsLoose = n.blobSync.IsLoose
 	n.blobSync.ChargeUploads(func(uploader string) blob.Origin { return cmp.Or(auth.OriginOf(uploader), n.fleet.OriginOf(uploader)) })
 	n.leader = leader.New(cfg, n.record, n.fleet, peers, log)
-	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.blobSync, Fleet: n.fleet, Leader: n.leader, Outages: &n.outages, WhyClosed: n.whyClosed}
+	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.blobSync, Fleet: n.fleet, Leader: n.leader, Outages: &n.outages, WhyClosed: n.whyClosed, SlotSeconds: n.timekeeper.Totals}
 	return n, nil
 }
 
@@ -177,7 +182,8 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 		n.fleet.DrainOutbox, n.fleet.GiveTurns, n.fleet.PaceHandshakes, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.TendPins, n.blobSync.ProbeBucket,
 		n.blobSync.Gate().Run,
 		n.leader.PruneDropped, n.leader.KeepChronicle, n.blobSync.ReportLosses, n.blobSync.Settle, n.monitor.LogEvents, n.monitor.TellReadiness,
-		n.openToUsers, n.greetBucket,
+		n.openToUsers, n.greetBucket, n.timekeeper.Count, n.timekeeper.Log,
+		func(ctx context.Context) { n.timekeeper.NoteHoldups(ctx, n.leader.Holdups) },
 		func(ctx context.Context) { n.outages.Run(ctx, log) },
 		n.leader.RelayHeartbeats, n.keepNotes, n.keepShelved, n.keepBucketNote, n.watchBucket,
 		func(ctx context.Context) { n.leader.TimeBatches(ctx, n.verifier.Time) },

@@ -58,6 +58,7 @@ func (m *stateMachine) Apply(w replica.Writer, e replica.Entry) []byte {
 		m.fleet.CallWitnesses()
 	}
 	m.leader.Notice(changes)
+	m.timekeeper.Notice(m.record.ledger, proposal, changes)
 	if len(proposal.Commands) > 0 && proposal.Commands[0].GetStage() != nil {
 		m.fleet.NoticeBatch()
 		m.verifier.Restock()

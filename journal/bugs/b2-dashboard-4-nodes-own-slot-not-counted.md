@@ -18,7 +18,7 @@ Such a slot counts while it is busy. "Worst first" now puts suspected workers ab
 
 ## Test
 
-`TestANodesOwnBusySlotIsCounted` in `internal/protocol/schedule`.
+`TestANodesOwnBusySlotIsCounted` in `internal/protocol/timeline`.
 
 ## Cost
 

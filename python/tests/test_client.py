@@ -62,6 +62,14 @@ class Batches(Case):
         self.assertEqual({(r.outcome, r.size) for r in client.results("plain")}, {("accepted", 32 + 12 * 64)})
         self.assert_outputs_are_the_commands(client, "plain", 5)
 
+    def test_the_timeline_is_the_commands(self):
+        client = self.connect()
+        self.run_batch(client, "timed", ocean(5))
+        timeline, [printed] = client.timeline("timed"), rig.lines("timeline", "timed")
+        self.assertEqual((timeline.keys(), timeline["last_jobs"]), (printed.keys(), printed["last_jobs"]))
+        self.assertEqual(len(timeline["last_jobs"]), 5)
+        self.assertRaises(twinstep.NotFound, client.timeline, "untimed")
+
     def test_legs_change_no_output(self):
         client = self.connect()
         self.run_batch(client, "unbroken", ocean(1))

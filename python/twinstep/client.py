@@ -98,6 +98,11 @@ class Client:
     def status(self, batch: str) -> Batch:
         return self._steer("status", batch)
 
+    def timeline(self, batch: str) -> dict[str, Any]:
+        """Says where the batch's time has gone, while it runs and afterwards. The keys are those of `twinstep timeline --json`."""
+        [timeline] = self._call("timeline", batch)
+        return dict(timeline)
+
     def wait(self, batch: str, *, progress: bool = True) -> Batch:
         """Returns once every job has its outcome, whatever that is, and no recall is open. See Batch.whole.
 

@@ -20,8 +20,9 @@ const screenRecords = 25
 // Overview serves people who are watching. Apart from what it asks of the leader, it reads
 // only snapshots of the store, so it does not hold up the log.
 type Overview struct {
-	Ledger Ledger
-	Leader Leader
+	Ledger     Ledger
+	Leader     Leader
+	Timekeeper Timekeeper
 }
 
 // fillScreen returns the first few records, and where the next page starts.
@@ -44,9 +45,11 @@ func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.
 	maps.DeleteFunc(resp.Reasons, func(batch, _ string) bool { return hidden(batch) })
 	maps.DeleteFunc(resp.TrustedHoursOwed, func(batch string, _ float64) bool { return hidden(batch) })
 	maps.DeleteFunc(resp.TrustedJobsWaiting, func(batch string, _ uint32) bool { return hidden(batch) })
+	maps.DeleteFunc(resp.SlotHoursLeft, func(batch string, _ float64) bool { return hidden(batch) })
 	maps.DeleteFunc(resp.WouldGainByLegs, func(batch string, _ float64) bool { return hidden(batch) })
 	maps.DeleteFunc(resp.Outlooks, func(batch string, _ *pb.Outlook) bool { return hidden(batch) })
 	resp.Parked = slices.DeleteFunc(resp.Parked, hidden)
+	s.addOpenJobs(ctx, resp)
 	return resp, nil
 }
 

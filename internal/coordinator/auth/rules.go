@@ -82,6 +82,7 @@ var rules = map[string]Rule{
 
 	twinstepv1connect.OverviewServiceGetFleetProcedure:     mayRead,
 	twinstepv1connect.OverviewServiceListWaitsProcedure:    mayRead,
+	twinstepv1connect.OverviewServiceGetTimelineProcedure:  mayRead,
 	twinstepv1connect.OverviewServiceFindBatchesProcedure:  mayRead,
 	twinstepv1connect.OverviewServiceFindAlarmsProcedure:   mayRead,
 	twinstepv1connect.OverviewServiceFindJobsProcedure:     mayRead,

@@ -66,7 +66,7 @@ func (a *api) handler() http.Handler {
 	for name, call := range map[string]query{
 		"batches": a.vouched(a.batches), "jobs": a.vouched(a.jobs), "job": a.vouched(a.job), "log": a.vouched(a.log),
 		"alarms": a.vouched(a.alarms), "report": a.vouched(a.report),
-		"waits": a.waits, "slots": a.slots, "verdicts": a.verdicts, "parties": a.parties, "owners": a.owners, "workers": a.workers,
+		"timeline": a.timeline, "waits": a.waits, "slots": a.slots, "verdicts": a.verdicts, "parties": a.parties, "owners": a.owners, "workers": a.workers,
 		"nodes": a.nodes, "program": a.program, "pin": a.pin,
 	} {
 		mux.HandleFunc("/api/"+name, func(w http.ResponseWriter, r *http.Request) {
@@ -131,7 +131,7 @@ func (a *api) batches(ctx context.Context, q url.Values) (any, error) {
 	for _, b := range found.Batches {
 		batches = append(batches, object{
 			"batch": record{b.Batch}, "throughput": record{b.Throughput}, "outlook": record{heard.GetOutlooks()[b.Batch.Name]},
-			"state": report.State(b.Batch), "reason": report.Holdup(b.Batch, heard),
+			"state": report.State(b.Batch), "reason": report.Holdup(b.Batch, heard), "work": report.WorkLeft(b.Batch, heard),
 		})
 	}
 	return object{"batches": batches, "nextPage": found.NextPage}, err
@@ -140,6 +140,17 @@ func (a *api) batches(ctx context.Context, q url.Values) (any, error) {
 func (a *api) waits(ctx context.Context, _ url.Values) (any, error) {
 	outlooks, err := a.cluster.Outlooks(ctx)
 	return record{outlooks}, err
+}
+
+// timeline gives no answer rather than a late one. The node reads on, and has it for the next call.
+func (a *api) timeline(ctx context.Context, q url.Values) (any, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+	defer cancel()
+	t, err := a.cluster.Timeline(ctx, q.Get("batch"))
+	if ctx.Err() != nil {
+		return nil, nil
+	}
+	return record{t}, err
 }
 
 func (a *api) pin(context.Context, url.Values) (any, error) { return a.cluster.Pin().String(), nil }

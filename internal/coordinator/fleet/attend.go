@@ -24,6 +24,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/timeline"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -65,6 +66,8 @@ type attendee struct {
 	end      context.CancelCauseFunc
 
 	conversation *nodeside.Conversation // belongs to the attending goroutine
+	times        timeline.Stream        // likewise
+	warned       bool                   // its latest orders have a notice; likewise
 	milestone    string                 // the latest that it was sent; likewise
 	toldAt       time.Time
 	witness      atomic.Bool // it is to have the next milestone at once
@@ -118,6 +121,8 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 	}
 	a.conversation.Waves = &f.waves
 	a.conversation.Certificate = peer.Certificate
+	a.times.Worker = id
+	defer f.times.Leave(&a.times)
 	f.attendees.join(a)
 	defer func() {
 		if f.attendees.leave(a) {
@@ -243,6 +248,7 @@ func (a *attendee) hear(report *pb.Report) ([]nodeside.Answer, []*ledgerpb.AddHi
 		if enrolled(l, l.Worker(a.worker), a.peer.Key) {
 			news = a.conversation.Hear(l, report, time.Now())
 			a.noteOutages(l)
+			a.fleet.times.Hear(l, &a.times, report, a.warned)
 		}
 	})
 	commands, answers := a.conversation.Check(news)
@@ -287,6 +293,9 @@ func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
 		orders, next = a.conversation.Orders(l, a.fleet.referee.Tests(), time.Now())
 		a.probe.Store(a.conversation.Probe())
 	})
+	if orders != nil {
+		a.warned = orders.Notice != ""
+	}
 	return orders, next, err
 }
 

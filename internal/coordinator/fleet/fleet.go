@@ -27,6 +27,7 @@ import (
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/timeline"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -50,6 +51,13 @@ type Referee interface {
 	Tests() []nodeside.Test
 }
 
+// A Timekeeper counts where workers' time goes.
+type Timekeeper interface {
+	Hear(_ *ledger.Ledger, _ *timeline.Stream, _ *pb.Report, warned bool)
+	Leave(*timeline.Stream)
+	Slots() *pb.SlotCount
+}
+
 // A Fleet is the workers as one node serves them.
 type Fleet struct {
 	// Milestone, if set, returns the node's latest, for workers to keep.
@@ -60,6 +68,7 @@ type Fleet struct {
 	cfg     *config.Config
 	ledger  Ledger
 	referee Referee
+	times   Timekeeper
 	outages *outage.Tracker
 	log     *slog.Logger
 
@@ -82,16 +91,19 @@ type Fleet struct {
 }
 
 // New returns a fleet that no worker has dialled yet.
-func New(cfg *config.Config, l Ledger, referee Referee, outages *outage.Tracker, log *slog.Logger) *Fleet {
+func New(cfg *config.Config, l Ledger, referee Referee, times Timekeeper, outages *outage.Tracker, log *slog.Logger) *Fleet {
 	cores := runtime.GOMAXPROCS(0)
 	return &Fleet{
-		cfg: cfg, ledger: l, referee: referee, outages: outages, log: log, outbox: newOutbox(), heartbeats: newHeartbeats(), newBatch: notify.New(),
+		cfg: cfg, ledger: l, referee: referee, times: times, outages: outages, log: log, outbox: newOutbox(), heartbeats: newHeartbeats(), newBatch: notify.New(),
 		cores: cores, handshakes: limit.NewPacer(handshakesPerCore * cores), maxFiles: machine.MaxFiles(), warnOfFiles: rate.Sometimes{Interval: time.Minute},
 	}
 }
 
 // Size counts the workers that are connected to this node, without its own pool.
 func (f *Fleet) Size() int { return f.attendees.size() }
+
+// Slots says what their slots, and those of its pool, have been doing of late.
+func (f *Fleet) Slots() *pb.SlotCount { return f.times.Slots() }
 
 // Wake has some workers' orders read again.
 func (f *Fleet) Wake(workers []uint32) { f.attendees.wake(workers) }

@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -20,6 +24,37 @@ const (
 	// Counts thin out as they pile up, until this many cover a day.
 	mostCounts, chronicleSpan = 288, 24 * time.Hour
 )
+
+// slotCounts is what each node last said of its workers' slots.
+type slotCounts struct {
+	mu     sync.Mutex
+	byNode map[uint32]*pb.SlotCount
+}
+
+func (s *slotCounts) note(req *ledgerpb.RelayRequest, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byNode == nil {
+		s.byNode = map[uint32]*pb.SlotCount{}
+	}
+	if req.Slots != nil {
+		s.byNode[req.Node] = proto.CloneOf(req.Slots)
+		s.byNode[req.Node].AtMs = now.UnixMilli()
+	}
+}
+
+func (s *slotCounts) sum(now time.Time) *pb.SlotCount {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var all pb.SlotCount
+	for _, c := range s.byNode {
+		if now.Sub(time.UnixMilli(c.AtMs)) < relayTimeout {
+			all.Running, all.Staging, all.Uploading, all.Idle = all.Running+c.Running, all.Staging+c.Staging, all.Uploading+c.Uploading, all.Idle+c.Idle
+			all.TrustedBusy, all.TrustedIdle = all.TrustedBusy+c.TrustedBusy, all.TrustedIdle+c.TrustedIdle
+		}
+	}
+	return &all
+}
 
 // KeepChronicle adds to it while this node leads, and otherwise copies the leader's.
 func (l *Leadership) KeepChronicle(ctx context.Context) {
@@ -39,7 +74,7 @@ func (l *Leadership) muster() error {
 	var missing []*pb.MissingParty
 	_, err := l.leading(func(d *schedule.Scheduler, _ ledger.Reader) {
 		if d.KnowsWhoIsOnline(len(l.peers)) {
-			count, missing = d.CountSlots(), d.MissingParties()
+			count, missing = l.slots.sum(time.Now()), d.MissingParties()
 		}
 	})
 	if count != nil {

@@ -53,6 +53,7 @@ type Leadership struct {
 	chronicle atomic.Pointer[pb.GetFleetResponse]
 	outOfTime atomic.Value // what [schedule.Scheduler.OutOfTime] last said
 	shares    shares
+	slots     slotCounts
 	outages   outages
 	notifier  notify.Notifier // the ledger has changed
 	untimed   notify.Notifier // the scheduler wants a batch timed

@@ -39,6 +39,8 @@ type Workers interface {
 	SetOutOfTime([]uint32)
 	// Outage says what holds them up on the cluster's side, and in which batches.
 	Outage() (summary string, batches []uint32)
+	// Slots says what their slots are doing.
+	Slots() *pb.SlotCount
 	// Peek returns what an attempt has printed, or nil if its worker does not say.
 	Peek(ctx context.Context, worker uint32, attempt uint64) *pb.Printed
 }
@@ -65,6 +67,7 @@ func (l *Leadership) RelayHeartbeats(ctx context.Context) {
 			continue
 		}
 		request.Outage, request.HeldUpBatches = workers.Outage()
+		request.Slots = workers.Slots()
 		if l.ledger.Ready() && status.InTouch {
 			request.Workers = new(uint32(workers.Size()))
 		}
@@ -140,6 +143,7 @@ type peer struct{ *Leadership }
 func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.RelayResponse, error) {
 	err := p.hear(req.Node, req.Heartbeats)
 	p.outages.note(req)
+	p.slots.note(req, time.Now())
 	p.warnOfClones(req.Heartbeats)
 	outOfTime, _ := p.outOfTime.Load().([]uint32)
 	return &ledgerpb.RelayResponse{
@@ -171,6 +175,6 @@ func (p peer) ListWaits(ctx context.Context, _ *pb.ListWaitsRequest) (*pb.ListWa
 		return nil, err
 	}
 	resp := proto.CloneOf(waits) // the caller takes out what its lab may not see
-	resp.Outlooks, resp.Missing = maps.Clone(survey.outlooks), p.chronicle.Load().GetMissing()
+	resp.Outlooks, resp.SlotHoursLeft, resp.Missing = maps.Clone(survey.outlooks), maps.Clone(survey.slotHours), p.chronicle.Load().GetMissing()
 	return resp, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // A cutOffFollower is in touch with the log, but none of its calls reach the leader.
@@ -36,6 +37,7 @@ func (*cutOffFollower) RoundTrip(*http.Request) (*http.Response, error) {
 }
 func (*cutOffFollower) CommitGap() time.Duration              { return 0 }
 func (*cutOffFollower) Ready() bool                           { return true }
+func (*cutOffFollower) Slots() *pb.SlotCount                  { return nil }
 func (*cutOffFollower) Size() int                             { return 3 }
 func (*cutOffFollower) TakeHeartbeats() []*ledgerpb.Heartbeat { return nil }
 func (*cutOffFollower) RepeatHeartbeats()                     {}

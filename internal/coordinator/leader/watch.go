@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
@@ -21,6 +22,7 @@ type memo[T any] struct {
 	value T
 	term  uint64
 	until time.Time
+	cost  atomic.Int64 // of the value, as a duration
 }
 
 func newMemo[T any]() memo[T] { return memo[T]{turn: make(chan struct{}, 1)} }
@@ -41,6 +43,7 @@ func (m *memo[T]) get(ctx context.Context, term uint64, lifePerCost time.Duratio
 			return value, err
 		}
 		m.value, m.term, m.until = value, term, time.Now().Add(lifePerCost*cost)
+		m.cost.Store(int64(cost))
 	}
 	return m.value, nil
 }
@@ -50,8 +53,9 @@ const surveyLifePerCost, waitsLifePerCost = 100, 30
 
 // A survey is how the running batches stood a moment ago.
 type survey struct {
-	outlooks map[string]*pb.Outlook       // by the batch's name
-	usual    map[uint32]throughput.Length // by its id
+	outlooks  map[string]*pb.Outlook       // by the batch's name
+	slotHours map[string]float64           // likewise
+	usual     map[uint32]throughput.Length // by its id
 }
 
 func (l *Leadership) surveyed(ctx context.Context) (survey, error) {
@@ -60,12 +64,21 @@ func (l *Leadership) surveyed(ctx context.Context) (survey, error) {
 		if cost, err = l.timed(func(d *schedule.Scheduler, _ ledger.Reader) { activities = d.Activities() }); err != nil {
 			return survey{}, 0, err
 		}
-		s, began := survey{outlooks: map[string]*pb.Outlook{}, usual: map[uint32]throughput.Length{}}, time.Now()
-		l.ledger.ViewInParts(func(_ *ledger.Ledger, r ledger.Reader, pause func()) { // plans go on meanwhile
+		s, began := survey{outlooks: map[string]*pb.Outlook{}, slotHours: map[string]float64{}, usual: map[uint32]throughput.Length{}}, time.Now()
+		l.ledger.ViewInParts(func(state *ledger.Ledger, r ledger.Reader, pause func()) { // plans go on meanwhile
 			for id, activity := range activities {
 				s.usual[id] = throughput.UsualLength(r, activity.Batch)
 				s.outlooks[activity.Batch.Name] = activity.Outlook(r, s.usual[id], began.UnixMilli())
 				pause()
+			}
+			live := state.Batches()
+			for _, b := range live {
+				if pause(); !ledger.Running(b.Batch) {
+					continue
+				}
+				if hours := throughput.SlotHoursLeft(r, b.Batch, len(live), s.usual[b.Id], s.outlooks[b.Name]); hours > 0 {
+					s.slotHours[b.Name] = hours
+				}
 			}
 		})
 		return s, cost + time.Since(began), nil
@@ -85,6 +98,12 @@ func (l *Leadership) waited(ctx context.Context) (*pb.ListWaitsResponse, error) 
 		l.addParked(&resp)
 		return &resp, cost + time.Since(began), err
 	})
+}
+
+// Holdups returns the reasons for waits and who is missing, and what it costs to find that out. It fails unless this node leads.
+func (l *Leadership) Holdups(ctx context.Context) (_ *pb.ListWaitsResponse, cost time.Duration, _ error) {
+	waits, err := l.waited(ctx)
+	return &pb.ListWaitsResponse{Reasons: waits.GetReasons(), Missing: l.chronicle.Load().GetMissing()}, time.Duration(l.waits.cost.Load()), err
 }
 
 // timed is [Leadership.leading], and says how long f took.

@@ -57,6 +57,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		s.gauge("node_disk_size_bytes", "The size of the data directory's file system.", float64(disk.TotalBytes))
 	}
 	g.collectHolds(s)
+	g.collectSlotTime(s)
 	// Totals from a ledger that is behind would look like counters that were reset.
 	if g.Ledger.Ready() {
 		g.collectBatches(s)
@@ -74,6 +75,15 @@ func (g gauges) collectHolds(s series) {
 	s.by("holder", prometheus.CounterValue, "ledger_lock_seconds_total", "How long the ledger's lock has been held. Readers can hold it together.", total)
 	s.by("holder", prometheus.GaugeValue, "ledger_lock_longest_seconds", "Its longest hold since this node started.", longest)
 	s.by("holder", prometheus.CounterValue, "ledger_lock_long_holds_total", "Its holds of "+replica.LongHold.String()+" or more.", long)
+}
+
+func (g gauges) collectSlotTime(s series) {
+	totals := g.SlotSeconds()
+	all, waits, trusted := totals.ByName()
+	delete(all, "other_batches")
+	s.by("use", prometheus.CounterValue, "node_slot_seconds_total", "What the slots of this node's workers have done, by their own word.", all)
+	s.by("waiting_for", prometheus.CounterValue, "node_idle_slot_seconds_total", "What the idle ones have waited for.", waits)
+	s.by("use", prometheus.CounterValue, "node_trusted_slot_seconds_total", "The time of trusted slots, which is in neither of those.", trusted)
 }
 
 func (g gauges) collectBatches(s series) {

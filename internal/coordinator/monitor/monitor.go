@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/timeline"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -48,7 +49,9 @@ type Monitor struct {
 	Outages *outage.Tracker
 	// WhyClosed says what a node that has caught up waits for, before it serves users.
 	WhyClosed func() string
-	Leader    interface {
+	// SlotSeconds returns the time of this node's workers since it started.
+	SlotSeconds func() timeline.Amounts
+	Leader      interface {
 		// Census fails unless this node leads.
 		TrustedHoursOwed() float64
 		Census() (present map[uint32]uint32, heldUp, shortOfWeight int, err error)

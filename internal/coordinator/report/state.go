@@ -68,3 +68,14 @@ func Unsettled(b *pb.Batch) string {
 	}
 	return strings.Join(parts, "; ")
 }
+
+// WorkLeft says how much work a batch has left, such as "20 slot-hours", or is empty.
+func WorkLeft(b *pb.Batch, heard *pb.ListWaitsResponse) string {
+	switch hours := heard.GetSlotHoursLeft()[b.Name]; {
+	case hours >= 10:
+		return fmt.Sprintf("%.0f slot-hours", hours)
+	case hours >= 0.1:
+		return fmt.Sprintf("%.1f slot-hours", hours)
+	}
+	return ""
+}

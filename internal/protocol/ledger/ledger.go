@@ -259,6 +259,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.clear(c.Clear)
 	case *ledgerpb.Command_Stored:
 		t.stored(c.Stored)
+	case *ledgerpb.Command_Sheet:
+		t.keepSheet(c.Sheet)
 	case *ledgerpb.Command_AddToken:
 		t.edit.AddToken(c.AddToken)
 	case *ledgerpb.Command_EndTokens:

@@ -77,6 +77,7 @@ const (
 
 	// The indexes of index.go.
 	milestones  table = 'm' // batch, jobs ended → Milestone
+	sheets      table = 'S' // batch, node → Sheet
 	disputed    table = 'D' // batch, index
 	notAccepted table = 'N' // batch, index
 	newVerdicts table = 'R' // batch or 0, worker or 0, inverted verdict → batch

@@ -28,12 +28,6 @@ func behindThePool(t *testing.T) *shift {
 	return s
 }
 
-func TestANodesOwnBusySlotIsCounted(t *testing.T) {
-	if count := behindThePool(t).scheduler.CountSlots(); count.TrustedBusy == 0 {
-		t.Error("no trusted slot is shown as busy:", count)
-	}
-}
-
 func TestABatchThatStillRunsSaysThatItsLostRunsWait(t *testing.T) {
 	s := behindThePool(t)
 	if reason := s.scheduler.Waits(s.Store)["night"]; !strings.Contains(reason, "trusted") {

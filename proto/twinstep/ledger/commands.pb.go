@@ -264,6 +264,7 @@ type Command struct {
 	//	*Command_SetLost
 	//	*Command_Clear
 	//	*Command_Stored
+	//	*Command_Sheet
 	//	*Command_Grant
 	//	*Command_Close
 	//	*Command_Open
@@ -573,6 +574,15 @@ func (x *Command) GetStored() *Stored {
 	return nil
 }
 
+func (x *Command) GetSheet() *Sheet {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Sheet); ok {
+			return x.Sheet
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetGrant() *Grant {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Grant); ok {
@@ -842,6 +852,11 @@ type Command_Stored struct {
 	Stored *Stored `protobuf:"bytes,821,opt,name=stored,proto3,oneof"`
 }
 
+type Command_Sheet struct {
+	// And about its workers' time.
+	Sheet *Sheet `protobuf:"bytes,940,opt,name=sheet,proto3,oneof"`
+}
+
 type Command_Grant struct {
 	// From the leader.
 	Grant *Grant `protobuf:"bytes,20,opt,name=grant,proto3,oneof"`
@@ -965,6 +980,8 @@ func (*Command_SetLost) isCommand_Kind() {}
 func (*Command_Clear) isCommand_Kind() {}
 
 func (*Command_Stored) isCommand_Kind() {}
+
+func (*Command_Sheet) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
 
@@ -4144,7 +4161,7 @@ var File_twinstep_ledger_commands_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x1btwinstep/ledger/state.proto\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc7\x01\n" +
+	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x1btwinstep/ledger/state.proto\x1a\x1etwinstep/ledger/timeline.proto\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc7\x01\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12#\n" +
@@ -4154,7 +4171,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\fR\x03try\x12\x1a\n" +
-	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\x86\x13\n" +
+	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xb7\x13\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
@@ -4189,7 +4206,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\badd_hint\x18\xec\x04 \x01(\v2\x18.twinstep.ledger.AddHintH\x00R\aaddHint\x125\n" +
 	"\bset_lost\x18o \x01(\v2\x18.twinstep.ledger.SetLostH\x00R\asetLost\x12/\n" +
 	"\x05clear\x18\xb4\x06 \x01(\v2\x16.twinstep.ledger.ClearH\x00R\x05clear\x122\n" +
-	"\x06stored\x18\xb5\x06 \x01(\v2\x17.twinstep.ledger.StoredH\x00R\x06stored\x12.\n" +
+	"\x06stored\x18\xb5\x06 \x01(\v2\x17.twinstep.ledger.StoredH\x00R\x06stored\x12/\n" +
+	"\x05sheet\x18\xac\a \x01(\v2\x16.twinstep.ledger.SheetH\x00R\x05sheet\x12.\n" +
 	"\x05grant\x18\x14 \x01(\v2\x16.twinstep.ledger.GrantH\x00R\x05grant\x12/\n" +
 	"\x05close\x18\x88\x04 \x01(\v2\x16.twinstep.ledger.CloseH\x00R\x05close\x12,\n" +
 	"\x04open\x18\x89\x04 \x01(\v2\x15.twinstep.ledger.OpenH\x00R\x04open\x124\n" +
@@ -4521,15 +4539,16 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*v1.HistoryEntry)(nil), // 54: twinstep.v1.HistoryEntry
 	(*v1.Token)(nil),        // 55: twinstep.v1.Token
 	(*v1.Program)(nil),      // 56: twinstep.v1.Program
-	(*Batch)(nil),           // 57: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 58: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 59: twinstep.v1.Mount
-	(*LegPlan)(nil),         // 60: twinstep.ledger.LegPlan
-	(v1.Action)(0),          // 61: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 62: twinstep.v1.Finding
-	(*v1.Hint)(nil),         // 63: twinstep.v1.Hint
-	(*v1.Prefix)(nil),       // 64: twinstep.v1.Prefix
-	(*Backlog)(nil),         // 65: twinstep.ledger.Backlog
+	(*Sheet)(nil),           // 57: twinstep.ledger.Sheet
+	(*Batch)(nil),           // 58: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 59: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 60: twinstep.v1.Mount
+	(*LegPlan)(nil),         // 61: twinstep.ledger.LegPlan
+	(v1.Action)(0),          // 62: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 63: twinstep.v1.Finding
+	(*v1.Hint)(nil),         // 64: twinstep.v1.Hint
+	(*v1.Prefix)(nil),       // 65: twinstep.v1.Prefix
+	(*Backlog)(nil),         // 66: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
@@ -4562,44 +4581,45 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	14, // 27: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
 	15, // 28: twinstep.ledger.Command.clear:type_name -> twinstep.ledger.Clear
 	16, // 29: twinstep.ledger.Command.stored:type_name -> twinstep.ledger.Stored
-	33, // 30: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	42, // 31: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
-	43, // 32: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
-	44, // 33: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	18, // 34: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	17, // 35: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	47, // 36: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	46, // 37: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	45, // 38: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
-	34, // 39: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
-	35, // 40: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
-	36, // 41: twinstep.ledger.Command.deal:type_name -> twinstep.ledger.Deal
-	38, // 42: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
-	40, // 43: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
-	9,  // 44: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
-	41, // 45: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
-	39, // 46: twinstep.ledger.Command.late_root:type_name -> twinstep.ledger.LateRoot
-	57, // 47: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	5,  // 48: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	58, // 49: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	59, // 50: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	60, // 51: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
-	61, // 52: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	62, // 53: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	63, // 54: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
-	37, // 55: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	37, // 56: twinstep.ledger.Deal.jobs:type_name -> twinstep.ledger.DrawFor
-	0,  // 57: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
-	64, // 58: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
-	65, // 59: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	50, // 60: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
-	49, // 61: twinstep.ledger.Counters.recalls_rest_on:type_name -> twinstep.ledger.RecallsRestOn
-	56, // 62: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	57, // 30: twinstep.ledger.Command.sheet:type_name -> twinstep.ledger.Sheet
+	33, // 31: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	42, // 32: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
+	43, // 33: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
+	44, // 34: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	18, // 35: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	17, // 36: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
+	47, // 37: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	46, // 38: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	45, // 39: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
+	34, // 40: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
+	35, // 41: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
+	36, // 42: twinstep.ledger.Command.deal:type_name -> twinstep.ledger.Deal
+	38, // 43: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
+	40, // 44: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
+	9,  // 45: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
+	41, // 46: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
+	39, // 47: twinstep.ledger.Command.late_root:type_name -> twinstep.ledger.LateRoot
+	58, // 48: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	5,  // 49: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	59, // 50: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	60, // 51: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	61, // 52: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
+	62, // 53: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	63, // 54: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	64, // 55: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
+	37, // 56: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	37, // 57: twinstep.ledger.Deal.jobs:type_name -> twinstep.ledger.DrawFor
+	0,  // 58: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
+	65, // 59: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
+	66, // 60: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	50, // 61: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
+	49, // 62: twinstep.ledger.Counters.recalls_rest_on:type_name -> twinstep.ledger.RecallsRestOn
+	56, // 63: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -4608,6 +4628,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		return
 	}
 	file_twinstep_ledger_state_proto_init()
+	file_twinstep_ledger_timeline_proto_init()
 	file_twinstep_ledger_commands_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Stage)(nil),
 		(*Command_Stop)(nil),
@@ -4636,6 +4657,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_SetLost)(nil),
 		(*Command_Clear)(nil),
 		(*Command_Stored)(nil),
+		(*Command_Sheet)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Close)(nil),
 		(*Command_Open)(nil),

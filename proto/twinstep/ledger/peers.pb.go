@@ -32,6 +32,8 @@ type RelayRequest struct {
 	// What it cannot do just now, if anything, and the batches whose attempts wait for that.
 	Outage        string   `protobuf:"bytes,4,opt,name=outage,proto3" json:"outage,omitempty"`
 	HeldUpBatches []uint32 `protobuf:"varint,5,rep,packed,name=held_up_batches,json=heldUpBatches,proto3" json:"held_up_batches,omitempty"`
+	// What its workers' slots are doing.
+	Slots         *v1.SlotCount `protobuf:"bytes,940,opt,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *RelayRequest) GetOutage() string {
 func (x *RelayRequest) GetHeldUpBatches() []uint32 {
 	if x != nil {
 		return x.HeldUpBatches
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetSlots() *v1.SlotCount {
+	if x != nil {
+		return x.Slots
 	}
 	return nil
 }
@@ -544,7 +553,7 @@ var File_twinstep_ledger_peers_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\x1a\x19twinstep/v1/records.proto\"\xc9\x01\n" +
+	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\x1a\x19twinstep/v1/records.proto\"\xf8\x01\n" +
 	"\fRelayRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12:\n" +
 	"\n" +
@@ -552,7 +561,8 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"heartbeats\x12\x1d\n" +
 	"\aworkers\x18\x03 \x01(\rH\x00R\aworkers\x88\x01\x01\x12\x16\n" +
 	"\x06outage\x18\x04 \x01(\tR\x06outage\x12&\n" +
-	"\x0fheld_up_batches\x18\x05 \x03(\rR\rheldUpBatchesB\n" +
+	"\x0fheld_up_batches\x18\x05 \x03(\rR\rheldUpBatches\x12-\n" +
+	"\x05slots\x18\xac\a \x01(\v2\x16.twinstep.v1.SlotCountR\x05slotsB\n" +
 	"\n" +
 	"\b_workers\"r\n" +
 	"\rRelayResponse\x12\x1d\n" +
@@ -626,41 +636,43 @@ var file_twinstep_ledger_peers_proto_goTypes = []any{
 	nil,                          // 9: twinstep.ledger.ListPresentResponse.SlotsEntry
 	nil,                          // 10: twinstep.ledger.ListRunningResponse.RunningEntry
 	nil,                          // 11: twinstep.ledger.ListRunningResponse.NodesEntry
-	(*v1.Capacity)(nil),          // 12: twinstep.v1.Capacity
-	(*v1.Progress)(nil),          // 13: twinstep.v1.Progress
-	(*v1.Printed)(nil),           // 14: twinstep.v1.Printed
-	(*v1.Running)(nil),           // 15: twinstep.v1.Running
-	(*v1.GetFleetRequest)(nil),   // 16: twinstep.v1.GetFleetRequest
-	(*v1.ListWaitsRequest)(nil),  // 17: twinstep.v1.ListWaitsRequest
-	(*v1.GetFleetResponse)(nil),  // 18: twinstep.v1.GetFleetResponse
-	(*v1.ListWaitsResponse)(nil), // 19: twinstep.v1.ListWaitsResponse
+	(*v1.SlotCount)(nil),         // 12: twinstep.v1.SlotCount
+	(*v1.Capacity)(nil),          // 13: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 14: twinstep.v1.Progress
+	(*v1.Printed)(nil),           // 15: twinstep.v1.Printed
+	(*v1.Running)(nil),           // 16: twinstep.v1.Running
+	(*v1.GetFleetRequest)(nil),   // 17: twinstep.v1.GetFleetRequest
+	(*v1.ListWaitsRequest)(nil),  // 18: twinstep.v1.ListWaitsRequest
+	(*v1.GetFleetResponse)(nil),  // 19: twinstep.v1.GetFleetResponse
+	(*v1.ListWaitsResponse)(nil), // 20: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
 	2,  // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
-	12, // 1: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
-	13, // 2: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
-	9,  // 3: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
-	10, // 4: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
-	11, // 5: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
-	14, // 6: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
-	15, // 7: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
-	0,  // 8: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
-	3,  // 9: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	16, // 10: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	17, // 11: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	5,  // 12: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
-	7,  // 13: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
-	1,  // 14: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
-	4,  // 15: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	18, // 16: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	19, // 17: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	6,  // 18: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
-	8,  // 19: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
+	13, // 2: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
+	14, // 3: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
+	9,  // 4: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
+	10, // 5: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
+	11, // 6: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
+	15, // 7: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
+	16, // 8: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
+	0,  // 9: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
+	3,  // 10: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
+	17, // 11: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	18, // 12: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	5,  // 13: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
+	7,  // 14: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
+	1,  // 15: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
+	4,  // 16: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
+	19, // 17: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	20, // 18: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	6,  // 19: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
+	8,  // 20: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_peers_proto_init() }

@@ -166,7 +166,8 @@ type Report struct {
 	Capacity *Capacity `protobuf:"bytes,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Every attempt that the worker has taken and that the orders still list
 	// under run: queued, running, or finished and not yet in the log.
-	Held []*Progress `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
+	Held      []*Progress `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
+	Stopwatch *Stopwatch  `protobuf:"bytes,15,opt,name=stopwatch,proto3" json:"stopwatch,omitempty"`
 	// News. Each item is sent again until the orders stop calling for it.
 	Commitments  []*Commitment  `protobuf:"bytes,6,rep,name=commitments,proto3" json:"commitments,omitempty"`
 	Answers      []*Answer      `protobuf:"bytes,7,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -241,6 +242,13 @@ func (x *Report) GetCapacity() *Capacity {
 func (x *Report) GetHeld() []*Progress {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *Report) GetStopwatch() *Stopwatch {
+	if x != nil {
+		return x.Stopwatch
 	}
 	return nil
 }
@@ -1227,7 +1235,7 @@ var File_twinstep_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinstep/v1/fleet.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"r\n" +
+	"\x17twinstep/v1/fleet.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x1atwinstep/v1/timeline.proto\"r\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
@@ -1237,13 +1245,14 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\rEnrolResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x19\n" +
-	"\ainvited\x18\x82\x01 \x01(\bR\ainvited\"\xdf\x03\n" +
+	"\ainvited\x18\x82\x01 \x01(\bR\ainvited\"\x95\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\bR\areceipt\x121\n" +
 	"\bcapacity\x18\x04 \x01(\v2\x15.twinstep.v1.CapacityR\bcapacity\x12)\n" +
-	"\x04held\x18\x05 \x03(\v2\x15.twinstep.v1.ProgressR\x04held\x129\n" +
+	"\x04held\x18\x05 \x03(\v2\x15.twinstep.v1.ProgressR\x04held\x124\n" +
+	"\tstopwatch\x18\x0f \x01(\v2\x16.twinstep.v1.StopwatchR\tstopwatch\x129\n" +
 	"\vcommitments\x18\x06 \x03(\v2\x17.twinstep.v1.CommitmentR\vcommitments\x12-\n" +
 	"\aanswers\x18\a \x03(\v2\x13.twinstep.v1.AnswerR\aanswers\x120\n" +
 	"\bfailures\x18\b \x03(\v2\x14.twinstep.v1.FailureR\bfailures\x12=\n" +
@@ -1363,46 +1372,48 @@ var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*Printed)(nil),       // 12: twinstep.v1.Printed
 	(*Tail)(nil),          // 13: twinstep.v1.Tail
 	nil,                   // 14: twinstep.v1.Orders.StopAfterEntry
-	(*Commitment)(nil),    // 15: twinstep.v1.Commitment
-	(*Answer)(nil),        // 16: twinstep.v1.Answer
-	(*Spec)(nil),          // 17: twinstep.v1.Spec
-	(*Prefix)(nil),        // 18: twinstep.v1.Prefix
-	(*Content)(nil),       // 19: twinstep.v1.Content
-	(*Task)(nil),          // 20: twinstep.v1.Task
-	(*Ask)(nil),           // 21: twinstep.v1.Ask
+	(*Stopwatch)(nil),     // 15: twinstep.v1.Stopwatch
+	(*Commitment)(nil),    // 16: twinstep.v1.Commitment
+	(*Answer)(nil),        // 17: twinstep.v1.Answer
+	(*Spec)(nil),          // 18: twinstep.v1.Spec
+	(*Prefix)(nil),        // 19: twinstep.v1.Prefix
+	(*Content)(nil),       // 20: twinstep.v1.Content
+	(*Task)(nil),          // 21: twinstep.v1.Task
+	(*Ask)(nil),           // 22: twinstep.v1.Ask
 }
 var file_twinstep_v1_fleet_proto_depIdxs = []int32{
 	3,  // 0: twinstep.v1.Report.capacity:type_name -> twinstep.v1.Capacity
 	5,  // 1: twinstep.v1.Report.held:type_name -> twinstep.v1.Progress
-	15, // 2: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
-	16, // 3: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
-	6,  // 4: twinstep.v1.Report.failures:type_name -> twinstep.v1.Failure
-	10, // 5: twinstep.v1.Report.probe_results:type_name -> twinstep.v1.ProbeResult
-	8,  // 6: twinstep.v1.Report.hints:type_name -> twinstep.v1.Hints
-	12, // 7: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
-	17, // 8: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
-	18, // 9: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
-	18, // 10: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
-	19, // 11: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
-	7,  // 12: twinstep.v1.Hints.given:type_name -> twinstep.v1.Hint
-	17, // 13: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
-	20, // 14: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
-	8,  // 15: twinstep.v1.Orders.hints:type_name -> twinstep.v1.Hints
-	14, // 16: twinstep.v1.Orders.stop_after:type_name -> twinstep.v1.Orders.StopAfterEntry
-	21, // 17: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
-	9,  // 18: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
-	4,  // 19: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
-	13, // 20: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
-	13, // 21: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
-	0,  // 22: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
-	2,  // 23: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
-	1,  // 24: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
-	11, // 25: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
-	24, // [24:26] is the sub-list for method output_type
-	22, // [22:24] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 2: twinstep.v1.Report.stopwatch:type_name -> twinstep.v1.Stopwatch
+	16, // 3: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
+	17, // 4: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
+	6,  // 5: twinstep.v1.Report.failures:type_name -> twinstep.v1.Failure
+	10, // 6: twinstep.v1.Report.probe_results:type_name -> twinstep.v1.ProbeResult
+	8,  // 7: twinstep.v1.Report.hints:type_name -> twinstep.v1.Hints
+	12, // 8: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
+	18, // 9: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
+	19, // 10: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
+	19, // 11: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
+	20, // 12: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
+	7,  // 13: twinstep.v1.Hints.given:type_name -> twinstep.v1.Hint
+	18, // 14: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
+	21, // 15: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
+	8,  // 16: twinstep.v1.Orders.hints:type_name -> twinstep.v1.Hints
+	14, // 17: twinstep.v1.Orders.stop_after:type_name -> twinstep.v1.Orders.StopAfterEntry
+	22, // 18: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
+	9,  // 19: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
+	4,  // 20: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
+	13, // 21: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
+	13, // 22: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
+	0,  // 23: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
+	2,  // 24: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
+	1,  // 25: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
+	11, // 26: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
+	25, // [25:27] is the sub-list for method output_type
+	23, // [23:25] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_fleet_proto_init() }
@@ -1412,6 +1423,7 @@ func file_twinstep_v1_fleet_proto_init() {
 	}
 	file_twinstep_v1_content_proto_init()
 	file_twinstep_v1_game_proto_init()
+	file_twinstep_v1_timeline_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -127,6 +127,10 @@ type ListWaitsResponse struct {
 	TrustedJobsWaiting map[string]uint32 `protobuf:"bytes,501,rep,name=trusted_jobs_waiting,json=trustedJobsWaiting,proto3" json:"trusted_jobs_waiting,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By batch, for each that has no legs and would gain by them: the hours that one of its runs takes.
 	WouldGainByLegs map[string]float64 `protobuf:"bytes,600,rep,name=would_gain_by_legs,json=wouldGainByLegs,proto3" json:"would_gain_by_legs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// By batch, for each that has started a job and has not ended.
+	OpenJobs map[string]*OpenJobs `protobuf:"bytes,940,rep,name=open_jobs,json=openJobs,proto3" json:"open_jobs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By batch, for each that has not ended and whose runs have a known or declared length: the hours that one slot would need for the rest of it.
+	SlotHoursLeft map[string]float64 `protobuf:"bytes,941,rep,name=slot_hours_left,json=slotHoursLeft,proto3" json:"slot_hours_left,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// As in GetFleetResponse.
 	Missing       []*MissingParty `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -201,6 +205,20 @@ func (x *ListWaitsResponse) GetTrustedJobsWaiting() map[string]uint32 {
 func (x *ListWaitsResponse) GetWouldGainByLegs() map[string]float64 {
 	if x != nil {
 		return x.WouldGainByLegs
+	}
+	return nil
+}
+
+func (x *ListWaitsResponse) GetOpenJobs() map[string]*OpenJobs {
+	if x != nil {
+		return x.OpenJobs
+	}
+	return nil
+}
+
+func (x *ListWaitsResponse) GetSlotHoursLeft() map[string]float64 {
+	if x != nil {
+		return x.SlotHoursLeft
 	}
 	return nil
 }
@@ -311,16 +329,19 @@ func (x *GetFleetResponse) GetClones() []*ClonedWorker {
 	return nil
 }
 
-// SlotCount puts each slot that is online, and may work, into one class. The coordinators' own are left out.
+// SlotCount puts each slot that is online, and may work, into one class, on average over about a second and by its
+// worker's word. The coordinators' own count only while they are busy.
 type SlotCount struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	AtMs    int64                  `protobuf:"varint,1,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	Running uint32                 `protobuf:"varint,2,opt,name=running,proto3" json:"running,omitempty"`
 	// Those that wait for a program or an input to arrive.
-	Staging       uint32 `protobuf:"varint,3,opt,name=staging,proto3" json:"staging,omitempty"`
-	Idle          uint32 `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`
-	TrustedBusy   uint32 `protobuf:"varint,5,opt,name=trusted_busy,json=trustedBusy,proto3" json:"trusted_busy,omitempty"`
-	TrustedIdle   uint32 `protobuf:"varint,6,opt,name=trusted_idle,json=trustedIdle,proto3" json:"trusted_idle,omitempty"`
+	Staging     uint32 `protobuf:"varint,3,opt,name=staging,proto3" json:"staging,omitempty"`
+	Idle        uint32 `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`
+	TrustedBusy uint32 `protobuf:"varint,5,opt,name=trusted_busy,json=trustedBusy,proto3" json:"trusted_busy,omitempty"`
+	TrustedIdle uint32 `protobuf:"varint,6,opt,name=trusted_idle,json=trustedIdle,proto3" json:"trusted_idle,omitempty"`
+	// Those that have nothing to run, while an output or a state is sent.
+	Uploading     uint32 `protobuf:"varint,7,opt,name=uploading,proto3" json:"uploading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +414,13 @@ func (x *SlotCount) GetTrustedBusy() uint32 {
 func (x *SlotCount) GetTrustedIdle() uint32 {
 	if x != nil {
 		return x.TrustedIdle
+	}
+	return 0
+}
+
+func (x *SlotCount) GetUploading() uint32 {
+	if x != nil {
+		return x.Uploading
 	}
 	return 0
 }
@@ -1170,15 +1198,17 @@ var File_twinstep_v1_overview_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\n" +
-	"\x1atwinstep/v1/overview.proto\x12\vtwinstep.v1\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x12\n" +
-	"\x10ListWaitsRequest\"\x84\a\n" +
+	"\x1atwinstep/v1/overview.proto\x12\vtwinstep.v1\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\x1a\x1atwinstep/v1/timeline.proto\"\x12\n" +
+	"\x10ListWaitsRequest\"\xc2\t\n" +
 	"\x11ListWaitsResponse\x12E\n" +
 	"\areasons\x18\x01 \x03(\v2+.twinstep.v1.ListWaitsResponse.ReasonsEntryR\areasons\x12\x16\n" +
 	"\x06parked\x18\x02 \x03(\tR\x06parked\x12I\n" +
 	"\boutlooks\x18\xc8\x01 \x03(\v2,.twinstep.v1.ListWaitsResponse.OutlooksEntryR\boutlooks\x12c\n" +
 	"\x12trusted_hours_owed\x18\xf4\x03 \x03(\v24.twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntryR\x10trustedHoursOwed\x12i\n" +
 	"\x14trusted_jobs_waiting\x18\xf5\x03 \x03(\v26.twinstep.v1.ListWaitsResponse.TrustedJobsWaitingEntryR\x12trustedJobsWaiting\x12a\n" +
-	"\x12would_gain_by_legs\x18\xd8\x04 \x03(\v23.twinstep.v1.ListWaitsResponse.WouldGainByLegsEntryR\x0fwouldGainByLegs\x123\n" +
+	"\x12would_gain_by_legs\x18\xd8\x04 \x03(\v23.twinstep.v1.ListWaitsResponse.WouldGainByLegsEntryR\x0fwouldGainByLegs\x12J\n" +
+	"\topen_jobs\x18\xac\a \x03(\v2,.twinstep.v1.ListWaitsResponse.OpenJobsEntryR\bopenJobs\x12Z\n" +
+	"\x0fslot_hours_left\x18\xad\a \x03(\v21.twinstep.v1.ListWaitsResponse.SlotHoursLeftEntryR\rslotHoursLeft\x123\n" +
 	"\amissing\x18\x03 \x03(\v2\x19.twinstep.v1.MissingPartyR\amissing\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1194,19 +1224,26 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aB\n" +
 	"\x14WouldGainByLegsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aR\n" +
+	"\rOpenJobsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.twinstep.v1.OpenJobsR\x05value:\x028\x01\x1a@\n" +
+	"\x12SlotHoursLeftEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x11\n" +
 	"\x0fGetFleetRequest\"\xa8\x01\n" +
 	"\x10GetFleetResponse\x12,\n" +
 	"\x05slots\x18\x01 \x03(\v2\x16.twinstep.v1.SlotCountR\x05slots\x123\n" +
 	"\amissing\x18\x02 \x03(\v2\x19.twinstep.v1.MissingPartyR\amissing\x121\n" +
-	"\x06clones\x18\x03 \x03(\v2\x19.twinstep.v1.ClonedWorkerR\x06clones\"\xae\x01\n" +
+	"\x06clones\x18\x03 \x03(\v2\x19.twinstep.v1.ClonedWorkerR\x06clones\"\xcc\x01\n" +
 	"\tSlotCount\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\rR\arunning\x12\x18\n" +
 	"\astaging\x18\x03 \x01(\rR\astaging\x12\x12\n" +
 	"\x04idle\x18\x04 \x01(\rR\x04idle\x12!\n" +
 	"\ftrusted_busy\x18\x05 \x01(\rR\vtrustedBusy\x12!\n" +
-	"\ftrusted_idle\x18\x06 \x01(\rR\vtrustedIdle\"Y\n" +
+	"\ftrusted_idle\x18\x06 \x01(\rR\vtrustedIdle\x12\x1c\n" +
+	"\tuploading\x18\a \x01(\rR\tuploading\"Y\n" +
 	"\fMissingParty\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x19\n" +
@@ -1262,10 +1299,11 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x16JOB_FILTER_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fJOB_FILTER_OPEN\x10\x01\x12\x17\n" +
 	"\x13JOB_FILTER_DISPUTED\x10\x02\x12\x1b\n" +
-	"\x17JOB_FILTER_NOT_ACCEPTED\x10\x032\xe5\x03\n" +
+	"\x17JOB_FILTER_NOT_ACCEPTED\x10\x032\xb7\x04\n" +
 	"\x0fOverviewService\x12J\n" +
 	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponse\x12G\n" +
 	"\bGetFleet\x12\x1c.twinstep.v1.GetFleetRequest\x1a\x1d.twinstep.v1.GetFleetResponse\x12P\n" +
+	"\vGetTimeline\x12\x1f.twinstep.v1.GetTimelineRequest\x1a .twinstep.v1.GetTimelineResponse\x12P\n" +
 	"\vFindBatches\x12\x1f.twinstep.v1.FindBatchesRequest\x1a .twinstep.v1.FindBatchesResponse\x12G\n" +
 	"\bFindJobs\x12\x1c.twinstep.v1.FindJobsRequest\x1a\x1d.twinstep.v1.FindJobsResponse\x12S\n" +
 	"\fFindVerdicts\x12 .twinstep.v1.FindVerdictsRequest\x1a!.twinstep.v1.FindVerdictsResponse\x12M\n" +
@@ -1285,7 +1323,7 @@ func file_twinstep_v1_overview_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_overview_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_twinstep_v1_overview_proto_goTypes = []any{
 	(JobFilter)(0),               // 0: twinstep.v1.JobFilter
 	(*ListWaitsRequest)(nil),     // 1: twinstep.v1.ListWaitsRequest
@@ -1311,11 +1349,16 @@ var file_twinstep_v1_overview_proto_goTypes = []any{
 	nil,                          // 21: twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
 	nil,                          // 22: twinstep.v1.ListWaitsResponse.TrustedJobsWaitingEntry
 	nil,                          // 23: twinstep.v1.ListWaitsResponse.WouldGainByLegsEntry
-	(*Batch)(nil),                // 24: twinstep.v1.Batch
-	(*Job)(nil),                  // 25: twinstep.v1.Job
-	(VerdictKind)(0),             // 26: twinstep.v1.VerdictKind
-	(*Verdict)(nil),              // 27: twinstep.v1.Verdict
-	(*Alarm)(nil),                // 28: twinstep.v1.Alarm
+	nil,                          // 24: twinstep.v1.ListWaitsResponse.OpenJobsEntry
+	nil,                          // 25: twinstep.v1.ListWaitsResponse.SlotHoursLeftEntry
+	(*Batch)(nil),                // 26: twinstep.v1.Batch
+	(*Job)(nil),                  // 27: twinstep.v1.Job
+	(VerdictKind)(0),             // 28: twinstep.v1.VerdictKind
+	(*Verdict)(nil),              // 29: twinstep.v1.Verdict
+	(*Alarm)(nil),                // 30: twinstep.v1.Alarm
+	(*OpenJobs)(nil),             // 31: twinstep.v1.OpenJobs
+	(*GetTimelineRequest)(nil),   // 32: twinstep.v1.GetTimelineRequest
+	(*GetTimelineResponse)(nil),  // 33: twinstep.v1.GetTimelineResponse
 }
 var file_twinstep_v1_overview_proto_depIdxs = []int32{
 	19, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
@@ -1323,36 +1366,41 @@ var file_twinstep_v1_overview_proto_depIdxs = []int32{
 	21, // 2: twinstep.v1.ListWaitsResponse.trusted_hours_owed:type_name -> twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
 	22, // 3: twinstep.v1.ListWaitsResponse.trusted_jobs_waiting:type_name -> twinstep.v1.ListWaitsResponse.TrustedJobsWaitingEntry
 	23, // 4: twinstep.v1.ListWaitsResponse.would_gain_by_legs:type_name -> twinstep.v1.ListWaitsResponse.WouldGainByLegsEntry
-	6,  // 5: twinstep.v1.ListWaitsResponse.missing:type_name -> twinstep.v1.MissingParty
-	5,  // 6: twinstep.v1.GetFleetResponse.slots:type_name -> twinstep.v1.SlotCount
-	6,  // 7: twinstep.v1.GetFleetResponse.missing:type_name -> twinstep.v1.MissingParty
-	7,  // 8: twinstep.v1.GetFleetResponse.clones:type_name -> twinstep.v1.ClonedWorker
-	11, // 9: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
-	24, // 10: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
-	12, // 11: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
-	0,  // 12: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
-	25, // 13: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
-	26, // 14: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
-	27, // 15: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	28, // 16: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	8,  // 17: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
-	1,  // 18: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	3,  // 19: twinstep.v1.OverviewService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	9,  // 20: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
-	13, // 21: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
-	15, // 22: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
-	17, // 23: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
-	2,  // 24: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	4,  // 25: twinstep.v1.OverviewService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	10, // 26: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
-	14, // 27: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
-	16, // 28: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
-	18, // 29: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
-	24, // [24:30] is the sub-list for method output_type
-	18, // [18:24] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	24, // 5: twinstep.v1.ListWaitsResponse.open_jobs:type_name -> twinstep.v1.ListWaitsResponse.OpenJobsEntry
+	25, // 6: twinstep.v1.ListWaitsResponse.slot_hours_left:type_name -> twinstep.v1.ListWaitsResponse.SlotHoursLeftEntry
+	6,  // 7: twinstep.v1.ListWaitsResponse.missing:type_name -> twinstep.v1.MissingParty
+	5,  // 8: twinstep.v1.GetFleetResponse.slots:type_name -> twinstep.v1.SlotCount
+	6,  // 9: twinstep.v1.GetFleetResponse.missing:type_name -> twinstep.v1.MissingParty
+	7,  // 10: twinstep.v1.GetFleetResponse.clones:type_name -> twinstep.v1.ClonedWorker
+	11, // 11: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
+	26, // 12: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
+	12, // 13: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
+	0,  // 14: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
+	27, // 15: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
+	28, // 16: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	29, // 17: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	30, // 18: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	8,  // 19: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
+	31, // 20: twinstep.v1.ListWaitsResponse.OpenJobsEntry.value:type_name -> twinstep.v1.OpenJobs
+	1,  // 21: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	3,  // 22: twinstep.v1.OverviewService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	32, // 23: twinstep.v1.OverviewService.GetTimeline:input_type -> twinstep.v1.GetTimelineRequest
+	9,  // 24: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
+	13, // 25: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
+	15, // 26: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
+	17, // 27: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
+	2,  // 28: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	4,  // 29: twinstep.v1.OverviewService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	33, // 30: twinstep.v1.OverviewService.GetTimeline:output_type -> twinstep.v1.GetTimelineResponse
+	10, // 31: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
+	14, // 32: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
+	16, // 33: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
+	18, // 34: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
+	28, // [28:35] is the sub-list for method output_type
+	21, // [21:28] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_overview_proto_init() }
@@ -1362,13 +1410,14 @@ func file_twinstep_v1_overview_proto_init() {
 	}
 	file_twinstep_v1_game_proto_init()
 	file_twinstep_v1_records_proto_init()
+	file_twinstep_v1_timeline_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_overview_proto_rawDesc), len(file_twinstep_v1_overview_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
@@ -23,7 +24,7 @@ var calls = map[string]func(session, context.Context) error{
 	"check": func(session, context.Context) error { return nil },
 
 	"submit": session.submit, "status": session.steer, "cancel": session.steer, "pause": session.steer, "resume": session.steer,
-	"wait": session.wait, "cancel_job": session.cancelJob, "printed": session.printed,
+	"wait": session.wait, "cancel_job": session.cancelJob, "printed": session.printed, "timeline": session.timeline,
 	"results": session.results, "outputs": session.outputs, "download": session.download, "receipt": session.receipt,
 }
 
@@ -120,6 +121,15 @@ func (s session) printed(ctx context.Context) error {
 		return err
 	}
 	return cmp.Or(s.send(client.Printable(p.Stdout.GetData())), s.send(client.Printable(p.Stderr.GetData())))
+}
+
+// timeline sends what `twinstep timeline --json` prints.
+func (s session) timeline(ctx context.Context) error {
+	t, err := s.cluster.Timeline(ctx, s.Batch)
+	if err != nil {
+		return err
+	}
+	return s.send(show.TimelineJSON(t))
 }
 
 // results has the fields of Python's Result.

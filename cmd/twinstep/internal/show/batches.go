@@ -57,7 +57,7 @@ func ExplainedBatches(heard *pb.ListWaitsResponse) View[*pb.Batch] {
 	waits, outlooks := heard.GetReasons(), heard.GetOutlooks()
 	return View[*pb.Batch]{
 		none:    "There are no batches yet. `twinstep submit` makes one, and so does `twinstep exec` after its trial.",
-		headers: []string{"BATCH", "STATE", "DONE", "JOBS", "ACCEPTED", "BOTH-WRONG", "UNRESOLVED", "DISPUTES", "RECALLS", "TIME", "LEFT", "REASON"},
+		headers: []string{"BATCH", "STATE", "DONE", "JOBS", "ACCEPTED", "BOTH-WRONG", "UNRESOLVED", "DISPUTES", "RECALLS", "TIME", "LEFT", "WORK LEFT", "REASON"},
 		cells: func(b *pb.Batch) []any {
 			until := b.EndedMs
 			if until == 0 {
@@ -65,42 +65,49 @@ func ExplainedBatches(heard *pb.ListWaitsResponse) View[*pb.Batch] {
 			}
 			return []any{b.Name, coloured(report.State(b)), terminal.Cell{Text: fmt.Sprintf("%d%%", percent(b, outlooks[b.Name])), Right: true},
 				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.OpenRecalls + b.BlockedRecalls, terminal.Between(b.SubmittedMs, until), timeLeft(outlooks[b.Name]),
-				report.Holdup(b, heard)}
+				report.WorkLeft(b, heard), report.Holdup(b, heard)}
 		},
 		json: func(b *pb.Batch) any {
+			open := map[string]uint32{}
+			for _, w := range heard.GetOpenJobs()[b.Name].GetWaits() {
+				open[w.Words] = w.Jobs
+			}
 			return struct {
-				Batch           string   `json:"batch"`
-				State           string   `json:"state"`
-				Jobs            uint32   `json:"jobs"`
-				Started         uint32   `json:"started"`
-				Accepted        uint32   `json:"accepted"`
-				BothWrong       uint32   `json:"both_wrong"`
-				Unresolved      uint32   `json:"unresolved"`
-				OpenDisputes    uint32   `json:"open_disputes"`
-				OpenRecalls     uint32   `json:"open_recalls"`
-				BlockedRecalls  uint32   `json:"blocked_recalls"`
-				RecalledSources []string `json:"recalled_sources,omitempty"`
-				LostOutputs     uint32   `json:"lost_outputs"`
-				Recalls         uint32   `json:"recalls"`
-				Alarms          uint32   `json:"alarms"`
-				Priority        int32    `json:"priority"`
-				TrustedShare    float64  `json:"trusted_share"`
-				BothAtOnce      bool     `json:"both_at_once,omitempty"`
-				SubmittedMs     int64    `json:"submitted_ms"`
-				EndedMs         int64    `json:"ended_ms,omitempty"`
-				DroppedMs       int64    `json:"dropped_ms,omitempty"`
-				Reason          string   `json:"reason,omitempty"`
-				Waiting         string   `json:"waiting,omitempty"`
-				Percent         uint32   `json:"percent"`
-				Running         uint32   `json:"running,omitempty"`
-				LeftMs          int64    `json:"left_ms,omitempty"`
-				TrustedHours    float64  `json:"trusted_hours_owed,omitempty"`
-				TrustedWaiting  uint32   `json:"trusted_jobs_waiting,omitempty"`
-				Advice          string   `json:"advice,omitempty"`
+				Batch           string            `json:"batch"`
+				State           string            `json:"state"`
+				Jobs            uint32            `json:"jobs"`
+				Started         uint32            `json:"started"`
+				Accepted        uint32            `json:"accepted"`
+				BothWrong       uint32            `json:"both_wrong"`
+				Unresolved      uint32            `json:"unresolved"`
+				OpenDisputes    uint32            `json:"open_disputes"`
+				OpenRecalls     uint32            `json:"open_recalls"`
+				BlockedRecalls  uint32            `json:"blocked_recalls"`
+				RecalledSources []string          `json:"recalled_sources,omitempty"`
+				LostOutputs     uint32            `json:"lost_outputs"`
+				Recalls         uint32            `json:"recalls"`
+				Alarms          uint32            `json:"alarms"`
+				Priority        int32             `json:"priority"`
+				TrustedShare    float64           `json:"trusted_share"`
+				BothAtOnce      bool              `json:"both_at_once,omitempty"`
+				SubmittedMs     int64             `json:"submitted_ms"`
+				EndedMs         int64             `json:"ended_ms,omitempty"`
+				DroppedMs       int64             `json:"dropped_ms,omitempty"`
+				Reason          string            `json:"reason,omitempty"`
+				Waiting         string            `json:"waiting,omitempty"`
+				Percent         uint32            `json:"percent"`
+				Running         uint32            `json:"running,omitempty"`
+				LeftMs          int64             `json:"left_ms,omitempty"`
+				SlotHours       float64           `json:"slot_hours_left,omitempty"`
+				OpenJobs        map[string]uint32 `json:"open_jobs,omitempty"`
+				TrustedHours    float64           `json:"trusted_hours_owed,omitempty"`
+				TrustedWaiting  uint32            `json:"trusted_jobs_waiting,omitempty"`
+				Advice          string            `json:"advice,omitempty"`
 			}{b.Name, report.State(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes,
 				b.OpenRecalls, b.BlockedRecalls, b.RecalledSources, b.LostOutputs, b.Recalls, b.Alarms,
 				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.GetOptions().GetBothAtOnce(), b.SubmittedMs, b.EndedMs, b.DroppedMs, cmp.Or(b.Stopped, b.Paused), waits[b.Name],
-				percent(b, outlooks[b.Name]), outlooks[b.Name].GetRunning(), outlooks[b.Name].GetLeftMs(), heard.GetTrustedHoursOwed()[b.Name], heard.GetTrustedJobsWaiting()[b.Name], report.Advice(b, heard)}
+				percent(b, outlooks[b.Name]), outlooks[b.Name].GetRunning(), outlooks[b.Name].GetLeftMs(), heard.GetSlotHoursLeft()[b.Name], open,
+				heard.GetTrustedHoursOwed()[b.Name], heard.GetTrustedJobsWaiting()[b.Name], report.Advice(b, heard)}
 		},
 	}
 }

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/timeline"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -46,13 +46,13 @@ func (p *Progress) Update(b *pb.Batch, ask func() *pb.ListWaitsResponse) {
 	outlook := p.heard.GetOutlooks()[b.Name]
 	text := describe(b, outlook)
 	if waiting := p.heard.GetReasons()[b.Name]; stuck && waiting != "" && p.askedAt.After(p.endedAt) {
-		if !p.said[withoutDigits(waiting)] {
+		if !p.said[timeline.KindOfWait(waiting)] {
 			terminal.Note("%s is waiting: %s.", b.Name, report.Waiting(b.Name, p.heard))
 			if advice := forRoom(b.Name, waiting); advice != "" {
 				terminal.Note("%s", advice)
 			}
 		}
-		p.said[withoutDigits(waiting)] = true
+		p.said[timeline.KindOfWait(waiting)] = true
 		text += "  waiting: " + terminal.Printable(waiting)
 	}
 	if terminal.Animated() {
@@ -70,11 +70,6 @@ func forRoom(batch, reason string) string {
 	}
 	return fmt.Sprintf("It goes on once workers are started with that much `--memory` and `--disk`. Or run `twinstep cancel %s`, and submit jobs that need less. "+
 		"A model that reserves a share of the memory takes that share of the machine that submits it: give it a fixed size, or submit it from a smaller machine.", batch)
-}
-
-// withoutDigits makes reasons equal that differ only in a count.
-func withoutDigits(text string) string {
-	return strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "")
 }
 
 func describe(b *pb.Batch, o *pb.Outlook) string {
@@ -135,6 +130,21 @@ func RunningJobs(out *terminal.Output, jobs []*pb.Job) {
 				table.Add(job.Name, i+1, at.Owner, runSoFar(at.Running))
 			}
 		}
+	}
+	if !table.Empty() {
+		out.Line("")
+		table.Write(out, "")
+	}
+}
+
+// OpenJobs counts the jobs that have started, and have no outcome, by what they wait for.
+func OpenJobs(out *terminal.Output, open *pb.OpenJobs) {
+	table := terminal.Table{Headers: []string{"OPEN JOBS", "WHERE EACH STANDS"}}
+	if open.GetSampled() {
+		table.Headers[0] = "OPEN JOBS, ABOUT"
+	}
+	for _, w := range open.GetWaits() {
+		table.Add(w.Jobs, w.Words)
 	}
 	if !table.Empty() {
 		out.Line("")

@@ -1,6 +1,8 @@
 package show
 
 import (
+	"fmt"
+
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -12,7 +14,11 @@ func FleetNotes(fleet *pb.GetFleetResponse) {
 		return
 	}
 	now := fleet.Slots[len(fleet.Slots)-1]
-	terminal.Note("Slots: %d running, %d staging, %d idle. Trusted: %d busy, %d idle.", now.Running, now.Staging, now.Idle, now.TrustedBusy, now.TrustedIdle)
+	var uploading string
+	if now.Uploading > 0 {
+		uploading = fmt.Sprintf(" %d uploading,", now.Uploading)
+	}
+	terminal.Note("Slots: %d running, %d staging,%s %d idle. Trusted: %d busy, %d idle.", now.Running, now.Staging, uploading, now.Idle, now.TrustedBusy, now.TrustedIdle)
 	for _, notice := range report.FleetNotices(fleet) {
 		terminal.Note("%s", notice)
 	}

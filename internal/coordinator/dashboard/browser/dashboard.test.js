@@ -36,7 +36,7 @@ async function newPage() {
 const see = (text, on = page) => on.getByText(text).first().waitFor();
 const follow = (name) => page.getByRole("link", { name, exact: true }).first().click();
 const titled = (name) => page.getByRole("heading", { level: 1, name }).waitFor();
-const rows = (n) => page.waitForFunction((n) => document.querySelectorAll("tbody tr").length === n, n);
+const rows = (n) => page.waitForFunction((n) => document.querySelectorAll(".card:not(.times) tbody tr").length === n, n);
 
 async function downloaded(button) {
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: button }).click()]);
@@ -101,6 +101,7 @@ test("a batch says why it waits, and moves on without a reload", async () => {
   await cluster.submit("first", [oddName, "plain"], 1000);
   await visit("batch", { batch: "first" });
   await see("No worker is online.");
+  await page.locator(".times").getByText("No worker is online.", { exact: true }).waitFor();
   await cluster.hire("fjord-1", "fjord-cloud");
   await see("Only one party is online.");
   await inspect("waiting");
@@ -109,6 +110,19 @@ test("a batch says why it waits, and moves on without a reload", async () => {
   await follow(oddName);
   await titled(oddName);
   await see("on the word of fjord-cloud and university");
+});
+
+test("a batch's page says where its time went, long after the wait has ended", async () => {
+  await visit("batch", { batch: "first" });
+  const [{ findings, last_jobs: last, holdups }] = await cluster.list("timeline", "first"), times = page.locator(".times");
+  assert.match(holdups[0].reason, /no worker is online/);
+  await times.getByText("No worker is online.", { exact: true }).waitFor();
+  const shown = await times.innerText();
+  for (const text of [...findings, ...last.map(({ why }) => why.slice(1))]) assert.ok(shown.includes(text.replaceAll("`", "")), `the page lacks "${text}"`);
+  assert.ok(await times.locator(".plot .stacks i").count() > 0, "nothing is drawn");
+  await inspect("timeline");
+  await times.getByRole("link", { name: "plain" }).click();
+  await titled("plain");
 });
 
 test("a running job shows its progress and what it prints, and one that failed shows its verified log", async () => {
@@ -179,7 +193,7 @@ test("a busy batch counts as running only what has a slot", async () => {
   await page.locator(".key", { hasText: /^2 running$/ }).waitFor();
   await page.locator(".key", { hasText: /^38 waiting$/ }).waitFor();
   await see("until about");
-  await until("two bars", async () => (await page.locator("td .progress").count()) === 2);
+  await until("two bars", async () => (await page.locator(".card:not(.times) td .progress").count()) === 2);
   assert.equal(await page.locator("td .badge", { hasText: "running" }).count(), 2);
   assert.doesNotMatch(await page.locator(".report").innerText(), /of 40|40 jobs|Collusion/);
   await inspect("busy");
@@ -428,7 +442,7 @@ test("hostile names and errors are shown as text on every page", async () => {
   const [v] = await cluster.list("verdicts", "monday"), { batch, job, attempt } = v;
   const hostile = (value) => (typeof value === "string" ? markup : value);
   const edit = (field, value) => {
-    if (/^(name|owner|worker|batch|job|text|headline|command|error|reason|stopped|address|\d+)$/.test(field)) return hostile(value);
+    if (/^(name|owner|worker|batch|job|text|headline|command|error|reason|stopped|address|why|words|summary|\d+)$/.test(field)) return hostile(value);
     return field === "inline" ? btoa(markup) : value;
   };
   const pages = {

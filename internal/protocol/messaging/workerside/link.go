@@ -98,6 +98,9 @@ func (a *Planner) Disconnected(now time.Time) (pause time.Duration) {
 	if l.downSince.IsZero() || l.acked > 0 && now.Sub(l.since) >= workingAge {
 		l.downSince, pause = now, a.placeWithin(l.pace) // the node's other workers may have lost it too
 	}
+	if l.heard > 0 {
+		a.stopwatch.reset(now)
+	}
 	l.stream = stream{}
 	return pause + a.jitter(min(minRedial+now.Sub(l.downSince)/5, maxRedial))
 }

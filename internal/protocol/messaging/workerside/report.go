@@ -127,7 +127,7 @@ func (a *Planner) report(now time.Time) {
 	l := &a.link
 	receipt := !a.reportDue(now)
 	l.seq++
-	r := &pb.Report{Seq: l.seq, Heard: l.heard, Capacity: a.capacity(now), Held: a.held(now)}
+	r := &pb.Report{Seq: l.seq, Heard: l.heard, Capacity: a.capacity(now), Held: a.held(now), Stopwatch: a.stopwatch.read()}
 	carried := a.addNews(now, r)
 	r.Receipt = receipt && carried == 0
 	l.changed, l.receiptAt = false, time.Time{}

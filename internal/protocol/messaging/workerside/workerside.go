@@ -45,6 +45,7 @@ type Planner struct {
 	questions []*question
 	stages    []*stage
 	traffic   traffic
+	stopwatch stopwatch
 
 	lastID  ID
 	busy    []work
@@ -81,6 +82,7 @@ func (a *Planner) Next(now time.Time) (actions []Action, wake time.Time) {
 	a.planStages()
 	a.planFetches()
 	a.planFrees()
+	a.lap(now)
 	a.planReport(now)
 	a.planLeaving(now)
 	actions, a.actions = a.actions, nil

@@ -39,6 +39,9 @@ const (
 	// OverviewServiceGetFleetProcedure is the fully-qualified name of the OverviewService's GetFleet
 	// RPC.
 	OverviewServiceGetFleetProcedure = "/twinstep.v1.OverviewService/GetFleet"
+	// OverviewServiceGetTimelineProcedure is the fully-qualified name of the OverviewService's
+	// GetTimeline RPC.
+	OverviewServiceGetTimelineProcedure = "/twinstep.v1.OverviewService/GetTimeline"
 	// OverviewServiceFindBatchesProcedure is the fully-qualified name of the OverviewService's
 	// FindBatches RPC.
 	OverviewServiceFindBatchesProcedure = "/twinstep.v1.OverviewService/FindBatches"
@@ -59,6 +62,8 @@ type OverviewServiceClient interface {
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 	// GetFleet says what the fleet's slots have been doing, and which machines need seeing to.
 	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
+	// GetTimeline says where a batch's time has gone. The first call reads all of its jobs, and later ones those that have changed.
+	GetTimeline(context.Context, *v1.GetTimelineRequest) (*v1.GetTimelineResponse, error)
 	// FindBatches lists batches, newest first, with their throughput.
 	FindBatches(context.Context, *v1.FindBatchesRequest) (*v1.FindBatchesResponse, error)
 	FindJobs(context.Context, *v1.FindJobsRequest) (*v1.FindJobsResponse, error)
@@ -88,6 +93,12 @@ func NewOverviewServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+OverviewServiceGetFleetProcedure,
 			connect.WithSchema(overviewServiceMethods.ByName("GetFleet")),
+			connect.WithClientOptions(opts...),
+		),
+		getTimeline: connect.NewClient[v1.GetTimelineRequest, v1.GetTimelineResponse](
+			httpClient,
+			baseURL+OverviewServiceGetTimelineProcedure,
+			connect.WithSchema(overviewServiceMethods.ByName("GetTimeline")),
 			connect.WithClientOptions(opts...),
 		),
 		findBatches: connect.NewClient[v1.FindBatchesRequest, v1.FindBatchesResponse](
@@ -121,6 +132,7 @@ func NewOverviewServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type overviewServiceClient struct {
 	listWaits    *connect.Client[v1.ListWaitsRequest, v1.ListWaitsResponse]
 	getFleet     *connect.Client[v1.GetFleetRequest, v1.GetFleetResponse]
+	getTimeline  *connect.Client[v1.GetTimelineRequest, v1.GetTimelineResponse]
 	findBatches  *connect.Client[v1.FindBatchesRequest, v1.FindBatchesResponse]
 	findJobs     *connect.Client[v1.FindJobsRequest, v1.FindJobsResponse]
 	findVerdicts *connect.Client[v1.FindVerdictsRequest, v1.FindVerdictsResponse]
@@ -139,6 +151,15 @@ func (c *overviewServiceClient) ListWaits(ctx context.Context, req *v1.ListWaits
 // GetFleet calls twinstep.v1.OverviewService.GetFleet.
 func (c *overviewServiceClient) GetFleet(ctx context.Context, req *v1.GetFleetRequest) (*v1.GetFleetResponse, error) {
 	response, err := c.getFleet.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetTimeline calls twinstep.v1.OverviewService.GetTimeline.
+func (c *overviewServiceClient) GetTimeline(ctx context.Context, req *v1.GetTimelineRequest) (*v1.GetTimelineResponse, error) {
+	response, err := c.getTimeline.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -187,6 +208,8 @@ type OverviewServiceHandler interface {
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 	// GetFleet says what the fleet's slots have been doing, and which machines need seeing to.
 	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
+	// GetTimeline says where a batch's time has gone. The first call reads all of its jobs, and later ones those that have changed.
+	GetTimeline(context.Context, *v1.GetTimelineRequest) (*v1.GetTimelineResponse, error)
 	// FindBatches lists batches, newest first, with their throughput.
 	FindBatches(context.Context, *v1.FindBatchesRequest) (*v1.FindBatchesResponse, error)
 	FindJobs(context.Context, *v1.FindJobsRequest) (*v1.FindJobsResponse, error)
@@ -212,6 +235,12 @@ func NewOverviewServiceHandler(svc OverviewServiceHandler, opts ...connect.Handl
 		OverviewServiceGetFleetProcedure,
 		svc.GetFleet,
 		connect.WithSchema(overviewServiceMethods.ByName("GetFleet")),
+		connect.WithHandlerOptions(opts...),
+	)
+	overviewServiceGetTimelineHandler := connect.NewUnaryHandlerSimple(
+		OverviewServiceGetTimelineProcedure,
+		svc.GetTimeline,
+		connect.WithSchema(overviewServiceMethods.ByName("GetTimeline")),
 		connect.WithHandlerOptions(opts...),
 	)
 	overviewServiceFindBatchesHandler := connect.NewUnaryHandlerSimple(
@@ -244,6 +273,8 @@ func NewOverviewServiceHandler(svc OverviewServiceHandler, opts ...connect.Handl
 			overviewServiceListWaitsHandler.ServeHTTP(w, r)
 		case OverviewServiceGetFleetProcedure:
 			overviewServiceGetFleetHandler.ServeHTTP(w, r)
+		case OverviewServiceGetTimelineProcedure:
+			overviewServiceGetTimelineHandler.ServeHTTP(w, r)
 		case OverviewServiceFindBatchesProcedure:
 			overviewServiceFindBatchesHandler.ServeHTTP(w, r)
 		case OverviewServiceFindJobsProcedure:
@@ -267,6 +298,10 @@ func (UnimplementedOverviewServiceHandler) ListWaits(context.Context, *v1.ListWa
 
 func (UnimplementedOverviewServiceHandler) GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OverviewService.GetFleet is not implemented"))
+}
+
+func (UnimplementedOverviewServiceHandler) GetTimeline(context.Context, *v1.GetTimelineRequest) (*v1.GetTimelineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OverviewService.GetTimeline is not implemented"))
 }
 
 func (UnimplementedOverviewServiceHandler) FindBatches(context.Context, *v1.FindBatchesRequest) (*v1.FindBatchesResponse, error) {

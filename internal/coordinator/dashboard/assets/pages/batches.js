@@ -6,6 +6,7 @@ import { badge, card, figure, finder, heading, link, notice, pager, table, tabs,
 import { clock, count, duration, number, percent, rate, sentence, unitOf } from "../words.js";
 import { jobState, runBar } from "./job.js";
 import { report } from "./report.js";
+import { timeline, timelineToCome } from "./timeline.js";
 import { verdictTable } from "./verdicts.js";
 
 const latestFaults = 5;
@@ -55,6 +56,7 @@ const left = (b) => (b.outlook?.leftMs ? duration(Math.ceil(b.outlook.leftMs / 1
 function timeLeftTile(b) {
   if (left(b)) return ["Time left", left(b), `until about ${clock(b.throughput.untilMs + b.outlook.leftMs)}`];
   if (b.outlook?.openEndedMs) return ["Time left", "Unknown", `until a run ends; ${duration(b.outlook.openEndedMs)} so far`];
+  if (b.work) return ["Time left", "–", `${b.work} wait`];
   return ["Time left", "–", b.reason ? "it is held up" : "no telling yet"];
 }
 
@@ -100,7 +102,7 @@ function jobs(query, found) {
 }
 
 export async function batch(query) {
-  const [{ all: [b] }, found] = await Promise.all([find({ batch: query.batch }), get("jobs", query)]);
+  const [{ all: [b] }, found, times] = await Promise.all([find({ batch: query.batch }), get("jobs", query), get("timeline", { batch: query.batch })]);
   // While a batch runs well, its progress matters more than its report.
   const trust = await report(query.batch, b), reportLeads = Boolean(b.endedMs || b.alarms || b.paused);
   const running = Math.min(b.outlook?.running ?? 0, b.jobs - ended(b));
@@ -121,6 +123,7 @@ export async function batch(query) {
       link("batch", { batch: query.batch, filter: "JOB_FILTER_OPEN" }, key("busy", running, "running")), key("plain", b.jobs - ended(b) - running, "waiting")),
       h(".body", progress(b), ended(b) > 0 && chart(b))),
     !reportLeads && trust,
+    times ? timeline(query.batch, times) : timelineToCome(),
     jobs(query, found),
   ];
 }

@@ -8,8 +8,9 @@ import { clock, count, number, percent } from "../words.js";
 const classes = [
   ["running", "running", "busy"],
   ["staging", "staging", "warn"],
+  ["uploading", "uploading", "drift"],
   ["idle", "idle", "plain"],
-  ["trustedBusy", "trusted and busy", "drift"],
+  ["trustedBusy", "trusted and busy", "other"],
   ["trustedIdle", "trusted and idle", "good"],
 ];
 

@@ -1,0 +1,204 @@
+package timeline
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+const lastJobs = 6
+
+// Jobs is what a batch's records say of its time. It keeps the sums of those that have ended, so somebody who watches a
+// large batch has each of them read once. Its zero value has read nothing. It is not safe for concurrent use.
+type Jobs struct {
+	ended sums
+	// Every record below these has been read, and those in open had not ended.
+	nextJob, nextLeg uint32
+	open             []uint32
+}
+
+// sums takes room for each machine, and none for each job.
+type sums struct {
+	jobs                   int  // that have ended
+	wide                   bool // some take several slots
+	workMs, ranMs          float64
+	path                   path
+	starts, ends           histogram // from the submission
+	firstRoots, lives, run histogram
+	machines               map[uint32]machine
+	last                   []ranked
+}
+
+type machine struct {
+	firstMs, lastMs  int64
+	runs             uint32
+	ownMs, partnerMs float64 // of the runs that another machine made too
+}
+
+type ranked struct {
+	index uint32
+	rank  int64 // the highest is shown first
+}
+
+// read brings the sums up to date, and returns them with the open jobs added.
+func (j *Jobs) read(r ledger.Reader, b *ledgerpb.Batch) sums {
+	var open []*ledgerpb.Job
+	take := func(job *ledgerpb.Job) {
+		if job.Result == nil {
+			open = append(open, job)
+		} else {
+			j.ended.add(r, b, job)
+		}
+	}
+	for _, index := range j.open {
+		take(ledger.ReadJob(r, ledger.JobID{Batch: b.Id, Index: index}))
+	}
+	for _, job := range ledger.ReadRecords(r, b, binary.BigEndian.AppendUint32(nil, j.nextJob)) {
+		if job.Index >= b.Started {
+			break
+		}
+		take(job)
+	}
+	for _, leg := range ledger.ReadRecords(r, b, binary.BigEndian.AppendUint32(nil, b.Jobs+j.nextLeg)) {
+		j.ended.add(r, b, leg)
+		j.nextLeg = leg.Index + 1 - b.Jobs
+	}
+	j.nextJob, j.open = max(j.nextJob, b.Started), nil
+
+	all := j.ended
+	all.starts, all.firstRoots, all.run, all.machines = all.starts.clone(), all.firstRoots.clone(), all.run.clone(), maps.Clone(all.machines)
+	if len(open) > 0 {
+		all.last = nil
+	}
+	for _, job := range open {
+		j.open = append(j.open, job.Index)
+		all.add(r, b, job)
+	}
+	return all
+}
+
+// startedMs returns when a record's first attempt was granted, or zero.
+func startedMs(job *ledgerpb.Job) int64 {
+	if len(job.GetAttempts()) == 0 {
+		return 0
+	}
+	return job.Attempts[0].GrantedMs
+}
+
+// add takes a job or an earlier leg.
+func (s *sums) add(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job) {
+	meanMs := s.addRuns(job)
+	if job.Result != nil {
+		cores := resources.Cores(job.Spec)
+		s.workMs, s.wide = s.workMs+2*meanMs*float64(cores), s.wide || cores > 1
+		s.path.follow(job, game.Want{}, 0)
+	}
+	if ledger.IsEarlierLeg(job) {
+		return
+	}
+	first := ledger.ReadFirstLeg(r, job)
+	beganMs, rootMs := startedMs(first), int64(0)
+	for _, a := range first.GetAttempts() {
+		if wholeRun(first, a) && (rootMs == 0 || a.EndedMs < rootMs) {
+			rootMs = a.EndedMs
+		}
+	}
+	if beganMs != 0 {
+		s.starts.add(beganMs - b.SubmittedMs)
+	}
+	if rootMs != 0 {
+		s.firstRoots.add(rootMs - b.SubmittedMs)
+	}
+	if job.Result == nil {
+		if beganMs != 0 {
+			s.rank(job, -beganMs)
+		}
+		return
+	}
+	s.jobs++
+	s.ends.add(job.Result.EndedMs - b.SubmittedMs)
+	if beganMs != 0 {
+		s.lives.add(job.Result.EndedMs - beganMs)
+		s.rank(job, job.Result.EndedMs)
+	}
+}
+
+// addRuns returns the mean time of a record's whole runs. Those with the accepted root count, if there is one.
+func (s *sums) addRuns(job *ledgerpb.Job) (meanMs float64) {
+	if s.machines == nil {
+		s.machines = map[uint32]machine{}
+	}
+	var runs float64
+	for _, a := range job.Attempts {
+		if job.Result != nil && a.GrantedMs > job.Result.EndedMs {
+			continue // a recall
+		}
+		if wholeRun(job, a) && (!game.Agreed(job) || game.HoldsAccepted(job, a)) {
+			runs, meanMs = runs+1, meanMs+runMs(a)
+			s.run.add(int64(runMs(a)))
+		}
+		if game.Trusted(a) {
+			continue
+		}
+		m := s.machines[a.Worker]
+		m.firstMs = min(cmp.Or(m.firstMs, a.GrantedMs), a.GrantedMs)
+		if wholeRun(job, a) {
+			m.lastMs, s.ranMs = max(m.lastMs, a.EndedMs), s.ranMs+runMs(a)
+		}
+		if other := partnerMs(job, a); other > 0 {
+			m.runs, m.ownMs, m.partnerMs = m.runs+1, m.ownMs+runMs(a), m.partnerMs+other
+		}
+		s.machines[a.Worker] = m
+	}
+	return meanMs / max(runs, 1)
+}
+
+func (s *sums) rank(job *ledgerpb.Job, rank int64) {
+	if len(s.last) == lastJobs && rank <= s.last[lastJobs-1].rank {
+		return
+	}
+	at, _ := slices.BinarySearchFunc(s.last, rank, func(r ranked, rank int64) int { return cmp.Compare(rank, r.rank) })
+	s.last = slices.Insert(s.last, at, ranked{job.Index, rank})
+	s.last = s.last[:min(len(s.last), lastJobs)]
+}
+
+// A histogram counts milliseconds by their first ten bits, which is to within 0.2%.
+type histogram struct {
+	counts map[int64]int
+	n      int
+	most   int64
+}
+
+func (h *histogram) add(ms int64) {
+	if h.counts == nil {
+		h.counts = map[int64]int{}
+	}
+	ms = max(ms, 0) // a new leader's clock may be behind the last one's
+	cut := max(bits.Len64(uint64(ms))-10, 0)
+	h.counts[ms>>cut<<cut]++
+	h.n, h.most = h.n+1, max(h.most, ms)
+}
+
+func (h histogram) clone() histogram { return histogram{maps.Clone(h.counts), h.n, h.most} }
+
+// reached returns the seconds within which a share of so many were, or nil if too few have been counted.
+func (h histogram) reached(share float64, of int) *float64 {
+	left := share * float64(of)
+	if h.n == 0 || float64(h.n) < left {
+		return nil
+	}
+	keys := slices.Sorted(maps.Keys(h.counts))
+	for _, ms := range keys[:len(keys)-1] {
+		if left -= float64(h.counts[ms]); left <= 0 {
+			return new(float64(ms) / 1000)
+		}
+	}
+	return new(float64(h.most) / 1000)
+}

@@ -1,0 +1,159 @@
+package timeline
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	slowMachines = 5
+	// There is no limit unless the sheets have this share of the time that the runs took.
+	leastCounted = 0.5
+)
+
+// Of returns a batch's timeline. jobs is what an earlier call has read of the same batch, from no later a ledger.
+// wantOf returns the foremost want of an open job.
+func Of(r ledger.Reader, b *ledgerpb.Batch, jobs *Jobs, nowMs int64, wantOf func(ledger.JobID) game.Want) *pb.Timeline {
+	s := jobs.read(r, b)
+	t := &pb.Timeline{Batch: b.Name, Ended: b.EndedMs != 0, Seconds: since(b, cmp.Or(b.EndedMs, nowMs)), WorkSlotSeconds: s.workMs / 1000}
+	if !t.Ended && s.jobs > 0 {
+		t.WorkSlotSeconds *= float64(b.Jobs) / float64(s.jobs)
+	} else if !t.Ended {
+		t.WorkSlotSeconds = 0
+	}
+	t.Phases, t.JobSeconds, t.RunSeconds, t.MeanJob = s.phases(b), s.lives.spread(), s.run.spread(), s.path.parts(max(s.lives.n, 1))
+	t.SlowMachines = s.slowMachines(r)
+	for _, last := range s.last {
+		id := ledger.JobID{Batch: b.Id, Index: last.index}
+		t.LastJobs = append(t.LastJobs, explain(r, b, ledger.ReadJob(r, id), wantOf(id), &s.path, s.lives.n, nowMs))
+	}
+
+	var sheet Sheet
+	for _, record := range ledger.ReadSheets(r, b.Id) {
+		sheet.Merge(record)
+	}
+	ninetyS := t.Seconds
+	if reached := s.ends.reached(0.9, int(b.Jobs)); reached != nil {
+		ninetyS = *reached
+	}
+	if sheet.counted() {
+		sheet.addTo(t, ninetyS)
+		computed := sheet.total(computing, sheet.untilS)
+		if s.wide && t.Ended { // ranks take turns on a worker that has too few slots
+			t.WorkSlotSeconds = min(t.WorkSlotSeconds, computed)
+		}
+		// The count lacks much if the batch began under an earlier release.
+		if computed >= leastCounted*s.ranMs/1000 || !t.Ended {
+			sheet.addLimit(t)
+		}
+	} else if s.ranMs > 0 {
+		t.SlotTime = []*pb.SlotTime{{Use: computing, Words: useWords[0].words, SlotSeconds: s.ranMs / 1000}}
+	}
+	t.Summary, t.Findings = summary(t), findings(t, &sheet, b)
+	return t
+}
+
+// since returns the seconds from a batch's submission.
+func since(b *ledgerpb.Batch, ms int64) float64 { return float64(max(ms-b.SubmittedMs, 0)) / 1000 }
+
+func (s *sums) phases(b *ledgerpb.Batch) []*pb.Phase {
+	var firsts, lasts histogram
+	for _, m := range s.machines {
+		if firsts.add(m.firstMs - b.SubmittedMs); m.lastMs != 0 && b.EndedMs != 0 {
+			lasts.add(min(m.lastMs, b.EndedMs) - b.SubmittedMs)
+		}
+	}
+	phase := func(name, words string, h histogram) *pb.Phase {
+		of := h.n
+		if b.EndedMs == 0 && name != "first_job" {
+			of = int(b.Jobs)
+		}
+		return &pb.Phase{Name: name, Words: words, HalfS: h.reached(0.5, of), NinetyS: h.reached(0.9, of), LastS: h.reached(1, of)}
+	}
+	return []*pb.Phase{
+		phase("first_job", "machines have a first job", firsts),
+		phase("started", "jobs have started", s.starts),
+		phase("first_result", "jobs have a first result", s.firstRoots),
+		phase("last_run", "machines end their last run", lasts),
+		phase("ended", "jobs have ended", s.ends),
+	}
+}
+
+func (h histogram) spread() *pb.Spread {
+	if h.n == 0 {
+		return nil
+	}
+	return &pb.Spread{Typical: *h.reached(0.5, h.n), SlowestPercent: *h.reached(0.99, h.n), Longest: *h.reached(1, h.n)}
+}
+
+// slowMachines leaves out those that have lost too little time for it to be more than chance.
+func (s *sums) slowMachines(r ledger.Reader) (slow []*pb.SlowMachine) {
+	const leastLostMs = 1000
+	var ids []uint32
+	for id, m := range s.machines {
+		if m.ownMs >= slowBy*m.partnerMs && m.ownMs-m.partnerMs >= leastLostMs {
+			ids = append(ids, id)
+		}
+	}
+	times := func(id uint32) float64 { return s.machines[id].ownMs / s.machines[id].partnerMs }
+	slices.SortFunc(ids, func(a, b uint32) int { return cmp.Or(cmp.Compare(times(b), times(a)), cmp.Compare(a, b)) })
+	for _, id := range ids[:min(len(ids), slowMachines)] {
+		slow = append(slow, &pb.SlowMachine{Worker: workerName(r, id), Runs: s.machines[id].runs, TimesAsLong: times(id)})
+	}
+	return slow
+}
+
+// addTo fills in what the slots did.
+func (s *Sheet) addTo(t *pb.Timeline, ninetyS float64) {
+	if t.Ended {
+		s.reach(t.Seconds)
+	}
+	s.excuseCoordinators()
+	columns := s.columns()
+	var all, untilNinety float64
+	for _, u := range useWords {
+		if total := s.total(u.use, s.untilS); total >= 0.0005 {
+			time := &pb.SlotTime{Use: u.use, Words: u.words, SlotSeconds: total, UntilNinety: s.total(u.use, ninetyS), Slots: make([]float32, columns)}
+			for column, amount := range s.rows[u.use][:min(columns, len(s.rows[u.use]))] {
+				time.Slots[column] = float32(amount / s.width(column))
+			}
+			if idle(u.use) {
+				time.Words = "waiting for " + u.words
+			}
+			if offered(u.use) {
+				all, untilNinety = all+time.SlotSeconds, untilNinety+time.UntilNinety
+			}
+			t.SlotTime = append(t.SlotTime, time)
+		}
+	}
+	for _, time := range t.SlotTime {
+		if offered(time.Use) {
+			time.Share, time.ShareUntilNinety = time.SlotSeconds/all, time.UntilNinety/max(untilNinety, time.UntilNinety, 1e-9)
+		}
+	}
+	t.ColumnSeconds = s.columnS
+	t.Holdups = slices.SortedFunc(slices.Values(s.holdups), func(a, b *pb.Holdup) int { return cmp.Compare(a.FromS, b.FromS) })
+}
+
+// addLimit finds the time by which the slots that were there could have done the work.
+func (s *Sheet) addLimit(t *pb.Timeline) {
+	var there float64
+	for column := range s.columns() {
+		offered := s.offered(column)
+		if left := t.WorkSlotSeconds - there; 0 < left && left <= offered {
+			t.LimitSeconds = float64(column)*s.columnS + s.width(column)*left/offered
+		}
+		there += offered
+	}
+	if t.MeanSlots = there / s.untilS; 0 < there && there < t.WorkSlotSeconds {
+		t.LimitSeconds = t.WorkSlotSeconds / t.MeanSlots
+	}
+	if t.Ended && t.LimitSeconds > 0 {
+		t.Ratio = t.Seconds / t.LimitSeconds
+	}
+}
