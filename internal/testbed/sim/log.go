@@ -94,6 +94,12 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 	if l.leader == nil {
 		return false
 	}
+	if l.EntryPerCommand && len(p.Commands) > 1 {
+		for _, c := range p.Commands {
+			l.append(&ledgerpb.Proposal{Term: p.Term, Commands: []*ledgerpb.Command{c}})
+		}
+		return true
+	}
 	e := ledger.Entry{Term: l.term, NowMs: l.leader.clock().UnixMilli(), Proposal: p}
 	binary.BigEndian.PutUint64(e.Seed[:], l.rand.Uint64())
 	l.signLogged(p)
@@ -124,7 +130,7 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 	l.meter.account.notice(changes)
 	l.download(changes)
 	l.noteEnds()
-	l.idle = len(l.ledger.Batches()) == 0
+	l.idle = !l.EntryPerCommand && len(l.ledger.Batches()) == 0 // or package growth would count this
 	for _, n := range l.nodes {
 		if n.sharesLedger() {
 			n.notice(changes)

@@ -49,6 +49,8 @@ type Night struct {
 	// RoutineReports, if set, is the time between the reports of a worker with no news, in place of four seconds. A large
 	// night is then played much faster, and the leader knows less. See journal/critical-jobs.md.
 	RoutineReports time.Duration
+	// EntryPerCommand logs each command by itself. That is the worst case for whatever the ledger does once for each entry.
+	EntryPerCommand bool
 
 	// Rand is for the script. Nothing else draws from it, so two nights of one
 	// seed can have the same fleet whatever happens in them.
@@ -175,6 +177,9 @@ func (n *Night) Finish(limit time.Duration) (Report, error) {
 	}
 	return n.Report(), n.err
 }
+
+// Err returns the first thing that has gone wrong, if any has.
+func (n *Night) Err() error { return n.err }
 
 func (n *Night) fail(err error) {
 	if n.err == nil && err != nil {
