@@ -25,6 +25,7 @@ type Member struct {
 	Misbehave   string                        // as for --misbehave
 	Wrap        func(worker.Link) worker.Link // may be nil
 	Slots       int                           // zero means one
+	MemoryBytes uint64                        // as for --memory
 	// Prover, if set, takes the place of Misbehave and of the crowd's pace.
 	Prover func(program.Program) trace.Prover
 }
@@ -99,7 +100,7 @@ func (m Member) register(ctx context.Context, operator *client.Client, slots uin
 }
 
 func (c Crowd) configure(m Member, token identity.Token) (worker.Config, error) {
-	config := worker.Config{Token: token, Name: m.Name, Dir: filepath.Join(c.Dir, m.Name), Slots: max(m.Slots, 1), Wrap: m.Wrap, Prover: m.Prover}
+	config := worker.Config{Token: token, Name: m.Name, Dir: filepath.Join(c.Dir, m.Name), Slots: max(m.Slots, 1), MemoryBytes: m.MemoryBytes, Wrap: m.Wrap, Prover: m.Prover}
 	if c.Log != nil {
 		config.Log = c.Log.With("worker", m.Name)
 	}
@@ -109,7 +110,7 @@ func (c Crowd) configure(m Member, token identity.Token) (worker.Config, error) 
 	confess := func(misdeed cheat.Misdeed) { c.Confess(m.Name, misdeed) }
 	if m.Misbehave == "" {
 		if c.Pace > 0 {
-			config.Prover = func(p program.Program) trace.Prover { return paced{trace.Honest(p), p, c.Pace, confess} }
+			config.Prover = Paced(c.Pace, nil, confess)
 		}
 		return config, nil
 	}

@@ -17,12 +17,17 @@ const (
 	Abandoned = "abandoned" // after so many
 )
 
-// paced is an honest prover whose steps take as long as a real model's, and
-// cost as little as the stand-in's.
+// Paced returns an honest prover whose steps take as long as a real model's, and cost as little
+// as the stand-in's. Once hurry is closed, they take no time.
+func Paced(step time.Duration, hurry <-chan struct{}, confess func(cheat.Misdeed)) func(program.Program) trace.Prover {
+	return func(p program.Program) trace.Prover { return paced{trace.Honest(p), p, step, hurry, confess} }
+}
+
 type paced struct {
 	trace.Prover
 	program program.Program
 	step    time.Duration
+	hurry   <-chan struct{}
 	confess func(cheat.Misdeed)
 }
 
@@ -30,7 +35,7 @@ func (p paced) Run(ctx context.Context, job trace.Job, traceFile trace.File, pro
 	if job.Task.Attempt == 0 {
 		return p.Prover.Run(ctx, job, traceFile, progress)
 	}
-	slow := &sleeper{Program: p.program, ctx: ctx, step: p.step}
+	slow := &sleeper{Program: p.program, ctx: ctx, step: p.step, hurry: p.hurry}
 	say := func(what string) {
 		p.confess(cheat.Misdeed{Misdeed: what, Attempt: strconv.FormatUint(job.Task.Attempt, 10), Step: slow.steps})
 	}
@@ -49,6 +54,7 @@ type sleeper struct {
 	program.Program
 	ctx   context.Context
 	step  time.Duration
+	hurry <-chan struct{}
 	steps uint64
 }
 
@@ -63,8 +69,11 @@ type sleepingInstance struct {
 }
 
 func (m sleepingInstance) Step() error {
-	if err := cheat.Sleep(m.run.ctx, m.run.step); err != nil {
-		return err
+	select {
+	case <-m.run.ctx.Done():
+		return m.run.ctx.Err()
+	case <-m.run.hurry:
+	case <-time.After(m.run.step):
 	}
 	m.run.steps++
 	return m.Instance.Step()

@@ -4,8 +4,8 @@
 // the cluster. Whatever else it checks, it ends by checking what the lab saw against the five promises (package
 // promise). The honest code knows nothing of any of this.
 //
-// The scenarios are [Disputes], [Storm], [Disks], [Chaos], [Load], [Herd], [RealTime] and [Siege], each in a file of its
-// own. lab.go has the moves that they share.
+// The scenarios are [Disputes], [Storm], [Disks], [Chaos], [Load], [Herd], [RealTime], [Siege], [Misfits], [Batches]
+// and [Recalls], each in a file of its own. lab.go has the moves that they share.
 package drill
 
 import (

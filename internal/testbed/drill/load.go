@@ -46,7 +46,7 @@ func (l Load) play(ctx context.Context, r *rehearsal) (err error) {
 	}
 	// A cluster that is not ours may have seen this drill before.
 	run := fmt.Sprintf("load-%06x", rand.IntN(1<<24))
-	if err := l.gather(ctx, r, run); err != nil {
+	if err := r.gather(ctx, run, l.Workers, l.Others); err != nil {
 		return err
 	}
 	if err := l.makeHistory(ctx, r, run); err != nil {
@@ -67,19 +67,19 @@ func (l Load) play(ctx context.Context, r *rehearsal) (err error) {
 	return r.witness.Look(ctx, r.client, b)
 }
 
-// gather starts the hosts of our workers, and waits for the whole fleet.
-func (l Load) gather(ctx context.Context, r *rehearsal, run string) error {
+// gather starts hosts for so many workers, and waits for them and for so many others.
+func (r *rehearsal) gather(ctx context.Context, run string, workers, others int, hostFlags ...string) error {
 	began := time.Now()
-	hosts := max((l.Workers+workersPerHost-1)/workersPerHost, min(minHosts, (l.Workers+99)/100))
+	hosts := max((workers+workersPerHost-1)/workersPerHost, min(minHosts, (workers+99)/100))
 	for i := range hosts {
-		if _, err := r.startHost(ctx, fmt.Sprint(run, "-", i+1), (l.Workers+i)/hosts); err != nil {
+		if _, err := r.startHost(ctx, fmt.Sprint(run, "-", i+1), (workers+i)/hosts, hostFlags...); err != nil {
 			return err
 		}
 	}
 
 	// Counting connections is cheap, and listing a large fleet is not.
 	err := r.until(ctx, "workers to connect", func() (int, error) {
-		left := l.Workers + l.Others
+		left := workers + others
 		for _, n := range r.client.Nodes(ctx) {
 			left -= int(n.Status.GetWorkers())
 		}
@@ -87,10 +87,10 @@ func (l Load) gather(ctx context.Context, r *rehearsal, run string) error {
 			return left, nil
 		}
 		present, err := r.present(ctx)
-		return l.Workers + l.Others - len(present), err
+		return workers + others - len(present), err
 	})
 	if err == nil {
-		r.Say("%d workers connected in %.1f s.", l.Workers+l.Others, time.Since(began).Seconds())
+		r.Say("%d workers connected in %.1f s.", workers+others, time.Since(began).Seconds())
 	}
 	return err
 }

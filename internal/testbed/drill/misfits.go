@@ -1,0 +1,76 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/internal/testbed/crowd"
+)
+
+// A misfit has so much memory, which is too little for any job.
+const misfitBytes = 1 << 10
+
+// Misfits fills a fleet with long runs, and then adds machines that are too small for them.
+type Misfits struct {
+	Workers, Slots, Misfits int
+	// Watch is how long it measures, before they join and after.
+	Watch time.Duration
+}
+
+func (m Misfits) play(ctx context.Context, r *rehearsal) error {
+	if err := r.startCluster(ctx); err != nil {
+		return err
+	}
+	// No run ends until the drill has measured, however long it takes to fill the fleet.
+	run, hurry := 10*time.Minute+2*m.Watch, make(chan struct{})
+	fleet := crowd.Honest("large", m.Workers)
+	for i := range fleet {
+		fleet[i].Slots, fleet[i].Prover = m.Slots, crowd.Paced(run/stallSteps, hurry, func(cheat.Misdeed) {})
+	}
+	if _, err := r.hire(ctx, fleet); err != nil {
+		return err
+	}
+	jobs := newJobs(m.Workers*m.Slots, allOfSize(stallSide, stallSteps))
+	for i := range jobs {
+		jobs[i].RunTime = run
+	}
+	b, err := r.witness.Submit(ctx, r.client, "long", jobs)
+	if err != nil {
+		return err
+	}
+	var open uint32
+	err = r.until(ctx, "the fleet to fill", func() (int, error) {
+		now, err := r.client.Batch(ctx, b.Name)
+		if err != nil {
+			return 0, err
+		}
+		open = now.Started - client.Ended(now)
+		return int(now.Jobs - now.Started), nil
+	})
+	if err != nil {
+		return err
+	}
+	before := r.observe(ctx, b.Name, time.After(m.Watch))
+	r.Say("With %d open jobs: %v.", open, before)
+
+	misfits := team("small", m.Misfits)
+	for i := range misfits {
+		misfits[i].MemoryBytes = misfitBytes
+	}
+	began := time.Now()
+	if _, err := r.hire(ctx, misfits); err != nil {
+		return fmt.Errorf("%.0f s after the misfits began to join: %w", time.Since(began).Seconds(), err)
+	}
+	r.Say("%d misfits joined in %.1f s.", m.Misfits, time.Since(began).Seconds())
+	r.Say("With the misfits: %v.", r.observe(ctx, b.Name, time.After(m.Watch)))
+	r.Say("Roofline: %.2f cores, if an idle machine costs no more than a busy one.", before.cores*float64(m.Workers+m.Misfits)/float64(m.Workers))
+
+	close(hurry)
+	if err := r.awaitEnd(ctx, b); err != nil {
+		return err
+	}
+	return r.witness.Collect(ctx, r.client, b)
+}
