@@ -244,6 +244,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Play the large night at its full size](quick-simulator.md) | The lab's night takes 6 minutes in place of 15. The aim for the large one was missed. |
 | [Search every order of moves on one job](search.md) | It finds all 17 bugs that we plant in the ledger. |
 | [Mutate the rules, and read every survivor](mutations.md) | Six bugs that a review planted had passed every test. |
+| [Find stalls by counting statements at two sizes](counting-work.md) | The three stalls grew 32 to 98 times with ten times the load, and sound code at most 13. |
 | [`measure` starts its clusters with the check's code](measure-on-the-check.md) | By argument. |
 | [Drills check a record of what clients saw](drills.md) | They caught all four planted bugs. |
 
