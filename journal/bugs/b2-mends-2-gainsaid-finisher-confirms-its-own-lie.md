@@ -1,7 +1,7 @@
 # A faulty trusted worker that has finished a run confirms its own result, while the late worker is online
 
 Ids: b2-mends-2
-State: open. It is a wrong answer, and needs a faulty trusted worker that is the only one which takes work
+State: [fixed later](b3-trusted-worker-confirms-itself.md)
 Found by: an independent attempt to break the latest fixes, on c3b59405
 
 ## How it showed
@@ -19,7 +19,7 @@ None yet.
 
 ## Test
 
-`check/bugs/open/mends/2-gainsaid-finisher-confirms-its-own-lie.sh`, which is expected to fail.
+A script on real processes, which was deleted with the fix.
 
 ## Cost
 

@@ -37,6 +37,9 @@ func (g Game) Witness() (*Attempt, *pb.Question) {
 				return witness, referee.Section(section)
 			}
 		}
+		if section, ok := g.objectedSection(witness); ok && Agreed(g.Job) {
+			return witness, referee.Section(section)
+		}
 	}
 	return nil, nil
 }
@@ -60,45 +63,55 @@ func Overruled(job *Job, a *Attempt) bool { return Committed(a) && !Refuted(a) &
 // WitnessOfOverruled returns the question that must be answered before these vouchers' root is accepted, or nil. The
 // replay that overrules a root may share a drift or a fault with the other vouchers, so one of them is first the witness
 // against that root. This needs no answer from the other side, which therefore cannot hold the job up. A prefix that
-// differs is judged first too. The witness is nil if none can be called now.
+// differs is judged first too, and so is an objection. The witness is nil if none can be called now.
 func (g Game) WitnessOfOverruled(vouchers []*Attempt) (*Attempt, *pb.Question) {
-	for _, a := range g.Job.Attempts {
-		if !Overruled(g.Job, a) && !PrefixStands(a) {
-			continue
-		}
-		section, ok := g.firstDifference(a, vouchers[0])
-		if !ok {
-			continue
-		}
-		witnesses := slices.DeleteFunc(slices.Clone(vouchers), Unresponsive)
-		if replay := find(witnesses, Trusted); replay != nil {
-			witnesses = []*Attempt{replay}
-		}
-		if len(witnesses) == 0 || slices.ContainsFunc(witnesses, engaged) {
-			return nil, referee.Section(section)
-		}
-		return witnesses[len(witnesses)-1], referee.Section(section)
+	section, ok := g.sectionAgainst(vouchers[0])
+	if !ok {
+		return nil, nil
 	}
-	return nil, nil
+	witnesses := slices.DeleteFunc(slices.Clone(vouchers), Unresponsive)
+	if replay := find(witnesses, Trusted); replay != nil {
+		witnesses = []*Attempt{replay}
+	}
+	if len(witnesses) == 0 || slices.ContainsFunc(witnesses, engaged) {
+		return nil, referee.Section(section)
+	}
+	return witnesses[len(witnesses)-1], referee.Section(section)
+}
+
+func (g Game) sectionAgainst(voucher *Attempt) (trace.Span, bool) {
+	for _, a := range g.Job.Attempts {
+		if Overruled(g.Job, a) || PrefixStands(a) {
+			if section, ok := g.firstDifference(a, voucher); ok {
+				return section, true
+			}
+		}
+	}
+	return g.objectedSection(voucher)
 }
 
 // RefutedBy takes the true hash of the section that a witness was asked about, and yields the attempts that it refutes,
 // with that section's steps. They agree with the witness up to the section, so the referee began from their own
 // state, and they have a different hash for the section itself. The witness may be one of them.
 func (g Game) RefutedBy(witness *Attempt, hash []byte) iter.Seq2[*Attempt, *pb.Steps] {
-	section := trace.Span{First: witness.Question.FirstState, Last: witness.Question.LastState}
-	i, opened := slices.Index(g.sections(), section), g.hashes(witness)
+	section, opened := askedSection(witness), g.hashes(witness)
 	return func(yield func(*Attempt, *pb.Steps) bool) {
 		for _, a := range g.Job.Attempts {
-			if !Refutable(g.Job, a) {
-				continue
-			}
-			outline := g.hashes(a)
-			if i < trace.Prefix(outline).Sections() && outline.Shared(opened) >= i && !bytes.Equal(outline.Section(i), hash) && !yield(a, stepsOf(section)) {
+			if Refutable(g.Job, a) && g.failsSection(g.hashes(a), section, opened, hash) && !yield(a, stepsOf(section)) {
 				return
 			}
 		}
 	}
+}
+
+// failsSection reports whether an outline agrees with the witness's up to a section, and lacks the true hash for that.
+func (g Game) failsSection(outline trace.Outline, section trace.Span, witnesses trace.Outline, hash []byte) bool {
+	i := slices.Index(g.sections(), section)
+	return i < trace.Prefix(outline).Sections() && outline.Shared(witnesses) >= i && !bytes.Equal(outline.Section(i), hash)
+}
+
+func askedSection(witness *Attempt) trace.Span {
+	return trace.Span{First: witness.Question.FirstState, Last: witness.Question.LastState}
 }
 
 // Refutable reports whether refuting a's root would add anything to what is known.

@@ -32,7 +32,7 @@ func Stands(job *Job, a *Attempt) bool {
 	}
 	return Trusted(a) || !has(job, func(replay *Attempt) bool {
 		// A replay may have flipped a bit. If it cannot be questioned, the other root is the witness against it.
-		return Trusted(replay) && Stands(job, replay) && Differ(a, replay) && (!replay.Silent || HoldsAccepted(job, replay))
+		return Trusted(replay) && Stands(job, replay) && Differ(a, replay) && (!replay.Silent || HoldsAccepted(job, replay)) && !Objected(job, replay)
 	})
 }
 
@@ -170,12 +170,12 @@ func Challenged(job *Job) bool {
 	return has(job, func(a *Attempt) bool { return Stands(job, a) && !HoldsAccepted(job, a) })
 }
 
-// Gainsaid is Challenged for prefixes too. A machine that has left may have been a recall's only sound one.
-func Gainsaid(job *Job) bool { return Challenged(job) || PrefixAgainst(job, CommitmentOf(job.Result)) }
+// Gainsaid is Challenged for prefixes and late roots too. A machine that has left may have been a recall's only sound one.
+func Gainsaid(job *Job) bool { return Challenged(job) || SpokenAgainst(job, CommitmentOf(job.Result)) }
 
-// PrefixAgainst reports whether a prefix stands that a commitment does not begin with.
-func PrefixAgainst(job *Job, c Commitment) bool {
-	return has(job, func(a *Attempt) bool { return PrefixStands(a) && !c.Continues(a) })
+// SpokenAgainst reports whether a prefix stands that a commitment does not begin with, or there is an objection to it.
+func SpokenAgainst(job *Job, c Commitment) bool {
+	return objectionTo(job, c) != nil || has(job, func(a *Attempt) bool { return PrefixStands(a) && !c.Continues(a) })
 }
 
 // Contradicted reports whether a root that stands has given another output than the accepted one.

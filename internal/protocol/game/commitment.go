@@ -126,7 +126,10 @@ func (g Game) WhereWrong(a, truth *Attempt) *pb.Steps {
 
 // firstDifference returns the first section in which two attempts differ.
 func (g Game) firstDifference(a, b *Attempt) (trace.Span, bool) {
-	ours, theirs := g.hashes(a), g.hashes(b)
+	return g.whereOutlinesPart(g.hashes(a), g.hashes(b))
+}
+
+func (g Game) whereOutlinesPart(ours, theirs trace.Outline) (trace.Span, bool) {
 	if i := ours.Shared(theirs); i < trace.Prefix(ours).Sections() && i < trace.Prefix(theirs).Sections() {
 		return g.sections()[i], true
 	}

@@ -185,6 +185,8 @@ func (g Game) appendToRecheck(ws Wants) Wants {
 		// The referee stands in for no draw of a job that it has replayed, and the parties may all have left.
 		case remedy.Kind == Recheck && g.Host.OutputLost(job) && Replayed(job) && MayReplay(job):
 			return append(ws, g.replay(Due, OutputLost))
+		case remedy.Kind == Recheck && Objected(job, job.Result) && Replayed(job) && MayReplay(job):
+			return append(ws, g.replay(Due, InDoubt))
 		}
 	}
 	// Parties are still drawn meanwhile, since there may be no trusted worker that can run the job.
@@ -255,8 +257,7 @@ func (g Game) remedyOnceStarted() Want {
 // of a larger fleet into its job. Such jobs are few.
 func (g Game) pressing() bool {
 	job := g.Job
-	return Gainsaid(job) || Overturned(job) || g.Host.RestsOnColluders(job) || AwaitsReplay(job) || job.LateRootHeeded ||
-		g.Voices(job.Attempts, (*Attempt).GetVouchedAs) > 2
+	return Gainsaid(job) || Overturned(job) || g.Host.RestsOnColluders(job) || AwaitsReplay(job) || g.Voices(job.Attempts, (*Attempt).GetVouchedAs) > 2
 }
 
 // replayInQuestion reports whether a replay that overrules more than a pair's roots owes an answer. Until it gives that

@@ -4,6 +4,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -42,6 +43,11 @@ func (t *tx) judgeOverruled(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) boo
 
 // witnessed takes the true hash of the section that a witness was asked about.
 func (t *tx) witnessed(h Held, hash []byte) {
+	for _, late := range t.gameOf(h.Job).DismissObjections(h.Attempt, hash) {
+		if !trust.Unsure(h.Job) {
+			t.suspect(late.Worker, reputation.ForLostRoot)
+		}
+	}
 	for a, steps := range t.gameOf(h.Job).RefutedBy(h.Attempt, hash) {
 		// A dispute with the replay will say whether an overruled root was a drift.
 		spared := trust.Unsure(h.Job) || h.Job.Result == nil && game.Overruled(h.Job, a) && !game.Unresponsive(a)

@@ -33,5 +33,5 @@ func (t *tx) stopped(h Held) {
 // stoppedInVain reports whether the replay for which a run was stopped has since been put in doubt.
 func (t *tx) stoppedInVain(h Held) bool {
 	replay := t.replayOf(h.Job)
-	return h.StopAfter != 0 && (replay.GetSteps() != h.StopAfter || replay.Silent && !game.HoldsAccepted(h.Job, replay))
+	return h.StopAfter != 0 && (replay.GetSteps() != h.StopAfter || replay.Silent && !game.HoldsAccepted(h.Job, replay) || game.Objected(h.Job, replay))
 }

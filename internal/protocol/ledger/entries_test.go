@@ -224,8 +224,7 @@ func playRandomEntries(t *testing.T, seed uint64) {
 		}
 		if seed&firstLateSeed != 0 && len(w.ClosedRuns) > 0 {
 			closed := w.ClosedRuns[r.IntN(len(w.ClosedRuns))]
-			truth, _ := Replay(y.job(closed.Batch).Spec)
-			do(&ledgerpb.LateRoot{Worker: w.Id, Attempt: closed.Attempt, Root: [][]byte{truth, []byte("false"), []byte("forged")}[r.IntN(3)]})
+			do(LateRoot(w.Id, closed.Attempt, y.job(closed.Batch).Spec, []Player{truthful, fav, {Kind: Lie, Step: 100}}[r.IntN(3)]))
 		}
 		open := y.OpenJobs()
 		n := r.IntN(100)

@@ -5,15 +5,11 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// A trusted worker stands in for a member of a pair whose run was closed. That member may only have been cut off, and
-// come back with its root. If that is not the trusted worker's, one of the two is wrong.
-//
-// The late root cannot be judged, since its trace is let go, and it never counts as a commitment: its worker may have
-// waited to see what the others would do. But it takes the trust from the run that stood in. The job then lacks that
-// member's word again, and is recalled if it was accepted. A cheat gains one more replay by this, once for each job.
+// This file looks out for the roots of runs that the cluster has closed. Each becomes an objection (game/objection.go).
 
 // maxClosedRuns bounds those of one worker whose roots are looked out for.
 const maxClosedRuns = 256
@@ -57,41 +53,15 @@ func (t *tx) noteLateRoot(c *ledgerpb.LateRoot) {
 
 	job := t.findJob(legID(t.store, JobID{closed.Batch, closed.Index}, closed.Leg))
 	a := game.WithID(job.GetAttempts(), c.Attempt)
-	if a != nil && (job.Result == nil || t.recallable(job) && !bytes.Equal(c.Root, job.Result.Root)) {
-		a.LateRoot = c.Root
-		t.reopen(job)
+	if a == nil || !game.MayObject(job, a) || judgedByOutput(job) || !trace.Outline(c.Outline).Fits(job.Spec, c.Root) {
+		return
 	}
-}
-
-// heedLateRoots is part of settle.
-func (t *tx) heedLateRoots(job *ledgerpb.Job) {
-	for _, late := range job.Attempts {
-		if late.LateRoot == nil || job.Result != nil && !t.recallable(job) {
-			continue
-		}
-		for _, a := range t.contradicted(job, late) {
-			late.SinceMs = t.ClockMs() // the leader waits for its worker anew
-			a.Gainsaid, job.LateRootHeeded = true, job.LateRootHeeded || a.Finishes == 0
-			t.Worker(a.Worker).demote(a)
-			if t.updateParties(job); job.Result != nil {
-				t.recall(job)
-			}
-		}
+	if job.Result != nil && (!t.recallable(job) || bytes.Equal(c.Root, job.Result.Root)) {
+		return
 	}
-}
-
-// contradicted returns the trusted runs that have stood in for a late attempt, and come to another root.
-func (t *tx) contradicted(job *ledgerpb.Job, late *ledgerpb.Attempt) []*ledgerpb.Attempt {
-	heard := func(a *ledgerpb.Attempt) bool {
-		return a.Worker == late.Worker && game.Committed(a) && !game.Is(a, game.Finished)
+	game.Object(a, c.Root, c.Outline)
+	if t.reopen(job); job.Result != nil {
+		t.recall(job)
+		t.reviewRecall(job, false) // it may have been blocked for want of a third party
 	}
-	if late.Excused || game.Refuted(late) || slices.ContainsFunc(job.Attempts, heard) {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool {
-		if late.FinishedBy != 0 {
-			return a.Id != late.FinishedBy || !game.Trusted(a) || bytes.Equal(late.Root, late.LateRoot)
-		}
-		return job.LateRootHeeded || !game.Trusted(a) || !game.Stands(job, a) || bytes.Equal(a.Root, late.LateRoot)
-	})
 }

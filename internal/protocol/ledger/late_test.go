@@ -20,7 +20,8 @@ func (y *yard) cutOff(first, checker Player) (job *ledgerpb.Job, north *ledger.W
 }
 
 func (y *yard) undelivered(h ledger.Held) *ledgerpb.LateRoot {
-	return &ledgerpb.LateRoot{Worker: h.Worker, Attempt: h.Id, Root: y.Run(h).GetCommit().Root}
+	c := y.Run(h).GetCommit()
+	return &ledgerpb.LateRoot{Worker: h.Worker, Attempt: h.Id, Root: c.Root, Outline: c.Outline}
 }
 
 func TestALateTrueRootUndoesWhatABadTrustedWorkerConfirmed(t *testing.T) {
@@ -37,8 +38,8 @@ func TestALateTrueRootUndoesWhatABadTrustedWorkerConfirmed(t *testing.T) {
 		if y.Do(y.Answer(bad)); !game.Agreed(job) || !y.allClear() {
 			t.Fatal(Describe(job))
 		}
-		if y.do(root); y.allClear() || !y.Needs(y.job(1)).Hearing || !y.MayInherit(y.job(1), north) {
-			t.Fatal("the late worker is not heard again:", Describe(y.job(1)))
+		if y.do(root); y.allClear() || y.Needs(y.job(1)).Runs != 1 {
+			t.Fatal("no witness is sought:", Describe(y.job(1)))
 		}
 		y.again(1, north)
 		if y.drain(y.join(ledger.Referee, "pool", truthful)); !y.job(1).Alarm || north.Faults > 0 {
@@ -62,15 +63,14 @@ func TestATrueRootThatIsLateButBeforeTheReplayKeepsALieOut(t *testing.T) {
 	}
 }
 
-func TestAReplayThatALateRootHasGainsaidKeepsNoOtherFromTheJob(t *testing.T) {
+func TestAFalseLateRootBeforeTheReplayCostsNoOtherRun(t *testing.T) {
 	for _, pooled := range []bool{true, false} {
 		y := newYard(t)
 		job, _, root := y.cutOff(truthful, liar)
 		y.Do(Command(TimeOut(root.Attempt)), Command(root))
 		trusted := y.join(map[bool]string{true: ledger.Referee, false: "lab"}[pooled], "w", truthful)
 		y.measure(trusted, pb.Action_ACTION_TRUST)
-		y.finish(job, trusted)
-		if y.finish(job, trusted); !slices.Equal(job.Result.GetOwners(), []string{"bonnie", ledger.Referee}) || len(job.Attempts) != 4 {
+		if y.finish(job, trusted); !slices.Equal(job.Result.GetOwners(), []string{"bonnie", ledger.Referee}) || len(job.Attempts) != 3 {
 			t.Error(Describe(job))
 		}
 	}
@@ -101,5 +101,76 @@ func TestFalseLateRootsCostAJobOneReplay(t *testing.T) {
 	y.again(1, pool)
 	if y.Do(Command(first), Command(second)); !y.allClear() || y.job(1).Recall != pb.Recall_RECALL_CONFIRMED || !pool.Trusted {
 		t.Error(Describe(y.job(1)))
+	}
+}
+
+func TestAFaultyTrustedWorkerCannotConfirmItselfAgainstALateRoot(t *testing.T) {
+	for _, c := range []struct{ finishes, early bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		y := unaudited(t)
+		y.Keyed = true
+		l := &loss{yard: y}
+		cheat, north, bad := l.seat("bonnie", colluder), l.seat("north", truthful), l.seat("lab", colluder)
+		y.measure(bad, pb.Action_ACTION_TRUST)
+		job := y.finish(y.open(&pb.BatchOptions{}, Spec(Lasting, 1, 400)), cheat)
+		check := y.give(job, north)
+		root := y.undelivered(check)
+		if c.finishes {
+			y.do(y.Leave(check, earlySections))
+			y.do(&ledgerpb.Open{Batch: 1})
+			y.finish(job)
+		} else {
+			y.do(TimeOut(check.Id))
+		}
+		if y.measure(north, pb.Action_ACTION_DRAIN); c.early { // it sends its root, and leaves for good
+			y.do(root)
+		}
+		grant := y.Grant(theJob, bad.Id)
+		if c.finishes {
+			grant.GetGrant().Finishes = check.Id
+		}
+		y.Do(grant)
+		if y.finish(job); !c.early {
+			if !game.Agreed(job) || c.finishes != (check.FinishedBy != 0) {
+				t.Fatal(c, Describe(job))
+			}
+			y.do(root)
+		}
+		for range 3 {
+			if job := y.Job(theJob); job != nil {
+				y.finish(job, bad)
+			}
+		}
+		if game.Agreed(y.job(1)) && !y.job(1).Alarm && y.allClear() || bad.Trusted {
+			t.Errorf("%+v: the lie has passed, or its second maker is still trusted: %s", c, Describe(y.job(1)))
+		}
+	}
+}
+
+func TestALateRootThatItsOutlineDoesNotFitIsIgnored(t *testing.T) {
+	y := newYard(t)
+	job, _, root := y.cutOff(truthful, liar)
+	y.do(TimeOut(root.Attempt))
+	y.finish(job, y.join(ledger.Referee, "pool", truthful))
+	root.Outline = root.Outline[1:]
+	if y.do(root); !y.allClear() {
+		t.Error(Describe(y.job(1)))
+	}
+}
+
+func TestAFalseLateRootDoesNotKeepATrueOneFromBeingHeard(t *testing.T) {
+	y := unaudited(t)
+	job, _, falseRoot := y.cutOff(colluder, Player{Kind: Lie, Step: 100})
+	y.do(TimeOut(falseRoot.Attempt))
+	trueRoot := y.undelivered(y.give(job, y.join("south", "s", truthful)))
+	y.do(TimeOut(trueRoot.Attempt))
+	bad := y.join(ledger.Referee, "bad", colluder)
+	y.finish(job, bad)
+	y.do(falseRoot)
+	if y.again(1, bad); !y.allClear() {
+		t.Fatal(Describe(y.job(1)))
+	}
+	y.do(trueRoot)
+	if job := y.again(1, bad); !game.Overturned(job) {
+		t.Error(Describe(job))
 	}
 }

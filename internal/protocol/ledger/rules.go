@@ -63,7 +63,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 		t.settleOlder(job)
 		return
 	}
-	if t.heedLateRoots(job); job.Result == nil {
+	if job.Result == nil {
 		if reason := t.deadEnd(job); reason != "" {
 			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: reason})
 			t.doubtStart(job)
@@ -181,6 +181,7 @@ func (t *tx) end(job *ledgerpb.Job, result *pb.Result) {
 		return
 	}
 	job.Result, result.EndedMs = result, t.nowMs
+	game.DropObjections(job)
 	t.callOff(job)
 	b := t.batches[job.Batch]
 	job.OutcomeStatement = t.log(outcomeStatement(b.Batch, job, t.legsUpTo, t.workerRecord))

@@ -109,7 +109,7 @@ func (t *tx) restoreStart(before *ledgerpb.Job, f *pb.Finding) {
 	t.reviewRecall(leg, false)
 }
 
-// reviewRecall settles a leg that has changed. It opens its recall if that is pending, or has a new reason.
+// reviewRecall settles a job or a leg that has changed. It opens its recall if that is pending, or has a new reason.
 func (t *tx) reviewRecall(leg *ledgerpb.Job, newReason bool) {
 	if t.reopen(leg); newReason || recallPending(leg) {
 		t.openRecall(leg)

@@ -147,6 +147,7 @@ func (t *tx) stopOlder(job *ledgerpb.Job) {
 		game.Release(a)
 	}
 	t.dropStates(job)
+	game.DropObjections(job)
 	for _, d := range job.Draws {
 		d.Lapsed = d.Lapsed || game.Owed(d)
 	}

@@ -408,15 +408,12 @@ const (
 	newToIt = iota
 	hadIt
 	hadItAndWasHeldUp
-	wasGainsaid
 )
 
 func (w *worker) recordOn(job *ledgerpb.Job) int {
 	switch own := func(a *ledgerpb.Attempt) bool { return a.Worker == w.Id }; {
 	case !slices.ContainsFunc(job.Attempts, own):
 		return newToIt
-	case slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return own(a) && a.Gainsaid }):
-		return wasGainsaid
 	case w.restsUntil != 0:
 		return hadItAndWasHeldUp
 	}

@@ -63,8 +63,6 @@ func (s *Scheduler) worthInheriting(q *queue, job *ledgerpb.Job, w *worker, file
 	// The log dates the loss by its last tick, which in a quiet cluster is long past.
 	if n := len(job.Attempts); w.owner.Interchangeable && n > 0 && job.Attempts[n-1].Worker == w.Id && s.now-max(filedAt, s.at(job.Attempts[n-1].SinceMs)) < heartbeatLag {
 		return false
-	} else if s.awaitsLateWorker(job) {
-		return true
 	} else if !s.canReplay(job) {
 		return barren(job, w) < barrenHeirsWithNoReplay
 	} else if outOfHeirs(job, w) {
@@ -76,16 +74,6 @@ func (s *Scheduler) worthInheriting(q *queue, job *ledgerpb.Job, w *worker, file
 	}
 	// Close to the end, another party's check is a surer run than that of a worker which has just lost this one.
 	return s.inTime(w, job, s.backlog(q)) || ledger.Commitments(job) > 0 && s.replaysAreBehind()
-}
-
-// awaitsLateWorker reports whether a worker whose late root has gainsaid a replay is there to make the run again.
-// It goes first, since the next replay could fall to the very machine that it has contradicted.
-func (s *Scheduler) awaitsLateWorker(job *ledgerpb.Job) bool {
-	return job.LateRootHeeded && slices.ContainsFunc(game.Unheard(job), func(d game.Debt) bool {
-		a := d.Attempt
-		return a.GetLateRoot() != nil && s.ledger.MayInherit(job, s.ledger.Worker(a.Worker)) && s.ledger.MayWork(s.ledger.Worker(a.Worker)) &&
-			s.now-s.at(a.SinceMs) < absentAfter+2*s.longestRun(job)
-	})
 }
 
 // barren counts the latest heirs of w's member that have added nothing to its run.

@@ -138,7 +138,7 @@ func (s *Scheduler) file(job *ledgerpb.Job) {
 }
 
 func (s *Scheduler) fileNeeds(job *ledgerpb.Job, need ledger.Need) {
-	s.replays.set(job, need.Replay && !need.Background && (!need.Hearing || !s.awaitsLateWorker(job) && s.turnToTrusted(job)), s.now)
+	s.replays.set(job, need.Replay && !need.Background && (!need.Hearing || s.turnToTrusted(job)), s.now)
 	s.audits.set(job, need.Background, s.now)
 	held := s.holdsBack(job, need.Runs > 0)
 	b := s.ledger.Batch(job.Batch)

@@ -104,7 +104,7 @@ func (f Fleet) Record(worker uint32) *ledgerpb.Worker { return f.Member(worker).
 // MayVouch reports whether an attempt's word counts in favour of its root. Its finisher is for [Fleet.BadlyFinished].
 func (f Fleet) MayVouch(job *game.Job, a *game.Attempt) bool {
 	return !game.AnyTaker(job, a, func(taker *game.Attempt) bool {
-		return taker.Finishes == 0 && (taker.Gainsaid || f.Member(taker.Worker).Barred() || disowned(f.Record(taker.Worker), taker))
+		return taker.Finishes == 0 && (f.Member(taker.Worker).Barred() || disowned(f.Record(taker.Worker), taker))
 	})
 }
 

@@ -221,6 +221,14 @@ func (t *Table) Run(h ledger.Held) *ledgerpb.Command {
 	return Command(&ledgerpb.Commit{Attempt: h.Id, Outline: c.Outline, Claims: c.Claims, Root: root, Failure: c.Failure})
 }
 
+// LateRoot returns what p would send for a closed run of a job.
+func LateRoot(worker uint32, attempt uint64, spec *pb.Spec, p Player) *ledgerpb.LateRoot {
+	traceFile := &trace.MemoryFile{}
+	root, _ := p.Prover(func(uint64, Deed) {}).Run(context.Background(), JobOf(&pb.Task{Attempt: attempt, Spec: spec}), traceFile, nil)
+	outline, _ := trace.ReadOutline(spec, traceFile, root) // the ledger ignores a root that has none
+	return &ledgerpb.LateRoot{Worker: worker, Attempt: attempt, Root: root, Outline: outline}
+}
+
 // Cast has p play one attempt, whoever its worker was seated as.
 func (t *Table) Cast(attempt uint64, p Player) { t.cast[attempt] = p.Prover(t.Auditor.Confess) }
 

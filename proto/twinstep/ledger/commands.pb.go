@@ -3228,6 +3228,7 @@ type LateRoot struct {
 	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Attempt       uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Outline       []byte                 `protobuf:"bytes,4,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3279,6 +3280,13 @@ func (x *LateRoot) GetAttempt() uint64 {
 func (x *LateRoot) GetRoot() []byte {
 	if x != nil {
 		return x.Root
+	}
+	return nil
+}
+
+func (x *LateRoot) GetOutline() []byte {
+	if x != nil {
+		return x.Outline
 	}
 	return nil
 }
@@ -4393,11 +4401,12 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Miss\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1d\n" +
 	"\n" +
-	"overran_to\x18\x02 \x01(\x04R\toverranTo\"P\n" +
+	"overran_to\x18\x02 \x01(\x04R\toverranTo\"j\n" +
 	"\bLateRoot\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\"\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\x12\x18\n" +
+	"\aoutline\x18\x04 \x01(\fR\aoutline\"\"\n" +
 	"\x06Hasten\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\"%\n" +
 	"\tFreeTrace\x12\x18\n" +

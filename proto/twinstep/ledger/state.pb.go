@@ -582,11 +582,9 @@ type Job struct {
 	// What new runs are given in place of the spec's leg, whose start has come back in other bytes or as another state.
 	Restarted *v1.Leg `protobuf:"bytes,606,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// The first attempt since it last went astray. Those before it began from a start that is no longer believed.
-	AstrayFrom uint64 `protobuf:"varint,607,opt,name=astray_from,json=astrayFrom,proto3" json:"astray_from,omitempty"`
-	// A late root has taken the trust from a replay. No other will.
-	LateRootHeeded bool `protobuf:"varint,608,opt,name=late_root_heeded,json=lateRootHeeded,proto3" json:"late_root_heeded,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	AstrayFrom    uint64 `protobuf:"varint,607,opt,name=astray_from,json=astrayFrom,proto3" json:"astray_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -981,13 +979,6 @@ func (x *Job) GetAstrayFrom() uint64 {
 		return x.AstrayFrom
 	}
 	return 0
-}
-
-func (x *Job) GetLateRootHeeded() bool {
-	if x != nil {
-		return x.LateRootHeeded
-	}
-	return false
 }
 
 // LegPlan fixes where the legs of a run end.
@@ -1480,8 +1471,8 @@ type Attempt struct {
 	SetAside bool `protobuf:"varint,611,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// What its worker sent after it was closed. That is no commitment.
 	LateRoot []byte `protobuf:"bytes,612,opt,name=late_root,json=lateRoot,proto3" json:"late_root,omitempty"`
-	// It stood in for a worker whose late root differs. So it is no longer trusted, and vouches for nothing.
-	Gainsaid      bool `protobuf:"varint,613,opt,name=gainsaid,proto3" json:"gainsaid,omitempty"`
+	// That root's outline, while it stands as an objection to other roots.
+	LateOutline   []byte `protobuf:"bytes,614,opt,name=late_outline,json=lateOutline,proto3" json:"late_outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1992,11 +1983,11 @@ func (x *Attempt) GetLateRoot() []byte {
 	return nil
 }
 
-func (x *Attempt) GetGainsaid() bool {
+func (x *Attempt) GetLateOutline() []byte {
 	if x != nil {
-		return x.Gainsaid
+		return x.LateOutline
 	}
-	return false
+	return nil
 }
 
 type Worker struct {
@@ -3086,7 +3077,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x13\n" +
 	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsB\x16\n" +
-	"\x14_unstarted_statement\"\x84\x10\n" +
+	"\x14_unstarted_statement\"\xe1\x0f\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -3148,11 +3139,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06astray\x18\xdd\x04 \x01(\bR\x06astray\x12/\n" +
 	"\trestarted\x18\xde\x04 \x01(\v2\x10.twinstep.v1.LegR\trestarted\x12 \n" +
 	"\vastray_from\x18\xdf\x04 \x01(\x04R\n" +
-	"astrayFrom\x12)\n" +
-	"\x10late_root_heeded\x18\xe0\x04 \x01(\bR\x0elateRootHeededB\x14\n" +
+	"astrayFromB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
 	"\x10_alarm_statementB\t\n" +
-	"\a_leg_of\"z\n" +
+	"\a_leg_ofJ\x06\b\xe0\x04\x10\xe1\x04\"z\n" +
 	"\aLegPlan\x12\x14\n" +
 	"\x05steps\x18\x01 \x01(\x04R\x05steps\x12!\n" +
 	"\ffirst_length\x18\x02 \x01(\x04R\vfirstLength\x12\x1f\n" +
@@ -3188,7 +3178,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xa5\x12\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xb4\x12\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3268,9 +3258,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"counts_for\x18\xe2\x04 \x01(\fR\tcountsFor\x12\x1c\n" +
 	"\tset_aside\x18\xe3\x04 \x01(\bR\bsetAside\x12\x1c\n" +
-	"\tlate_root\x18\xe4\x04 \x01(\fR\blateRoot\x12\x1b\n" +
-	"\bgainsaid\x18\xe5\x04 \x01(\bR\bgainsaidB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xb3\t\n" +
+	"\tlate_root\x18\xe4\x04 \x01(\fR\blateRoot\x12\"\n" +
+	"\flate_outline\x18\xe6\x04 \x01(\fR\vlateOutlineB\x0f\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14J\x06\b\xe5\x04\x10\xe6\x04\"\xb3\t\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

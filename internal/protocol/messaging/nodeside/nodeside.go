@@ -152,9 +152,9 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 	for _, c := range r.Commitments {
 		if h, ok := d.take(l, item{attempt: c.Attempt}); ok {
 			news.commitments = append(news.commitments, commitment{c, h.Task(), game.CommitmentOf(c).ClaimedFrom(h.Job, 0, h.Attempt)})
-		} else if it := (item{attempt: c.Attempt}); l.Worker(d.worker).MaySendLateRoot(c.Attempt) && !d.inHand[it] && len(c.Root) == sha256.Size {
-			d.inHand[it] = true // it can be used against nobody, so its signature does not matter
-			late := &ledgerpb.LateRoot{Worker: d.worker, Attempt: c.Attempt, Root: c.Root}
+		} else if it := (item{attempt: c.Attempt}); l.Worker(d.worker).MaySendLateRoot(c.Attempt) && !d.inHand[it] && len(c.Root) == sha256.Size && len(c.Outline) <= maxOutlineBytes {
+			d.inHand[it] = true // it earns nobody a verdict, so its signature does not matter
+			late := &ledgerpb.LateRoot{Worker: d.worker, Attempt: c.Attempt, Root: c.Root, Outline: c.Outline}
 			news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_LateRoot{LateRoot: late}})
 		}
 	}
@@ -189,6 +189,9 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 	}
 	return news
 }
+
+// maxOutlineBytes is more than the outline of the longest run. Only the ledger can tell whether that of a late root fits its job.
+const maxOutlineBytes = 64 << 10
 
 // plausible returns what the leader and the log may have of a prefix, or nil. Few are ever used, so their
 // signatures are checked only then, by the ledger.
