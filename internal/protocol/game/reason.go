@@ -17,6 +17,7 @@ const (
 	SavesTime
 	ReplayRequired
 	MuchTried
+	LiarDrawnAgain
 	Stonewalled
 	Audit
 	NoThirdParty
@@ -43,6 +44,7 @@ var reasons = [...]string{
 	SavesTime:       "a replay could save time",
 	ReplayRequired:  "only a trusted replay can decide it",
 	MuchTried:       "many runs have not decided it",
+	LiarDrawnAgain:  "a party whose run was refuted has had to be drawn again",
 	Stonewalled:     "run after run has given a root, and then no answer",
 	Audit:           "it is being audited",
 	NoThirdParty:    "its result is in doubt, and there is no third party",

@@ -110,9 +110,12 @@ func (g Game) appendToDecide(ws Wants, unheard bool) Wants {
 	vouchers := g.Vouchers()
 	lacking, enough := g.runsToAgree(vouchers)
 	// Liars and give-backs can use up a job's attempts without any draw counting as missed, and so can lapses its draws.
-	if !enough && (lacking > maxChecksLacking || muchTried(job)) && !Replayed(job) {
-		if !Replaying(job) {
-			ws = append(ws, g.replay(Due, MuchTried))
+	if stuck := lacking > maxChecksLacking || muchTried(job); !enough && (stuck || LiarIsBack(job)) && !Replayed(job) {
+		if why := MuchTried; !Replaying(job) {
+			if !stuck {
+				why = LiarDrawnAgain
+			}
+			ws = append(ws, g.replay(Due, why))
 		}
 		if (len(job.Attempts) >= MaxAttempts/2 || len(job.Draws) >= MaxDraws/2) && g.Host.AnyTrusted(job) {
 			lacking = 0 // or the job could be given up before its replay has ended
@@ -274,6 +277,17 @@ func muchTried(job *Job) bool {
 	attempts := RecentAttempts(job)
 	timeouts := Count(attempts, func(a *Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT })
 	return max(len(attempts), RecentDraws(job)) >= MaxAttemptsBeforeReplay || timeouts >= maxTimeoutsBeforeReplay
+}
+
+// LiarIsBack reports whether a party has been given a job again, though its earlier run was refuted and has no verdict.
+// Such a party goes last in every draw, so there is hardly another. Nothing has stopped that machine, and each of its lies costs the
+// whole wait for an answer. A replay ends that, and is the witness that its verdict would have needed anyway.
+// In a step function the party still owes a root, which brings the replay.
+func LiarIsBack(job *Job) bool {
+	return has(job, func(lie *Attempt) bool {
+		return lie.Refuted != nil && lie.Verdict == 0 && !Trusted(lie) && pays(job, lie) &&
+			(len(OwedBy(job, lie.Party)) > 0 || has(job, func(a *Attempt) bool { return a.Party == lie.Party && a.Id > lie.Id }))
+	})
 }
 
 // stonewalled reports whether run after run of a recall has given a root and then no answer. Each of those costs

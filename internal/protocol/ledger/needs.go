@@ -82,7 +82,7 @@ func (l *Ledger) runsLacking(job *ledgerpb.Job) Need {
 	}
 	// Liars and give-backs can use up a job's attempts without any draw counting as missed, and so
 	// can lapses its draws.
-	stuck := (lacking > maxChecksLacking || muchTried(job)) && !game.Replayed(job)
+	stuck := (lacking > maxChecksLacking || muchTried(job) || game.LiarIsBack(job)) && !game.Replayed(job)
 	if halfSpent := len(job.Attempts) >= game.MaxAttempts/2 || len(job.Draws) >= game.MaxDraws/2; stuck && halfSpent && l.anyTrusted(job) {
 		lacking = 0 // or the job could be given up before its replay has ended
 	}
