@@ -2,7 +2,7 @@
 
 Ids: known-19
 
-State: fixed in part. The only full fix was built, and broke the brief's limit on trusted computing
+State: fixed in part, and the rest is [a limit](../drifting-alike.md). The only full fix was built, and broke the brief's limit on trusted computing
 
 Found by: the review of 7d183a9, the known limits
 
