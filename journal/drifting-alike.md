@@ -32,4 +32,5 @@ Nor can the worker check itself. That would be to add in the referee's order too
 A worker does not choose its order of addition. A module gives the same bits everywhere, and a native build runs in the jail, which replaces the instructions that differ between processors. Builds that differ from each other get a replay.
 Every drift that we have seen on one build came from `--misbehave reorder`. So it takes two machines with the same changed worker, or the same flaw, and the threat model lists it with the other shared errors.
 
-`TestKnownBugTwoWorkersThatDriftAlikeForTheFirstTimeAreBelieved` still shows the case.
+An independent tester looked for a rule that escapes the argument, and found none. The scenarios `unseen_drift_*` of `check/` show the case, and
+`TestAReplayOfEveryJobStopsWorkersThatDriftAlikeForTheFirstTime` the remedy.

@@ -31,9 +31,20 @@ Parties are still drawn meanwhile, since there may be no trusted worker that can
 
 ## Cost
 
-Hardly any. Only a trusted replay can convict a silent liar, so the job would have had one after its acceptance. Now that one also ends the job. A machine that is convicted already needed none, but its party is drawn again only if it has others.
+Only a trusted replay can convict a silent liar, so the job would have had one after its acceptance. Now that one also ends the job. It costs more where the liar's party has honest machines whose run would have done: see below.
 
 ## What else was tried or weighed
 
 A replay as soon as any silent liar is refuted would be simpler. But in a large fleet the next party's run is quicker than the queue for a trusted slot, and the witness can wait for an idle one.
 To ask whether any other party exists does not do: it may be offline, or have a hundredth of the liar's weight.
+
+## Attempt to break it
+
+An independent tester simulated 100 jobs with two seeds, and silent liars that lie in every job. No promise broke.
+
+| the fleet | replays before | after |
+| --- | --- | --- |
+| 3 and 10 parties, in four nights | 4, 41, 4, 14 | the same |
+| 4 parties, with the liar in the largest | 8 | 10 |
+| 2 parties, and the liar has three honest siblings | 78, in 24 minutes | 99, in 29 minutes |
+| 2 parties, and the liar is alone in its own | It had not ended after 3 hours. | one for each job, in 63 minutes |

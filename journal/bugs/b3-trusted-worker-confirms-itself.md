@@ -18,8 +18,8 @@ A late root was only 32 bytes, so nothing could judge it. It could only ask for 
 A late root is logged with its outline, which the worker was already sending. It stands as an objection to every other root, until the referee has re-run the first section
 in which the two part (`game/objection.go`). Whoever holds the other root only opens the state before that section, on which both sides agree. So the faulty machine can be the witness against itself.
 
-That replaces the taking of a replay's trust: two stored flags, `heedLateRoots`, and the leader's two rules for who makes the second replay. It also closes two holes that nobody had listed.
-A cheat's false late root used up the job's one chance, so that a true one was ignored. And a leaver's late root was not heeded against its heir's.
+That replaces the taking of a replay's trust: `heedLateRoots`, its two stored flags, and the leader's two rules for who makes the second replay. It also closes two holes that nobody had listed.
+A cheat's false late root used up the job's one chance, so that a true one was ignored. And the late root of a recall's run was never looked out for.
 
 ## Test
 
@@ -29,7 +29,7 @@ A cheat's false late root used up the job's one chance, so that a true one was i
 ## Cost
 
 A false late root costs one section of the referee's if the job is still open, where it cost a whole replay. After acceptance it also costs one run, since the traces are gone.
-That is once for each worker that has lost a run of the job, where it was once for the job. It earns suspicion. A job's record holds the outline until it is judged.
+That is once for each party that has lost a run of the job, where it was once for the job. It earns suspicion. A job's record holds the outline until it is judged.
 
 ## What else was tried or weighed
 
@@ -43,3 +43,14 @@ That is once for each worker that has lost a run of the job, where it was once f
 An older test caught that. A replay now overrules nothing while there is an objection to it.
 
 **What is left.** The referee runs on a node, so a node that errs just as the cheat does may judge wrongly. The promises take the nodes to be sound.
+
+## Attempt to break it
+
+An independent tester played 1,463 random games, with legs, heirs, finishes and forged outlines, and a sound or a faulty trusted worker. No lie passed once a true objection was noted, nobody honest was blamed, and no job was stuck.
+It had three finds, each of which now has a test in `late_test.go`.
+
+| it found | what we did |
+| --- | --- |
+| A faulty trusted worker still confirmed a lie in a recall, since runs that were closed there had no late root. | They have now. |
+| 32 machines of one party each stalled on one job, and then sent garbage in turn. That cost 33 replays, where it had cost 2. | The bound was one objection for each worker. It is now one dismissed objection for each party. So a hostile machine can use up the chance of an honest one of its own party. |
+| With two parties and no trusted worker, a leaver could have its heir's result held for good. | After acceptance, an objection counts only if a trusted worker had a part in the job. |

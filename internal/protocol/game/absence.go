@@ -105,9 +105,9 @@ func (g Game) RefutedBy(witness *Attempt, hash []byte) iter.Seq2[*Attempt, *pb.S
 }
 
 // failsSection reports whether an outline agrees with the witness's up to a section, and lacks the true hash for that.
-func (g Game) failsSection(outline trace.Outline, section trace.Span, witnesses trace.Outline, hash []byte) bool {
+func (g Game) failsSection(outline trace.Outline, section trace.Span, opened trace.Outline, hash []byte) bool {
 	i := slices.Index(g.sections(), section)
-	return i < trace.Prefix(outline).Sections() && outline.Shared(witnesses) >= i && !bytes.Equal(outline.Section(i), hash)
+	return i < trace.Prefix(outline).Sections() && outline.Shared(opened) >= i && !bytes.Equal(outline.Section(i), hash)
 }
 
 func askedSection(witness *Attempt) trace.Span {

@@ -14,10 +14,11 @@ import (
 // which the two outlines differ. That refutes the root, or dismisses the objection, or both. So no worker's word settles
 // it, trusted or not, and the late worker need not stay. Meanwhile a replay with such a root overrules no other.
 
-// MayObject reports whether a closed attempt's late root would be news. A worker gets one objection to a job.
+// MayObject reports whether a closed attempt's late root would be news. A worker gets one objection to a job, and a party gets
+// no more once one has been dismissed. Garbage costs nothing to make, and each objection to a result costs a run.
 func MayObject(job *Job, late *Attempt) bool {
 	return !late.Excused && !Refuted(late) && !has(job, func(a *Attempt) bool {
-		return sameWorker(a, late) && (a.LateRoot != nil || Committed(a) && !Is(a, Finished))
+		return sameWorker(a, late) && (a.LateRoot != nil || Committed(a) && !Is(a, Finished)) || a.Party == late.Party && a.LateRootRefuted
 	})
 }
 
@@ -56,7 +57,7 @@ func (g Game) objectedSection(a *Attempt) (trace.Span, bool) {
 func (g Game) DismissObjections(witness *Attempt, hash []byte) (dismissed []*Attempt) {
 	for _, a := range g.Job.Attempts {
 		if a.LateOutline != nil && g.failsSection(g.lateHashes(a), askedSection(witness), g.hashes(witness), hash) {
-			a.LateOutline, dismissed = nil, append(dismissed, a)
+			a.LateOutline, a.LateRootRefuted, dismissed = nil, true, append(dismissed, a)
 		}
 	}
 	return dismissed

@@ -57,12 +57,15 @@ func TestWorkersThatWereSeenToDriftAlikeAreNotEnough(t *testing.T) {
 	}
 }
 
-func TestKnownBugTwoWorkersThatDriftAlikeForTheFirstTimeAreBelieved(t *testing.T) {
-	known.Failing(t, "known-19", "a drifted root is accepted")
+// Nothing less can: see journal/drifting-alike.md.
+func TestAReplayOfEveryJobStopsWorkersThatDriftAlikeForTheFirstTime(t *testing.T) {
 	y := newYard(t)
-	job := y.play(Lasting, y.join("ada", "a", Player{Kind: Drift, Step: 200}), y.join("bob", "b", Player{Kind: Drift, Step: 200}))
-	if root, _ := Replay(job.Spec); game.Agreed(job) && !bytes.Equal(job.Result.Root, root) {
-		t.Error("a drifted root is accepted:", Describe(job))
+	job := y.open(&pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 1, 400))
+	y.finish(job, y.join("ada", "a", Player{Kind: Drift, Step: 200}))
+	y.finish(job, y.join("bob", "b", Player{Kind: Drift, Step: 200}))
+	y.drain(y.join(ledger.Referee, "pool", truthful), y.join("cy", "c", truthful))
+	if root, _ := Replay(job.Spec); !bytes.Equal(job.Result.GetRoot(), root) {
+		t.Error(Describe(job))
 	}
 }
 

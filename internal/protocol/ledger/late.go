@@ -23,7 +23,7 @@ func (w *Worker) closedRun(attempt uint64) int {
 
 // expectLateRoot is for a run that the cluster has closed. One that its worker gave back has an error.
 func (t *tx) expectLateRoot(h Held) {
-	if game.Trusted(h.Attempt) || h.Error != "" || h.Job.Result != nil && (!game.Agreed(h.Job) || recallPending(h.Job)) {
+	if game.Trusted(h.Attempt) || h.Error != "" || h.Job.Result != nil && !game.Agreed(h.Job) {
 		return
 	}
 	w, run := t.Worker(h.Worker), RunOf(h.Job)
@@ -57,6 +57,11 @@ func (t *tx) noteLateRoot(c *ledgerpb.LateRoot) {
 		return
 	}
 	if job.Result != nil && (!t.recallable(job) || bytes.Equal(c.Root, job.Result.Root)) {
+		return
+	}
+	// An heir's owner is one member as a whole, so its machine may not have a result held that no trusted worker had a part in.
+	byTrusted := func(b *ledgerpb.Attempt) bool { return b.Party == Referee || b.Finishes != 0 }
+	if job.Result != nil && !recallPending(job) && !slices.ContainsFunc(job.Attempts, byTrusted) {
 		return
 	}
 	game.Object(a, c.Root, c.Outline)

@@ -86,12 +86,14 @@ func TestALateRootThatAgreesChangesNothing(t *testing.T) {
 	}
 }
 
-func TestFalseLateRootsCostAJobOneReplay(t *testing.T) {
+func TestAPartysFalseLateRootsCostAJobOneReplay(t *testing.T) {
 	y := newYard(t)
 	job, eve, first := y.cutOff(truthful, liar)
 	y.do(TimeOut(first.Attempt))
 	second := y.undelivered(y.give(job, eve))
 	y.do(TimeOut(second.Attempt))
+	siblings := y.undelivered(y.give(job, y.join("north", "sibling", Player{Kind: Lie, Step: 100})))
+	y.do(TimeOut(siblings.Attempt))
 	pool := y.join(ledger.Referee, "pool", truthful)
 	y.finish(job, pool)
 	y.do(first)
@@ -99,7 +101,7 @@ func TestFalseLateRootsCostAJobOneReplay(t *testing.T) {
 		t.Fatal("it cannot go on without the cheat:", Describe(y.job(1)))
 	}
 	y.again(1, pool)
-	if y.Do(Command(first), Command(second)); !y.allClear() || y.job(1).Recall != pb.Recall_RECALL_CONFIRMED || !pool.Trusted {
+	if y.Do(Command(first), Command(second), Command(siblings)); !y.allClear() || y.job(1).Recall != pb.Recall_RECALL_CONFIRMED || !pool.Trusted {
 		t.Error(Describe(y.job(1)))
 	}
 }
@@ -172,5 +174,35 @@ func TestAFalseLateRootDoesNotKeepATrueOneFromBeingHeard(t *testing.T) {
 	y.do(trueRoot)
 	if job := y.again(1, bad); !game.Overturned(job) {
 		t.Error(Describe(job))
+	}
+}
+
+func TestALateRootOfARecallsRunIsHeard(t *testing.T) {
+	y := unaudited(t)
+	clyde := y.join("clyde", "c", colluder)
+	y.play(Lasting, y.join("bonnie", "b", colluder), clyde)
+	y.play(Lasting, clyde, y.join("witness", "w", truthful))
+	root := y.undelivered(y.give(y.Job(theJob), y.join("north", "n", truthful)))
+	y.do(TimeOut(root.Attempt))
+	bad := y.join(ledger.Referee, "bad", colluder)
+	if job := y.again(1, bad); job.Recall != pb.Recall_RECALL_CONFIRMED {
+		t.Fatal(Describe(job))
+	}
+	y.do(root)
+	if job := y.again(1, bad); !game.Overturned(job) {
+		t.Error(Describe(job))
+	}
+}
+
+func TestALeaverCannotHaveItsHeirsResultHeld(t *testing.T) {
+	y := newYard(t)
+	job := y.finish(y.open(&pb.BatchOptions{}, Spec(Lasting, 1, 400)), y.join("ada", "a", truthful))
+	leaver, heir := y.join("cloud", "leaver", liar), y.join("cloud", "heir", truthful)
+	y.do(&ledgerpb.SetOwner{Name: "cloud", Interchangeable: new(true)})
+	root := y.undelivered(y.give(job, leaver))
+	y.do(TimeOut(root.Attempt))
+	y.finish(job, heir)
+	if y.do(root); !game.Agreed(job) || !y.allClear() {
+		t.Error(Describe(y.job(1)))
 	}
 }

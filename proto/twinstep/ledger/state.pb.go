@@ -1472,9 +1472,11 @@ type Attempt struct {
 	// What its worker sent after it was closed. That is no commitment.
 	LateRoot []byte `protobuf:"bytes,612,opt,name=late_root,json=lateRoot,proto3" json:"late_root,omitempty"`
 	// That root's outline, while it stands as an objection to other roots.
-	LateOutline   []byte `protobuf:"bytes,614,opt,name=late_outline,json=lateOutline,proto3" json:"late_outline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LateOutline []byte `protobuf:"bytes,614,opt,name=late_outline,json=lateOutline,proto3" json:"late_outline,omitempty"`
+	// The referee has dismissed that objection.
+	LateRootRefuted bool `protobuf:"varint,615,opt,name=late_root_refuted,json=lateRootRefuted,proto3" json:"late_root_refuted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -1988,6 +1990,13 @@ func (x *Attempt) GetLateOutline() []byte {
 		return x.LateOutline
 	}
 	return nil
+}
+
+func (x *Attempt) GetLateRootRefuted() bool {
+	if x != nil {
+		return x.LateRootRefuted
+	}
+	return false
 }
 
 type Worker struct {
@@ -3178,7 +3187,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xb4\x12\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xe1\x12\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3259,7 +3268,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"counts_for\x18\xe2\x04 \x01(\fR\tcountsFor\x12\x1c\n" +
 	"\tset_aside\x18\xe3\x04 \x01(\bR\bsetAside\x12\x1c\n" +
 	"\tlate_root\x18\xe4\x04 \x01(\fR\blateRoot\x12\"\n" +
-	"\flate_outline\x18\xe6\x04 \x01(\fR\vlateOutlineB\x0f\n" +
+	"\flate_outline\x18\xe6\x04 \x01(\fR\vlateOutline\x12+\n" +
+	"\x11late_root_refuted\x18\xe7\x04 \x01(\bR\x0flateRootRefutedB\x0f\n" +
 	"\r_stretch_drawJ\x04\b\x13\x10\x14J\x06\b\xe5\x04\x10\xe6\x04\"\xb3\t\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
