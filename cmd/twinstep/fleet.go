@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func ownerCommand(a *cli.App) *cobra.Command {
@@ -64,7 +65,8 @@ puts it in one with others. Do that for owners that one person or firm may contr
 --slots is how many jobs the owner's machines run at once. It is the owner's weight
 when a party is drawn to check a job, so a new owner needs it. With 0 the owner
 is never drawn. Run the command again to change any of these. The tokens that it printed
-before stay valid, and a worker's name stays with the token that it first had.
+before stay valid, and a worker's name stays with the token that it first had. A call that
+changes only the size prints no token, unless it has --expires or the owner has none left.
 
 --interchangeable is for rented machines that all start from one image. Any of them may
 then take over a run that another has lost, so no trusted worker need finish it. The price:
@@ -102,12 +104,25 @@ Start those workers with --shared, and they go on from each other's checkpoints.
 		if command.Flags().Changed("interchangeable") {
 			owner.Interchangeable = interchangeable
 		}
-		token, err := c.AddOwner(ctx, owner)
+		resizes, err := onlyResizes(ctx, c, owner)
+		if err != nil {
+			return err
+		}
+		var token string
+		if resizes {
+			err = c.DeclareOwner(ctx, owner.Name, *slots)
+		} else {
+			token, err = c.AddOwner(ctx, owner)
+		}
 		if err == nil && command.Flags().Changed("workers") {
 			err = c.LimitOwner(ctx, args[0], *workers)
 		}
 		if err != nil {
 			return err
+		}
+		if resizes {
+			terminal.Note("%s now has %s, and keeps its tokens. For another token, repeat this command.", owner.Name, terminal.Count(*slots, "slot"))
+			return nil
 		}
 		if terminal.IsTerminal(os.Stdout) {
 			terminal.Note("Save this as join.token on each worker of %s, and run there:", args[0])
@@ -116,6 +131,39 @@ Start those workers with --shared, and they go on from each other's checkpoints.
 		a.Out.Line("%s", token)
 		return nil
 	})
+}
+
+// onlyResizes reports whether a request changes just the size of an owner that can still enrol workers.
+// A script does that whenever a rented pool grows or shrinks, and must not leave a token behind each time.
+func onlyResizes(ctx context.Context, c *client.Client, want client.Owner) (bool, error) {
+	if want.Slots == nil || want.Lifetime != 0 {
+		return false, nil
+	}
+	var known *pb.Owner
+	for status, err := range c.Owners(ctx) {
+		if err != nil {
+			return false, err
+		}
+		if status.Owner.Name == want.Name {
+			known = status.Owner
+			break
+		}
+	}
+	if known == nil || want.Party != "" && want.Party != known.Party || want.Interchangeable != nil && *want.Interchangeable != known.Interchangeable {
+		return false, nil
+	}
+	if known.Withdrawn && *want.Slots == 0 || !known.Withdrawn && *want.Slots == known.Slots {
+		return false, nil
+	}
+	for t, err := range c.Tokens(ctx) {
+		if err != nil {
+			return false, err
+		}
+		if t.Role == pb.Role_ROLE_JOIN && t.Holder == want.Name && show.TokenState(t) == "active" {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func ownerInviteCommand(a *cli.App) *cobra.Command {

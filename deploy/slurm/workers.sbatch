@@ -10,11 +10,16 @@
 # A worker has its node's name, so a node that was convicted on one night is still
 # convicted on the next. If you take only parts of nodes, two workers could get the same
 # name: pass --name= to give each a unique one.
+#
+# The nodes get only the variables that are listed here, since your shell may hold an
+# operator's token. To pass others, give sbatch an --export with your own list.
+#SBATCH --export=PATH,LD_LIBRARY_PATH,TMPDIR,TZ,HTTPS_PROXY,https_proxy,NO_PROXY,no_proxy
 #SBATCH --job-name=twinstep
 #SBATCH --exclusive
 #SBATCH --mem=0
 #SBATCH --no-kill
 set -euo pipefail
+unset TWINSTEP_TOKEN # a site's SBATCH_EXPORT overrules the list above
 
 [ -r "${1-}" ] || { echo "usage: sbatch [OPTION...] workers.sbatch TOKEN-FILE [FLAG...]" >&2; exit 2; }
 

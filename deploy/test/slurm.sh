@@ -47,6 +47,11 @@ south=$(allocate --nodelist=n3 south.token --idle-exit 10s)
 doomed=$(allocate --nodelist=n4 south.token --misbehave slow:factor=200 --grace 2s)
 eventually holds 'map(select(.state == "active" and .slots == 1)) | length == 4' twinstep workers
 
+# This shell has exported the operator's token. No process of a job may have it, not even the one that runs the script.
+mapfile -t of_jobs < <(grep -lzx "SLURM_JOB_ID=$north" /proc/[0-9]*/environ 2>/dev/null)
+((${#of_jobs[@]} >= 3)) || fail "the processes of job $north were not found"
+! grep -qsF "$TWINSTEP_TOKEN" "${of_jobs[@]}" || fail "the operator's token has reached the nodes"
+
 twinstep sweep ocean 'nx=16 ny=16 seed={1..24} wind=100' --steps 200000 >night.jsonl
 twinstep submit night.jsonl --batch night
 eventually holds 'any(.name == "n4" and .running > 0)' twinstep workers

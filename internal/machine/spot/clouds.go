@@ -10,17 +10,18 @@ import (
 	"time"
 )
 
-const shortWarning = 30 * time.Second
+// The notices that the clouds' documents promise. A scale set's owner chooses that of Azure's Terminate, from 5 minutes up to this.
+const shortWarning, awsWarning, terminateWarning = 30 * time.Second, 2 * time.Minute, 15 * time.Minute
 
-var clouds = map[string]struct {
-	// ask returns when the machine will go, or zero.
-	ask func(context.Context, *conn) (time.Time, error)
-	// warning is the notice that the cloud's documents promise.
-	warning time.Duration
-}{
-	"aws":   {askAWS, 2 * time.Minute},
-	"gcp":   {askGCP, shortWarning},
-	"azure": {askAzure, shortWarning},
+// Each returns when the machine will go, or zero.
+var clouds = map[string]func(context.Context, *conn) (time.Time, error){"aws": askAWS, "gcp": askGCP, "azure": askAzure}
+
+// within bounds a stated time by the notice that the cloud gives, since this machine's clock may be behind.
+func within(warning time.Duration, end time.Time) time.Time {
+	if latest := time.Now().Add(warning); end.After(latest) {
+		return latest
+	}
+	return end
 }
 
 // See "Spot Instance interruption notices" in the EC2 User Guide. This is its IMDSv2.
@@ -37,7 +38,7 @@ func askAWS(ctx context.Context, c *conn) (time.Time, error) {
 	}
 	var action struct{ Time time.Time }
 	err = json.Unmarshal([]byte(text), &action)
-	return action.Time, err
+	return within(awsWarning, action.Time), err
 }
 
 // See "Create and use Spot VMs" in Compute Engine's documents.
@@ -72,9 +73,10 @@ func askAzure(ctx context.Context, c *conn) (time.Time, error) {
 	}
 	err = json.Unmarshal([]byte(text), &scheduled)
 	for _, e := range scheduled.Events {
-		if (e.EventType == "Preempt" || e.EventType == "Terminate") && slices.Contains(e.Resources, c.name) {
+		warning, ends := map[string]time.Duration{"Preempt": shortWarning, "Terminate": terminateWarning}[e.EventType]
+		if ends && slices.Contains(e.Resources, c.name) {
 			if end, err := http.ParseTime(e.NotBefore); err == nil {
-				return end, nil
+				return within(warning, end), nil
 			}
 			return time.Now(), nil // an event that has started has no time
 		}

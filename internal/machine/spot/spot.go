@@ -35,7 +35,7 @@ type Service struct {
 func (s *Service) Set(text string) error {
 	cloud, address, _ := strings.Cut(text, "=")
 	u, err := url.Parse(address)
-	if clouds[cloud].ask == nil || err != nil || u.Host == "" || strings.TrimSuffix(address, "/") != "http://"+u.Host {
+	if clouds[cloud] == nil || err != nil || u.Host == "" || strings.TrimSuffix(address, "/") != "http://"+u.Host {
 		return errors.New("give aws, gcp or azure, and the address of its metadata service, as in aws=http://169.254.169.254")
 	}
 	*s = Service{cloud, "http://" + u.Host}
@@ -60,11 +60,11 @@ func (s Service) Watch(ctx context.Context, log *slog.Logger) <-chan time.Durati
 	notice := make(chan time.Duration, 1)
 	go func() {
 		// A bare transport uses no proxy, and follows no redirect.
-		c, cloud := &conn{url: s.url, transport: new(http.Transport)}, clouds[s.cloud]
+		c, ask := &conn{url: s.url, transport: new(http.Transport)}, clouds[s.cloud]
 		defer c.transport.CloseIdleConnections()
 		for patience, failing := firstTimeout, false; ctx.Err() == nil; notify.Sleep(ctx, askEvery) {
 			asking, cancel := context.WithTimeout(ctx, patience)
-			end, err := cloud.ask(asking, c)
+			end, err := ask(asking, c)
 			if cancel(); err != nil && !failing && ctx.Err() == nil {
 				log.Warn("cannot ask the cloud for notices, so this machine may go without warning; check --spot", "error", err)
 			}
@@ -72,8 +72,7 @@ func (s Service) Watch(ctx context.Context, log *slog.Logger) <-chan time.Durati
 				continue
 			}
 			if patience = timeout; !end.IsZero() {
-				// The bounds hold even if this machine's clock is wrong.
-				notice <- max(min(time.Until(end), cloud.warning)-margin, margin)
+				notice <- max(time.Until(end)-margin, margin) // this machine's clock may be ahead
 				return
 			}
 		}

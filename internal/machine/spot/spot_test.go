@@ -15,7 +15,7 @@ import (
 )
 
 // mock is all three clouds, on loopback. It has a notice from the second time that it is asked for one.
-func mock(t *testing.T, asked *atomic.Int32, left time.Duration) string {
+func mock(t *testing.T, asked *atomic.Int32, left time.Duration, azureEvent string) string {
 	mux := http.NewServeMux()
 	route := func(pattern, header, value string, answer func() string) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
@@ -41,7 +41,7 @@ func mock(t *testing.T, asked *atomic.Int32, left time.Duration) string {
 	route("GET /computeMetadata/v1/instance/preempted", "Metadata-Flavor", "Google", later("FALSE", "TRUE"))
 	route("GET /metadata/instance/compute/name", "Metadata", "true", func() string { return "fleet_7" })
 	route("GET /metadata/scheduledevents", "Metadata", "true",
-		later(`{"Events": [`+event("Preempt", "fleet_8")+","+event("Freeze", "fleet_7")+`]}`, `{"Events": [`+event("Preempt", "fleet_7")+`]}`))
+		later(`{"Events": [`+event("Preempt", "fleet_8")+","+event("Freeze", "fleet_7")+`]}`, `{"Events": [`+event(azureEvent, "fleet_7")+`]}`))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return server.URL
@@ -66,17 +66,18 @@ func watch(t *testing.T, flag string) (<-chan time.Duration, lines) {
 func TestEachCloudsNoticeIsHeardAndNothingElse(t *testing.T) {
 	long.Test(t)
 	for _, c := range []struct {
-		cloud        string
+		cloud, event string
 		stated, want time.Duration
 	}{
-		{"aws", time.Hour, 115 * time.Second}, {"aws", -time.Hour, margin},
-		{"gcp", 0, 25 * time.Second},
-		{"azure", time.Hour, 25 * time.Second}, {"azure", -time.Hour, margin},
+		{"aws", "", time.Hour, 115 * time.Second}, {"aws", "", -time.Hour, margin},
+		{"gcp", "", 0, 25 * time.Second},
+		{"azure", "Preempt", time.Hour, 25 * time.Second}, {"azure", "Preempt", -time.Hour, margin},
+		{"azure", "Terminate", 5 * time.Minute, 295 * time.Second}, {"azure", "Terminate", time.Hour, 895 * time.Second},
 	} {
-		t.Run(fmt.Sprint(c.cloud, c.stated), func(t *testing.T) {
+		t.Run(fmt.Sprint(c.cloud, c.event, c.stated), func(t *testing.T) {
 			t.Parallel()
 			var asked atomic.Int32
-			notice, logged := watch(t, c.cloud+"="+mock(t, &asked, c.stated))
+			notice, logged := watch(t, c.cloud+"="+mock(t, &asked, c.stated, c.event))
 			select {
 			case left := <-notice:
 				if left > c.want || left < c.want*4/5 || asked.Load() != 2 {

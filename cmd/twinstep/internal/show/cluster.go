@@ -69,7 +69,8 @@ var Nodes = View[client.Node]{
 	},
 }
 
-func tokenState(t *pb.Token) string {
+// TokenState is "active" for a token that can be used.
+func TokenState(t *pb.Token) string {
 	switch {
 	case t.Revoked:
 		return "revoked"
@@ -99,7 +100,7 @@ var Tokens = View[*pb.Token]{
 		} else if t.Role == pb.Role_ROLE_INVITATION {
 			uses = fmt.Sprint(t.Uses)
 		}
-		return []any{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, coloured(tokenState(t)), terminal.Clock(t.CreatedMs), expires, t.Lab, uses}
+		return []any{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, coloured(TokenState(t)), terminal.Clock(t.CreatedMs), expires, t.Lab, uses}
 	},
 	json: func(t *pb.Token) any {
 		return struct {
@@ -113,7 +114,7 @@ var Tokens = View[*pb.Token]{
 			Uses       uint32 `json:"uses,omitempty"`
 			MaxUses    uint32 `json:"max_uses,omitempty"`
 			Invitation string `json:"invitation,omitempty"`
-		}{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, tokenState(t), t.CreatedMs, t.ExpiresMs, t.Lab, t.Uses, t.MaxUses, t.Invitation}
+		}{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, TokenState(t), t.CreatedMs, t.ExpiresMs, t.Lab, t.Uses, t.MaxUses, t.Invitation}
 	},
 }
 

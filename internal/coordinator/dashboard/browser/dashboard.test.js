@@ -410,7 +410,7 @@ test("a team logs in over TLS, and each member sees only their own lab", async (
 
   await visit("batches");
   await titled("Log in");
-  await logIn(await cluster.do("owner", "add", "olaf", "--slots", "1"));
+  await logIn(await cluster.do("owner", "add", "olaf"));
   await see("role does not allow this");
   await inspect("login");
   await logIn(token);
