@@ -26,6 +26,8 @@ const (
 	// a run after 1/75 of this, and goes round a dispute after 1/30, and either
 	// would settle a job before the crash. See [Disputes.UsualTimeouts].
 	holdTimeout = 30 * 24 * time.Hour
+	// Nor may a run be closed because the drill's own workers are starved. Its job would have a third run, and no dispute to hold.
+	holdProgressTimeout = 10 * time.Minute
 	// The smallest states keep the drill about disputes, not about the model.
 	disputedSide = 4
 )
@@ -81,8 +83,11 @@ func (d Disputes) goOnUnattended(ctx context.Context, r *rehearsal) error {
 	return r.witness.Collect(ctx, r.client, b)
 }
 
-func withHoldTimeout(c *config.Config)  { c.AnswerTimeoutMs = holdTimeout.Milliseconds() }
-func withUsualTimeout(c *config.Config) { c.AnswerTimeoutMs = 0 }
+func withHoldTimeout(c *config.Config) {
+	c.AnswerTimeoutMs, c.ProgressTimeoutMs = holdTimeout.Milliseconds(), holdProgressTimeout.Milliseconds()
+}
+
+func withUsualTimeout(c *config.Config) { c.AnswerTimeoutMs, c.ProgressTimeoutMs = 0, 0 }
 
 // restartWith restarts some nodes one at a time, with a change to their configuration.
 func (r *rehearsal) restartWith(ctx context.Context, edit func(*config.Config), nodes ...*local.Process) error {

@@ -53,12 +53,16 @@ func (h *hold) stops(side int, spec *pb.Spec, q *pb.Question) bool {
 func (h *hold) note(side int, orders *pb.Orders) {
 	for _, ask := range orders.GetAsks() {
 		i := slices.IndexFunc(orders.Tasks, func(t *pb.Task) bool { return t.Attempt == ask.Attempt })
-		if i >= 0 && h.stops(side, orders.Tasks[i].Spec, ask.Question) {
-			h.mu.Lock()
-			h.asks[askID{ask.Attempt, ask.Serial}] = true
-			h.jobs[string(orders.Tasks[i].Spec.Input.Sha256)] = true
-			h.mu.Unlock()
+		h.mu.Lock()
+		switch id := (askID{ask.Attempt, ask.Serial}); {
+		case ask.Question.GetKind() == pb.QuestionKind_QUESTION_KIND_DELIVERY:
+			// A slow first run is asked for its output while it is checked. That is no round of a dispute. The referee re-runs a few
+			// steps of it, and could refute a liar before its dispute. That liar's party would then be given the job again.
+			h.asks[id] = side == lyingSide
+		case i >= 0 && h.stops(side, orders.Tasks[i].Spec, ask.Question):
+			h.asks[id], h.jobs[string(orders.Tasks[i].Spec.Input.Sha256)] = true, true
 		}
+		h.mu.Unlock()
 	}
 }
 
