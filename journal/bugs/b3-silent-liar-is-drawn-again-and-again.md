@@ -15,7 +15,7 @@ So the replay came only after 16 attempts. The rule that rests a party after fou
 
 ## Fix
 
-A job asks for a trusted replay as soon as a party is drawn for it again whose earlier run was refuted and has no verdict (`game.LiarIsBack`). Such a party goes last in every draw, so that happens only where there is hardly another.
+A job asks for a trusted replay as soon as a party is drawn for it again whose earlier run was refuted and has no verdict (`liarIsBack` in `game/wants.go`). Such a party goes last in every draw, so that happens only where there is hardly another.
 Parties are still drawn meanwhile, since there may be no trusted worker that can run the job.
 
 ## Test

@@ -18,16 +18,6 @@ func sameWorker(a, b *Attempt) bool {
 	return a.Worker == b.Worker && a.KeyChanges == b.KeyChanges
 }
 
-// MayInherit reports whether a new attempt would take over a debt that nothing else is settling.
-func MayInherit(job *Job, heir *Attempt) bool {
-	return slices.ContainsFunc(Unheard(job), func(d Debt) bool {
-		if d.Attempt != nil {
-			return Is(d.Attempt, Closed) && SameMember(d.Attempt, heir)
-		}
-		return d.Party == heir.Party
-	})
-}
-
 // Inherit gives a new attempt its member's draws, and the longest prefix that it may go on from.
 // That must be a believed one, or the heir's root would not be believed either.
 func Inherit(job *Job, heir *Attempt, believed func(*Attempt) bool) {

@@ -110,7 +110,7 @@ func (g Game) appendToDecide(ws Wants, unheard bool) Wants {
 	vouchers := g.Vouchers()
 	lacking, enough := g.runsToAgree(vouchers)
 	// Liars and give-backs can use up a job's attempts without any draw counting as missed, and so can lapses its draws.
-	if stuck := lacking > maxChecksLacking || muchTried(job); !enough && (stuck || LiarIsBack(job)) && !Replayed(job) {
+	if stuck := lacking > maxChecksLacking || muchTried(job); !enough && (stuck || liarIsBack(job)) && !Replayed(job) {
 		if why := MuchTried; !Replaying(job) {
 			if !stuck {
 				why = LiarDrawnAgain
@@ -279,11 +279,11 @@ func muchTried(job *Job) bool {
 	return max(len(attempts), RecentDraws(job)) >= MaxAttemptsBeforeReplay || timeouts >= maxTimeoutsBeforeReplay
 }
 
-// LiarIsBack reports whether a party has been given a job again, though its earlier run was refuted and has no verdict.
+// liarIsBack reports whether a party has been given a job again, though its earlier run was refuted and has no verdict.
 // Such a party goes last in every draw, so there is hardly another. Nothing has stopped that machine, and each of its lies costs the
 // whole wait for an answer. A replay ends that, and is the witness that its verdict would have needed anyway.
 // In a step function the party still owes a root, which brings the replay.
-func LiarIsBack(job *Job) bool {
+func liarIsBack(job *Job) bool {
 	return has(job, func(lie *Attempt) bool {
 		return lie.Refuted != nil && lie.Verdict == 0 && !Trusted(lie) && pays(job, lie) &&
 			(len(OwedBy(job, lie.Party)) > 0 || has(job, func(a *Attempt) bool { return a.Party == lie.Party && a.Id > lie.Id }))

@@ -46,8 +46,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	if job.Cancelled && job.Result == nil {
 		return
 	}
-	owed := game.OwedBy(job, w.Party())
-	if len(owed) == 0 && !t.hasFreePlace(job, w) && !t.MayInherit(job, w) || c.Finishes != 0 && !mayFinish(job, w, c) {
+	if !t.Meets(job, w) || c.Finishes != 0 && !mayFinish(job, w, c) {
 		return
 	}
 	t.counters.Attempt++
@@ -57,7 +56,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	if w.awaitsVerdict() {
 		t.raise(w, &w.ConfirmsFrom, t.Horizon())
 	}
-	for _, d := range owed {
+	for _, d := range game.OwedBy(job, w.Party()) {
 		d.Attempt = a.Id
 	}
 	game.Inherit(job, a, func(leaver *ledgerpb.Attempt) bool {

@@ -12,7 +12,7 @@ func (l *Ledger) Dealable(job *ledgerpb.Job) bool {
 		return false
 	}
 	first := l.Party(job.Attempts[0].Party)
-	return first != nil && !first.Invited && len(l.Checkable(job)) == 1 && l.takesRuns(job)
+	return first != nil && !first.Invited && len(l.Checkable(job)) == 1 && l.Wants(job).TakesDraw()
 }
 
 // DealOf returns the deal of some tickets over as many [Ledger.Dealable] jobs of one batch.

@@ -30,15 +30,7 @@ const (
 )
 
 // Checkable returns the attempts whose root a draw could now be held to check. If there are none, a prefix will do.
-func (l *Ledger) Checkable(job *ledgerpb.Job) []*ledgerpb.Attempt {
-	if job.Result != nil || l.options(job).GetBothAtOnce() {
-		return nil
-	}
-	if vouchers := l.gameOf(job).Vouchers(); len(vouchers) > 0 {
-		return vouchers
-	}
-	return slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !game.PrefixStands(a) || !host{l}.MayVouch(job, a) })
-}
+func (l *Ledger) Checkable(job *ledgerpb.Job) []*ledgerpb.Attempt { return l.gameOf(job).Checkable() }
 
 // A Ranking is the order in which the leader would have parties drawn. It holds only until a party or a weight changes.
 type Ranking struct {
@@ -188,7 +180,7 @@ func (l *Ledger) RestsAfterRepeats(job *ledgerpb.Job, party string) bool {
 // the replay has finished. Any party can then be drawn, so two such could use up all attempts while the honest ones are busy.
 func (l *Ledger) restsBesideReplay(job *ledgerpb.Job, party string) bool {
 	attempts := game.RecentAttempts(job)
-	if len(attempts) < maxAttemptsBeforeReplay || !slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool { return game.Trusted(a) && game.Stands(job, a) && !a.Silent }) {
+	if len(attempts) < game.MaxAttemptsBeforeReplay || !slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool { return game.Trusted(a) && game.Stands(job, a) && !a.Silent }) {
 		return false
 	}
 	wasted := slices.DeleteFunc(slices.Clone(attempts), func(a *ledgerpb.Attempt) bool {
@@ -197,7 +189,7 @@ func (l *Ledger) restsBesideReplay(job *ledgerpb.Job, party string) bool {
 		buildsDiffer := !platform.Decides(a.Platform, job.Spec) && a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT
 		return a.Party != party || !useless || buildsDiffer
 	})
-	restMs := int64(firstRestMs) << min((len(attempts)-maxAttemptsBeforeReplay)/2, restDoublings)
+	restMs := int64(firstRestMs) << min((len(attempts)-game.MaxAttemptsBeforeReplay)/2, restDoublings)
 	return len(wasted) >= 2 && l.ClockMs() < wasted[len(wasted)-1].SinceMs+restMs
 }
 
@@ -227,7 +219,7 @@ func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {
 	ranking := t.Ranks(c.Ranking)
 	for _, want := range c.Jobs {
 		job := t.jobs[JobID{want.Batch, want.Index}]
-		if job == nil || len(job.Draws) != int(want.After) || game.Exhausted(job) || !t.takesRuns(job) {
+		if job == nil || len(job.Draws) != int(want.After) || game.Exhausted(job) || !t.Wants(job).TakesDraw() {
 			continue
 		}
 		checked := game.WithID(t.Checkable(job), want.Checks)

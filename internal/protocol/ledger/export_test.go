@@ -31,12 +31,15 @@ func (l *Ledger) CheckShortcuts(store Writer) error {
 		if l.batches[id.Batch].open[id.Index] != job || slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return !l.drawn[d.Party][job] }) {
 			return fmt.Errorf("open job %v is missing from an index", id)
 		}
+		if game.Stalled(job, l.Wants(job)) {
+			return fmt.Errorf("open job %v has no want, nothing under way and no block: %v", id, job)
+		}
 	}
 	t := &tx{Ledger: l, store: store}
 	for id, was := range ReadPendingRecalls(store, 0) {
 		// One with a run or a question is settled again when that ends.
 		if job := t.findJob(id); t.isStale(job, was) && (was.Blocked || game.Idle(job)) {
-			return fmt.Errorf("the recall of job %v is noted as %v, and now lacks %+v", id, was, t.recallLacks(job))
+			return fmt.Errorf("the recall of job %v is noted as %v, and now lacks %+v", id, was, t.remedy(job))
 		}
 	}
 	return nil

@@ -11,12 +11,6 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// MayInherit reports whether w may be given a job with no draw, in order to pay a debt.
-func (l *Ledger) MayInherit(job *ledgerpb.Job, w *Worker) bool {
-	return (Undecided(job) || !game.Agreed(job)) && !w.Trusted && !l.Parked(job.Spec) && !game.AwaitsReplay(job) && !l.leftOut(job, w.Party()) &&
-		game.MayInherit(job, l.attemptBy(w))
-}
-
 // excuse releases the debts of a worker that has just been convicted, and those of its party's draws if the party
 // has no other machine. Such a draw still counts as missed, or it would be a second gamble for nothing.
 func (t *tx) excuse(w *Worker) {
@@ -56,25 +50,6 @@ func (t *tx) reconsiderInOrder(changed []*ledgerpb.Job) {
 	}
 }
 
-// withDebts amends what a job with no result needs. Once it has a root, and a member is unheard, more runs by other
-// parties cannot end it.
-func (l *Ledger) withDebts(job *ledgerpb.Job, need Need) Need {
-	if game.Finishing(job) {
-		need.Runs = 0
-	}
-	if len(game.Unheard(job)) == 0 || l.Parked(job.Spec) || game.AwaitsReplay(job) || len(l.gameOf(job).Vouchers()) == 0 {
-		return need
-	}
-	if !game.Replaying(job) {
-		need.Replay, need.Hearing = true, !need.Replay
-	}
-	// If a replay has failed, the job may be one that cannot be finished, and a second party has to say so.
-	if !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return game.Trusted(a) && game.Defeated(a) }) {
-		need.Runs = 0
-	}
-	return need
-}
-
 // giveUp ends the wait for a root that is owed, when no trusted worker can run the job. A job with no result
 // ends as unresolved, and a recall is blocked. It also puts off the search for a liar's opponent.
 func (t *tx) giveUp(c *ledgerpb.GiveUp) {
@@ -91,7 +66,7 @@ func (t *tx) giveUp(c *ledgerpb.GiveUp) {
 		return
 	}
 	// A job that has been tried so often that it wants a replay anyway is held up by its debts all the same.
-	if need := t.Needs(job); need.Hearing || LacksThirdParty(job, need) || job.Result == nil && t.withDebts(job, Need{}).Hearing {
+	if wants := t.Wants(job); wants.Has(game.Replay, game.MemberUnheard) || wants.Has(game.Replay, game.NoThirdParty) {
 		job.GivenUp = true
 		t.reconsider(job)
 	}

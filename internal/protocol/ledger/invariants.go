@@ -19,11 +19,6 @@ func (t *tx) assertInvariants() {
 			panic(fmt.Sprintf("ledger: job %d of batch %d %s", job.Index, job.Batch, broken))
 		}
 	}
-	for _, job := range t.dirtyJobs.items {
-		if t.jobs[IDOf(job)] == job {
-			t.assertAgreement(job)
-		}
-	}
 	for _, b := range t.dirtyBatches.items {
 		// The counts are unsigned, so this also notices one that has gone below zero.
 		if b.Accepted+b.BothWrong+b.Unresolved > b.Jobs || b.OpenRecalls > b.Accepted+b.Failed+b.Legs || len(b.open) == 0 && b.OpenDisputes+b.OpenRecalls+b.WantedOpponents > 0 {
@@ -60,31 +55,4 @@ func (l *Ledger) brokenInvariant(job *ledgerpb.Job, open bool) string {
 		return "has closed with a dispute open"
 	}
 	return ""
-}
-
-func (t *tx) assertAgreement(job *ledgerpb.Job) {
-	ws, need := t.Wants(job), t.Needs(job)
-	class := ws.Replay().Class
-	got := Need{Runs: ws.Runs(), Replay: class > game.Optional, Background: class == game.Spare, Hearing: class == game.Patient}
-	fail := func(what string) { panic(fmt.Sprintf("DISAGREE %s: %+v %+v %v", what, need, ws, job)) }
-	if got != need {
-		fail("need")
-	}
-	if ws.TakesDraw() != t.takesRuns(job) {
-		fail("draw")
-	}
-	if (need.Hearing || LacksThirdParty(job, need) || job.Result == nil && t.withDebts(job, Need{}).Hearing) != (ws.Has(game.Replay, game.MemberUnheard) || ws.Has(game.Replay, game.NoThirdParty)) {
-		fail("give up")
-	}
-	if r, lacks := t.gameOf(job).Remedy, t.recallLacks; recallPending(job) && ((r().Kind == game.Block) != (lacks(job) == Need{}) || (r().Kind == game.Replay) != lacks(job).Replay || (r().Why == game.StartAwaited) != t.awaitsStart(job)) {
-		fail("remedy")
-	}
-	for _, w := range t.workers[:min(len(t.workers), 40)] {
-		if t.MayWork(w) && t.Meets(job, w) != (len(game.OwedBy(job, w.Party())) > 0 || t.hasFreePlace(job, w) || t.MayInherit(job, w)) {
-			fail(fmt.Sprint("grant ", t.Meets(job, w), w.Worker))
-		}
-	}
-	if game.Stalled(job, ws) {
-		fail("stalled")
-	}
 }

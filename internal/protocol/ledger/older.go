@@ -50,14 +50,6 @@ func signedJail(job *ledgerpb.Job) uint32 {
 	return job.Rules.Jail
 }
 
-// olderLacks is recallLacks for an older job. One conviction can recall thousands, so they let other replays go first.
-func (l *Ledger) olderLacks(job *ledgerpb.Job) Need {
-	if job.Unrepeated || job.InputsGone || l.Parked(job.Spec) || !game.MayReplay(job) || game.Exhausted(job) {
-		return Need{}
-	}
-	return Need{Replay: true, Background: !l.outputLost(job) && !game.Overturned(job) && !job.Astray && !job.ReplayDiffered}
-}
-
 // settleOlder is settle for an older job.
 func (t *tx) settleOlder(job *ledgerpb.Job) {
 	// Nobody but a trusted worker is given the job again, so nobody owes it a root.
@@ -94,7 +86,7 @@ func (t *tx) settleOlderRecall(job *ledgerpb.Job) {
 		t.releaseStart(job) // so the leg before is asked for a new one
 	}
 	job.Unrepeated = job.Unrepeated || !game.MayReplay(job) || game.Exhausted(job) && game.Idle(job)
-	helps := t.recallLacks(job) != Need{} || !game.Idle(job) && !job.Unrepeated && !t.Parked(job.Spec)
+	helps := t.remedy(job).Kind != game.Block || !game.Idle(job) && !job.Unrepeated && !t.Parked(job.Spec)
 	if job.AuditUnasked && !helps {
 		job.Audited, job.AuditUnasked = false, false
 	}

@@ -32,10 +32,10 @@ const (
 )
 
 // Recalled reports whether a job is accepted, and is being run again.
-func Recalled(job *ledgerpb.Job) bool { return job.Recall == recallOpen }
+func Recalled(job *ledgerpb.Job) bool { return game.Recalled(job) }
 
 // Undecided reports whether a job takes runs, because it has no outcome or is recalled.
-func Undecided(job *ledgerpb.Job) bool { return job.Result == nil || Recalled(job) }
+func Undecided(job *ledgerpb.Job) bool { return game.Undecided(job) }
 
 func recallPending(job *ledgerpb.Job) bool { return Recalled(job) || job.Recall == recallBlocked }
 
@@ -107,14 +107,14 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 		t.forgetSearch(job) // the liar has been convicted elsewhere, so any witness will do
 	}
 	t.askForLostOutput(job)
-	if job.AuditUnasked && !t.recallLacks(job).Replay {
+	if job.AuditUnasked && t.remedy(job).Kind != game.Replay {
 		job.Audited, job.AuditUnasked = false, false // it has raised no doubt, so it must not block the batch
 	}
 	inProgress := game.ExpectedRuns(job) > 0 || game.Busy(job)
 	switch {
 	case !t.hasReason(job):
 		t.endRecall(job)
-	case t.recallLacks(job) != Need{} || inProgress && !t.Parked(job.Spec):
+	case t.remedy(job).Kind != game.Block || inProgress && !t.Parked(job.Spec):
 		t.setRecall(job, recallOpen)
 	case game.Contradicted(job) && job.Doubted:
 		t.condemn(job, anotherOutput)
@@ -125,6 +125,8 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 		t.setRecall(job, recallBlocked)
 	}
 }
+
+func (l *Ledger) remedy(job *ledgerpb.Job) game.Want { return l.gameOf(job).Remedy() }
 
 // believedAgain reports whether the operator has answered the doubts on which a recall that cannot be run rests.
 func (l *Ledger) believedAgain(job *ledgerpb.Job) bool {
@@ -163,7 +165,7 @@ func (t *tx) setRecall(job *ledgerpb.Job, state pb.Recall) {
 	if k := pendingRecalls.key().job(IDOf(job)); recallPending(job) {
 		t.restOn(job)
 		put(t.store, k, &ledgerpb.PendingRecall{
-			Blocked: !Recalled(job), Checking: job.Doubted || job.Audited, Replay: t.recallLacks(job).Replay, OnlyAudited: job.Audited && !job.Doubted,
+			Blocked: !Recalled(job), Checking: job.Doubted || job.Audited, Replay: t.remedy(job).Kind == game.Replay, OnlyAudited: job.Audited && !job.Doubted,
 			InputsGone: job.InputsGone, GivenUp: job.GivenUp, Unrepeated: job.Unrepeated, Yields: t.Yields(job),
 			LegOf: job.LegOf, AwaitsStart: t.awaitsStart(job),
 		})

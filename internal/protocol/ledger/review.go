@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -58,7 +59,7 @@ func (t *tx) reviewRecalls() {
 }
 
 func (t *tx) isStale(job *ledgerpb.Job, was *ledgerpb.PendingRecall) bool {
-	lacks := t.recallLacks(job)
-	return was.Blocked != (lacks == Need{}) || was.Replay != lacks.Replay || was.AwaitsStart != t.awaitsStart(job) || t.believedAgain(job) ||
+	remedy := t.remedy(job)
+	return was.Blocked != (remedy.Kind == game.Block) || was.Replay != (remedy.Kind == game.Replay) || was.AwaitsStart != t.awaitsStart(job) || t.believedAgain(job) ||
 		was.InputsGone && t.recallable(job)
 }

@@ -117,7 +117,7 @@ func (l *Ledger) deadEnd(job *ledgerpb.Job) string {
 	if !game.Exhausted(job) || slices.ContainsFunc(job.Attempts, game.Questioned) {
 		return ""
 	}
-	if need := l.Needs(job); need.Runs > 0 || need.Replay {
+	if l.Wants(job).Lacking() {
 		reason := fmt.Sprintf("no result after %d attempts", len(job.Attempts))
 		if game.Replayed(job) && !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return !game.Trusted(a) && platform.Decides(a.Platform, job.Spec) }) {
 			reason += ": the program's two builds differ, and no worker ran the native one"

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -78,7 +79,7 @@ func (l *Ledger) lacksInput(job *ledgerpb.Job) bool { return job.StartFreed || l
 
 // awaitsStart reports whether a leg's recall lacks nothing but its start.
 func (l *Ledger) awaitsStart(leg *ledgerpb.Job) bool {
-	return leg.StartFreed && recallPending(leg) && l.recallLacksOnceStarted(leg) != Need{}
+	return leg.StartFreed && recallPending(leg) && l.remedy(leg).Why == game.StartAwaited
 }
 
 // askForStart follows a change in a leg's recall. The leg before is recalled for just as long as this one awaits it.

@@ -20,6 +20,11 @@ func (l *Ledger) Meets(job *ledgerpb.Job, w *Worker) bool {
 	return slices.ContainsFunc(l.Wants(job), func(want game.Want) bool { return l.meets(job, want, w) })
 }
 
+// MayInherit reports whether w may be given a job with no draw, in order to pay a debt.
+func (l *Ledger) MayInherit(job *ledgerpb.Job, w *Worker) bool {
+	return slices.ContainsFunc(l.Wants(job), func(want game.Want) bool { return want.Kind == game.Heir && l.meets(job, want, w) })
+}
+
 func (l *Ledger) meets(job *ledgerpb.Job, want game.Want, w *Worker) bool {
 	switch party := w.Party(); want.Who {
 	case game.Drawn:
@@ -33,6 +38,14 @@ func (l *Ledger) meets(job *ledgerpb.Job, want game.Want, w *Worker) bool {
 		return trust.With(w.Worker, job.Spec) && !l.Barred(job, party)
 	}
 	return false
+}
+
+// Barred reports whether a run by a party would add nothing to a job, because it, or a
+// party that it may not check, already has an attempt that counts.
+func (l *Ledger) Barred(job *ledgerpb.Job, party string) bool {
+	return l.barredFromRecall(job, party) || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return !l.Independent(a.Party, party) && (game.UnderWay(a) || l.gameOf(job).Vouches(a) && !game.Unresponsive(a))
+	})
 }
 
 // MayYetNeed reports whether a job that w can run may still want a run from w's party. The batches are the working ones

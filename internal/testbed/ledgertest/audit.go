@@ -74,6 +74,9 @@ func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.C
 		if err := errors.Join(au.checkHeard(l, job), au.checkResult(store, job), au.checkAlarm(job), au.checkRecall(l, store, job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
 			return fmt.Errorf("%w, in %s", err, Describe(job))
 		}
+		if l.Job(ledger.IDOf(changed)) == changed && game.Stalled(changed, l.Wants(changed)) {
+			return fmt.Errorf("promise 4: it has no want, nothing under way and no block, in %s", Describe(job))
+		}
 	}
 	for _, id := range changes.Workers {
 		if w := l.Worker(id); w.Hold == pb.Hold_HOLD_CONVICTED && w.Faults == 0 {
