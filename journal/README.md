@@ -17,6 +17,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The fingerprint is made of AES rounds](fingerprint.md) | 1.037 against 1.076 for XXH3, and it missed none of 4.7 million accidents. |
 | [Tell drift from a fault by declared sums](drift.md) | It costs 4 bytes a step. A tolerance would hide flipped bits. |
 | [Two machines that drift alike where nobody looks are a limit](drifting-alike.md) | By argument. The only full fix, a replay of every job, has a ratio of 5.02. |
+| [A job says what it wants](wants.md) | One rule in place of ten, with the same store after every recorded entry. |
 | [Judge a silent worker from its outline](absence.md) | No job of 1,600 needed a trusted replay, where 63% had. |
 | [A failure is a result](failures.md) | 100 failing jobs took no trusted replay, where they took 100. |
 | [A state with files is the digest of a tree of chunks](files.md) | 128 MiB of untouched files add 1% to the evidence. |

@@ -26,6 +26,9 @@ A cheat's false late root used up the job's one chance, so that a true one was i
 `TestAFaultyTrustedWorkerCannotConfirmItselfAgainstALateRoot` failed in all four orders before: a replay or a finish, and the root before or after it.
 `TestAFalseLateRootDoesNotKeepATrueOneFromBeingHeard` has the first of those holes.
 
+The script that had shown the bug was run once more on real processes. The faulty worker was the witness against itself, and lost its trust. With no other trusted worker, the result then stayed withheld, and `wait` said
+that it waited for a trusted replay. With one, the alarm came 46 s after the late root.
+
 ## Cost
 
 A false late root costs one section of the referee's if the job is still open, where it cost a whole replay. After acceptance it also costs one run, since the traces are gone.
@@ -52,5 +55,5 @@ It had three finds, each of which now has a test in `late_test.go`.
 | it found | what we did |
 | --- | --- |
 | A faulty trusted worker still confirmed a lie in a recall, since runs that were closed there had no late root. | They have now. |
-| 32 machines of one party each stalled on one job, and then sent garbage in turn. That cost 33 replays, where it had cost 2. | The bound was one objection for each worker. It is now one dismissed objection for each party. So a hostile machine can use up the chance of an honest one of its own party. |
+| 32 machines of one party each stalled on one job, and then sent garbage in turn. That cost 33 replays, where it had cost 2. | The bound was one objection for each worker. It is now one dismissed objection for each party. So a hostile machine can use up the chance of an honest one of its own party, such as another volunteer. That still takes a faulty trusted worker. |
 | With two parties and no trusted worker, a leaver could have its heir's result held for good. | After acceptance, an objection counts only if a trusted worker had a part in the job. |
