@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/parallel"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -66,7 +67,7 @@ func (c *Client) Submit(ctx context.Context, batch string, jobs []Job, options *
 		return nil, &failure{ErrInvalid, err.Error()}
 	}
 	s := submission{
-		request: &pb.SubmitRequest{Batch: batch, Options: options},
+		request: &pb.SubmitRequest{Batch: batch, Options: options, Jobs: make([]*pb.NewJob, 0, min(len(jobs), batchfile.MaxJobs))},
 		files:   map[string]*pb.Content{},
 		packs:   map[packKey]*packed{},
 		lists:   map[*pb.Content]piece.List{},
@@ -74,6 +75,17 @@ func (c *Client) Submit(ctx context.Context, batch string, jobs []Job, options *
 		blobs:   map[[sha256.Size]byte]sender{},
 	}
 	s.requestBytes = proto.Size(s.request)
+	err := parallel.Ranges(len(jobs), 1024, func(from, to int) error {
+		for i := from; i < to; i++ {
+			if err := secret.RefuseWords(jobs[i].Args, jobs[i].Variables, jobs[i].Input); err != nil {
+				return &JobError{i, err.Error()}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	batches, gatheredBytes := newSpreader(), uint64(0)
 	for i, job := range jobs {
 		var err error
@@ -157,9 +169,6 @@ func (s *submission) add(job Job) error {
 	if index == batchfile.MaxJobs {
 		return fmt.Errorf("a batch holds at most %d jobs: split it into several", batchfile.MaxJobs)
 	}
-	if err := secret.RefuseWords(job.Args, job.Variables, job.Input); err != nil {
-		return err
-	}
 	input, err := s.input(job)
 	if err != nil {
 		return err
@@ -194,7 +203,9 @@ func (s *submission) add(job Job) error {
 }
 
 func (s *submission) input(job Job) (*pb.Content, error) {
-	if job.InputFile == "" {
+	if job.InputFile == "" && len(job.Input) <= content.MaxInlineBytes {
+		return &pb.Content{Inline: job.Input}, nil // the node takes its digest
+	} else if job.InputFile == "" {
 		return content.Of(job.Input), nil
 	}
 	if c, ok := s.files[job.InputFile]; ok {

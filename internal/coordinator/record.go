@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
+	"github.com/twinstep/twinstep/internal/parallel"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -131,6 +132,33 @@ func (r callersRecord) ProposeNow(ctx context.Context, commands ...*ledgerpb.Com
 		return err
 	}
 	return r.writeNow(ctx, &ledgerpb.Proposal{Commands: commands, Call: auth.CallOf(ctx), TokenDigest: auth.TokenDigestOf(ctx)})
+}
+
+// ProposeEach gives each command an entry of its own. As many as fit in a proposal share one round of the log.
+func (r callersRecord) ProposeEach(ctx context.Context, commands ...*ledgerpb.Command) error {
+	entries := make([][]byte, len(commands))
+	err := parallel.Ranges(len(commands), 1, func(from, to int) (err error) {
+		for i := from; i < to && err == nil; i++ {
+			entries[i], err = encode(&ledgerpb.Proposal{Commands: commands[i : i+1], Call: auth.CallOf(ctx), TokenDigest: auth.TokenDigestOf(ctx)})
+		}
+		return err
+	})
+	for err == nil && len(entries) > 0 {
+		count := 1
+		for size := len(entries[0]); count < len(entries) && size+len(entries[count]) <= replica.MaxProposalBytes; count++ {
+			size += len(entries[count])
+		}
+		if err = auth.Ended(ctx); err == nil {
+			err = r.write(ctx, func(ctx context.Context) ([]byte, error) {
+				if count == 1 {
+					return r.replica.ProposeNow(ctx, entries[0])
+				}
+				return r.replica.ProposeAll(ctx, entries[:count]...) // so many bytes do not wait for other news either
+			})
+		}
+		entries = entries[count:]
+	}
+	return err
 }
 
 // ProposeIn also makes the commands void unless they are logged in the term, if that is not 0.

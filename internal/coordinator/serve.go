@@ -109,7 +109,7 @@ func (n *node) procedures() http.Handler {
 	lab := api.Lab{Config: n.cfg, Ledger: callersRecord{n.record}, Leader: n.leader, Issuer: n.issuer, Blobs: n.blobSync, Referee: n.verifier, Guard: n.guard}
 	lab.Memory = &limit.Large{MaxBytes: config.CallerMemoryBytes()}
 	operator := api.Operator{Config: n.cfg, Log: n.log, Ledger: callersRecord{n.record}, Blobs: n.blobSync, Leader: n.leader, Node: n.monitor, Lineage: n.judge.Describe}
-	overview := api.Overview{Ledger: n.record, Leader: n.leader, Timekeeper: n.timekeeper}
+	overview := api.Overview{Ledger: callersRecord{n.record}, Leader: n.leader, Timekeeper: n.timekeeper}
 
 	mux := http.NewServeMux()
 	small := connect.WithHandlerOptions(limit.Messages(maxRequestBytes, maxRequestNested), n.noteAnswers(), n.giveMilestones(), n.finishCalls())

@@ -23,6 +23,8 @@ type Ledger interface {
 	ViewInParts(func(_ *ledger.Ledger, _ ledger.Reader, pause func()))
 	Browse(func(ledger.Reader) error) error
 	ProposeNow(context.Context, ...*ledgerpb.Command) error
+	// ProposeEach gives each command an entry of its own, in order. After an error, any of them may have been applied.
+	ProposeEach(context.Context, ...*ledgerpb.Command) error
 }
 
 // A Leader answers what is in no ledger, from whichever node leads.

@@ -28,6 +28,13 @@ func (l tableLedger) ProposeNow(_ context.Context, commands ...*ledgerpb.Command
 	return nil
 }
 
+func (l tableLedger) ProposeEach(_ context.Context, commands ...*ledgerpb.Command) error {
+	for _, command := range commands {
+		l.Do(command)
+	}
+	return nil
+}
+
 func TestASubmissionHoldsNoCopyOfTheOutputsThatItUses(t *testing.T) {
 	table := NewTable(func(err error) { t.Fatal(err) })
 	pair := []uint32{table.Seat("north", "n", Player{}), table.Seat("south", "s", Player{})}

@@ -87,11 +87,16 @@ type interruptedLedger struct {
 	then *func() error
 }
 
-func (l interruptedLedger) ProposeNow(_ context.Context, commands ...*ledgerpb.Command) error {
-	l.Do(commands...)
-	then := *l.then
-	*l.then = func() error { return nil }
-	return then()
+func (l interruptedLedger) ProposeEach(_ context.Context, commands ...*ledgerpb.Command) error {
+	for _, command := range commands {
+		l.Do(command)
+		then := *l.then
+		*l.then = func() error { return nil }
+		if err := then(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func TestAllJobsOfABatchCountFromOneSecondHoweverManyTriesLoggedThem(t *testing.T) {
@@ -193,7 +198,7 @@ func TestALargeInputIsReadOnlyOnceThereIsMemoryForIt(t *testing.T) {
 	job := &pb.NewJob{Name: "a", Program: "p", Steps: 1, Source: &pb.NewJob_InputBlob{InputBlob: &pb.Content{Sha256: make([]byte, sha256.Size), Size: uploads.size}}}
 	specify := func(b *pb.Bundle) error {
 		p := &pinned{&pb.Program{Bundle: b}, func(context.Context, ...[]byte) ([]uint64, error) { return []uint64{8}, nil }}
-		_, err := lab.specify(anOperator{t.Context()}, job, programsNamed{byReference: map[string]*pinned{"p": p}}, stateSizes{})
+		_, err := lab.specify(anOperator{t.Context()}, job, inputsOf([]*pb.NewJob{job})[0], programsNamed{byReference: map[string]*pinned{"p": p}})
 		return err
 	}
 	for _, b := range []*pb.Bundle{nil, {MemoryBytes: 1 << 20, DiskBytes: 1 << 20}} {

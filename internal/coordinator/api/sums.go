@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/parallel"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -18,11 +19,20 @@ func (s Lab) measureSums(ctx context.Context, jobs []*ledgerpb.StagedJob) {
 	const worthMeasuringBytes, limit = 32 << 20, 5 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	jobs = slices.DeleteFunc(slices.Clone(jobs), func(job *ledgerpb.StagedJob) bool { return resources.MostlyForSums(job.Spec) < worthMeasuringBytes })
+	jobs = slices.Clone(jobs)
+	parallel.Ranges(len(jobs), 1024, func(from, to int) error {
+		for i := from; i < to; i++ {
+			if resources.MostlyForSums(jobs[i].Spec) < worthMeasuringBytes {
+				jobs[i] = nil
+			}
+		}
+		return nil
+	})
+	jobs = slices.DeleteFunc(jobs, func(job *ledgerpb.StagedJob) bool { return job == nil })
 	slices.SortStableFunc(jobs, func(a, b *ledgerpb.StagedJob) int { return cmp.Compare(b.Spec.Steps, a.Spec.Steps) })
-	spare := map[sharedInput]uint32{}
+	spare := map[[2]string]uint32{} // by the program and the input
 	for _, job := range jobs {
-		start := share(string(job.Spec.Program), job.Spec.Input)
+		start := [2]string{string(job.Spec.Program), string(job.Spec.Input.Sha256)}
 		if _, known := spare[start]; !known && ctx.Err() == nil {
 			spare[start] = 0
 			if size, err := s.Referee.SumsBytes(ctx, job.Spec); err == nil {

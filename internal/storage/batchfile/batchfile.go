@@ -24,6 +24,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/twinstep/twinstep/internal/parallel"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 	"github.com/twinstep/twinstep/internal/storage/textfile"
 )
@@ -86,43 +87,82 @@ func Read(r io.Reader, path string) ([]Job, error) {
 		}
 		return table.jobs()
 	}
-	var jobs []Job
-	names := jobNames{}
-	lines := bufio.NewScanner(textfile.NewReader(r))
-	lines.Buffer(make([]byte, 64<<10), maxLineBytes)
-	line, readBytes := 0, 0
-	for lines.Scan() {
-		line++
-		if readBytes += len(lines.Bytes()) + 1; readBytes > maxFileBytes {
-			return nil, &Error{path, line, fmt.Errorf("the file is over %d MiB: split it into several batches", maxFileBytes>>20)}
+	lines, unread := readLines(r, path)
+	jobs, broken := make([]Job, len(lines)), make([]error, len(lines))
+	parallel.Ranges(len(lines), 1024, func(from, to int) error {
+		fields := map[string]string{}
+		for i := from; i < to; i++ {
+			if jobs[i], broken[i] = lines[i].parse(fields, path); broken[i] != nil {
+				break
+			}
+		}
+		return nil
+	})
+	names := make(jobNames, len(lines))
+	for i, l := range lines {
+		err := broken[i]
+		if isDecoded := jobs[i].Line != 0; isDecoded {
+			err = cmp.Or(names.add(jobs[i].Name, l.number), err)
+		}
+		if err != nil {
+			return nil, &Error{path, l.number, err}
+		}
+	}
+	if unread != nil {
+		return nil, unread
+	}
+	return jobs, nil
+}
+
+// A line is one that is not blank.
+type line struct {
+	number int
+	text   []byte
+}
+
+// readLines returns the lines before the first fault too, since an earlier one may be among them.
+func readLines(r io.Reader, path string) (lines []line, _ error) {
+	scanner := bufio.NewScanner(textfile.NewReader(r))
+	scanner.Buffer(make([]byte, 64<<10), maxLineBytes)
+	number, readBytes := 0, 0
+	for scanner.Scan() {
+		number++
+		if readBytes += len(scanner.Bytes()) + 1; readBytes > maxFileBytes {
+			return lines, &Error{path, number, fmt.Errorf("the file is over %d MiB: split it into several batches", maxFileBytes>>20)}
 		}
 		// Files that were joined may each have begun with a byte order mark.
-		text := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\uFEFF")))
+		text := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\uFEFF")))
 		if len(text) == 0 {
 			continue
 		}
-		if len(jobs) == MaxJobs {
-			return nil, &Error{path, line, fmt.Errorf("a batch holds at most %d jobs: split it into several", MaxJobs)}
+		if len(lines) == MaxJobs {
+			return lines, &Error{path, number, fmt.Errorf("a batch holds at most %d jobs: split it into several", MaxJobs)}
 		}
-		fields, err := decode(text)
-		if err != nil {
-			return nil, &Error{path, line, err}
+		if lines = append(lines, line{number, bytes.Clone(text)}); text[0] != '{' {
+			return lines, nil // it will be refused, and a file of another kind need not be read to its end
 		}
-		job, err := jobOf(fields, path, line)
-		if err = cmp.Or(names.add(fields["name"], line), err); err != nil {
-			return nil, &Error{path, line, err}
-		}
-		jobs = append(jobs, job)
 	}
-	switch err := lines.Err(); {
+	switch err := scanner.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
-		return nil, &Error{path, line + 1, fmt.Errorf(`the line is over %d MiB: put a large input in an "input_file"`, maxLineBytes>>20)}
+		return lines, &Error{path, number + 1, fmt.Errorf(`the line is over %d MiB: put a large input in an "input_file"`, maxLineBytes>>20)}
 	case err != nil:
-		return nil, &Error{path, 0, err}
-	case len(jobs) == 0:
+		return lines, &Error{path, 0, err}
+	case len(lines) == 0:
 		return nil, &Error{path, 0, errors.New("the file has no jobs")}
 	}
-	return jobs, nil
+	return lines, nil
+}
+
+// parse uses fields as scratch space. If only the values are at fault, the job still has its line and its name.
+func (l *line) parse(fields map[string]string, path string) (Job, error) {
+	clear(fields)
+	if err := decode(l.text, fields); err != nil {
+		return Job{}, err
+	}
+	l.text = nil // or a large file would be in memory twice
+	job, err := jobOf(fields, path, l.number)
+	job.Line, job.Name = l.number, fields["name"]
+	return job, err
 }
 
 // beside resolves a path that is written in a batch file.
@@ -190,38 +230,37 @@ func ParseRunTime(text string) (time.Duration, error) {
 	return d, nil
 }
 
-// decode returns the fields of one line as text. Decoding into a struct would
+// decode fills in the fields of one line as text. Decoding into a struct would
 // let a repeated field replace the first, and json.Decoder's tokens are slow.
-func decode(text []byte) (map[string]string, error) {
+func decode(text []byte, fields map[string]string) error {
 	if !utf8.Valid(text) {
-		return nil, errors.New(`the line is not UTF-8: put a binary input in an "input_file"`)
+		return errors.New(`the line is not UTF-8: put a binary input in an "input_file"`)
 	}
 	if !json.Valid(text) {
-		return nil, fmt.Errorf("broken JSON (each job takes exactly one line): %w", json.Unmarshal(text, new(any)))
+		return fmt.Errorf("broken JSON (each job takes exactly one line): %w", json.Unmarshal(text, new(any)))
 	}
 	if hasHalfAPair(text) {
-		return nil, errors.New(`the line has half of a surrogate pair, as Python writes for a byte that is not UTF-8: give such text as a file, by its "path"`)
+		return errors.New(`the line has half of a surrogate pair, as Python writes for a byte that is not UTF-8: give such text as a file, by its "path"`)
 	}
 	if text[0] != '{' {
-		return nil, errors.New(`each line must be one object, such as {"name": "a", "program": "ocean", "steps": 1000, "input": "..."}`)
+		return errors.New(`each line must be one object, such as {"name": "a", "program": "ocean", "steps": 1000, "input": "..."}`)
 	}
 	// The line is valid JSON, so punctuation can be skipped unseen.
 	const punctuation = " \t\r\n,:"
-	fields := map[string]string{}
 	for rest := string(text[1:]); ; {
 		if rest = strings.TrimLeft(rest, punctuation); rest == "}" {
-			return fields, nil
+			return nil
 		}
 		var key string
 		key, rest = cutString(rest)
 		if _, seen := fields[key]; seen {
-			return nil, fmt.Errorf("the field %q appears twice", key)
+			return fmt.Errorf("the field %q appears twice", key)
 		}
 		rest = strings.TrimLeft(rest, punctuation)
 		switch key {
 		case "name", "program", "input", "input_file", "run_time", "leg":
 			if rest[0] != '"' {
-				return nil, fmt.Errorf("%q must be a string", key)
+				return fmt.Errorf("%q must be a string", key)
 			}
 			fields[key], rest = cutString(rest)
 		case "args", "files", "row":
@@ -229,11 +268,11 @@ func decode(text []byte) (map[string]string, error) {
 		case "steps":
 			after := strings.TrimLeft(rest, "+-.0123456789eE")
 			if after == rest {
-				return nil, errors.New(`"steps" must be a number, without quotes`)
+				return errors.New(`"steps" must be a number, without quotes`)
 			}
 			fields[key], rest = rest[:len(rest)-len(after)], after
 		default:
-			return nil, fmt.Errorf("unknown field %.40q: a job has name, program, steps, input or input_file, args, files and run_time", key)
+			return fmt.Errorf("unknown field %.40q: a job has name, program, steps, input or input_file, args, files and run_time", key)
 		}
 	}
 }

@@ -112,7 +112,8 @@ func BenchmarkReadANight(b *testing.B) {
 }
 
 func parse(line []byte) (Job, error) {
-	fields, err := decode(line)
+	fields := map[string]string{}
+	err := decode(line, fields)
 	if err != nil {
 		return Job{}, err
 	}

@@ -19,7 +19,7 @@ func RefuseWords(args, variables []string, input []byte) error {
 			return err
 		}
 	}
-	return refusal("what the job is given", cmp.Or(inWords(strings.Join(args, " ")), In("", input)))
+	return refusal("what the job is given", cmp.Or(inWords(strings.Join(args, " ")), inData(input)))
 }
 
 // RefusePath checks every name on the way to a file, since a link is only another name.

@@ -48,8 +48,10 @@ func In(name string, data []byte) string {
 			return "is where keys or tokens are kept"
 		}
 	}
-	return secretText(data, bytes.HasPrefix(data, []byte(elf.ELFMAG)))
+	return inData(data)
 }
+
+func inData(data []byte) string { return secretText(data, bytes.HasPrefix(data, []byte(elf.ELFMAG))) }
 
 // InAll is like [In] for contents of any size.
 func InAll(contents io.Reader) (why string, err error) {
@@ -105,7 +107,7 @@ func Variable(variable string) string {
 }
 
 func inWords(words string) string {
-	if addressWithLogin.MatchString(words) {
+	if strings.Contains(words, "://") && addressWithLogin.MatchString(words) {
 		return "holds an address with a password"
 	}
 	return secretText([]byte(words), false)
