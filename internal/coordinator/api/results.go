@@ -37,9 +37,9 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 		if req.Outputs && b.DroppedMs != 0 {
 			return errDropped("outputs", b)
 		}
-		jobs := ledger.ReadJobs(r, b, req.Page)
+		jobs := ledger.ReadBriefs(r, b, req.Page)
 		if len(req.Mask) > 0 {
-			jobs = ledger.ReadJobsAt(r, b, indexes, req.Page)
+			jobs = ledger.ReadBriefsAt(r, b, indexes, req.Page)
 		}
 		recalls := report.NewRecalls(r).In(b)
 		resp.NextPage = fillPage(jobs, func(job *ledgerpb.Job) int {
@@ -49,7 +49,7 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 			if req.Outputs && job.Result.GetOutput() != nil && (!job.Alarm || req.AlarmedOutputs) {
 				job.Result.Output.Inline = ledger.ReadOutput(r, job)
 			}
-			hold := recalls.Of(job)
+			hold := recalls.OfBrief(r, job)
 			result := &pb.JobResult{
 				Name: job.Name, Index: job.Index, Result: job.Result, Alarm: job.Alarm,
 				Recalled: hold != report.Free, RecallBlocked: hold == report.Blocked, Lost: recalls.Lost[job.Index],

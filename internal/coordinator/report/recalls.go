@@ -55,6 +55,14 @@ func (in BatchRecalls) Of(job *ledgerpb.Job) Hold {
 	return in.Holds[job.Index]
 }
 
+// OfBrief is [BatchRecalls.Of] for a job of [ledger.ReadBriefs]. Only its attempts tell whether a backlog reaches it.
+func (in BatchRecalls) OfBrief(r ledger.Reader, job *ledgerpb.Job) Hold {
+	if in.inBacklog != nil {
+		job = ledger.ReadJob(r, ledger.IDOf(job))
+	}
+	return in.Of(job)
+}
+
 // NewRecalls reads nothing until it is asked.
 func NewRecalls(r ledger.Reader) *Recalls {
 	return &Recalls{
