@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 )
 
 // GiveTurns has this node's workers stage the running batches, until ctx ends.
 func (f *Fleet) GiveTurns(ctx context.Context) {
-	for f.newBatch.Wait(ctx, nodeside.WaveInterval) {
+	for f.newBatch.Wait(ctx, f.waves.Interval(time.Now())) {
 		if !f.ledger.Ready() {
 			continue
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -116,7 +115,7 @@ func (w *Worker) outputBytes(a workerside.Reply) int64 {
 }
 
 func (n *node) giveTurns() {
-	defer n.ringBy(&n.wavesAlarm, nodeside.WaveInterval, n.giveTurns)
+	defer func() { n.ringBy(&n.wavesAlarm, n.waves.Interval(n.clock()), n.giveTurns) }()
 	workers, all := n.waves.Advance(n.ledger, n.store(), n.clock())
 	for id := 0; all && id < len(n.streams); id++ {
 		workers = append(workers, uint32(id))

@@ -33,10 +33,10 @@ func wantNoTimeout(t *testing.T, n *Night, batch uint32) {
 }
 
 // stagedAt notes when each of the fleet's workers has got its inputs, in order.
-func stagedAt(n *Night, bytes int64) *[]time.Duration {
+func stagedAt(n *Night, bytes int64, every time.Duration) *[]time.Duration {
 	var times []time.Duration
 	waiting, from := slices.Clone(n.Fleet), n.Now()
-	n.Every(time.Second, func() {
+	n.Every(every, func() {
 		waiting = slices.DeleteFunc(waiting, func(w *Worker) bool { return w.inputs.arrivedBytes >= bytes })
 		for len(times)+len(waiting) < len(n.Fleet) {
 			times = append(times, n.Now()-from)
@@ -67,7 +67,7 @@ func TestStagingKeepsEveryKindOfLinkBusy(t *testing.T) {
 			}
 			n.DeclareAll()
 			id := n.Submit(Batch{Name: "a", Jobs: 300, Run: 10 * time.Minute, SharedBytes: bytes})
-			times := stagedAt(n, bytes)
+			times := stagedAt(n, bytes, time.Second)
 			n.Pass(time.Minute)
 			if reason := n.log.leader.scheduler.Waits(n.Store)["a"]; !strings.Contains(reason, "it is staging") {
 				t.Errorf("its status is %q", reason)
@@ -80,6 +80,33 @@ func TestStagingKeepsEveryKindOfLinkBusy(t *testing.T) {
 				t.Error("that is too long")
 			}
 		})
+	}
+}
+
+// Each fetch takes half a second, as TCP needs to get up to speed from 50 ms away.
+func TestASmallInputOnFastLinksDoesNotWaitForWaves(t *testing.T) {
+	long.Test(t)
+	const workers, bytes, fetch = 1000, 5 * megabyte, 500 * time.Millisecond
+	for _, nodeMbit := range []float64{2_000, 10_000} {
+		n := New(1)
+		n.Connect(Network{NodeMbit: nodeMbit})
+		n.AddTrusted(4)
+		for i := range workers {
+			n.Add(Machine{Owner: fmt.Sprint("lab", i%12)}).Link = Link{DownMbit: bytes / fetch.Seconds() / bytesPerMbit}
+		}
+		n.DeclareAll()
+		n.Pass(5 * time.Second)
+		n.Submit(Batch{Name: "a", Jobs: 3 * workers, Run: 10 * time.Minute, SharedBytes: bytes})
+		times := stagedAt(n, bytes, 50*time.Millisecond)
+		n.Pass(40 * time.Second)
+		least := fetch + time.Duration(workers*bytes/(realNodes*nodeMbit*bytesPerMbit)*float64(time.Second))
+		if len(*times) < workers {
+			t.Fatalf("at %v Mbit/s, only %d have staged", nodeMbit, len(*times))
+		}
+		t.Logf("at %v Mbit/s, half had staged after %v, and the last after %v; the links need %v", nodeMbit, (*times)[workers/2], (*times)[workers-1], least)
+		if (*times)[workers-1] > 2*least {
+			t.Error("that is too long")
+		}
 	}
 }
 

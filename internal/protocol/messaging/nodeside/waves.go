@@ -15,12 +15,15 @@ import (
 
 // If all workers fetched a large input at once over one link, none would have it until the end. If too few
 // did, a link would stand idle. Nobody knows the links, so a wave doubles until that no longer changes the
-// total rate. The rates are the workers' word. A false one makes the wave larger, which is no worse than having
-// no waves. See journal/staging.md.
+// total rate. That takes seconds to measure, which is longer than a small input needs on a fast link. So a wave also grows
+// with each worker that has finished quickly. The rates are the workers' word. A false one makes the wave larger, which is no
+// worse than having no waves. See journal/staging.md.
 
 const (
-	// WaveInterval is how often [Waves.Advance] is to be called.
-	WaveInterval = 500 * time.Millisecond
+	// Turns are given out this often, and more often while they may be quick.
+	waveInterval, quickInterval = 500 * time.Millisecond, 50 * time.Millisecond
+	// A worker that fetches all in this time adds so many places to its wave.
+	quickTurn, placesPerQuickTurn = 2 * time.Second, 2
 
 	// The first wave has this many workers, or as many as make this many bytes.
 	firstWave, firstWaveBytes = 16, 256 << 20
@@ -59,6 +62,8 @@ type wave struct {
 	// When it last looked for a job that waits for a worker, and when it last found none.
 	lookedAt, servedAt time.Time
 
+	quickAt time.Time // when it began, or a turn was last quick
+
 	periodFrom, movedOnAt time.Time
 	periodBytes           uint64
 	bestRate              float64
@@ -77,6 +82,8 @@ type place struct {
 	turn, done    bool
 	heardAt       time.Time
 	fetchedAt     time.Time // when it got its turn, or last said that it was fetching
+	beganAt       time.Time // when this node gave it its turn
+	beganBytes    uint64    // what it had received by then
 	receivedBytes uint64    // by its latest report
 	countedBytes  uint64    // toward the rate
 	due           float64   // its party's turns before it, for each unit of weight
@@ -112,7 +119,11 @@ func (v *Waves) ask(batch, worker uint32, like peers, c *pb.Capacity, now time.T
 	}
 	done := slices.Contains(c.GetStaged(), batch)
 	if done && !p.done && p.turn {
-		q.movedOnAt = now
+		// Whoever had most of it already tells nothing of the links.
+		share := float64(min(c.GetReceivedBytes()-min(p.beganBytes, c.GetReceivedBytes()), q.bytes)) / float64(q.bytes)
+		if q.movedOnAt = now; now.Sub(p.beganAt).Seconds() < share*quickTurn.Seconds() {
+			q.size, q.quickAt, p.beganAt = q.size+placesPerQuickTurn, now, time.Time{}
+		}
 	}
 	fetching := slices.Contains(c.GetStaging(), batch)
 	if fetching {
@@ -141,7 +152,7 @@ func (v *Waves) Advance(l *ledger.Ledger, store ledger.Reader, now time.Time) (w
 	for _, b := range batches[:min(len(batches), maxStaged)] {
 		q := v.queues[b.Id]
 		if q == nil {
-			q = &wave{bytes: content.Size(content.Blobs(b.Shared)), places: map[uint32]*place{}, turns: map[peers]int{}}
+			q = &wave{bytes: content.Size(content.Blobs(b.Shared)), places: map[uint32]*place{}, turns: map[peers]int{}, quickAt: now}
 			q.size = max(firstWave, int(firstWaveBytes/max(q.bytes, 1)))
 		}
 		q.jobsLeft = int(b.Jobs - b.Accepted - b.BothWrong - b.Unresolved)
@@ -155,6 +166,18 @@ func (v *Waves) Advance(l *ledger.Ledger, store ledger.Reader, now time.Time) (w
 	all = !slices.Equal(order, v.order)
 	v.order, v.queues, v.demand = order, queues, demand
 	return workers, all
+}
+
+// Interval returns how soon [Waves.Advance] is to be called again.
+func (v *Waves) Interval(now time.Time) time.Duration {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for _, q := range v.queues {
+		if isNew := len(q.places) == 0; (isNew || q.refused || q.waiting > 0) && now.Sub(q.quickAt).Abs() < quickTurn {
+			return quickInterval
+		}
+	}
+	return waveInterval
 }
 
 func (q *wave) advance(l *ledger.Ledger, now time.Time) (workers []uint32) {
@@ -178,7 +201,7 @@ func (q *wave) advance(l *ledger.Ledger, now time.Time) (workers []uint32) {
 }
 
 func (q *wave) begin(p *place, now time.Time) {
-	p.turn, p.fetchedAt = true, now
+	p.turn, p.fetchedAt, p.beganAt, p.beganBytes = true, now, now, p.receivedBytes
 	q.fetching++
 	q.turns[p.peers]++
 }
