@@ -100,6 +100,7 @@ func (n node) ViewInParts(f func(*ledger.Ledger, ledger.Reader, func())) {
 	f(n.Ledger(), n.Store, func() {})
 }
 func (node) ProposeNow(context.Context, ...*ledgerpb.Command) error             { return nil }
+func (node) ProposeEach(context.Context, ...*ledgerpb.Command) error            { return nil }
 func (node) Backup(context.Context, io.Writer, func(ledger.Reader) error) error { return nil }
 func (node) Running(context.Context, []uint64) *ledgerpb.ListRunningResponse    { return nil }
 func (n node) Present(context.Context) (map[uint32]uint32, error) {
