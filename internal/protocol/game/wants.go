@@ -40,8 +40,8 @@ func (g Game) Wants() Wants {
 	switch parked := g.Host.Parked(job.Spec); {
 	case parked && Undecided(job):
 		return append(ws, g.block(InputLost))
-	case job.StartFreed && Undecided(job):
-		return append(ws, g.block(StartAwaited))
+	case job.StartFreed && Recalled(job):
+		return append(ws, g.Remedy()) // which is a block
 	case parked, job.StartFreed:
 		return ws
 	}

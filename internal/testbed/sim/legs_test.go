@@ -101,7 +101,7 @@ var legBugs = []plantedBug{
 	{"take the pay of those who went on from a wrong leg", "ledger/legs.go", "leg.Alarm, leg.Doubted,", "t.overturn(leg)\nleg.Alarm, leg.Doubted,"},
 	{"go on after a wrong leg", "ledger/legs.go", "case job.Alarm && job.Spec.Leg != nil:", "case false:"},
 	{"work a doubt off with every leg", "ledger/vouchers.go", "!IsEarlierLeg(job) {", "true {"},
-	{"run a leg whose start is freed", "ledger/recheck.go", "if job.StartFreed {", "if false {"},
+	{"run a leg whose start is freed", "game/wants.go", "if g.Job.StartFreed && remedy.Kind != Block {", "if false {"},
 	{"keep every start that was once spaced", "ledger/legs.go", "t.thinStarts(next)", ""},
 	{"compute a start that nobody waits for", "ledger/starts.go", "before.OutputWanted != wanted {", "wanted && !before.OutputWanted {"},
 	{"take any output for a start that was freed", "ledger/recheck.go", "if bytes.Equal(again.Output.GetSha256(),", "if job.OutputWanted || bytes.Equal(again.Output.GetSha256(),"},
