@@ -16,6 +16,7 @@ searched all open jobs for its draws. And to stop or pause one batch sorted the 
 - `live.go` keeps the live batches in order, each batch's open jobs, and the open jobs for which each party was drawn.
 - `census.go` counts who may work, as each record changes.
 - `fit.Demand` also has the smallest jobs of each program over all batches. An idle worker is compared with those, so a machine that fits none looks at no batch and no job.
+- All draws of one command share two lines of parties. Those of recalls had each laid their own, which a count of the work showed: 1.4 million steps for 400 parties.
 - `review.go`: the pending recalls note which facts they rest on, and an entry notes which it has changed.
 
 ## Options for the recalls

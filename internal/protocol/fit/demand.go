@@ -58,6 +58,9 @@ func (d Demand) Unread() [][]byte { return d.unread }
 // Newest returns the latest batch that those two cover.
 func (d Demand) Newest() uint32 { return d.newest }
 
+// Any reports whether one of the batches up to that was working.
+func (d Demand) Any() bool { return len(d.batches) > 0 }
+
 // HasRead reports whether all of a batch's jobs have been looked at. Until then it may have smaller ones.
 func (d Demand) HasRead(batch uint32) bool { return d.batches[batch].hasRead }
 
@@ -101,9 +104,7 @@ func (d *Demand) sumUp(batches []*ledger.Batch) {
 	byProgram, unread := map[string][]Job{}, map[string]bool{}
 	for _, b := range batches {
 		s, working := d.batches[b.Id]
-		if working {
-			d.newest = b.Id
-		}
+		d.newest = b.Id
 		for _, job := range s.smallest {
 			if kept := byProgram[string(job.Spec.Program)]; !slices.ContainsFunc(kept, job.isNoSmallerThan) {
 				byProgram[string(job.Spec.Program)] = append(slices.DeleteFunc(kept, func(k Job) bool { return k.isNoSmallerThan(job) }), job)

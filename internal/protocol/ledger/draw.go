@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/twinstep/twinstep/internal/protocol/draw"
 	"github.com/twinstep/twinstep/internal/protocol/game"
@@ -35,13 +36,17 @@ func (l *Ledger) Checkable(job *ledgerpb.Job) []*ledgerpb.Attempt { return l.gam
 // A Ranking is the order in which the leader would have parties drawn. It holds only until a party or a weight changes.
 type Ranking struct {
 	places []int // in [Ledger.Parties]
-	// The lines for the check of a root, and of a volunteer's root, once they have been needed.
+	// The lines with and without the volunteers, once they have been needed.
 	everyone, uninvited *draw.Line
+	lastForRecalls      func() []*Party
 }
 
 // Ranks reads a ranking by the names of parties.
 func (l *Ledger) Ranks(names []string) *Ranking {
 	r := &Ranking{places: make([]int, 0, len(names))}
+	r.lastForRecalls = sync.OnceValue(func() []*Party {
+		return slices.DeleteFunc(slices.Clone(l.Parties()), func(p *Party) bool { return !lastForRecalls(p) })
+	})
 	for _, name := range names {
 		if p := l.Party(name); p != nil {
 			r.places = append(r.places, p.Place())
@@ -50,23 +55,34 @@ func (l *Ledger) Ranks(names []string) *Ranking {
 	return r
 }
 
-// line returns the ranked parties with their [Ledger.Weights], once the moves are made. All checks share two lines.
+// line returns the ranked parties with their [Ledger.Weights], once the moves are made. All draws share two lines,
+// so that one costs no more for many parties than for few.
 func (l *Ledger) line(job *ledgerpb.Job, checked *ledgerpb.Attempt, r *Ranking) (*draw.Line, []draw.Move) {
-	switch {
-	case checked == nil:
-		return draw.Lay(l.Weights(job, nil), r.places), nil
-	case l.Invited(checked.Party):
-		if r.uninvited == nil {
-			r.uninvited = draw.Lay(l.Weights(job, checked), r.places)
+	var moves []draw.Move
+	line, against := &r.everyone, Referee
+	bar := func(name string) {
+		switch p := l.Party(name); {
+		case p == nil || l.mayBeDrawn(job, checked, name):
+		case p.Invited: // and so are all other volunteers
+			line, against = &r.uninvited, name
+		default:
+			moves = append(moves, draw.Move{Party: p.Place(), Tier: draw.Barred})
 		}
-		return r.uninvited, nil
-	case r.everyone == nil:
-		r.everyone = draw.Lay(l.Weights(job, &ledgerpb.Attempt{Party: Referee}), r.places)
 	}
-	if p := l.Party(checked.Party); p != nil && l.weightInDraw(job, checked, p) == 0 {
-		return r.everyone, []draw.Move{{Party: p.Place(), Tier: draw.Barred}}
+	if checked != nil {
+		bar(checked.Party)
+	} else {
+		for _, a := range job.Attempts { // no other party can be barred
+			if bar(a.Party); job.Doubted {
+				bar(a.VouchedAs)
+				bar(l.Owner(l.Worker(a.Worker).Owner).Party)
+			}
+		}
 	}
-	return r.everyone, nil
+	if *line == nil {
+		*line = draw.Lay(l.Weights(job, &ledgerpb.Attempt{Party: against}), r.places)
+	}
+	return *line, moves
 }
 
 // Weights returns the weight of each of [Ledger.Parties] in a draw that checks an
@@ -78,16 +94,15 @@ func (l *Ledger) line(job *ledgerpb.Job, checked *ledgerpb.Attempt, r *Ranking) 
 func (l *Ledger) Weights(job *ledgerpb.Job, checked *ledgerpb.Attempt) []uint64 {
 	weights := make([]uint64, len(l.Parties()))
 	for i, p := range l.Parties() {
-		weights[i] = l.weightInDraw(job, checked, p)
+		if l.mayBeDrawn(job, checked, p.Name) {
+			weights[i] = uint64(p.Weight())
+		}
 	}
 	return weights
 }
 
-func (l *Ledger) weightInDraw(job *ledgerpb.Job, checked *ledgerpb.Attempt, p *Party) uint64 {
-	if checked != nil && l.Independent(checked.Party, p.Name) || checked == nil && !l.Barred(job, p.Name) {
-		return uint64(p.Weight())
-	}
-	return 0
+func (l *Ledger) mayBeDrawn(job *ledgerpb.Job, checked *ledgerpb.Attempt, party string) bool {
+	return checked != nil && l.Independent(checked.Party, party) || checked == nil && !l.Barred(job, party)
 }
 
 // DrawShare returns the share of the weight that a batch's draws are held among.
@@ -100,7 +115,7 @@ func DrawShare(b *ledgerpb.Batch) float64 {
 // available.
 func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking *Ranking) (draw.Shortlist, bool) {
 	line, moves := l.line(job, checked, ranking)
-	list, share := line.With(l.appendSetbacks(moves, job)), DrawShare(l.batchOf(job))
+	list, share := line.With(l.appendSetbacks(moves, job, ranking)), DrawShare(l.batchOf(job))
 	if !bounded(job, checked) {
 		// The run will need a checker of its own, so this draw only spreads the work. It
 		// can leave out those that are offline, and those that have failed more than others.
@@ -115,14 +130,12 @@ func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking
 }
 
 // appendSetbacks adds a move for each party that goes behind the others in a job's draw, or is left out of it.
-func (l *Ledger) appendSetbacks(moves []draw.Move, job *ledgerpb.Job) []draw.Move {
+func (l *Ledger) appendSetbacks(moves []draw.Move, job *ledgerpb.Job, ranking *Ranking) []draw.Move {
 	const moreThanAnyFailures = 1 << 20
 	tiers := failures(job)
 	if job.Result != nil {
-		for _, p := range l.Parties() {
-			if lastForRecalls(p) {
-				tiers[p.Name] += moreThanAnyFailures
-			}
+		for _, p := range ranking.lastForRecalls() {
+			tiers[p.Name] += moreThanAnyFailures
 		}
 	}
 	for name, tier := range tiers { // the line sorts them

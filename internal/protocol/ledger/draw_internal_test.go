@@ -59,7 +59,6 @@ func ledgerOfParties(r *rand.Rand, parties int, share float64) (l *Ledger, names
 	}
 	edit := roster.Editor{Roster: l.Roster, Changed: func(proto.Message) {}, Review: func(uint32) {}}
 	edit.Enrol(&ledgerpb.Enrol{Owner: Referee, Name: "node"})
-	l.addWorkers()
 	for _, i := range r.Perm(parties) {
 		names = append(names, fmt.Sprint("party", i))
 		edit.SetInvited(&ledgerpb.SetInvited{Party: fmt.Sprint("party", i), Slots: r.Uint32N(8)})
@@ -67,7 +66,12 @@ func ledgerOfParties(r *rand.Rand, parties int, share float64) (l *Ledger, names
 		if p.Invited = r.IntN(4) == 0; r.IntN(4) == 0 {
 			p.SpoiltRecalls = 1 << 20
 		}
+		if i < 3 {
+			edit.SetOwner(&ledgerpb.SetOwner{Name: fmt.Sprint("owner", i), Party: &p.Name})
+			edit.Enrol(&ledgerpb.Enrol{Owner: fmt.Sprint("owner", i), Name: "w"})
+		}
 	}
+	l.addWorkers()
 	return l, names
 }
 
@@ -85,9 +89,12 @@ func TestEveryLotFallsWhereItWouldOnAPlainLine(t *testing.T) {
 		for range 10 { // jobs that share it
 			job := &ledgerpb.Job{Spec: &pb.Spec{}, Result: []*pb.Result{nil, nil, {}}[r.IntN(3)]}
 			for i := range r.Uint64N(4) {
-				a := &ledgerpb.Attempt{Id: i + 1, Worker: 1, Party: anyParty(), Root: []byte("root"), State: []pb.AttemptState{Granted, Committed, TimedOut}[r.IntN(3)]}
+				a := &ledgerpb.Attempt{Id: i + 1, Worker: 1 + r.Uint32N(uint32(len(l.workers))), Party: anyParty(), Root: []byte("root"), State: []pb.AttemptState{Granted, Committed, TimedOut}[r.IntN(3)]}
 				if r.IntN(4) == 0 {
-					a.Owner, a.Party = Referee, Referee
+					a.Owner, a.Party, a.Worker = Referee, Referee, 1
+				}
+				if job.Result != nil && r.IntN(2) == 0 {
+					job.Doubted, a.VouchedAs = true, anyParty()
 				}
 				job.Attempts = append(job.Attempts, a)
 			}

@@ -126,7 +126,7 @@ var subtleBugs = []plantedBug{
 	},
 	{
 		"let a party check itself", "ledger/draw.go",
-		"if checked != nil && l.Independent(checked.Party, p.Name) ||", "if checked != nil ||",
+		"return checked != nil && l.Independent(checked.Party, party) ||", "return checked != nil ||",
 	},
 	{
 		"let another machine of its owner speak for a worker", "game/heir.go",

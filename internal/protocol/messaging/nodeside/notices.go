@@ -72,7 +72,11 @@ func whyNoWork(l *ledger.Ledger, w *ledger.Worker, demand fit.Demand, tests []Te
 	case notice != "":
 		return notice, ""
 	}
-	for b := range l.LiveBatches() {
+	batches := l.LiveBatches()
+	if !demand.Any() {
+		batches = l.BatchesAfter(demand.Newest())
+	}
+	for b := range batches {
 		if ledger.Working(b.Batch) {
 			return "", noJobJustNow
 		}
