@@ -57,7 +57,7 @@ lint_scripts() {
 all_tests() { go test -timeout 80m -run . -skip KnownBug "$@"; }
 
 # These start no goroutine outside their tests, or keep every core busy under the race detector. They have steps of their own.
-computing='/(protocol/(ledger|schedule|referee|trace)|testbed/sim)$'
+computing='/(protocol/(ledger|schedule|referee|trace)|testbed/(sim|growth))$'
 
 waiting_packages() { go list ./... | grep -Ev "$computing|/cmd/twinstep$|/storage/replica$"; }
 
@@ -65,7 +65,11 @@ waiting_packages() { go list ./... | grep -Ev "$computing|/cmd/twinstep$|/storag
 packages_tests() { all_tests $(waiting_packages) ./internal/storage/replica; }
 
 # shellcheck disable=SC2046
-packages_for_races() { all_tests -race $(waiting_packages); }
+packages_for_races() { all_tests -race $(waiting_packages | grep -Ev '/internal/(coordinator|sandbox|sandbox/jail/whole)$'); }
+
+# Each of these fills a lane by itself.
+node_for_races() { all_tests -race ./internal/coordinator; }
+sandbox_for_races() { all_tests -race ./internal/sandbox ./internal/sandbox/jail/whole; }
 
 # The detector makes a large write so slow that a busy node takes its own disk for a bad one. So the log's tests run by themselves.
 log_for_races() { all_tests -race ./internal/storage/replica; }
@@ -101,6 +105,8 @@ large_states() { go test ./cmd/twinstep -run LargeStates -state-mib 64; }
 ## Steps that only compute
 
 rules() { all_tests ./internal/protocol/{ledger,schedule,referee,trace} ./internal/testbed/sim; }
+
+growth_of_work() { all_tests ./internal/testbed/growth; }
 
 # The long tests of these would show the detector nothing that the short ones do not.
 rules_for_races() { go test -race -timeout 80m ./internal/protocol/{ledger,schedule} ./internal/testbed/sim; }
@@ -189,6 +195,12 @@ drill_disks() { "$built" drill disks; }
 drill_chaos() { "$built" drill chaos; }
 drill_usual_timeouts() { "$built" drill disputes --usual-timeouts --jobs 3000; }
 drill_herd() { "$built" drill herd --workers 200 --owners 20 --run-time 3s --kill-leader; }
+drills_of_stalls() {
+	"$built" drill misfits --workers 20 --slots 4 --misfits 10 --watch 2s
+	"$built" drill batches --workers 16 --batches 60 --run-time 1s --watch 2s
+	"$built" drill recalls --workers 50 --run-time 200ms
+}
+
 some_attacks() {
 	"$built" drill attack "$@" --run-time 4s --coordinators 1 colluders+inflated roots+inflated silence+inflated backs+inflated \
 		creeping+inflated-slots+fresh preparing+inflated-slots+fresh ladder waves false-failures filibustering
