@@ -76,9 +76,9 @@ log_for_races() { all_tests -race ./internal/storage/replica; }
 
 log_under_faults() { TWINSTEP_THOROUGH=1 go test -count=1 -run 'ConfirmedWritesSurviveRandomFaults|AFlippedBitInAnyFile' ./internal/storage/replica/...; }
 
-# These packages only compute, and start no goroutine. Their own tests run under the detector, and so do a node's with them.
-# Here it would take three quarters of the time of a command's test. See journal/the-gate.md.
-unwatched=(-gcflags={./internal/sandbox/builtin/ocean,./internal/sandbox/jail/image,golang.org/x/arch/...,github.com/tetratelabs/wazero/...}"=-race=false")
+# The built-in model only computes, and under the detector it takes three quarters of some commands' tests. Its own tests watch it, and so do
+# a node's. Leave out no package that uses package sync: the detector then reports races that are none. See journal/the-gate.md.
+unwatched=-gcflags=./internal/sandbox/builtin/ocean=-race=false
 
 # Most tests of cmd/twinstep wait for a cluster, one after another, so they are dealt out to several processes.
 deal_commands() {
@@ -96,9 +96,9 @@ deal_commands() {
 }
 
 commands() { deal_commands; }
-commands_for_races() { deal_commands -race "${unwatched[@]}"; }
+commands_for_races() { deal_commands -race "$unwatched"; }
 scripts() { go test -timeout 80m -run '^TestScripts$' ./cmd/twinstep; }
-scripts_for_races() { go test -race "${unwatched[@]}" -timeout 80m -run '^TestScripts$' ./cmd/twinstep; }
+scripts_for_races() { go test -race "$unwatched" -timeout 80m -run '^TestScripts$' ./cmd/twinstep; }
 
 large_states() { go test ./cmd/twinstep -run LargeStates -state-mib 64; }
 

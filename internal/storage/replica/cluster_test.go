@@ -96,7 +96,11 @@ type testNode struct {
 }
 
 func newCluster(t testing.TB, size int) *testCluster {
-	c := &testCluster{TB: t, network: new(memnet.Network), tuning: standard, nodes: []*testNode{nil}}
+	return newClusterOn(t, new(memnet.Network), size)
+}
+
+func newClusterOn(t testing.TB, network *memnet.Network, size int) *testCluster {
+	c := &testCluster{TB: t, network: network, tuning: standard, nodes: []*testNode{nil}}
 	c.tuning.dial = c.network.Dial
 	c.tuning.silence = 400 * time.Millisecond
 	for number := 1; number <= size; number++ {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/testbed/long"
+	"github.com/twinstep/twinstep/internal/testbed/memnet"
 )
 
 // A namedWatch shows its cluster's name, and keeps the last that it has met.
@@ -22,8 +23,8 @@ func (w *namedWatch) Meet(milestone string) {
 	}
 }
 
-func watched(t *testing.T, size int, name string) (*testCluster, *namedWatch) {
-	c, w := newCluster(t, size), &namedWatch{name: name}
+func watched(t *testing.T, network *memnet.Network, size int, name string) (*testCluster, *namedWatch) {
+	c, w := newClusterOn(t, network, size), &namedWatch{name: name}
 	for _, number := range c.all() {
 		if err := c.open(number, func(cfg *Config) { cfg.Watch = w }); err != nil {
 			t.Fatal(err)
@@ -36,8 +37,9 @@ func watched(t *testing.T, size int, name string) (*testCluster, *namedWatch) {
 func TestTwoHistoriesSeeEachOtherEvenIfOnlyOneCanCall(t *testing.T) {
 	long.Test(t)
 	for _, sizes := range [][2]int{{3, 3}, {5, 5}, {3, 5}} {
-		one, oneWatch := watched(t, sizes[0], "one")
-		other, otherWatch := watched(t, sizes[1], "other")
+		network := new(memnet.Network)
+		one, oneWatch := watched(t, network, sizes[0], "one")
+		other, otherWatch := watched(t, network, sizes[1], "other")
 		if oneWatch.met.Load() != nil || !one.nodes[1].PeerServes(t.Context()) {
 			t.Fatal("nodes of one history take each other for rivals")
 		}
