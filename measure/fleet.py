@@ -3,6 +3,7 @@ import math
 import os
 import re
 from collections import Counter
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -21,15 +22,17 @@ class Machine:
     interchangeable: bool = False  # said of its owner
     joins_s: float = 0
     leaves_s: float = math.inf  # it is killed, and its disk is gone
+    notice_s: float = 0  # if set, it gets SIGTERM so long before that
     turns_s: float = math.inf  # if set, it is honest until then, and counts for nothing afterwards
     up_mbit: float = 0  # 0 is no limit
     down_mbit: float = 0
+    pace: float = 1  # in a workload with a "core_share", it gets this part of that
 
     @property
     def speed(self) -> float:
         """A worker that is always slow counts as a part of one."""
         slow = re.fullmatch(r"slow:factor=([\d.]+),seed=\d+", self.misbehave)
-        return 1 / float(slow[1]) if slow else 1
+        return self.pace / float(slow[1]) if slow else self.pace
 
     def misbehaviour(self, at_s: float) -> str:
         return "" if at_s < self.turns_s < math.inf else self.misbehave
@@ -37,9 +40,13 @@ class Machine:
     def counts(self, at_s: float) -> bool:
         return not self.trusted and self.joins_s <= at_s < min(self.leaves_s, self.turns_s)
 
+    def can_be_right(self, at_s: float) -> bool:
+        """Whether it is there, and some of its runs may be true ones."""
+        return self.joins_s <= at_s < self.leaves_s and not self.misbehaviour(at_s).startswith("lie:rate=1,")
+
     def stretched(self, by: float) -> "Machine":
         """The same machine in a night that goes so many times more slowly."""
-        return replace(self, joins_s=self.joins_s * by, leaves_s=self.leaves_s * by, turns_s=self.turns_s * by,
+        return replace(self, joins_s=self.joins_s * by, leaves_s=self.leaves_s * by, notice_s=self.notice_s * by, turns_s=self.turns_s * by,
                        up_mbit=self.up_mbit / by, down_mbit=self.down_mbit / by)
 
 
@@ -54,11 +61,11 @@ def set_trusted_slots(load: Row, slots: float) -> None:
 
 
 def declared_slots(machines: list[Machine]) -> Counter[str]:
-    """Each owner's size when its first machine joins. A replacement adds nothing, and a trusted machine has no weight."""
-    first = {m.owner: m.joins_s for m in sorted(machines, key=lambda m: -m.joins_s)}
+    """Each owner's largest size. A replacement adds nothing, and a trusted machine has no weight."""
     slots: Counter[str] = Counter()
-    for m in machines:
-        slots[m.owner] += m.slots * (m.joins_s == first[m.owner] and not m.trusted)
+    for new in machines:
+        there = sum(m.slots for m in machines if m.owner == new.owner and not m.trusted and m.joins_s <= new.joins_s < m.leaves_s)
+        slots[new.owner] = max(slots[new.owner], there)
     return slots
 
 
@@ -67,12 +74,17 @@ def capacity(machines: list[Machine], at_s: float, cores: int) -> float:
     return min(cores, sum(m.slots * m.speed for m in machines if m.counts(at_s)))
 
 
-def ideal_s(machines: list[Machine], work_s: float, cores: int) -> float:
-    """How long the capacity that is there takes for so many seconds of one core."""
-    changes = sorted({0, math.inf} | {at for m in machines for at in (m.joins_s, m.leaves_s, m.turns_s)})
+def time_for(work: float, rate: Callable[[float], float], machines: Sequence[Machine], from_s: float = 0) -> float:
+    """How long some work takes, at a rate that changes only when a machine joins, turns or leaves."""
+    changes = sorted({from_s, math.inf} | {at for m in machines for at in (m.joins_s, m.leaves_s, m.turns_s) if at > from_s})
     for begin, end in zip(changes, changes[1:]):
-        if slots := capacity(machines, begin, cores):
-            if work_s <= slots * (end - begin):
-                return begin + work_s / slots
-            work_s -= slots * (end - begin)
+        if each_second := rate(begin):
+            if work <= each_second * (end - begin):
+                return begin - from_s + work / each_second
+            work -= each_second * (end - begin)
     raise ValueError("the fleet leaves before it could have done the work")
+
+
+def ideal_s(machines: list[Machine], work_s: float, cores: int) -> float:
+    """How long the honest, untrusted capacity that is there takes for so many seconds of one core."""
+    return time_for(work_s, lambda at_s: capacity(machines, at_s, cores), machines)

@@ -8,6 +8,7 @@ from pathlib import Path
 from random import Random
 
 from fleet import CORES, Row
+from hard_nights import STEPS_IN_A_RUN
 from promises import Job, digest
 from rig import Rig
 
@@ -66,12 +67,18 @@ def with_steps(job: Row, times: float) -> Row:
     return {**job, "steps": steps} | ({"args": [job["args"][0], str(steps), *job["args"][2:]]} if "args" in job else {})
 
 
-def fit_steps(folder: Path, jobs: list[Row]) -> list[Row]:
+def fit_steps(folder: Path, load: Row) -> None:
     """Gives a miniature's jobs the steps that take their `run_s` here, while every core is busy."""
-    part, sample = 0.2, jobs[:2 * CORES]
+    part, sample = 0.2, load["batches"][0]["jobs"][:2 * CORES]
     _, runs_s = replay(folder, {("", job["name"]): with_steps(job, part) for job in sample})
-    times = part * sum(job["run_s"] for job in sample) / sum(runs_s.values())
-    return [with_steps(job, times) for job in jobs]
+    times = part * load.get("core_share", 1) * sum(job["run_s"] for job in sample) / sum(runs_s.values())
+    for batch in load["batches"]:
+        batch["jobs"] = [with_steps(job, times) for job in batch["jobs"]]
+    if "core_share" in load:  # its trial is a run of the mean length
+        jobs = load["batches"][0]["jobs"]
+        steps = sum(job["steps"] for job in jobs) // len(jobs)
+        load["trial"] = [1, steps, *jobs[0]["args"][2:]]
+        load["add_flags"] = ["--jail-only", "--function", "time_step", "--every", max(1, round(steps / STEPS_IN_A_RUN))]
 
 
 def add(rig: Rig, folder: Path, load: Row, programs: set[str], own_builds: list[Path]) -> None:

@@ -14,6 +14,7 @@ from typing import Any
 
 from fleet import Machine, Row, declared_slots
 from links import Links
+from throttle import Throttle
 from usage import Census, Usage
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "check"))
@@ -44,15 +45,34 @@ class Metered(Process):
         super().__init__(*args)
         self.busy = threading.Lock()  # held while a fault is in force
         self.old_data, self.died = self.home / "old", False
-        self.usage = Usage()
+        self.usage, self.noticed = Usage(), False
+        self.throttle: Throttle | None = None
+
+    def start(self) -> None:
+        with self.lock:
+            super().start()
+            self.slow_down(self.throttle)
+
+    def slow_down(self, throttle: Throttle | None) -> None:
+        self.throttle = throttle
+        if throttle and self.child:
+            throttle.hold(self.child.pid)
+
+    def give_notice(self) -> None:
+        """It may exit from now on, and its meters stop."""
+        with self.lock:
+            if self.child and not self.died:
+                self.usage.end_life(self.child.pid)
+                self.noticed = True
+                self.child.terminate()
 
     def supervise(self, child: subprocess.Popen[bytes]) -> None:
         child.wait()
-        self.died |= self.child is child
+        self.died |= self.child is child and not self.noticed
 
     def kill(self) -> None:
         with self.lock:
-            if self.child and not self.died:
+            if self.child and not self.died and not self.noticed:
                 self.usage.end_life(self.child.pid)
             super().kill()
 
@@ -87,6 +107,7 @@ class Rig(Cluster[Metered]):
         super().__init__(binary, folder, nodes, *["--bucket", bucket_url] * bool(bucket_url), port=port, private=bool(links), node_flags=flags)
         self.flags, self.network = flags, links
         self.started: dict[int, Metered] = {}  # by their place in the fleet
+        self.throttles: dict[int, Throttle] = {}  # by the same
 
     def call(self, *args: object, **options: Any) -> list[Row]:
         """Repeats a command until it succeeds, and returns the lines of its --json."""
@@ -150,6 +171,8 @@ class Rig(Cluster[Metered]):
         m = self.machines[i]
         command = [self.client.binary, "worker", "--name", f"w{i}", "--token-file", self.folder / f"{m.owner}.token",
                    "--slots", m.slots, "--drop", self.loss, *self.flags]
+        if m.notice_s:
+            command += ["--grace", f"{m.notice_s:.3f}s"]
         if m.interchangeable:
             (shared := self.folder / f"{m.owner}.shared").mkdir(exist_ok=True)
             shared.chmod(0o777)  # each machine may be a user of its own
@@ -158,6 +181,10 @@ class Rig(Cluster[Metered]):
         worker = self.started[i] = self.launch(f"w{i}", command + ["--misbehave", misbehave] * bool(misbehave))
         self.workers.append(worker)
         self.shape(worker.address, m.up_mbit, m.down_mbit)
+        worker.slow_down(self.throttles.get(i))
+
+    def give_notice(self, i: int) -> None:
+        self.started[i].give_notice()
 
     def leave(self, i: int) -> None:
         with (worker := self.started[i]).busy:
@@ -179,6 +206,11 @@ class Rig(Cluster[Metered]):
             with process.lock:
                 if process.child:
                     process.usage.note(census, process.child.pid)
+
+    def read_throttles(self) -> dict[int, tuple[float, float, float]]:
+        """The seconds for which each throttled worker has computed, waited for the disk, and sent."""
+        sending_s = self.network.sending_s() if self.network and self.throttles else {}
+        return {i: (*w.throttle.read(), sending_s.get(str(w.address), 0)) for i, w in list(self.started.items()) if w.throttle}
 
     def check_alive(self) -> None:
         for process in self.nodes + self.workers:

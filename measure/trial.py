@@ -22,6 +22,8 @@ class Trial:
         self.total = sum(len(batch["jobs"]) for batch in self.batches.values())
         self.submitted: dict[str, float] = {}
         self.waits: dict[str, float] = {}
+        self.saved: dict[str, float] = {}  # with "early_download": the time from each submission until its outputs were saved
+        self.meters: list[tuple[float, dict[int, tuple[float, float, float]]]] = []  # what `Rig.read_throttles` gave, and when
         self.progress = [(0.0, 0)]  # (seconds, jobs ended), whenever that count grew
         self.peak_disputes = 0
         self.idle_faults = 0  # those that came after the last job had ended, and so under no load
@@ -35,7 +37,7 @@ class Trial:
     def run(self) -> None:
         for name, batch in self.batches.items():
             self.file(name).write_text("".join(json.dumps(line(job)) + "\n" for job in batch["jobs"]))
-        self.start = time.monotonic()
+        self.start, self.began = time.monotonic(), time.time()
         with ThreadPoolExecutor(len(self.batches) + len(self.load["faults"]) + 2) as self.pool:
             submissions = [self.pool.submit(self.submit, name) for name in self.batches]
             self.tasks += [*submissions, self.pool.submit(self.inject), self.pool.submit(self.churn)]
@@ -70,6 +72,7 @@ class Trial:
             self.submitted[name] = began
             if self.load.get("early_download"):
                 self.rig.follow([*command, "--out", self.out / name], self.over)
+                self.saved[name] = self.now() - began
 
     def watch(self) -> None:
         while len(self.waits) < len(self.batches):
@@ -78,6 +81,7 @@ class Trial:
                     task.result()
             self.rig.check_alive()
             self.rig.read_meters()
+            self.meters.append((self.now(), self.rig.read_throttles()))
             rows = self.rig.rows("status")
             ended = {row["batch"]: row["accepted"] + row["both_wrong"] + row["unresolved"] for row in rows}
             recalling = {row["batch"] for row in rows if row.get("open_recalls")}
@@ -89,7 +93,7 @@ class Trial:
             for name, began in list(self.submitted.items()):
                 if ended.get(name) == len(self.batches[name]["jobs"]) and name not in recalling:
                     self.waits.setdefault(name, self.now() - began)
-            time.sleep(0.2)
+            time.sleep(1 if self.rig.throttles else 0.2)  # slow machines leave the driver little room, and no figure of theirs rests on this
 
     def read(self, out: Path | None = None) -> None:
         results = []
@@ -103,6 +107,7 @@ class Trial:
         rig = self.rig
         changes = [(m.joins_s, i, rig.join) for i, m in enumerate(rig.machines) if m.joins_s]
         changes += [(m.turns_s, i, rig.turn) for i, m in enumerate(rig.machines) if m.joins_s < m.turns_s < m.leaves_s]
+        changes += [(m.leaves_s - m.notice_s, i, rig.give_notice) for i, m in enumerate(rig.machines) if m.notice_s]
         changes += [(m.leaves_s, i, rig.leave) for i, m in enumerate(rig.machines) if m.leaves_s < math.inf]
         for at, i, change in sorted(changes, key=lambda c: c[0]):
             if self.over.wait(at - self.now()):

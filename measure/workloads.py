@@ -3,6 +3,7 @@ from collections.abc import Callable
 from random import Random
 
 from fleet import CORES, Row
+from hard_nights import HARD_NIGHTS
 from miniatures import MINIATURES
 
 
@@ -164,4 +165,4 @@ def twelve_hosts(jobs: Row, *specs: str) -> Row:
 
 WORKLOADS: dict[str, Callable[[Random], Row]] = {make.__name__: make for make in (
     smoke, calm, night, real_size, crashes, drift, silent, one_party, small_batches, idle_fleet, idle_cores, volunteers,
-    boinc_short, boinc_long, boinc_shared_fault)} | MINIATURES
+    boinc_short, boinc_long, boinc_shared_fault)} | MINIATURES | HARD_NIGHTS

@@ -15,30 +15,41 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-var miniatureFile = flag.String("miniature", "", "play the night in this `FILE`, which measure/simulator.py writes")
+var miniatureFile = flag.String("miniature", "", "play the nights in this `FILE`, which measure/simulator.py writes")
 
-// A miniature is a night that measure/accept runs on real processes. Times are in seconds.
+// A miniature is a night that measure/accept runs on real processes. Times are in seconds, and speeds in real cores.
 type miniature struct {
 	Network
-	Loss                      float64
+	Seed                      uint64
+	Loss, NodeSpeed           float64
 	SharedBytes               int64
 	Jail, StartUp             float64
 	Executable                bool
 	TrialSeconds, StepSeconds float64 // of an executable
-	Jobs                      []struct {
+	Batches                   []miniatureBatch
+	Machines                  []miniatureMachine
+}
+
+type miniatureBatch struct {
+	At   float64
+	Jobs []struct {
 		Seconds, Declared       float64
 		StateBytes, OutputBytes int64
 	}
-	Machines []miniatureMachine
 }
 
 type miniatureMachine struct {
 	Link
 	Owner                    string
 	Slots, Declared          int
-	Speed, Drifts, Lies      float64 // the last two are shares of its runs
+	Speed                    float64
 	Trusted, Interchangeable bool
-	Joins, Leaves, Turns     float64 // 0 is from the first, never, and from the first
+	// It is such a player in this share of its runs.
+	Kind                 string
+	Rate                 float64
+	Seed                 uint64
+	Joins, Leaves, Turns float64 // 0 is from the first, never, and from the first
+	Notice               float64 // before it leaves
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
@@ -48,11 +59,12 @@ func atSpeedOne(s float64) time.Duration { return seconds(s * meanSpeed) }
 
 func (m miniatureMachine) join(n *Night) {
 	machine := Machine{Owner: m.Owner, Slots: m.Slots, Speed: m.Speed * meanSpeed}
-	liar := ledgertest.Player{Kind: ledgertest.Lie, Step: -1, Seed: n.Rand.Uint64(), Spares: 1 - m.Lies}
-	if m.Drifts > 0 {
-		machine.Player = ledgertest.Player{Kind: ledgertest.Drift, Step: 1, Seed: n.Rand.Uint64(), Spares: 1 - m.Drifts}
-	} else if m.Lies > 0 && m.Turns == 0 {
-		machine.Player = liar
+	player := ledgertest.Player{Kind: m.Kind, Step: -1, Seed: m.Seed, Spares: 1 - m.Rate}
+	if m.Kind == ledgertest.Drift {
+		player.Step = 1
+	}
+	if m.Kind != "" && m.Turns == 0 {
+		machine.Player = player
 	}
 	w := n.Add(machine)
 	if w.Link = m.Link; m.Trusted {
@@ -62,44 +74,58 @@ func (m miniatureMachine) join(n *Night) {
 		n.Interchange(m.Owner)
 	}
 	if m.Turns > 0 {
-		n.After(seconds(m.Turns-m.Joins), func() { turn(w, liar) })
+		n.After(seconds(m.Turns-m.Joins), func() { turn(w, player) })
+	}
+	if m.Notice > 0 {
+		n.After(seconds(m.Leaves-m.Notice-m.Joins), func() { w.Evict(seconds(m.Notice)) })
 	}
 	if m.Leaves > 0 { // the kernel closes the connections of a process that is killed
 		n.After(seconds(m.Leaves-m.Joins), w.HangUp)
 	}
 }
 
-func (m miniature) play(t *testing.T, seed uint64) Report {
-	n := New(seed)
+func (m miniature) batch(name string, b miniatureBatch) Batch {
+	const stepsPerSecond = 256
+	return Batch{
+		Name: name, Jobs: len(b.Jobs), Jail: m.Jail, StartUp: atSpeedOne(m.StartUp), SharedBytes: m.SharedBytes,
+		Executable: m.Executable, Trial: atSpeedOne(m.TrialSeconds), StepTime: atSpeedOne(cmp.Or(m.StepSeconds, 1)),
+		RunOf:      func(i int) time.Duration { return atSpeedOne(b.Jobs[i].Seconds) },
+		DeclaredOf: func(i int) time.Duration { return seconds(b.Jobs[i].Declared) },
+		StepsOf:    func(i int) uint64 { return uint64(b.Jobs[i].Seconds * stepsPerSecond) },
+		SizesOf:    func(i int) (int64, int64) { return b.Jobs[i].StateBytes, b.Jobs[i].OutputBytes },
+	}
+}
+
+// play returns the night's report, and the seconds that each batch took.
+func (m miniature) play(t *testing.T) (r Report, took []float64) {
+	n := New(m.Seed)
 	n.weather.loss, n.weather.latency = m.Loss, time.Millisecond
 	n.Connect(m.Network)
-	nodes := n.Add(Machine{Owner: ledger.Referee, Slots: realNodes, Speed: meanSpeed})
+	nodes := n.Add(Machine{Owner: ledger.Referee, Slots: realNodes, Speed: m.NodeSpeed * meanSpeed})
 	n.Do(&ledgerpb.TakeAction{Worker: nodes.Record().Id, Action: pb.Action_ACTION_DRAIN})
 	for _, machine := range m.Machines {
-		if machine.Joins > 0 {
+		if n.Declare(machine.Owner, machine.Declared); machine.Joins > 0 {
 			n.After(seconds(machine.Joins), func() { machine.join(n) })
 		} else {
 			machine.join(n)
-			n.Declare(machine.Owner, machine.Declared)
 		}
 	}
-	const stepsPerSecond = 256
-	n.Submit(Batch{
-		Name: "night", Jobs: len(m.Jobs), Jail: m.Jail, StartUp: atSpeedOne(m.StartUp), SharedBytes: m.SharedBytes,
-		Executable: m.Executable, Trial: atSpeedOne(m.TrialSeconds), StepTime: atSpeedOne(cmp.Or(m.StepSeconds, 1)),
-		RunOf:      func(i int) time.Duration { return atSpeedOne(m.Jobs[i].Seconds) },
-		DeclaredOf: func(i int) time.Duration { return seconds(m.Jobs[i].Declared) },
-		StepsOf:    func(i int) uint64 { return uint64(m.Jobs[i].Seconds * stepsPerSecond) },
-		SizesOf:    func(i int) (int64, int64) { return m.Jobs[i].StateBytes, m.Jobs[i].OutputBytes },
-	})
-	account := n.KeepAccount(time.Second)
-	r := finish(t, n, time.Hour)
+	run := seconds(m.Batches[0].Jobs[0].Seconds)
+	account := n.KeepAccount(max(time.Second, run/10))
+	for i, b := range m.Batches {
+		n.Pass(seconds(b.At) - n.Now())
+		n.Submit(m.batch(fmt.Sprint("b", i), b))
+	}
+	r = finish(t, n, max(time.Hour, 10_000*run))
 	t.Log(account)
 	wantRight(t, r)
-	return r
+	for _, b := range n.batches {
+		took = append(took, n.Took(b.Name).Seconds())
+	}
+	return r, took
 }
 
-// TestMiniature prints a line for each seed. The seeds differ only in the draws, the drifts and the lost messages.
+// TestMiniature prints a line for each night.
 func TestMiniature(t *testing.T) {
 	if *miniatureFile == "" {
 		t.Skip("needs -miniature")
@@ -108,16 +134,16 @@ func TestMiniature(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var m miniature
-	if err := json.Unmarshal(text, &m); err != nil {
+	var nights []miniature
+	if err := json.Unmarshal(text, &nights); err != nil {
 		t.Fatal(err)
 	}
-	const seeds = 15
-	for i := range uint64(seeds) {
-		t.Run(fmt.Sprint(i), func(t *testing.T) {
+	for i, m := range nights {
+		t.Run(fmt.Sprint("seed", m.Seed), func(t *testing.T) {
 			t.Parallel()
-			r := m.play(t, *seed+i)
-			fmt.Printf("{\"ratio\": %.4f, \"trusted_work\": %.4f, \"idle\": %.4f}\n", r.Ratio(), r.TrustedShare(), r.Idle)
+			r, took := m.play(t)
+			line, _ := json.Marshal(map[string]any{"play": i, "took_s": took, "ratio": r.Ratio(), "trusted_work": r.TrustedShare(), "idle": r.Idle})
+			fmt.Printf("%s\n", line)
 		})
 	}
 }

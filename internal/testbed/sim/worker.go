@@ -36,6 +36,7 @@ type Worker struct {
 
 	home    *node // if it is a node's pool for trusted replays
 	trusted bool  // by the operator's word
+	evicted bool  // so it does not come back
 
 	disk, backup workerDisk
 	cutUntil     time.Duration // from every node
@@ -171,6 +172,15 @@ func (w *Worker) Down() { w.crash(0, false) }
 // HangUp is Down, except that the cluster sees the connection close.
 func (w *Worker) HangUp() { w.crash(0, true) }
 
+// Evict is SIGTERM with this --grace, on a machine that is then taken away.
+func (w *Worker) Evict(grace time.Duration) {
+	w.evicted = true
+	w.ending(0, func() {
+		w.planner.Drain()
+		w.planner.LeaveBy(w.clock().Add(grace))
+	})
+}
+
 // crash stops the worker. Each of its runs is lost by some chance, like a real run that is
 // killed before its first save.
 func (w *Worker) crash(loses float64, hangsUp bool) {
@@ -268,8 +278,8 @@ func (w *Worker) act() {
 			w.tell("%s gives up on its node", w.name)
 			w.disconnect()
 		case workerside.Leave:
-			w.crash(0.5, w.chance(0.7))
-			if a.Reason == workerside.Drained {
+			w.crash(0.5, w.evicted || w.chance(0.7))
+			if a.Reason == workerside.Drained && !w.evicted {
 				w.After(w.upTo(10*time.Second), w.Up)
 			}
 			return
