@@ -69,7 +69,7 @@ def declared_slots(machines: list[Machine]) -> Counter[str]:
     return slots
 
 
-def capacity(machines: list[Machine], at_s: float, cores: int) -> float:
+def capacity(machines: list[Machine], at_s: float, cores: float) -> float:
     """The cores' worth of work that the fleet can do at one moment."""
     return min(cores, sum(m.slots * m.speed for m in machines if m.counts(at_s)))
 
@@ -85,6 +85,6 @@ def time_for(work: float, rate: Callable[[float], float], machines: Sequence[Mac
     raise ValueError("the fleet leaves before it could have done the work")
 
 
-def ideal_s(machines: list[Machine], work_s: float, cores: int) -> float:
+def ideal_s(machines: list[Machine], work_s: float, cores: float) -> float:
     """How long the honest, untrusted capacity that is there takes for so many seconds of one core."""
     return time_for(work_s, lambda at_s: capacity(machines, at_s, cores), machines)

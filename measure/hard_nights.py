@@ -12,11 +12,15 @@ from statistics import NormalDist
 from fleet import Row
 from miniatures import COAST_CELL_S
 
-CORE_SHARE, NIGHT_CORES = 0.15, 5
-# A model's run of minutes has thousands of automatic steps. These would have a dozen, and so no section to sign until they end.
-STEPS_IN_A_RUN = 256
+CORE_SHARE, NIGHT_CORES = 0.2, 5
+# A model's run of minutes has thousands of automatic steps. These would have twenty, and so no section to sign until they end.
+STEPS_IN_A_RUN = 128
 QUICK_LINK, NOTICE_S = {"up_mbit": 100, "down_mbit": 100}, 2
-CELLS, OUTPUT_BYTES = 50_000, 100_000
+CELLS, OUTPUT_BYTES = 25_000, 100_000
+
+
+def cores_needed(core_share: float) -> int:
+    return math.ceil(round(NIGHT_CORES * core_share / CORE_SHARE, 6))
 
 
 def evenly(rng: Random, count: int, low: float = 0, high: float = 1) -> list[float]:
@@ -64,69 +68,69 @@ def lose(rng: Random, machines: list[Row], count: int, from_s: float, until_s: f
 
 
 def corrupt(rng: Random, machines: list[Row], *kinds: str) -> None:
-    """Has some machines with an owner of their own cheat, each in its own way."""
+    """Has some machines cheat, each in its own way. They have one owner, so no job has two of them and ends both-wrong."""
     for machine, kind in zip(rng.sample([m for m in machines if m["owner"].startswith("home")], len(kinds)), kinds):
-        machine["misbehave"] = f"{kind},seed={rng.getrandbits(31)}"
+        machine.update(owner="rogue", misbehave=f"{kind},seed={rng.getrandbits(31)}")
 
 
-def night(batches: list[Row], machines: list[Row], target: float, cells: int = CELLS, judged: str = "ratio") -> Row:
-    trusted = [{"owner": "trusted", "trusted": True, **QUICK_LINK}] * 2
-    return {"batches": batches, "workers": machines + trusted, "loss": 0.05, "faults": [], "miniature": True, "early_download": True,
+def night(batches: list[Row], machines: list[Row], target: float, cells: int = CELLS, trusted: int = 1) -> Row:
+    machines = machines + [{"owner": "trusted", "trusted": True, **QUICK_LINK}] * trusted
+    return {"batches": batches, "workers": machines, "loss": 0.05, "faults": [], "miniature": True, "early_download": True,
             "core_share": CORE_SHARE, "links": {"node_mbit": 1000, "lab_mbit": 100}, "shared_bytes": 100_000, "state_bytes": 16 * cells,
-            "target": (judged, target), "limits": {"unnamed": 1}}
+            "target": ("ratio", target), "limits": {"both_wrong": 0, "unnamed": 1}}
 
 
 def few_runs(rng: Random) -> Row:
     """Four runs a slot. The longest takes six times as long as the shortest, and their declared lengths say little. Two machines are lost, and one lies."""
     machines = fleet(rng, 22, 0.7)
     corrupt(rng, machines, "lie:rate=1")
-    lose(rng, machines, 2, 10, 45)
-    return night([batch(rng, lengths(rng, 42, 11, 0.45), wrongly)], machines, 1.5)
+    lose(rng, machines, 2, 15, 60)
+    return night([batch(rng, lengths(rng, 36, 14, 0.45), wrongly)], machines, 1.5)
 
 
 def arriving(rng: Random) -> list[Row]:
     """Speeds differ fourfold. Half of the machines are rented, and arrive during the first half of the night."""
-    machines = fleet(rng, 32, 0.25)
-    for machine, at_s in zip(rng.sample(machines, 16), evenly(rng, 16, 2, 25)):
+    machines = fleet(rng, 30, 0.3)
+    for machine, at_s in zip(rng.sample(machines, 15), evenly(rng, 15, 2, 25)):
         machine["joins_s"] = at_s
     return machines
 
 
 def changing_fleet(rng: Random) -> Row:
-    """A fleet of unlike speeds grows to twice its size. Then an eighth of it is taken back, with notice."""
+    """A fleet of unlike speeds grows to twice its size. Then a tenth of it is taken back, with notice."""
     machines = arriving(rng)
-    lose(rng, machines, 4, 25, 50, NOTICE_S)
-    return night([batch(rng, lengths(rng, 80, 5, 0.3), roughly)], machines, 1.4)
+    lose(rng, machines, 3, 25, 55, NOTICE_S)
+    return night([batch(rng, lengths(rng, 60, 7.5, 0.3), roughly)], machines, 1.4)
 
 
 def many_lost(rng: Random) -> Row:
-    """The same, and a quarter of the machines are also lost with no notice."""
+    """The same, and a third of the machines are also lost with no notice."""
     machines = arriving(rng)
-    lose(rng, machines, 4, 25, 50, NOTICE_S)
-    lose(rng, machines, 8, 10, 50)
-    return night([batch(rng, lengths(rng, 70, 5, 0.3), roughly)], machines, 1.45)
+    lose(rng, machines, 3, 25, 55, NOTICE_S)
+    lose(rng, machines, 10, 15, 65)
+    return night([batch(rng, lengths(rng, 38, 11, 0.3), roughly)], machines, 1.45, trusted=2)
 
 
 def thin_uplinks(rng: Random) -> Row:
     """Two machines in three have thin uplinks, on which a state takes longer than a run. One machine lies, and one flips bits."""
     cells, machines = 200_000, fleet(rng, 22, 0.7)
     for machine, share in zip(rng.sample(machines, 15), evenly(rng, 15)):
-        machine["up_mbit"] = 0.5 * 4**share
+        machine["up_mbit"] = 0.65 * 4**share
     corrupt(rng, machines, "lie:rate=1", "flip:rate=0.5")
-    return night([batch(rng, lengths(rng, 60, 7, 0.3), roughly, cells=cells, output_bytes=1_600_000)], machines, 1.4, cells)
+    return night([batch(rng, lengths(rng, 52, 10, 0.3), roughly, cells=cells, output_bytes=1_600_000)], machines, 1.4, cells)
 
 
 def late_turn(rng: Random) -> Row:
     """One owner has a quarter of the fleet. It is honest for over half of the night, and then all its machines lie."""
-    machines, turns_s, plot = fleet(rng, 16, 0.7), rng.uniform(25, 35), f"lie:rate=1,seed={rng.getrandbits(31)}"
+    machines, turns_s, plot = fleet(rng, 16, 0.7), rng.uniform(30, 40), f"lie:rate=1,seed={rng.getrandbits(31)}"
     machines += [{**m, "owner": "sleeper", "turns_s": turns_s, "misbehave": plot} for m in fleet(rng, 6, 0.7)]
-    return night([batch(rng, lengths(rng, 80, 6, 0.3), roughly)], machines, 1.5)
+    return night([batch(rng, lengths(rng, 54, 9.5, 0.3), roughly)], machines, 1.5)
 
 
 def small_beside(rng: Random) -> Row:
     """Five batches of three short jobs come while the runs of `few_runs` fill the fleet. The figure is the worst one's wait, over its own limit."""
     load = few_runs(rng)
-    load["batches"] += [batch(rng, lengths(rng, 3, 2, 0.1), roughly, at_s) for at_s in sorted(evenly(rng, 5, 2, 40))]
+    load["batches"] += [batch(rng, lengths(rng, 3, 2, 0.1), roughly, at_s) for at_s in sorted(evenly(rng, 5, 2, 45))]
     return {**load, "target": ("small_ratio", 4)}
 
 

@@ -3,9 +3,9 @@
 # It needs Debian's pyflakes3 and mypy.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-files=(measure/accept measure/transfers measure/*.py deploy/measure/{night,submission}.py check/cluster.py check/record.py)
+files=(measure/{accept,hard,transfers} measure/*.py measure/hosts/*.py check/cluster.py check/record.py)
 pyflakes3 "${files[@]}"
-MYPYPATH=measure:check mypy --strict --scripts-are-modules --cache-dir /dev/null "${files[@]}"
+MYPYPATH=measure:measure/hosts:check mypy --strict --scripts-are-modules --cache-dir /dev/null "${files[@]}"
 # These scenarios have annotations, and the part of the kit that they call has none.
 scenarios=(check/everything.py check/legs.py check/lost.py check/ranks.py check/restores.py check/small.py check/standing.py check/summary.py check/upgrades.py)
 pyflakes3 "${scenarios[@]}"

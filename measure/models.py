@@ -41,7 +41,7 @@ def finish(child: subprocess.Popen[bytes]) -> float:
 def run_bare(folder: Path, model: str, *args: str) -> tuple[str, float]:
     """Returns the digest of the output, and the CPU seconds."""
     command = [str(folder / model), *args]
-    if model == "ocean":
+    if model.endswith("ocean"):
         with subprocess.Popen(command, stdout=subprocess.PIPE) as child:
             assert child.stdout
             return hashlib.sha256(child.stdout.read()).hexdigest(), finish(child)

@@ -29,6 +29,8 @@ ROOT = Path(__file__).resolve().parent.parent
 # What a run costs a worker beyond the bare model, and how an executable is cut into steps. Measured: see journal/miniatures.md.
 STEP_FUNCTION = {"Jail": 0.03, "StartUp": 0.02}
 EXECUTABLE = {"Executable": True, "Jail": 0.03, "StartUp": 0.1, "TrialSeconds": 0.5, "StepSeconds": 0.11}
+# The same for a hard night, and the part of a core that a worker uses even when it is idle. See journal/hard-nights.md.
+HARD_START_UP_S, HARD_STEP_S, IDLE_WORKER = 0.05, 0.0006, 0.005
 NODE_PACE = 2  # among slow machines, a node has the processor time of so many
 PLAYERS = {"lie": "lie", "flip": "flip", "reorder": "drift"}
 REPLAYS = 15
@@ -42,7 +44,7 @@ class Play:
 
 def describe_machine(m: Machine, declared: int, share: float) -> Row:
     options = dict(re.findall(r"(\w+)=([\d.]+)", m.misbehave))
-    return {"Owner": m.owner, "Slots": m.slots, "Declared": declared, "Speed": m.speed * share, "Trusted": m.trusted,
+    return {"Owner": m.owner, "Slots": m.slots, "Declared": declared, "Speed": m.speed * share - IDLE_WORKER * (share < 1), "Trusted": m.trusted,
             "Interchangeable": m.interchangeable, "UpMbit": m.up_mbit, "DownMbit": m.down_mbit,
             "Kind": PLAYERS.get(m.misbehave.partition(":")[0], ""), "Rate": float(options.get("rate", 1)), "Seed": int(options.get("seed", 0)),
             "Joins": m.joins_s, "Notice": m.notice_s, "Leaves": m.leaves_s if m.leaves_s < math.inf else 0, "Turns": m.turns_s if m.turns_s < math.inf else 0}
@@ -63,7 +65,9 @@ def describe(load: Row, machines: list[Machine], runs_s: list[list[float]], stre
     if "target" not in load:
         return Play(night, [])
     trial_s = statistics.mean(runs_s[0]) * share
-    return Play(night | {"TrialSeconds": trial_s, "StepSeconds": trial_s / STEPS_IN_A_RUN}, limits(load, machines, runs_s, stretch))
+    night |= {"TrialSeconds": trial_s, "StepSeconds": trial_s / STEPS_IN_A_RUN, "StartUp": HARD_START_UP_S,
+              "Jail": EXECUTABLE["Jail"] + HARD_STEP_S * STEPS_IN_A_RUN / trial_s}
+    return Play(night, limits(load, machines, runs_s, stretch))
 
 
 def build(folder: Path) -> Path:
@@ -76,7 +80,7 @@ def simulate(simulator: Path, plays: list[Play], account: bool = False) -> list[
     (file := simulator.with_name("miniatures.json")).write_text(json.dumps([play.night for play in plays]))
     done = subprocess.run([simulator, "-test.run", "TestMiniature", f"-test.v={str(account).lower()}", "-miniature", file], stdout=subprocess.PIPE, text=True)
     if done.returncode:
-        sys.exit(f"FAIL: the simulator says\n{done.stdout}")
+        sys.exit("\n".join(["FAIL: the simulator says", *(line for line in done.stdout.splitlines() if not line.startswith("{"))]))
     if account:
         print(done.stdout)
     told = sorted((json.loads(line) for line in done.stdout.splitlines() if line.startswith("{")), key=lambda row: int(row["play"]))

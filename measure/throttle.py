@@ -5,7 +5,7 @@ Unlike `--misbehave slow`, a quota slows all that a machine does, also the steps
 import os
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from usage import Census
@@ -26,10 +26,8 @@ class Throttle:
         for folder in {self.quotas, self.meters}:
             (folder / "cgroup.procs").write_text(str(pid))
             for member in Census().family(pid)[1:]:
-                try:
+                with suppress(ProcessLookupError):
                     (folder / "cgroup.procs").write_text(str(member))
-                except ProcessLookupError:
-                    pass
 
     def read(self) -> tuple[float, float]:
         """Returns the seconds for which the machine has computed, at its own speed, and has waited for the disk."""
@@ -53,7 +51,7 @@ def throttle(name: str, cores: float) -> Iterator[Throttle]:
         for folder in {made.quotas, made.meters}:
             folder.mkdir()
             folders.callback(remove, folder)
-        settings = {"cpu.cfs_period_us": PERIOD_US, "cpu.cfs_quota_us": quota_us} if BOTH_VERSIONS else {"cpu.max": f"{quota_us} {PERIOD_US}"}
+        settings: dict[str, object] = {"cpu.cfs_period_us": PERIOD_US, "cpu.cfs_quota_us": quota_us} if BOTH_VERSIONS else {"cpu.max": f"{quota_us} {PERIOD_US}"}
         for file, value in settings.items():
             (made.quotas / file).write_text(str(value))
         yield made

@@ -5,6 +5,15 @@ from contextlib import suppress
 from pathlib import Path
 
 
+def read_stat(pid: int) -> list[str]:
+    """The fields of /proc/PID/stat, from the one after the command's name."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+
+
+def own_ticks(pid: int) -> int:
+    return sum(map(int, read_stat(pid)[11:13]))
+
+
 class Census:
     """Every process, at one moment."""
 
@@ -12,8 +21,8 @@ class Census:
         self.stats: dict[int, list[str]] = {}
         self.children: dict[int, list[int]] = defaultdict(list)
         for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-            with suppress(OSError), open(f"/proc/{pid}/stat") as stat:  # it may have ended meanwhile
-                self.stats[pid] = stat.read().rpartition(")")[2].split()
+            with suppress(OSError):  # it may have ended meanwhile
+                self.stats[pid] = read_stat(pid)
                 self.children[int(self.stats[pid][1])].append(pid)
 
     def family(self, pid: int) -> list[int]:

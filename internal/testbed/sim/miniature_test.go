@@ -117,7 +117,9 @@ func (m miniature) play(t *testing.T) (r Report, took []float64) {
 		n.Submit(m.batch(fmt.Sprint("b", i), b))
 	}
 	r = finish(t, n, max(time.Hour, 10_000*run))
-	t.Log(account)
+	if testing.Verbose() {
+		t.Log(account)
+	}
 	wantRight(t, r)
 	for _, b := range n.batches {
 		took = append(took, n.Took(b.Name).Seconds())

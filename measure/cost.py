@@ -14,30 +14,29 @@ import signal
 import subprocess
 import sys
 import tempfile
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 from statistics import median
 
+sys.dont_write_bytecode = True
+from usage import Census
+
 LOG_BYTES = 2000
 OWNERS = "north", "south"
-# Where /proc/PID/stat has these, counting from the field after the command's name.
-PARENT, OWN_TIMES, ENDED_CHILDRENS_TIMES = 1, slice(11, 13), slice(13, 15)
+# Where `Census.stats` has these.
+OWN_TIMES, ENDED_CHILDRENS_TIMES = slice(11, 13), slice(13, 15)
+Child = subprocess.Popen[bytes]
 
 
-def processor_times(workers):
+def processor_times(workers: list[Child]) -> tuple[float, float]:
     """Returns the seconds that these processes and all below them have used, and the part that is the jailed processes'."""
-    children = {}
-    for file in Path("/proc").glob("[0-9]*/stat"):
-        with suppress(OSError):  # the process has just ended
-            fields = file.read_text().rpartition(")")[2].split()
-            children.setdefault(int(fields[PARENT]), []).append((int(file.parent.name), fields))
-    pids = {worker.pid for worker in workers}
-    tops = [process for process in children[os.getpid()] if process[0] in pids]
-    sandboxes = [process for pid, _ in tops for process in children.get(pid, [])]
-    jails = [process for pid, _ in sandboxes for process in children.get(pid, [])]
+    census, tops = Census(), [worker.pid for worker in workers]
+    sandboxes = [child for pid in tops for child in census.children[pid]]
+    jails = [child for pid in sandboxes for child in census.children[pid]]
 
-    def seconds(processes, times):
-        return sum(int(ticks) for _, fields in processes for ticks in fields[times]) / os.sysconf("SC_CLK_TCK")
+    def seconds(pids: list[int], times: slice) -> float:
+        return sum(int(ticks) for pid in pids for ticks in census.stats[pid][times]) / os.sysconf("SC_CLK_TCK")
 
     jailed = seconds(sandboxes, ENDED_CHILDRENS_TIMES) + seconds(jails, OWN_TIMES)
     return jailed + seconds(tops + sandboxes, OWN_TIMES) + seconds(tops, ENDED_CHILDRENS_TIMES), jailed
@@ -46,7 +45,7 @@ def processor_times(workers):
 class Cluster:
     """One coordinator and two workers, which know the command as the program `model`."""
 
-    def __init__(self, args, folder, cores, stack):
+    def __init__(self, args: argparse.Namespace, folder: Path, cores: set[int], stack: ExitStack) -> None:
         self.args, self.folder, self.stack, self.batches = args, folder, stack, 0
         self.env = {**os.environ, "XDG_STATE_HOME": str(folder)}
         (folder / "log").touch()
@@ -60,18 +59,18 @@ class Cluster:
         else:
             self.ask("program", "add", "model", "--jail-only", "--", model, *words)
             self.job = {"args": words}
-        self.workers = []
+        self.workers: list[Child] = []
         for owner in OWNERS:
             (folder / f"{owner}.token").write_text(self.ask("owner", "add", owner, "--slots", "32"))
             self.workers.append(self.start(owner, cores, "worker", "--token-file", folder / f"{owner}.token", "--slots", "1", "--nice", "0"))
 
-    def ask(self, *words):
+    def ask(self, *words: str | Path) -> str:
         done = subprocess.run([self.args.twinstep, *words], env=self.env, stdin=subprocess.DEVNULL, capture_output=True, text=True)
         if done.returncode:
             sys.exit(f"`twinstep {words[0]}` failed: {done.stderr}The cluster's log ends with:\n{(self.folder / 'log').read_text()[-LOG_BYTES:]}")
         return done.stdout
 
-    def start(self, name, cores, *words):
+    def start(self, name: str, cores: set[int], *words: str | Path) -> Child:
         with open(self.folder / "log", "ab") as log:
             process = subprocess.Popen([self.args.twinstep, *words, "--data", self.folder / name], env=self.env,
                                        stderr=log, preexec_fn=lambda: os.sched_setaffinity(0, cores))
@@ -79,7 +78,7 @@ class Cluster:
         self.stack.callback(process.kill)
         return process
 
-    def run_job(self):
+    def run_job(self) -> list[float]:
         """Returns the seconds of one worker, and of its jailed process."""
         self.batches += 1
         batch, file = f"round-{self.batches}", self.folder / "job.jsonl"
@@ -90,7 +89,7 @@ class Cluster:
         return [(now - then) / len(OWNERS) for now, then in zip(processor_times(self.workers), before)]
 
 
-def start_native(command, folder, core):
+def start_native(command: list[str], folder: Path, core: int) -> Child:
     shutil.rmtree(folder, ignore_errors=True)
     shutil.copytree(".", folder)
     with open(folder / "stdout", "wb") as out:
@@ -99,14 +98,14 @@ def start_native(command, folder, core):
                                 start_new_session=True, preexec_fn=lambda: os.sched_setaffinity(0, {core}))
 
 
-def seconds_of(process):
+def seconds_of(process: Child) -> float:
     _, process.returncode, usage = os.wait4(process.pid, 0)
     if process.returncode:
         sys.exit("a native run failed")
-    return usage.ru_utime + usage.ru_stime
+    return float(usage.ru_utime + usage.ru_stime)
 
 
-def measure(args, folder, stack):
+def measure(args: argparse.Namespace, folder: Path, stack: ExitStack) -> Iterator[tuple[float, ...]]:
     """Yields the seconds of a native run, of a worker, and of its jailed process, for each round."""
     cores = set(sorted(os.sched_getaffinity(0))[:len(OWNERS)])
     cluster = Cluster(args, folder, cores, stack)
@@ -117,7 +116,7 @@ def measure(args, folder, stack):
         yield sum(map(seconds_of, natives)) / len(natives), *(beside or cluster.run_job())
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--twinstep", default="twinstep", help="the binary")
     parser.add_argument("--port", type=int, default=8600, help="the first of ten for the coordinator")
