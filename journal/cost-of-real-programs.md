@@ -10,7 +10,7 @@ did not run at first. GROMACS wants `rdtscp`. NumPy and cdo load a library whose
 This is all the processor time that real workers used for a job, with checkpoints and delivery, over that of a native run. The native runs took 7 to 17 s, on a Zen 5 virtual machine with a load of 25 to 55 on 32 cores. The same run
 varied by half from one minute to the next. So the native run and the job ran **at the same time on the same cores**. They then share the cache too, and an idle machine may differ.
 
-Each figure is the median of three jobs, after the first. The later ones come from `deploy/measure/cost.py --together`, and the earlier ones from a script that was not kept, so a few points between the columns mean little. Figures in bold miss the target.
+Each figure is the median of three jobs, after the first. The later ones come from `measure/cost.py --together`, and the earlier ones from a script that was not kept, so a few points between the columns mean little. Figures in bold miss the target.
 
 | | at 3d69304 | at 83ecea6 | its range | the jailed process alone | files that differ from a native run's, as the check said beforehand |
 | --- | --- | --- | --- | --- | --- |

@@ -81,7 +81,7 @@ There is none with `--include` or `--root`, whose files are added after the tria
 Our own tests began during the third pair. The mean processor time of `exec` and its children was 22.7 s before, and 22.6 s after.
 
 On the same twelve full cores, 3,000 trivial members took 24, 35, 43 and 29 s in all, against a target of 15 s. The whole cluster got about two cores, and used 79 to 88 s of processor time for each run.
-100,000 members of a table were submitted in 8.4, 8.2 and 7.1 s, with at most 299 MiB. 10,000 took 1.8 s and 83 MiB. [`ensembles.sh`](../deploy/measure/README.md) repeats the three cases.
+100,000 members of a table were submitted in 8.4, 8.2 and 7.1 s, with at most 299 MiB. 10,000 took 1.8 s and 83 MiB. [`ensembles.sh`](../measure/README.md#what-one-program-costs) repeats the three cases.
 One more round of it, under the same load, gave 50 and 9.5 s, 35 and 44 s, and 9.8 s. Three earlier rounds had submitted the script in 22.5, 24.8 and 22.6 s, and then in 9.2, 13.8 and 9.8 s.
 
 ## Saying less

@@ -38,7 +38,7 @@ That did not show the aim of 1.15. Its trial never reached `cdo`. In shorter run
 ### The script again
 
 That script had not been kept, and a later run of `BenchmarkRanks` on it was stopped after 560 s with no figure. We feared a hang.
-So we wrote another, [`deploy/measure/script`](../deploy/measure/README.md), and ran it at 9ac44aa7, on cores that other work kept full. The figures include all of a worker's processes.
+So we wrote another, [`measure/script`](../measure/README.md#what-one-program-costs), and ran it at 9ac44aa7, on cores that other work kept full. The figures include all of a worker's processes.
 
 | `cost.py -- ./run.sh STEPS` | native processor time, in seconds | a worker's, over that |
 | --- | --- | --- |

@@ -81,11 +81,11 @@ def night(batches: list[Row], machines: list[Row], target: float, cells: int = C
 
 
 def few_runs(rng: Random) -> Row:
-    """Four runs a slot. The longest takes six times as long as the shortest, and their declared lengths say little. Two machines are lost, and one lies."""
-    machines = fleet(rng, 22, 0.7)
+    """Three runs a slot. The longest takes five times as long as the shortest, and their declared lengths say little. Two machines are lost, and one lies."""
+    machines = fleet(rng, 22, 0.6)
     corrupt(rng, machines, "lie:rate=1")
     lose(rng, machines, 2, 15, 60)
-    return night([batch(rng, lengths(rng, 36, 14, 0.45), wrongly)], machines, 1.5)
+    return night([batch(rng, lengths(rng, 31, 15.5, 0.4), wrongly)], machines, 1.5)
 
 
 def arriving(rng: Random) -> list[Row]:
@@ -100,7 +100,7 @@ def changing_fleet(rng: Random) -> Row:
     """A fleet of unlike speeds grows to twice its size. Then a tenth of it is taken back, with notice."""
     machines = arriving(rng)
     lose(rng, machines, 3, 25, 55, NOTICE_S)
-    return night([batch(rng, lengths(rng, 60, 7.5, 0.3), roughly)], machines, 1.4)
+    return night([batch(rng, lengths(rng, 56, 8, 0.3), roughly)], machines, 1.4)
 
 
 def many_lost(rng: Random) -> Row:
@@ -115,7 +115,7 @@ def thin_uplinks(rng: Random) -> Row:
     """Two machines in three have thin uplinks, on which a state takes longer than a run. One machine lies, and one flips bits."""
     cells, machines = 200_000, fleet(rng, 22, 0.7)
     for machine, share in zip(rng.sample(machines, 15), evenly(rng, 15)):
-        machine["up_mbit"] = 0.65 * 4**share
+        machine["up_mbit"] = 0.6 * 4**share
     corrupt(rng, machines, "lie:rate=1", "flip:rate=0.5")
     return night([batch(rng, lengths(rng, 52, 10, 0.3), roughly, cells=cells, output_bytes=1_600_000)], machines, 1.4, cells)
 

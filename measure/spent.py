@@ -27,7 +27,7 @@ def uses(trial: Trial, until_s: float, last_run_s: dict[str, float]) -> Counter[
 def causes(story: Story, run_s: float, machines: dict[str, Machine], blamed: set[str], limit_s: float) -> Iterator[str]:
     """Yields what held a job up. `run_s` is its bare time at speed 1."""
     fleet_runs = [(run, machines[run.worker]) for run in story.runs if not run.trusted]
-    if story.runs[0].granted_s + 2 * run_s > limit_s:
+    if story.runs[0].granted_s + 2 * run_s > 1.25 * limit_s:
         yield "started-late"
     if story.name in blamed:
         yield "lie"

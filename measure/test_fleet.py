@@ -13,6 +13,9 @@ class Ideal(unittest.TestCase):
         self.assertEqual(ideal_s(fleet, 4 * 10 + 4 * 10 + 30 / 2 + 5, cores=32), 30)
         self.assertEqual(declared_slots(fleet), {"a": 4, "b": 1, "c": 1, "trusted": 0})
 
+    def test_an_owner_that_grows_is_declared_at_its_full_size(self) -> None:
+        self.assertEqual(declared_slots([Machine("a"), Machine("a", joins_s=5), Machine("a", joins_s=6, leaves_s=7), Machine("a", joins_s=8)]), {"a": 3})
+
     def test_counts_no_more_than_the_cores(self) -> None:
         self.assertEqual(ideal_s([Machine("a", slots=8)], 100, cores=2), 50)
 

@@ -31,7 +31,7 @@ Processors differ, so the ideal comes from each machine's own bare speed and fro
 ## The night on 500 machines
 
 491 VMs of one core worked, for five owners in shares of 4:3:2:1:1, each with `reorder:rate=0.0025`. Five more were trusted, and the nodes' own slots were drained. The three nodes had eight cores each, and the lab had four.
-Ten rogues shared the cores of ten workers: two each of `lie`, `flip`, `mute` and `stall` at a rate of 0.1, and of `slow:factor=20`. [`night.py`](../../deploy/measure/README.md) made the measurement.
+Ten rogues shared the cores of ten workers: two each of `lie`, `flip`, `mute` and `stall` at a rate of 0.1, and of `slow:factor=20`. `deploy/measure/night.py`, which [`measure/hosts`](../../measure/hosts/README.md) has replaced, made the measurement.
 
 The 20,000 jobs had 2.1 to 3.9 million steps. The mean bare run took from 3.9 to 6.7 s, depending on the VM. The workers' links lost 5% of packets each way. They were tunnels, with round trips of 2 ms or more and an MTU of 60,000 bytes.
 Groups of 20 machines lost their power for good after 40, 110, 170, 240 and 305 s. Another 25 lost it for 10 s after 75 s, and so did the leader after 200 s.

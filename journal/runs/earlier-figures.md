@@ -31,7 +31,7 @@ Where one VM is named, it also ran three coordinators and the client.
 
 **Not measured on this code:** `calm` and `night` in full. We stopped each at 15 minutes, which was too soon. When last run in full, on 8 cores, both missed their limits.
 
-[`measure`](../../measure/README.md) has the named workloads. [`deploy/measure`](../../deploy/measure/README.md) has the script for separate machines, which also timed MITgcm and miniWeather. For the simulator:
+[`measure`](../../measure/README.md) has the named workloads. `deploy/measure` had the script for separate machines, which also timed MITgcm and miniWeather. For the simulator:
 
     go test ./internal/testbed/sim -v -full -seed 1 -run 'Scenario/^executable-night'
 
@@ -70,7 +70,7 @@ Smaller runs on 8 cores had 1.13 and 1.31 for `calm` (8% and 4% of it), 1.19 for
 | `1fffd0c` | 2.70, 1.79, 1.70 | 2.36, 1.93, 1.50 | 15 to 20% | 199 to 240 MB | 704 to 837 MB |
 | `43c44b8` | 1.64, 1.58, 1.52 | 1.72, 1.31, 0.89 | 4.5 to 5.1% | 27 to 45 MB | 16 to 25 MB |
 
-The disk was full for a while in the run that had 2.70. [`deploy/measure`](../../deploy/measure/README.md) has the script for separate machines, which also timed MITgcm and miniWeather. For the simulator:
+The disk was full for a while in the run that had 2.70. `deploy/measure` had the script for separate machines, which also timed MITgcm and miniWeather. For the simulator:
 
     go test ./internal/testbed/sim -v -full -seed 1 -run 'Scenario/^executable-night'
 
