@@ -5,6 +5,10 @@ __attribute__((noinline)) void time_step(const double *restrict now, double *res
   /* Coupled logistic maps are chaotic, so no output compresses, and a flipped bit never fades. */
   for (long i = 1; i < cells - 1; i++) {
     double mixed = 0.98 * now[i] + 0.01 * (now[i - 1] + now[i + 1]);
+#ifdef STEADY
+    /* Each cell waits for the one before it. So the core is mostly idle, and a run is as quick when its other thread is busy. */
+    mixed = 0.99 * mixed + 0.01 * next[i - 1];
+#endif
     /* The turns keep the processor busy, so a run's time depends little on who else uses the memory. */
     for (int turn = 0; turn < 12; turn++) mixed = 3.97 * mixed * (1 - mixed);
     next[i] = mixed;

@@ -10,13 +10,13 @@ from random import Random
 from statistics import NormalDist
 
 from fleet import Row
-from miniatures import COAST_CELL_S
 
 CORE_SHARE, NIGHT_CORES = 0.2, 5
 # A model's run of minutes has thousands of automatic steps. These would have twenty, and so no section to sign until they end.
 STEPS_IN_A_RUN = 128
 QUICK_LINK, NOTICE_S = {"up_mbit": 100, "down_mbit": 100}, 2
 CELLS, OUTPUT_BYTES = 25_000, 100_000
+CELL_S = 30e-9  # a first guess. `accept` fits the steps to its machine.
 
 
 def cores_needed(core_share: float) -> int:
@@ -48,7 +48,7 @@ def batch(rng: Random, runs_s: list[float], declare: Callable[[Random, float], f
           cells: int = CELLS, output_bytes: int = OUTPUT_BYTES) -> Row:
     jobs = []
     for i, run_s in enumerate(runs_s):
-        steps = round(run_s * CORE_SHARE / COAST_CELL_S / cells)
+        steps = round(run_s * CORE_SHARE / CELL_S / cells)
         jobs.append({"name": f"m{i:05}", "program": "coast", "steps": steps, "run_s": run_s, "declared_s": declare(rng, run_s),
                      "output_bytes": output_bytes, "files": ["models/forcing.bin"],
                      "args": [str(n) for n in (rng.getrandbits(31), steps, cells, output_bytes // 8)]})
@@ -115,22 +115,22 @@ def thin_uplinks(rng: Random) -> Row:
     """Two machines in three have thin uplinks, on which a state takes longer than a run. One machine lies, and one flips bits."""
     cells, machines = 200_000, fleet(rng, 22, 0.7)
     for machine, share in zip(rng.sample(machines, 15), evenly(rng, 15)):
-        machine["up_mbit"] = 0.6 * 4**share
+        machine["up_mbit"] = 0.85 * 4**share
     corrupt(rng, machines, "lie:rate=1", "flip:rate=0.5")
     return night([batch(rng, lengths(rng, 52, 10, 0.3), roughly, cells=cells, output_bytes=1_600_000)], machines, 1.4, cells)
 
 
 def late_turn(rng: Random) -> Row:
-    """One owner has a quarter of the fleet. It is honest for over half of the night, and then all its machines lie."""
-    machines, turns_s, plot = fleet(rng, 16, 0.7), rng.uniform(30, 40), f"lie:rate=1,seed={rng.getrandbits(31)}"
-    machines += [{**m, "owner": "sleeper", "turns_s": turns_s, "misbehave": plot} for m in fleet(rng, 6, 0.7)]
-    return night([batch(rng, lengths(rng, 54, 9.5, 0.3), roughly)], machines, 1.5)
+    """One owner has over a fifth of the fleet. It is honest for half of the night, and then all its machines lie."""
+    machines, turns_s, plot = fleet(rng, 17, 0.7), rng.uniform(25, 35), f"lie:rate=1,seed={rng.getrandbits(31)}"
+    machines += [{**m, "owner": "sleeper", "turns_s": turns_s, "misbehave": plot} for m in fleet(rng, 5, 0.7)]
+    return night([batch(rng, lengths(rng, 58, 8.5, 0.3), roughly)], machines, 1.5)
 
 
 def small_beside(rng: Random) -> Row:
     """Five batches of three short jobs come while the runs of `few_runs` fill the fleet. The figure is the worst one's wait, over its own limit."""
     load = few_runs(rng)
-    load["batches"] += [batch(rng, lengths(rng, 3, 2, 0.1), roughly, at_s) for at_s in sorted(evenly(rng, 5, 2, 45))]
+    load["batches"] += [batch(rng, lengths(rng, 3, 2.5, 0.1), roughly, at_s) for at_s in sorted(evenly(rng, 5, 2, 45))]
     return {**load, "target": ("small_ratio", 4)}
 
 

@@ -18,8 +18,8 @@ SOURCES = {"ocean": ["check/models/ocean.c"], "basin": ["measure/basin.c"], "coa
 FORCING = "forcing.bin"
 
 
-def build(folder: Path, name: str) -> Path:
-    subprocess.run(["cc", "-O2", "-ffp-contract=off", "-o", folder / name, *SOURCES[name], "-lm"], cwd=ROOT, check=True)
+def build(folder: Path, name: str, *flags: str) -> Path:
+    subprocess.run(["cc", "-O2", "-ffp-contract=off", *flags, "-o", folder / name, *SOURCES[name], "-lm"], cwd=ROOT, check=True)
     return folder / name
 
 
@@ -27,7 +27,7 @@ def prepare(folder: Path, load: Row, rng: Random) -> None:
     """Builds the models, and writes the input that the jobs share."""
     folder.mkdir()
     for name in "ocean", "basin", "coast":
-        build(folder, name)
+        build(folder, name, *["-DSTEADY"] * ("core_share" in load))
     (folder / FORCING).write_bytes(rng.randbytes(load.get("shared_bytes", 0)))
 
 
