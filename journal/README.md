@@ -194,6 +194,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Download outputs while the batch runs](early-download.md) | By argument: 400 GB take 53 minutes at 1 Gbit/s. |
 | [Time a probe while the batch runs](drifting-hosts.md) | By argument: the hosts' speed moves by a third within minutes. |
 | [Measure the target nights in miniature](miniatures.md) | With ample trusted slots, real runs had 1.081 and 1.070, and the simulator 1.072 and 1.071. |
+| [Measure six hard nights, on machines that are slower than a core](hard-nights.md) | A seed of all six takes under four minutes, against about 16 in turn. |
 | [Four writers save the outputs](saving-outputs.md) | 1.43 s for 40,000, against 2.04 with one. |
 
 ## Commands and clients

@@ -31,6 +31,7 @@ STEP_FUNCTION = {"Jail": 0.03, "StartUp": 0.02}
 EXECUTABLE = {"Executable": True, "Jail": 0.03, "StartUp": 0.1, "TrialSeconds": 0.5, "StepSeconds": 0.11}
 # The same for a hard night, and the part of a core that a worker uses even when it is idle. See journal/hard-nights.md.
 HARD_START_UP_S, HARD_STEP_S, IDLE_WORKER = 0.05, 0.0006, 0.005
+PAYLOAD = 0.95  # of the bytes on an uplink. The rest are headers.
 NODE_PACE = 2  # among slow machines, a node has the processor time of so many
 PLAYERS = {"lie": "lie", "flip": "flip", "reorder": "drift"}
 REPLAYS = 15
@@ -45,7 +46,7 @@ class Play:
 def describe_machine(m: Machine, declared: int, share: float) -> Row:
     options = dict(re.findall(r"(\w+)=([\d.]+)", m.misbehave))
     return {"Owner": m.owner, "Slots": m.slots, "Declared": declared, "Speed": m.speed * share - IDLE_WORKER * (share < 1), "Trusted": m.trusted,
-            "Interchangeable": m.interchangeable, "UpMbit": m.up_mbit, "DownMbit": m.down_mbit,
+            "Interchangeable": m.interchangeable, "UpMbit": m.up_mbit * PAYLOAD, "DownMbit": m.down_mbit,
             "Kind": PLAYERS.get(m.misbehave.partition(":")[0], ""), "Rate": float(options.get("rate", 1)), "Seed": int(options.get("seed", 0)),
             "Joins": m.joins_s, "Notice": m.notice_s, "Leaves": m.leaves_s if m.leaves_s < math.inf else 0, "Turns": m.turns_s if m.turns_s < math.inf else 0}
 
