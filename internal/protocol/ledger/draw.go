@@ -139,7 +139,7 @@ func (l *Ledger) appendSetbacks(moves []draw.Move, job *ledgerpb.Job, ranking *R
 		}
 	}
 	for name, tier := range tiers { // the line sorts them
-		if l.leftOut(job, name) {
+		if l.LeftOut(job, name) {
 			tier = draw.LeftOut
 		}
 		if p := l.Party(name); p != nil {
@@ -159,9 +159,9 @@ func bounded(job *ledgerpb.Job, checked *ledgerpb.Attempt) bool {
 	return checked != nil || job.Result != nil
 }
 
-// leftOut reports whether a party has failed a job too often to be given it now. Only failed attempts keep it
+// LeftOut reports whether a party has failed a job too often to be given it now. Only failed attempts keep it
 // out for good. A party whose draws lapse may be honest and busy, so it rests instead, twice as long each time.
-func (l *Ledger) leftOut(job *ledgerpb.Job, party string) bool {
+func (l *Ledger) LeftOut(job *ledgerpb.Job, party string) bool {
 	var lapses int
 	var restsUntilMs int64
 	for _, d := range job.Draws {

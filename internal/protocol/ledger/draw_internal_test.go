@@ -19,7 +19,7 @@ import (
 func (l *Ledger) plainShortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking []int) []int {
 	weights, times := l.Weights(job, checked), failures(job)
 	failed := func(i int) int { return times[l.Parties()[i].Name] }
-	ranking = slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return weights[i] == 0 || l.leftOut(job, l.Parties()[i].Name) })
+	ranking = slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return weights[i] == 0 || l.LeftOut(job, l.Parties()[i].Name) })
 	slices.SortStableFunc(ranking, func(i, j int) int { return failed(i) - failed(j) })
 	if last := func(i int) bool { return lastForRecalls(l.Parties()[i]) }; job.Result != nil {
 		ranking = append(slices.DeleteFunc(slices.Clone(ranking), last), slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return !last(i) })...)

@@ -94,6 +94,8 @@ type Changes struct {
 	Batches []uint32
 	// Workers whose record or orders may differ now.
 	Workers []uint32
+	// Owners and Parties whose records have changed.
+	Owners, Parties []string
 	// Blobs that the ledger has begun or ceased to name, in order.
 	Blobs []BlobChange
 }
@@ -343,15 +345,18 @@ func (t *tx) save() Changes {
 		put(t.store, workers.key().u32(worker.Id), worker.Worker)
 		t.told.add(worker.Id)
 	}
+	changes := Changes{Jobs: t.dirtyJobs.items, Batches: t.toldBatches.items, Workers: t.told.items, Blobs: t.blobs}
 	for _, owner := range t.dirtyOwners.items {
+		changes.Owners = append(changes.Owners, owner.Name)
 		put(t.store, owners.key().name(owner.Name), owner)
 	}
 	for _, party := range t.dirtyParties.items {
+		changes.Parties = append(changes.Parties, party.Name)
 		put(t.store, parties.key().name(party.Name), party.Party)
 	}
 	t.logTail.save(t.store)
 	put(t.store, counters.key(), t.counters)
-	return Changes{Jobs: t.dirtyJobs.items, Batches: t.toldBatches.items, Workers: t.told.items, Blobs: t.blobs}
+	return changes
 }
 
 // orderedSet remembers the order of insertion, because a map's order would

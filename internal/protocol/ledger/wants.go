@@ -30,10 +30,10 @@ func (l *Ledger) meets(job *ledgerpb.Job, want game.Want, w *Worker) bool {
 	case game.Drawn:
 		return want.Party == party
 	case game.Anyone:
-		return !w.Trusted && !l.Barred(job, party) && !l.leftOut(job, party)
+		return !w.Trusted && !l.Barred(job, party) && !l.LeftOut(job, party)
 	case game.Member:
 		closed := game.WithID(job.Attempts, want.Attempt)
-		return !w.Trusted && (closed == nil && want.Party == party || closed != nil && game.SameMember(closed, l.attemptBy(w))) && !l.leftOut(job, party)
+		return !w.Trusted && (closed == nil && want.Party == party || closed != nil && game.SameMember(closed, l.attemptBy(w))) && !l.LeftOut(job, party)
 	case game.TrustedWorker:
 		return trust.With(w.Worker, job.Spec) && !l.Barred(job, party)
 	}
