@@ -20,27 +20,77 @@ const (
 	unexplainedFor = time.Minute
 )
 
+// An unevenNight is drawn whole before it is played, so that a change to the scheduler leaves its machines and batches as they are.
+type unevenNight struct {
+	trusted, stream bool
+	machines        []unevenMachine
+	batches         []unevenBatch
+}
+
+type unevenMachine struct {
+	atMs               int
+	owner              string
+	slots              int
+	memoryMiB, diskMiB uint64
+}
+
+// An unevenBatch has last jobs whose inputs are of another size than those of its first.
+type unevenBatch struct {
+	atMs, jobs         int
+	cores              uint32
+	memoryMiB, diskMiB uint64
+	sharedMiB          int64
+	ownMiB             [2]uint64
+	firstOfLast        int
+	priority           int32
+	bothAtOnce         bool
+}
+
 // Uneven simulates a night with no faults and no cheats, whose machines and batches have all sizes and come at any time.
 // Some jobs fit nowhere, some fit one party, and a stream of small ones may outlast the night. Every job for which
 // enough parties have room must end within a bound, and `status` must explain every batch that stands still.
 func Uneven(seed uint64, story io.Writer) (Tally, error) {
-	n := New(seed)
-	if n.story = story; n.chance(0.5) {
-		n.AddTrusted(1)
-	}
+	n := newNight(seed, nil) // only for its dice
+	u := unevenNight{trusted: n.chance(0.5), stream: n.chance(0.3)}
 	for party := range pick(n, 2, 2, 3) { // so any two are enough for a draw
-		owner := fmt.Sprint("lab", party)
-		n.addUnevenMachine(owner)
-		n.Declare(owner, 4)
-		for range pick(n, 0, 0, 1, 2) {
-			n.After(n.upTo(3*time.Minute), func() { n.addUnevenMachine(owner) })
+		for i := range pick(n, 1, 1, 2, 3) {
+			u.machines = append(u.machines, unevenMachine{
+				min(i, 1) * n.below(180_000), fmt.Sprint("lab", party), pick(n, 1, 3, 4), pick[uint64](n, 100, 300, 300, 1000), pick[uint64](n, 300, 600, 1100, 4000),
+			})
 		}
 	}
-	if n.chance(0.3) {
+	for range pick(n, 1, 2, 3, 5) {
+		jobs := pick(n, 1, 3, 12, 30)
+		u.batches = append(u.batches, unevenBatch{
+			n.below(120_000), jobs, pick[uint32](n, 1, 1, 1, 3), pick[uint64](n, 1, 40, 149, 400), pick[uint64](n, 1, 1, 20, 80), pick[int64](n, 0, 0, 2, 180, 350),
+			[2]uint64{pick[uint64](n, 0, 0, 0, 200), pick[uint64](n, 0, 0, 100, 500)}, n.below(jobs), pick[int32](n, 0, 0, 5), n.chance(0.25),
+		})
+	}
+	return u.play(seed, story)
+}
+
+func (u unevenNight) play(seed uint64, story io.Writer) (Tally, error) {
+	n := New(seed)
+	if n.story = story; u.trusted {
+		n.AddTrusted(1)
+	}
+	n.tell("%+v", u)
+	for _, m := range u.machines {
+		add := func() {
+			n.AddLimited(Machine{Owner: m.owner, Slots: m.slots}, Limits{MemoryBytes: m.memoryMiB << 20, DiskBytes: m.diskMiB << 20})
+		}
+		if m.atMs > 0 {
+			n.After(time.Duration(m.atMs)*time.Millisecond, add)
+		} else {
+			add()
+			n.Declare(m.owner, 4)
+		}
+	}
+	if u.stream {
 		n.Submit(Batch{Name: "stream", Jobs: 1500, Trial: 20 * time.Second, StepTime: time.Second, RunOf: func(i int) time.Duration { return time.Duration(14+i%13) * time.Second }})
 	}
-	for i := range pick(n, 1, 2, 3, 5) {
-		n.After(n.upTo(2*time.Minute), func() { n.submitUneven(fmt.Sprint("batch", i)) })
+	for i, b := range u.batches {
+		n.After(time.Duration(b.atMs)*time.Millisecond, func() { n.Submit(b.named(fmt.Sprint("batch", i))) })
 	}
 	explainedAt := map[uint32]time.Duration{}
 	n.Every(2*time.Second, func() { n.checkReasons(explainedAt) })
@@ -54,30 +104,18 @@ func Uneven(seed uint64, story io.Writer) (Tally, error) {
 	return n.tally, n.err
 }
 
-func (n *Night) addUnevenMachine(owner string) {
-	limits := Limits{MemoryBytes: pick[uint64](n, 100, 300, 300, 1000) << 20, DiskBytes: pick[uint64](n, 300, 600, 1100, 4000) << 20}
-	w := n.AddLimited(Machine{Owner: owner, Slots: pick(n, 1, 3, 4)}, limits)
-	n.tell("%s has %d MiB of memory and %d MiB of disk", w.name, limits.MemoryBytes>>20, limits.DiskBytes>>20)
-}
-
-// submitUneven submits a batch whose last jobs have other sizes than its first.
-func (n *Night) submitUneven(name string) {
-	jobs, cores := pick(n, 1, 3, 12, 30), pick[uint32](n, 1, 1, 1, 3)
-	memoryMiB, diskMiB := pick[uint64](n, 1, 40, 149, 400), pick[uint64](n, 1, 1, 20, 80)
-	ownMiB, firstOfLast := [2]uint64{pick[uint64](n, 0, 0, 0, 200), pick[uint64](n, 0, 0, 100, 500)}, n.below(jobs)
-	b := Batch{
-		Name: name, Jobs: jobs, Run: 3 * time.Second, Trial: 3 * time.Second, StepTime: time.Second, SharedBytes: pick[int64](n, 0, 0, 2, 180, 350) << 20,
-		Options: &pb.BatchOptions{Priority: pick[int32](n, 0, 0, 5), BothAtOnce: n.chance(0.25)},
+func (b unevenBatch) named(name string) Batch {
+	return Batch{
+		Name: name, Jobs: b.jobs, Run: 3 * time.Second, Trial: 3 * time.Second, StepTime: time.Second, SharedBytes: b.sharedMiB << 20,
+		Options: &pb.BatchOptions{Priority: b.priority, BothAtOnce: b.bothAtOnce},
 		Shape: func(i int, spec *pb.Spec) {
-			spec.Program = fmt.Append(nil, "toy", memoryMiB, diskMiB, cores)
-			spec.Bundle.MemoryBytes, spec.Bundle.DiskBytes, spec.Bundle.Cores = memoryMiB<<20, diskMiB<<20, cores
-			if own := ownMiB[min(i/max(firstOfLast, 1), 1)]; own > 0 {
+			spec.Program = fmt.Append(nil, "toy", b.memoryMiB, b.diskMiB, b.cores)
+			spec.Bundle.MemoryBytes, spec.Bundle.DiskBytes, spec.Bundle.Cores = b.memoryMiB<<20, b.diskMiB<<20, b.cores
+			if own := b.ownMiB[min(i/max(b.firstOfLast, 1), 1)]; own > 0 {
 				spec.Files = append(spec.Files, ledgertest.Ballast(fmt.Sprint(name, "/", i), own<<20)...)
 			}
 		},
 	}
-	n.tell("%s has %d jobs of %d cores, with %v. In MiB: memory %d, disk %d, shared %d, own %d", name, jobs, cores, b.Options, memoryMiB, diskMiB, b.SharedBytes>>20, ownMiB)
-	n.Submit(b)
 }
 
 // jobWithRoom returns a job that has not ended, though one party could start it and another check it, or nil. It goes by the

@@ -126,7 +126,7 @@ func TestAnIdleWorkerStaysForACheckWhateverItWasTestedOn(t *testing.T) {
 func TestEveryJobWithRoomEndsBesideAStream(t *testing.T) {
 	long.Test(t)
 	for _, seed := range []uint64{108, 165, 242, 448, 545} {
-		if _, err := Uneven(seed, nil); err != nil {
+		if _, err := hardNights[seed].play(seed, nil); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
@@ -135,7 +135,66 @@ func TestEveryJobWithRoomEndsBesideAStream(t *testing.T) {
 // One slot makes all the checks. Each large job waits until that has cleared a disk of the stream's traces.
 func TestKnownBugLargeJobsCrawlBehindOneSlowChecker(t *testing.T) {
 	known.Failing(t, "b2-stress-3", "two parties have room")
-	if _, err := Uneven(559, nil); err != nil {
+	if _, err := hardNights[559].play(559, nil); err != nil {
 		t.Error(err)
 	}
+}
+
+// hardNights once held a job up, by the seed that they were drawn from then.
+var hardNights = map[uint64]unevenNight{
+	108: {
+		stream:   true,
+		machines: []unevenMachine{{0, "lab0", 4, 300, 1100}, {0, "lab1", 4, 100, 4000}, {7394, "lab0", 1, 300, 4000}, {97267, "lab0", 4, 100, 1100}},
+		batches: []unevenBatch{
+			{27762, 1, 1, 149, 80, 350, [2]uint64{200, 0}, 0, 0, false},
+			{56909, 1, 1, 1, 80, 180, [2]uint64{0, 0}, 0, 5, false},
+			{62803, 12, 1, 400, 20, 350, [2]uint64{0, 500}, 6, 0, false},
+			{75358, 12, 1, 149, 80, 2, [2]uint64{0, 500}, 2, 5, false},
+			{98060, 3, 1, 149, 20, 0, [2]uint64{0, 100}, 1, 0, false},
+		},
+	},
+	165: {
+		stream:   true,
+		machines: []unevenMachine{{0, "lab0", 3, 300, 600}, {0, "lab1", 1, 100, 4000}, {24333, "lab1", 1, 300, 600}},
+		batches: []unevenBatch{
+			{41232, 12, 1, 1, 1, 350, [2]uint64{0, 0}, 9, 0, true},
+		},
+	},
+	242: {
+		stream:   true,
+		machines: []unevenMachine{{0, "lab0", 4, 300, 600}, {0, "lab1", 1, 1000, 4000}, {71006, "lab0", 4, 300, 4000}},
+		batches: []unevenBatch{
+			{3000, 3, 1, 149, 1, 350, [2]uint64{0, 100}, 1, 0, false},
+			{79676, 1, 3, 1, 1, 2, [2]uint64{200, 0}, 0, 0, false},
+			{100341, 30, 1, 400, 80, 350, [2]uint64{200, 500}, 20, 0, false},
+		},
+	},
+	448: {
+		stream:   true,
+		machines: []unevenMachine{{0, "lab0", 4, 300, 600}, {0, "lab1", 3, 100, 4000}, {41964, "lab1", 3, 100, 300}},
+		batches: []unevenBatch{
+			{41420, 12, 1, 400, 1, 0, [2]uint64{0, 0}, 9, 0, true},
+			{49851, 30, 1, 40, 1, 350, [2]uint64{200, 0}, 29, 5, false},
+			{70063, 1, 3, 400, 1, 0, [2]uint64{0, 0}, 0, 5, false},
+		},
+	},
+	545: {
+		stream:   true,
+		machines: []unevenMachine{{0, "lab0", 1, 1000, 300}, {0, "lab1", 1, 300, 4000}, {32602, "lab1", 4, 1000, 1100}, {58082, "lab1", 1, 300, 300}},
+		batches: []unevenBatch{
+			{9819, 12, 1, 1, 20, 2, [2]uint64{0, 0}, 1, 0, false},
+			{67010, 12, 1, 1, 1, 2, [2]uint64{200, 0}, 1, 5, false},
+		},
+	},
+	559: {
+		stream:   true,
+		machines: []unevenMachine{{0, "lab0", 1, 100, 600}, {0, "lab1", 4, 300, 1100}, {18828, "lab1", 4, 300, 1100}},
+		batches: []unevenBatch{
+			{33501, 1, 1, 400, 1, 2, [2]uint64{0, 100}, 0, 5, false},
+			{33655, 12, 1, 1, 80, 180, [2]uint64{0, 0}, 4, 0, false},
+			{77596, 1, 1, 400, 1, 0, [2]uint64{0, 100}, 0, 5, false},
+			{98598, 3, 3, 149, 20, 180, [2]uint64{0, 0}, 0, 0, false},
+			{117724, 30, 1, 149, 1, 350, [2]uint64{200, 500}, 21, 0, false},
+		},
+	},
 }
