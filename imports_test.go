@@ -1,8 +1,11 @@
 package twinstep_test
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -33,6 +36,9 @@ var importRules = []importRule{{
 }, {
 	why:  "trust decides, and only the ledger acts",
 	from: `^internal/protocol/trust$`, to: `^internal/protocol/(ledger|schedule)`, indirect: true,
+}, {
+	why:  "the scheduler's parts see only views of the ledger",
+	from: `^internal/protocol/schedule/`, to: `^internal/protocol/(ledger|game|roster|trust|throughput)$`,
 }, {
 	why:  "only the commands that rehearse faults use the test tools",
 	from: `^(internal/(coordinator|network|notify|sandbox|storage|worker)|client)`, to: `^internal/testbed/`,
@@ -82,6 +88,32 @@ func TestImportsPointOneWay(t *testing.T) {
 		}
 		if !covered {
 			t.Errorf("no package matches %s", rule.from)
+		}
+	}
+}
+
+// The records share a Go package with the commands that the scheduler proposes, so no rule on imports can keep them from it.
+func TestTheSchedulerNamesNoRecord(t *testing.T) {
+	schema, err := os.ReadFile("proto/twinstep/ledger/state.proto")
+	if err != nil {
+		t.Fatal(err)
+	}
+	forbidden := []string{`view\.Records`}
+	for _, message := range regexp.MustCompile(`(?m)^message (\w+)`).FindAllSubmatch(schema, -1) {
+		forbidden = append(forbidden, `ledgerpb\.`+string(message[1]))
+	}
+	files, _ := filepath.Glob("internal/protocol/schedule/*/*.go")
+	if len(files) == 0 || !slices.Contains(forbidden, `ledgerpb\.Job`) {
+		t.Fatal("the scheduler or the records have moved")
+	}
+	record := regexp.MustCompile(`\b(` + strings.Join(forbidden, "|") + `)\b`)
+	for _, file := range files {
+		source, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if name := record.Find(source); name != nil {
+			t.Errorf("%s names %s. Add the fact that it needs to package view", file, name)
 		}
 	}
 }

@@ -3,52 +3,63 @@ package leader
 import (
 	"sync"
 
-	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// An inbox keeps the news for one term's scheduler while that is busy, in order.
+// An inbox keeps the news for one term's scheduler while that is busy.
 type inbox struct {
 	mu   sync.Mutex
 	open bool
 	term uint64
-	news []func(*schedule.Scheduler)
+	news news
+}
+
+// news is what entries have changed, and what nodes have heard, each in order.
+type news struct {
+	changes []ledger.Changes
+	relays  []*ledgerpb.RelayRequest
 }
 
 // add reports false if there is no scheduler to tell.
-func (b *inbox) add(tell func(*schedule.Scheduler)) bool {
+func (b *inbox) add(changes ledger.Changes) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.keepIf(b.open, tell)
+	if b.open {
+		b.news.changes = append(b.news.changes, changes)
+	}
+	return b.open
 }
 
 // addIn is add for news that a later scheduler could not read from the ledger.
-func (b *inbox) addIn(term uint64, tell func(*schedule.Scheduler)) bool {
+func (b *inbox) addIn(term uint64, relay *ledgerpb.RelayRequest) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.keepIf(b.open && b.term == term, tell)
-}
-
-func (b *inbox) keepIf(wanted bool, tell func(*schedule.Scheduler)) bool {
+	wanted := b.open && b.term == term
 	if wanted {
-		b.news = append(b.news, tell)
+		b.news.relays = append(b.news.relays, relay)
 	}
 	return wanted
 }
 
-// take empties the inbox, and leaves it open for a term. If it was not, news may be missing, and the caller
-// must start a new scheduler before it lets an entry be applied.
-func (b *inbox) take(term uint64) (news []func(*schedule.Scheduler), wasOpen bool) {
+// take empties the inbox. It reports false unless that is open for a term, since news may then be missing.
+func (b *inbox) take(term uint64) (taken news, isOpen bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if wasOpen = b.open && b.term == term; wasOpen {
-		news = b.news
+	if isOpen = b.open && b.term == term; isOpen {
+		taken, b.news = b.news, news{}
 	}
-	b.open, b.term, b.news = true, term, nil
-	return news, wasOpen
+	return taken, isOpen
+}
+
+func (b *inbox) openFor(term uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.open, b.term, b.news = true, term, news{}
 }
 
 func (b *inbox) shut() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.open, b.news = false, nil
+	b.open, b.news = false, news{}
 }

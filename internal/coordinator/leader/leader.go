@@ -33,6 +33,8 @@ type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
 	// ViewInParts lets entries be applied whenever pause is called.
 	ViewInParts(func(_ *ledger.Ledger, _ ledger.Reader, pause func()))
+	// Browse runs a function on a snapshot of the store, and holds up nothing.
+	Browse(func(ledger.Reader) error) error
 	// ProposeIn makes the commands void unless they are logged in the term.
 	ProposeIn(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error
 	CommitGap() time.Duration
@@ -83,7 +85,7 @@ func New(cfg *config.Config, l Ledger, workers Workers, client *http.Client, log
 
 // Notice passes on what an entry has changed.
 func (l *Leadership) Notice(changes ledger.Changes) {
-	if l.inbox.add(func(s *schedule.Scheduler) { s.Notice(changes) }) {
+	if l.inbox.add(changes) {
 		l.notifier.Notify()
 	}
 }
@@ -91,7 +93,7 @@ func (l *Leadership) Notice(changes ledger.Changes) {
 // Resign has the scheduler dropped. If this node leads, it starts afresh from the ledger.
 func (l *Leadership) Resign() { l.inbox.shut() }
 
-// leading runs f on the scheduler of the current term, if this node leads.
+// leading runs f on the scheduler of the current term, if this node leads. Entries are applied meanwhile, and f reads a snapshot of the store.
 func (l *Leadership) leading(f func(*schedule.Scheduler, ledger.Reader)) (term uint64, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -101,30 +103,42 @@ func (l *Leadership) leading(f func(*schedule.Scheduler, ledger.Reader)) (term u
 		l.scheduler = nil
 		return 0, apierror.Unavailable("node %d is not the leader", l.cfg.Node)
 	}
-	l.ledger.ViewInParts(func(state *ledger.Ledger, r ledger.Reader, pause func()) {
-		news, wasOpen := l.inbox.take(status.Term)
-		if !wasOpen {
-			var seed [32]byte
-			rand.Read(seed[:])
-			l.scheduler = schedule.New(state, timeouts(l.cfg), seed)
-		}
-		l.scheduler.Pause = pause
-		for _, tell := range news {
-			tell(l.scheduler)
-			pause()
-		}
-		f(l.scheduler, r)
+	news, isOpen := l.inbox.take(status.Term)
+	if !isOpen {
+		l.beginTerm(status.Term)
+	}
+	for _, changes := range news.changes {
+		l.scheduler.Notice(changes)
+	}
+	l.scheduler.CatchUp()
+	for _, relay := range news.relays {
+		l.scheduler.Hear(relay.Node, relay.Heartbeats)
+	}
+	if err = l.ledger.Browse(func(r ledger.Reader) error { f(l.scheduler, r); return nil }); err != nil {
+		l.Resign() // f may have stopped half-way
+	}
+	return status.Term, err
+}
+
+// beginTerm starts a new scheduler. No entry comes between what that reads and the first news in the inbox.
+func (l *Leadership) beginTerm(term uint64) {
+	var seed [32]byte
+	rand.Read(seed[:])
+	l.ledger.View(func(state *ledger.Ledger, _ ledger.Reader) {
+		l.inbox.openFor(term)
+		l.scheduler = schedule.New(state, timeouts(l.cfg), seed)
 	})
-	return status.Term, nil
+	l.scheduler.Hold = func(f func(ledger.Reader, func())) {
+		l.ledger.ViewInParts(func(_ *ledger.Ledger, r ledger.Reader, pause func()) { f(r, pause) })
+	}
 }
 
 // hear passes on a node's heartbeats. It does not wait for a plan, or the node would take a busy leader for a dead one.
-func (l *Leadership) hear(node uint32, heartbeats []*ledgerpb.Heartbeat) error {
-	tell := func(s *schedule.Scheduler) { s.Hear(node, heartbeats) }
-	if status := l.ledger.Status(); status.State == replica.Leader && l.inbox.addIn(status.Term, tell) {
+func (l *Leadership) hear(relay *ledgerpb.RelayRequest) error {
+	if status := l.ledger.Status(); status.State == replica.Leader && l.inbox.addIn(status.Term, relay) {
 		return nil
 	}
-	_, err := l.leading(func(s *schedule.Scheduler, _ ledger.Reader) { tell(s) })
+	_, err := l.leading(func(s *schedule.Scheduler, _ ledger.Reader) { s.Hear(relay.Node, relay.Heartbeats) })
 	return err
 }
 
@@ -143,8 +157,9 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 		term, _ := l.leading(func(d *schedule.Scheduler, r ledger.Reader) {
 			plan = d.Plan(r, began.Sub(last), began.UnixMilli())
 			l.ledger.SetCommitGap(d.CommitInterval())
-			for _, job := range d.Forgotten() {
-				l.log.Error(schedule.ForgottenJob, "batch", job.Batch, "job", job.Name, "attempts", len(job.Attempts), "draws", len(job.Draws), "disputes", len(job.Disputes))
+			for _, id := range d.Forgotten() {
+				job := ledger.ReadJob(r, id)
+				l.log.Error(schedule.ForgottenJob, "batch", id.Batch, "job", job.GetName(), "attempts", len(job.GetAttempts()), "draws", len(job.GetDraws()), "disputes", len(job.GetDisputes()))
 			}
 			if began.Sub(outOfTimeAt) >= schedule.OutOfTimeInterval {
 				outOfTimeAt = began

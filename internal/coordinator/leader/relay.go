@@ -141,7 +141,7 @@ func (l *Leadership) Service() ledgerpbconnect.PeerServiceHandler { return peer{
 type peer struct{ *Leadership }
 
 func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.RelayResponse, error) {
-	err := p.hear(req.Node, req.Heartbeats)
+	err := p.hear(req)
 	p.outages.note(req)
 	p.slots.note(req, time.Now())
 	p.warnOfClones(req.Heartbeats)

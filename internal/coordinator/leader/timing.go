@@ -10,7 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
-	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/view"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -24,11 +24,11 @@ func (l *Leadership) TimeBatches(ctx context.Context, timer Timer) {
 	defer timing.Wait()
 	var inHand sync.Map // the cancel function of each job
 	for l.untimed.Wait(ctx, time.Second) {
-		var jobs []*ledgerpb.Job
+		var jobs []*view.Job
 		l.leading(func(s *schedule.Scheduler, _ ledger.Reader) { jobs = s.Untimed() })
 		// A job may hang. Once its batch has been cancelled, it must not keep its place at the referee.
 		for job, cancel := range inHand.Range {
-			if !slices.Contains(jobs, job.(*ledgerpb.Job)) {
+			if !slices.Contains(jobs, job.(*view.Job)) {
 				cancel.(context.CancelFunc)()
 			}
 		}

@@ -145,11 +145,17 @@ func (p peer) ListRunning(ctx context.Context, req *ledgerpb.ListRunningRequest)
 		return nil, err
 	}
 	resp := ledgerpb.ListRunningResponse{Running: map[uint64]*pb.Running{}, Nodes: map[uint64]uint32{}}
+	claims := map[uint64]throughput.Claim{}
 	_, err = p.leading(func(d *schedule.Scheduler, _ ledger.Reader) {
 		for _, id := range req.Attempts {
 			if claim, node, running := d.Claim(id); running {
-				resp.Running[id], resp.Nodes[id] = claim.Progress(survey.usual[claim.Job.Batch]), node
+				claims[id], resp.Nodes[id] = claim, node
 			}
+		}
+	})
+	p.ledger.View(func(*ledger.Ledger, ledger.Reader) {
+		for id, claim := range claims {
+			resp.Running[id] = claim.Progress(survey.usual[claim.Job.Batch])
 		}
 	})
 	return &resp, err

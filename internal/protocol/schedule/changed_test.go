@@ -32,25 +32,26 @@ func TestBetweenSweepsAPlanVisitsOnlyWhatHasChanged(t *testing.T) {
 	table := ledgertest.NewTable(func(err error) { t.Fatal(err) })
 	s := schedule.New(table.Ledger, schedule.DefaultTimeouts, [32]byte{})
 	table.Applied = func(_ ledger.Entry, changes ledger.Changes) { s.Notice(changes) }
-	s.Hear(1, enrolFleet(table, 2000, 100))
+	const machines = 2000
+	s.Hear(1, enrolFleet(table, machines, 100))
 	table.Do(ledgertest.Command(blind(manyJobs("batch", 2))))
-	plan := func(elapsed time.Duration) (pauses int) {
-		s.Pause = func() { pauses++ }
+	plan := func(elapsed time.Duration) (visits int) {
+		before := s.Visits()
 		table.Do(s.Plan(table.Store, elapsed, table.NowMs)...)
-		return pauses
+		return s.Visits() - before
 	}
-	wholeFleet := plan(beat)
+	plan(beat)
 	for index := range uint32(2) {
 		job := table.Job(ledger.JobID{Batch: 1, Index: index})
 		first, _ := table.Attempt(job.Attempts[0].Id)
 		table.Cast(first.Id, ledgertest.Player{Kind: ledgertest.Honest})
 		table.Do(table.Run(first))
-		pauses := plan(20*time.Millisecond) + plan(0)
+		visits := plan(20*time.Millisecond) + plan(0)
 		if len(job.Attempts) != 2 {
 			t.Fatalf("the check was not granted: %v", job)
 		}
-		if index > 0 && pauses > wholeFleet/50 { // the idle workers doze off during the first check's draw
-			t.Errorf("the check took %d pauses, and the whole fleet %d", pauses, wholeFleet)
+		if index > 0 && visits > machines/8 { // the idle workers doze off during the first check's draw
+			t.Errorf("the check took %d visits", visits)
 		}
 	}
 }

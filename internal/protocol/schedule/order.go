@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/schedule/estimate"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -26,11 +27,11 @@ func PutInOrder(jobs []*ledgerpb.StagedJob, digest []byte) {
 		}
 	}
 	slices.SortStableFunc(jobs, func(a, b *ledgerpb.StagedJob) int {
-		return cmp.Or(cmp.Compare(timeToAllow(b), timeToAllow(a)), cmp.Compare(guessedWork(b.Spec), guessedWork(a.Spec)), cmp.Compare(b.Spec.Steps, a.Spec.Steps))
+		return cmp.Or(cmp.Compare(timeToAllow(b), timeToAllow(a)), cmp.Compare(estimate.GuessedWork(b.Spec), estimate.GuessedWork(a.Spec)), cmp.Compare(b.Spec.Steps, a.Spec.Steps))
 	})
 }
 
 // timeToAllow is twice the declared length of a wide job, which waits for its slots, and may get too few of them.
 func timeToAllow(job *ledgerpb.StagedJob) int64 {
-	return min(job.RunMs, longest.Milliseconds()) * int64(min(resources.Cores(job.Spec), 2))
+	return min(job.RunMs, estimate.Longest.Milliseconds()) * int64(min(resources.Cores(job.Spec), 2))
 }

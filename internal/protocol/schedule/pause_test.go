@@ -58,7 +58,7 @@ func playInPauses(t *testing.T, seeds uint64, meddle func(*rand.Rand, *ledgertes
 		}
 		var submitted int
 		var stray []*ledgerpb.Command
-		s.Pause = func() {
+		pause := func() {
 			meddle(r, table, nil)
 			live := table.Batches()
 			switch event := r.IntN(100); {
@@ -87,6 +87,11 @@ func playInPauses(t *testing.T, seeds uint64, meddle func(*rand.Rand, *ledgertes
 				}
 			}
 		}
+		s.Hold = func(f func(ledger.Reader, func())) {
+			pause()
+			f(table.Store, pause)
+			pause()
+		}
 		for turn := 0; submitted < 12 || len(table.Batches()) > 0; turn++ {
 			if turn == 20_000 {
 				t.Fatalf("seed %d: %d jobs stay open: %v", seed, len(table.OpenJobs()), s.Waits(table.Store))
@@ -96,6 +101,7 @@ func playInPauses(t *testing.T, seeds uint64, meddle func(*rand.Rand, *ledgertes
 				s.Notice(changes)
 			}
 			news = nil
+			pause()
 			for _, job := range s.Untimed() {
 				s.Timed(job, beat)
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/protocol/view"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -63,7 +64,7 @@ type nodeMemory struct {
 	scheduler *schedule.Scheduler
 	proposing bool
 	plannedAt time.Duration
-	timing    map[*ledgerpb.Job]bool
+	timing    map[*view.Job]bool
 
 	coreFreeAt []time.Duration // when each core will have done its checks
 
@@ -95,7 +96,7 @@ func (n *node) open() []*stream {
 func (n *node) start() {
 	n.tell("%s starts at entry %d", n.name, n.disk.applied)
 	n.up = true
-	n.nodeMemory = nodeMemory{ledger: n.log.ledger, waves: new(nodeside.Waves), timing: map[*ledgerpb.Job]bool{}}
+	n.nodeMemory = nodeMemory{ledger: n.log.ledger, waves: new(nodeside.Waves), timing: map[*view.Job]bool{}}
 	if !n.sharesLedger() {
 		n.ledger = ledger.Load(n.disk.store)
 	}
@@ -248,7 +249,7 @@ func (n *node) plan() {
 		return
 	}
 	untimed := n.scheduler.Untimed()
-	slices.SortFunc(untimed, func(a, b *ledgerpb.Job) int {
+	slices.SortFunc(untimed, func(a, b *view.Job) int {
 		return cmp.Or(cmp.Compare(a.Batch, b.Batch), cmp.Compare(a.Index, b.Index))
 	})
 	for _, job := range untimed {
@@ -258,8 +259,8 @@ func (n *node) plan() {
 	if n.plannedAt = n.now; n.now-n.outOfTimeAt >= schedule.OutOfTimeInterval {
 		n.outOfTime, n.outOfTimeAt = n.scheduler.OutOfTime(n.store()), n.now
 	}
-	for _, job := range n.scheduler.Forgotten() {
-		n.fail(fmt.Errorf("%s: %s", schedule.ForgottenJob, ledgertest.Describe(job)))
+	for _, id := range n.scheduler.Forgotten() {
+		n.fail(fmt.Errorf("%s: %s", schedule.ForgottenJob, ledgertest.Describe(n.ledger.Job(id))))
 	}
 	if len(plan) == 0 {
 		n.ringBy(&n.planAlarm, schedule.MaxTick, n.plan)

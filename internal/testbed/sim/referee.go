@@ -12,9 +12,9 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/view"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
-	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -77,7 +77,7 @@ const timingError = 0.2
 
 // time has the real estimator time a job, on a clock that the job's steps advance. The
 // scheduler hears of it once those steps have been taken.
-func (n *node) time(job *ledgerpb.Job) {
+func (n *node) time(job *view.Job) {
 	if n.timing[job] {
 		return
 	}

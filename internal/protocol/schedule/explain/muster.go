@@ -1,0 +1,46 @@
+package explain
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// MissingParties returns them without their dates, the largest first.
+func (s Status) MissingParties() (missing []*pb.MissingParty) {
+	away, isOnline := map[string]uint32{}, map[string]bool{}
+	for _, w := range s.Workers {
+		if w.Present && !w.Trusted {
+			isOnline[w.PartyName] = true
+		} else if !w.Trusted && !w.Removed && w.MayWork {
+			away[w.PartyName]++
+		}
+	}
+	for _, p := range s.Roll {
+		if away[p.Name] > 0 && !isOnline[p.Name] && !p.Invited && p.Weight > 0 {
+			missing = append(missing, &pb.MissingParty{Party: p.Name, Workers: away[p.Name]})
+		}
+	}
+	slices.SortStableFunc(missing, func(a, b *pb.MissingParty) int { return cmp.Compare(b.Workers, a.Workers) })
+	return missing
+}
+
+const nobodyOnline, onePartyOnline, onePartyAble = "no worker is online", "only one party is online", "only one party has a worker that may run it"
+
+// LacksParties reports whether the return of a missing party could end one of [Status.Waits].
+func LacksParties(reason string) bool {
+	return reason == nobodyOnline || reason == onePartyOnline || strings.HasPrefix(reason, onePartyAble)
+}
+
+// Present returns the slots of each worker that is in touch, by id.
+func (s Status) Present() map[uint32]uint32 {
+	present := map[uint32]uint32{}
+	for _, w := range s.Workers {
+		if w.Present {
+			present[w.Id] = uint32(w.Slots)
+		}
+	}
+	return present
+}
