@@ -79,7 +79,9 @@ func (o *Owner) ShownSlots() float64 { return o.Confirmed / lossLastsRuns }
 // so many small ones would crowd out a large one. The mean is over the work that was confirmed, so idle names cannot lower it.
 func (p *Party) markFavoured() {
 	var shown, uses float64
+	p.FirstMetAt = Never
 	for _, o := range p.Owners {
+		p.FirstMetAt = min(p.FirstMetAt, o.MetAt)
 		shown, uses = shown+o.ShownSlots(), uses+o.ShownSlots()*o.ShownSlots()/float64(o.Offered)
 	}
 	for _, o := range p.Owners {
@@ -108,7 +110,8 @@ type Party struct {
 	Owners        []*Owner      // of those
 	// Whether all of those are interchangeable, and whether the party seems to make none of its runs.
 	HasHeirs, Doubtful bool
-	MostSlots          int // of one worker
+	MostSlots          int           // of one worker
+	FirstMetAt         time.Duration // of its volunteers
 	// Volunteers choose their own names, so those that have yet to prove themselves also
 	// share this one budget. Otherwise fresh names could take all of the party's slots.
 	Newcomers Budget

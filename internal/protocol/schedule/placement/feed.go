@@ -249,7 +249,7 @@ func (s *Scheduler) grantOwed(q *estimate.Queue, w *estimate.Worker, urgent bool
 	// the batch.
 	d := o.Debts[i]
 	standing := s.ranked(q, d.Job).byParty[w.PartyName]
-	if s.leavesToStaged(q, w, standing, o) || s.leavesToIdler(q, w, w.Party.Workers, d.SinceMs) {
+	if s.leavesToStaged(q, w, standing, o) || s.leavesToIdler(q, w, w.Party.Workers, d.SinceMs) || s.leavesToEarlier(w, d) {
 		return false
 	}
 	// A party's quickest worker may be one that only stalls, and would use up the job's attempts.

@@ -245,15 +245,6 @@ func AwaitsChecks(w *estimate.Worker, q *estimate.Queue) bool {
 	})
 }
 
-// yields reports whether w is a volunteer that gets only the runs which the other volunteers leave. The draws limit
-// how many runs their party gets. So a volunteer must not take runs from the others if it is new, or has recently
-// had more than its slots could make at the typical speed.
-func (s *Scheduler) yields(w *estimate.Worker) bool {
-	o := w.Owner
-	isNew := s.Now-o.MetAt < min(newForRuns*s.MeanRun, o.MetAt) // a new leader counts none as new
-	return (isNew || o.ShownSlots() > float64(o.Offered)) && w.Party.Invited
-}
-
 // hasTimeBeside reports whether w has the time for a job after the runs that it would wait for. Among narrow
 // runs, that wait is within the lead.
 func (s *Scheduler) hasTimeBeside(w *estimate.Worker, job *estimate.Job) bool {

@@ -74,6 +74,8 @@ const (
 	heartbeatLag = time.Second
 	// A volunteer is served after the others until it has been there for this many runs.
 	newForRuns = 8
+	// Until then it leaves each run to the others for this part of its length.
+	newcomerWaitsPerRun = 4
 )
 
 // Critical jobs.
