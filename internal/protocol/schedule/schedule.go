@@ -84,7 +84,7 @@ func (s access) Ask(f func(*view.Rules)) {
 		return
 	}
 	s.hold(func(store ledger.Reader, pause func()) {
-		s.rules = view.NewRules(s.ledger, store, pause)
+		s.rules = s.source.Rules(store, pause)
 		defer func() { s.rules = nil }()
 		f(s.rules)
 	})

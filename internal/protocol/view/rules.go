@@ -22,14 +22,15 @@ type Ledger interface {
 
 // Rules answer by the ledger as it is now, which may be newer than any view. They would otherwise have to be written twice.
 type Rules struct {
+	source *Source
 	ledger *ledger.Ledger
 	store  ledger.Reader
 	pause  func()
 }
 
-// NewRules returns some that may be used while no entry is applied. They call pause between questions.
-func NewRules(l *ledger.Ledger, store ledger.Reader, pause func()) *Rules {
-	return &Rules{l, store, pause}
+// Rules returns some that may be used while no entry is applied. They call pause between questions.
+func (s *Source) Rules(store ledger.Reader, pause func()) *Rules {
+	return &Rules{s, s.ledger, store, pause}
 }
 
 // A Ranking is the parties that a command would list for its draws, the best first.
@@ -152,5 +153,14 @@ func (r *Rules) StillJobs() iter.Seq2[JobID, Stillness] {
 				return
 			}
 		}
+	}
+}
+
+// Renew has a job viewed again, if what it wants or who may run it has changed with no entry that names it. That
+// depends on its workers' standing too, and a draw that the ledger refuses would otherwise be asked for again for ever.
+func (r *Rules) Renew(job *Job) {
+	now := ofJob(r.ledger, job.Key.record)
+	if !slices.Equal(now.Wants, job.Wants) || !slices.Equal(now.Checkable, job.Checkable) || !slices.Equal(now.barred, job.barred) {
+		r.source.jobs.add(job.Key.record)
 	}
 }

@@ -25,6 +25,8 @@ func (s *Supervisor) Forgotten() (ids []view.JobID) {
 				if s.forgotten[still] = before[still] + 1; s.forgotten[still] == 2 {
 					ids = append(ids, id)
 				}
+			} else {
+				rules.Renew(&job.Job)
 			}
 		}
 	})
