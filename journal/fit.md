@@ -13,7 +13,7 @@ Every job that one party could start and another check must end within 20 minute
 
 - **One test.** Package `fit` says how far a worker gets: no build, too little memory, too little disk, not admitted, not decisive, can check, can start.
 - **Asked of the jobs that are left.** `fit.Demand` keeps each batch's smallest remaining jobs. It reads 1,024 jobs at a time, from the last, and reads again only when one that it kept has ended.
-- **Reservations** (`schedule/room.go`). One worker of each party keeps what comes free for a job that smaller or less urgent ones of another batch are keeping out. That begins at once for a higher priority or a drawn check, and otherwise after 20 s. Small jobs still run in what is left beside it.
+- **Reservations** (`schedule/placement/room.go`). One worker of each party keeps what comes free for a job that smaller or less urgent ones of another batch are keeping out. That begins at once for a higher priority or a drawn check, and otherwise after 20 s. Small jobs still run in what is left beside it.
 - **No job is started only to strand a disk.** If neither a party nor the referee could check it, it waits unstarted.
 
 ## What else was weighed

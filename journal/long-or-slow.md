@@ -11,7 +11,7 @@ It then needed half a minute to work through them, and the leader gave up on eac
 
 ## The rules
 
-The steps of one program are about the same work. So their pace tells what the elapsed time cannot (35b89734, `schedule/pace.go`).
+The steps of one program are about the same work. So their pace tells what the elapsed time cannot (35b89734, `schedule/patience/pace.go`).
 
 1. While a batch's length is unknown, each signed step puts the deadline off by four times the referee's time for a step, up to 512 times the trial and 15 minutes.
 2. A late run that keeps a usual pace is waited for, if its deadline was too short for the job.

@@ -27,6 +27,8 @@ const (
 	refreshesPerRun, refreshTimePerWorker = 8, 150 * time.Microsecond
 	// A worker is refreshed when an estimate has changed by this share since it last was.
 	negligibleChange = 1.0 / 8
+	// So an estimate may have fallen to this share of what a worker's alarm was set by.
+	LeastOfEstimate = (1 - negligibleChange) / (1 + negligibleChange)
 	// A delay is negligible if this many of them would fit in a run.
 	NegligibleDelaysPerRun = 256
 	// A search among waiting jobs gives up after this many.

@@ -85,11 +85,11 @@ func (s *Supervisor) calmUntil(w *estimate.Worker) time.Duration {
 		}
 		s.noteCongestion(a)
 		s.noteQuestion(a)
-		run := a.Timing.Expected(job)
+		run := estimate.Scale(a.Timing.Expected(job), estimate.LeastOfEstimate)
 		until = min(until, a.Began+earned(a)+max(estimate.Milliseconds(a.AllowedMs), estimate.Scale(run, estimate.DeadlineFactor+estimate.DeadlineMargin)))
 		uneasy = uneasy || a.WasLate || a.Stopping || a.Finishes != 0
 		if silence := s.Timeouts.Progress + run/progressPerRun; a.Started {
-			until, uneasy = min(until, a.Since+silence), uneasy || s.isFarBehind(a, run)
+			until, uneasy = min(until, a.Since+silence), uneasy || s.isFarBehind(a, estimate.Scale(a.Ran, 1/estimate.LeastOfEstimate))
 		} else {
 			until = min(until, max(a.Since, w.AdvancedAt)+min(silence, longestStall))
 			uneasy = uneasy || w.HasWide || w.Urgent > 0 && (!a.Urgent || s.outranked(a)) || s.Receiving(w)

@@ -44,12 +44,12 @@ func (s *Supervisor) onlyLong(a *estimate.Attempt, run time.Duration) bool {
 // crawls reports whether a run is so slow that it will miss its deadline by far, while its batch has nothing else to do.
 // It is then late at once. Promise 2 leaves only one way round it, which is a trusted worker.
 func (s *Supervisor) crawls(a *estimate.Attempt) bool {
-	return s.isFarBehind(a, a.Timing.Expected(a.Job)) && s.MayGiveUpEarly(a.Job)
+	return s.isFarBehind(a, min(a.Ran, s.SeenRunning(a))) && s.MayGiveUpEarly(a.Job)
 }
 
-// isFarBehind is the first half of that, for a run that is expected to take so long.
-func (s *Supervisor) isFarBehind(a *estimate.Attempt, run time.Duration) bool {
-	ran := min(a.Ran, s.SeenRunning(a))
+// isFarBehind is the first half of that, for a run that has gone on for so long.
+func (s *Supervisor) isFarBehind(a *estimate.Attempt, ran time.Duration) bool {
+	run := a.Timing.Expected(a.Job)
 	if a.Timing.Step > 0 {
 		ran = min(ran, s.Now-a.StartedAt)
 	}
