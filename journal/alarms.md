@@ -36,7 +36,7 @@ We did not time the first four apart. In the second step, these parts of a profi
 | Workers share one copy of their admissions | 3.7 | under 1 |
 | rankings, by the first of these | 12 | 7 |
 
-We had guessed that the visits were the whole cost. Once they were gone, two thirds of the rest was waiting for memory: one line that read a job's number of steps took 17 s.
+We had guessed that the visits were the whole cost. Once they were gone, most of the rest seemed to be waiting for memory: one short function, which read a job's number of steps, took 17 s.
 
 ## What stands in the way
 

@@ -16,7 +16,7 @@ It was one type with 283 methods and 67 fields, and 148 of the 346 uses of one f
 
 | | before | after |
 | --- | --- | --- |
-| reads of a job's or an attempt's record | 383 | 0, and one file of 125 lines in `view` |
+| reads of a job's or an attempt's record | 383 | 0, and all in `view` |
 | methods of the largest type | 283 | 135 in `placement`, 83 in `patience`, 77 in `estimate`, 29 in `explain` |
 | its fields | 67 | 24, 17, 42 and 1 |
 | uses against the order of layers | 148 of 346 | none between the packages |
@@ -38,7 +38,7 @@ So it has grown. About 500 lines are for [many batches](many-batches.md) and 450
 
 ## How we knew that it still does the same
 
-- The split into packages was made by a program, from a list of where each function belongs. 130 simulated nights gave the same tallies before and after it.
+- The split into packages was made by a program, from a list of where each function belongs. 86 simulated nights gave the same tallies before and after it.
 - The views alone could not be compared so, because estimates now move a few milliseconds earlier. We first listed hungry workers as they were heard from, and two tests failed by the new order of chance.
   One fails for 1 seed in 50 on the old code too, and the other for 1 night in 12. With the old order of listing, their nights took the same time as before, to 0.2 s.
 - The uneven nights drew their machines and batches from the simulator's own dice, as they went. So a pinned seed was another night after any change, and 4 of 150 failed against 1. They are now drawn first, and the hard ones are written out. Both schedulers fail 2 of the same 150.
