@@ -34,6 +34,7 @@ Only the last was built.
 With 20 recalls pending, draining 40 workers made 40 reviews. It now makes 1 if they are one owner's, and 4 if each has its own, since only the last few parties matter
 (`TestLosingWorkersReadsPendingRecallsOnlyWhenThatCouldChangeThem`). After each entry, the ledger's tests make the whole review anyway, and fail if it finds anything.
 
-**One gap that reading found.** The end of a party's doubt had never caused a review: it had relied on the next unrelated one. It does now.
+**Two gaps had relied on the next unrelated review.** The end of a party's doubt had never caused one, which we found by reading. And a recall could be blocked for the debt of a late replay, which the blocking itself called off.
+The check found that in one of about 22,000 runs of random entries. Both are closed.
 
 **What is left.** A review still reads all pending recalls in one entry. A fleet of a few parties has one for each party that comes or goes. While a recall lacks an input, each pardon and each lost blob has one too.

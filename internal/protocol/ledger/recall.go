@@ -122,7 +122,11 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 		// The output may still be right, but no run that stands supports it.
 		t.condemn(job, "the referee refuted its root, and no other run was finished")
 	default:
-		t.setRecall(job, recallBlocked)
+		state := recallBlocked
+		if t.stopNeedlessRuns(job); t.remedy(job).Kind != game.Block { // a late replay is a debt only until it is called off
+			state = recallOpen
+		}
+		t.setRecall(job, state)
 	}
 }
 

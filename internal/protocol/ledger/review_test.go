@@ -65,3 +65,13 @@ func TestLosingWorkersReadsPendingRecallsOnlyWhenThatCouldChangeThem(t *testing.
 		}
 	}
 }
+
+func TestARecallIsNotBlockedForALateReplayThatIsCalledOff(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.catchBonnie()
+	job := p.Job(ledger.JobID{Batch: 1})
+	p.do(&ledgerpb.Miss{Attempt: p.give(job, p.pool).Id})
+	if p.do(&ledgerpb.GiveUp{Batch: 1, After: uint32(len(job.Attempts))}); !job.GivenUp || p.Wants(job).Runs() != 1 {
+		t.Error(Describe(job))
+	}
+}
