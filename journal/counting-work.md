@@ -39,7 +39,8 @@ These are counts of the innermost loop with 40 and with 400 of everything, in ab
 | `ledger.stop`, `ledger.pause` | commands x open jobs | 8,800 | 921,000 |
 | `ledger.excuse` | convictions x open jobs | 4,000 | 400,000 |
 
-All of those have gone with the fixes to the three stalls.
+All of those have gone with the fixes to the three stalls. A profile had also shown `verifier.SetTests`, which no scene reaches. It read two jobs of every live batch under the lock, each second and whenever a batch came.
+It now reads eight batches of each program, and those with the smallest jobs. Its own test counts the reads: 1,000 for 500 batches before, and about 20 now.
 
 ## What was tried, or weighed
 

@@ -1,7 +1,7 @@
 # `drill disputes` failed once on overloaded cores
 
 Ids: b2-known-70
-State: open
+State: the suspected cause was [removed later](b3-drill-disputes-early-delivery.md)
 Found by: a review of the problems that were known at 88c8937c
 
 ## How it showed

@@ -194,12 +194,20 @@ func (s *stock) collect() (awaited bool) {
 	return awaited
 }
 
-// sampleJobs returns, by program and in random order, the smallest jobs of each working batch and one that it draws.
+// sampleJobs returns, by program and in random order, the smallest jobs of some working batches and one that it draws from each.
+// It reads the store while the log waits. So it takes only a few batches of a program, and those that have the smallest jobs of all.
 func sampleJobs(l *ledger.Ledger, store ledger.Reader, demand fit.Demand, r *rand.Rand) map[string][]*sample {
 	samples := map[string][]*sample{}
 	batches := l.Batches()
 	r.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+	hasSmallest, draws := map[uint32]bool{}, map[string]int{}
+	for _, job := range demand.Overall() {
+		hasSmallest[job.Batch] = true
+	}
 	for _, batch := range batches {
+		if !hasSmallest[batch.Id] && !slices.ContainsFunc(batch.Programs, func(program []byte) bool { return draws[string(program)] < testsPerProgram }) {
+			continue
+		}
 		drawn := map[string]bool{}
 		add := func(index uint32, atRandom bool) bool {
 			job := ledger.ReadJob(store, ledger.JobID{Batch: batch.Id, Index: index})
@@ -207,6 +215,9 @@ func sampleJobs(l *ledger.Ledger, store ledger.Reader, demand fit.Demand, r *ran
 			usable := !l.Parked(spec) && ledger.InputsKept(store, job)
 			if usable && !drawn[program] {
 				samples[program], drawn[program] = append(samples[program], &sample{spec, batch.Id, labs.Of(batch.Name), atRandom}), atRandom
+				if atRandom {
+					draws[program]++
+				}
 			}
 			return usable
 		}
