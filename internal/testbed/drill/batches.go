@@ -56,7 +56,7 @@ func (d Batches) play(ctx context.Context, r *rehearsal) error {
 		return err
 	}
 	// measure counts runs at the workers, who can say even if no node answers.
-	measure := func(what string, batches []*promise.Batch) (runsPerSecond float64) {
+	measure := func(what string, batches []*promise.Batch) (runsPerSecond float64, _ error) {
 		for i := range waiters {
 			stop := r.spawn(ctx, func(ctx context.Context) error {
 				r.client.Wait(ctx, batches[i%len(batches)].Name) // it is here for its load
@@ -66,25 +66,34 @@ func (d Batches) play(ctx context.Context, r *rehearsal) error {
 		}
 		sleep(ctx, runsToSettle*d.Run)
 		began, before := time.Now(), finished.Load()
-		seen := r.observe(ctx, batches[0].Name, time.After(d.Watch))
+		seen, err := r.observe(ctx, batches[0].Name, time.After(d.Watch))
+		if err != nil {
+			return 0, err
+		}
 		runsPerSecond = float64(finished.Load()-before) / time.Since(began).Seconds()
 		r.Say("With %s and %d waits: %.1f runs/s; %v.", what, waiters, runsPerSecond, seen)
-		return runsPerSecond
+		return runsPerSecond, nil
 	}
 
 	one, err := r.witness.Submit(ctx, r.client, "one", d.jobs(int(d.JobsOfOne())))
 	if err != nil {
 		return err
 	}
-	alone := measure("one batch", []*promise.Batch{one})
-	if err := r.awaitEnd(ctx, one); err != nil {
+	alone, err := measure("one batch", []*promise.Batch{one})
+	if err == nil {
+		err = r.awaitEnd(ctx, one)
+	}
+	if err != nil {
 		return err
 	}
 	witnessed, err := d.submitMany(ctx, r)
 	if err != nil {
 		return err
 	}
-	together := measure(fmt.Sprint(d.Batches, " batches"), witnessed)
+	together, err := measure(fmt.Sprint(d.Batches, " batches"), witnessed)
+	if err != nil {
+		return err
+	}
 	r.Say("That is %.2f of one batch's rate. Roofline: %.1f runs/s, with every slot busy.", together/alone, float64(d.Workers)/d.Run.Seconds())
 	live, _, err := r.countLive(ctx)
 	if err != nil {

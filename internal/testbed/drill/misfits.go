@@ -53,7 +53,10 @@ func (m Misfits) play(ctx context.Context, r *rehearsal) error {
 	if err != nil {
 		return err
 	}
-	before := r.observe(ctx, b.Name, time.After(m.Watch))
+	before, err := r.observe(ctx, b.Name, time.After(m.Watch))
+	if err != nil {
+		return err
+	}
 	r.Say("With %d open jobs: %v.", open, before)
 
 	misfits := team("small", m.Misfits)
@@ -65,7 +68,11 @@ func (m Misfits) play(ctx context.Context, r *rehearsal) error {
 		return fmt.Errorf("%.0f s after the misfits began to join: %w", time.Since(began).Seconds(), err)
 	}
 	r.Say("%d misfits joined in %.1f s.", m.Misfits, time.Since(began).Seconds())
-	r.Say("With the misfits: %v.", r.observe(ctx, b.Name, time.After(m.Watch)))
+	after, err := r.observe(ctx, b.Name, time.After(m.Watch))
+	if err != nil {
+		return err
+	}
+	r.Say("With the misfits: %v.", after)
 	r.Say("Roofline: %.2f cores, if an idle machine costs no more than a busy one.", before.cores*float64(m.Workers+m.Misfits)/float64(m.Workers))
 
 	close(hurry)

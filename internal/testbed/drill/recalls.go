@@ -54,13 +54,18 @@ func (d Recalls) play(ctx context.Context, r *rehearsal) error {
 	}
 	r.Say("%d jobs were accepted, at %.0f jobs/s. Then %d machines began to lie.", before.Accepted, calm.jobsPerSecond(), d.Liars)
 
-	over, seen := make(chan time.Time), make(chan spell, 1)
-	go func() { seen <- r.observe(ctx, b.Name, over) }()
+	over := make(chan time.Time)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		if seen, err := r.observe(ctx, b.Name, over); err == nil {
+			r.Say("Meanwhile: %v.", seen)
+		}
+	})
 	began := time.Now()
 	after, err := r.awaitSettled(ctx, b)
 	took := time.Since(began)
 	close(over)
-	if r.Say("Meanwhile: %v.", <-seen); err != nil {
+	if watcher.Wait(); err != nil {
 		return err
 	}
 	if err := r.witness.Collect(ctx, r.client, b); err != nil {

@@ -29,7 +29,7 @@ type spell struct {
 }
 
 // observe watches the cluster until over is closed. It takes turns to ask about one batch, and about all.
-func (r *rehearsal) observe(ctx context.Context, batch string, over <-chan time.Time) (s spell) {
+func (r *rehearsal) observe(ctx context.Context, batch string, over <-chan time.Time) (s spell, _ error) {
 	began, before := time.Now(), r.client.Nodes(ctx)
 	for turn, ended := 0, false; !ended; turn++ {
 		asked := time.Now()
@@ -40,7 +40,7 @@ func (r *rehearsal) observe(ctx context.Context, batch string, over <-chan time.
 		}
 		select {
 		case <-ctx.Done():
-			ended = true
+			return s, ctx.Err()
 		case <-over:
 			ended = true
 		case <-time.After(statusGap):
@@ -56,7 +56,7 @@ func (r *rehearsal) observe(ctx context.Context, batch string, over <-chan time.
 			s.cores += float64(n.Status.CpuMs-was.CpuMs) / float64(s.took.Milliseconds())
 		}
 	}
-	return s
+	return s, ctx.Err()
 }
 
 // status runs the command itself, so that it makes whatever calls the command makes.
