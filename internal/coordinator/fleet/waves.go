@@ -4,12 +4,13 @@ import (
 	"context"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 )
 
 // GiveTurns has this node's workers stage the running batches, until ctx ends.
 func (f *Fleet) GiveTurns(ctx context.Context) {
-	for f.newBatch.Wait(ctx, f.waves.Interval(time.Now())) {
+	for notify.Sleep(ctx, f.waves.Rest()) && f.newBatch.Wait(ctx, f.waves.Interval(time.Now())) {
 		if !f.ledger.Ready() {
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
+	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/fit"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -69,7 +70,7 @@ func (b *Verifier) SetTests(ctx context.Context, announce func()) {
 	defer running.Wait()
 	r, stocks := newRand(), map[string]*stock{}
 	var demand fit.Demand
-	for b.restock.Wait(ctx, time.Second) {
+	for notify.Sleep(ctx, demand.Rest()) && b.restock.Wait(ctx, time.Second) {
 		var samples map[string][]*sample
 		b.ledger.View(func(l *ledger.Ledger, store ledger.Reader) {
 			demand = demand.Refreshed(l, store)

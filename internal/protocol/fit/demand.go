@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
@@ -73,6 +74,10 @@ func (d Demand) Best(w *ledger.Worker, c *pb.Capacity, b *ledger.Batch) (job *pb
 	}
 	return job, best
 }
+
+// Rest returns how long to wait before the next refresh, whatever comes meanwhile. A refresh visits every working batch while
+// the log waits, for a few microseconds each. One for each new batch would make a stream of submissions take quadratic time.
+func (d Demand) Rest() time.Duration { return time.Duration(len(d.batches)) * 100 * time.Microsecond }
 
 // Refreshed returns the demand as it is now. A large batch takes several calls.
 func (d Demand) Refreshed(l *ledger.Ledger, store ledger.Reader) Demand {

@@ -98,6 +98,12 @@ func (v *Waves) state() (batches []uint32, _ fit.Demand) {
 	return v.order, v.demand
 }
 
+// Rest returns the least time between two calls of [Waves.Advance].
+func (v *Waves) Rest() time.Duration {
+	_, demand := v.state()
+	return demand.Rest()
+}
+
 // ask notes how far a worker is with a batch, and reports whether it may fetch.
 func (v *Waves) ask(batch, worker uint32, like peers, c *pb.Capacity, now time.Time) bool {
 	v.mu.Lock()
