@@ -32,6 +32,9 @@ Then 13,274 histories were recorded before the deletion, from the ledger's tests
 Two differences remain, and no recorded history has either. A leg whose start has been freed now has only its block, where an heir or a replay could have been asked for before.
 And a recalled job that also seeks an opponent wants both runs. An independent tester found the second by reading, and no other in 2,700 random games with the assertion on.
 
+**Its cost.** `BenchmarkApply` makes 3.4% more allocations for a calm job than on 810e1c4c, and 4.0% more for a disputed one, with the indexes included. Its times were no worse in three alternating runs on a busy machine:
+82 to 107 µs against 103 to 138 for a calm job. That is too noisy to show a gain.
+
 ## The counts
 
 This is step 1 of four. It changes who decides, and not yet who writes, so most of the study's counts stand.

@@ -184,7 +184,7 @@ func TestAnAuditRaisesOneAlarmForAWrongResultAndRewritesNothing(t *testing.T) {
 	for i := range specs {
 		id := ledger.JobID{Batch: 1, Index: uint32(i)}
 		y.Do(y.Grant(id, y.join("third", fmt.Sprint(i), truthful).Id))
-		if job := y.Job(id); len(job.Attempts) > 2 || y.Needs(job) != (ledger.Need{Replay: true, Background: true}) {
+		if job := y.Job(id); len(job.Attempts) > 2 || y.Needs(job) != (Need{Replay: true, Background: true}) {
 			t.Fatalf("an audit wants only a trusted worker: %v", job)
 		}
 		y.finish(y.Job(id), pool)

@@ -64,11 +64,11 @@ func TestOnlyAnAttemptsOwnPrefixIsLogged(t *testing.T) {
 func TestAFinishThatDiffersCallsForAReplayWhoeverElseIsHeard(t *testing.T) {
 	l := newLoss(t, colluder, &pb.BatchOptions{})
 	finish := l.grantFinish()
-	if need := l.Needs(l.job); need != (ledger.Need{}) {
+	if need := l.Needs(l.job); need != (Need{}) {
 		t.Errorf("beside its finish it needs %+v", need)
 	}
 	l.Do(l.Run(finish))
-	if need := l.Needs(l.job); need != (ledger.Need{Replay: true}) || l.checker.Root != nil {
+	if need := l.Needs(l.job); need != (Need{Replay: true}) || l.checker.Root != nil {
 		t.Fatalf("%s needs %+v", Describe(l.job), need)
 	}
 	if l.finish(l.finish(l.job, l.trusted), l.seat("west", truthful)); !game.Agreed(l.job) || l.first.Faults != 1 {

@@ -133,7 +133,7 @@ func TestAConvictionReleasesADebtAndItsDrawMustBeMadeUpFor(t *testing.T) {
 	m := newMill(t, 2)
 	job, rogue := m.begin(m.south), m.join("rogue", "r", liar)
 	m.give(job, rogue)
-	if m.finish(m.begin(m.north), rogue); m.Needs(job) != (ledger.Need{Runs: 2}) {
+	if m.finish(m.begin(m.north), rogue); m.Needs(job) != (Need{Runs: 2}) {
 		t.Errorf("%s needs %+v", Describe(job), m.Needs(job))
 	}
 }

@@ -61,7 +61,7 @@ func (c chain) setLost(blob string, lost bool) ledger.Changes {
 func (c chain) wantParked(parked bool) {
 	c.t.Helper()
 	job := c.Job(tuesday)
-	if c.Parked(job.Spec) != parked || (c.Needs(job) == ledger.Need{}) != parked {
+	if c.Parked(job.Spec) != parked || (c.Needs(job) == Need{}) != parked {
 		c.t.Fatalf("Monday is %s and Tuesday is %s", Describe(c.job(1)), Describe(job))
 	}
 }

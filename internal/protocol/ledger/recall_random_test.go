@@ -34,13 +34,13 @@ type muddle struct {
 	rand    *rand.Rand
 	workers []*ledger.Worker
 	// What the scheduler knows: each job's needs, as of the last entry that named the job.
-	told map[ledger.JobID]ledger.Need
+	told map[ledger.JobID]Need
 }
 
 var muddled = []ledger.JobID{{Batch: 1}, {Batch: 2}}
 
 func newMuddle(t *testing.T, seed uint64) *muddle {
-	m := &muddle{yard: newYard(t), rand: rand.New(rand.NewPCG(seed, 0)), told: map[ledger.JobID]ledger.Need{}}
+	m := &muddle{yard: newYard(t), rand: rand.New(rand.NewPCG(seed, 0)), told: map[ledger.JobID]Need{}}
 	for _, owner := range []string{"north", "south", "east", "west", ledger.Referee} {
 		m.workers = append(m.workers, m.join(owner, "w", truthful))
 	}

@@ -293,7 +293,7 @@ func TestTrustedReplaysThatGiveNoRootBlockARecallAndRaiseNoAlarm(t *testing.T) {
 			t.Fatal(Describe(p.job(1)))
 		}
 	}
-	if p.measure(p.north, pb.Action_ACTION_REINSTATE); p.Job(ledger.JobID{Batch: 1}) == nil || p.Needs(p.job(1)) != (ledger.Need{Runs: 1}) {
+	if p.measure(p.north, pb.Action_ACTION_REINSTATE); p.Job(ledger.JobID{Batch: 1}) == nil || p.Needs(p.job(1)) != (Need{Runs: 1}) {
 		t.Errorf("want a run by the third party, and no further replay: %s", Describe(p.job(1)))
 	}
 }
@@ -426,7 +426,7 @@ func TestAnIdleTrustedWorkerTakesThePlaceOfAMissingThirdParty(t *testing.T) {
 		{&ledgerpb.GiveUp{Batch: 1, After: 2}, false},
 		{&ledgerpb.GiveUp{Batch: 1, TakeBack: true}, true},
 	} {
-		if p.do(step.command); ledger.Recalled(p.job(1)) != step.open || p.Needs(p.job(1)) != (ledger.Need{Replay: step.open, Background: step.open}) {
+		if p.do(step.command); ledger.Recalled(p.job(1)) != step.open || p.Needs(p.job(1)) != (Need{Replay: step.open, Background: step.open}) {
 			t.Fatalf("after %v it needs %+v: %s", step.command, p.Needs(p.job(1)), Describe(p.job(1)))
 		}
 	}
@@ -453,7 +453,7 @@ func TestARecallThatHasUsedUpItsAttemptsIsBlockedAndNotGivenUp(t *testing.T) {
 func TestWithTooFewPartiesToClearColludersTheRestIsLeftToATrustedReplay(t *testing.T) {
 	p := newPlot(t, Forgetful)
 	p.catchBonnie()
-	if job := p.again(1, p.north); p.Needs(job) != (ledger.Need{Replay: true}) {
+	if job := p.again(1, p.north); p.Needs(job) != (Need{Replay: true}) {
 		t.Error(Describe(job), p.Needs(job))
 	}
 }
@@ -462,7 +462,7 @@ func TestAnAuditSettlesABlockedRecall(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.catchBonnie()
 	p.measure(p.north, pb.Action_ACTION_DRAIN)
-	if p.audit(1); p.Needs(p.job(1)) != (ledger.Need{Replay: true}) || !p.again(1, p.pool).Alarm {
+	if p.audit(1); p.Needs(p.job(1)) != (Need{Replay: true}) || !p.again(1, p.pool).Alarm {
 		t.Error(Describe(p.job(1)))
 	}
 }

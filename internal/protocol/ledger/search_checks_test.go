@@ -228,7 +228,7 @@ func (s *search) checkNotStuck(p *position) {
 	}) {
 		return
 	}
-	need, owner := p.Needs(p.job), "stranger"
+	need, owner := NeedOf(p.Wants(p.job)), "stranger"
 	if need.Replay {
 		owner = ledger.Referee
 	}
@@ -237,7 +237,7 @@ func (s *search) checkNotStuck(p *position) {
 		m.play(next)
 		return len(next.job.Attempts) > len(p.job.Attempts)
 	})
-	if need == (ledger.Need{}) || !granted {
+	if need == (Need{}) || !granted {
 		s.fail(p, "promise 4: it waits for nothing, and asks for %+v", need)
 	}
 }

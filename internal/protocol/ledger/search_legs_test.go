@@ -206,7 +206,7 @@ func (c *relay) visit(eventsLeft int) {
 	}
 	atRest := true
 	for _, leg := range legs {
-		if c.Job(ledger.IDOf(leg)) != nil && c.Needs(leg) != (ledger.Need{}) {
+		if c.Job(ledger.IDOf(leg)) != nil && c.Needs(leg) != (Need{}) {
 			atRest = false
 			try(fmt.Sprint("leg ", leg.Spec.Leg.Number, " is run"), eventsLeft, func(c *relay) { c.advance(leg) })
 		}
@@ -231,7 +231,7 @@ func (c *relay) check(legs []*ledgerpb.Job) {
 		stored, before := ledger.ReadBlob(c.Store, ledger.RunSpec(leg).Leg.Start.Sha256) != nil, legs[i]
 		acceptedIsStored := ledger.ReadBlob(c.Store, leg.Spec.Leg.Start.Sha256) != nil
 		switch {
-		case !stored && (leg == job && !leg.Astray || c.Needs(leg) != ledger.Need{}): // a false start is of no use
+		case !stored && (leg == job && !leg.Astray || c.Needs(leg) != Need{}): // a false start is of no use
 			c.fail("leg %d needs its start, which is not kept", i+2)
 		case before.OutputWanted && leg.Recall != pb.Recall_RECALL_BLOCKED:
 			c.fail("leg %d is computed again for nobody", i+1)

@@ -18,7 +18,7 @@ func TestACheatThatNeverAnswersCannotKeepARecallFromATrustedReplay(t *testing.T)
 	y.play(Lasting, flaky, north)
 	job := y.Job(ledger.JobID{Batch: 1})
 	for range 3 {
-		if need := y.Needs(job); need != (ledger.Need{Runs: 1}) {
+		if need := y.Needs(job); need != (Need{Runs: 1}) {
 			t.Fatalf("it needs %+v: %s", need, Describe(job))
 		}
 		run := y.give(job, dee)
@@ -26,7 +26,7 @@ func TestACheatThatNeverAnswersCannotKeepARecallFromATrustedReplay(t *testing.T)
 		y.do(&ledgerpb.Bypass{Attempt: run.Id, Serial: run.Serial})
 	}
 	// Parties are still asked, since there may be no trusted worker that can run it.
-	if need := y.Needs(job); need != (ledger.Need{Runs: 1, Replay: true}) {
+	if need := y.Needs(job); need != (Need{Runs: 1, Replay: true}) {
 		t.Fatalf("it needs %+v: %s", need, Describe(job))
 	}
 	if y.Do(y.Run(y.give(job, dee))); !y.Needs(job).Replay {

@@ -176,7 +176,7 @@ func TestALostOutputOfAnOlderJobIsComputedAgain(t *testing.T) {
 		c.Do(c.Grant(monday, c.join("north", "n", truthful).Id))
 		c.deliver(c.join("south", "s", truthful), "restart")
 		pool := c.jail(c.upgrade(c.join(ledger.Referee, "pool", truthful))[0])
-		if c.setLost("restart", true); c.Needs(c.job(1)) != (ledger.Need{Replay: true}) {
+		if c.setLost("restart", true); c.Needs(c.job(1)) != (Need{Replay: true}) {
 			t.Fatalf("it needs %+v", c.Needs(c.job(1)))
 		}
 		if c.deliver(pool, blob); c.job(1).Recall != want || c.Lost(blobNamed("restart").Sha256) != (blob == "other") {
