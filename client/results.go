@@ -6,7 +6,9 @@ import (
 	"io"
 	"iter"
 	"path/filepath"
+	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
@@ -139,17 +141,50 @@ func (c *Client) resultPages(ctx context.Context, request *pb.ListResultsRequest
 	})
 }
 
-// resultsAt lists those jobs with some indexes that have ended, with their small outputs. The indexes must ascend.
+// resultsAt lists, in any order, those jobs with some indexes that have ended, with their small outputs. The indexes must ascend.
+// It does not make sure that the batch is still the same, so its outputs count only if they fit the digests of another list.
 func (c *Client) resultsAt(ctx context.Context, batch string, indexes []uint32) iter.Seq2[[]*pb.JobResult, error] {
+	// A page holds only some hundred outputs, and a busy node keeps each request waiting for its turn.
+	const atOnce, leastEach = 4, 512
 	return func(yield func([]*pb.JobResult, error) bool) {
-		for from, bits := range mask.Of(indexes) {
-			for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, MaskFrom: from, Mask: bits, Outputs: true, AlarmedOutputs: true}) {
-				if !yield(jobs, err) || err != nil {
-					return
-				}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		group, ctx := errgroup.WithContext(ctx)
+		listed := make(chan []*pb.JobResult)
+		for part := range slices.Chunk(indexes, max(leastEach, len(indexes)/atOnce+1)) {
+			group.Go(func() error { return c.sendResultsAt(ctx, batch, part, listed) })
+		}
+		go func() {
+			group.Wait()
+			close(listed)
+		}()
+		for jobs := range listed {
+			if !yield(jobs, nil) {
+				return
+			}
+		}
+		if err := group.Wait(); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (c *Client) sendResultsAt(ctx context.Context, batch string, indexes []uint32, to chan<- []*pb.JobResult) error {
+	for from, bits := range mask.Of(indexes) {
+		for page, more := []byte(nil), true; more; more = len(page) > 0 {
+			r, err := read(ctx, c, (*node).ListResults, &pb.ListResultsRequest{Batch: batch, MaskFrom: from, Mask: bits, Outputs: true, AlarmedOutputs: true, Page: page})
+			if err != nil {
+				return err
+			}
+			select {
+			case to <- r.Results:
+				page = r.NextPage
+			case <-ctx.Done():
+				return ctx.Err()
 			}
 		}
 	}
+	return nil
 }
 
 func accepted(r *pb.JobResult) bool { return r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED }

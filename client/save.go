@@ -50,8 +50,10 @@ func (f *Folder) save(ctx context.Context, b *pb.Batch, jobs []*pb.JobResult, fr
 	if err = cmp.Or(err, saved.Add(f.Path, s.record...)); err != nil {
 		return err
 	}
-	if err := durable.SyncTrees(f.Path, s.unsynced...); err != nil {
-		return err
+	if isSynced := f.Hidden && len(s.unsynced) == 0 && len(s.found) > 0; !isSynced {
+		if err := durable.SyncTrees(f.Path, s.unsynced...); err != nil {
+			return err
+		}
 	}
 	for name, c := range s.found {
 		f.copies.Store(name, c)
