@@ -160,6 +160,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A site's cache is nginx](site-cache.md) | 40 workers that ask together cause one fetch. |
 | [A piece is the unit of transfer, and not of storage](pieces.md) | A changed value sends 1% of a file. A GB costs the nodes 9.3 s, against 18. |
 | [Workers stage before they are given jobs](staging.md) | On slow links, 120 workers start in 1.1 of the links' time. Every job had needed a replay. |
+| [A wave grows with each worker that stages quickly](quick-turns.md) | Simulated, 1,000 workers have 5 MB after 2.4 s, against 10.6. The links need 1.8. |
 | [A backup pins the blobs, in the ledger](backups.md) | A backup had lacked 116 of 122 blobs, and exited 0. |
 | [`Apply` appends each receipt's statement](receipts.md) | It needs no recovery code, and cost 10 to 14% of the peak rate. |
 | [The node lists a receipt's files when it is asked](batch-receipts.md) | Nothing changes in the log. 40,000 jobs take 83 MB, and 6 s to verify. |
@@ -193,6 +194,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Walk a batch file's lines by hand](batch-files.md) | 111 ms for 40,000 lines, against 360. |
 | [Ask a program for many sizes at once](state-sizes.md) | 40,000 jobs are submitted in 3.3 s, against 5.8. |
 | [One answer to "may this output be used?"](usable.md) | Four copies of the rule, and three of "may a job be built on it?", had let recalled and alarmed outputs through. |
+| [A submission does less for each job, on all cores](the-start-of-a-night.md) | 40,000 jobs are logged in 0.9 s, against 1.6. A million miss their aim of 6 s. |
+| [Every output is fetched and synced while the batch runs](the-end-of-a-night.md) | The download ends 1.2 s after 40,000 jobs, against 8.8, on three busy cores. |
 | [Download outputs while the batch runs](early-download.md) | By argument: 400 GB take 53 minutes at 1 Gbit/s. |
 | [Time a probe while the batch runs](drifting-hosts.md) | By argument: the hosts' speed moves by a third within minutes. |
 | [Measure the target nights in miniature](miniatures.md) | With ample trusted slots, real runs had 1.081 and 1.070, and the simulator 1.072 and 1.071. |

@@ -1,5 +1,7 @@
 # Download outputs while the batch runs
 
+Replaced in part: [every output is now fetched and synced early](the-end-of-a-night.md), small ones too.
+
 **The problem.** A night is timed until its last download, and `exec` and `submit --out` began to download only after the last job. The lab's night has 400 GB of outputs.
 At 1 Gbit/s that is 53 minutes, or a tenth of the night, in which the whole fleet is idle. No measurement showed it: ours have a few gigabytes, on a fast link, and the simulator does not download.
 

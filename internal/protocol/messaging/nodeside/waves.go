@@ -17,7 +17,7 @@ import (
 // did, a link would stand idle. Nobody knows the links, so a wave doubles until that no longer changes the
 // total rate. That takes seconds to measure, which is longer than a small input needs on a fast link. So a wave also grows
 // with each worker that has finished quickly. The rates are the workers' word. A false one makes the wave larger, which is no
-// worse than having no waves. See journal/staging.md.
+// worse than having no waves. See journal/staging.md and journal/quick-turns.md.
 
 const (
 	// Turns are given out this often, and more often while they may be quick.
