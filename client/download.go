@@ -182,7 +182,7 @@ func (e *IncompleteError) note(jobs []*pb.JobResult, in *Folder) (ended []*pb.Jo
 			ended = append(ended, job)
 		}
 		// The lab's copy of a lost output may be the last, and one that was not repeated may be right.
-		if answer := usable.Of(job); HasOutput(job) || in.skips(job) || (answer == usable.Lost || answer == usable.Unrepeated) && holds(filepath.Join(in.Path, job.Name), job.Result) {
+		if HasOutput(job) || in.skips(job) || (usable.Of(job) == usable.Lost || in.keepsUnrepeated(job)) && holds(filepath.Join(in.Path, job.Name), job.Result) {
 			continue
 		}
 		if err := in.MoveAside(job.Name); err != nil {

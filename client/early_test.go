@@ -83,14 +83,14 @@ func TestTheLastPassTrustsNothingThatWasFetchedEarly(t *testing.T) {
 				if isHidden {
 					early = to.Path
 				}
-				for _, name := range []string{"alarmed", "recalled", "rotten", "removed", "restored", "late", "untouched"} {
+				for _, name := range []string{"alarmed", "recalled", "rotten", "removed", "restored", "late", "untouched", "unrepeated"} {
 					accept(t, name, []byte(name))
 				}
 				late := n.results[5].Result
 				n.results[5].Result = nil
 				accept(t, "restored", []byte("another"))
-				another := n.results[7].Result
-				n.results = n.results[:7]
+				another := n.results[8].Result
+				n.results = n.results[:8]
 
 				var untouched os.FileInfo
 				wait := func(context.Context) (err error) {
@@ -103,6 +103,7 @@ func TestTheLastPassTrustsNothingThatWasFetchedEarly(t *testing.T) {
 					}
 					fetched("alarmed")
 					fetched("restored")
+					fetched("unrepeated")
 					if untouched, err = os.Stat(fetched("untouched")); err != nil {
 						return err
 					}
@@ -114,12 +115,13 @@ func TestTheLastPassTrustsNothingThatWasFetchedEarly(t *testing.T) {
 					n.mu.Lock()
 					defer n.mu.Unlock()
 					n.results[0].Alarm, n.results[1].Recalled, n.results[4].Result, n.results[5].Result = true, true, another, late
+					n.results[7].Recalled, n.results[7].RecallBlocked, n.results[7].ReplayDiffered = true, true, true
 					return err
 				}
 				var last error
 				for _, last = range c.DownloadTo(t.Context(), "b", to, wait) {
 				}
-				if missing, _ := errors.AsType[*IncompleteError](last); missing == nil || *missing != (IncompleteError{Jobs: 7, Alarmed: 1, Recalled: 1}) {
+				if missing, _ := errors.AsType[*IncompleteError](last); missing == nil || *missing != (IncompleteError{Jobs: 8, Alarmed: 1, Recalled: 1, Unrepeated: 1}) {
 					t.Errorf("it ended with %v", last)
 				}
 				got := map[string]string{}

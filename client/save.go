@@ -201,7 +201,7 @@ func (f *Folder) wanted(batch string, jobs []*pb.JobResult) (wanted []*pb.JobRes
 	for _, r := range jobs {
 		if HasOutput(r) {
 			wanted = append(wanted, r)
-		} else if _, absent := os.Lstat(filepath.Join(f.Path, r.Name)); absent == nil && usable.Of(r) == usable.Unrepeated {
+		} else if _, absent := os.Lstat(filepath.Join(f.Path, r.Name)); absent == nil && f.keepsUnrepeated(r) {
 			if record == nil {
 				record, err = saved.Read(f.Path)
 			}
@@ -211,6 +211,11 @@ func (f *Folder) wanted(batch string, jobs []*pb.JobResult) (wanted []*pb.JobRes
 		}
 	}
 	return wanted, err
+}
+
+// keepsUnrepeated reports whether a job's replay has differed, and a copy of its output may stay. One in a hidden folder has never been handed over.
+func (f *Folder) keepsUnrepeated(r *pb.JobResult) bool {
+	return usable.Of(r) == usable.Unrepeated && !f.Hidden
 }
 
 // sift calls do for several items at once, and returns those with which it is not done, in order.
