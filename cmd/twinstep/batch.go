@@ -146,7 +146,7 @@ func submitFile(ctx context.Context, c *client.Client, path, name, out string, o
 	if err != nil {
 		return nil, err
 	}
-	if err := ensemble.CheckRowsOfFile(ctx, c, lines); err != nil {
+	if err := ensemble.CheckSweep(ctx, c, lines); err != nil {
 		return nil, err
 	}
 	if cli.LegIn(options) == (batchfile.Leg{}) {

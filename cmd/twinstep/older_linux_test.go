@@ -76,28 +76,3 @@ func TestAStampThatKeepHasLeftOutStillHasTheTimeOfItsRestart(t *testing.T) {
 	d.sh(0, nightOf("1", "--keep restart")+" && "+nightOf("2", "--keep restart"))
 	d.has("n2/job/stdout", "same\n")
 }
-
-func TestTheFirstNightAfterAnUpgradeAsksAboutAnOlderFileThatItLooksFor(t *testing.T) {
-	d := newDesk(t).staffed()
-	d.script("run.sh", "echo $1 >turn$(($1 % 2)); if [ -f grid ]; then cat grid; else echo $1 >grid; fi")
-	d.sh(0, nightOf("1", "")+" && "+nightOf("2", "")+" && rm n2/job/.twinstep-folder")
-	d.asOfEarlierRelease("n1", 0)
-	d.asOfEarlierRelease("n2", 0)
-	d.says(2, nightOf("3", ""), "looks for grid")
-	d.sh(0, nightOf("3", "--file grid=n1/job/grid"))
-	d.has("n3/job/stdout", "1\n")
-	d.sh(0, "rm -r n3; "+nightOf("3", "--hide-if-there grid"))
-	d.has("n3/job/grid", "3\n")
-}
-
-func TestTheFirstNightAfterAnUpgradeAsksAboutAnOlderDirectoryAndARewrittenFile(t *testing.T) {
-	d := newDesk(t).staffed()
-	d.script("run.sh", "[ $1 != 1 ] || { mkdir mesh; echo grid >mesh/grid; echo tuned >params; }; [ $1 != 3 ] || cat mesh/grid params; true")
-	d.sh(0, "echo default >params; touch -d yesterday params; "+nightOf("1", "")+" && "+nightOf("2", "")+" && rm -f n?/job/.twinstep-folder")
-	d.asOfEarlierRelease("n1", 0)
-	d.asOfEarlierRelease("n2", 0)
-	d.says(2, nightOf("3", ""), "looks for mesh")
-	d.says(2, "cp -r n1/job/mesh n2/job; "+nightOf("3", ""), "reads your params")
-	d.sh(0, "cp n1/job/params n2/job; "+nightOf("3", ""))
-	d.has("n3/job/stdout", "grid\ntuned\n")
-}

@@ -18,26 +18,6 @@ func TestKnownBugARepeatIgnoresTheTimeOfADirectoryAboveItsFolder(t *testing.T) {
 	}
 }
 
-func TestKnownBugASweepMissesAnEditOfAFileThatOnlyALaterMemberHasWritten(t *testing.T) {
-	known.Failing(t, "b2-lab-17b", `tue/2/stdout has "dt=10 warm\n"`)
-	d := newDesk(t).staffed()
-	d.script("run.sh", "cat nml; [ $1 = 1 ] || sed -i s/cold/warm/ nml")
-	const sweep = "twinstep program add m --jail-only --clean-env -- ./run.sh 2 && twinstep sweep m '{1..2}' --as-args "
-	d.sh(0, "echo dt=10 cold >nml; "+sweep+"| twinstep submit - --batch mon --wait")
-	d.sh(0, "echo dt=5 warm >nml; "+sweep+"--after mon | twinstep submit - --batch tue --out tue")
-	d.has("tue/2/stdout", "dt=5 warm\n")
-}
-
-func TestKnownBugRowsThatMovedDuringAnEarlierReleasesNightSwapTheirRestarts(t *testing.T) {
-	known.Failing(t, "b2-stages-4", "exited 0, not 2")
-	d := newDesk(t)
-	const night, rest = "; unset TWINSTEP_TOKEN; " + execInto, " --clean-env --table ../t.csv -- echo '{site}' "
-	d.sh(0, `printf '%s\n' site oslo rome >../t.csv`+night+"../mon"+rest+"mon")
-	d.sh(0, `printf '%s\n' site rome oslo >../t.csv`)
-	d.asOfEarlierRelease("../mon", -time.Hour)
-	d.sh(2, ":"+night+"../tue --after ../mon"+rest+"tue")
-}
-
 func TestKnownBugHardLinksAreTwoFilesInTheNextNight(t *testing.T) {
 	known.Failing(t, "b2-known-63b", `tue/1/stdout has "day\n", not`)
 	d := newDesk(t).staffed()
@@ -58,16 +38,6 @@ func TestKnownBugARestartWaitsAgainForANodeThatWasDeclaredLost(t *testing.T) {
 		s.awaitStatus("waiting for node 3")
 		t.Error("it waits again, and nothing is served")
 	}
-}
-
-func TestKnownBugAFileThatAnEarlierReleasesNightHasRemovedComesBack(t *testing.T) {
-	known.Failing(t, "b2-upgrades-1", `n2/job/stdout has "cold\n", not`)
-	d := newDesk(t).staffed()
-	d.script("run.sh", "cat COLD; rm -f COLD")
-	d.sh(0, "echo cold >COLD; "+nightOf("1", "")+" && rm n1/job/.twinstep-folder")
-	d.asOfEarlierRelease("n1", 0)
-	d.sh(0, nightOf("2", ""))
-	d.has("n2/job/stdout", "")
 }
 
 func TestKnownBugASweepRefusesALogToWhichEachMemberAddsOtherLines(t *testing.T) {

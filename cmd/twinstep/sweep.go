@@ -32,6 +32,7 @@ func sweepCommand(a *cli.App) *cobra.Command {
 		RunTime string           `json:"run_time,omitempty"`
 		Leg     batchfile.Leg    `json:"leg,omitzero"`
 		Row     batchfile.Row    `json:"row,omitempty"`
+		After   string           `json:"after,omitempty"`
 	}
 	var (
 		arguments, paths, taken           []string
@@ -114,7 +115,7 @@ ended or are not in that batch, and names each on standard error.`,
 		if err := last.CheckRows(ctx, cells, tonight, asFile); err != nil {
 			return err
 		}
-		job.Program = args[0]
+		job.Program, job.After = args[0], after
 		var shared []batchfile.File
 		texts := slices.Concat(args, arguments, taken, []string{asFile})
 		for _, path := range paths {
@@ -129,17 +130,18 @@ ended or are not in that batch, and names each on standard error.`,
 			return cli.Exit(fmt.Errorf("a batch file holds only UTF-8, and this is not: %.60q", texts[i]), cli.ExitBadInput,
 				`Write each job's text to a file, and give that by its "path".`)
 		}
-		var inherited []client.Run
+		var inherited []batchfile.Job
 		for name := range tonight {
 			if run := earlier[name]; len(taken) == 0 && run.JobResult != nil && run.IsSound() && run.Result.Files != nil {
-				inherited = append(inherited, run)
+				files := batchfile.WithInherited(shared, run.Batch+"/"+name, nil)
+				if asFile != "" {
+					files = append(files, batchfile.File{Name: asFile, Text: new("")})
+				}
+				inherited = append(inherited, batchfile.Job{Program: job.Program, Files: files, After: after})
 			}
 		}
-		given := slices.Clip(shared)
-		if asFile != "" {
-			given = append(given, batchfile.File{Name: asFile, Text: new("")})
-		}
-		if err := ensemble.CheckEdits(ctx, c, job.Program, inherited, given); err != nil {
+		// This only refuses early. submit states the edits, since the program may change until then.
+		if err := ensemble.StateEdits(ctx, c, inherited); err != nil {
 			return err
 		}
 		for p := range sweep.Points() {

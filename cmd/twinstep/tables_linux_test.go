@@ -1,12 +1,6 @@
 package main
 
-import (
-	"encoding/json"
-	"os"
-	"path/filepath"
-	"testing"
-	"time"
-)
+import "testing"
 
 // These tests are of whose output a member goes on from, and of which parts of it.
 
@@ -271,18 +265,6 @@ func TestASweepGoesOnWithALogThatAlreadyHasWhatTheLabHasAdded(t *testing.T) {
 	}
 }
 
-func TestATableThatIsWrittenAfterAnEarlierReleasesNightNeedsNamesIfNoClusterKnowsItsRows(t *testing.T) {
-	d := newDesk(t).staffed()
-	const rest = " --jail-only --table ../t.csv -- echo '{site}' "
-	const alone = "unset TWINSTEP_TOKEN; "
-	d.sh(0, `printf '%s\n' site oslo rome >../t.csv; `+compared+"../mon"+rest+"mon")
-	d.asOfEarlierRelease("../mon", -time.Hour)
-	d.sh(0, alone+compared+"../untouched --after ../mon"+rest+"tue")
-	d.asOfEarlierRelease("../mon", time.Hour)
-	d.sh(0, compared+"../asked --after ../mon"+rest+"tue")
-	d.says(2, `printf '%s\n' site rome oslo >../t.csv; `+alone+compared+"../sorted --after ../mon"+rest+"tue", `a column "name"`)
-}
-
 func TestASweepKnowsOfAFileThatLastNightHasTaken(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.script("run.sh", "case $2 in tune) echo tuned >params;; use) cat params; esac")
@@ -290,15 +272,4 @@ func TestASweepKnowsOfAFileThatLastNightHasTaken(t *testing.T) {
 	d.sh(0, "echo default >params; twinstep program add m --clean-env -- ./run.sh 1 use && twinstep sweep m '{1..1} tune' --as-args | twinstep submit - --batch mon --wait")
 	d.sh(0, use+"mon --take params | twinstep submit - --batch tue --wait")
 	d.sh(3, use+"tue | twinstep submit - --batch wed --wait")
-}
-
-// asOfEarlierRelease takes from a memo what 88c8937c did not keep. It sets the memo's time, since two writes may share one.
-func (d *desk) asOfEarlierRelease(dir string, age time.Duration) {
-	var memo map[string]any
-	name := dir + "/.twinstep-exec.json"
-	d.must(json.Unmarshal([]byte(d.read(name)), &memo))
-	delete(memo, "night")
-	text, err := json.Marshal(memo)
-	file := filepath.Join(d.dir, name)
-	d.must(err, os.WriteFile(file, text, 0o666), os.Chtimes(file, time.Time{}, time.Now().Add(-age)))
 }

@@ -110,7 +110,7 @@ func (e *execution) inherit() error {
 	e.night.Sources, e.night.CopyOf, e.night.Missing, s.asSaved = map[string]string{}, map[string]string{}, map[string]folder.Record{}, map[string]bool{}
 	e.night.Listings, e.night.Added, s.isTidied = map[string]string{}, map[string][][]string{}, map[string]bool{}
 	s.asLeft = map[string]folder.Item{}
-	if err := e.checkRows(); err != nil {
+	if err := e.checkLastNight(); err != nil {
 		return err
 	}
 	for i, m := range e.members {

@@ -56,7 +56,7 @@ func (e *execution) meetLabsFolder(m *Member, dir string) error {
 			i.Kind, i.Time, i.GivenTime = folder.Withdrawn, 0, folder.NoTime
 		case i.Kind == folder.Removed && !isThere:
 			i.Kind, i.Time = folder.Withdrawn, 0
-		case i.Kind == folder.Removed && labs.age == handled:
+		case i.Kind == folder.Removed && labs.age == handled && !e.Recorder.Hides(local):
 			restaged = append(restaged, i.Name)
 		case i.Kind == folder.Removed:
 			i.Time, i.Size = folder.StoredTime(labs.ModTime()), uint64(labs.Size())
@@ -121,7 +121,7 @@ func (labs namesake) meetFile(i folder.Item, local, saved string, keepsTime bool
 	return i, labs.age
 }
 
-// namesakesOf returns them by name. A directory is renewed if anything below it is.
+// namesakesOf returns them by name. A removal outlasts a --hide, so it has one even then. A directory is renewed if anything below it is.
 // The removal of such a directory no longer hides its old files, so it also returns a removal for each of those that has no item.
 func (e *execution) namesakesOf(start folder.Record, dir string) (namesakes map[string]namesake, implied folder.Record) {
 	namesakes, hasItem, all := map[string]namesake{}, map[string]bool{}, slices.Clone(start)
@@ -131,7 +131,8 @@ func (e *execution) namesakesOf(start folder.Record, dir string) (namesakes map[
 	for at := 0; at < len(all); at++ {
 		i, local := all[at], filepath.Join(e.Recorder.Folder, all[at].Name)
 		info, err := os.Lstat(local)
-		if err != nil || e.Recorder.Hides(local) || resolved(filepath.Dir(local)) != filepath.Dir(local) {
+		isHidden := e.Recorder.Hides(local)
+		if err != nil || isHidden && (i.Kind != folder.Removed || at >= len(start)) || resolved(filepath.Dir(local)) != filepath.Dir(local) {
 			continue
 		}
 		labs := namesake{info, namesakes[i.Name].age}
@@ -141,7 +142,7 @@ func (e *execution) namesakesOf(start folder.Record, dir string) (namesakes map[
 		if at >= len(start) && labs.age == handled && namesakes[path.Dir(i.Name)].age == renewed { // it was moved in
 			labs.age = renewed
 		}
-		if namesakes[i.Name] = labs; i.Kind == folder.Removed && info.IsDir() {
+		if namesakes[i.Name] = labs; i.Kind == folder.Removed && info.IsDir() && !isHidden {
 			inside, _ := os.ReadDir(local)
 			for _, entry := range inside {
 				if name := path.Join(i.Name, entry.Name()); !hasItem[name] && folder.ValidName(name) {

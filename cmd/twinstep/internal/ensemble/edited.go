@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -24,92 +23,106 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A sweep does not look at the lab's folder, as athome.go does. It learns of an edit there from a new version of the program.
+// A sweep does not look at the lab's folder. The lab's edits are what differs, by digest, between last night's program and tonight's.
+// Each job is told those, and holds them against the output that it goes on from. So no member is passed over, and no output need be fetched.
 
-// An edit is a file that has other contents than in last night's program.
-type edit struct {
-	name string
-	// grown has the new contents, if they only add to the end of the old. An output whose file begins with them hides nothing.
-	grown []byte
+// A sweptJob is a line that `sweep --after` has written.
+type sweptJob struct {
+	*batchfile.Job
+	// batch and name are those of the job that it goes on from.
+	batch, name string
 }
 
-// CheckEdits refuses a program with an edited file that the output of an earlier run would hide, unless a given file overrules both.
-// To look into every output would take minutes, so it goes on past the first only for the edited files that this one has.
-func CheckEdits(ctx context.Context, c *client.Client, program string, runs []client.Run, given []batchfile.File) error {
-	if len(runs) == 0 {
-		return nil
-	}
-	edits, err := editedSince(ctx, c, program, runs[0])
-	if err != nil {
-		return warnOfUncompared(ctx, program, runs[0], err)
-	}
-	edits = slices.DeleteFunc(edits, func(e edit) bool {
-		return slices.ContainsFunc(given, func(f batchfile.File) bool {
-			return f.Text != nil && path.Clean(f.Name) == e.name || f.Text == nil && overruledBy(f)(folder.Item{Kind: folder.File, Name: e.name})
-		})
-	})
-	for i := 0; i < len(runs) && len(edits) > 0; i++ {
-		written, hidden, err := writtenBy(ctx, c, runs[i], edits)
-		if err != nil {
-			if err := warnOfUncompared(ctx, program, runs[i], err); err != nil || i == 0 {
-				return err
-			}
-		} else if len(hidden) > 0 {
-			return refuseEdits(runs[i], hidden)
-		} else if i == 0 {
-			edits = written
+// StateEdits adds the input [folder.EditedName] to the jobs of `sweep --after`, if the lab has edited any file.
+func StateEdits(ctx context.Context, c *client.Client, jobs []batchfile.Job) error {
+	type night struct{ program, after string }
+	var order []night
+	members := map[night][]sweptJob{}
+	for i, job := range jobs {
+		at := slices.IndexFunc(job.Files, func(f batchfile.File) bool { return f.OutputOf != "" })
+		if job.After == "" || at < 0 {
+			continue
 		}
+		batch, name := path.Split(job.Files[at].OutputOf)
+		n := night{job.Program, path.Clean(batch)}
+		if members[n] == nil {
+			order = append(order, n)
+		}
+		members[n] = append(members[n], sweptJob{&jobs[i], n.after, name})
+	}
+	for _, n := range order {
+		edits, err := editsFor(ctx, c, members[n])
+		if _, refused := errors.AsType[hidesEdits](err); refused || errors.Is(err, errNoRecord) || ctx.Err() != nil || errors.Is(err, client.ErrUnavailable) {
+			return err
+		} else if err != nil { // a program or an output is lost, and the jobs may run without it
+			terminal.Note("Warning: %s could not be compared with the program of %s, so an output may hide a file that you have edited: %v.", n.program, n.after, err)
+		}
+		tell(members[n], edits)
 	}
 	return nil
 }
 
-// warnOfUncompared returns the error unless it is about a lost program or output, without which the jobs can run.
-func warnOfUncompared(ctx context.Context, program string, last client.Run, err error) error {
-	if ctx.Err() != nil || errors.Is(err, client.ErrUnavailable) {
-		return err
-	}
-	terminal.Note("Warning: %s could not be compared with the program of %s, so an output may hide a file that you have edited: %v.", program, last.Batch, err)
-	return nil
-}
-
-func refuseEdits(last client.Run, names []string) error {
-	var flags []string
-	for _, name := range names {
-		flags = append(flags, "--file "+show.ShellWord(name+"="+name))
-	}
-	return cli.Exit(fmt.Errorf("--after: you have changed your %s since the program of %s was added, and %s has left one of its own", strings.Join(names, ", "), last.Batch, last.Name), cli.ExitBadInput,
-		fmt.Sprintf("To use yours, add `%s`. To go on with each member's own, repeat `twinstep program add` with that, so that yours is no part of the program.", strings.Join(flags, " ")))
-}
-
-// editedSince returns the files of the folder that both a program and that of a run have, with other contents.
-func editedSince(ctx context.Context, c *client.Client, program string, last client.Run) (edits []edit, err error) {
-	version, err := c.Program(ctx, program)
-	if err != nil || version.GetBundle() == nil {
-		return nil, err
-	}
-	spec, err := EarlierJobs{Client: c}.specOf(ctx, last.Batch, last.Name)
-	if err != nil || spec.GetBundle() == nil || bytes.Equal(spec.Program, version.Digest) {
-		return nil, err
-	}
-	then, err := filesOfFolder(ctx, c, content.OfProgram(spec))
-	if err != nil || len(then) == 0 {
-		return nil, err
-	}
-	now, err := filesOfFolder(ctx, c, &pb.Content{Sha256: version.Digest, Size: version.Bundle.Size})
-	for _, name := range slices.Sorted(maps.Keys(now)) {
-		switch was, is := then[name], now[name]; {
-		case was == nil || was.Size == is.Size && ((was.Stored == nil) != (is.Stored == nil) || bytes.Equal(was.Data, is.Data) && bytes.Equal(was.Stored, is.Stored)):
-		case was.Stored == nil && is.Stored == nil && bytes.HasPrefix(is.Data, was.Data):
-			edits = append(edits, edit{name, is.Data})
-		default:
-			edits = append(edits, edit{name: name})
+func tell(jobs []sweptJob, edits folder.Record) {
+	all := string(edits.Bytes())
+	for _, job := range jobs {
+		text := all
+		if !job.takesAll() {
+			text = string(job.amongTaken(edits).Bytes())
+		}
+		if text != "" {
+			job.Files = append(job.Files, batchfile.File{Name: folder.EditedName, Text: &text})
 		}
 	}
-	return edits, err
 }
 
-// filesOfFolder returns those whose contents are part of a program, by their names in its folder.
-func filesOfFolder(ctx context.Context, c *client.Client, program *pb.Content) (map[string]*home.Entry, error) {
+// takesAll is false for a job of --take.
+func (j sweptJob) takesAll() bool {
+	return slices.ContainsFunc(j.Files, func(f batchfile.File) bool { return f.OutputOf != "" && f.From == "" })
+}
+
+// amongTaken returns the edits that concern a job of --take. The lab has asked for the files of the output, so an edit only undoes a removal.
+func (j sweptJob) amongTaken(edits folder.Record) (among folder.Record) {
+	for _, i := range edits {
+		if slices.ContainsFunc(j.Files, func(f batchfile.File) bool {
+			return f.OutputOf != "" && (path.Clean(f.Name) == "." || strings.HasPrefix(i.Name, path.Clean(f.Name)+"/"))
+		}) {
+			among = append(among, folder.Item{Kind: folder.Withdrawn, Name: i.Name})
+		}
+	}
+	return among
+}
+
+// editsFor takes jobs with one program, that go on from one batch. It returns the edits that it has found even with an error.
+func editsFor(ctx context.Context, c *client.Client, jobs []sweptJob) (edits folder.Record, err error) {
+	first := jobs[0]
+	version, err := c.Program(ctx, first.Program)
+	if err != nil || version.GetBundle().GetDiskBytes() == 0 { // a step function has no files
+		return nil, err
+	}
+	spec, err := EarlierJobs{Client: c}.specOf(ctx, first.batch, first.name)
+	isSame := bytes.Equal(spec.GetProgram(), version.Digest)
+	if err != nil || spec.GetBundle() == nil || isSame && !first.takesAll() {
+		return nil, err
+	}
+	then, err := treeOf(ctx, c, content.OfProgram(spec))
+	if then != nil && then.HasNoRecords && first.takesAll() {
+		return nil, refuseUnrecorded(first.batch)
+	} else if then == nil || isSame {
+		return nil, err
+	}
+	now, err := treeOf(ctx, c, &pb.Content{Sha256: version.Digest, Size: version.Bundle.Size})
+	if now == nil {
+		return nil, err
+	}
+	if edits = now.EditsSince(then); !first.takesAll() {
+		return edits, nil
+	}
+	logs, err := lookAhead(ctx, c, jobs, changedFiles(first, edits, then, now))
+	return slices.DeleteFunc(edits, func(i folder.Item) bool { return slices.ContainsFunc(logs, func(e edit) bool { return e.name == i.Name }) }), err
+}
+
+// treeOf returns nil for a step function, and for an executable that has had no trial.
+func treeOf(ctx context.Context, c *client.Client, program *pb.Content) (*home.Tree, error) {
 	file, err := c.Fetch(ctx, program)
 	if err != nil {
 		return nil, err
@@ -119,24 +132,84 @@ func filesOfFolder(ctx context.Context, c *client.Client, program *pb.Content) (
 		return nil, err
 	}
 	build, err := whole.Unpack(builds.Builds[bundle.Native])
-	if err != nil || build.Home == nil {
-		return nil, nil // it is a step function, or has had no trial
+	if err != nil {
+		return nil, nil
 	}
-	files := map[string]*home.Entry{}
-	for _, sent := range build.Home.Sent() {
-		if name, isInside := strings.CutPrefix(sent, build.Home.Folder+"/"); isInside {
-			files[name] = build.Home.Entries[sent]
-		}
-	}
-	return files, nil
+	return build.Home, nil
 }
 
-// writtenBy returns the edited files that the output of a run has too, and the names of those whose edits it would hide.
-func writtenBy(ctx context.Context, c *client.Client, run client.Run, edits []edit) (written []edit, hidden []string, _ error) {
-	output := run.Result.Output
-	if !content.IsBlob(output) { // a list of results leaves its bytes out
+var errNoRecord = errors.New("which kept no record of removed files or of older nights")
+
+// refuseUnrecorded is for outputs from before jail 11. Only the lab can say what else the folder is to have.
+func refuseUnrecorded(night string) error {
+	return cli.Exit(fmt.Errorf("--after: the jobs of %s are from an earlier release of twinstep, %w", night, errNoRecord), cli.ExitBadInput,
+		"For this night, add `--take .` to lay all files of each output over your own, or a --take for each file. Give those of older nights with --file, and move away any of yours that the jobs have removed.")
+}
+
+// An edit is a file that has other contents than in last night's program.
+type edit struct {
+	name string
+	// grown has the new contents, if they only add to the end of the old. An output whose file begins with them hides nothing.
+	grown []byte
+}
+
+// changedFiles leaves out those that one of the job's own files overrules.
+func changedFiles(job sweptJob, edits folder.Record, then, now *home.Tree) (changed []edit) {
+	for _, i := range edits {
+		if i.Kind != folder.File || slices.ContainsFunc(job.Files, func(f batchfile.File) bool {
+			return f.Text != nil && path.Clean(f.Name) == i.Name || f.Path != "" && overruledBy(f)(i)
+		}) {
+			continue
+		}
+		e, was, is := edit{name: i.Name}, then.Entries[path.Join(then.Folder, i.Name)], now.Entries[path.Join(now.Folder, i.Name)]
+		if was.Stored == nil && is.Stored == nil && bytes.HasPrefix(is.Data, was.Data) {
+			e.grown = is.Data
+		}
+		changed = append(changed, e)
+	}
+	return changed
+}
+
+// lookAhead spares the lab a batch in which every job fails: it refuses an edit that the first member's output would hide.
+// It returns the logs that have grown in that output as in the lab's folder, once it has found the same of all the others.
+func lookAhead(ctx context.Context, c *client.Client, jobs []sweptJob, edits []edit) (logs []edit, _ error) {
+	for i := 0; i < len(jobs) && len(edits) > 0; i++ {
+		written, hidden, err := writtenBy(ctx, c, jobs[i], edits)
+		if err != nil {
+			return nil, err
+		} else if len(hidden) > 0 {
+			return nil, refuseEdits(jobs[i], hidden)
+		} else if i == 0 {
+			edits = written
+		}
+	}
+	return edits, nil
+}
+
+type hidesEdits struct{ error }
+
+func refuseEdits(last sweptJob, names []string) error {
+	var flags []string
+	for _, name := range names {
+		flags = append(flags, "--file "+show.ShellWord(name+"="+name))
+	}
+	return cli.Exit(hidesEdits{fmt.Errorf("--after: you have changed your %s since the program of %s was added, and %s has left one of its own", strings.Join(names, ", "), last.batch, last.name)}, cli.ExitBadInput,
+		fmt.Sprintf("To use yours, add `%s` to the sweep. To go on with each member's own, repeat `twinstep program add` with that, so that yours is no part of the program.", strings.Join(flags, " ")))
+}
+
+// writtenBy returns the edited files that the earlier output of a job has too, and the names of those whose edits it would hide.
+func writtenBy(ctx context.Context, c *client.Client, job sweptJob, edits []edit) (written []edit, hidden []string, _ error) {
+	last, err := c.Job(ctx, job.batch, job.name)
+	result := last.GetJob().GetResult()
+	if errors.Is(err, client.ErrNotFound) || err == nil && result.GetFiles() == nil { // the submission will say so
+		return nil, nil, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	output := result.Output
+	if !content.IsBlob(output) { // that answer leaves its bytes out
 		var data bytes.Buffer
-		if err := c.WriteOutput(ctx, &data, run.Batch, run.Name); err != nil && !errors.As(err, new(*client.IncompleteError)) {
+		if err := c.WriteOutput(ctx, &data, job.batch, job.name); err != nil && !errors.As(err, new(*client.IncompleteError)) {
 			return nil, nil, err
 		}
 		output = content.Of(data.Bytes())
@@ -147,7 +220,7 @@ func writtenBy(ctx context.Context, c *client.Client, run client.Run, edits []ed
 	}
 	defer release()
 	for _, e := range edits {
-		file, hasEdit := &pb.Mount{Name: e.name, From: e.name, Pack: output, Root: run.Result.Files.Root}, false
+		file, hasEdit := &pb.Mount{Name: e.name, From: e.name, Pack: output, Root: result.Files.Root}, false
 		err := pack.CheckMount(disk, file)
 		if errors.Is(err, folder.ErrNotExist) || errors.Is(err, folder.ErrNotDir) {
 			continue

@@ -320,7 +320,7 @@ func refuseExpanded(args []string) error {
 
 func (e *execution) run(ctx context.Context, c *client.Client) error {
 	c.MayShareSeconds = true // dateOutputs has the last word on their times
-	err := e.checkRowsOfBatch(ctx, c)
+	err := e.checkLastBatch(ctx, c)
 	if err == nil {
 		err = e.complete(ctx, c)
 	}

@@ -6,39 +6,34 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 )
 
-// checkRows refuses a row that would go on from its neighbour's files.
-func (e *execution) checkRows() error {
-	last := e.after.last
-	then, now := last.Night.Cells, e.night.Cells
-	if now != nil && then == nil && last.Night.Began == 0 { // an earlier release has kept only a digest of each member that ran
-		then, now = batchfile.Cells{"all": last.Lineup.Members}, batchfile.Cells{"all": {}}
-		for _, m := range e.members {
-			if last.Lineup.Members[m.Name] != "" {
-				now["all"][m.Name] = m.digest("")
-			}
-		}
-	}
-	if err := now.CheckPlaces(then, strings.TrimSuffix(e.after.dir, "/"), false); err != nil {
+// checkLastNight refuses a row that would go on from its neighbour's files, and outputs that do not say in what folder their jobs have ended.
+func (e *execution) checkLastNight() error {
+	last, called := e.after.last, strings.TrimSuffix(e.after.dir, "/")
+	isUnrecorded := last.Command != "" && last.Night.Began == 0
+	if isUnrecorded && len(e.after.taken) == 0 {
+		return refuseUnrecorded(called)
+	} else if isUnrecorded && last.Night.Cells == nil && e.cells.Len() > 1 {
+		return cli.Exit(fmt.Errorf("an earlier release of twinstep has saved %s, so nothing shows whether the rows of the table have moved", called), cli.ExitBadInput, batchfile.NameTheRows)
+	} else if err := e.cells.CheckPlaces(last.Night.Cells, called, false); err != nil {
 		return cli.Exit(err, cli.ExitBadInput, batchfile.NameTheRows)
 	}
 	return nil
 }
 
-// checkRowsOfBatch is for a night that another command or an earlier release has saved, and that so has no memo with its table.
-func (e *execution) checkRowsOfBatch(ctx context.Context, c *client.Client) error {
-	if e.after.last == nil || e.after.last.Night.Began != 0 || e.after.last.Night.Cells != nil {
+// checkLastBatch is [execution.checkLastNight] for a night that another command has saved. Only the cluster knows its jobs.
+func (e *execution) checkLastBatch(ctx context.Context, c *client.Client) error {
+	if e.after.last == nil || e.after.last.Command != "" {
 		return nil
 	}
 	last := EarlierJobs{Called: e.after.dir, Batches: map[string]string{}, Client: c}
@@ -47,9 +42,14 @@ func (e *execution) checkRowsOfBatch(ctx context.Context, c *client.Client) erro
 			last.Batches[name] = saved.Batch
 		}
 	}
-	if e.isPastRecognition() {
-		if err := last.requireAnyJob(ctx); err != nil {
+	if first := e.members[0].Name; len(e.after.taken) == 0 && last.Batches[first] != "" && e.after.last.Folders[first].Files[folder.RecordName] == "" {
+		spec, err := last.specOf(ctx, last.Batches[first], first)
+		if err != nil {
 			return err
+		} else if spec.GetBundle().GetDiskBytes() > 0 {
+			if tree, _ := treeOf(ctx, c, content.OfProgram(spec)); tree != nil && tree.HasNoRecords { // the program may have been dropped
+				return refuseUnrecorded(e.after.dir)
+			}
 		}
 	}
 	return last.CheckRows(ctx, e.cells, func(yield func(name, text string) bool) {
@@ -61,29 +61,16 @@ func (e *execution) checkRowsOfBatch(ctx context.Context, c *client.Client) erro
 	}, "")
 }
 
-// isPastRecognition reports whether the table has been written since an earlier release saved last night, and that one's digests fit none of the members.
-func (e *execution) isPastRecognition() bool {
-	then := e.after.last.Lineup.Members
-	if e.cells.Len() < 2 || len(then) == 0 || len(e.memo.Batches) > 0 || slices.ContainsFunc(e.members, func(m Member) bool { return then[m.Name] == m.digest("") }) {
-		return false
+// CheckSweep completes the lines of `sweep --after` in a batch file, or refuses them.
+func CheckSweep(ctx context.Context, c *client.Client, jobs []batchfile.Job) error {
+	if err := checkRowsOfFile(ctx, c, jobs); err != nil {
+		return err
 	}
-	table, tableErr := os.Stat(e.table)
-	saved, err := os.Stat(filepath.Join(e.after.dir, memoName))
-	return tableErr == nil && err == nil && home.StatusTime(table) >= saved.ModTime().UnixNano()
+	return StateEdits(ctx, c, jobs)
 }
 
-// requireAnyJob is for a night of which only the cluster can tell what its rows were.
-func (b EarlierJobs) requireAnyJob(ctx context.Context) error {
-	for _, batch := range slices.Compact(slices.Sorted(maps.Values(b.Batches))) {
-		if _, err := b.Batch(ctx, batch); !errors.Is(err, client.ErrNotFound) {
-			return err
-		}
-	}
-	return cli.Exit(fmt.Errorf("the table has been written since an earlier release of twinstep saved %s, and nothing shows whether its rows have moved", b.Called), cli.ExitBadInput, batchfile.NameTheRows)
-}
-
-// CheckRowsOfFile makes the check of rows that a sweep has left to its submission, because it could not see the earlier batch.
-func CheckRowsOfFile(ctx context.Context, c *client.Client, jobs []batchfile.Job) error {
+// checkRowsOfFile makes the check of rows that a sweep has left to its submission, because it could not see the earlier batch.
+func checkRowsOfFile(ctx context.Context, c *client.Client, jobs []batchfile.Job) error {
 	last, cells, texts, asFile := EarlierJobs{Batches: map[string]string{}, Client: c}, batchfile.Cells{}, map[string]string{}, ""
 	for _, job := range jobs {
 		at := slices.IndexFunc(job.Files, func(f batchfile.File) bool { return f.OutputOf != "" })

@@ -188,17 +188,8 @@ func onlyACopy(dir, changed, link, target string) error {
 		fmt.Sprintf("Make that change where the link leads. Then remove the copy, and run `ln -s -- %s %s`.", show.ShellWord(target), show.ShellWord(hostpath.Join(dir, link))))
 }
 
-// behindLinks returns the name to which the relative ones among some links, given by their names, lead another.
 func behindLinks(links map[string]string, name string) string {
-	for link, left := name, folder.MaxLinksInPath; link != path.Dir(link) && left > 0; {
-		if target := links[link]; target == "" || path.IsAbs(target) {
-			link = path.Dir(link)
-		} else {
-			name = path.Join(path.Dir(link), target, name[len(link):])
-			link, left = name, left-1
-		}
-	}
-	return name
+	return folder.BehindLinks(name, func(link string) string { return links[link] })
 }
 
 // refuseStaleCopy is for a job that takes the copy which stands for a link, without what that leads to. The lab may have changed or removed only the latter.

@@ -60,7 +60,7 @@ func (e *execution) captureMember(ctx context.Context, tried Member, patience ti
 		}
 	}
 	if e.Seen != nil { // even a trial that fails adds to the program
-		err = cmp.Or(e.checkLinks(tried), e.refuseSearch(), e.refuseForgotten(tried), err)
+		err = cmp.Or(e.checkLinks(tried), e.refuseSearch(), err)
 	}
 	if err != nil {
 		return err

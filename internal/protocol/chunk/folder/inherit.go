@@ -90,6 +90,17 @@ func (f *Folder) Start(labsTimes ...int64) (start Record, err error) {
 	return slices.DeleteFunc(start, func(i Item) bool { return i.Kind == Earlier && taken[i.Name] }).Sorted(), nil
 }
 
+// Edits returns, by name, the kinds of the items of [EditedName].
+func (f *Folder) Edits() (map[string]ItemKind, error) {
+	e, _, err := f.input(EditedName)
+	stated, err := recordIn(EditedName, e, err)
+	edits := map[string]ItemKind{}
+	for _, i := range stated {
+		edits[i.Name] = i.Kind
+	}
+	return edits, err
+}
+
 // listedBefore returns the input, if any, that overrules an item of a mount's record although the job lists it before that mount.
 // A later output counts only where it has the name. Elsewhere its modes give way to a file that the job lists by name, and its removals
 // to any input. But what is taken from an output overrules the lab's directory that holds it, which has the first night's files.

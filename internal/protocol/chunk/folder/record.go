@@ -19,6 +19,9 @@ const (
 	RecordName, LinksName = ".twinstep-folder", ".twinstep-links"
 	// StartName is that of an input in which a submitter states the record that a job starts from. The job then heeds no output's own.
 	StartName = ".twinstep-start"
+	// EditedName is that of an input in which a submitter states what the lab has done to its own files since the job that this one goes on from.
+	// A [File] has other contents. A [Withdrawn] one is only known to be another than the one that a job has removed.
+	EditedName = ".twinstep-edited"
 	// EarlierName is the directory in which a job is given files of the nights before the last. See [Item.Source].
 	EarlierName = ".twinstep-earlier"
 
@@ -222,13 +225,64 @@ func (r Record) originals(held map[string]Held, from, name string) (originals Re
 }
 
 // leftAt returns what a job has for a link that it takes under the very name to which that leads. Nothing stands for the lab's own file.
-func (r Record) leftAt(name string, held map[string]Held) Record {
-	if _, isHeld := held[name]; isHeld { // the job does not take that, so it fails if it reads it
+func (r Record) leftAt(name string, held map[string]Held) (left Record) {
+	for _, i := range r.below(name, held) {
+		if i.Kind != Link || path.IsAbs(i.Target) {
+			left = append(left, i)
+			continue
+		}
+		// The job is not given the rest of that folder, so such a link would lead to the lab's file in place of an older night's.
+		end := r.endOf(i.Name)
+		behind := r.below(end, held)
+		if at := slices.IndexFunc(behind, func(b Item) bool { return b.Name == end && (b.Kind == Earlier || b.Kind == Dropped) }); at >= 0 {
+			behind[at].Name = i.Name
+			left = append(left, behind[at])
+		} else if _, isLeft := rebase(end, name, "."); isLeft || len(behind) == 0 && end == path.Join(path.Dir(i.Name), i.Target) {
+			left = append(left, i)
+		} else if i.Target = strings.Repeat("../", strings.Count(i.Name, "/")) + end; len(left)+len(behind) < MaxItems {
+			left = append(append(left, i), behind...)
+		}
+	}
+	return left
+}
+
+// below returns the items at and below a name, for a job that is given none of the output's files there. It fails if it reads one.
+func (r Record) below(name string, held map[string]Held) Record {
+	if _, isHeld := held[name]; isHeld && name != "." {
 		return Record{{Kind: Earlier, Name: name, Target: name, Size: 1}}
 	}
+	items := slices.Concat(r.between(name, name+"\x00"), r.between(name+"/", name+"0"))
+	return slices.DeleteFunc(items, func(i Item) bool { return i.Kind == File || i.Kind == CopiedLink })
+}
+
+func (r Record) between(from, to string) Record {
 	first := func(name string) int { return sort.Search(len(r), func(at int) bool { return r[at].Name >= name }) }
-	left := slices.Concat(r[first(name):first(name+"\x00")], r[first(name+"/"):first(name+"0")]) // it, and all below it
-	return slices.DeleteFunc(left, func(i Item) bool { return i.Kind == File || i.Kind == CopiedLink })
+	return r[first(from):first(to)]
+}
+
+// endOf returns the name to which the record's relative links lead another.
+func (r Record) endOf(name string) string {
+	return BehindLinks(name, func(link string) string {
+		for _, i := range r.between(link, link+"\x00") {
+			if i.IsLink() {
+				return i.Target
+			}
+		}
+		return ""
+	})
+}
+
+// BehindLinks returns the name to which the relative ones among some links lead another. targetOf returns "" for what is no link.
+func BehindLinks(name string, targetOf func(link string) string) string {
+	for link, left := name, MaxLinksInPath; link != path.Dir(link) && left > 0; {
+		if target := targetOf(link); target == "" || path.IsAbs(target) {
+			link = path.Dir(link)
+		} else {
+			name = path.Join(path.Dir(link), target, name[len(link):])
+			link, left = name, left-1
+		}
+	}
+	return name
 }
 
 // MaxLinksInPath is as in Linux.

@@ -18,9 +18,10 @@ import (
 func knownMark(dir string) string            { return dir + "//" }
 func countMark(dir string, count int) string { return knownMark(dir) + strconv.Itoa(count) }
 
+const maxBelow = 1 << 16
+
 // NoteBelow fills in [Tree.Below] and [Tree.Stamps], from the top down, for as long as there is room.
 func (r *Recorder) NoteBelow() {
-	const maxBelow = 1 << 16
 	r.Below = []uint32{checksum(r.Folder)}
 	var dirs []string
 	var linkStamps []uint32
@@ -31,7 +32,14 @@ func (r *Recorder) NoteBelow() {
 	}
 	for slices.Sort(dirs); len(dirs) > 0 && len(r.Below) < maxBelow; dirs = dirs[1:] {
 		inside, err := os.ReadDir(dirs[0]) // which follows a link
-		inside = slices.DeleteFunc(inside, func(e os.DirEntry) bool { return r.Hides(path.Join(dirs[0], e.Name())) })
+		inside = slices.DeleteFunc(inside, func(e os.DirEntry) bool {
+			name := path.Join(dirs[0], e.Name())
+			isHidden := r.Hides(name)
+			if isHidden && len(r.Stamps) < maxBelow {
+				r.Stamps = append(r.Stamps, hiddenMark(name))
+			}
+			return isHidden
+		})
 		isNew := r.Entries[dirs[0]] == nil
 		if isNew && (hidesNames(err) || len(r.Below)+len(inside) > maxBelow) {
 			continue

@@ -28,18 +28,21 @@ func (fs *fileSystem) resume() error {
 	}
 	start, err := fs.Files.Start(times...)
 	_, unsettled := fs.Files.Stat(folder.StartName) // whoever states a start has looked at the lab's folder
-	err = cmp.Or(err, fs.Files.Conceal(folder.StartName), fs.Files.Conceal(folder.EarlierName))
+	edits, editsErr := fs.Files.Edits()
+	err = cmp.Or(err, editsErr, fs.Files.Conceal(folder.StartName), fs.Files.Conceal(folder.EarlierName), fs.Files.Conceal(folder.EditedName))
 	renewed := map[string]bool{}
 	for _, i := range slices.Backward(start) { // a directory's files come first
 		if (i.Kind == folder.Removed || i.Kind == folder.Withdrawn) && err == nil {
-			err = fs.removeAgain(i, renewed)
+			err = fs.removeAgain(i, edits, renewed)
 		}
 	}
 	for _, i := range start {
 		if i.Kind == folder.Link && unsettled != nil && err == nil {
-			err = fs.linkAgain(i, start)
+			err = fs.linkAgain(i, start, edits)
+		} else if edits[i.Name] == folder.File && i.Kind == folder.Dropped { // no output has the job's own
+			continue
 		} else if err == nil {
-			err = fs.restore(i)
+			err = cmp.Or(fs.refuseHiddenEdit(i, edits), fs.restore(i))
 		}
 		if i.Mode&folder.PipeMode != 0 && err == nil {
 			err = fs.inheritFifo(i.Name)
@@ -51,8 +54,22 @@ func (fs *fileSystem) resume() error {
 	return answerForHome(err)
 }
 
+// refuseHiddenEdit is for a file that both last night and the lab have changed. Only the lab can choose between those.
+func (fs *fileSystem) refuseHiddenEdit(i folder.Item, edits map[string]folder.ItemKind) error {
+	if edits[i.Name] != folder.File || i.Kind != folder.File && i.Kind != folder.CopiedLink || fs.isStream(i.Name) {
+		return nil
+	} else if own, _ := fs.Files.Stat(folder.AsGiven + i.Name); fs.Home.HasSame(fs.pathOf(i.Name), own) {
+		return nil
+	}
+	return hidesEdit(i.Name, "one of its own")
+}
+
+func hidesEdit(name, left string) error {
+	return failure("you have changed your %.200q, and last night has left %s there: to use yours, give it with --file; to go on with last night's, repeat `program add` with it as a --file", name, left)
+}
+
 // removeAgain adds to renewed the directories in which the lab has made something again. To write over a file leaves their own times as they were.
-func (fs *fileSystem) removeAgain(i folder.Item, renewed map[string]bool) error {
+func (fs *fileSystem) removeAgain(i folder.Item, edits map[string]folder.ItemKind, renewed map[string]bool) error {
 	given, err := fs.Files.Stat(i.Name)
 	if err == nil && given.Given && (given.Dir || i.Hides(given.Time)) {
 		err = fs.Files.Remove(i.Name)
@@ -63,7 +80,8 @@ func (fs *fileSystem) removeAgain(i folder.Item, renewed map[string]bool) error 
 		return nil
 	}
 	abs := fs.pathOf(i.Name)
-	if e := fs.Home.At(abs); renewed[i.Name] || isMadeAgain(e, i) {
+	isOther := i.Time != 0 && fs.Home.HasOther(abs, i.Size, folder.RealTime(i.Time)) // and the job fails if it asks for that
+	if isOther || renewed[i.Name] || edits[i.Name] != "" || isMadeAgain(fs.Home.At(abs), i) {
 		for dir := path.Dir(i.Name); dir != "."; dir = path.Dir(dir) {
 			renewed[dir] = true
 		}
@@ -78,10 +96,10 @@ func isMadeAgain(e *home.Entry, i folder.Item) bool {
 }
 
 // linkAgain gives way to a file or directory that the lab has added since. Between the link and an edit of what it has replaced, only the lab can choose.
-func (fs *fileSystem) linkAgain(i folder.Item, start folder.Record) error {
+func (fs *fileSystem) linkAgain(i folder.Item, start folder.Record, edits map[string]folder.ItemKind) error {
 	isEdited := func(i folder.Item) bool {
 		e := fs.Home.At(fs.pathOf(i.Name))
-		return i.Time != folder.NoTime && isMadeAgain(e, i) && e.Sent
+		return edits[i.Name] == folder.File || i.Time != folder.NoTime && isMadeAgain(e, i) && e.Sent
 	}
 	isEditBelow := func(other folder.Item) bool {
 		return other.Kind == folder.Removed && strings.HasPrefix(other.Name, i.Name+"/") && isEdited(other)
@@ -92,7 +110,7 @@ func (fs *fileSystem) linkAgain(i folder.Item, start folder.Record) error {
 	case i.Time == 0:
 		return nil
 	case isEdited(i) || e.Kind == home.Directory && slices.ContainsFunc(start, isEditBelow):
-		return failure("you have changed your %.200q, and last night has left a link there: to use yours, give it with --file; to go on with the link, repeat `program add` with it as a --file", i.Name)
+		return hidesEdit(i.Name, "a link")
 	}
 	return fs.restore(i)
 }
