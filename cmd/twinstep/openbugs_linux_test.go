@@ -18,15 +18,6 @@ func TestKnownBugARepeatIgnoresTheTimeOfADirectoryAboveItsFolder(t *testing.T) {
 	}
 }
 
-func TestKnownBugHardLinksAreTwoFilesInTheNextNight(t *testing.T) {
-	known.Failing(t, "b2-known-63b", `tue/1/stdout has "day\n", not`)
-	d := newDesk(t).staffed()
-	d.script("run.sh", "echo day >>restart; [ -e latest ] || ln restart latest; cat latest")
-	d.sh(0, execInto+"mon --clean-env -- ./run.sh '{1..2}'")
-	d.sh(0, execInto+"tue --clean-env --after mon -- ./run.sh '{1..2}'")
-	d.has("tue/1/stdout", "day\nday\n")
-}
-
 func TestKnownBugARestartWaitsAgainForANodeThatWasDeclaredLost(t *testing.T) {
 	known.Failing(t, "b2-operator-7", "it waits again")
 	s := newIdleSite(t, 3)

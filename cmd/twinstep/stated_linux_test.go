@@ -127,13 +127,14 @@ func TestANightWithNoRecordGoesOnOnlyAsTheLabSays(t *testing.T) {
 
 func TestATableNeedsNamesAfterANightWithNoRecordOfItsRows(t *testing.T) {
 	d := newDesk(t)
-	night := func(rows, flags string) string {
-		return `printf '%s\n' ` + rows + " >../t.csv; unset TWINSTEP_TOKEN; " + execInto + flags + " --clean-env --table ../t.csv -- sh -c 'cat r; echo $0 >r' '{site}'"
+	night := func(flags, day string) string {
+		return "unset TWINSTEP_TOKEN; " + execInto + flags + " --clean-env --table ../t.csv -- sh -c 'cat r; echo $0 >r' '{site}' " + day
 	}
-	d.sh(0, night("site oslo rome", "../mon"))
+	d.sh(0, `printf '%s\n' site oslo rome >../t.csv; `+night("../mon", "mon"))
+	d.sh(0, `printf '%s\n' site rome oslo >../t.csv; sleep 0.02`) // while that night still ran
 	d.asOfEarlierRelease("../mon")
-	d.says(2, night("site rome oslo", "../tue --after ../mon --take ."), `a column "name"`)
-	d.sh(0, night("site,name rome,2 oslo,1", "../tue --after ../mon --take ."))
+	d.says(2, night("../tue --after ../mon --take .", "tue"), `a column "name"`)
+	d.sh(0, `printf '%s\n' site,name rome,2 oslo,1 >../t.csv; `+night("../tue --after ../mon --take .", "tue"))
 	d.has("../tue/2/stdout", "rome\n")
 }
 

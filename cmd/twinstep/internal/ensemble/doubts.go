@@ -24,15 +24,16 @@ import (
 // Names come and go all day in a lab's folder and in /tmp, and each gives its directory a new time. That must not cost a night, and a
 // file that the model looks for must not be passed over. Only the jobs can tell those apart, so each reports what it has asked for.
 
-// A doubt is a new name in a directory that no job could list, or a new time of a directory or a link.
+// A doubt is a new name in a directory that no job could list, or a new time or mode of a directory or a link.
 type doubt struct {
-	path   string
-	isTime bool
+	path string
+	// of is "time" or "mode", or empty for a name.
+	of string
 }
 
 func (d doubt) String() string {
-	if d.isTime {
-		return "The time of " + d.path
+	if d.of != "" {
+		return "The " + d.of + " of " + d.path
 	}
 	return d.path
 }
@@ -43,7 +44,7 @@ func (e *execution) askedOf(doubts ...doubt) string {
 	for _, d := range doubts {
 		name, report := e.Recorder.NameOf(d.path), e.memo.Asked
 		wouldBeListed := report.MayList(path.Dir(name)) && (!path.IsAbs(name) || e.Recorder.BelongsInListing(name))
-		if d.isTime && report.MayKnowTime(name) || !d.isTime && (report.MayMiss(name) || wouldBeListed) {
+		if d.of != "" && report.MayKnowTime(name) || d.of == "" && (report.MayMiss(name) || wouldBeListed) {
 			return d.String()
 		}
 	}
@@ -152,9 +153,12 @@ func (e *execution) refuseNewSettings() error {
 		fmt.Sprintf("If the model needs none of them, add --clean-env. Otherwise name each, as in `--env %s`, and all jobs run again.", fresh[0]))
 }
 
-// extendTimes adds to the manifest the times that the next batch can learn.
+// extendTimes adds to the manifest the times and modes that the next batch can learn.
 func (e *execution) extendTimes() {
 	b := &e.memo.Manifest
+	if b.Modes == nil {
+		b.Modes = map[string]uint32{}
+	}
 	note := func(times map[string]int64, path string, changed int64) {
 		if earlier, known := times[path]; known && earlier != changed {
 			changed = math.MinInt64 // no time is right for both batches
@@ -166,6 +170,11 @@ func (e *execution) extendTimes() {
 	for path, entry := range e.Recorder.Entries {
 		if home.HasOwnTime(path, entry) && !e.Recorder.Root.Has(path) {
 			note(b.Times, path, entry.Time)
+		}
+		if _, known := b.Modes[path]; !known && entry.Kind == home.Directory && home.Within(e.Recorder.Folder, path) && !e.isOutput(path) {
+			if info, err := os.Lstat(path); err == nil {
+				b.Modes[path] = home.DirectoryMode(info)
+			}
 		}
 	}
 	for local := range b.Files {

@@ -118,7 +118,9 @@ func editsFor(ctx context.Context, c *client.Client, jobs []sweptJob) (edits fol
 		return edits, nil
 	}
 	logs, err := lookAhead(ctx, c, jobs, changedFiles(first, edits, then, now))
-	return slices.DeleteFunc(edits, func(i folder.Item) bool { return slices.ContainsFunc(logs, func(e edit) bool { return e.name == i.Name }) }), err
+	return slices.DeleteFunc(edits, func(i folder.Item) bool {
+		return slices.ContainsFunc(logs, func(e edit) bool { return e.name == i.Name })
+	}), err
 }
 
 // treeOf returns nil for a step function, and for an executable that has had no trial.

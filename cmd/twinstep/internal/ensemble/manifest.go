@@ -29,6 +29,8 @@ type manifest struct {
 	Session *home.Session `json:"session"`
 	// Paths are those that the program knows of.
 	Paths map[string]home.Fact `json:"paths"`
+	// Libraries stands for the loader's cache, unless that is among Paths. See libraries.go.
+	Libraries map[string]string `json:"libraries,omitempty"`
 	// StartsOthers says that a job can run more programs than the first.
 	StartsOthers bool `json:"starts_others,omitzero"`
 	// Root is the digest of all that --root names.
@@ -44,6 +46,8 @@ type manifest struct {
 	// Times are those of the lab's own directories and links. GivenTimes are those of the directories that --file gives.
 	Times      map[string]int64 `json:"times"`
 	GivenTimes map[string]int64 `json:"given_times"`
+	// Modes are those of the directories in the folder. A job learns one together with its time.
+	Modes map[string]uint32 `json:"modes,omitempty"`
 	// Variables are the names of those that were set, and withheld. Empty are those that the jobs got because they were empty.
 	Variables checksums `json:"variables"`
 	Empty     []string  `json:"empty"`
@@ -99,6 +103,9 @@ func (e *execution) changeSince(b manifest, excused func(path string) bool) (cha
 			changed(path)
 		}
 	}
+	if name := e.otherLibrary(b.Libraries); name != "" {
+		change = cmp.Or(change, "The library "+name)
+	}
 	for _, dir := range slices.Sorted(maps.Keys(b.Names)) {
 		for _, path := range e.otherNames(dir, b.Names[dir], e.namesIn(dir, func(string) bool { return true })) {
 			if b.Names[dir].Listed {
@@ -121,10 +128,15 @@ func (e *execution) changeSince(b manifest, excused func(path string) bool) (cha
 	// A run that has replaced its own inputs can only be finished. If that failed for a link that was made again, a script would go on to the next day.
 	if !e.spentInputs {
 		for _, path := range e.otherTimes(b.GivenTimes) {
-			change = cmp.Or(change, doubt{path, true}.String())
+			change = cmp.Or(change, doubt{path, "time"}.String())
 		}
 		for _, path := range e.otherTimes(b.Times) {
-			doubts = append(doubts, doubt{path, true})
+			doubts = append(doubts, doubt{path, "time"})
+		}
+		for _, path := range slices.Sorted(maps.Keys(b.Modes)) {
+			if info, err := os.Lstat(path); err == nil && home.DirectoryMode(info) != b.Modes[path] {
+				doubts = append(doubts, doubt{path, "mode"})
+			}
 		}
 	}
 	if i := slices.IndexFunc(b.Empty, func(name string) bool { return !capture.IsEmptyVariable(name) }); i >= 0 {
@@ -182,8 +194,15 @@ func (e *execution) extendManifest() error {
 	if b.Root = cmp.Or(b.Root, r.RootDigest()); b.Root != r.RootDigest() {
 		return changedMeanwhile(r.Root.Dir)
 	}
+	libraries := e.librariesAsked()
+	if name := e.otherLibrary(b.Libraries); name != "" {
+		return changedMeanwhile("the library " + name)
+	} else if libraries != nil {
+		maps.Copy(libraries, b.Libraries)
+		b.Libraries = libraries
+	}
 	for path, entry := range r.Entries {
-		if r.IsInDigest(path, entry) && !entry.Sent { // the root's digest leaves out only contents
+		if path == loadersCache && libraries != nil || r.IsInDigest(path, entry) && !entry.Sent { // the root's digest leaves out only contents
 			continue
 		}
 		fact := entry.Fact()

@@ -4,6 +4,7 @@
 package outside
 
 import (
+	"archive/tar"
 	"bytes"
 	"cmp"
 	"context"
@@ -101,6 +102,7 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	j.giveLabsModes(folder, inputs)
 	j.relabel(top, inputs)
 	giveFarDates(inputs)
 	if slices.Contains(j.Env, "HOME="+j.Home.Folder) {
@@ -165,9 +167,30 @@ func (j Job) setTimes(folder string) (map[string]fs.FileInfo, error) {
 	})
 }
 
+// giveLabsModes is for the copies of directories, which were made under the umask.
+func (j Job) giveLabsModes(folder string, copies map[string]fs.FileInfo) {
+	for path, info := range copies {
+		if e := j.Home.Entries[j.Home.Folder+path[len(folder):]]; !info.IsDir() {
+			continue
+		} else if e == nil || e.Kind != home.Directory || e.Mode == 0 {
+			os.Chmod(path, 0o755)
+		} else if e.ReadOnly || e.Unreadable {
+			os.Chmod(path, fileMode(e.Mode|0o700)) // setDirectoryModes takes away what the lab may not do
+		} else {
+			os.Chmod(path, fileMode(e.Mode))
+		}
+	}
+}
+
+// fileMode takes a mode as Linux has it.
+func fileMode(mode uint32) fs.FileMode {
+	return (&tar.Header{Mode: int64(mode & 0o3777)}).FileInfo().Mode()
+}
+
 // modeAtHome returns the mode with which the owner of a directory's copy may do what the lab may do with the real one.
 func (j Job) modeAtHome(dir string) fs.FileMode {
-	e, mode := j.Home.Entries[dir], fs.FileMode(0o755)
+	e := j.Home.Entries[dir]
+	mode := fileMode(cmp.Or(e.Mode, 0o755))
 	if e.ReadOnly {
 		mode &^= 0o222
 	}

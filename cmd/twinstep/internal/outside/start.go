@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/storage/digests"
 )
 
 // This file does to a real folder what the jail does to that of a job which goes on from an earlier night. A record can come
@@ -19,6 +20,7 @@ import (
 // resume is for a folder that has only the job's inputs. It returns the names at which the lab's own files must not be put.
 func (j Job) resume(dir *os.Root) (hidden, replaced map[string]bool, err error) {
 	hidden, replaced = map[string]bool{}, map[string]bool{}
+	blank := map[string]bool{}
 	aside := func(i folder.Item) string { return folder.Item{Target: i.Name}.Source() }
 	for _, i := range j.Start {
 		if i.IsOriginal { // a link will take the place of its copy
@@ -56,13 +58,44 @@ func (j Job) resume(dir *os.Root) (hidden, replaced map[string]bool, err error) 
 			err = errors.Join(err, dir.Rename(aside(i), i.Name))
 		case i.Kind == folder.File || i.Kind == folder.Earlier && dir.Rename(i.Source(), i.Name) == nil:
 		default: // the job does not read it
+			blank[i.Name] = true
 			file, createErr := dir.Create(i.Name)
 			if err = errors.Join(err, createErr); createErr == nil {
 				err = errors.Join(err, file.Truncate(int64(i.Size)), file.Close())
 			}
 		}
 	}
-	return hidden, replaced, errors.Join(err, dir.RemoveAll(folder.EarlierName))
+	return hidden, replaced, errors.Join(err, j.linkTwins(dir, blank), dir.RemoveAll(folder.EarlierName))
+}
+
+// linkTwins makes the hard links again. The blank files have only their sizes.
+func (j Job) linkTwins(dir *os.Root, blank map[string]bool) (err error) {
+	first := map[uint32]string{}
+	for _, i := range j.Start {
+		if i.Twin != 0 && (first[i.Twin] == "" || blank[first[i.Twin]] && !blank[i.Name]) {
+			first[i.Twin] = i.Name
+		}
+	}
+	for _, i := range j.Start {
+		if name := first[i.Twin]; name != "" && name != i.Name && areAlike(dir, name, i.Name, blank[i.Name]) {
+			err = errors.Join(err, dir.Remove(i.Name), dir.Link(name, i.Name))
+		}
+	}
+	return err
+}
+
+// areAlike is false if the lab has changed one of two saved files.
+func areAlike(dir *os.Root, a, b string, bySize bool) bool {
+	first, _ := dir.Lstat(a)
+	second, _ := dir.Lstat(b)
+	if first == nil || second == nil || !first.Mode().IsRegular() || !second.Mode().IsRegular() || first.Size() != second.Size() {
+		return false
+	} else if bySize {
+		return true
+	}
+	ours, err := digests.OfFile(path.Join(dir.Name(), a))
+	theirs, _ := digests.OfFile(path.Join(dir.Name(), b))
+	return err == nil && ours == theirs
 }
 
 // relabel gives the inherited files their modes and times.
@@ -81,7 +114,7 @@ func (j Job) relabel(dir *os.Root, copies map[string]fs.FileInfo) {
 			}
 		}
 		if i.Mode != 0 {
-			dir.Chmod(i.Name, fs.FileMode(i.Mode).Perm())
+			dir.Chmod(i.Name, fileMode(i.Mode))
 		}
 		if i.Kind == folder.Dropped || i.Kind == folder.Earlier || i.Kind == folder.File && i.Time != 0 {
 			changed := time.Unix(0, folder.RealTime(cmp.Or(i.Time, j.Home.Began)))

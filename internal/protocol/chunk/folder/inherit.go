@@ -240,6 +240,8 @@ type Own struct {
 	Info
 	// HasUnknown says that some of its bytes are still those of a [Dropped] file.
 	IsRemoved, IsInherited, HasUnknown bool
+	// WasLinked says that another name may have its ID. IsOutdated says that the job has changed it under another name.
+	WasLinked, IsOutdated bool
 }
 
 // AllOwn returns them in order, scratch files included.
@@ -248,6 +250,7 @@ func (f *Folder) AllOwn() (all []Own, err error) {
 	for i := 0; i < len(entries) && err == nil; i++ {
 		e := entries[i]
 		o := Own{Name: e.name, IsRemoved: e.kind == removed, IsInherited: e.isInherited(), HasUnknown: e.left.Mount == unknown && e.left.From < e.left.To}
+		o.WasLinked, o.IsOutdated = e.wasLinked, e.left.Mount == outdated
 		if !o.IsRemoved {
 			o.Info, err = f.Stat(e.name)
 		}
@@ -260,7 +263,9 @@ func (e *entry) isInherited() bool { return e.kind == inherited || e.kind == lac
 
 // mayUse comes before an entry's contents are read, or become those of an output.
 func (e *entry) mayUse() error {
-	if e.kind == lacking {
+	if e.left.Mount == outdated {
+		return ErrOutdated(e.name)
+	} else if e.kind == lacking {
 		return Lacking(e.name)
 	}
 	return nil

@@ -105,18 +105,68 @@ func (f *Folder) NameWithID(id uint64, but string) (string, error) {
 	return "", err
 }
 
-// CheckOneName returns an error, which is no refusal, if a change to a file would have to show under another name too.
+// outdated stands for the mount of the [leftover] of an inherited name, once the job has changed its file under another.
+const outdated = unknown - 1
+
+// ErrOutdated is the error of a job that uses such a name, or ends with it. It may remove or replace it.
+func ErrOutdated(name string) error {
+	return fmt.Errorf("it changed the file to which an earlier night had made the hard link %.100q, and a job has two files for those: make a copy or a symbolic link instead", name)
+}
+
+// Rejoin makes one file with this id of some inherited names. It leaves out those whose contents are not the others'.
+func (f *Folder) Rejoin(names []string, id uint64) (err error) {
+	var alike []*entry
+	var size uint64
+	var contents *chunk.Ref
+	for _, name := range names {
+		e, err := f.own.find(name)
+		if err != nil {
+			return err
+		} else if e == nil || !e.isInherited() || len(alike) > 0 && e.contents.Size() != size {
+			continue
+		}
+		if ref, _ := e.contents.Save(false); e.kind == inherited && e.left.Mount != unknown { // it has no changes, so that cannot fail
+			if contents = cmp.Or(contents, &ref); *contents != ref {
+				continue
+			}
+		}
+		alike, size = append(alike, e), e.contents.Size()
+	}
+	for i := 0; i < len(alike) && len(alike) > 1 && err == nil; i++ {
+		err = f.relabel(alike[i].name, id, false, func(e *entry) { e.id, e.wasLinked = id, true })
+	}
+	return err
+}
+
+// CheckOneName comes before a change to a file. It returns an error, which is no refusal, if that would have to show under
+// another name that the job has made. The other names that it has only inherited become [outdated].
 func (f *Folder) CheckOneName(name string) error {
-	count, err := f.Names(name)
-	if err == nil && count > 1 {
-		return fmt.Errorf("it changed %.100q, to which it had made a hard link, and a job has two files for those: make a copy or a symbolic link instead", name)
+	e, _, err := f.lookUp(name)
+	if err != nil || !e.wasLinked {
+		return err
+	}
+	entries, err := f.own.all()
+	for _, other := range entries {
+		switch {
+		case err != nil || !other.wasLinked || other.id != e.id || other.name == name:
+		case !other.isInherited():
+			err = fmt.Errorf("it changed %.100q, to which it had made a hard link, and a job has two files for those: make a copy or a symbolic link instead", name)
+		default:
+			err = f.relabel(other.name, 0, false, func(other *entry) {
+				if other.id, other.wasLinked = 0, false; other.left.Mount != unknown {
+					other.kind, other.left = lacking, leftover{Mount: outdated}
+				}
+			})
+		}
 	}
 	return err
 }
 
 // mayRewrite comes before a change to an entry's contents. The caller then stores the entry, or another in its place.
 func (f *Folder) mayRewrite(e *entry) (err error) {
-	if e.wasLinked {
+	if e.left.Mount == outdated {
+		return e.mayUse()
+	} else if e.wasLinked {
 		err = f.CheckOneName(e.name)
 		e.wasLinked = false
 	}

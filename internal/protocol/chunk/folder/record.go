@@ -66,6 +66,8 @@ type Item struct {
 	// The times are those of [StoredTime].
 	Time, GivenTime int64
 	Nights          uint32
+	// Twin, unless it is zero, is the same for the names that hard links have given to one file. A record's text has it in the place of GivenTime.
+	Twin uint32
 	// IsOriginal marks a [File] that is [Dropped] too. The output has its contents only as Target, a copy that stands for a link.
 	IsOriginal bool
 }
@@ -97,6 +99,9 @@ func (r Record) Bytes() []byte {
 		if i.IsOriginal {
 			i.Kind = original
 		}
+		if i.Twin != 0 {
+			i.GivenTime = int64(i.Twin)
+		}
 		text = fmt.Appendf(text, itemFormat, i.Kind, i.Name, i.Target, i.Mode, i.Size, i.Time, i.GivenTime, i.Nights)
 	}
 	return text
@@ -124,6 +129,9 @@ func ParseRecord(name string, text []byte) (r Record, err error) {
 		}
 		if i.Kind == original {
 			i.Kind, i.IsOriginal = File, true
+		}
+		if i.Kind == File || i.Kind == Earlier || i.Kind == Dropped {
+			i.Twin, i.GivenTime = uint32(i.GivenTime), 0
 		}
 		isTarget := i.Target != "" && len(i.Target) <= MaxTargetBytes && !strings.Contains(i.Target, "\x00")
 		if err != nil || !slices.Contains(kinds, i.Kind) || !ValidName(i.Name) || len(r) == MaxItems || i.IsLink() && !isTarget || (i.Kind == Earlier || i.IsOriginal) && !ValidName(i.Target) {
@@ -180,7 +188,7 @@ func (r Record) Start(held map[string]Held, from, name string) (start Record) {
 		if i.Mode&ownerExecutes != 0 != held[theirs].Executable { // the lab has changed it since
 			i.Mode = 0
 		}
-		return Item{Kind: File, Name: ours, Mode: i.Mode, Time: i.Time, Target: theirs}
+		return Item{Kind: File, Name: ours, Mode: i.Mode, Time: i.Time, Target: theirs, Twin: i.Twin}
 	}
 	isRestored := map[string]bool{}
 	for _, o := range originals {

@@ -40,7 +40,7 @@ type Entry struct {
 	Size       uint64 `json:"size,omitzero"`
 	Time       int64  `json:"time,omitzero"`
 	Executable bool   `json:"executable,omitzero"`
-	// Mode has the permissions of a file in the folder, unless they are the usual ones.
+	// Mode has the permissions of a file or a directory in the folder, unless they are the usual ones.
 	Mode uint32 `json:"mode,omitzero"`
 	// ReadOnly says that the lab may not write to a directory, or to a file. For its own files in the folder, Mode says that.
 	ReadOnly bool `json:"read_only,omitzero"`

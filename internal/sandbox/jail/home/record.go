@@ -167,6 +167,9 @@ func (r *Recorder) describe(name string) (*Entry, fs.FileInfo, error) {
 		e.ReadOnly = !r.isWritable(name) && (!Within(r.Folder, name) || isWritable(r.Folder))
 		e.Foreign = e.ReadOnly && (r.HostPath(name) != name || !isOwn(info))
 		e.Unreadable = !r.leadsToBound(name) && isUnreadable(r.HostPath(name))
+		if mode := DirectoryMode(info); mode != 0o755 && Within(r.Folder, name) && isWritable(r.Folder) {
+			e.Mode = mode
+		}
 	case info.Mode()&fs.ModeSymlink != 0:
 		e.Kind, e.Time = Link, folder.Nanoseconds(info.ModTime())
 		if e.Target, err = os.Readlink(r.HostPath(name)); err != nil {
@@ -190,6 +193,18 @@ func (r *Recorder) describe(name string) (*Entry, fs.FileInfo, error) {
 		dateStandIn(name, e)
 	}
 	return e, info, nil
+}
+
+// DirectoryMode returns a mode as Linux has it, with the bits for setgid and for sticky.
+func DirectoryMode(info fs.FileInfo) uint32 {
+	mode := uint32(info.Mode().Perm())
+	if info.Mode()&fs.ModeSetgid != 0 {
+		mode |= 0o2000
+	}
+	if info.Mode()&fs.ModeSticky != 0 {
+		mode |= 0o1000
+	}
+	return mode
 }
 
 // isWritable takes an image to be read-only, as it is in Apptainer. But a directory that the lab has too, such as /root, may be meant for results.

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"path"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
@@ -30,11 +31,19 @@ func (fs *fileSystem) changedByJob(f *openFile) (name string, info folder.Info, 
 	return name, info, err == nil && !info.Given
 }
 
-func usualMode(isDirectory bool) uint32 {
-	if isDirectory {
-		return usualDirectoryMode
+// usualMode is that of a file or a directory for which none is stored.
+func (fs *fileSystem) usualMode(f *openFile) uint32 {
+	if f.Kind != directory {
+		return usualFileMode
 	}
-	return usualFileMode
+	switch e := fs.Home.At(string(f.Name)); {
+	case e == nil || e.Kind != home.Directory || e.Mode == 0:
+		return usualDirectoryMode
+	case (e.ReadOnly || e.Unreadable) && fs.wasGiven(string(f.Name)): // it is the job's own copy
+		return e.Mode&permissions | 0o700
+	default:
+		return e.Mode & permissions
+	}
 }
 
 // permissionsOf is for a regular file or a directory, the lab's or the job's.
@@ -57,7 +66,7 @@ func (fs *fileSystem) permissionsOf(f *openFile) uint32 {
 	if e := fs.Home.At(string(f.Name)); f.Kind == library && e != nil {
 		return e.Permissions()
 	}
-	return usualMode(f.Kind == directory)
+	return fs.usualMode(f)
 }
 
 // hasOwnersMode reports whether a file is one whose mode says what the program may do with it. Those elsewhere may be anybody's.
@@ -92,7 +101,7 @@ func (fs *fileSystem) isUnreadable(f *openFile) bool {
 // The bits of access.
 const toRead, toWrite, toExecute = 4, 2, 1
 
-// permits takes those. A directory has a mode of its own only if a job has given it one.
+// permits takes those.
 func (fs *fileSystem) permits(f *openFile, wanted uint32) bool {
 	const toOwner = 6
 	if f.Kind == directory && (fs.Home.Superuser || fs.Home.Session == nil) { // with no session, the lab may have been root too
@@ -119,7 +128,13 @@ func (fs *fileSystem) mayAccess(f *openFile, wanted uint32) error {
 
 // giveFirstMode is for a file or a directory that the program has just made.
 func (fc *fsContext) giveFirstMode(name string, mode uint64, isDirectory bool) error {
-	if first := uint32(mode & permissions &^ fc.Umask); first != usualMode(isDirectory) {
+	const setGroup = 0o2000 // which a directory hands on
+	f, first := &openFile{Kind: regular}, uint32(mode&permissions&^fc.Umask)
+	if isDirectory {
+		abs := fc.fs.pathOf(name)
+		f, first = directoryAt(abs), first|fc.fs.permissionsOf(directoryAt(path.Dir(abs)))&setGroup
+	}
+	if first != fc.fs.usualMode(f) {
 		return fc.fs.Files.SetStatus(name, folder.Status{Mode: hasMode | first})
 	}
 	return nil

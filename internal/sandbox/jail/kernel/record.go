@@ -40,7 +40,7 @@ func (fs *fileSystem) unusualMode(o folder.Own) uint32 {
 	}
 	if mode := fs.permissionsOf(f); fs.isFifo(f) {
 		return folder.HasMode | folder.PipeMode | mode
-	} else if mode != usualMode(o.Dir) {
+	} else if mode != fs.usualMode(f) {
 		return folder.HasMode | mode
 	}
 	return 0
@@ -112,11 +112,12 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 		}
 	}
 	var writes []lastWrite
+	twins := fs.twinsAmong(all)
 	for _, o := range all {
 		if o.IsRemoved || o.Target != "" || path.IsAbs(o.Name) || fs.isStream(o.Name) {
 			continue
 		}
-		i, was := folder.Item{Name: o.Name, Mode: fs.unusualMode(o)}, before[o.Name]
+		i, was := folder.Item{Name: o.Name, Mode: fs.unusualMode(o), Twin: twins[o.Name]}, before[o.Name]
 		switch _, hidesLabs := removed[o.Name]; {
 		case o.Dir && (o.ID != 0 || hidesLabs) && (i.Mode != 0 || !hasOutput[o.Name]), o.Dir && i.Mode != 0 && o.Status.Mode != hasMode|readOnlyDirectoryMode:
 			i.Kind = folder.Directory
@@ -139,12 +140,30 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 			if !fs.hasOwnTime(o) {
 				writes = append(writes, lastWrite{time: o.Time, kept: o.Name})
 			}
-			continue
+			if i.Kind, i.Mode = folder.File, 0; i.Twin == 0 { // leaveRecord adds the rest
+				continue
+			}
 		}
 		r = append(r, i)
 	}
 	placeDropped(r, writes)
 	return r, err
+}
+
+// twinsAmong returns the [folder.Item.Twin] of each name of a file that has several.
+func (fs *fileSystem) twinsAmong(all []folder.Own) map[string]uint32 {
+	first, twins := map[uint64]string{}, map[string]uint32{}
+	for _, o := range all {
+		if !o.WasLinked || o.Target != "" || path.IsAbs(o.Name) {
+			continue
+		} else if first[o.ID] == "" {
+			first[o.ID] = o.Name
+			continue
+		}
+		twin := uint32(xxh3.HashString(first[o.ID])) | 1 // a job may go on from several outputs
+		twins[first[o.ID]], twins[o.Name] = twin, twin
+	}
+	return twins
 }
 
 // describeLink returns the item of one of the job's links. It says what the lab has there, so that a later program's new file is not hidden.
@@ -265,6 +284,14 @@ func (fs *fileSystem) leaveRecord(r folder.Record) error {
 	if fs.Home.HasNoRecords {
 		return fs.listLinks(r)
 	}
+	twins := map[string]uint32{}
+	r = slices.DeleteFunc(r, func(i folder.Item) bool {
+		isOutput := i.Kind == folder.File && !i.IsOriginal
+		if isOutput {
+			twins[i.Name] = i.Twin
+		}
+		return isOutput
+	})
 	all, err := fs.Files.AllOwn()
 	for _, o := range all {
 		if o.Dir || o.IsRemoved || o.IsInherited || o.Target != "" || path.IsAbs(o.Name) || fs.isStream(o.Name) {
@@ -272,14 +299,14 @@ func (fs *fileSystem) leaveRecord(r folder.Record) error {
 		} else if o.Name == folder.LinksName || o.Name == folder.StartName {
 			return failure("it has written a file called %s, and twinstep needs that name: give the file another", o.Name)
 		}
-		i := folder.Item{Kind: folder.File, Name: o.Name}
+		i := folder.Item{Kind: folder.File, Name: o.Name, Twin: twins[o.Name]}
 		if mode := fs.unusualMode(o); mode != folder.HasMode|folder.Executable {
 			i.Mode = mode
 		}
 		if fs.hasOwnTime(o) {
 			i.Time = storedTime(o.Time)
 		}
-		if i.Mode != 0 || i.Time != 0 {
+		if i.Mode != 0 || i.Time != 0 || i.Twin != 0 {
 			r = append(r, i)
 		}
 	}
@@ -303,7 +330,8 @@ func (fs *fileSystem) listLinks(r folder.Record) error {
 	return cmp.Or(fs.Files.Create(folder.LinksName), fs.Files.WriteAt(folder.LinksName, listed, 0), fs.Files.SetTime(folder.LinksName, 0))
 }
 
-// checkDropped is for the exit. It fails a job that has only added to a file whose start no output has, and is to bring that back.
+// checkDropped is for the exit. It fails a job that has only added to a file whose start no output has, and is to bring that back,
+// and one that has changed a file under only one of its names.
 func (fs *fileSystem) checkDropped(status uint8) error {
 	if status != 0 || fs.Files == nil {
 		return nil
@@ -312,6 +340,8 @@ func (fs *fileSystem) checkDropped(status uint8) error {
 	for _, o := range all {
 		if o.HasUnknown && !o.IsInherited && !path.IsAbs(o.Name) && fs.Home.Keep.Keeps(o.Name) {
 			return failure("%v", folder.ErrDropped(o.Name))
+		} else if o.IsOutdated {
+			return failure("%v", folder.ErrOutdated(o.Name))
 		}
 	}
 	return err

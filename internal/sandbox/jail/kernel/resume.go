@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -48,10 +49,26 @@ func (fs *fileSystem) resume() error {
 			err = fs.inheritFifo(i.Name)
 		}
 	}
+	err = cmp.Or(err, fs.rejoinTwins(start))
 	if refusal, refused := err.(folder.Error); refused {
 		return failure("it cannot go on from the earlier output that it was given: %v", refusal)
 	}
 	return answerForHome(err)
+}
+
+// rejoinTwins makes last night's hard links again.
+func (fs *fileSystem) rejoinTwins(start folder.Record) (err error) {
+	names := map[uint32][]string{}
+	for _, i := range start {
+		if i.Twin != 0 && i.Mode&folder.PipeMode == 0 {
+			names[i.Twin] = append(names[i.Twin], i.Name)
+		}
+	}
+	for _, twin := range slices.Sorted(maps.Keys(names)) {
+		fs.Made++
+		err = cmp.Or(err, fs.Files.Rejoin(names[twin], 2*fs.Made))
+	}
+	return err
 }
 
 // refuseHiddenEdit is for a file that both last night and the lab have changed. Only the lab can choose between those.
