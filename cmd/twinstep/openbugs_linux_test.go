@@ -18,6 +18,22 @@ func TestKnownBugARepeatIgnoresTheTimeOfADirectoryAboveItsFolder(t *testing.T) {
 	}
 }
 
+func TestKnownBugRowsThatMovedAfterASweepOnAnotherClusterSwapTheirRestarts(t *testing.T) {
+	known.Failing(t, "b3-chains-8", "exited 0, not 2")
+	d := sweepingDesk(t)
+	d.sh(0, sweepOf("site oslo rome", "--as-args '{site}'", "mon"))
+	d.sh(2, `printf '%s\n' site rome oslo >../t.csv; unset TWINSTEP_TOKEN; `+execInto+"../tue --after ../mon --table ../t.csv -- ./run.sh '{site}'")
+}
+
+func TestKnownBugASweepKeepsAMembersFileOverOneThatTheLabHasAdded(t *testing.T) {
+	known.Failing(t, "b2-lab-17b", `tue/2/stdout has "tuned\n"`)
+	d := newDesk(t).staffed()
+	d.script("run.sh", "cat params; echo tuned >params")
+	d.sh(0, addM+"-- ./run.sh 1 && "+sweepBoth+submitAs("mon"))
+	d.sh(0, "echo ours >params; "+addM+"-- ./run.sh 1 && "+sweepBoth+"--after mon"+submitAs("tue"))
+	d.has("../tue/2/stdout", "ours\n")
+}
+
 func TestKnownBugARestartWaitsAgainForANodeThatWasDeclaredLost(t *testing.T) {
 	known.Failing(t, "b2-operator-7", "it waits again")
 	s := newIdleSite(t, 3)

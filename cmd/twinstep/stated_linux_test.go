@@ -120,7 +120,7 @@ func TestANightWithNoRecordGoesOnOnlyAsTheLabSays(t *testing.T) {
 	d.asOfEarlierRelease("n1")
 	d.asOfEarlierRelease("n2")
 	d.says(2, nightOf("3", ""), "`--take .`")
-	d.sh(0, "mv COLD ..; "+nightOf("3", "--take . --file grid=n1/job/grid")+" && "+nightOf("4", "--file grid=n1/job/grid"))
+	d.sh(0, "mv COLD ..; cp n1/job/grid n2/job; "+nightOf("3", "--take .")+" && "+nightOf("4", ""))
 	d.has("n3/job/stdout", "fine\n2\n")
 	d.has("n4/job/stdout", "fine\n3\n")
 }

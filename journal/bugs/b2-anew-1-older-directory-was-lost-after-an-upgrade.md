@@ -18,7 +18,7 @@ A miss of a directory above it counts too, unless last night's output has that d
 
 ## Test
 
-`TestTheFirstNightAfterAnUpgradeAsksAboutAnOlderDirectoryAndARewrittenFile`, in `cmd/twinstep`, failed without the fixes. The tester's script meets the refusal.
+`TestANightWithNoRecordGoesOnOnlyAsTheLabSays`, in `cmd/twinstep`. This fix has since given way to [one refusal](b2-upgrades-1-first-night-lost-older-files.md).
 
 ## Cost
 

@@ -18,7 +18,7 @@ The refusal advises only the copy into last night's folder, which lasts. `--file
 
 ## Test
 
-`TestTheFirstNightAfterAnUpgradeAsksAboutAnOlderDirectoryAndARewrittenFile`, in `cmd/twinstep`, follows the advice for one night. No test reads its words. The tester's script no longer finds the bad advice.
+`TestANightWithNoRecordGoesOnOnlyAsTheLabSays`, in `cmd/twinstep`. This fix has since given way to [one refusal](b2-upgrades-1-first-night-lost-older-files.md).
 
 ## Cost
 

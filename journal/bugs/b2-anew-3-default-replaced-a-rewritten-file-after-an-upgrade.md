@@ -18,7 +18,7 @@ It also asks if the program has the lab's file, an older output has other conten
 
 ## Test
 
-`TestTheFirstNightAfterAnUpgradeAsksAboutAnOlderDirectoryAndARewrittenFile`, in `cmd/twinstep`, failed without the fixes. The tester's script meets the refusal.
+`TestANightWithNoRecordGoesOnOnlyAsTheLabSays`, in `cmd/twinstep`. This fix has since given way to [one refusal](b2-upgrades-1-first-night-lost-older-files.md).
 
 ## Cost
 

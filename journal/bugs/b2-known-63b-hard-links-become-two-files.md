@@ -1,7 +1,7 @@
 # A hard link is two files in the next night
 
 Ids: b2-known-63b
-State: open
+State: fixed
 Found by: our own test, after the fix of b2-known-63
 
 ## How it showed
@@ -14,16 +14,16 @@ Night 1 ran `ln restart latest`. Night 2 added a line to `restart`, and `latest`
 
 ## Fix
 
-None.
+The record gives the names of one file the same number, and the next job joins them again, unless the lab has changed one. If it then changes the file, the other names become outdated. It may remove or replace those, and fails by name if it uses one or ends with one.
 
 ## Test
 
-`TestKnownBugHardLinksAreTwoFilesInTheNextNight`, in `cmd/twinstep`, is expected to fail.
+`TestAHardLinkIsOneFileInTheNextNightOrTheJobFails`, in `cmd/twinstep`, failed on 810e1c4c.
 
 ## Cost
 
-None.
+A job that changes the file and leaves the other name alone now fails. Before, its output lacked that name's new contents. An outdated name shows its old size until it is replaced.
 
 ## What else was tried or weighed
 
-Nothing.
+To fail at the change itself, as within one night, would have refused `echo >>restart; ln -f restart latest`, which was right. Real hard links need a file apart from its names, in the folder, the mappings and the descriptors. That was weighed on paper.

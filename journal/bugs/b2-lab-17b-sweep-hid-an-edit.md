@@ -16,11 +16,13 @@ An output is laid over the program's files. Only `exec` looked for edits.
 
 `sweep` compares tonight's program with last night's. It refuses a file of the folder whose contents have changed, if the first member's output has that name, and no `--file` overrules it.
 
-Open: a file that only later members have written, and a sweep that cannot see the earlier batch.
+Since then `submit` makes the same comparison, and tells every job the result. So a later member fails by name, and a sweep that was written ahead is covered. See [the start of a night](../the-start-of-a-night.md).
+
+Open: a file that only tonight's program has, or that was staged again with the same contents. The first cannot be told from a sample restart for the trial, which chains that are right have.
 
 ## Test
 
-`TestASweepDoesNotHideAnEditBehindLastNightsFile`, in `cmd/twinstep`, grew from a test that was expected to fail. `TestKnownBugASweepMissesAnEditOfAFileThatOnlyALaterMemberHasWritten` shows what is left.
+`TestASweepDoesNotHideAnEditBehindLastNightsFile`, in `cmd/twinstep`, grew from a test that was expected to fail. `TestASweepHidesNoEditOfAFileThatOnlyALaterMemberHasWritten` and `TestASweepThatWasWrittenAheadHidesNoEdit`, in `cmd/twinstep`, failed on 810e1c4c. `TestKnownBugASweepKeepsAMembersFileOverOneThatTheLabHasAdded` shows what is left.
 
 ## Cost
 

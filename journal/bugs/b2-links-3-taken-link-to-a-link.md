@@ -1,7 +1,7 @@
 # With `--take in=out`, a link to a link gives the lab's first file
 
 Ids: b2-links-3
-State: open. It is a wrong answer, which 88c8937c gives too. Before the fix of b2-plain-12, the job failed
+State: fixed
 Found by: an independent attempt to break the last fixes to records of folders, on 076ff166
 
 ## How it showed
@@ -14,11 +14,11 @@ Monday wrote `out/g0`, and linked `out/grid` to it. Tuesday linked `out/grid` to
 
 ## Fix
 
-None was tried. The fix of b2-plain-12 stays, since it ended a wrong answer that needs no second link.
+`leftAt` follows the links that it brings back. One that ends at an older night's file becomes that file, so `exec` gives it, and a sweep's job fails by name.
 
 ## Test
 
-`check/bugs/open/folders/23-taken-link-to-a-link.sh`, which is expected to fail.
+`TestATakenLinkToALinkNeverLeadsToTheLabsFirstFile`, in `cmd/twinstep`, failed on 810e1c4c.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## What else was tried or weighed
 
-`leftAt` could follow the links that it brings back, as `takenLink` does, and fail the job by name at an older night's file.
+Nothing.

@@ -1,7 +1,7 @@
 # With `sweep --after`, new forcing was missing if last night had removed its directory
 
 Ids: b2-plain-10
-State: fixed in part
+State: fixed
 Found by: an independent test of plain use after an upgrade from 88c8937c
 
 ## How it showed
@@ -19,12 +19,14 @@ A directory is not removed again if the lab has made anything below it again, as
 A relative gave a wrong answer too: last night's link hid a new program's real file of that name. Now a link's line says what the lab had there. If that was nothing, and tonight's program has a file
 or directory, the link gives way. If it was a file, or a directory with one, that the program now sends with another time or size, the job fails and says what to type. `exec` decides as before.
 
-One relative is open, and is no wrong answer. If last night has changed a file that `--keep` left out, a job that reads a new program's file of that name fails by name.
+One relative stayed open, and was no wrong answer. If last night has changed a file that `--keep` left out, a job that reads a new program's file of that name fails by name.
+
+That was closed later: a file that `submit` states as edited takes the place of one that no output has, as in `exec`.
 
 ## Test
 
 `TestASweepHasANewFileInADirectoryThatLastNightHasRemoved`, `TestASweepHasANewFileWhereLastNightHasLeftALink` and `TestASweepFailsIfALinkWouldHideAnEdit` in `cmd/twinstep` failed first.
-`check/bugs/open/folders/15-sweep-needs-a-file-that-the-lab-has-edited.sh` is expected to fail.
+`TestASweepHasTheLabsEditOfAFileThatKeepHasLeftOut`, in `cmd/twinstep`, failed on 810e1c4c.
 
 ## Cost
 

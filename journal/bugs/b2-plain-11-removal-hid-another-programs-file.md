@@ -1,7 +1,7 @@
 # A job that removed a file which it was given hid a later program's own file of that name
 
 Ids: b2-plain-11
-State: fixed in part
+State: fixed
 Found by: an independent test of plain use after an upgrade from 88c8937c
 
 ## How it showed
@@ -16,12 +16,15 @@ The lab had no such file, so the removal had no time, and that stands for any fi
 
 If the lab lacks the file, the removal gets a time that no file has. `exec` decides as before, from the lab's folder.
 A removal also has the size of the lab's file, so one that is made again with its old time and another size is not hidden.
-With the same time and size it still is, in a sweep. The known issues have that.
+With the same time and size it still was, in a sweep.
+
+That was closed later: `submit` tells the jobs which files have other digests, and a removal gives way to those. See [the start of a night](../the-start-of-a-night.md).
 
 ## Test
 
 `TestTheRemovalOfAGivenFileHidesNoFileOfALaterProgram` and `TestASweepHasARemovedFileThatIsBackWithItsTimeAndAnotherSize` in `cmd/twinstep` failed first.
-`check/bugs/open/folders/14-sweep-lacks-a-file-with-its-old-time-and-size.sh` is expected to fail.
+
+`TestASweepHasARemovedFileThatIsBackWithItsTimeAndSize`, in `cmd/twinstep`, failed on 810e1c4c.
 
 ## Cost
 

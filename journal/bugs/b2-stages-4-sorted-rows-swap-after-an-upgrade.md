@@ -1,7 +1,7 @@
 # Sorted rows swapped restarts on the first night after the upgrade
 
 Ids: b2-stages-4
-State: fixed in part
+State: fixed
 Found by: an independent attempt to break the fixes of tables and nights
 
 ## How it showed
@@ -14,21 +14,21 @@ That memo has only digests of whole members, and all differ.
 
 ## Fix
 
-`exec` asks the cluster for the jobs of an old memo. If no cluster has them, no digest fits, and the table has been written since that memo, it asks for a column `name`.
+At first `exec` asked for a column `name` only if the table's ctime was after the memo's. That missed a table which was changed while last night still ran.
 
-Open: a table that was changed while last night still ran, or another table that is older. The memo has no time of its start.
+Now a table of several rows needs that column after any night of `exec` that has no record of its rows.
 
 ## Test
 
-`TestATableThatIsWrittenAfterAnEarlierReleasesNightNeedsNamesIfNoClusterKnowsItsRows`, in `cmd/twinstep`. The tester's script failed before, and now meets the refusal. `TestKnownBugRowsThatMovedDuringAnEarlierReleasesNightSwapTheirRestarts` shows what is left.
+`TestATableNeedsNamesAfterANightWithNoRecordOfItsRows`, in `cmd/twinstep`, failed on 810e1c4c.
 
 ## Cost
 
-A right chain is refused on that one night if it has no cluster, a date in its arguments, and a table without names that is written anew. Nothing tells it from the wrong one.
+Such a chain is refused once, though its table may be untouched. It [is refused on that night anyway](b2-upgrades-1-first-night-lost-older-files.md).
 
 ## What else was tried or weighed
 
-To refuse every such night would also stop the chains whose table has not been touched.
+To go by the table's times was a guess, and is deleted.
 
 ## Attempt to break it
 

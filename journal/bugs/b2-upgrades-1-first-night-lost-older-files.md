@@ -1,7 +1,7 @@
 # The first night after an upgrade lost older nights' files
 
 Ids: b2-upgrades-1
-State: fixed in part
+State: fixed
 Found by: an independent test of upgrades, on f095d7c4
 
 ## How it showed
@@ -14,17 +14,17 @@ An output of that release has no record, and was taken for all that the member h
 
 ## Fix
 
-`exec` follows the old memos back. If the trial looks in vain for a name that an older output has, it stops and asks whether the file is still to be there. So it does for a missing directory above such a name, and for a file of the lab's that an older night has rewritten. To write a file from its start is not to look for it.
+At first `exec` followed the old memos back, and stopped if the trial looked in vain for a name that an older output had. That missed listings, later members and removals, and `sweep` had nothing.
 
-Open: a file that only a listing, a later member or a later night would find, and a file of the lab's that an old night has removed. Nothing recorded that removal.
+Now both commands refuse a night with no record, unless `--take` says what to go on with. `--take .` is all of its files. The search is deleted.
 
 ## Test
 
-`TestTheFirstNightAfterAnUpgradeAsksAboutAnOlderFileThatItLooksFor`, in `cmd/twinstep`. The tester's script failed before, and meets the refusal. `TestKnownBugAFileThatAnEarlierReleasesNightHasRemovedComesBack` shows the last case.
+`TestANightWithNoRecordGoesOnOnlyAsTheLabSays`, in `cmd/twinstep`, failed on 810e1c4c.
 
 ## Cost
 
-A right chain is refused on that one night if it looks for a file that an old night wrote and a later one removed, or looks before it writes over one.
+Every chain from a release before 88a5a826 is refused once, also one that would have been right. Nothing stored tells those apart. A night that `submit` has saved is known for such a one only while the cluster has its program.
 
 ## What else was tried or weighed
 

@@ -145,7 +145,7 @@ var errNoRecord = errors.New("which kept no record of removed files or of older 
 // refuseUnrecorded is for outputs from before jail 11. Only the lab can say what else the folder is to have.
 func refuseUnrecorded(night string) error {
 	return cli.Exit(fmt.Errorf("--after: the jobs of %s are from an earlier release of twinstep, %w", night, errNoRecord), cli.ExitBadInput,
-		"For this night, add `--take .` to lay all files of each output over your own, or a --take for each file. Give those of older nights with --file, and move away any of yours that the jobs have removed.")
+		"For this night, add `--take .` to lay all files of each output over your own, or a --take for each file. First copy into each member's saved folder what it needs of older nights, and move away any file of yours that the jobs have removed.")
 }
 
 // An edit is a file that has other contents than in last night's program.

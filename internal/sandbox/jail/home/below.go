@@ -23,7 +23,7 @@ const maxBelow = 1 << 16
 // NoteBelow fills in [Tree.Below] and [Tree.Stamps], from the top down, for as long as there is room.
 func (r *Recorder) NoteBelow() {
 	r.Below = []uint32{checksum(r.Folder)}
-	var dirs []string
+	var dirs, hidden []string
 	var linkStamps []uint32
 	for name, e := range r.Entries {
 		if e.Kind == Directory && Within(r.Folder, name) {
@@ -35,8 +35,8 @@ func (r *Recorder) NoteBelow() {
 		inside = slices.DeleteFunc(inside, func(e os.DirEntry) bool {
 			name := path.Join(dirs[0], e.Name())
 			isHidden := r.Hides(name)
-			if isHidden && len(r.Stamps) < maxBelow {
-				r.Stamps = append(r.Stamps, hiddenMark(name))
+			if isHidden {
+				hidden = append(hidden, name)
 			}
 			return isHidden
 		})
@@ -63,7 +63,7 @@ func (r *Recorder) NoteBelow() {
 			}
 		}
 	}
-	r.Stamps = append(r.Stamps, linkStamps...)
+	r.Stamps = slices.Concat(r.Stamps, linkStamps, marksOfHidden(hidden))
 	slices.Sort(r.Below)
 	slices.Sort(r.Stamps)
 }

@@ -1,8 +1,11 @@
 package home
 
 import (
+	"fmt"
+	"io/fs"
 	"maps"
 	"path"
+	"path/filepath"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
@@ -38,15 +41,35 @@ func (t *Tree) HasSame(name string, given folder.Info) bool {
 	return e != nil && e.Sent && e.contents() == given.Contents
 }
 
-// hiddenMark is among [Tree.Stamps] for a name in the folder that the lab has, and hides.
-func hiddenMark(name string) uint32 { return checksum(name + "//hidden") }
+// hiddenMark is among [Tree.Stamps] for a path in the folder that the lab hides. Only a job that knows its time, to the nanosecond, can test for it.
+func hiddenMark(name string, changed int64) uint32 {
+	return checksum(fmt.Sprint(name, "//hidden/", changed))
+}
 
-// OnlyHides reports whether the lab may have something at a path of the folder, though the program is told that nothing is there.
-func (t *Tree) OnlyHides(name string) bool {
-	for ; name != t.Folder && Within(t.Folder, name); name = path.Dir(name) {
-		if t.hasStamp(hiddenMark(name)) {
-			return true
-		}
+// manyHidden is there in place of the marks for which there was no room.
+const manyHidden, maxHidden = "//hidden", 1 << 14
+
+// marksOfHidden returns those of some paths, and of all that is below them.
+func marksOfHidden(paths []string) (marks []uint32) {
+	for _, top := range paths {
+		filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error {
+			if len(marks) >= maxHidden {
+				return fs.SkipAll
+			} else if err != nil {
+				return nil
+			} else if info, err := entry.Info(); err == nil {
+				marks = append(marks, hiddenMark(name, folder.Nanoseconds(info.ModTime())))
+			}
+			return nil
+		})
 	}
-	return false
+	if len(marks) >= maxHidden {
+		return []uint32{checksum(manyHidden)}
+	}
+	return marks
+}
+
+// OnlyHides reports whether the lab may still have something with this time at a path, though the program finds nothing there.
+func (t *Tree) OnlyHides(name string, changed int64) bool {
+	return t.hasStamp(hiddenMark(name, changed)) || t.hasStamp(checksum(manyHidden))
 }

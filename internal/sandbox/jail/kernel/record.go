@@ -102,7 +102,7 @@ func (fs *fileSystem) describeFolder() (r folder.Record, err error) {
 		}
 	}
 	for at, i := range r {
-		if i.Kind == folder.Removed && i.Time == 0 && fs.Home.Lacks(fs.pathOf(i.Name)) && !fs.Home.OnlyHides(fs.pathOf(i.Name)) { // a later program may have a file of that name
+		if i.Kind == folder.Removed && i.Time == 0 && fs.Home.Lacks(fs.pathOf(i.Name)) { // a later program may have a file of that name
 			r[at].Time = folder.NoTime
 		} else if i.Kind == folder.Removed && i.Time != 0 && i.Time != folder.NoTime {
 			r[at].Size = removedSizes[i.Name] // tonight's trial need not have looked at it
@@ -257,7 +257,7 @@ func (fs *fileSystem) itemOfMark(mark folder.Own) (i folder.Item, err error) {
 		return i, err
 	}
 	if strings.HasPrefix(mark.Name, hidingMarks) {
-		if (labs == nil || labs.Kind != home.Missing || fs.mayBeHidden(abs)) && (own == nil || own.Kind == home.Directory) {
+		if (labs == nil || labs.Kind != home.Missing || fs.mayBeHidden(abs, int64(mark.ID))) && (own == nil || own.Kind == home.Directory) {
 			i.Kind, i.Time = folder.Removed, int64(mark.ID)
 		}
 		return i, nil
@@ -274,9 +274,9 @@ func (fs *fileSystem) itemOfMark(mark folder.Own) (i folder.Item, err error) {
 
 // mayBeHidden is for a removed path at which the program has nothing. The removal stands if the lab has only hidden its file tonight.
 // Whoever states a start has left out the others.
-func (fs *fileSystem) mayBeHidden(abs string) bool {
+func (fs *fileSystem) mayBeHidden(abs string, labsTime int64) bool {
 	_, unstated := fs.Files.Stat(folder.AsGiven + folder.StartName)
-	return unstated == nil || fs.Home.OnlyHides(abs)
+	return labsTime != 0 && labsTime != folder.NoTime && (unstated == nil || fs.Home.OnlyHides(abs, folder.RealTime(labsTime)))
 }
 
 // leaveRecord adds the items of the outputs: the modes that a pack cannot have, and the times that are not those of a write.
