@@ -62,13 +62,13 @@ func (e *execution) meetLabsFolder(m *Member, dir string) error {
 			i.Time, i.Size = folder.StoredTime(labs.ModTime()), uint64(labs.Size())
 		case (i.Kind == folder.Dropped || i.Kind == folder.Earlier && saved == "") && e.Recorder.Hides(local):
 			continue
-		case labs.age == untouched || i.Kind == folder.Withdrawn || labs.IsDir() && (i.Kind == folder.Directory || i.Kind == folder.ModeOnly):
+		case labs.age == untouched || i.MeetsEdit() == folder.Stands || labs.IsDir() && (i.Kind == folder.Directory || i.Kind == folder.ModeOnly):
 		case i.Kind == folder.ModeOnly && labs.age == handled && uint32(labs.Mode().Perm()) != i.Mode&0o777:
 			return cli.Exit(fmt.Errorf("--after: you have changed your %s since the jobs of %s began, and %s has given it another mode", i.Name, e.after.dir, m.Name), cli.ExitBadInput,
 				fmt.Sprintf("To use yours, add `--file %s`. For the job's, run `chmod %o -- %s`.", show.ShellWord(ownNameFlag(i.Name, labs)), i.Mode&0o777, show.ShellWord(i.Name)))
-		case i.Kind == folder.ModeOnly || i.Kind == folder.Dropped && labs.age == renewed:
+		case i.Kind == folder.ModeOnly || i.MeetsEdit() == folder.GivesWay && labs.age == renewed:
 			continue
-		case i.Name != "stdout" && i.Name != "stderr" && !m.takes(i.Name) && !isSameLink(local, i):
+		case !m.takes(i.Name) && !isSameLink(local, i):
 			disputed = append(disputed, i.Name)
 		}
 		start = append(start, i)

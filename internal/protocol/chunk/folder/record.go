@@ -145,6 +145,30 @@ func ParseRecord(name string, text []byte) (r Record, err error) {
 // IsLink reports whether the job had a link under the item's name.
 func (i Item) IsLink() bool { return i.Kind == Link || i.Kind == CopiedLink }
 
+// A Meeting is what becomes of an item if the lab has since changed its own file of that name.
+type Meeting int
+
+// The meetings.
+const (
+	// Stands is for an item that hides no file of the lab's.
+	Stands Meeting = iota
+	// GivesWay is for one with which no contents are lost. The job has the lab's file.
+	GivesWay
+	// Disputed is for one between which and the lab's only the lab can choose.
+	Disputed
+)
+
+// MeetsEdit is the one rule for that. `exec` applies it to what it finds in the lab's folder, and a sweep's job to [EditedName].
+func (i Item) MeetsEdit() Meeting {
+	switch {
+	case i.Kind == Removed || i.Kind == Dropped || i.Kind == ModeOnly:
+		return GivesWay
+	case i.Kind == Withdrawn || i.Name == "stdout" || i.Name == "stderr":
+		return Stands
+	}
+	return Disputed
+}
+
 // A Held describes a name in an output.
 type Held struct{ Dir, Executable bool }
 

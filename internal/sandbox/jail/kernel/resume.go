@@ -38,12 +38,15 @@ func (fs *fileSystem) resume() error {
 		}
 	}
 	for _, i := range start {
-		if i.Kind == folder.Link && unsettled != nil && err == nil {
-			err = fs.linkAgain(i, start, edits)
-		} else if edits[i.Name] == folder.File && i.Kind == folder.Dropped { // no output has the job's own
+		switch isEdited := edits[i.Name] == folder.File; {
+		case err != nil, isEdited && i.MeetsEdit() == folder.GivesWay:
 			continue
-		} else if err == nil {
-			err = cmp.Or(fs.refuseHiddenEdit(i, edits), fs.restore(i))
+		case i.Kind == folder.Link && unsettled != nil:
+			err = fs.linkAgain(i, start, edits)
+		case isEdited && i.MeetsEdit() == folder.Disputed && !fs.isAsTheLabs(i):
+			err = hidesEdit(i.Name, "one of its own")
+		default:
+			err = fs.restore(i)
 		}
 		if i.Mode&folder.PipeMode != 0 && err == nil {
 			err = fs.inheritFifo(i.Name)
@@ -71,14 +74,10 @@ func (fs *fileSystem) rejoinTwins(start folder.Record) (err error) {
 	return err
 }
 
-// refuseHiddenEdit is for a file that both last night and the lab have changed. Only the lab can choose between those.
-func (fs *fileSystem) refuseHiddenEdit(i folder.Item, edits map[string]folder.ItemKind) error {
-	if edits[i.Name] != folder.File || i.Kind != folder.File && i.Kind != folder.CopiedLink || fs.isStream(i.Name) {
-		return nil
-	} else if own, _ := fs.Files.Stat(folder.AsGiven + i.Name); fs.Home.HasSame(fs.pathOf(i.Name), own) {
-		return nil
-	}
-	return hidesEdit(i.Name, "one of its own")
+// isAsTheLabs reports whether an inherited file has the contents of the lab's, so that there is nothing to choose.
+func (fs *fileSystem) isAsTheLabs(i folder.Item) bool {
+	own, _ := fs.Files.Stat(folder.AsGiven + i.Name)
+	return fs.Home.HasSame(fs.pathOf(i.Name), own)
 }
 
 func hidesEdit(name, left string) error {
