@@ -216,11 +216,11 @@ func (e *execution) isSaved(ctx context.Context, c *client.Client, b *pb.Batch) 
 		} else if e.memo.Batches[r.Name] != name {
 			continue
 		}
-		if results = append(results, r); usable.OfCopy(r) != usable.Yes || e.memo.Folders[r.Name].Batch != name || !e.has(r) {
+		if results = append(results, r); usable.OfCopy(r) != usable.Yes || e.memo.Folders[r.Name].Batch != name || !e.hasNoted(r) {
 			return false, nil
 		}
 	}
-	if len(results) < len(e.memo.membersOf(name)) {
+	if len(results) < len(e.memo.membersOf(name)) || !e.areIntact(results, e.downloads[name]) {
 		return false, nil
 	} else if e.shown[name] {
 		return true, nil
@@ -383,6 +383,7 @@ func ordersOf(ctx context.Context, c *client.Client, batch string) (orders, erro
 func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch, wait func(context.Context) error) (results []*pb.JobResult, missing *client.IncompleteError, err error) {
 	name, missing := labs.Short(b.Name), new(client.IncompleteError)
 	to := &client.Folder{Path: e.dir, Skip: func(r *pb.JobResult) bool { return e.memo.Batches[r.Name] != name || e.has(r) }}
+	e.downloads[name] = to
 	defer outputs.NoteMoved(to)
 	done := func() {}
 	defer func() { done() }()
@@ -438,7 +439,9 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 // The folder's record had said last of it, or nothing.
 func (e *execution) noteSaved(batch string, r *pb.JobResult, in *client.Folder, last saved.Output) error {
 	files := e.memo.Folders[r.Name].Files
-	if !e.has(r) {
+	if checked := in.FilesOf(r.Name); checked != nil && isSound(r) {
+		files = checked
+	} else if !e.has(r) {
 		var err error
 		if files, err = digests.OfFolder(filepath.Join(e.dir, r.Name)); err != nil || !isSound(r) || files.Listing() != hex.EncodeToString(r.Result.Files.GetSha256()) {
 			e.memo.Folders[r.Name] = savedOutput{}

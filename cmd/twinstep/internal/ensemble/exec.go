@@ -105,12 +105,15 @@ type execution struct {
 	shortfall                error
 	// These are sets of batches: those that this run has named, and those whose results it has printed.
 	announced, shown map[string]bool
+	// downloads has the last of each batch.
+	downloads map[string]*client.Folder
 }
 
 func Command(a *cli.App) *cobra.Command {
 	e := &execution{
 		app: a, isMember: map[string]bool{}, read: map[string]digests.Files{}, origins: map[string][]origin{}, memos: map[string]*memo{}, mixed: map[string]bool{},
 		named: map[string][]string{}, owners: map[string]string{}, times: map[string][]byte{}, due: map[string]bool{}, announced: map[string]bool{}, shown: map[string]bool{},
+		downloads: map[string]*client.Folder{},
 	}
 	e.cobra = &cobra.Command{
 		Use:   "exec --out DIR -- COMMAND [ARG...]",

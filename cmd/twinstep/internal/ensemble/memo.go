@@ -8,14 +8,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outputs"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
@@ -368,9 +372,38 @@ func (e *execution) isIntact(name string) bool {
 	return err == nil && info.IsDir() && saved.Files != nil && hasFiles(filepath.Join(e.dir, name), saved.Files)
 }
 
+// areIntact is [execution.isIntact] for many. It reads no file again that a download has just checked, unless one has changed. That may be nil.
+func (e *execution) areIntact(results []*pb.JobResult, download *client.Folder) bool {
+	isFresh := download != nil && !download.HasChanged()
+	var lacks atomic.Bool
+	sideBySide(slices.Values(results), func(r *pb.JobResult) {
+		if !lacks.Load() && !(isFresh && download.FilesOf(r.Name) != nil) && !e.isIntact(r.Name) {
+			lacks.Store(true)
+		}
+	})
+	return !lacks.Load()
+}
+
+// sideBySide is for work on the members' folders, each of which may wait for a disk.
+func sideBySide[T any](all iter.Seq[T], work func(T)) {
+	const atOnce = 16
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for one := range all {
+		group.Go(func() error {
+			work(one)
+			return nil
+		})
+	}
+	group.Wait()
+}
+
 // has reports whether a job's output has no alarm, and is in its folder.
-func (e *execution) has(r *pb.JobResult) bool {
-	return isSound(r) && e.memo.Folders[r.Name].Files.Listing() == hex.EncodeToString(r.Result.Files.GetSha256()) && e.isIntact(r.Name)
+func (e *execution) has(r *pb.JobResult) bool { return e.hasNoted(r) && e.isIntact(r.Name) }
+
+// hasNoted reports whether a job's output has no alarm, and is the one that was saved.
+func (e *execution) hasNoted(r *pb.JobResult) bool {
+	return isSound(r) && e.memo.Folders[r.Name].Files.Listing() == hex.EncodeToString(r.Result.Files.GetSha256())
 }
 
 func isSound(r *pb.JobResult) bool {

@@ -61,9 +61,9 @@ func hasFiles(dir string, files digests.Files) bool {
 
 // dateOutputs sees to it that no file which this run has saved is older than the inputs that it was made from.
 func (e *execution) dateOutputs() {
-	for name, o := range e.memo.Folders {
-		if e.announced[o.Batch] && e.memo.Night.Began != 0 {
+	sideBySide(maps.Keys(e.memo.Folders), func(name string) {
+		if o := e.memo.Folders[name]; e.announced[o.Batch] && e.memo.Night.Began != 0 {
 			spool.DateAfter(filepath.Join(e.dir, name), slices.Collect(maps.Keys(o.Files)), time.Unix(0, e.memo.Night.Began))
 		}
-	}
+	})
 }
