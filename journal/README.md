@@ -212,6 +212,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Short jobs of an executable](short-executables.md) | Three rules for large jobs applied to trivial ones. 1,500 members went from 43 s to 10 s. |
 | [Members come from tables](tables-and-names.md) | 100,000 rows are submitted in 5.8 s, and going from 10 members to 12 runs 2 jobs, not 12. |
 | [An output records the rest of its folder](the-folder-that-a-night-leaves.md) | Random chains of nights equal those in one native folder, where none of four had. |
+| [A night is told of the lab's edits](edits-between-nights.md) | By digests alone, 3 of 3 chains that staged a file again were wrong. Each job of a sweep now checks the edits itself. |
 | [Many outputs are copied into one input](gathering.md) | A job gathers 10,000 members, and `--keep` drops the rest. |
 | [Python drives the program](python-drives-the-binary.md) | One copy of the rules, for 30 ms a call. |
 | [Variables in shells](variables-in-shells.md) | A bash script needs no flag, and still fails by name if it reads a setting that stayed at home. |

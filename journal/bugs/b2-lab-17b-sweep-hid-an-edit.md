@@ -16,7 +16,7 @@ An output is laid over the program's files. Only `exec` looked for edits.
 
 `sweep` compares tonight's program with last night's. It refuses a file of the folder whose contents have changed, if the first member's output has that name, and no `--file` overrules it.
 
-Since then `submit` makes the same comparison, and tells every job the result. So a later member fails by name, and a sweep that was written ahead is covered. See [the start of a night](../the-start-of-a-night.md).
+Since then `submit` makes the same comparison, and tells every job the result. So a later member fails by name, and a sweep that was written ahead is covered. See [edits between nights](../edits-between-nights.md).
 
 Open: a file that only tonight's program has, or that was staged again with the same contents. The first cannot be told from a sample restart for the trial, which chains that are right have.
 

@@ -18,7 +18,7 @@ If the lab lacks the file, the removal gets a time that no file has. `exec` deci
 A removal also has the size of the lab's file, so one that is made again with its old time and another size is not hidden.
 With the same time and size it still was, in a sweep.
 
-That was closed later: `submit` tells the jobs which files have other digests, and a removal gives way to those. See [the start of a night](../the-start-of-a-night.md).
+That was closed later: `submit` tells the jobs which files have other digests, and a removal gives way to those. See [edits between nights](../edits-between-nights.md).
 
 ## Test
 
