@@ -27,6 +27,8 @@ look) stat -c %h restart; [ ! restart -ef latest ] || echo same; cat latest;;
 add) echo day >>restart;;
 read) echo day >>restart; cat latest; rm latest;;
 both) echo a >restart; echo b >latest;;
+size) echo day >>restart; stat -c %s latest; rm latest;;
+label) chmod u+w restart; chmod 600 latest; touch -d @7 restart; stat -c '%a %Y' restart latest;;
 again) echo day >>restart; ln -f restart latest; cat latest;;
 replace) echo new >tmp; mv tmp restart; cat latest
 esac`)
@@ -36,10 +38,11 @@ esac`)
 	for _, verb := range []string{"add", "read", "both"} {
 		d.says(1, compared+verb+" --after n1 -- ./run.sh 2 "+verb, `the hard link "latest"`)
 	}
-	for verb, want := range map[string]string{"again": "day\nday\n", "replace": "day\n"} {
+	for verb, want := range map[string]string{"again": "day\nday\n", "replace": "day\n", "size": "8\n", "label": "600 7\n600 7\n"} {
 		d.sh(0, compared+verb+" --after n1 -- ./run.sh 2 "+verb)
 		d.has(verb+"/job/stdout", want)
 	}
+	d.says(1, compared+"kept --keep restart -- ./run.sh 1 link && "+compared+"dropped --keep restart --after kept -- ./run.sh 2 both", `the hard link "latest"`)
 	d.sh(0, "echo DAY >n1/job/latest; "+compared+"edited --after n1 -- ./run.sh 2 look")
 	d.has("edited/job/stdout", "1\nDAY\n")
 }

@@ -22,8 +22,12 @@ The record gives the names of one file the same number, and the next job joins t
 
 ## Cost
 
-A job that changes the file and leaves the other name alone now fails. Before, its output lacked that name's new contents. An outdated name shows its old size until it is replaced.
+A job that changes the file and leaves the other name alone now fails. Before, its output lacked that name's new contents. Until an outdated name is replaced, `stat` gives it the right size and time, but another inode, and counts one link.
 
 ## What else was tried or weighed
 
 To fail at the change itself, as within one night, would have refused `echo >>restart; ln -f restart latest`, which was right. Real hard links need a file apart from its names, in the folder, the mappings and the descriptors. That was weighed on paper.
+
+## Attempt to break it
+
+An independent tester found no wrong output in 122 random members over four nights, and three faults by hand. A name that `--keep` had left out could be rewritten. `stat` gave an outdated name its old size. A `chmod` was refused, and now holds for all names, as `touch` does. The test has each.

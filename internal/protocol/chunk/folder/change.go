@@ -227,7 +227,7 @@ func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(
 		err = cmp.Or(f.mayRewrite(e), f.own.set(name, e))
 	} else {
 		e = &entry{name: name, kind: file, contents: f.take(e, mount), id: e.id, status: e.statusIn(mount), left: f.leftOf(e, mount), dates: e.dates}
-		err = cmp.Or(f.CheckOneName(name), f.put(name, e))
+		err = cmp.Or(f.checkOneName(name), f.put(name, e))
 	}
 	if err != nil {
 		return err

@@ -218,6 +218,10 @@ func (f *Folder) Stat(name string) (Info, error) {
 	}
 	if e.kind == link {
 		info.Target, err = e.target()
+	} else if e.left.Mount == outdated {
+		if e, err = f.upToDate(e); err == nil {
+			info.Size, info.Time, info.Status, info.Dates = e.contents.Size(), e.time, e.status, e.dates
+		}
 	}
 	return info, err
 }

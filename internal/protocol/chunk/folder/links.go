@@ -80,18 +80,34 @@ func (f *Folder) Link(from, to string) error {
 
 // Names returns how many names a file has.
 func (f *Folder) Names(name string) (uint64, error) {
+	names, err := f.namesOf(name)
+	return uint64(len(names)), err
+}
+
+func (f *Folder) namesOf(name string) (names []string, _ error) {
 	e, _, err := f.lookUp(name)
 	if err != nil || !e.wasLinked {
-		return 1, err
+		return []string{name}, err
 	}
 	entries, err := f.own.all()
-	var count uint64
 	for _, other := range entries {
 		if other.wasLinked && other.id == e.id {
-			count++
+			names = append(names, other.name)
 		}
 	}
-	return count, err
+	return names, err
+}
+
+// ForEachName gives a new mode or time to a file under all its names.
+func (f *Folder) ForEachName(name string, change func(name string) error) error {
+	if e, _, err := f.lookUp(name); err == nil && e.left.Mount == outdated {
+		return e.mayUse()
+	}
+	names, err := f.namesOf(name)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = change(names[i])
+	}
+	return err
 }
 
 // NameWithID returns the first name but one that a file with this id has, or "" if there is none.
@@ -105,12 +121,21 @@ func (f *Folder) NameWithID(id uint64, but string) (string, error) {
 	return "", err
 }
 
-// outdated stands for the mount of the [leftover] of an inherited name, once the job has changed its file under another.
+// outdated stands for the mount of the [leftover] of an inherited name, once the job has changed its file under another. From is that file's id.
 const outdated = unknown - 1
 
 // ErrOutdated is the error of a job that uses such a name, or ends with it. It may remove or replace it.
 func ErrOutdated(name string) error {
 	return fmt.Errorf("it changed the file to which an earlier night had made the hard link %.100q, and a job has two files for those: make a copy or a symbolic link instead", name)
+}
+
+// upToDate returns the entry that has the size, time and mode of an [outdated] one.
+func (f *Folder) upToDate(e *entry) (*entry, error) {
+	name, err := f.NameWithID(e.left.From, e.name)
+	if name == "" || err != nil {
+		return nil, cmp.Or(err, ErrOutdated(e.name))
+	}
+	return f.own.find(name)
 }
 
 // Rejoin makes one file with this id of some inherited names. It leaves out those whose contents are not the others'.
@@ -138,9 +163,9 @@ func (f *Folder) Rejoin(names []string, id uint64) (err error) {
 	return err
 }
 
-// CheckOneName comes before a change to a file. It returns an error, which is no refusal, if that would have to show under
+// checkOneName comes before a change to a file. It returns an error, which is no refusal, if that would have to show under
 // another name that the job has made. The other names that it has only inherited become [outdated].
-func (f *Folder) CheckOneName(name string) error {
+func (f *Folder) checkOneName(name string) error {
 	e, _, err := f.lookUp(name)
 	if err != nil || !e.wasLinked {
 		return err
@@ -153,9 +178,7 @@ func (f *Folder) CheckOneName(name string) error {
 			err = fmt.Errorf("it changed %.100q, to which it had made a hard link, and a job has two files for those: make a copy or a symbolic link instead", name)
 		default:
 			err = f.relabel(other.name, 0, false, func(other *entry) {
-				if other.id, other.wasLinked = 0, false; other.left.Mount != unknown {
-					other.kind, other.left = lacking, leftover{Mount: outdated}
-				}
+				other.kind, other.left, other.id, other.wasLinked = lacking, leftover{Mount: outdated, From: e.id}, 0, false
 			})
 		}
 	}
@@ -167,7 +190,7 @@ func (f *Folder) mayRewrite(e *entry) (err error) {
 	if e.left.Mount == outdated {
 		return e.mayUse()
 	} else if e.wasLinked {
-		err = f.CheckOneName(e.name)
+		err = f.checkOneName(e.name)
 		e.wasLinked = false
 	}
 	return err

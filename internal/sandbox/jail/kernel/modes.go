@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"cmp"
 	"path"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
@@ -142,7 +141,8 @@ func (fc *fsContext) giveFirstMode(name string, mode uint64, isDirectory bool) e
 
 func (fs *fileSystem) chmod(f *openFile, mode uint64) error {
 	if name, _, isOwn := fs.changedByJob(f); isOwn {
-		return cmp.Or(fs.Files.CheckOneName(name), fs.Files.SetStatus(name, folder.Status{Time: fs.timeOfChange(), Mode: hasMode | uint32(mode&permissions)}))
+		status := folder.Status{Time: fs.timeOfChange(), Mode: hasMode | uint32(mode&permissions)}
+		return fs.Files.ForEachName(name, func(name string) error { return fs.Files.SetStatus(name, status) })
 	}
 	if f.Kind != regular && f.Kind != library && f.Kind != directory || fs.isStream(string(f.Name)) {
 		return nil

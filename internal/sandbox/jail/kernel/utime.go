@@ -183,8 +183,5 @@ func (fs *fileSystem) dateContents(f *openFile, changed int64) (*openFile, error
 	} else if f.Kind == library {
 		f = &openFile{Kind: regular, Name: []byte(name)}
 	}
-	if err := fs.Files.CheckOneName(name); err != nil {
-		return nil, err
-	}
-	return f, fs.Files.SetTime(name, changed)
+	return f, fs.Files.ForEachName(name, func(name string) error { return fs.Files.SetTime(name, changed) })
 }
