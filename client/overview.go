@@ -47,3 +47,8 @@ func (c *Client) Timeline(ctx context.Context, batch string) (*pb.Timeline, erro
 	r, err := read(ctx, c, (*node).GetTimeline, &pb.GetTimelineRequest{Batch: batch})
 	return r.GetTimeline(), err
 }
+
+// Story is [Client.Leg] for a person to read: it also says what the job waits for, and what bears on the use of its output.
+func (c *Client) Story(ctx context.Context, batch, job string, leg uint32) (*pb.GetJobResponse, error) {
+	return read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Leg: leg, Explain: true})
+}

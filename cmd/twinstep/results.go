@@ -187,7 +187,7 @@ accepted leg, and exits 3, since they are not final.`,
 		if err := outputs.CheckUnused(out); err != nil {
 			return err
 		}
-		r, err := c.Leg(ctx, args[0], args[1], leg)
+		r, err := c.Story(ctx, args[0], args[1], leg)
 		if err != nil {
 			return withJobHint(err)
 		}

@@ -140,6 +140,9 @@ func (s Lab) ListVerdicts(ctx context.Context, req *pb.ListVerdictsRequest) (*pb
 func (s Lab) GetJob(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {
 	story, err := s.storyOf(ctx, req)
 	addRunning(ctx, s.Leader, story.Job)
+	if req.Explain && err == nil {
+		story.WaitsFor = waitsFor(s.Ledger, story.Job)
+	}
 	return story, err
 }
 
@@ -152,6 +155,9 @@ func (s Lab) storyOf(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResp
 			return apierror.NotFound("%s has no leg %d: its latest is leg %d", job.Name, req.Leg, len(legs))
 		} else if req.Leg > 0 {
 			legs, superseded = legs[:req.Leg], int(req.Leg) < len(legs) && legs[req.Leg].Astray
+		}
+		if req.Explain {
+			resp.Use = useOf(r, report.NewRecalls(r).In(b), job)
 		}
 		alarm := job.Alarm
 		switch job = legs[len(legs)-1]; {

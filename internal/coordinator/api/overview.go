@@ -84,7 +84,9 @@ func (s Overview) FindJobs(ctx context.Context, req *pb.FindJobsRequest) (*pb.Fi
 		}
 		var screen []*ledgerpb.Job
 		screen, resp.NextPage = fillScreen(jobs)
+		recalls := report.NewRecalls(r).In(b)
 		for _, job := range screen {
+			resp.Uses = append(resp.Uses, useOf(r, recalls, job))
 			job.Spec = nil
 			resp.Jobs = append(resp.Jobs, publicJob(job))
 		}

@@ -49,12 +49,8 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 			if req.Outputs && job.Result.GetOutput() != nil && (!job.Alarm || req.AlarmedOutputs) {
 				job.Result.Output.Inline = ledger.ReadOutput(r, job)
 			}
-			hold := recalls.OfBrief(r, job)
-			result := &pb.JobResult{
-				Name: job.Name, Index: job.Index, Result: job.Result, Alarm: job.Alarm,
-				Recalled: hold != report.Free, RecallBlocked: hold == report.Blocked, Lost: recalls.Lost[job.Index],
-				ReplayDiffered: hold != report.Free && slices.ContainsFunc(ledger.ReadLegs(r, job), (*ledgerpb.Job).GetReplayDiffered),
-			}
+			result := useOf(r, recalls, job)
+			result.Result = job.Result
 			if first := ledger.ReadFirstLeg(r, job); len(first.Attempts) > 0 {
 				result.StartedMs = first.Attempts[0].GrantedMs
 			}
@@ -63,4 +59,14 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 		})
 		return nil
 	})
+}
+
+// useOf returns all that bears on whether a job's output may be used, apart from its result.
+func useOf(r ledger.Reader, recalls report.BatchRecalls, job *ledgerpb.Job) *pb.JobResult {
+	hold := recalls.OfBrief(r, job)
+	return &pb.JobResult{
+		Name: job.Name, Index: job.Index, Alarm: job.Alarm,
+		Recalled: hold != report.Free, RecallBlocked: hold == report.Blocked, Lost: recalls.Lost[job.Index],
+		ReplayDiffered: hold != report.Free && slices.ContainsFunc(ledger.ReadLegs(r, job), (*ledgerpb.Job).GetReplayDiffered),
+	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -21,8 +22,9 @@ func addRunning(ctx context.Context, leader Leader, jobs ...*pb.Job) (nodes map[
 	heard := leader.Running(ctx, granted)
 	for _, job := range jobs {
 		for _, a := range job.GetAttempts() {
-			if a.Running = heard.GetRunning()[a.Id]; a.Running != nil {
-				a.Running.Step += job.Leg.GetAfter()
+			a.Running, a.Offline = heard.GetRunning()[a.Id], heard.GetOffline()[a.Id]
+			if far := cmp.Or(a.Running, a.Offline); far != nil {
+				far.Step += job.Leg.GetAfter()
 			}
 		}
 	}

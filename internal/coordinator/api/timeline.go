@@ -46,3 +46,13 @@ func (s Overview) addOpenJobs(ctx context.Context, resp *pb.ListWaitsResponse) {
 		}
 	})
 }
+
+// waitsFor says what a job waits for, if it has started and has no outcome.
+func waitsFor(l Ledger, job *pb.Job) (words string) {
+	l.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		if open := l.Job(ledger.JobID{Batch: job.Batch, Index: job.Index}); open != nil && open.Result == nil && job.Result == nil {
+			words = timeline.WaitWords(open, l.Wants(open).Foremost())
+		}
+	})
+	return words
+}

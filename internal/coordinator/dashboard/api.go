@@ -131,7 +131,7 @@ func (a *api) batches(ctx context.Context, q url.Values) (any, error) {
 	for _, b := range found.Batches {
 		batches = append(batches, object{
 			"batch": record{b.Batch}, "throughput": record{b.Throughput}, "outlook": record{heard.GetOutlooks()[b.Batch.Name]},
-			"state": report.State(b.Batch), "reason": report.Holdup(b.Batch, heard), "work": report.WorkLeft(b.Batch, heard),
+			"state": report.State(b.Batch), "reason": report.Holdup(b.Batch, heard), "work": report.WorkLeft(b.Batch, heard), "open": record{heard.GetOpenJobs()[b.Batch.Name]},
 		})
 	}
 	return object{"batches": batches, "nextPage": found.NextPage}, err
@@ -159,13 +159,25 @@ func (a *api) jobs(ctx context.Context, q url.Values) (any, error) {
 	found, err := a.cluster.FindJobs(ctx, &pb.FindJobsRequest{
 		Batch: q.Get("batch"), Filter: pb.JobFilter(pb.JobFilter_value[q.Get("filter")]), Part: strings.TrimSpace(q.Get("find")), Page: page(q),
 	})
-	return record{found}, err
+	jobs := []object{}
+	for i, job := range found.GetJobs() {
+		jobs = append(jobs, object{"job": record{job}, "state": report.JobState(job, report.Use(job, found.Uses[i]))})
+	}
+	return object{"jobs": jobs, "nextPage": found.GetNextPage()}, err
 }
 
 func (a *api) job(ctx context.Context, q url.Values) (any, error) {
-	story, err := a.cluster.Job(ctx, q.Get("batch"), q.Get("job"))
+	story, err := a.cluster.Story(ctx, q.Get("batch"), q.Get("job"), uint32(number(q, "leg")))
 	if err != nil {
 		return nil, err
+	}
+	batch, err := a.cluster.Batch(ctx, q.Get("batch"))
+	if err != nil {
+		return nil, err
+	}
+	use, legs := report.Use(story.Job, story.Use), []record{}
+	for _, leg := range story.EarlierLegs {
+		legs = append(legs, record{leg})
 	}
 	notes, verdicts := map[uint64]string{}, []record{}
 	for _, at := range story.Job.GetAttempts() {
@@ -174,7 +186,10 @@ func (a *api) job(ctx context.Context, q url.Values) (any, error) {
 	for _, v := range story.Verdicts {
 		verdicts = append(verdicts, record{v})
 	}
-	return object{"job": record{story.Job}, "workers": story.Workers, "verdicts": verdicts, "notes": notes}, nil
+	return object{
+		"job": record{story.Job}, "workers": story.Workers, "verdicts": verdicts, "notes": notes, "earlierLegs": legs, "dropped": batch.DroppedMs != 0,
+		"state": report.JobState(story.Job, use), "notYetUsable": report.NotYetUsable(use), "whyOpen": report.WhyOpen(story), "recall": report.RecallMeaning(story.Job),
+	}, nil
 }
 
 func (a *api) log(ctx context.Context, q url.Values) (any, error) {

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/url"
 	"slices"
@@ -63,6 +64,8 @@ type tally struct {
 	Drifts         uint32 `json:"drifts"`
 	Barred         uint32 `json:"barred"`
 	Limited        uint32 `json:"limited"`
+	Trusted        uint32 `json:"trusted"`
+	VouchedWrong   uint32 `json:"vouchedWrong"`
 }
 
 func (t *tally) add(w *pb.WorkerStatus) {
@@ -73,6 +76,12 @@ func (t *tally) add(w *pb.WorkerStatus) {
 	t.Faults += w.Worker.GetFaults()
 	t.SuspicionMilli += uint64(w.Worker.GetSuspicionMilli())
 	t.Drifts += w.Worker.GetDrifts()
+	if w.Worker.GetTrusted() {
+		t.Trusted++
+	}
+	if w.Worker.GetVouchedWrong() {
+		t.VouchedWrong++
+	}
 	switch w.State {
 	case "barred":
 		t.Barred++
@@ -89,8 +98,28 @@ func tallyOf(w *pb.WorkerStatus) tally {
 
 // worstFirst goes by what seldom changes, so that rows stay put between refreshes.
 func worstFirst(a, b tally) int {
-	return cmp.Or(cmp.Compare(b.Faults, a.Faults), cmp.Compare(b.Barred, a.Barred), cmp.Compare(b.Limited, a.Limited),
-		cmp.Compare(min(b.SuspicionMilli, 1), min(a.SuspicionMilli, 1)), cmp.Compare(b.Workers, a.Workers), cmp.Compare(a.Name, b.Name))
+	return cmp.Or(cmp.Compare(b.Faults, a.Faults), cmp.Compare(b.VouchedWrong, a.VouchedWrong), cmp.Compare(b.Barred, a.Barred), cmp.Compare(b.Limited, a.Limited),
+		cmp.Compare(min(b.SuspicionMilli, 1), min(a.SuspicionMilli, 1)), cmp.Compare(min(b.Drifts, 1), min(a.Drifts, 1)),
+		cmp.Compare(b.Workers, a.Workers), cmp.Compare(a.Name, b.Name))
+}
+
+// order puts the most of the figure that a query names first, and otherwise the worst.
+func order(q url.Values) func(a, b tally) int {
+	by := q.Get("sort")
+	figure := func(t tally) uint64 {
+		switch by {
+		case "vouched":
+			return t.Vouched
+		case "faults":
+			return uint64(t.Faults)
+		case "suspicion":
+			return t.SuspicionMilli
+		case "drift":
+			return uint64(t.Drifts)
+		}
+		return 0
+	}
+	return func(a, b tally) int { return cmp.Or(cmp.Compare(figure(b), figure(a)), worstFirst(a, b)) }
 }
 
 // screen returns the rows of the page that q asks for, and the next page or "".
@@ -113,7 +142,7 @@ func (a *api) owners(ctx context.Context, q url.Values) (any, error) {
 		total.add(w)
 		byOwner[t.Name] = t
 	}
-	owners, next := screen(slices.SortedFunc(maps.Values(byOwner), worstFirst), q)
+	owners, next := screen(slices.SortedFunc(maps.Values(byOwner), order(q)), q)
 	return object{"total": total, "count": len(byOwner), "owners": owners, "nextPage": next}, err
 }
 
@@ -147,13 +176,32 @@ func (a *api) workers(ctx context.Context, q url.Values) (any, error) {
 	workers, err := a.fleet.take(ctx, a.cluster)
 	owner, find, id := q.Get("owner"), strings.ToLower(strings.TrimSpace(q.Get("find"))), uint32(number(q, "worker"))
 	var total tally
-	var found []record
+	var found []*pb.WorkerStatus
 	for _, w := range workers {
 		if (owner == "" || w.Worker.GetOwner() == owner) && (id == 0 || w.Worker.GetId() == id) && strings.Contains(strings.ToLower(w.Worker.GetOwner()+"/"+w.Worker.GetName()), find) {
 			total.add(w)
-			found = append(found, record{w})
+			found = append(found, w)
 		}
 	}
+	if before := order(q); q.Has("sort") {
+		slices.SortFunc(found, func(a, b *pb.WorkerStatus) int { return before(tallyOf(a), tallyOf(b)) })
+	}
+	if err == nil && owner != "" && len(found) == 0 {
+		err = a.findOwner(ctx, owner)
+	}
 	found, next := screen(found, q)
-	return object{"total": total, "workers": found, "nextPage": next}, err
+	records := []record{}
+	for _, w := range found {
+		records = append(records, record{w})
+	}
+	return object{"total": total, "workers": records, "nextPage": next}, err
+}
+
+func (a *api) findOwner(ctx context.Context, name string) error {
+	for o, err := range a.cluster.Owners(ctx) {
+		if err != nil || o.Owner.GetName() == name {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: there is no owner %q", client.ErrNotFound, name)
 }

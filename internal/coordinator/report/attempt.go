@@ -17,6 +17,10 @@ func AttemptNote(at *pb.Attempt) string {
 		return "left a question unanswered"
 	case at.FinishedBy != 0:
 		return fmt.Sprintf("lost after step %d, and finished by attempt %d", at.SignedSteps, at.FinishedBy)
+	case at.Offline != nil && at.Offline.Step > 0:
+		return fmt.Sprintf("its worker is offline, and had come to step %d", at.Offline.Step)
+	case at.Offline != nil:
+		return "its worker is offline"
 	case at.Late && at.Error == "":
 		return "missed its deadline"
 	}

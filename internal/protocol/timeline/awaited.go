@@ -110,8 +110,8 @@ var underWayWords = map[Use]string{
 	forDisputes: "it is in dispute", forLostRuns: "its run is late", forCoordinators: "the coordinators have yet to move it on",
 }
 
-// waitWords says what a job waits for, about "it".
-func waitWords(job *ledgerpb.Job, want game.Want) string {
+// WaitWords says what an open job waits for, about "it". want is its foremost.
+func WaitWords(job *ledgerpb.Job, want game.Want) string {
 	return cmp.Or(want.Why.String(), underWayWords[awaits(job, want)])
 }
 
@@ -120,7 +120,7 @@ func waitWords(job *ledgerpb.Job, want game.Want) string {
 func OpenJobs(l *ledger.Ledger, b *ledger.Batch, among int, nowMs int64) (_ *pb.OpenJobs, uploads string) {
 	counts, sampled, uploading := map[string]int{}, 0, 0
 	for job, want := range sample(l, b, among) {
-		counts[waitWords(job, want)]++
+		counts[WaitWords(job, want)]++
 		if sampled++; awaits(job, want) == forUploads && !passing(job, nowMs) {
 			uploading++
 		}

@@ -83,6 +83,13 @@ func findings(t *pb.Timeline, s *Sheet, b *ledgerpb.Batch) (sentences []string) 
 	for _, l := range losses[:min(len(losses), maxFindings)] {
 		sentences = append(sentences, l.text)
 	}
+	if t.LostRuns > 0 {
+		runs := fmt.Sprint(t.LostRuns, " runs were")
+		if t.LostRuns == 1 {
+			runs = "1 run was"
+		}
+		sentences = append(sentences, runs+" lost or given back. Unless its machine returns, a trusted worker must finish such a run: `twinstep workers trust` adds one.")
+	}
 	if len(t.SlowMachines) > 0 {
 		m := t.SlowMachines[0]
 		sentences = append(sentences, fmt.Sprintf("The slowest machine, %s, took %.1f times as long as others did for the same jobs.", m.Worker, m.TimesAsLong))

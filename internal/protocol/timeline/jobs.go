@@ -13,7 +13,7 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-const lastJobs = 6
+const lastJobs, namedJobs = 6, 25
 
 // Jobs is what a batch's records say of its time. It keeps the sums of those that have ended, so somebody who watches a
 // large batch has each of them read once. Its zero value has read nothing. It is not safe for concurrent use.
@@ -34,12 +34,14 @@ type sums struct {
 	firstRoots, lives, run histogram
 	machines               map[uint32]machine
 	last                   []ranked
+	lostRuns               uint32
+	losers                 []uint32 // the first jobs that lost one, in order
 }
 
 type machine struct {
-	firstMs, lastMs  int64
-	runs             uint32
-	ownMs, partnerMs float64 // of the runs that another machine made too
+	firstMs, lastMs     int64
+	runs, lost, refuted uint32
+	ownMs, partnerMs    float64 // of the runs that another machine made too
 }
 
 type ranked struct {
@@ -74,7 +76,7 @@ func (j *Jobs) read(r ledger.Reader, b *ledgerpb.Batch) sums {
 
 	all := j.ended
 	all.starts, all.firstRoots, all.run, all.machines = all.starts.clone(), all.firstRoots.clone(), all.run.clone(), maps.Clone(all.machines)
-	if len(open) > 0 {
+	if all.losers = slices.Clone(all.losers); len(open) > 0 {
 		all.last = nil
 	}
 	for _, job := range open {
@@ -151,6 +153,14 @@ func (s *sums) addRuns(job *ledgerpb.Job) (meanMs float64) {
 		m.firstMs = min(cmp.Or(m.firstMs, a.GrantedMs), a.GrantedMs)
 		if wholeRun(job, a) {
 			m.lastMs, s.ranMs = max(m.lastMs, a.EndedMs), s.ranMs+runMs(a)
+		}
+		if game.Refuted(a) {
+			m.refuted++
+		} else if lost(a) {
+			m.lost, s.lostRuns = m.lost+1, s.lostRuns+1
+			if at, has := slices.BinarySearch(s.losers, ledger.RunOf(job).Index); !has && at < namedJobs {
+				s.losers = slices.Insert(s.losers[:min(len(s.losers), namedJobs-1)], at, ledger.RunOf(job).Index)
+			}
 		}
 		if other := partnerMs(job, a); other > 0 {
 			m.runs, m.ownMs, m.partnerMs = m.runs+1, m.ownMs+runMs(a), m.partnerMs+other

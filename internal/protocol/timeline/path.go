@@ -43,6 +43,11 @@ func wholeRun(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	return a.State == ledger.Committed && a.FinishedBy == 0 && (job.Result == nil || a.GrantedMs <= job.Result.EndedMs)
 }
 
+// lost reports whether a worker has failed to finish a run that was still wanted.
+func lost(a *ledgerpb.Attempt) bool {
+	return a.FinishedBy != 0 || game.Is(a, game.Closed) && (a.State != pb.AttemptState_ATTEMPT_STATE_CANCELLED || a.Error != "" || a.Late)
+}
+
 // follow adds one leg of a job. It goes back from the end, each time to the attempt that ended last before that point.
 func (p *path) follow(job *ledgerpb.Job, want game.Want, nowMs int64) {
 	atMs, gap := job.GetResult().GetEndedMs(), inUpload
@@ -134,7 +139,7 @@ func explain(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job, want game.Wa
 	last.Cause, last.Why = worst, Seconds(float64(p[worst])/1000)+" "+partWords[worst]
 	switch slow, times := slowestRun(legs); {
 	case job.Result == nil:
-		now := waitWords(job, want)
+		now := WaitWords(job, want)
 		if names := named(r, legs, func(a *ledgerpb.Attempt) bool { return game.Granted(a) || game.Awaited(a) }); names != "" {
 			now += " (" + names + ")"
 		}
@@ -189,9 +194,7 @@ func on(r ledger.Reader, legs []*ledgerpb.Job, is func(*ledgerpb.Attempt) bool) 
 
 // after says what went wrong in a job, to follow a phrase.
 func after(r ledger.Reader, legs []*ledgerpb.Job) (text string) {
-	if names := named(r, legs, func(a *ledgerpb.Attempt) bool {
-		return a.Late || a.Silent || a.FinishedBy != 0 || game.Is(a, game.Closed) && (a.State != pb.AttemptState_ATTEMPT_STATE_CANCELLED || a.Error != "")
-	}); names != "" {
+	if names := named(r, legs, func(a *ledgerpb.Attempt) bool { return a.Late || a.Silent || lost(a) }); names != "" {
 		text += "; lost, given back or late on " + names
 	}
 	if names := named(r, legs, game.Refuted); names != "" {

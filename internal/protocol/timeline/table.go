@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	slowMachines = 5
+	namedMachines = 5
 	// There is no limit unless the sheets have this share of the time that the runs took.
 	leastCounted = 0.5
 )
@@ -27,7 +27,10 @@ func Of(r ledger.Reader, b *ledgerpb.Batch, jobs *Jobs, nowMs int64, wantOf func
 		t.WorkSlotSeconds = 0
 	}
 	t.Phases, t.JobSeconds, t.RunSeconds, t.MeanJob = s.phases(b), s.lives.spread(), s.run.spread(), s.path.parts(max(s.lives.n, 1))
-	t.SlowMachines = s.slowMachines(r)
+	t.SlowMachines, t.FailingMachines, t.LostRuns = s.slowMachines(r), s.failingMachines(r), s.lostRuns
+	for _, index := range s.losers {
+		t.JobsThatLostRuns = append(t.JobsThatLostRuns, ledger.ReadJob(r, ledger.JobID{Batch: b.Id, Index: index}).Name)
+	}
 	for _, last := range s.last {
 		id := ledger.JobID{Batch: b.Id, Index: last.index}
 		t.LastJobs = append(t.LastJobs, explain(r, b, ledger.ReadJob(r, id), wantOf(id), &s.path, s.lives.n, nowMs))
@@ -102,10 +105,26 @@ func (s *sums) slowMachines(r ledger.Reader) (slow []*pb.SlowMachine) {
 	}
 	times := func(id uint32) float64 { return s.machines[id].ownMs / s.machines[id].partnerMs }
 	slices.SortFunc(ids, func(a, b uint32) int { return cmp.Or(cmp.Compare(times(b), times(a)), cmp.Compare(a, b)) })
-	for _, id := range ids[:min(len(ids), slowMachines)] {
-		slow = append(slow, &pb.SlowMachine{Worker: workerName(r, id), Runs: s.machines[id].runs, TimesAsLong: times(id)})
+	for _, id := range ids[:min(len(ids), namedMachines)] {
+		slow = append(slow, &pb.SlowMachine{Worker: workerName(r, id), Id: id, Runs: s.machines[id].runs, TimesAsLong: times(id)})
 	}
 	return slow
+}
+
+func (s *sums) failingMachines(r ledger.Reader) (failing []*pb.FailingMachine) {
+	for id, m := range s.machines {
+		if m.lost+m.refuted > 0 {
+			failing = append(failing, &pb.FailingMachine{Id: id, LostRuns: m.lost, RefutedRuns: m.refuted})
+		}
+	}
+	slices.SortFunc(failing, func(a, b *pb.FailingMachine) int {
+		return cmp.Or(cmp.Compare(b.LostRuns+b.RefutedRuns, a.LostRuns+a.RefutedRuns), cmp.Compare(a.Id, b.Id))
+	})
+	failing = failing[:min(len(failing), namedMachines)]
+	for _, m := range failing {
+		m.Worker = workerName(r, m.Id)
+	}
+	return failing
 }
 
 // addTo fills in what the slots did.

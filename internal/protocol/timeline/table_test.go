@@ -58,6 +58,11 @@ func TestTheLastJobSaysWhyItWasLast(t *testing.T) {
 			if !all.Ended || job.Job != "batch19" || job.Cause != c.cause || !strings.Contains(job.Why, c.names) {
 				t.Fatal(all.Ended, job)
 			}
+			if failed := c.cause == onLostRun || c.cause == onReplay || c.cause == inDispute; failed != (len(all.FailingMachines) == 1) {
+				t.Error("the failing machines are", all.FailingMachines)
+			} else if failed && c.cause != inDispute && (all.LostRuns != 1 || !slices.Equal(all.JobsThatLostRuns, []string{job.Job})) {
+				t.Error(all.LostRuns, "runs were lost, in", all.JobsThatLostRuns)
+			}
 			var sum float64
 			for _, part := range job.Parts {
 				sum += part.Seconds

@@ -402,8 +402,10 @@ func (x *ListRunningRequest) GetAttempts() []uint64 {
 type ListRunningResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By attempt, for those that are running: how far each is, and its worker's node.
-	Running       map[uint64]*v1.Running `protobuf:"bytes,1,rep,name=running,proto3" json:"running,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Nodes         map[uint64]uint32      `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Running map[uint64]*v1.Running `protobuf:"bytes,1,rep,name=running,proto3" json:"running,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Nodes   map[uint64]uint32      `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By attempt, for those whose workers are offline: how far each had come.
+	Offline       map[uint64]*v1.Running `protobuf:"bytes,3,rep,name=offline,proto3" json:"offline,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *ListRunningResponse) GetRunning() map[uint64]*v1.Running {
 func (x *ListRunningResponse) GetNodes() map[uint64]uint32 {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ListRunningResponse) GetOffline() map[uint64]*v1.Running {
+	if x != nil {
+		return x.Offline
 	}
 	return nil
 }
@@ -586,17 +595,21 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"0\n" +
 	"\x12ListRunningRequest\x12\x1a\n" +
-	"\battempts\x18\x01 \x03(\x04R\battempts\"\xb5\x02\n" +
+	"\battempts\x18\x01 \x03(\x04R\battempts\"\xd4\x03\n" +
 	"\x13ListRunningResponse\x12K\n" +
 	"\arunning\x18\x01 \x03(\v21.twinstep.ledger.ListRunningResponse.RunningEntryR\arunning\x12E\n" +
-	"\x05nodes\x18\x02 \x03(\v2/.twinstep.ledger.ListRunningResponse.NodesEntryR\x05nodes\x1aP\n" +
+	"\x05nodes\x18\x02 \x03(\v2/.twinstep.ledger.ListRunningResponse.NodesEntryR\x05nodes\x12K\n" +
+	"\aoffline\x18\x03 \x03(\v21.twinstep.ledger.ListRunningResponse.OfflineEntryR\aoffline\x1aP\n" +
 	"\fRunningEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.twinstep.v1.RunningR\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"NodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"?\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aP\n" +
+	"\fOfflineEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.twinstep.v1.RunningR\x05value:\x028\x01\"?\n" +
 	"\vPeekRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\">\n" +
@@ -622,7 +635,7 @@ func file_twinstep_ledger_peers_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_peers_proto_rawDescData
 }
 
-var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
 	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
@@ -636,43 +649,46 @@ var file_twinstep_ledger_peers_proto_goTypes = []any{
 	nil,                          // 9: twinstep.ledger.ListPresentResponse.SlotsEntry
 	nil,                          // 10: twinstep.ledger.ListRunningResponse.RunningEntry
 	nil,                          // 11: twinstep.ledger.ListRunningResponse.NodesEntry
-	(*v1.SlotCount)(nil),         // 12: twinstep.v1.SlotCount
-	(*v1.Capacity)(nil),          // 13: twinstep.v1.Capacity
-	(*v1.Progress)(nil),          // 14: twinstep.v1.Progress
-	(*v1.Printed)(nil),           // 15: twinstep.v1.Printed
-	(*v1.Running)(nil),           // 16: twinstep.v1.Running
-	(*v1.GetFleetRequest)(nil),   // 17: twinstep.v1.GetFleetRequest
-	(*v1.ListWaitsRequest)(nil),  // 18: twinstep.v1.ListWaitsRequest
-	(*v1.GetFleetResponse)(nil),  // 19: twinstep.v1.GetFleetResponse
-	(*v1.ListWaitsResponse)(nil), // 20: twinstep.v1.ListWaitsResponse
+	nil,                          // 12: twinstep.ledger.ListRunningResponse.OfflineEntry
+	(*v1.SlotCount)(nil),         // 13: twinstep.v1.SlotCount
+	(*v1.Capacity)(nil),          // 14: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 15: twinstep.v1.Progress
+	(*v1.Printed)(nil),           // 16: twinstep.v1.Printed
+	(*v1.Running)(nil),           // 17: twinstep.v1.Running
+	(*v1.GetFleetRequest)(nil),   // 18: twinstep.v1.GetFleetRequest
+	(*v1.ListWaitsRequest)(nil),  // 19: twinstep.v1.ListWaitsRequest
+	(*v1.GetFleetResponse)(nil),  // 20: twinstep.v1.GetFleetResponse
+	(*v1.ListWaitsResponse)(nil), // 21: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
 	2,  // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
-	12, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
-	13, // 2: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
-	14, // 3: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
+	13, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
+	14, // 2: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
+	15, // 3: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
 	9,  // 4: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
 	10, // 5: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
 	11, // 6: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
-	15, // 7: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
-	16, // 8: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
-	0,  // 9: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
-	3,  // 10: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	17, // 11: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	18, // 12: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	5,  // 13: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
-	7,  // 14: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
-	1,  // 15: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
-	4,  // 16: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	19, // 17: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	20, // 18: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	6,  // 19: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
-	8,  // 20: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 7: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
+	16, // 8: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
+	17, // 9: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
+	17, // 10: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
+	0,  // 11: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
+	3,  // 12: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
+	18, // 13: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	19, // 14: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	5,  // 15: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
+	7,  // 16: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
+	1,  // 17: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
+	4,  // 18: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
+	20, // 19: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	21, // 20: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	6,  // 21: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
+	8,  // 22: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_peers_proto_init() }
@@ -687,7 +703,7 @@ func file_twinstep_ledger_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_peers_proto_rawDesc), len(file_twinstep_ledger_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1251,7 +1251,9 @@ type GetJobRequest struct {
 	Output bool `protobuf:"varint,3,opt,name=output,proto3" json:"output,omitempty"`
 	// If the job runs in legs: the one to show, from 1. Zero is the latest. The output of an earlier one has the job's files
 	// until then. That of the last accepted leg is always kept, and most others are not.
-	Leg           uint32 `protobuf:"varint,600,opt,name=leg,proto3" json:"leg,omitempty"`
+	Leg uint32 `protobuf:"varint,600,opt,name=leg,proto3" json:"leg,omitempty"`
+	// Fill in use and waits_for. That reads the batch's pending recalls.
+	Explain       bool `protobuf:"varint,940,opt,name=explain,proto3" json:"explain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1314,6 +1316,13 @@ func (x *GetJobRequest) GetLeg() uint32 {
 	return 0
 }
 
+func (x *GetJobRequest) GetExplain() bool {
+	if x != nil {
+		return x.Explain
+	}
+	return false
+}
+
 type GetJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1321,7 +1330,11 @@ type GetJobResponse struct {
 	Workers  map[uint32]string `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Verdicts []*Verdict        `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The legs before that one, without their specs. The verdicts and workers above include theirs.
-	EarlierLegs   []*Job `protobuf:"bytes,600,rep,name=earlier_legs,json=earlierLegs,proto3" json:"earlier_legs,omitempty"`
+	EarlierLegs []*Job `protobuf:"bytes,600,rep,name=earlier_legs,json=earlierLegs,proto3" json:"earlier_legs,omitempty"`
+	// All that bears on whether the job's output may be used, as in ListResults but without the result itself.
+	Use *JobResult `protobuf:"bytes,940,opt,name=use,proto3" json:"use,omitempty"`
+	// What it waits for while it is open, such as "its root has yet to be checked".
+	WaitsFor      string `protobuf:"bytes,941,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1382,6 +1395,20 @@ func (x *GetJobResponse) GetEarlierLegs() []*Job {
 		return x.EarlierLegs
 	}
 	return nil
+}
+
+func (x *GetJobResponse) GetUse() *JobResult {
+	if x != nil {
+		return x.Use
+	}
+	return nil
+}
+
+func (x *GetJobResponse) GetWaitsFor() string {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return ""
 }
 
 type GetPrintedRequest struct {
@@ -2725,17 +2752,20 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x05kinds\x18\x03 \x03(\x0e2\x18.twinstep.v1.VerdictKindR\x05kinds\"e\n" +
 	"\x14ListVerdictsResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.twinstep.v1.VerdictR\bverdicts\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"}\n" +
 	"\rGetJobRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x16\n" +
 	"\x06output\x18\x03 \x01(\bR\x06output\x12\x11\n" +
-	"\x03leg\x18\xd8\x04 \x01(\rR\x03leg\"\x9c\x02\n" +
+	"\x03leg\x18\xd8\x04 \x01(\rR\x03leg\x12\x19\n" +
+	"\aexplain\x18\xac\a \x01(\bR\aexplain\"\xe5\x02\n" +
 	"\x0eGetJobResponse\x12\"\n" +
 	"\x03job\x18\x01 \x01(\v2\x10.twinstep.v1.JobR\x03job\x12B\n" +
 	"\aworkers\x18\x02 \x03(\v2(.twinstep.v1.GetJobResponse.WorkersEntryR\aworkers\x120\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x14.twinstep.v1.VerdictR\bverdicts\x124\n" +
-	"\fearlier_legs\x18\xd8\x04 \x03(\v2\x10.twinstep.v1.JobR\vearlierLegs\x1a:\n" +
+	"\fearlier_legs\x18\xd8\x04 \x03(\v2\x10.twinstep.v1.JobR\vearlierLegs\x12)\n" +
+	"\x03use\x18\xac\a \x01(\v2\x16.twinstep.v1.JobResultR\x03use\x12\x1c\n" +
+	"\twaits_for\x18\xad\a \x01(\tR\bwaitsFor\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\";\n" +
@@ -2939,60 +2969,61 @@ var file_twinstep_v1_lab_proto_depIdxs = []int32{
 	43, // 16: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
 	51, // 17: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
 	48, // 18: twinstep.v1.GetJobResponse.earlier_legs:type_name -> twinstep.v1.Job
-	52, // 19: twinstep.v1.GetPrintedResponse.printed:type_name -> twinstep.v1.Printed
-	53, // 20: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	54, // 21: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	45, // 22: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
-	55, // 23: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
-	55, // 24: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
-	56, // 25: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
-	57, // 26: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
-	58, // 27: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
-	0,  // 28: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
-	4,  // 29: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 30: twinstep.v1.LabService.CancelJob:input_type -> twinstep.v1.CancelJobRequest
-	8,  // 31: twinstep.v1.LabService.Pause:input_type -> twinstep.v1.PauseRequest
-	10, // 32: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
-	12, // 33: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	14, // 34: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	17, // 35: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	19, // 36: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	21, // 37: twinstep.v1.LabService.GetPrinted:input_type -> twinstep.v1.GetPrintedRequest
-	23, // 38: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	25, // 39: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
-	27, // 40: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
-	29, // 41: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	31, // 42: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	33, // 43: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
-	35, // 44: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
-	39, // 45: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
-	41, // 46: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
-	37, // 47: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
-	3,  // 48: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 49: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 50: twinstep.v1.LabService.CancelJob:output_type -> twinstep.v1.CancelJobResponse
-	9,  // 51: twinstep.v1.LabService.Pause:output_type -> twinstep.v1.PauseResponse
-	11, // 52: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
-	13, // 53: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	15, // 54: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	18, // 55: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	20, // 56: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	22, // 57: twinstep.v1.LabService.GetPrinted:output_type -> twinstep.v1.GetPrintedResponse
-	24, // 58: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	26, // 59: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
-	28, // 60: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
-	30, // 61: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	32, // 62: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	34, // 63: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
-	36, // 64: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
-	40, // 65: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
-	42, // 66: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
-	38, // 67: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
-	48, // [48:68] is the sub-list for method output_type
-	28, // [28:48] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 19: twinstep.v1.GetJobResponse.use:type_name -> twinstep.v1.JobResult
+	52, // 20: twinstep.v1.GetPrintedResponse.printed:type_name -> twinstep.v1.Printed
+	53, // 21: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	54, // 22: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	45, // 23: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	55, // 24: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	55, // 25: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	56, // 26: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
+	57, // 27: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
+	58, // 28: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
+	0,  // 29: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
+	4,  // 30: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
+	6,  // 31: twinstep.v1.LabService.CancelJob:input_type -> twinstep.v1.CancelJobRequest
+	8,  // 32: twinstep.v1.LabService.Pause:input_type -> twinstep.v1.PauseRequest
+	10, // 33: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
+	12, // 34: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	14, // 35: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	17, // 36: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	19, // 37: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	21, // 38: twinstep.v1.LabService.GetPrinted:input_type -> twinstep.v1.GetPrintedRequest
+	23, // 39: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	25, // 40: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
+	27, // 41: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
+	29, // 42: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	31, // 43: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	33, // 44: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	35, // 45: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	39, // 46: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
+	41, // 47: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
+	37, // 48: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
+	3,  // 49: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 50: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 51: twinstep.v1.LabService.CancelJob:output_type -> twinstep.v1.CancelJobResponse
+	9,  // 52: twinstep.v1.LabService.Pause:output_type -> twinstep.v1.PauseResponse
+	11, // 53: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
+	13, // 54: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	15, // 55: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	18, // 56: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	20, // 57: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	22, // 58: twinstep.v1.LabService.GetPrinted:output_type -> twinstep.v1.GetPrintedResponse
+	24, // 59: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	26, // 60: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
+	28, // 61: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
+	30, // 62: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	32, // 63: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	34, // 64: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	36, // 65: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	40, // 66: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
+	42, // 67: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
+	38, // 68: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
+	49, // [49:69] is the sub-list for method output_type
+	29, // [29:49] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_lab_proto_init() }

@@ -926,8 +926,10 @@ func (x *FindJobsRequest) GetPage() []byte {
 type FindJobsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without their specs.
-	Jobs          []*Job `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	NextPage      []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	Jobs     []*Job `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	NextPage []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// One for each job, as in GetJobResponse.
+	Uses          []*JobResult `protobuf:"bytes,3,rep,name=uses,proto3" json:"uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -972,6 +974,13 @@ func (x *FindJobsResponse) GetJobs() []*Job {
 func (x *FindJobsResponse) GetNextPage() []byte {
 	if x != nil {
 		return x.NextPage
+	}
+	return nil
+}
+
+func (x *FindJobsResponse) GetUses() []*JobResult {
+	if x != nil {
+		return x.Uses
 	}
 	return nil
 }
@@ -1198,7 +1207,7 @@ var File_twinstep_v1_overview_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\n" +
-	"\x1atwinstep/v1/overview.proto\x12\vtwinstep.v1\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\x1a\x1atwinstep/v1/timeline.proto\"\x12\n" +
+	"\x1atwinstep/v1/overview.proto\x12\vtwinstep.v1\x1a\x16twinstep/v1/game.proto\x1a\x15twinstep/v1/lab.proto\x1a\x19twinstep/v1/records.proto\x1a\x1atwinstep/v1/timeline.proto\"\x12\n" +
 	"\x10ListWaitsRequest\"\xc2\t\n" +
 	"\x11ListWaitsResponse\x12E\n" +
 	"\areasons\x18\x01 \x03(\v2+.twinstep.v1.ListWaitsResponse.ReasonsEntryR\areasons\x12\x16\n" +
@@ -1278,10 +1287,11 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x06filter\x18\x02 \x01(\x0e2\x16.twinstep.v1.JobFilterR\x06filter\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04part\x18\x05 \x01(\tR\x04part\x12\x12\n" +
-	"\x04page\x18\x04 \x01(\fR\x04page\"U\n" +
+	"\x04page\x18\x04 \x01(\fR\x04page\"\x81\x01\n" +
 	"\x10FindJobsResponse\x12$\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x10.twinstep.v1.JobR\x04jobs\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x87\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12*\n" +
+	"\x04uses\x18\x03 \x03(\v2\x16.twinstep.v1.JobResultR\x04uses\"\x87\x01\n" +
 	"\x13FindVerdictsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x12\n" +
@@ -1353,12 +1363,13 @@ var file_twinstep_v1_overview_proto_goTypes = []any{
 	nil,                          // 25: twinstep.v1.ListWaitsResponse.SlotHoursLeftEntry
 	(*Batch)(nil),                // 26: twinstep.v1.Batch
 	(*Job)(nil),                  // 27: twinstep.v1.Job
-	(VerdictKind)(0),             // 28: twinstep.v1.VerdictKind
-	(*Verdict)(nil),              // 29: twinstep.v1.Verdict
-	(*Alarm)(nil),                // 30: twinstep.v1.Alarm
-	(*OpenJobs)(nil),             // 31: twinstep.v1.OpenJobs
-	(*GetTimelineRequest)(nil),   // 32: twinstep.v1.GetTimelineRequest
-	(*GetTimelineResponse)(nil),  // 33: twinstep.v1.GetTimelineResponse
+	(*JobResult)(nil),            // 28: twinstep.v1.JobResult
+	(VerdictKind)(0),             // 29: twinstep.v1.VerdictKind
+	(*Verdict)(nil),              // 30: twinstep.v1.Verdict
+	(*Alarm)(nil),                // 31: twinstep.v1.Alarm
+	(*OpenJobs)(nil),             // 32: twinstep.v1.OpenJobs
+	(*GetTimelineRequest)(nil),   // 33: twinstep.v1.GetTimelineRequest
+	(*GetTimelineResponse)(nil),  // 34: twinstep.v1.GetTimelineResponse
 }
 var file_twinstep_v1_overview_proto_depIdxs = []int32{
 	19, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
@@ -1377,30 +1388,31 @@ var file_twinstep_v1_overview_proto_depIdxs = []int32{
 	12, // 13: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
 	0,  // 14: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
 	27, // 15: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
-	28, // 16: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
-	29, // 17: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	30, // 18: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	8,  // 19: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
-	31, // 20: twinstep.v1.ListWaitsResponse.OpenJobsEntry.value:type_name -> twinstep.v1.OpenJobs
-	1,  // 21: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	3,  // 22: twinstep.v1.OverviewService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	32, // 23: twinstep.v1.OverviewService.GetTimeline:input_type -> twinstep.v1.GetTimelineRequest
-	9,  // 24: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
-	13, // 25: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
-	15, // 26: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
-	17, // 27: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
-	2,  // 28: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	4,  // 29: twinstep.v1.OverviewService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	33, // 30: twinstep.v1.OverviewService.GetTimeline:output_type -> twinstep.v1.GetTimelineResponse
-	10, // 31: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
-	14, // 32: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
-	16, // 33: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
-	18, // 34: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
-	28, // [28:35] is the sub-list for method output_type
-	21, // [21:28] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	28, // 16: twinstep.v1.FindJobsResponse.uses:type_name -> twinstep.v1.JobResult
+	29, // 17: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	30, // 18: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	31, // 19: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	8,  // 20: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
+	32, // 21: twinstep.v1.ListWaitsResponse.OpenJobsEntry.value:type_name -> twinstep.v1.OpenJobs
+	1,  // 22: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	3,  // 23: twinstep.v1.OverviewService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	33, // 24: twinstep.v1.OverviewService.GetTimeline:input_type -> twinstep.v1.GetTimelineRequest
+	9,  // 25: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
+	13, // 26: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
+	15, // 27: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
+	17, // 28: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
+	2,  // 29: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	4,  // 30: twinstep.v1.OverviewService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	34, // 31: twinstep.v1.OverviewService.GetTimeline:output_type -> twinstep.v1.GetTimelineResponse
+	10, // 32: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
+	14, // 33: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
+	16, // 34: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
+	18, // 35: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
+	29, // [29:36] is the sub-list for method output_type
+	22, // [22:29] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_overview_proto_init() }
@@ -1409,6 +1421,7 @@ func file_twinstep_v1_overview_proto_init() {
 		return
 	}
 	file_twinstep_v1_game_proto_init()
+	file_twinstep_v1_lab_proto_init()
 	file_twinstep_v1_records_proto_init()
 	file_twinstep_v1_timeline_proto_init()
 	type x struct{}

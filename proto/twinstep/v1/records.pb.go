@@ -1290,6 +1290,8 @@ type Attempt struct {
 	Steps uint64 `protobuf:"varint,190,opt,name=steps,proto3" json:"steps,omitempty"`
 	// Set by GetJob and FindJobs while its worker says that it has a slot and has begun.
 	Running *Running `protobuf:"bytes,200,opt,name=running,proto3" json:"running,omitempty"`
+	// Set like that, in its place, while it is open and its worker is offline: how far it had come.
+	Offline *Running `protobuf:"bytes,940,opt,name=offline,proto3" json:"offline,omitempty"`
 	// If it was closed: the last step that its worker had signed for.
 	SignedSteps uint64 `protobuf:"varint,500,opt,name=signed_steps,json=signedSteps,proto3" json:"signed_steps,omitempty"`
 	// The attempt of the trusted worker that took the steps after those, and so gave it its root.
@@ -1454,6 +1456,13 @@ func (x *Attempt) GetSteps() uint64 {
 func (x *Attempt) GetRunning() *Running {
 	if x != nil {
 		return x.Running
+	}
+	return nil
+}
+
+func (x *Attempt) GetOffline() *Running {
+	if x != nil {
+		return x.Offline
 	}
 	return nil
 }
@@ -2585,7 +2594,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1b\n" +
 	"\traised_ms\x18\x0e \x01(\x03R\braisedMs\x12\x19\n" +
-	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOnJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bR\x05auditR\taudit_jobR\breplayed\"\xa5\x05\n" +
+	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOnJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bR\x05auditR\taudit_jobR\breplayed\"\xd6\x05\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2606,7 +2615,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x04late\x18d \x01(\bR\x04late\x12\x19\n" +
 	"\afailure\x18\x8c\x01 \x01(\tR\afailure\x12\x15\n" +
 	"\x05steps\x18\xbe\x01 \x01(\x04R\x05steps\x12/\n" +
-	"\arunning\x18\xc8\x01 \x01(\v2\x14.twinstep.v1.RunningR\arunning\x12\"\n" +
+	"\arunning\x18\xc8\x01 \x01(\v2\x14.twinstep.v1.RunningR\arunning\x12/\n" +
+	"\aoffline\x18\xac\a \x01(\v2\x14.twinstep.v1.RunningR\aoffline\x12\"\n" +
 	"\fsigned_steps\x18\xf4\x03 \x01(\x04R\vsignedSteps\x12 \n" +
 	"\vfinished_by\x18\xf5\x03 \x01(\x04R\n" +
 	"finishedBy\x12\x1b\n" +
@@ -2824,18 +2834,19 @@ var file_twinstep_v1_records_proto_depIdxs = []int32{
 	28, // 13: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
 	29, // 14: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
 	14, // 15: twinstep.v1.Attempt.running:type_name -> twinstep.v1.Running
-	3,  // 16: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
-	16, // 17: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
-	30, // 18: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
-	4,  // 19: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
-	19, // 20: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
-	6,  // 21: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
-	31, // 22: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 16: twinstep.v1.Attempt.offline:type_name -> twinstep.v1.Running
+	3,  // 17: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
+	16, // 18: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
+	30, // 19: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
+	4,  // 20: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
+	19, // 21: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
+	6,  // 22: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
+	31, // 23: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_records_proto_init() }

@@ -399,9 +399,14 @@ type Timeline struct {
 	// The slowest first.
 	SlowMachines []*SlowMachine `protobuf:"bytes,16,rep,name=slow_machines,json=slowMachines,proto3" json:"slow_machines,omitempty"`
 	// How the mean job spent its time from its first grant.
-	MeanJob       []*JobPart `protobuf:"bytes,17,rep,name=mean_job,json=meanJob,proto3" json:"mean_job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MeanJob []*JobPart `protobuf:"bytes,17,rep,name=mean_job,json=meanJob,proto3" json:"mean_job,omitempty"`
+	// The runs that timed out, were given back, or had to be finished by a trusted worker, and the first of the jobs that had any.
+	LostRuns         uint32   `protobuf:"varint,19,opt,name=lost_runs,json=lostRuns,proto3" json:"lost_runs,omitempty"`
+	JobsThatLostRuns []string `protobuf:"bytes,20,rep,name=jobs_that_lost_runs,json=jobsThatLostRuns,proto3" json:"jobs_that_lost_runs,omitempty"`
+	// Those with the most such runs, or with runs that were refuted, first.
+	FailingMachines []*FailingMachine `protobuf:"bytes,21,rep,name=failing_machines,json=failingMachines,proto3" json:"failing_machines,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Timeline) Reset() {
@@ -556,6 +561,27 @@ func (x *Timeline) GetSlowMachines() []*SlowMachine {
 func (x *Timeline) GetMeanJob() []*JobPart {
 	if x != nil {
 		return x.MeanJob
+	}
+	return nil
+}
+
+func (x *Timeline) GetLostRuns() uint32 {
+	if x != nil {
+		return x.LostRuns
+	}
+	return 0
+}
+
+func (x *Timeline) GetJobsThatLostRuns() []string {
+	if x != nil {
+		return x.JobsThatLostRuns
+	}
+	return nil
+}
+
+func (x *Timeline) GetFailingMachines() []*FailingMachine {
+	if x != nil {
+		return x.FailingMachines
 	}
 	return nil
 }
@@ -1007,6 +1033,7 @@ type SlowMachine struct {
 	Worker        string  `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Runs          uint32  `protobuf:"varint,2,opt,name=runs,proto3" json:"runs,omitempty"`
 	TimesAsLong   float64 `protobuf:"fixed64,3,opt,name=times_as_long,json=timesAsLong,proto3" json:"times_as_long,omitempty"`
+	Id            uint32  `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1089,83 @@ func (x *SlowMachine) GetTimesAsLong() float64 {
 	return 0
 }
 
+func (x *SlowMachine) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type FailingMachine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As owner/name.
+	Worker   string `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Id       uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	LostRuns uint32 `protobuf:"varint,3,opt,name=lost_runs,json=lostRuns,proto3" json:"lost_runs,omitempty"`
+	// By a verdict or without one. Drift counts too.
+	RefutedRuns   uint32 `protobuf:"varint,4,opt,name=refuted_runs,json=refutedRuns,proto3" json:"refuted_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailingMachine) Reset() {
+	*x = FailingMachine{}
+	mi := &file_twinstep_v1_timeline_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailingMachine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailingMachine) ProtoMessage() {}
+
+func (x *FailingMachine) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_timeline_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailingMachine.ProtoReflect.Descriptor instead.
+func (*FailingMachine) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_timeline_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FailingMachine) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *FailingMachine) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *FailingMachine) GetLostRuns() uint32 {
+	if x != nil {
+		return x.LostRuns
+	}
+	return 0
+}
+
+func (x *FailingMachine) GetRefutedRuns() uint32 {
+	if x != nil {
+		return x.RefutedRuns
+	}
+	return 0
+}
+
 // OpenJobs counts a batch's jobs that have started, and have no outcome, by what they wait for.
 type OpenJobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1075,7 +1179,7 @@ type OpenJobs struct {
 
 func (x *OpenJobs) Reset() {
 	*x = OpenJobs{}
-	mi := &file_twinstep_v1_timeline_proto_msgTypes[11]
+	mi := &file_twinstep_v1_timeline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1191,7 @@ func (x *OpenJobs) String() string {
 func (*OpenJobs) ProtoMessage() {}
 
 func (x *OpenJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_timeline_proto_msgTypes[11]
+	mi := &file_twinstep_v1_timeline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1204,7 @@ func (x *OpenJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenJobs.ProtoReflect.Descriptor instead.
 func (*OpenJobs) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_timeline_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_timeline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenJobs) GetWaits() []*OpenJobs_Wait {
@@ -1128,7 +1232,7 @@ type OpenJobs_Wait struct {
 
 func (x *OpenJobs_Wait) Reset() {
 	*x = OpenJobs_Wait{}
-	mi := &file_twinstep_v1_timeline_proto_msgTypes[12]
+	mi := &file_twinstep_v1_timeline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1244,7 @@ func (x *OpenJobs_Wait) String() string {
 func (*OpenJobs_Wait) ProtoMessage() {}
 
 func (x *OpenJobs_Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_timeline_proto_msgTypes[12]
+	mi := &file_twinstep_v1_timeline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1257,7 @@ func (x *OpenJobs_Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenJobs_Wait.ProtoReflect.Descriptor instead.
 func (*OpenJobs_Wait) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_timeline_proto_rawDescGZIP(), []int{11, 0}
+	return file_twinstep_v1_timeline_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *OpenJobs_Wait) GetWords() string {
@@ -1181,7 +1285,7 @@ const file_twinstep_v1_timeline_proto_rawDesc = "" +
 	"\x12GetTimelineRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\"H\n" +
 	"\x13GetTimelineResponse\x121\n" +
-	"\btimeline\x18\x01 \x01(\v2\x15.twinstep.v1.TimelineR\btimeline\"\xd1\x05\n" +
+	"\btimeline\x18\x01 \x01(\v2\x15.twinstep.v1.TimelineR\btimeline\"\xe5\x06\n" +
 	"\bTimeline\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x18\n" +
@@ -1204,7 +1308,10 @@ const file_twinstep_v1_timeline_proto_rawDesc = "" +
 	"\aholdups\x18\x0e \x03(\v2\x13.twinstep.v1.HoldupR\aholdups\x121\n" +
 	"\tlast_jobs\x18\x0f \x03(\v2\x14.twinstep.v1.LastJobR\blastJobs\x12=\n" +
 	"\rslow_machines\x18\x10 \x03(\v2\x18.twinstep.v1.SlowMachineR\fslowMachines\x12/\n" +
-	"\bmean_job\x18\x11 \x03(\v2\x14.twinstep.v1.JobPartR\ameanJob\"\xac\x01\n" +
+	"\bmean_job\x18\x11 \x03(\v2\x14.twinstep.v1.JobPartR\ameanJob\x12\x1b\n" +
+	"\tlost_runs\x18\x13 \x01(\rR\blostRuns\x12-\n" +
+	"\x13jobs_that_lost_runs\x18\x14 \x03(\tR\x10jobsThatLostRuns\x12F\n" +
+	"\x10failing_machines\x18\x15 \x03(\v2\x1b.twinstep.v1.FailingMachineR\x0ffailingMachines\"\xac\x01\n" +
 	"\x05Phase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05words\x18\x02 \x01(\tR\x05words\x12\x1a\n" +
@@ -1242,11 +1349,17 @@ const file_twinstep_v1_timeline_proto_rawDesc = "" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12*\n" +
 	"\x05parts\x18\x06 \x03(\v2\x14.twinstep.v1.JobPartR\x05partsB\n" +
 	"\n" +
-	"\b_ended_s\"]\n" +
+	"\b_ended_s\"m\n" +
 	"\vSlowMachine\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04runs\x18\x02 \x01(\rR\x04runs\x12\"\n" +
-	"\rtimes_as_long\x18\x03 \x01(\x01R\vtimesAsLong\"\x88\x01\n" +
+	"\rtimes_as_long\x18\x03 \x01(\x01R\vtimesAsLong\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\rR\x02id\"x\n" +
+	"\x0eFailingMachine\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1b\n" +
+	"\tlost_runs\x18\x03 \x01(\rR\blostRuns\x12!\n" +
+	"\frefuted_runs\x18\x04 \x01(\rR\vrefutedRuns\"\x88\x01\n" +
 	"\bOpenJobs\x120\n" +
 	"\x05waits\x18\x01 \x03(\v2\x1a.twinstep.v1.OpenJobs.WaitR\x05waits\x12\x18\n" +
 	"\asampled\x18\x02 \x01(\bR\asampled\x1a0\n" +
@@ -1309,7 +1422,7 @@ func file_twinstep_v1_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinstep_v1_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_twinstep_v1_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_twinstep_v1_timeline_proto_goTypes = []any{
 	(SlotUse)(0),                // 0: twinstep.v1.SlotUse
 	(JobCause)(0),               // 1: twinstep.v1.JobCause
@@ -1324,8 +1437,9 @@ var file_twinstep_v1_timeline_proto_goTypes = []any{
 	(*JobPart)(nil),             // 10: twinstep.v1.JobPart
 	(*LastJob)(nil),             // 11: twinstep.v1.LastJob
 	(*SlowMachine)(nil),         // 12: twinstep.v1.SlowMachine
-	(*OpenJobs)(nil),            // 13: twinstep.v1.OpenJobs
-	(*OpenJobs_Wait)(nil),       // 14: twinstep.v1.OpenJobs.Wait
+	(*FailingMachine)(nil),      // 13: twinstep.v1.FailingMachine
+	(*OpenJobs)(nil),            // 14: twinstep.v1.OpenJobs
+	(*OpenJobs_Wait)(nil),       // 15: twinstep.v1.OpenJobs.Wait
 }
 var file_twinstep_v1_timeline_proto_depIdxs = []int32{
 	5,  // 0: twinstep.v1.GetTimelineResponse.timeline:type_name -> twinstep.v1.Timeline
@@ -1337,16 +1451,17 @@ var file_twinstep_v1_timeline_proto_depIdxs = []int32{
 	11, // 6: twinstep.v1.Timeline.last_jobs:type_name -> twinstep.v1.LastJob
 	12, // 7: twinstep.v1.Timeline.slow_machines:type_name -> twinstep.v1.SlowMachine
 	10, // 8: twinstep.v1.Timeline.mean_job:type_name -> twinstep.v1.JobPart
-	0,  // 9: twinstep.v1.SlotTime.use:type_name -> twinstep.v1.SlotUse
-	1,  // 10: twinstep.v1.JobPart.cause:type_name -> twinstep.v1.JobCause
-	1,  // 11: twinstep.v1.LastJob.cause:type_name -> twinstep.v1.JobCause
-	10, // 12: twinstep.v1.LastJob.parts:type_name -> twinstep.v1.JobPart
-	14, // 13: twinstep.v1.OpenJobs.waits:type_name -> twinstep.v1.OpenJobs.Wait
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 9: twinstep.v1.Timeline.failing_machines:type_name -> twinstep.v1.FailingMachine
+	0,  // 10: twinstep.v1.SlotTime.use:type_name -> twinstep.v1.SlotUse
+	1,  // 11: twinstep.v1.JobPart.cause:type_name -> twinstep.v1.JobCause
+	1,  // 12: twinstep.v1.LastJob.cause:type_name -> twinstep.v1.JobCause
+	10, // 13: twinstep.v1.LastJob.parts:type_name -> twinstep.v1.JobPart
+	15, // 14: twinstep.v1.OpenJobs.waits:type_name -> twinstep.v1.OpenJobs.Wait
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_timeline_proto_init() }
@@ -1362,7 +1477,7 @@ func file_twinstep_v1_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_timeline_proto_rawDesc), len(file_twinstep_v1_timeline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

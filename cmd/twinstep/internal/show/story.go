@@ -80,17 +80,16 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 		}
 	case result != nil:
 		out.Line("Outcome  %s at %s: %s", outcome(result), terminal.Clock(result.EndedMs), result.Reason)
-	case job.GetCancelled():
-		out.Line("Outcome  none yet: it is cancelled, and ends as unresolved when its turn comes")
-	case len(job.GetAttempts()) == 0 && len(r.EarlierLegs) == 0:
-		out.Line("Outcome  none yet: it is waiting for its first worker")
-	case len(job.AwaitedParties) > 0:
-		out.Line("Outcome  none yet: it is waiting for a worker of %s, which was drawn to run it", strings.Join(job.AwaitedParties, " and of "))
+	case report.WhyOpen(r) != "":
+		out.Line("Outcome  none yet: %s", report.WhyOpen(r))
 	default:
 		out.Line("Outcome  none yet")
 	}
 	if job.GetRecall() != pb.Recall_RECALL_UNSPECIFIED {
-		out.Line("Recall   %s: %s", recallState(job), recallMeanings[job.Recall])
+		out.Line("Recall   %s: %s", recallState(job), report.RecallMeaning(job))
+	}
+	if why := report.NotYetUsable(report.Use(job, r.Use)); why != "" {
+		out.Line("Use      not yet: %s", why)
 	}
 	if job.GetAlarm() {
 		wrong := "this output is wrong"
@@ -130,13 +129,6 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 	}
 }
 
-var recallMeanings = map[pb.Recall]string{
-	pb.Recall_RECALL_OPEN:      "it is run again: one that vouched for it was wrong elsewhere, it is audited, or its output is lost",
-	pb.Recall_RECALL_BLOCKED:   "it waits for a third party to enrol, or for a lost input, or it gives another output since an upgrade",
-	pb.Recall_RECALL_CONFIRMED: "a third party or a trusted replay came to the same result",
-	pb.Recall_RECALL_REFUTED:   "the referee has shown that the accepted run went wrong",
-}
-
 func recallState(job *pb.Job) string {
 	if job.GetRecall() == pb.Recall_RECALL_UNSPECIFIED {
 		return ""
@@ -169,6 +161,7 @@ type storyLine struct {
 	Disputes []disputeLine `json:"disputes"`
 	Verdicts []any         `json:"verdicts"`
 	Legs     []legLine     `json:"legs,omitempty"`
+	Waiting  string        `json:"waiting,omitempty"`
 }
 
 type attemptLine struct {
@@ -199,7 +192,7 @@ func newStoryLine(batch string, r *pb.GetJobResponse) storyLine {
 	job := r.Job
 	s := storyLine{
 		batch, newResultLine(job.GetName(), job.GetResult(), job.GetAlarm()), recallState(job), programName(job.GetSpec().GetProgram()), job.GetSpec().GetSteps(),
-		attemptLines(job, r.Workers), []disputeLine{}, []any{}, legLines(r),
+		attemptLines(job, r.Workers), []disputeLine{}, []any{}, legLines(r), report.WhyOpen(r),
 	}
 	for _, d := range job.GetDisputes() {
 		line := disputeLine{d.Left, d.Right, disputeState(d), [][2]uint64{}}

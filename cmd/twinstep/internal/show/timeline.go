@@ -67,6 +67,12 @@ func Timeline(out *terminal.Output, t *pb.Timeline) error {
 		slow.Add(m.Worker, m.Runs, terminal.Cell{Text: fmt.Sprintf("%.1f", m.TimesAsLong), Right: true})
 	}
 	section(slow)
+
+	failing := terminal.Table{Headers: []string{"FAILING MACHINES", "RUNS LOST", "RUNS REFUTED"}}
+	for _, m := range t.FailingMachines {
+		failing.Add(m.Worker, m.LostRuns, m.RefutedRuns)
+	}
+	section(failing)
 	return nil
 }
 
@@ -170,7 +176,7 @@ func TimelineJSON(t *pb.Timeline) map[string]any {
 		return object{"slot_seconds": uses, "idle_seconds": idle, "trusted_slot_seconds": trusted}
 	}
 	all := slotTime((*pb.SlotTime).GetSlotSeconds)
-	phases, holdups, last, slow := []object{}, []object{}, []object{}, []object{}
+	phases, holdups, last, slow, failing := []object{}, []object{}, []object{}, []object{}, []object{}
 	for _, p := range t.Phases {
 		phases = append(phases, object{"name": p.Name, "half_s": p.HalfS, "ninety_s": p.NinetyS, "last_s": p.LastS})
 	}
@@ -183,11 +189,15 @@ func TimelineJSON(t *pb.Timeline) map[string]any {
 	for _, m := range t.SlowMachines {
 		slow = append(slow, object{"worker": m.Worker, "runs": m.Runs, "times_as_long": ms(m.TimesAsLong)})
 	}
+	for _, m := range t.FailingMachines {
+		failing = append(failing, object{"worker": m.Worker, "lost_runs": m.LostRuns, "refuted_runs": m.RefutedRuns})
+	}
 	for name, value := range (object{
 		"batch": t.Batch, "ended": t.Ended, "seconds": t.Seconds, "limit_seconds": orNull(t.LimitSeconds), "ratio": orNull(t.Ratio),
 		"work_slot_seconds": ms(t.WorkSlotSeconds), "mean_slots": orNull(t.MeanSlots), "findings": append([]string{}, t.Findings...), "phases": phases,
 		"job_seconds": spread(t.JobSeconds), "run_seconds": spread(t.RunSeconds), "mean_job_seconds": parts(t.MeanJob),
 		"until_90": slotTime((*pb.SlotTime).GetUntilNinety), "holdups": holdups, "last_jobs": last, "slow_machines": slow,
+		"failing_machines": failing, "lost_runs": t.LostRuns, "jobs_that_lost_runs": append([]string{}, t.JobsThatLostRuns...),
 	}) {
 		all[name] = value
 	}

@@ -13,7 +13,7 @@ export const link = (page, query, ...children) => h("a", { href: address(page, q
 const tones = {
   good: ["accepted", "active", "done", "follower", "leader", "verified"],
   busy: ["running", "open", "committed", "disputed"],
-  warn: ["waiting", "unresolved", "incomplete", "paused", "stopped", "limited", "timed-out", "silent", "recovering", "abandoned", "in-doubt", "failed", "refuted", "recalled", "rechecking", "blocked", "unverified"],
+  warn: ["waiting", "unresolved", "incomplete", "paused", "stopped", "limited", "timed-out", "silent", "recovering", "abandoned", "in-doubt", "failed", "refuted", "recalled", "rechecking", "blocked", "unverified", "lost"],
   bad: ["both-wrong", "wrong-step", "bad-proof", "barred", "unreachable", "alarm"],
   drift: ["drift"],
 };

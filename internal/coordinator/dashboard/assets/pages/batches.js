@@ -4,7 +4,7 @@ import { get } from "../api.js";
 import { h } from "../dom.js";
 import { badge, card, figure, finder, heading, link, notice, pager, table, tabs, tiles, withCode } from "../parts.js";
 import { clock, count, duration, number, percent, rate, sentence, unitOf } from "../words.js";
-import { jobState, runBar } from "./job.js";
+import { runBar } from "./job.js";
 import { report } from "./report.js";
 import { timeline, timelineToCome } from "./timeline.js";
 import { verdictTable } from "./verdicts.js";
@@ -84,18 +84,22 @@ export async function batches(query) {
   ];
 }
 
+const openJobs = ({ waits = [], sampled }) =>
+  h("ul.open.note", waits.map(({ jobs, words }) => h("li", `${sampled ? "About " : ""}${number(jobs)} open: ${words}.`)));
+
 const filters = { "": "All", JOB_FILTER_OPEN: "Open", JOB_FILTER_DISPUTED: "Disputed", JOB_FILTER_NOT_ACCEPTED: "Not accepted" };
 
 function jobs(query, found) {
   const owners = (job) => job.result?.reason || (job.result?.owners ?? [...new Set(job.attempts.map((a) => a.owner))]).join(", ");
-  const doing = (job) => (jobState(job) === "running" ? job.attempts.map((a, i) => a.running && runBar(a.running, `Run ${i + 1}, by ${a.owner}: `)) : owners(job));
+  const doing = (job) => (job.state === "running" ? job.attempts.map((a, i) => a.running && runBar(a.running, `Run ${i + 1}, by ${a.owner}: `)) : owners(job));
   return card("Jobs", h(".controls", tabs("batch", { batch: query.batch }, "filter", filters, query.filter), finder(query, "Find a job…")),
-    table(found.jobs, [
-      ["Job", (job) => link("job", { batch: query.batch, job: job.name }, job.name), ".name"],
-      ["State", (job) => badge(jobState(job))],
+    table(found.jobs.map(({ job, state }) => ({ ...job, state })), [
+      ["Job", (job) => [link("job", { batch: query.batch, job: job.name }, job.name), job.leg?.number > 1 && h(".note", `leg ${job.leg.number}`)], ".name"],
+      ["State", (job) => badge(job.state)],
       ["Progress, owners or reason", doing, ".grow.wide"],
       ["Attempts", (job) => number(job.attempts.length), ".number.wide"],
       ["Disputes", (job) => figure(job.disputes.length, "busy"), ".number"],
+      ["Took", (job) => job.result && job.attempts.length > 0 && duration(job.result.endedMs - job.attempts[0].grantedMs), ".number.wide"],
       ["Ended", (job) => job.result && clock(job.result.endedMs), ".number.wide"],
     ], "No job matches."),
     pager("batch", query, found.nextPage));
@@ -121,7 +125,7 @@ export async function batch(query) {
     card("Progress", h(".keys",
       key("good", b.accepted - wrong(b), "accepted"), wrong(b) > 0 && key("bad", wrong(b), "with an alarm"), key("bad", b.bothWrong, "both wrong"), key("warn", b.unresolved, "unresolved"),
       link("batch", { batch: query.batch, filter: "JOB_FILTER_OPEN" }, key("busy", running, "running")), key("plain", b.jobs - ended(b) - running, "waiting")),
-      h(".body", progress(b), ended(b) > 0 && chart(b))),
+      h(".body", progress(b), openJobs(b.open), ended(b) > 0 && chart(b))),
     !reportLeads && trust,
     times ? timeline(query.batch, times) : timelineToCome(),
     jobs(query, found),

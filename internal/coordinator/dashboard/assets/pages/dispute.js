@@ -58,7 +58,7 @@ function verdictCard(v, pin) {
     kind === "drift" ? h(".foot", h("p", v.ruling.buildsDiffer ? "Its build of the program differs from the referee's." : "It summed in another order, within the error that any order may give.",
       " The run does not count, and nobody is blamed."))
       : h(".foot",
-        h("p", "Anyone can check this, with no cluster and no trust in it: ", h("code", `twinstep verify ${v.id}.evidence --ca ${pin}`)),
+        h("p", "Anyone can check this, with no cluster and no trust in it: ", h("code.command", `twinstep verify ${v.id}.evidence --ca ${pin}`)),
         download("Download the evidence", "evidence", { verdict: v.id }, `${v.id}.evidence`)));
 }
 
@@ -78,9 +78,9 @@ function side(story, d, verdicts, a) {
     h(".note", `${a.owner} · root `, h("code", hex(a.root).slice(0, 12))));
 }
 
-export async function dispute({ batch, job: name, dispute, attempt }) {
-  const story = await get("job", { batch, job: name }), { job } = story, pin = await get("pin");
-  const trail = [link("batches", {}, "Batches"), link("batch", { batch }, batch), link("job", { batch, job: name }, name)];
+export async function dispute({ batch, job: name, leg, dispute, attempt }) {
+  const story = await get("job", { batch, job: name, leg }), { job } = story, pin = await get("pin");
+  const trail = [link("batches", {}, "Batches"), link("batch", { batch }, batch), link("job", { batch, job: name, leg }, name)];
   const d = job.disputes[dispute - 1] ?? job.disputes.find((d) => sidesOf(job, d).some((a) => a.id === attempt && verdictOf(story, d, a)));
   if (!d) {
     // A bad proof can come of handing over an output, with no dispute.

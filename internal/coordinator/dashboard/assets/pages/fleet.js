@@ -10,7 +10,7 @@ import { verdictTable } from "./verdicts.js";
 // What each reason for a standing means.
 const meanings = {
   convicted: "It is proved to have given a wrong answer, and gets no more work. Pull it, and send its owner the evidence.",
-  timeouts: "It often times out or gives work back, so it gets less. That is no blame, and fades with good work.",
+  timeouts: "It often times out, gives work back, or has a run refuted with no proof, so it gets less. That is no verdict, and fades with good work.",
   drift: "It sums in another order, or failed an admission test. It gets no runs of that program until it passes again.",
   doubted: "Its owner vouched for a wrong result that a drift may explain. It still works, and its results get more checks until the operator reinstates the owner.",
   "no-weight": "Its party has no weight, so it gets no work until the operator declares its slots.",
@@ -20,38 +20,48 @@ const meanings = {
   revoked: "The token that it enrolled with is revoked.",
 };
 
+const suspicion = "timeouts, or runs refuted with no proof";
+
 const summary = (t) => tiles(
   ["Online", `${number(t.online)} of ${number(t.workers)}`, `${count(t.slots, "slot")} · ${number(t.limited)} limited`],
-  ["Faults", figure(t.faults, "bad"), `proved · ${number(t.barred)} barred`],
-  ["Suspicion", figure(t.suspicionMilli / 1000, "warn"), "timeouts, no blame"],
+  ["Faults", figure(t.faults, "bad"), `proved · ${number(t.barred)} barred${t.vouchedWrong ? ` · ${number(t.vouchedWrong)} vouched for a wrong output` : ""}`],
+  ["Suspicion", figure(t.suspicionMilli / 1000, "warn"), suspicion],
   ["Drift", figure(t.drifts, "drift"), "rounding, no blame"]);
 
 const load = (now, owedMs) => tiles(
-  ["Busy slots", number(now.running), `and ${number(now.staging)} staging`],
+  ["Busy slots", number(now.running), `and ${number(now.staging)} staging, ${number(now.uploading)} uploading`],
   ["Idle slots", number(now.idle), "fit to work, with no job"],
   ["Trusted slots", number(now.trustedBusy + now.trustedIdle), `${number(now.trustedBusy)} busy, and the coordinators' own`],
   ["Trusted work owed", owedMs > 0 ? duration(owedMs) : "None", "as the time of one slot"]);
 
-const record = (of) => [
-  ["Vouched for", (row) => number(of(row).vouched), ".number.wide"],
-  ["Faults", (row) => figure(of(row).faults, "bad"), ".number"],
-  ["Suspicion", (row) => figure(of(row).suspicionMilli / 1000, "warn"), ".number"],
-  ["Drift", (row) => figure(of(row).drifts, "drift"), ".number"],
-];
+// Each title is a link that puts the most of that first, or that goes back to the worst first.
+function record(page, query, of) {
+  const sorting = (by, title) => link(page, { ...query, page: "", sort: query.sort === by ? "" : by }, title, query.sort === by && " ↓");
+  return [
+    [sorting("vouched", "Vouched for"), (row) => number(of(row).vouched), ".number.wide"],
+    [sorting("faults", "Faults"), (row) => figure(of(row).faults, "bad"), ".number"],
+    [sorting("suspicion", "Suspicion"), (row) => figure(of(row).suspicionMilli / 1000, "warn"), ".number"],
+    [sorting("drift", "Drift"), (row) => figure(of(row).drifts, "drift"), ".number"],
+  ];
+}
+
+const wrongBadge = (text) => h("span.badge", { tone: "bad" }, text);
 
 const workers = (page, query, found) => [
   table(found.workers, [
     ["Worker", ({ worker }) => [link("worker", { worker: worker.id }, h("strong", worker.name)), !query.owner && h(".note", worker.owner)], ".name"],
-    ["State", (w) => [badge(w.state), w.reason && h(".note", w.reason)]],
+    ["State", (w) => [badge(w.state), w.worker.trusted && badge("trusted"), w.worker.vouchedWrong && wrongBadge("wrong output"), w.reason && h(".note", w.reason)]],
     ["Slots", (w) => w.slots, ".number.wide"],
     ["In hand", (w) => w.running, ".number.wide"],
-    ...record((w) => w.worker),
+    ...record(page, query, (w) => w.worker),
   ], "No worker matches."),
   pager(page, query, found.nextPage),
 ];
 
-const flags = (owner) => ["barred", "limited"].map((state) =>
-  owner[state] > 0 && h("span.badge", { tone: toneOf(state) }, `${number(owner[state])} ${state}`));
+const flags = (owner) => [
+  ["barred", "limited", "trusted"].map((state) => owner[state] > 0 && h("span.badge", { tone: toneOf(state) }, `${number(owner[state])} ${state}`)),
+  owner.vouchedWrong > 0 && wrongBadge(`${number(owner.vouchedWrong)} with a wrong output`),
+];
 
 export async function fleet(query) {
   const [found, matches, waits, slots] = await Promise.all([get("owners", query), query.find && get("workers", query), get("waits"), get("slots")]);
@@ -67,7 +77,7 @@ export async function fleet(query) {
           ["Owner", (owner) => link("owner", { owner: owner.name }, h("strong", owner.name)), ".name"],
           ["", flags, ".wide.flags"],
           ["Online", (owner) => `${number(owner.online)} of ${number(owner.workers)}`, ".number.wide"],
-          ...record((owner) => owner),
+          ...record("fleet", query, (owner) => owner),
         ], ["No worker has enrolled. ", h("code", "twinstep owner add NAME --slots N"), " prints a token for one."]),
         pager("fleet", query, found.nextPage),
       ]),
@@ -114,7 +124,7 @@ export async function worker(query) {
     tiles(
       ["Vouched for", number(worker.vouched), "accepted jobs"],
       ["Faults", figure(worker.faults, "bad"), "proved"],
-      ["Suspicion", figure(worker.suspicionMilli / 1000, "warn"), "timeouts, no blame"],
+      ["Suspicion", figure(worker.suspicionMilli / 1000, "warn"), suspicion],
       ["Drift", figure(worker.drifts, "drift"), "rounding, no blame"]),
     card("Verdicts", "", verdictTable(verdicts.verdicts), pager("worker", query, verdicts.nextPage)),
     card("The worker", "", facts(

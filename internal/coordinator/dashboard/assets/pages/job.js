@@ -2,22 +2,11 @@
 
 import { get, programName } from "../api.js";
 import { h } from "../dom.js";
-import { badge, card, download, facts, heading, link, notice, toneOf } from "../parts.js";
+import { badge, card, download, facts, figure, heading, link, notice, table, toneOf } from "../parts.js";
 import { clock, count, duration, hex, number, percent, sentence, text, word } from "../words.js";
 import { verdictTable } from "./verdicts.js";
 
 const maxInputShown = 400, maxOutputRead = 32 << 20;
-
-export function jobState(job) {
-  if (job.alarm) return "alarm";
-  if (word(job.recall) === "open") return "recalled";
-  if (word(job.recall) === "blocked") return "blocked";
-  if (job.result) return word(job.result.outcome);
-  if (job.disputes.some((d) => word(d.state) === "open")) return "disputed";
-  if (job.cancelled) return "cancelled";
-  if (job.attempts.some((a) => a.running)) return "running";
-  return job.attempts.some((a) => a.root) ? "awaiting-check" : "queued";
-}
 
 const soFar = ({ share, ranMs }) => (share === undefined ? `${duration(ranMs)} so far, length unknown` : `${Math.floor(100 * share)}% after ${duration(ranMs)}`);
 
@@ -27,11 +16,12 @@ export const runBar = (running, who) => [
   h(".note", who, soFar(running)),
 ];
 
-function attemptState(job, a) {
+function attemptState({ job, state }, a) {
   if (a.verdict !== "0") return word(a.verdictKind);
   if (a.refuted) return "refuted";
   if (a.finishedBy !== "0") return "lost";
-  if (a.root && a.root === job.result?.root) return jobState(job);
+  if (a.root && a.root === job.result?.root) return state;
+  if (a.offline) return "offline";
   if (word(a.state) === "running" && !a.running) return "queued";
   return a.silent ? "silent" : word(a.state);
 }
@@ -51,7 +41,7 @@ export function verdictOf({ job, verdicts }, d, a) {
 }
 
 function attemptLane(story, a, nowMs) {
-  const state = attemptState(story.job, a);
+  const state = attemptState(story, a);
   const notes = [
     a.running && `at step ${number(a.running.step)}, by its own word`,
     a.root && ["root ", h("code", hex(a.root).slice(0, 12))],
@@ -59,8 +49,8 @@ function attemptLane(story, a, nowMs) {
   ];
   const toMs = a.endedMs || nowMs;
   return {
-    who: [workerLink(story, a), h(".note", a.owner)], state, notes, fromMs: a.grantedMs, toMs,
-    queuedMs: (Number(a.runUs) > 0 || !a.endedMs) && !a.running ? Math.max(0, toMs - a.grantedMs - Number(a.runUs) / 1000) : 0,
+    who: [workerLink(story, a), h(".note", `${a.owner} · attempt ${a.id}`)], state, notes, fromMs: a.grantedMs, toMs,
+    queuedMs: (Number(a.runUs) > 0 || !a.endedMs) && !a.running && !a.offline ? Math.max(0, toMs - a.grantedMs - Number(a.runUs) / 1000) : 0,
     // The timeline has room for the rest of a run, so that its bar fills as it goes. One of unknown length stays half way, and fades out.
     leftMs: a.running ? (toMs - a.grantedMs) * (1 / Math.max(a.running.share ?? 0.5, 1e-4) - 1) : 0, running: a.running,
   };
@@ -96,15 +86,25 @@ function timeline(story, query) {
     h(".lane", h(".name"), h(".stretch.axis", h("span", clock(fromMs)), !openEnded && [h("span", `+${duration(spanMs / 2)}`), h("span", `+${duration(spanMs)}`)])));
 }
 
-function outcome({ result, alarm, recall }) {
-  if (!result) return "";
+function outcome({ job: { result, alarm }, notYetUsable, whyOpen }) {
+  if (!result) return whyOpen && notice("plain", "No outcome yet.", sentence(whyOpen));
   if (alarm && result.reason && result.owners.length > 0) return notice("bad", "This failure is false. Run the job again.", sentence(result.reason));
   if (result.reason) return notice(toneOf(word(result.outcome)), `No result, as of ${clock(result.endedMs)}.`, sentence(result.reason));
   if (alarm) return notice("bad", "This output is wrong. Do not use it.", `It was accepted at ${clock(result.endedMs)}, on the word of ${result.owners.join(" and ")}.`);
-  if (word(recall) === "open") return notice("warn", "Accepted, and being run again.", "One who vouched for it was wrong elsewhere, or it is audited, or its output is lost.");
-  if (word(recall) === "blocked") return notice("warn", "Accepted, but its recall cannot be made yet.", "It waits for a third party to enrol, or for a lost input, or it gives another output since an upgrade.");
+  if (notYetUsable) return notice("warn", "Accepted, but do not use it yet.", sentence(notYetUsable));
   return notice("good", `Accepted at ${clock(result.endedMs)},`, `on the word of ${result.owners.join(" and ")}.`);
 }
+
+// The rest of the page is about the last leg that is listed.
+const legs = ({ job, earlierLegs }, query) => card("Legs", query.leg && link("job", { ...query, leg: "" }, "See the latest"),
+  table([...earlierLegs, job], [
+    ["Leg", (leg) => (leg === job ? h("strong", `Leg ${leg.leg.number}, below`) : link("job", { ...query, leg: leg.leg.number }, `Leg ${leg.leg.number}`)), ".name"],
+    ["From step", (leg) => number(Number(leg.leg.after) + 1), ".number.wide"],
+    ["Attempts", (leg) => (leg.attempts.length > 2 ? figure(leg.attempts.length, "warn") : leg.attempts.length), ".number"],
+    ["Disputes", (leg) => figure(leg.disputes.length, "busy"), ".number"],
+    ["On the word of", (leg) => leg.result?.owners.join(" and "), ".grow.wide"],
+    ["Ended", (leg) => leg.result && clock(leg.result.endedMs), ".number.wide"],
+  ]));
 
 const digest = (content) => [count(content.size, "byte"), h(".note", "SHA-256 ", h("code", hex(content.sha256)))];
 
@@ -118,8 +118,8 @@ function inputFile({ name, from, outputOf, pack }) {
 const executableSteps = ({ spec, result }) =>
   result?.root ? [number(result.steps), h("span.note", ` of at most ${number(spec.steps)}`)] : `at most ${number(spec.steps)}`;
 
-const downloads = (batch, { name, result }) => [
-  download(result.reason ? "Download what it wrote before it failed" : "Download the output", "output", { batch, job: name }, result.files ? `${name}.tar` : name),
+const downloads = (batch, { name, result }, dropped) => [
+  dropped ? h("span.note", "Its output has been dropped.") : download(result.reason ? "Download what it wrote before it failed" : "Download the output", "output", { batch, job: name }, result.files ? `${name}.tar` : name),
   download("Download the receipt", "receipt", { batch, job: name }, `${name}.receipt`),
 ];
 
@@ -142,22 +142,25 @@ function logCard(log) {
 }
 
 export async function job(query) {
-  const story = await get("job", query), { job } = story, { input, args, files } = job.spec;
+  const story = await get("job", query), { job } = story, { input, args, files, variables } = job.spec;
   const isExecutable = job.spec.bundle?.diskBytes > 0, written = job.result?.files;
   return [
-    heading([link("batches", {}, "Batches"), link("batch", { batch: query.batch }, query.batch)], job.name, badge(jobState(job))),
-    h("", outcome(job)),
-    h(".downloads", job.result?.output && !job.alarm && downloads(query.batch, job)),
+    heading([link("batches", {}, "Batches"), link("batch", { batch: query.batch }, query.batch)], job.name, badge(story.state)),
+    h("", outcome(story)),
+    h(".downloads", job.result?.output && !job.alarm && !query.leg && downloads(query.batch, job, story.dropped)),
+    job.leg && legs(story, query),
     card(job.drawn ? "Attempts (drawn for a trusted replay)" : "Attempts",
       h(".keys", h("span.key.plain.queued", "queued on the worker"), h("span.key.plain", "running")), timeline(story, query)),
     story.verdicts.length > 0 && card("Verdicts", "", verdictTable(story.verdicts)),
-    isExecutable && logCard(await logOf(query, job)),
+    isExecutable && !query.leg && logCard(await logOf(query, job)),
     card("The run", "", facts(
       ["Program", await programName(job.spec.program), h(".note", h("code", hex(job.spec.program)))],
       ["Steps", isExecutable ? executableSteps(job) : [number(job.spec.steps), h("span.note", ` over states of ${count(job.spec.stateBytes, "byte")}`)]],
       args.length > 0 && ["Arguments", h("code", args.join(" "))],
+      variables.length > 0 && ["Environment", h("code", variables.join(" "))],
       files.length > 0 && ["Files", files.map(inputFile)],
       input.size > 0 && ["Input", input.inline && input.size <= maxInputShown ? h("code", text(input.inline)) : digest(input)],
+      story.recall && ["Recall", badge(word(job.recall)), " ", sentence(story.recall)],
       job.result?.output && ["Output", written && `${count(written.count, "file")}, `, digest(written ?? job.result.output)])),
   ];
 }

@@ -50,6 +50,8 @@ function useTable(t, counted, top) {
 const partBar = (parts) => h(".progress", parts.map((p) =>
   h("i", { tone: causeTones[p.cause] ?? "plain", title: `${span(p.seconds)} ${p.words}`, style: { flex: `${p.seconds / parts.reduce((sum, q) => sum + q.seconds, 0)}` } })));
 
+const machine = (m) => (m.worker.startsWith("referee/") ? m.worker : link("worker", { worker: m.id }, m.worker));
+
 export function timeline(batch, t) {
   const counted = t.slotTime.filter((u) => u.share > 0 && u.slots.length > 0);
   const top = Math.max(0, ...(counted[0]?.slots.map((_, i) => counted.reduce((sum, u) => sum + u.slots[i], 0)) ?? []));
@@ -78,8 +80,12 @@ export function timeline(batch, t) {
       ["Started", (j) => span(j.startedS), ".number.wide"], ["Ended", (j) => span(j.endedS), ".number.wide"],
     ]),
     t.slowMachines.length > 0 && table(t.slowMachines, [
-      ["Slow machines", (m) => m.worker, ".grow"], ["Runs", (m) => number(m.runs), ".number"], ["Times as long as others", (m) => number(m.timesAsLong), ".number"],
-    ]));
+      ["Slow machines", machine, ".grow"], ["Runs", (m) => number(m.runs), ".number"], ["Times as long as others", (m) => number(m.timesAsLong), ".number"],
+    ]),
+    t.failingMachines.length > 0 && table(t.failingMachines, [
+      ["Failing machines", machine, ".grow"], ["Runs lost", (m) => number(m.lostRuns), ".number"], ["Runs refuted", (m) => number(m.refutedRuns), ".number"],
+    ]),
+    t.jobsThatLostRuns.length > 0 && h(".body", "Jobs that lost a run, from the first: ", t.jobsThatLostRuns.map((job, i) => [i > 0 && ", ", link("job", { batch, job }, job)])));
 }
 
 // A node may take seconds over the first reading of a million jobs, and the rest of the page does not wait for that.
