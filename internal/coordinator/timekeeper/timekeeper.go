@@ -30,8 +30,8 @@ const (
 	quickGap, slowGap, youngFor = 250 * time.Millisecond, time.Second, time.Minute
 	// It is also read when a batch begins or ends, but never sooner than this.
 	leastGap = 10 * time.Millisecond
-	// Each loop rests for this many times as long as it worked, so it takes at most 0.3% of one core.
-	restPerWork = 300
+	// Each loop rests for this many times as long as it worked, so it takes at most 0.1% of one core.
+	restPerWork = 1000
 	// A sheet is logged again once it has grown by this share, but within these bounds. A node that dies loses no more.
 	growthToLog, leastLogGap, longestLogGap = 1.0 / 32, time.Second, time.Minute
 	// However many batches run, one entry has no more of their sheets than this, and the next waits a second.
@@ -90,10 +90,11 @@ func New(node, nodes int, l Ledger) *Keeper {
 
 // Hear counts a worker's report. The caller has a view of the ledger. warned says that the worker's orders have a notice.
 func (k *Keeper) Hear(l *ledger.Ledger, s *timeline.Stream, r *pb.Report, warned bool) {
-	claim := timeline.ReadClaim(l, l.Worker(s.Worker), r, warned)
+	now := time.Now()
+	claim := s.ReadClaim(l, r, warned, now)
 	k.meterMu.Lock()
 	defer k.meterMu.Unlock()
-	k.meter.Hear(s, claim, time.Now())
+	k.meter.Hear(s, claim, now)
 }
 
 // Leave ends a worker's stream.
@@ -197,7 +198,9 @@ func (k *Keeper) follow(l *ledger.Ledger, r ledger.Reader, now time.Time, anyIdl
 			record := ledger.ReadBatchByID(r, id)
 			b.endS = float64(record.GetEndedMs()-record.GetSubmittedMs()) / 1000
 		} else if anyIdle {
-			b.awaited = timeline.Awaited(l, live, len(k.batches), now.UnixMilli())
+			k.meterMu.Lock()
+			b.awaited = k.meter.Awaited(l, live, len(k.batches), now)
+			k.meterMu.Unlock()
 		}
 	}
 	return counted

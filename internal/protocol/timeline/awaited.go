@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// What batches wait for is judged from this many open jobs in all, and a few of each.
-	sampledJobs, leastSampled = 128, 4
+	sampledJobs, leastSampled = 64, 4
 	// A job that has changed within this time is only passing through the log.
 	passingMs = 1500
 )
@@ -77,15 +78,16 @@ var (
 
 // Awaited returns the shares of idle time that go to each reason, in one of so many running batches. They are the shares
 // of its open jobs that wait for each.
-func Awaited(l *ledger.Ledger, b *ledger.Batch, among int, nowMs int64) (shares Amounts) {
+func (m *Meter) Awaited(l *ledger.Ledger, b *ledger.Batch, among int, now time.Time) (shares Amounts) {
 	if b.Paused != "" {
 		return Amounts{paused: 1}
 	} else if b.Started == 0 {
 		return AwaitingStart
 	}
 	var votes float64
+	var known, behind Amounts
 	for job, want := range sample(l, b, among) {
-		use, moving := awaits(job, want), passing(job, nowMs)
+		use, moving := awaits(job, want), passing(job, now.UnixMilli())
 		// While there are jobs to start, no slot need wait for the run of another, or for any job that is moving.
 		if b.Started < b.Jobs && (use == forLastRuns || moving) {
 			shares[forCoordinators], votes = shares[forCoordinators]+0.25, votes+0.25
@@ -95,14 +97,44 @@ func Awaited(l *ledger.Ledger, b *ledger.Batch, among int, nowMs int64) (shares 
 			use = forCoordinators
 		}
 		shares[use], votes = shares[use]+1, votes+1
+		if is, knows := m.logIsBehind(job, want, use); knows {
+			if known[use]++; is {
+				behind[use]++
+			}
+		}
 	}
 	if votes == 0 {
 		return Amounts{forCoordinators: 1}
+	}
+	for use := range shares { // the jobs on other nodes' workers are taken to be like those on this one's
+		moved := shares[use] * behind[use] / max(known[use], 1)
+		shares[use] -= moved
+		shares[forCoordinators] += moved
 	}
 	for use := range shares {
 		shares[use] /= votes
 	}
 	return shares
+}
+
+// logIsBehind reports whether the workers that a job seems to wait for say that they have nothing to do. Nodes that are
+// overloaded leave jobs in every state, and only that tells such a night from one of slow workers.
+func (m *Meter) logIsBehind(job *ledgerpb.Job, want game.Want, use Use) (is, known bool) {
+	if use == forCheckers && want.Who == game.Drawn {
+		return m.idleIn[want.Party] > 0, true
+	} else if use == forCheckers {
+		return len(job.Attempts) > 0 && m.idle-m.idleIn[job.Attempts[0].Party] > m.computing, true
+	}
+	for _, a := range job.Attempts {
+		switch s := m.streams[a.Worker]; {
+		case s == nil || s.at.UnixMilli() <= max(a.GrantedMs, a.EndedMs):
+		case use == forLastRuns && game.UnderWay(a):
+			return s.slots[unexplained] == int64(s.last.slots), true
+		case use == forUploads && game.Awaited(a):
+			return s.slots[unexplained] > 0 && s.slots[uploading]+s.slots[answering] == 0, true
+		}
+	}
+	return false, false
 }
 
 var underWayWords = map[Use]string{

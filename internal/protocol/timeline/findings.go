@@ -58,7 +58,7 @@ func findings(t *pb.Timeline, s *Sheet, b *ledgerpb.Batch) (sentences []string) 
 		case t.MeanSlots == 0 || !offered(time.Use) || time.Use == heldUp:
 		case time.Use == computing && t.Ended:
 			extra := lost - t.WorkSlotSeconds/t.MeanSlots
-			lose(extra, "%s of the slots' time went to runs beyond two for each job, or to runs that never ended.", percent(extra))
+			lose(extra, "%s of the slots' time went to runs beyond two for each job, to runs that never ended, or to starting runs.", percent(extra))
 		case time.Use != computing:
 			lose(lost, "For %s of their time, slots were %s.", percent(lost), time.Words)
 		}
@@ -94,7 +94,7 @@ func findings(t *pb.Timeline, s *Sheet, b *ledgerpb.Batch) (sentences []string) 
 		m := t.SlowMachines[0]
 		sentences = append(sentences, fmt.Sprintf("The slowest machine, %s, took %.1f times as long as others did for the same jobs.", m.Worker, m.TimesAsLong))
 	}
-	if longest := 2 * t.RunSeconds.GetLongest(); t.Ended && t.LimitSeconds > 0 && longest > 1.1*t.LimitSeconds && !b.Options.GetBothAtOnce() {
+	if longest := 2 * t.RunSeconds.GetLongest(); t.Ended && t.LimitSeconds > 0 && longest > max(1.1*t.LimitSeconds, t.Seconds/2) && !b.Options.GetBothAtOnce() {
 		sentences = append(sentences, fmt.Sprintf("More slots would not have helped: the longest run and its check take %s, one after the other.", Seconds(longest)))
 	}
 	return sentences
@@ -121,6 +121,8 @@ func (s *Sheet) fall() (most, after, atS float64) {
 // Seconds words a time to about three figures.
 func Seconds(s float64) string {
 	switch d := time.Duration(s * float64(time.Second)); {
+	case s < 0.1:
+		return fmt.Sprintf("%.3f s", s)
 	case s < 1:
 		return fmt.Sprintf("%.2f s", s)
 	case s < 100:

@@ -2,18 +2,10 @@ package timeline
 
 import (
 	"math"
-	"slices"
 	"time"
-
-	"github.com/twinstep/twinstep/internal/protocol/game"
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/roster"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const (
-	// maxSlots is the most that one worker counts for.
-	maxSlots = 1024
 	// A worker may claim the time since its last report, and at most this much that it has left unclaimed before.
 	maxArrears = 30 * time.Second
 	// One whose stream ends is taken to have gone on as it last said for at most this long. Reports are 4 s apart at most.
@@ -38,6 +30,10 @@ type Meter struct {
 	arrears      map[item]float64
 	arrearsTimes float64
 	leftAt       map[uint32]time.Time // by worker
+	streams      map[uint32]*Stream   // likewise
+	// The slots that last said that they had nothing to do, in all and by party, and those that were computing.
+	idle, computing int64
+	idleIn          map[string]int64
 }
 
 // A line may overflow after months, which leaves its differences right.
@@ -48,7 +44,10 @@ type line struct {
 
 // NewMeter returns one that has heard nothing.
 func NewMeter(now time.Time) *Meter {
-	return &Meter{began: now, lines: map[item]*line{}, arrears: map[item]float64{}, leftAt: map[uint32]time.Time{}}
+	return &Meter{
+		began: now, lines: map[item]*line{}, arrears: map[item]float64{},
+		leftAt: map[uint32]time.Time{}, streams: map[uint32]*Stream{}, idleIn: map[string]int64{},
+	}
 }
 
 // A Stream is what a meter remembers of one worker's stream.
@@ -60,57 +59,13 @@ type Stream struct {
 	credit  time.Duration // that each slot may still claim
 	spentUs [claimedUses]uint64
 	last    Claim
+	slots   [claimedUses]int64 // as that says, within its bounds
 	guess   []guess
 }
 
 type guess struct {
 	item
 	milliSlots int64
-}
-
-// A Claim is a report's stopwatch, with what the ledger says of its worker.
-type Claim struct {
-	seq       uint64
-	stopwatch *pb.Stopwatch
-	slots     uint64
-	trusted   bool
-	pool      bool // a node's own, which counts only while it is busy
-	idle      Use
-	// By busy use: the batch of each attempt that it may be for.
-	batches [answering + 1][]uint32
-}
-
-// ReadClaim looks up what a report is about. The worker is not told of batches, since that would show it which jobs
-// are audits. warned says that its latest orders had a notice.
-func ReadClaim(l *ledger.Ledger, w *ledger.Worker, r *pb.Report, warned bool) Claim {
-	c := Claim{seq: r.Seq, stopwatch: r.Stopwatch, slots: uint64(min(r.Capacity.GetSlots(), maxSlots)), trusted: w.Trusted, pool: w.Owner == ledger.Referee}
-	if declared := l.Owner(w.Owner).GetSlots(); declared > 1 && !c.trusted {
-		c.slots = min(c.slots, 4*uint64(declared)) // owners often have more than was declared
-	}
-	switch standing := w.Standing(); {
-	case standing.State != roster.Active && (standing.Reason == "timeouts" || !l.MayWork(w)):
-		c.idle = forStanding
-	case warned && standing.Reason != "doubted":
-		c.idle = unfit
-	}
-	for _, p := range r.Held[:min(len(r.Held), len(w.Held))] {
-		if h, ok := l.Attempt(p.Attempt); ok && h.Worker == w.Id && p.Started {
-			c.batches[computing] = append(c.batches[computing], h.Job.Batch)
-		}
-	}
-	for _, h := range w.Held {
-		if game.Awaited(h.Attempt) {
-			c.batches[uploading] = append(c.batches[uploading], h.Job.Batch)
-		} else if game.Granted(h.Attempt) && !slices.Contains(c.batches[fetching], h.Job.Batch) {
-			c.batches[fetching] = append(c.batches[fetching], h.Job.Batch)
-		}
-	}
-	const mostStagings = 8
-	if staging := r.Capacity.GetStaging(); len(staging) > 0 {
-		c.batches[fetching] = slices.DeleteFunc(slices.Clone(staging[:min(len(staging), mostStagings)]), func(id uint32) bool { return l.Batch(id) == nil })
-	}
-	c.batches[answering] = c.batches[uploading]
-	return c
 }
 
 // Hear counts a claim, unless it is late or repeated.
@@ -124,7 +79,7 @@ func (m *Meter) Hear(s *Stream, c Claim, now time.Time) {
 		if left, known := m.leftAt[s.Worker]; known {
 			s.credit = min(now.Sub(left), maxArrears)
 		}
-		m.leftAt[s.Worker] = now
+		m.leftAt[s.Worker], m.streams[s.Worker] = now, s
 	} else {
 		s.credit = min(s.credit, maxArrears) + now.Sub(s.at)
 	}
@@ -140,7 +95,7 @@ func (m *Meter) Hear(s *Stream, c Claim, now time.Time) {
 	covered := time.Duration(believedUs/float64(max(c.slots, 1))) * time.Microsecond
 	s.credit -= covered
 	for use, us := range spentUs {
-		s.last.divide(Use(use), us*believedUs/max(sumUs, 1), c, func(it item, us float64) {
+		s.last.divide(Use(use), us*believedUs/max(sumUs, 1), &c, func(it item, us float64) {
 			if first {
 				m.arrears[it], m.arrearsTimes = m.arrears[it]+us/1e6, m.arrearsTimes+us/1e6*covered.Seconds()
 			} else {
@@ -149,50 +104,24 @@ func (m *Meter) Hear(s *Stream, c Claim, now time.Time) {
 		})
 	}
 
-	for use, batches := range c.batches {
-		if len(batches) == 0 {
-			c.batches[use] = s.last.batches[use] // a run that is called off takes a moment to stop
+	if c.only == 0 {
+		for use := computing; use <= answering; use++ {
+			if len(c.batches[use]) == 0 {
+				c.batches[use] = s.last.batchesOf(use) // a run that is called off takes a moment to stop
+			}
 		}
 	}
-	s.seq, s.at, s.last = c.seq, now, c
+	m.countSlots(s, -1)
+	s.seq, s.at, s.last, s.slots = c.seq, now, c, [claimedUses]int64{}
+	defer m.countSlots(s, 1)
 	left := c.slots
 	for use, slots := range c.stopwatch.SlotsNow[:min(len(c.stopwatch.SlotsNow), len(spentUs))] {
 		slots := min(uint64(slots), left)
-		left -= slots
-		c.divide(Use(use), 1000*float64(slots), Claim{}, func(it item, milliSlots float64) {
+		left, s.slots[use] = left-slots, int64(slots)
+		c.divide(Use(use), 1000*float64(slots), nil, func(it item, milliSlots float64) {
 			g, l := guess{it, int64(math.Round(milliSlots))}, m.line(it)
 			s.guess, l.milliSlots, l.baseUs = append(s.guess, g), l.milliSlots+g.milliSlots, l.baseUs-g.milliSlots*m.ms(now)
 		})
-	}
-}
-
-// divide gives an amount of a claimed use to items. Work is shared among the attempts of this claim and the next.
-func (c Claim) divide(use Use, amount float64, next Claim, add func(item, float64)) {
-	switch {
-	case amount == 0:
-	case c.trusted && busy(use):
-		add(item{use: trustedBusy}, amount)
-	case c.pool:
-	case c.trusted:
-		add(item{use: trustedIdle}, amount)
-	case use == unexplained:
-		add(item{use: c.idle}, amount)
-	case !busy(use):
-		add(item{use: use}, amount)
-	default:
-		batches := c.batches[use]
-		if spentNone := int(use) >= len(c.stopwatch.SlotsNow) || c.stopwatch.SlotsNow[use] == 0; spentNone && len(next.batches[use]) > 0 {
-			batches = nil
-		}
-		if batches = slices.Concat(batches, next.batches[use]); len(batches) == 0 {
-			batches = []uint32{0}
-		}
-		slices.Sort(batches)
-		for from, each := 0, amount/float64(len(batches)); from < len(batches); {
-			n, _ := slices.BinarySearch(batches[from:], batches[from]+1)
-			add(item{use, batches[from]}, each*float64(n))
-			from += n
-		}
 	}
 }
 
@@ -206,7 +135,21 @@ func (m *Meter) Leave(s *Stream, now time.Time) {
 		m.dropGuess(s, now.Add(-silent))
 	}
 	m.dropGuess(s, now)
-	m.leftAt[s.Worker] = now
+	m.countSlots(s, -1)
+	if m.leftAt[s.Worker] = now; m.streams[s.Worker] == s {
+		delete(m.streams, s.Worker)
+	}
+}
+
+// countSlots adds a stream's slots, or takes them away.
+func (m *Meter) countSlots(s *Stream, sign int64) {
+	if s.last.trusted || s.last.idle != unexplained {
+		return
+	}
+	m.computing += sign * s.slots[computing]
+	if idle := sign * s.slots[unexplained]; idle != 0 {
+		m.idle, m.idleIn[s.last.party] = m.idle+idle, m.idleIn[s.last.party]+idle
+	}
 }
 
 // dropGuess takes back what was guessed of a worker after some time.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -36,7 +37,7 @@ func (k *talker) report(spent, now Amounts) *pb.Report {
 }
 
 func (k *talker) hear(second float64, r *pb.Report) {
-	k.m.Hear(&k.Stream, ReadClaim(k.n.Ledger, k.n.Worker(k.Worker), r, false), at(second))
+	k.m.Hear(&k.Stream, k.ReadClaim(k.n.Ledger, r, false, at(second)), at(second))
 }
 
 // say reports the totals, in seconds, and what the slots do from now on.
@@ -152,5 +153,36 @@ func BenchmarkReport(b *testing.B) {
 		r.Stopwatch.SpentUs[computing] += 900
 		r.Stopwatch.SpentUs[unexplained] += 100
 		k.hear(float64(r.Seq)/1000, r)
+	}
+}
+
+func TestAJobWhoseWorkerHasNothingToDoWaitsForTheCoordinators(t *testing.T) {
+	n, m := newNight(t, 1), NewMeter(at(0))
+	n.NowMs = at(0).UnixMilli()
+	a, b := n.talker(m, n.a, 1), n.talker(m, n.b, 1)
+	awaited := func(ofA, ofB, want Use) {
+		t.Helper()
+		n.pass(5)
+		var now, shares Amounts
+		for k, use := range map[*talker]Use{a: ofA, b: ofB} {
+			now = Amounts{}
+			now[use] = 1
+			k.say(float64(n.NowMs-at(0).UnixMilli())/1000, Amounts{}, now)
+		}
+		shares[want] = 1
+		same(t, m.Awaited(n.Ledger, n.Batch(1), 1, time.UnixMilli(n.NowMs)), shares)
+	}
+	first := n.grantIn(1, 0, n.a)
+	awaited(computing, unexplained, forLastRuns)
+	awaited(unexplained, unexplained, forCoordinators)
+	n.finish(first, 1, 1)
+	awaited(unexplained, computing, forCheckers)
+	awaited(unexplained, unexplained, forCoordinators)
+	n.run(0, n.b, 1)
+	awaited(uploading, uploading, forUploads)
+	awaited(unexplained, unexplained, forCoordinators)
+	m.Leave(&a.Stream, at(99))
+	if m.Leave(&b.Stream, at(99)); m.idle != 0 || m.computing != 0 || len(m.streams) > 0 {
+		t.Errorf("with no worker, %d slots are idle and %d compute", m.idle, m.computing)
 	}
 }

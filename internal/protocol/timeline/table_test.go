@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -175,7 +176,7 @@ func TestIdleSlotsWaitForWhatTheOpenJobsDo(t *testing.T) {
 	n := newNight(t, 2)
 	awaited := func(want Amounts, uploads string) {
 		t.Helper()
-		same(t, Awaited(n.Ledger, n.Batch(1), 1, n.NowMs), want)
+		same(t, NewMeter(at(0)).Awaited(n.Ledger, n.Batch(1), 1, time.UnixMilli(n.NowMs)), want)
 		if _, reason := OpenJobs(n.Ledger, n.Batch(1), 1, n.NowMs); reason != uploads {
 			t.Errorf("the reason is %q, want %q", reason, uploads)
 		}

@@ -4,7 +4,7 @@
 // path.go says why one job took its time.
 //
 // No record says what a slot did meanwhile. So each worker keeps a stopwatch, and each node adds up those of its own
-// workers (meter.go), says what the idle ones waited for (awaited.go), and logs a sheet of a few kilobytes for each
+// workers (claim.go, meter.go), says what the idle ones waited for (awaited.go), and logs a sheet of a few kilobytes for each
 // running batch (sheet.go). table.go puts it all together, and findings.go words it.
 //
 // Workers can lie about their time. What they say is bounded, and only people are shown it. See journal/timeline.md.
