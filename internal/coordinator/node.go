@@ -113,11 +113,12 @@ func assemble(ctx context.Context, cfg *config.Config, dataDir string, programs 
 	n.guard = auth.NewGuard(openRecord{n.record, n.whyClosed}, cfg.AdminDigest)
 	n.verifier = verifier.New(programs, n.blobSync, n.record, &n.outages, log)
 	n.timekeeper = timekeeper.New(cfg.Node, len(cfg.Nodes), n.record)
-	n.fleet = fleet.New(cfg, n.record, n.verifier, n.timekeeper, &n.outages, log)
+	sharing := sharingRecord{n.record, n.timekeeper.TakeSheets}
+	n.fleet = fleet.New(cfg, sharing, n.verifier, n.timekeeper, &n.outages, log)
 	n.fleet.Milestone, n.fleet.WantsHint = n.judge.Milestone, n.blobSync.WantsHint
 	n.guard.IsLoose = n.blobSync.IsLoose
 	n.blobSync.ChargeUploads(func(uploader string) blob.Origin { return cmp.Or(auth.OriginOf(uploader), n.fleet.OriginOf(uploader)) })
-	n.leader = leader.New(cfg, n.record, n.fleet, peers, log)
+	n.leader = leader.New(cfg, sharing, n.fleet, peers, log)
 	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.blobSync, Fleet: n.fleet, Leader: n.leader, Outages: &n.outages, WhyClosed: n.whyClosed, SlotSeconds: n.timekeeper.Totals}
 	return n, nil
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -159,6 +160,24 @@ func (r callersRecord) ProposeEach(ctx context.Context, commands ...*ledgerpb.Co
 		entries = entries[count:]
 	}
 	return err
+}
+
+// A sharingRecord is the record as workers' news and the leader's plans have it. What is not worth an entry of its own rides with those.
+type sharingRecord struct {
+	*record
+	riders func() []*ledgerpb.Command
+}
+
+func (r sharingRecord) Propose(ctx context.Context, commands ...*ledgerpb.Command) error {
+	return r.ProposeIn(ctx, 0, commands...)
+}
+
+func (r sharingRecord) ProposeIn(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error {
+	// What a person has asked for enters the history if its entry changes anything.
+	if !slices.ContainsFunc(commands, func(c *ledgerpb.Command) bool { return c.Asked != nil }) {
+		commands = append(slices.Clip(commands), r.riders()...)
+	}
+	return r.record.ProposeIn(ctx, term, commands...)
 }
 
 // ProposeIn also makes the commands void unless they are logged in the term, if that is not 0.

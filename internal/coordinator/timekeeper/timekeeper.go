@@ -1,11 +1,10 @@
 // Package timekeeper connects package timeline to a node's clock, workers and log.
 //
-// It counts the time of this node's workers, and logs a sheet for each running batch (this file). It also answers those who
+// It counts the time of this node's workers (this file), and logs a sheet for each running batch (log.go). It also answers those who
 // ask for a batch's timeline, from the sheets of all nodes (read.go). Nothing else in the node depends on what it counts.
 package timekeeper
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -13,8 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/notify"
@@ -32,10 +29,6 @@ const (
 	leastGap = 10 * time.Millisecond
 	// Each loop rests for this many times as long as it worked, so it takes at most 0.1% of one core.
 	restPerWork = 1000
-	// A sheet is logged again once it has grown by this share, but within these bounds. A node that dies loses no more.
-	growthToLog, leastLogGap, longestLogGap = 1.0 / 32, time.Second, time.Minute
-	// However many batches run, one entry has no more of their sheets than this, and the next waits a second.
-	logBytes = 64 << 10
 )
 
 // A Ledger is this node's copy, and the way into the log.
@@ -66,6 +59,7 @@ type Keeper struct {
 
 	inTouch atomic.Bool                  // it was ready, and in touch with the log, at the last reading
 	count   atomic.Pointer[pb.SlotCount] // of those; no heartbeat may wait for mu
+	offer   atomic.Pointer[offer]
 	readers readers
 }
 
@@ -218,7 +212,8 @@ func (k *Keeper) Slots() *pb.SlotCount { return k.count.Load() }
 
 // NoteHoldups keeps the reasons that the leader gives for waits, whenever this node leads.
 func (k *Keeper) NoteHoldups(ctx context.Context, ask func(context.Context) (_ *pb.ListWaitsResponse, cost time.Duration, _ error)) {
-	const longestGap = time.Minute
+	const longestGap = 10 * time.Second
+	var lastCost time.Duration // one high cost may only be that of a busy machine
 	for gap := slowGap; notify.Sleep(ctx, notify.UntilBeat(gap)); {
 		k.mu.Lock()
 		running := len(k.batches) > 0
@@ -238,61 +233,6 @@ func (k *Keeper) NoteHoldups(ctx context.Context, ask func(context.Context) (_ *
 			}
 		}
 		k.mu.Unlock()
-		gap = min(max(slowGap, (restPerWork*cost).Round(slowGap)), longestGap)
+		gap, lastCost = min(max(slowGap, (restPerWork*min(cost, lastCost)).Round(slowGap)), longestGap), cost
 	}
-}
-
-// Log proposes the sheets that are due, until ctx ends. It is apart from Count, which goes on while there is no leader.
-func (k *Keeper) Log(ctx context.Context) {
-	const rest = 100 * time.Millisecond // so that batches which end together share an entry
-	for k.closed.Wait(ctx, notify.UntilBeat(leastLogGap)) {
-		commands, done, full := k.due(time.Now())
-		if len(commands) == 0 || k.ledger.Propose(ctx, commands...) == nil {
-			k.mu.Lock()
-			for _, id := range done {
-				delete(k.batches, id)
-			}
-			k.mu.Unlock()
-		}
-		if full {
-			notify.Sleep(ctx, leastLogGap)
-		} else if len(commands) > 0 {
-			notify.Sleep(ctx, rest)
-		}
-	}
-}
-
-// due returns the sheets to log, and the batches that can then be forgotten. Last sheets go first, and then the stalest.
-func (k *Keeper) due(now time.Time) (commands []*ledgerpb.Command, done []uint32, full bool) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	var due []uint32
-	for id, b := range k.batches {
-		gap := min(max(time.Duration(growthToLog*float64(now.Sub(b.submitted))), leastLogGap), longestLogGap)
-		if b.ended() {
-			b.loggedAt = time.Time{}
-		}
-		if now.Sub(b.loggedAt) > gap-leastLogGap/2 {
-			due = append(due, id)
-		}
-	}
-	slices.SortFunc(due, func(a, b uint32) int {
-		return cmp.Or(k.batches[a].loggedAt.Compare(k.batches[b].loggedAt), cmp.Compare(a, b))
-	})
-	size := 0
-	for _, id := range due {
-		if size >= logBytes {
-			return commands, done, true
-		}
-		b := k.batches[id]
-		if b.loggedAt = now; b.ended() {
-			done = append(done, id)
-		}
-		// An empty last sheet tells those who read that this node has no more to say.
-		if sheet := b.sheet.Record(); len(sheet.Rows)+len(sheet.Holdups) > 0 || b.ended() {
-			sheet.Batch, sheet.Node, sheet.Closed = id, uint32(k.node), b.ended()
-			commands, size = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Sheet{Sheet: sheet}}), size+proto.Size(sheet)
-		}
-	}
-	return commands, done, false
 }

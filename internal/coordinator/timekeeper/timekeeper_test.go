@@ -127,7 +127,21 @@ func TestANodeThatDiesLosesOnlyWhatItHadNotLogged(t *testing.T) {
 		kill()
 		c.start(1, 1)
 		time.Sleep(10 * time.Second)
-		c.end(28, 30)
+		c.end(27, 30)
+	})
+}
+
+func TestSheetsTakeNoEntryWhileThereAreOthersToRideWith(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.start(1, 1)
+		c.submit("night")
+		for range 100 {
+			time.Sleep(300 * time.Millisecond)
+			c.Propose(t.Context(), append([]*ledgerpb.Command{ledgertest.Command(new(ledgerpb.Tick))}, c.keepers[0].TakeSheets()...)...)
+		}
+		if c.check(28, 30); c.entries > 0 {
+			t.Errorf("they took %d", c.entries)
+		}
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 
 func (t *tx) keepSheet(s *ledgerpb.Sheet) {
 	k := sheets.key().u32(s.Batch).u32(s.Node)
-	if _, exists := t.store.Get(batches.key().u32(s.Batch)); exists {
+	if _, exists := t.store.Get(batches.key().u32(s.Batch)); exists && !get[ledgerpb.Sheet](t.store, k).GetClosed() {
 		put(t.store, k, s)
 	}
 }

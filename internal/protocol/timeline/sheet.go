@@ -21,6 +21,9 @@ const (
 	holdupsJoinWithin = 2.0
 )
 
+// LongestLogGap returns the seconds after which a node must log its sheet again, in a batch of some age. One that dies loses no more.
+func LongestLogGap(ageS float64) float64 { return min(max(ageS/16, 3), 60) }
+
 // A Sheet is slot-seconds by use, in columns of time from a batch's submission. Its zero value is empty.
 type Sheet struct {
 	columnS, untilS float64
@@ -129,6 +132,35 @@ func (s *Sheet) Merge(record *ledgerpb.Sheet) {
 	for _, h := range record.Holdups {
 		s.Hold(h.Reason, h.FromS, h.UntilS)
 	}
+}
+
+// merged adds up the sheets of all nodes. They were logged at different times, so while the batch runs it stops at the
+// oldest of them, or the fleet would seem to shrink. That of a node which is down is older still.
+func merged(records []*ledgerpb.Sheet, ended bool) (s Sheet) {
+	for _, record := range records {
+		s.Merge(record)
+	}
+	untilS := s.untilS
+	for _, record := range records {
+		if !ended && len(record.Rows) > 0 && record.UntilS > s.untilS-2*LongestLogGap(s.untilS) {
+			untilS = min(untilS, record.UntilS)
+		}
+	}
+	if untilS == s.untilS {
+		return s
+	}
+	cut := Sheet{holdups: s.holdups}
+	cut.reach(untilS)
+	for _, record := range records {
+		for _, row := range record.Rows {
+			for column, amount := range row.SlotSeconds {
+				var amounts Amounts
+				amounts[row.Use] = float64(amount)
+				cut.Add(amounts, float64(column)*record.ColumnS, min(float64(column+1)*record.ColumnS, record.UntilS), untilS)
+			}
+		}
+	}
+	return cut
 }
 
 // counted reports whether the sheet has anything.

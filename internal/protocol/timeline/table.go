@@ -36,11 +36,7 @@ func Of(r ledger.Reader, b *ledgerpb.Batch, jobs *Jobs, nowMs int64, wantOf func
 		t.LastJobs = append(t.LastJobs, explain(r, b, ledger.ReadJob(r, id), wantOf(id), &s.path, s.lives.n, nowMs))
 	}
 
-	var sheet Sheet
-	for _, record := range ledger.ReadSheets(r, b.Id) {
-		sheet.Merge(record)
-	}
-	ninetyS := t.Seconds
+	sheet, ninetyS := merged(ledger.ReadSheets(r, b.Id), t.Ended), t.Seconds
 	if reached := s.ends.reached(0.9, int(b.Jobs)); reached != nil {
 		ninetyS = *reached
 	}

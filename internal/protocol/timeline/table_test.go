@@ -111,6 +111,21 @@ func TestTheLimitAllowsForSlotsThatCameLate(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasYetToLogDoesNotMakeTheFleetShrink(t *testing.T) {
+	n := newNight(t, 20)
+	for job := range uint32(10) {
+		n.usual(job)
+	}
+	for node, untilS := range []float64{20, 16.5, 2} { // the last is down
+		var s Sheet
+		s.Add(Amounts{computing: 10 * untilS}, 0, untilS, never)
+		n.log(uint32(node+1), &s)
+	}
+	slots := n.timeline(new(Jobs)).SlotTime[0]
+	near(t, "the last column", float64(slots.Slots[len(slots.Slots)-1]), 20)
+	near(t, "the total", slots.SlotSeconds, 10*(16.5+16.5+2))
+}
+
 func TestABatchThatWasCountedOnlyInPartHasNoLimit(t *testing.T) {
 	n := tenJobs(t)
 	var s Sheet

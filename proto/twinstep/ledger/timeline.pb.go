@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A Sheet is how the slots of one node's workers were used while a batch ran. It replaces that node's last. No rule reads it.
+// A Sheet is how the slots of one node's workers were used while a batch ran. It replaces that node's last, unless that is closed. No rule reads it.
 type Sheet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`

@@ -90,10 +90,10 @@ export class Cluster {
     for (const owner of owners) await this.do("owner", "add", owner, "--slots", "0");
   }
 
-  submit(batch, names, steps, grid = "nx=16 ny=16") {
+  submit(batch, names, steps, grid = "nx=16 ny=16", ...flags) {
     const jobs = names.map((name, i) => JSON.stringify({ name, program: "ocean", steps, input: `${grid} seed=${i + 1} wind=100` }));
     writeFileSync(join(this.dir, "jobs"), jobs.join("\n"));
-    return this.do("submit", "jobs", "--batch", batch);
+    return this.do("submit", "jobs", "--batch", batch, ...flags);
   }
 
   // submitChatty gives each job of an executable so many days to print.

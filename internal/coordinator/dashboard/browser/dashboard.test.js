@@ -197,7 +197,21 @@ test("a busy batch counts as running only what has a slot", async () => {
   assert.equal(await page.locator("td .badge", { hasText: "running" }).count(), 2);
   assert.doesNotMatch(await page.locator(".report").innerText(), /of 40|40 jobs|Collusion/);
   await inspect("busy");
+  await see(/\d+ open: a worker has it to run/);
   await cluster.do("cancel", "busy");
+});
+
+test("a run whose worker has been killed is shown as offline", async () => {
+  await cluster.submit("orphaned", ["o1", "o2"], 2e8, "nx=32 ny=32");
+  const running = async (job) => (await cluster.list("job", "orphaned", job))[0].attempts.some((a) => a.worker === "campus-7" && /at step [1-9]/.test(a.note));
+  let job;
+  await until("a run on campus-7", async () => (job = (await running("o1") && "o1") || (await running("o2") && "o2")));
+  await visit("job", { batch: "orphaned", job });
+  await cluster.kill("campus-7");
+  await see(/its worker is offline, and had come to step \d+/);
+  await inspect("offline");
+  await cluster.do("cancel", "orphaned");
+  await cluster.hire("campus-7", "university");
 });
 
 test("a batch's jobs are paged, searched and filtered", async () => {
@@ -303,6 +317,43 @@ test("the fleet leads from an owner to the worker to pull, and to a job's timeli
   await see("Round 1");
 });
 
+test("the fleet can be sorted, marks trusted workers, and knows no owner that is not there", async () => {
+  const workers = await cluster.list("workers"), first = () => page.locator("tbody tr strong").first().innerText();
+  const most = Math.max(...workers.map((w) => w.vouched)), busiest = workers.filter((w) => w.vouched === most).map((w) => w.name);
+  await visit("fleet", { find: "/" });
+  assert.ok(!busiest.includes(await first()), "the worst is also the busiest");
+  await follow("Vouched for");
+  await see("Vouched for ↓");
+  assert.ok(busiest.includes(await first()));
+  await cluster.do("workers", "trust", "fjord-1");
+  await visit("owner", { owner: "fjord-cloud" });
+  await page.locator(".badge", { hasText: /^trusted$/ }).waitFor();
+  await cluster.do("workers", "untrust", "fjord-1");
+  await visit("owner", { owner: "nobody" });
+  await titled("Not found");
+  await page.goto("about:blank");
+  forgiveFailedRequests();
+});
+
+test("a job's page has its legs, its recall, and no download once it has been dropped", async () => {
+  await cluster.submit("legged", ["walker"], 3000, undefined, "--leg", "1000");
+  await cluster.do("wait", "legged");
+  await visit("job", { batch: "legged", job: "walker" });
+  await see("Leg 3, below");
+  await inspect("legs");
+  await follow("Leg 1");
+  await see("Leg 1, below");
+  const [{ attempts }] = await cluster.list("job", "legged", "walker", "--leg", "1");
+  await see(`attempt ${attempts[0].attempt}`);
+
+  await cluster.do("audit", "first", "--share", "1");
+  await cluster.do("drop", "first");
+  await visit("job", { batch: "first", job: "plain" });
+  await see("A third party or a trusted replay came to the same result.");
+  await see("Its output has been dropped.");
+  assert.equal(await page.getByRole("button", { name: "Download the output" }).count(), 0);
+});
+
 test("a dispute of many rounds is drawn whole", async () => {
   const [v] = (await cluster.list("verdicts")).filter((v) => v.worker === "bargain");
   const halvings = Array.from({ length: 19 }, (_, i) => 2 ** (18 - i))
@@ -387,7 +438,7 @@ test("an alarm is shown above every page", async () => {
   await see("Idle slots");
   await follow("b");
   await see("It vouched for a wrong output.");
-  assert.doesNotMatch(await page.locator("main").innerText(), /That is no blame/);
+  assert.doesNotMatch(await page.locator("main").innerText(), /That is no verdict/);
 });
 
 test("a team logs in over TLS, and each member sees only their own lab", async (t) => {
