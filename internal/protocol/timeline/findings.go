@@ -36,11 +36,11 @@ func summary(t *pb.Timeline) string {
 	case t.Ended:
 		return text + " No run of it ended."
 	}
-	return text + " Its limit is unknown until a job has ended."
+	return text + " Its limit is not known yet."
 }
 
 // findings words the largest losses. Each is measured in the batch's own time: slot-seconds over the slots that were there.
-func findings(t *pb.Timeline, s *Sheet, b *ledgerpb.Batch) (sentences []string) {
+func findings(t *pb.Timeline, s *Sheet, jobs *sums, b *ledgerpb.Batch) (sentences []string) {
 	type loss struct {
 		seconds float64
 		text    string
@@ -76,8 +76,17 @@ func findings(t *pb.Timeline, s *Sheet, b *ledgerpb.Batch) (sentences []string) 
 		}
 		lose(heldS, "For %s it was held up: %s.", Seconds(heldS), strings.TrimSuffix(h.Reason, "."))
 	}
-	if most, least, atS := s.fall(); least < 0.75*most {
-		lose((1-least/most)*(s.untilS-atS), "The fleet shrank from %.0f slots to %.0f, after about %s.", most, least, Seconds(atS))
+	if f := s.fall(); f.mean < f.from*(1-leastLoss) {
+		lose((1-f.mean/f.from)*(s.untilS-f.atS), "After about %s the fleet shrank, from %.0f slots to as few as %.0f.", Seconds(f.atS), f.from, f.least)
+	}
+	if len(t.SlowMachines) > 0 {
+		slowest, lostMs := t.SlowMachines[0], 0.0
+		for _, m := range jobs.machines {
+			if m.slow() {
+				lostMs += m.ownMs - m.partnerMs
+			}
+		}
+		lose(lostMs/1000/max(t.MeanSlots, 1), "The slowest machine, %s, took %.1f times as long as others did for the same jobs.", slowest.Worker, slowest.TimesAsLong)
 	}
 	slices.SortStableFunc(losses, func(a, b loss) int { return cmp.Compare(b.seconds, a.seconds) })
 	for _, l := range losses[:min(len(losses), maxFindings)] {
@@ -90,32 +99,28 @@ func findings(t *pb.Timeline, s *Sheet, b *ledgerpb.Batch) (sentences []string) 
 		}
 		sentences = append(sentences, runs+" lost or given back. Unless its machine returns, a trusted worker must finish such a run: `twinstep workers trust` adds one.")
 	}
-	if len(t.SlowMachines) > 0 {
-		m := t.SlowMachines[0]
-		sentences = append(sentences, fmt.Sprintf("The slowest machine, %s, took %.1f times as long as others did for the same jobs.", m.Worker, m.TimesAsLong))
-	}
-	if longest := 2 * t.RunSeconds.GetLongest(); t.Ended && t.LimitSeconds > 0 && longest > max(1.1*t.LimitSeconds, t.Seconds/2) && !b.Options.GetBothAtOnce() {
-		sentences = append(sentences, fmt.Sprintf("More slots would not have helped: the longest run and its check take %s, one after the other.", Seconds(longest)))
+	if longest := 2 * jobs.longestMs / 1000; t.Ended && t.LimitSeconds > 0 && longest > max(1.1*t.LimitSeconds, t.Seconds/2) && !b.Options.GetBothAtOnce() {
+		sentences = append(sentences, fmt.Sprintf("More slots would not have helped: the longest job and its check take %s, one after the other.", Seconds(longest)))
 	}
 	return sentences
 }
 
-// fall returns the most slots that were there, the mean after they had first fallen by a quarter from that, and when they had.
-func (s *Sheet) fall() (most, after, atS float64) {
+// A fall is the first time that the slots were a quarter fewer than they had been, and how many there were from then on.
+type fall struct{ atS, from, least, mean float64 }
+
+func (s *Sheet) fall() (f fall) {
 	var later float64
-	for column := 0; s.overlap(column, 0, s.untilS) >= s.columnS/2 && s.columnS > 0; column++ {
-		switch slots := s.offered(column) / s.width(column); {
-		case atS > 0:
-			later += s.offered(column)
-			after = later / (min(float64(column+1)*s.columnS, s.untilS) - atS)
-		case slots < 0.75*most:
-			atS, later, after = float64(column)*s.columnS, s.offered(column), slots
-		default:
-			most = max(most, slots)
-			after = most
+	for column := 0; s.columnS > 0 && s.overlap(column, 0, s.untilS) >= s.columnS/2; column++ {
+		slots := s.offered(column) / s.width(column)
+		if f.atS == 0 && slots >= 0.75*f.from {
+			most := max(f.from, slots)
+			f = fall{from: most, least: most, mean: most}
+			continue
 		}
+		f.atS, f.least, later = cmp.Or(f.atS, float64(column)*s.columnS), min(f.least, slots), later+s.offered(column)
+		f.mean = later / (float64(column)*s.columnS + s.width(column) - f.atS)
 	}
-	return most, after, atS
+	return f
 }
 
 // Seconds words a time to about three figures.

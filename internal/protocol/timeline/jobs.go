@@ -29,6 +29,7 @@ type sums struct {
 	jobs                   int  // that have ended
 	wide                   bool // some take several slots
 	workMs, ranMs          float64
+	longestMs              float64 // of the job whose quickest run took longest
 	path                   path
 	starts, ends           histogram // from the submission
 	firstRoots, lives, run histogram
@@ -137,13 +138,13 @@ func (s *sums) addRuns(job *ledgerpb.Job) (meanMs float64) {
 	if s.machines == nil {
 		s.machines = map[uint32]machine{}
 	}
-	var runs float64
+	var runs, quickestMs float64
 	for _, a := range job.Attempts {
 		if job.Result != nil && a.GrantedMs > job.Result.EndedMs {
 			continue // a recall
 		}
 		if wholeRun(job, a) && (!game.Agreed(job) || game.HoldsAccepted(job, a)) {
-			runs, meanMs = runs+1, meanMs+runMs(a)
+			runs, meanMs, quickestMs = runs+1, meanMs+runMs(a), min(cmp.Or(quickestMs, runMs(a)), runMs(a))
 			s.run.add(int64(runMs(a)))
 		}
 		if game.Trusted(a) {
@@ -167,6 +168,7 @@ func (s *sums) addRuns(job *ledgerpb.Job) (meanMs float64) {
 		}
 		s.machines[a.Worker] = m
 	}
+	s.longestMs = max(s.longestMs, quickestMs)
 	return meanMs / max(runs, 1)
 }
 

@@ -21,7 +21,7 @@ const (
 func Of(r ledger.Reader, b *ledgerpb.Batch, jobs *Jobs, nowMs int64, wantOf func(ledger.JobID) game.Want) *pb.Timeline {
 	s := jobs.read(r, b)
 	t := &pb.Timeline{Batch: b.Name, Ended: b.EndedMs != 0, Seconds: since(b, cmp.Or(b.EndedMs, nowMs)), WorkSlotSeconds: s.workMs / 1000}
-	if !t.Ended && s.jobs > 0 {
+	if !t.Ended && s.jobs > 0 && !ledger.HasLegs(b.Options) {
 		t.WorkSlotSeconds *= float64(b.Jobs) / float64(s.jobs)
 	} else if !t.Ended {
 		t.WorkSlotSeconds = 0
@@ -53,7 +53,7 @@ func Of(r ledger.Reader, b *ledgerpb.Batch, jobs *Jobs, nowMs int64, wantOf func
 	} else if s.ranMs > 0 {
 		t.SlotTime = []*pb.SlotTime{{Use: computing, Words: useWords[0].words, SlotSeconds: s.ranMs / 1000}}
 	}
-	t.Summary, t.Findings = summary(t), findings(t, &sheet, b)
+	t.Summary, t.Findings = summary(t), findings(t, &sheet, &s, b)
 	return t
 }
 
@@ -90,12 +90,16 @@ func (h histogram) spread() *pb.Spread {
 	return &pb.Spread{Typical: *h.reached(0.5, h.n), SlowestPercent: *h.reached(0.99, h.n), Longest: *h.reached(1, h.n)}
 }
 
-// slowMachines leaves out those that have lost too little time for it to be more than chance.
-func (s *sums) slowMachines(r ledger.Reader) (slow []*pb.SlowMachine) {
+// slow is false for a machine that has lost too little time for it to be more than chance.
+func (m machine) slow() bool {
 	const leastLostMs = 1000
+	return m.ownMs >= slowBy*m.partnerMs && m.ownMs-m.partnerMs >= leastLostMs
+}
+
+func (s *sums) slowMachines(r ledger.Reader) (slow []*pb.SlowMachine) {
 	var ids []uint32
 	for id, m := range s.machines {
-		if m.ownMs >= slowBy*m.partnerMs && m.ownMs-m.partnerMs >= leastLostMs {
+		if m.slow() {
 			ids = append(ids, id)
 		}
 	}

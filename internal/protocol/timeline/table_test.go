@@ -111,6 +111,26 @@ func TestTheLimitAllowsForSlotsThatCameLate(t *testing.T) {
 	}
 }
 
+func TestASlowMachineAndAFleetThatShrankAreNamed(t *testing.T) {
+	n := newNight(t, 10)
+	for job := range uint32(10) {
+		n.run(job, n.a, 1)
+		n.run(job, n.c, 4)
+		n.answer(0)
+	}
+	var s Sheet
+	s.Add(Amounts{computing: 20}, 0, 10, never)
+	s.Add(Amounts{computing: 30}, 10, 40, never)
+	n.log(1, &s)
+	want := []string{
+		"The slowest machine, cy/c, took 4.0 times as long as others did for the same jobs.",
+		"After about 10.0 s the fleet shrank, from 2 slots to as few as 0.",
+	}
+	if got := n.timeline(new(Jobs)).Findings; !slices.Equal(got, want) {
+		t.Error(got)
+	}
+}
+
 func TestANodeThatHasYetToLogDoesNotMakeTheFleetShrink(t *testing.T) {
 	n := newNight(t, 20)
 	for job := range uint32(10) {
