@@ -144,18 +144,23 @@ func (p peer) ListRunning(ctx context.Context, req *ledgerpb.ListRunningRequest)
 	if err != nil {
 		return nil, err
 	}
-	resp := ledgerpb.ListRunningResponse{Running: map[uint64]*pb.Running{}, Nodes: map[uint64]uint32{}}
-	claims := map[uint64]throughput.Claim{}
+	resp := ledgerpb.ListRunningResponse{Running: map[uint64]*pb.Running{}, Nodes: map[uint64]uint32{}, Offline: map[uint64]*pb.Running{}}
+	claims, last := map[uint64]throughput.Claim{}, map[uint64]throughput.Claim{}
 	_, err = p.leading(func(d *schedule.Scheduler, _ ledger.Reader) {
 		for _, id := range req.Attempts {
 			if claim, node, running := d.Claim(id); running {
 				claims[id], resp.Nodes[id] = claim, node
+			} else if claim, away := d.Away(id); away {
+				last[id] = claim
 			}
 		}
 	})
 	p.ledger.View(func(*ledger.Ledger, ledger.Reader) {
 		for id, claim := range claims {
 			resp.Running[id] = claim.Progress(survey.usual[claim.Job.Batch])
+		}
+		for id, claim := range last {
+			resp.Offline[id] = claim.Progress(survey.usual[claim.Job.Batch])
 		}
 	})
 	return &resp, err
