@@ -92,3 +92,14 @@ A team wanted one address instead of a process for each person. The reasons abov
 command listens with TLS and a certificate of the lab's own. It could have used its own token for everyone and filtered what each may see. Instead each
 login gets a client with that person's token. Then the dashboard has no rules about labs or revocation that could differ from the coordinators'.
 A token names its cluster's addresses, and the login ignores them, or anyone could make the process dial any host.
+
+## Pages show what the commands work out
+
+An earlier study used the pages as a new user would. Most of what they got wrong had one cause: a page worked out for itself what a command knew.
+The job's page had its own rule for whether an output may be used, so it called a job accepted while an ancestor's recall held it back. It had its own words for recalls, and none for legs.
+
+A job's state, why it is open, and why it may not be used yet now come from `coordinator/report`, for `job` and the page alike. The node gives the facts only when it is asked to explain, because that reads all of a batch's pending recalls.
+Which runs were lost, and by whom, comes from [the timeline](timeline.md), which reads every job anyway. A filter for them would have needed an index in the ledger.
+
+Still open: jobs cannot be sorted, the time left jumps if one worker is slow, and the time since a party has been missing is in the zone of the process and not of the browser.
+The fleet's page cannot count a worker's refuted runs or rank a slow one, since no worker's record has those. Each batch's page does both.

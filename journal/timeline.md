@@ -59,6 +59,20 @@ A first reading of 20,000 jobs took 0.17 s, with the start of the command. A mil
 With the built-in model, nights were 12 to 18% slower in four pairs out of four. With the same native program under both binaries they were not: 19.8, 20.8 and 19.9 s against 20.2, 20.0 and 22.3.
 We did not find out why. Do not compare two binaries on a model that is compiled into them.
 
+## Whether it agrees with /proc
+
+Two workers had a core each, and three nodes shared a third. /proc gave the processor time of each worker and its children. Each row is one run, until 90% of the jobs had ended.
+
+| the night | computing, by the timeline | by /proc |
+| --- | --- | --- |
+| 60 jobs of 0.2 s | 96.9% | 95.3% |
+| 30 jobs of 0.4 s, and one worker loses 30% of its messages | 94.1% | 93.2% |
+| 3 jobs of 1.5 s | 89.7% | 89.5% |
+| 800 jobs of 0.025 s | 90.2% | 85.4% |
+
+While other work competed for those cores, the gap was 2 to 8 points, and 15 to 18 with the tiny runs. A stopwatch cannot see that.
+With 1,000 workers in a few processes it counted 999.1 slots on average, but those cannot be compared with /proc on three cores.
+
 ## Whether it names the cause
 
 | the night | its first sentence |
