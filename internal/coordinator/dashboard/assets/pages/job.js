@@ -49,7 +49,7 @@ function attemptLane(story, a, nowMs) {
   ];
   const toMs = a.endedMs || nowMs;
   return {
-    who: [workerLink(story, a), h(".note", `${a.owner} · attempt ${a.id}`)], state, notes, fromMs: a.grantedMs, toMs,
+    who: [workerLink(story, a), h(".note", a.owner), h(".note", `attempt ${a.id}`)], state, notes, fromMs: a.grantedMs, toMs,
     queuedMs: (Number(a.runUs) > 0 || !a.endedMs) && !a.running && !a.offline ? Math.max(0, toMs - a.grantedMs - Number(a.runUs) / 1000) : 0,
     // The timeline has room for the rest of a run, so that its bar fills as it goes. One of unknown length stays half way, and fades out.
     leftMs: a.running ? (toMs - a.grantedMs) * (1 / Math.max(a.running.share ?? 0.5, 1e-4) - 1) : 0, running: a.running,
