@@ -81,11 +81,15 @@ log_under_faults() { TWINSTEP_THOROUGH=1 go test -count=1 -run 'ConfirmedWritesS
 unwatched=-gcflags=./internal/sandbox/builtin/ocean=-race=false
 
 # Most tests of cmd/twinstep wait for a cluster, one after another, so they are dealt out to several processes.
+# deal_commands PATTERN [FLAG...] runs those whose names match.
 deal_commands() {
-	local hands=6 names hand dealt=() status=0 tests=$scratch/commands${1:-}.test
+	local hands=6 pattern=$1 names hand dealt=() status=0 tests
+	shift
+	tests=$(mktemp -d -p "$scratch")/twinstep.test
+	chmod 755 "${tests%/*}" # some tests act as another user
 	go test "$@" -c -o "$tests" ./cmd/twinstep
 	cd cmd/twinstep || return
-	names=$("$tests" -test.list . | grep -E '^(Test|Fuzz|Example)' | grep -vx TestScripts)
+	names=$("$tests" -test.list "$pattern" | grep -E '^(Test|Fuzz|Example)' | grep -vx TestScripts)
 	for ((hand = 0; hand < hands; hand++)); do
 		"$tests" ${CI_LOGS:+-test.v} -test.timeout 80m -test.run "^($(sed -n "$((hand + 1))~${hands}p" <<<"$names" | paste -sd'|'))\$" -test.skip KnownBug >"$tests.$hand" 2>&1 &
 		dealt+=($!)
@@ -95,8 +99,16 @@ deal_commands() {
 	return $status
 }
 
-commands() { deal_commands; }
-commands_for_races() { deal_commands -race "$unwatched"; }
+commands() { deal_commands .; }
+
+# The shell sessions at a lab's desk would take a quarter of the whole run under the detector. Here it watches those of
+# exec_linux_test.go, and every other test. .ci/extra has it watch the rest. See journal/the-gate.md.
+commands_for_races() {
+	local files
+	mapfile -t files < <(grep -Li desk cmd/twinstep/*_test.go)
+	deal_commands "^($(sed -nE 's/^func ((Test|Fuzz|Example)\w*).*/\1/p' "${files[@]}" cmd/twinstep/exec_linux_test.go | paste -sd'|'))\$" -race "$unwatched"
+}
+
 scripts() { go test -timeout 80m -run '^TestScripts$' ./cmd/twinstep; }
 scripts_for_races() { go test -race "$unwatched" -timeout 80m -run '^TestScripts$' ./cmd/twinstep; }
 
@@ -236,6 +248,8 @@ container_image() { as_root env PORT=8900 deploy/test/image.sh; }
 api_by_curl() { as_root env PORT=8950 deploy/test/curl.sh; }
 
 ## Only in .ci/extra
+
+all_commands_for_races() { deal_commands . -race; }
 
 drill_attack_timed() { some_attacks; }
 
