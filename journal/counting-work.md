@@ -6,7 +6,7 @@ We wanted a test that finds the whole kind at a small size, does not depend on t
 
 ## The decision
 
-`internal/testbed/growth` plays eight scenes in the simulator, once with 20 of everything and once with 200. It builds them with Go's coverage counters, and adds up the statements that the protocol and the API have run in each of 33 parts.
+`internal/testbed/growth` plays eight scenes in the simulator, once with 20 of everything and once with 200. It builds them with Go's coverage counters, and adds up the statements that the protocol and the API have run in each of 36 parts.
 A part fails if that grows more than 20 times. Everything grows at once, so one pair of runs covers every product of two.
 
 - The product has no code for this. The test names no function, so a rewrite needs no change to it.
@@ -40,7 +40,7 @@ These are counts of the innermost loop with 40 and with 400 of everything, in ab
 | `ledger.excuse` | convictions x open jobs | 4,000 | 400,000 |
 
 All of those have gone with the fixes to the three stalls. A profile had also shown `verifier.SetTests`, which no scene reaches. It read two jobs of every live batch under the lock, each second and whenever a batch came.
-It now reads eight batches of each program, and those with the smallest jobs. Its own test counts the reads: 1,000 for 500 batches before, and about 20 now.
+It now reads eight batches of each program, and those with the smallest jobs. Its own test counts the reads: 1,000 for 500 batches before, and at most 100 now.
 
 ## What was tried, or weighed
 
@@ -58,6 +58,6 @@ So a new scene should do one thing, with little else going on.
 ## What it does not see
 
 - Loops inside the standard library, such as `slices.Contains`, have no counters. A callback has.
-- The simulator has no blobs, no verifier and no dashboard, and its own copy of the leader's loop.
-- A product that is still under half of its part's work at 200 is only named. One is left that matters: **each draw costs a visit to every party** (`Weights`, `draw.Lay`, `appendSetbacks`).
-  That is 1.4 million visits in a storm of recalls among 400 parties. A worker that waits for its turn to stage also searches the open jobs, while there are at most 256.
+- The simulator has no blobs, no verifier and no dashboard, and its own copy of the leader's loop. A drill found [a product there](runs/drills-of-the-stalls.md).
+- A product that is still under half of its part's work at 200 is only named. One was that each draw for a recall visited every party, which has since been fixed.
+  Some are left: a worker that waits for its turn to stage searches up to 256 open jobs, an idle one may look at every batch, and a reinstatement visits every worker.
