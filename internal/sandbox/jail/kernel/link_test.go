@@ -67,8 +67,6 @@ func TestAFileWithTwoNamesCannotBeChanged(t *testing.T) {
 		"write":    func(k *Process, open uint64) (uint64, error) { return call(k, "write", open, pathAddr("a"), 1) },
 		"creat":    func(k *Process, _ uint64) (uint64, error) { return call(k, "creat", pathAddr("a")) },
 		"truncate": func(k *Process, _ uint64) (uint64, error) { return call(k, "truncate", pathAddr("b"), 9) },
-		"chmod":    func(k *Process, _ uint64) (uint64, error) { return call(k, "chmod", pathAddr("a"), 0o600) },
-		"utime":    func(k *Process, _ uint64) (uint64, error) { return call(k, "utime", pathAddr("a")) },
 	} {
 		k := newKernel(t)
 		open, _ := call(k, "creat", pathAddr("a"), 0o644)
@@ -79,6 +77,27 @@ func TestAFileWithTwoNamesCannotBeChanged(t *testing.T) {
 		}
 		if _, err := change(k, open); err == nil || !strings.Contains(err.Error(), "hard link") {
 			t.Errorf("%s gave %v", name, err)
+		}
+	}
+}
+
+func TestANewModeOrTimeShowsUnderBothNamesOfAFile(t *testing.T) {
+	for name, args := range map[string][]uint64{"chmod": {pathAddr("a"), 0o600}, "utime": {pathAddr("a")}} {
+		k := newKernel(t)
+		call(k, "creat", pathAddr("a"), 0o644)
+		onTwoPaths(t, k, "link", "a", "b")
+		k.fs.Files.Restore(must(k.fs.Files.Save(true)))
+		before := must(k.fs.Files.Stat("b"))
+		if result, err := call(k, name, args...); result != 0 || err != nil {
+			t.Fatalf("%s gave %d, %v", name, int64(result), err)
+		}
+		k.fs.Files.Restore(must(k.fs.Files.Save(true)))
+		a, b, after := statOf(t, k, "stat", pathAddr("a")), statOf(t, k, "stat", pathAddr("b")), must(k.fs.Files.Stat("b"))
+		if a != b || a.Links != 2 || (b.Mode&permissions == 0o600) != (name == "chmod") || (after.Time > before.Time) != (name == "utime") {
+			t.Errorf("after %s, its two names give %+v and %+v", name, a, b)
+		}
+		if _, err := call(k, "truncate", pathAddr("b"), 9); err == nil {
+			t.Errorf("after %s, its contents could be changed", name)
 		}
 	}
 }
