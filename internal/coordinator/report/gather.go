@@ -56,7 +56,7 @@ func Gather(r ledger.Reader, b *ledgerpb.Batch) *pb.BatchReport {
 		}
 	}
 	var sound []uint32 // results with no alarm, and no doubtful ancestor among those that were read
-	for job := range allJobs(r, b) {
+	for _, job := range ledger.ReadJobs(r, b, nil) {
 		legs := ledger.ReadLegs(r, job)
 		for _, leg := range legs {
 			g.noteWrongRuns(leg)

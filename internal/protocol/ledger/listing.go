@@ -48,19 +48,6 @@ func decodeBrief(b *ledgerpb.Batch, k key, data []byte) *ledgerpb.Job {
 	return withResult(b, decode[ledgerpb.Job](k, briefFields.pick(make([]byte, 0, 256), data)))
 }
 
-// ReadUndecoded is [ReadJobs] for a caller that decodes them itself, on as many cores as it likes. That is most of the work.
-func ReadUndecoded(r Reader, b *ledgerpb.Batch) iter.Seq[func() *ledgerpb.Job] {
-	return func(yield func(func() *ledgerpb.Job) bool) {
-		prefix := jobs.key().u32(b.Id)
-		for k, data := range r.Scan(prefix, prefix.u32(b.Jobs)) {
-			k, data := bytes.Clone(k), bytes.Clone(data)
-			if !yield(func() *ledgerpb.Job { return withResult(b, decode[ledgerpb.Job](k, data)) }) {
-				return
-			}
-		}
-	}
-}
-
 // fields are some of a message's, each with those of its own that are wanted, or with nil for all.
 type fields []field
 
