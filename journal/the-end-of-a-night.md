@@ -53,6 +53,8 @@ All on three cores that were shared with other work, at a load of 120 to 300. Ea
 
 `go test ./client -run XXX -bench EndOfANight -benchtime 1x` gives the last two rows.
 
+On the same cores, a real `exec` ended 0.57 s after 1,500 folders of 200 kB, and 0.83 s after 4,000 of 20 kB. At that rate 13,000 would take over 2 s there. We have not run that many.
+
 With 8,000 jobs on three nodes, three commands waited at once, for two new folders and one that had files. Two were killed and repeated, and then the leader was killed. All ended with exit 0 and the right digests, and left no hidden folder.
 
 ## What lost, and what we got wrong
@@ -65,6 +67,9 @@ With 8,000 jobs on three nodes, three commands waited at once, for two new folde
 | One `syncfs` in place of a sync for each file. | Not built. It waits for everybody else's writes too. With 64 at once a sync costs 60 to 150 µs, and it is no longer at the end. |
 | Name the awaited jobs by a list of numbers (357a8738). | It passed every test with a fake node. A real one refuses a small request with over 128 items in its lists. |
 | A mutex around the renames, so that the threads which wait for Linux's lock do not spin. | 3.3 s against 2.2. On busy cores its holder loses its turn. |
+| Decode the jobs of a `report` on all cores (the commit "Decode a report's jobs on all cores"). | 0.38 to 0.46 s for 40,000 jobs, against 0.31 to 0.46. It was not tried on idle cores. |
+
+At first, an output whose replay differed during the wait stayed in a new folder, as if the lab had had it before. A reading of the code found that. It is now withheld, and the test of the last pass has the case.
 
 The early fetch made the folder of `results --out` while a slow node kept the check of the history waiting. A test of restores noticed. A folder that was made only for a wait that fails is now removed.
 
@@ -72,4 +77,5 @@ The early fetch made the folder of `results --out` while a slow node kept the ch
 
 - The hashing grows with the bytes. A night of 400 GB reads them all once more, where it used to read them twice.
 - A folder that exists needs a rename for each output. To exchange the two folders would be one call, but a shell that stands in the old one, and its owner and rights, would be left behind.
-- `report` still decodes every record in full, on one core. `results` takes about 5 s of a node's time for a million jobs, and 7 s in the command to print them, to judge by 40,000.
+- After the download, `exec` lists the batch twice more, looks at the times of all folders again, and writes its record. Each of those takes under 40 µs a folder.
+- `report` still decodes every record in full, which would take 9 s for a million jobs. `results` takes about 5 s of a node's time for a million jobs, and 7 s in the command to print them, to judge by 40,000.
