@@ -28,3 +28,32 @@ Runs must be long beside the fixed waits, of which the longest common one is 20 
 
 The price is that a worker's own costs count five times: 0.05 s for a run, 0.6 ms for a step, and 0.005 of a core at all times. That is about a tenth of the work, where a real night has 3%.
 A node gets two machines' quota. With none, its timing of a run would make every worker look five times too slow.
+A run has 128 steps, by `--function`. Automatic steps would give it twenty, and so no section to sign, where a run of minutes has thousands. With 256, the steps alone took 0.15 s of each run.
+
+[On 810e1c4c](runs/hard-nights-on-810e1c4c.md) the medians are 2.14, 1.61, 2.22, 2.61, 1.79 and 15.5. That page says where the time goes, and how far off the simulator is.
+
+## Wrong guesses
+
+- **That a probe could correct for the host.** With six nights at once, the bare runs had every hardware thread busy, and a night's tail had few. `host_slowed` was as low as 0.77, and a better scheduler would have made its own host slower.
+  On a busy host `coast.c` took 0.15 to 0.27 s for one run. With `-DSTEADY` each cell waits for the one before it, and it takes 0.50 to 0.55 s. `host_slowed` is now within 2% of 1.
+- **That the cheats could have an owner each.** In one simulated night of 24 they were paired, and the job rightly ended both-wrong. They now share an owner, so every job must be accepted.
+- **That the gap between the two clocks was the fixed waits.** In a variant of `changing_fleet` it was 1.92 against 1.55. With whole cores and the same clock it was 1.63, so most of it was the workers' own costs.
+
+## What to check before the nights are frozen
+
+1. **Can the targets be reached?** An earlier study's model of time played the first five nights, 40 seeds each, with `--clock 60` and whole cores. It was not made for machines that arrive late, and real ratios have been higher than its own.
+   None of its designs helps `many_lost`, where a run on the slowest machine takes two thirds of the limit. That night may need a gentler fleet, or a placement that the model lacks. We did not look into the 2.02.
+
+   | the model's median | `few_runs` | `changing_fleet` | `many_lost` | `thin_uplinks` | `late_turn` |
+   | --- | --- | --- | --- | --- | --- |
+   | today's rules | 1.65 | 1.45 | 1.81 | 1.74 | 1.46 |
+   | quick reactions | 1.55 | 1.47 | 1.78 | 1.43 | 1.42 |
+   | and cuts and twins | 1.48 | 1.47 | **1.80** | 1.45 | 2.02 |
+   | the target | 1.5 | 1.4 | 1.45 | 1.4 | 1.5 |
+
+2. **Is the limit a true bound?** A machine with `lie:rate=1` counts for nothing, though a run that ends before its chosen step is true. We estimate that at 1%. A quota is kept only over each 50 ms, and a node has two machines' quota that the limit leaves out, since its own slots are drained.
+3. **Is it too low to be fair?** Trusted slots are 4 to 12% of it, and a worker's own costs come on top. The other nights' ideal has no trusted slots.
+4. **Is `thin_uplinks` hard enough?** Its median is 2.61 and not 2.7, with seeds from 1.99 to 3.37. Sixteen of its 18 last jobs had a lie, so it tests disputes on thin links more than deliveries. No night's limit is decided by its outputs.
+5. **Do the quotas distort it?** `accept NIGHT --core-share 1` plays one on whole cores. Only the simulator has done so. The quotas were tried only with version 1 of control groups.
+6. **What is missing.** Every machine has one slot, so hints play no part. A lost machine's connections close. No leader dies. The small batches are the same lab's. A real run this short has no checkpoint, so every state is rebuilt from step 0.
+7. **Does the simulator still play what `accept` does?** Compare `describe` in `simulator.py` with `Rig.join`. Its nodes, links and notices are modelled, and its lab downloads only after acceptance.
