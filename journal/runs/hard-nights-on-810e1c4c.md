@@ -37,7 +37,7 @@ Of the 18 last jobs of each kind, three from each night, so many had each cause.
 
 | | a lie | a lost machine | a slow machine | queued behind another run | three runs or more | a recall | a long delivery |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| `few_runs` | 7 | 2 | 4 | 8 | 12 | 0 | 2 |
+| `few_runs` | 7 | 2 | 4 | 8 | 11 | 0 | 2 |
 | `changing_fleet` | 0 | 0 | 13 | 14 | 4 | 0 | 1 |
 | `many_lost` | 0 | 4 | 13 | 12 | 16 | 0 | 9 |
 | `thin_uplinks` | 16 | 0 | 0 | 9 | 17 | 1 | 12 |
