@@ -60,7 +60,7 @@ type Owner struct {
 	// Its recent results that were confirmed, in typical runs. They fade as its losses do.
 	Confirmed float64
 	Counted   int     // its slots, within one ranking
-	MostShown float64 // the peak of shownSlots, which fades far more slowly. It outlasts the idle end of a batch.
+	MostShown float64 // the peak of ShownSlots, which fades far more slowly. It outlasts the idle end of a batch.
 	// How many jobs it has started while it was failing, and when the last.
 	Tries   int
 	TriedAt time.Duration
@@ -106,7 +106,7 @@ type Party struct {
 	Openings []opening // theirs, at their last refresh
 	// When a deadline of theirs last stood still for a download.
 	DownloadingAt time.Duration
-	Crowded       time.Duration // see noteCrowding
+	Crowded       time.Duration // see NoteCrowding
 	Owners        []*Owner      // of those
 	// Whether all of those are interchangeable, and whether the party seems to make none of its runs.
 	HasHeirs, Doubtful bool

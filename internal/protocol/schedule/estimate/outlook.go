@@ -96,7 +96,7 @@ func (s *State) NearsEnd(job *Job) bool {
 	return q != nil && (q.AllStarted() || s.Critical(job, RunsAfterMishap))
 }
 
-// MayGiveUpEarly is nearsEnd for a worker that is there, and is only thought to be too slow.
+// MayGiveUpEarly is NearsEnd for a worker that is there, and is only thought to be too slow.
 func (s *State) MayGiveUpEarly(job *Job) bool {
 	q := job.LiveQueue()
 	return s.NearsEnd(job) && (q.AllStarted() || s.MayHurry(q, job)) && s.CanReplay(job)

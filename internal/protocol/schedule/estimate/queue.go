@@ -15,13 +15,13 @@ type Queue struct {
 	Open     map[uint32]*Job // by index
 	Timings  []*Timing
 	Closed   bool          // its batch is no longer live
-	BornAt   time.Duration // by [placement.Scheduler.lived]
+	BornAt   time.Duration // on a clock that counts the leader's own pauses too
 	OpenedAt time.Duration
 	Service  time.Duration // its place in fair queueing
 
 	// The time of its latest grant, and the typical run time of that job.
 	GrantedAt, Run time.Duration
-	// legsAhead is how many legs follow the latest one granted.
+	// LegsAhead is how many legs follow the latest one granted.
 	LegsAhead      int
 	AnyWorkerUntil time.Duration // may start its jobs, however slow
 	// The grants that this leader has planned, and the slots that they take.
@@ -71,6 +71,7 @@ type Owed struct {
 	AbleAt time.Duration // when the party last had a worker that could run them
 }
 
+// A Debt is one of those runs.
 type Debt struct {
 	*Drawn
 	Job   *Job
@@ -216,7 +217,7 @@ func (s *State) workBehind(q *Queue) time.Duration {
 	return 0
 }
 
-// staging is what a batch remembers of its waits for that.
+// staging is what a batch remembers of its waits for workers to stage.
 type staging struct {
 	// Until when it puts off other measures, because a worker that it needs is receiving.
 	WaitsUntil time.Duration

@@ -22,6 +22,7 @@ func (t Timeouts) Delay() time.Duration {
 
 // The leader's own loop.
 const (
+	// The limits on the time between commits, while someone is waiting for the log.
 	ShortCommitInterval, LongestRushInterval = 10 * time.Millisecond, 50 * time.Millisecond
 	// While its runs only go on, a worker is refreshed this often in a run, and at least this often for each worker of the fleet.
 	refreshesPerRun, refreshTimePerWorker = 8, 150 * time.Microsecond
@@ -55,7 +56,7 @@ const (
 	// A batch is young until it has started this many jobs, or one for each slot if that is more.
 	youngJobs = 64
 	// Runs shorter than this cost less than the messages about them, so up to
-	// maxGrantsAtOnce of them are granted together.
+	// MaxGrantsAtOnce of them are granted together.
 	BriefRun, MaxGrantsAtOnce = 100 * time.Millisecond, 16
 	// The whole fleet has at most this many attempts waiting for a slot. More would only queue at the nodes.
 	maxAhead = 16_384

@@ -19,7 +19,7 @@ type Worker struct {
 
 	Present, draining     bool
 	Uneasy                bool // see patience/alarm.go
-	Stale, Listed, Dozing bool // in staleWorkers; in hungry; in its party's list
+	Stale, Listed, Dozing bool // in StaleWorkers; in hungry; in its party's list
 	finished              bool // any run
 	measured              bool // enough of them to know its slowness
 	Evasive               bool // at its last check. See [patience.Supervisor.evades].
@@ -206,12 +206,12 @@ func (s *State) CanRun(w *Worker, job *Job) bool {
 	return w.Suits(job) && s.HasTimeFor(w, job)
 }
 
-// CanStart is canRun for a job's first attempt, which needs more disk.
+// CanStart is CanRun for a job's first attempt, which needs more disk.
 func (s *State) CanStart(w *Worker, job *Job) bool {
 	return w.Fit(w.Capacity, job.Spec, job.Queue.Batch.Shared) == fit.Starts && s.HasTimeFor(w, job)
 }
 
-// Suits is canRun for a worker with no time limit.
+// Suits is CanRun for a worker with no time limit.
 func (w *Worker) Suits(job *Job) bool {
 	return w.FitToCheck(w.Capacity, job.Spec) == fit.Checks
 }

@@ -52,7 +52,7 @@ const (
 	unsignedSteps = 8
 	// A run that is this many times as slow as the typical one is not waited for at the end of a batch.
 	crawlingSlowness = 1.5 * estimate.UnknownSlowness
-	// A check waits for weight that is away for one run, and at least absentAfter. It waits this many
+	// A check waits for weight that is away for one run, and at least AbsentAfter. It waits this many
 	// times as long for weight that is likely to come.
 	LongGrace = 16
 	// Deadlines double with each miss after this many. The first few are likelier to be

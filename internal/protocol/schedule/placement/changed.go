@@ -2,7 +2,7 @@ package placement
 
 import "github.com/twinstep/twinstep/internal/protocol/schedule/estimate"
 
-// Between two sweeps, a plan looks only at what has changed. Each sweep starts afresh, so a
+// Between two sweeps, a plan looks only at what has changed. Each sweep offers work to every worker again, so a
 // change that is missed here costs at most the time until the next. See journal/short-holds.md.
 
 // list has a worker offered work, if it wants any.

@@ -24,7 +24,7 @@ func (s *Scheduler) OutOfTime() (ids []uint32) {
 	return ids
 }
 
-// mayGetTimeFor is hasTimeFor, or true while the estimate is still to be made or corrected.
+// mayGetTimeFor is HasTimeFor, or true while the estimate is still to be made or corrected.
 func (s *Scheduler) mayGetTimeFor(w *estimate.Worker, job *estimate.Job) bool {
 	t := s.Timing(job)
 	return !t.Known() || s.HasTimeFor(w, job) || s.TooLong(t) && t.OtherPace > 0 && !t.Shown && w.Lasts(t.Least)

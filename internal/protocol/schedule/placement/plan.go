@@ -163,7 +163,9 @@ func (s *Scheduler) sweep(queues []*estimate.Queue) {
 		}
 	}
 	for _, q := range queues {
-		s.CheckDraws(q)
+		if s.CheckDraws(q); !q.InFront && q.Outlook.End > 0 { // a night's last runs go on after it has left the front
+			s.LookOut(q)
+		}
 	}
 	s.LetOldRecalls(queues, elapsed)
 	if !suspicion {

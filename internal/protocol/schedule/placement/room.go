@@ -182,7 +182,7 @@ func (s *Scheduler) CrowdsOut(q *estimate.Queue, w *estimate.Worker, job *estima
 		!w.Used.Plus(resources.ToRun(job.Spec, w.Capacity)).Plus(s.toReserve(w, r.Job)).Within(w.Capacity)
 }
 
-// putsOffCheck is crowdsOut for a job's later runs. A worker that stays idle takes those
+// putsOffCheck is CrowdsOut for a job's later runs. A worker that stays idle takes those
 // all the same, since they free the traces for which other workers wait.
 func (s *Scheduler) putsOffCheck(q *estimate.Queue, w *estimate.Worker, job *estimate.Job) bool {
 	if !s.CrowdsOut(q, w, job) {

@@ -12,7 +12,7 @@ const (
 	// leader is paused or overloaded, its timeouts slow down with it.
 	MaxTick = 200 * time.Millisecond
 	// While someone is waiting for the log, this many commits fit in one of their runs. A job
-	// needs six in a row. The time between them stays within these limits. Otherwise it is MaxTick.
+	// needs six in a row. Otherwise they are MaxTick apart.
 	commitsPerRun = 6
 	// With this many disputes open in a batch, someone is waiting for the log.
 	backlogOfDisputes = 64
