@@ -29,6 +29,10 @@ With up to 32 batches, all are in the front and none shares anything, so they ar
 | one batch, runs of 0.3 s | 3,075 | 0.24 | 6 ms |
 | 10,000 batches of 6 | 3,074 | 0.41 | 19 ms |
 
+`drill batches` then ran once on real processes, with 1,000 workers and three nodes on three cores in all, and with the later changes to the scheduler and to admission tests. 10,000 batches took 179 s to submit.
+With about 8,000 still live and 20 callers waiting, the fleet made 187.6 runs a second, against 200.0 for one batch. `status` took 0.65 s, and at most 1.4, against 0.14 and 0.35. We stopped it before the last batch had ended.
+An earlier try never finished submitting, because every node read jobs of every batch to set its admission tests. The benchmark has no such part, and had hidden that.
+
 ## Options, and wrong guesses
 
 - **Only a cache for `status`.** One answer would still stop all plans for 10,000 visits to the fleet.
