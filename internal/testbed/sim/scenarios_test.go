@@ -326,10 +326,10 @@ var scenarios = []scenario{
 // until the operator reinstates it, has its results run again, and may put its party in doubt.
 // The report takes all of these machines for hostile, so the night is compared with one that has no flips.
 //
-// One night has from 5 to 25 flips, by chance. So the seeds 1 to 10 are played, and their mean and their worst slowdown may not
+// One night has up to 25 flips, by chance, and may have none. So the seeds 1 to 10 are played, and their mean and their worst slowdown may not
 // pass those of release 88c8937c. See journal/who-took-the-steps.md.
 func badHardware(t *testing.T, _ *Night) {
-	const flipsPerRun, mostOnAverage, mostOfAny, mostPerFlip = 0.001, 1.456, 1.797, 0.05
+	const flipsPerRun, mostOnAverage, mostOfAny, mostPerFlip, leastFlips = 0.001, 1.456, 1.797, 0.05, 60
 	// How long each seed's night takes with no flips. Only the first is played again, to show that these still hold.
 	soundSeconds := [...]float64{4369, 5266, 5216, 4924, 5320, 4874, 5023, 5234, 5147, 4428}
 	play := func(n *Night, kind string) Report {
@@ -360,12 +360,15 @@ func badHardware(t *testing.T, _ *Night) {
 	playing.Wait()
 	var added, worst, flips float64
 	for i, r := range faulty {
-		if wantUnharmed(t, r, math.Inf(1)); r.Fortunes().Outputs.Lost == 0 || r.WrongUnflagged+r.WrongFlagged > 0 {
-			t.Error("want some flips, and none of them accepted")
+		if wantUnharmed(t, r, math.Inf(1)); r.WrongUnflagged+r.WrongFlagged > 0 {
+			t.Error("want no flip accepted")
 		}
 		slowdown := r.Took.Seconds() / soundSeconds[i]
 		t.Logf("seed %d: %d flips made the night %.3f times as long", 1+i, r.Fortunes().Outputs.Lost, slowdown)
 		added, worst, flips = added+slowdown-1, max(worst, slowdown), flips+float64(r.Fortunes().Outputs.Lost)
+	}
+	if flips < leastFlips {
+		t.Errorf("the ten nights had only %v flips", flips)
 	}
 	mean := 1 + added/float64(len(faulty))
 	if t.Logf("the mean is %.3f, the worst is %.3f, and a flip adds %.3f", mean, worst, added/flips); mean > mostOnAverage || worst > mostOfAny || added/flips > mostPerFlip {
