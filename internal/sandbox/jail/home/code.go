@@ -104,6 +104,7 @@ func (t *Tree) Load(executable, library string) error {
 func (r *Recorder) noteProgram(executable string, libraries ...string) {
 	p := cmp.Or(r.Programs[executable], new(Program))
 	r.Programs[executable], p.Libraries = p, slices.Compact(slices.Sorted(slices.Values(append(p.Libraries, libraries...))))
+	r.hasNewCode = true
 	for _, name := range libraries {
 		r.Entries[name].Library = true
 	}

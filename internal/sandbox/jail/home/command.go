@@ -28,7 +28,7 @@ func NewRecorder(command string, session *Session, variables []string, options O
 	if folder == "/" || IsMadeUp(folder) {
 		return nil, fmt.Errorf("a job cannot run in %s: go to another directory", folder)
 	}
-	r := &Recorder{Options: options, OldOutputs: map[string]bool{}, opened: map[string]bool{}, links: map[string]string{}, byPath: map[string]string{}, hooked: map[string]Hook{}}
+	r := &Recorder{Options: options, OldOutputs: map[string]bool{}, opened: map[string]bool{}, links: map[string]string{}, byPath: map[string]string{}, hooked: map[string]Hook{}, linkages: map[string]*linkage{}}
 	r.Tree = &Tree{Folder: folder, Began: time.Now().UnixNano(), Session: session, Variables: variables, StackBytes: raisedStackBytes(), Entries: map[string]*Entry{}, Programs: map[string]*Program{}}
 	r.recorder = r
 	for _, dir := range []string{folder, scratchDirectory, SharedMemory} { // those that a job can write to

@@ -66,6 +66,9 @@ type Recorder struct {
 	links map[string]string
 	// byPath says where a PATH that the lab has named leads, for the command and its interpreters.
 	byPath map[string]string
+	// linkages are by path, and hasNewCode says that the programs may have changed since those were compared. See binding.go.
+	linkages   map[string]*linkage
+	hasNewCode bool
 	// leftOut are names by their directory. See leftout.go.
 	leftOut map[string]map[string]Kind
 }
@@ -342,7 +345,10 @@ func (r *Recorder) NoteLinks(name string) error {
 }
 
 // Include records all that a program could ask about a path, and about everything below it but what twinstep keeps beside outputs.
-func (r *Recorder) Include(name string) error { return r.include(name, map[string]bool{}) }
+func (r *Recorder) Include(name string) error {
+	defer r.chooseBinding()
+	return r.include(name, map[string]bool{})
+}
 
 func (r *Recorder) include(name string, seen map[string]bool) error {
 	name, e, err := r.locate(name)

@@ -68,6 +68,9 @@ func (t *Tree) HidesWithheld() bool { return t.MayCopyVariables && t.recorder ==
 func (r *Recorder) EndPass() {
 	r.onlyLoaded = len(r.touched) == 0
 	r.endPassOfPython()
+	if r.chooseBinding() {
+		r.Changed, r.onlyLoaded = true, false
+	}
 	readsAll := slices.Contains(r.touched, decoy)
 	r.Withheld = slices.DeleteFunc(r.Withheld, func(name string) bool {
 		travels := r.isEmpty(name) && (readsAll || r.PythonReadsAll || slices.Contains(r.touched, name))

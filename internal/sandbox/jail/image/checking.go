@@ -229,7 +229,7 @@ func (i instruction) suitsTrampoline() bool {
 func (r *run) check(i instruction, endsBlock bool) {
 	use := flagUseOf(i)
 	if r.img.hazardOf(i) != "" {
-		if remedy := remedyFor(i.decoded, i.code); Find(r.img.pinStubs, i.addr) < 0 || remedy != floatState && remedy != x87Function && remedy != remainder {
+		if remedy := remedyFor(i.decoded, i.code); Find(r.img.pinStubs, i.addr) < 0 || remedy != floatState && remedy != xrstor && remedy != x87Function && remedy != remainder {
 			r.exitBy(jump, toRefuse, i.addr)
 			return
 		}

@@ -60,7 +60,7 @@ func parse(name string, file []byte, base uint64) (*Object, error) {
 		sections: table[elf.Section64](file, h.Shoff, uint64(h.Shnum)), namesSection: int(h.Shstrndx),
 	}
 	var loadedBytes uint64
-	for _, p := range table[elf.Prog64](file, h.Phoff, o.HeaderCount) {
+	for _, p := range o.ProgramHeaders() {
 		data := slice(file, p.Off, p.Filesz)
 		switch elf.ProgType(p.Type) {
 		case elf.PT_INTERP:
@@ -84,6 +84,11 @@ func parse(name string, file []byte, base uint64) (*Object, error) {
 		return nil, errMalformed
 	}
 	return o, nil
+}
+
+// ProgramHeaders returns those of the file.
+func (o *Object) ProgramHeaders() []elf.Prog64 {
+	return table[elf.Prog64](o.File, o.headersOffset, o.HeaderCount)
 }
 
 func (o *Object) addSegment(p elf.Prog64, data []byte) error {

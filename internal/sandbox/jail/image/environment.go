@@ -13,9 +13,44 @@ var (
 	areaPatches = []patch{{6, 0}, {8, 0}, {12, 0}, {16, 0}, {20, 0}, {28, 0xffff}}
 )
 
+// xsave and xrstor are told which parts of the state to handle. The host has more than the three of our processor.
+const (
+	// onlyOurParts changes no flag.
+	onlyOurParts = "\xba\x07\x00\x00\x00\xc4\xe2\x7a\xf5\xc2" + // mov $7, %edx; pext %edx, %eax, %eax
+		"\xba\x00\x00\x00\x00" // mov $0, %edx
+	// An area's header says in its first word which parts it has. The other words are for later processors.
+	partsOffset, headerBytes, areaBytes = 512, 64, 832
+)
+
+// loadFloatState does the work of xrstor. A host with AVX-512 would take an area that has those parts, where
+// another faults. It may also touch their bytes in one that has not, and so fault beyond the area's end.
+func (a *assembler) loadFloatState(i instruction) {
+	const xrstor = 5
+	faultUnlessZero := string([]byte{0xe3, 1, hlt}) // jrcxz over
+	for register := range byte(3) {
+		a.absolute(store64, register, scratchAddr+8*uint32(register))
+	}
+	a.emit(string([]byte{0x48 | i.rex&3, 0x8d})).operands(i, rax)                         // lea operand, %rax
+	load := func(offset uint32) *assembler { return a.emit("\x48\x8b\x88").word(offset) } // mov offset(%rax), %rcx
+	// Any processor may touch both ends, so all do.
+	load(0)
+	load(areaBytes - 8)
+	for offset := uint32(8); offset < headerBytes; offset += 8 {
+		load(partsOffset + offset).emit(faultUnlessZero)
+	}
+	load(partsOffset)
+	a.emit("\x48\xc7\xc2\xf8\xff\xff\xff\xc4\xe2\xf2\xf5\xca") // mov $~7, %rdx; pext %rdx, %rcx, %rcx
+	a.emit(faultUnlessZero).emit("\x48\x89\xc1")               // mov %rax, %rcx
+	a.absolute(load64, rax, scratchAddr+8*rax).emit(onlyOurParts)
+	a.code = append(a.code, 0x40|i.rex&8, 0x0f, 0xae, xrstor<<3|rcx)
+	for register := range byte(3) {
+		a.absolute(load64, register, scratchAddr+8*uint32(register))
+	}
+}
+
 // storeFloatState does the work of fnstenv, fnsave, fxsave, xsave or xsaveopt.
 func (a *assembler) storeFloatState(i instruction) {
-	const xsave, partsOffset = 4, 512
+	const xsave = 4
 	saved := []byte{rcx, rax, rdx}
 	for n, register := range saved {
 		a.absolute("\x48\x89", register, scratchAddr+8*uint32(n))
@@ -32,8 +67,7 @@ func (a *assembler) storeFloatState(i instruction) {
 		a.code = append(a.code, rex, 0x0f, 0xae, rcx) // fxsave (%rcx)
 	default:
 		// Only the parts that our processor has are saved, and all are said to be in use.
-		a.emit("\xba\x07\x00\x00\x00\xc4\xe2\x7a\xf5\xc2") // mov $7, %edx; pext %edx, %eax, %eax
-		a.emit("\xba\x00\x00\x00\x00")                     // mov $0, %edx
+		a.emit(onlyOurParts)
 		a.code = append(a.code, rex, 0x0f, 0xae, xsave<<3|rcx)
 		a.emit("\x88\x81").word(partsOffset) // mov %al, parts(%rcx)
 	}

@@ -105,14 +105,14 @@ func (img *Image) apply(index int, i instruction) {
 	if s.remedy == clockCall || s.remedy == yieldCall {
 		i.length += len(syscall)
 	}
-	switch {
+	switch isInLinker := img.Linker != nil && img.Linker.Holds(i.addr, 1); {
 	case img.Experiment == HostProcessor && !s.forThreads:
 	case s.substitute != "":
 		copy(i.code, s.substitute)
-	case img.Experiment == LeastRewriting && !s.forThreads:
+	case img.Experiment == LeastRewriting && !s.forThreads && !(isInLinker && (s.remedy == floatState || s.remedy == xrstor)): // it has room only for what cpuid has promised
 	case s.respell != nil:
 		s.respell(img, i)
-	case s.remedy == rdtsc && img.Linker != nil && img.Linker.Holds(i.addr, 1): // it faults, and the jail does not note the reading
+	case s.remedy == rdtsc && isInLinker: // it faults, and the jail does not note the reading
 	case s.stub == nil:
 		i.code[0] = hlt
 	case !img.divert(i, write):
@@ -167,6 +167,7 @@ var (
 	}}
 	remainder  = &remedy{name: "fprem", stub: (*assembler).wholeRemainder}
 	floatState = &remedy{name: "fnstenv or xsave", stub: (*assembler).storeFloatState}
+	xrstor     = &remedy{name: "xrstor", stub: (*assembler).loadFloatState}
 
 	avx512    = &remedy{name: "an instruction of AVX-512", cure: buildForV3}
 	extension = &remedy{name: "an instruction that x86-64-v3 does not have", cure: buildForV3}
@@ -259,6 +260,8 @@ func remedyAfter0F(d decoded, code []byte) *remedy {
 	case 0xae:
 		if d.onMemory() && d.reg()%2 == 0 && d.reg() != 2 { // fxsave, xsave, xsaveopt
 			return ifPlain(floatState, d, 2)
+		} else if d.onMemory() && d.reg() == 5 {
+			return ifPlain(xrstor, d, 2)
 		} else if code[0] == 0xf3 || code[0] == 0xf2 || code[0] == 0x66 { // rdfsbase, clflushopt, umwait and others
 			return extension
 		}

@@ -14,13 +14,11 @@ import (
 // The first is the process's name. Both are the command and folder of a program that has had no trial.
 const programName, usualFolder = "model", "/job"
 
+// bindNow keeps the dynamic linker from writing over the stack. See [home.Tree.BindsLazily].
 const bindNow = "LD_BIND_NOW=1"
 
 // Environment is that of every program, except for the variables of its session and those that the lab has named.
 var Environment = []string{
-	// A missing symbol then fails the job at once. Binding a function at its first call would
-	// also write over the stack, where old Fortran keeps variables.
-	bindNow,
 	"MALLOC_ARENA_MAX=1",         // or glibc would take 128 MiB of the heap for each thread
 	"GFORTRAN_ERROR_BACKTRACE=0", // it would push the error itself out of the last words
 	"GODEBUG=asyncpreemptoff=1",  // or Go would interrupt its own threads with signals
@@ -30,6 +28,9 @@ var Environment = []string{
 // Variables returns the environment of a program with this tree.
 func Variables(tree *home.Tree) []string {
 	all := slices.Concat(Environment, tree.JobsSession().Variables)
+	if !tree.BindsLazily {
+		all = append(all, bindNow)
+	}
 	if tree.Began != 0 {
 		all = append(all, "PWD="+tree.Folder)
 	}
@@ -72,14 +73,43 @@ func (p *Process) firstFile() string {
 // randomBytes is how many Linux leaves on the stack.
 const randomBytes = 16
 
+// A startingText has the addresses of what is at the top of a new stack: random bytes, which the arguments follow, then the variables, and the name of the file.
+type startingText struct{ Random, Variables, File uint64 }
+
+func (mm *addressSpace) placeText(file string, args, variables []string) (at startingText) {
+	sizeOf := func(words ...string) (size uint64) {
+		for _, word := range words {
+			size += uint64(len(word)) + 1
+		}
+		return size
+	}
+	at.File = mm.image.Stack.End() - sizeOf(file)
+	at.Variables = at.File - sizeOf(variables...)
+	at.Random = at.Variables - sizeOf(args...) - randomBytes
+	return at
+}
+
+// startingText needs no state until the process has called exec.
+func (p *Process) startingText() startingText {
+	if len(p.Command) > 0 {
+		return p.Text
+	}
+	variables, _ := p.sortOutWithheld(p.firstVariables())
+	return p.mm.placeText(p.firstFile(), p.command(), variables)
+}
+
 func (p *Process) boot(r *jail.Registers, random, file string, args, variables []string) error {
-	variables, withheld, err := p.placeWithheld(variables)
+	variables, indices := p.sortOutWithheld(variables)
+	withheld, err := p.placeWithheld(indices)
 	if err != nil {
 		return err
 	}
 	text := random + strings.Join(slices.Concat(args, variables, []string{file}), "\x00") + "\x00"
-	textAddr := p.mm.image.Stack.End() - uint64(len(text))
-	words, next := []uint64{uint64(len(args))}, textAddr+randomBytes
+	at := p.mm.placeText(file, args, variables)
+	if len(p.Command) > 0 {
+		p.Text = at
+	}
+	words, next := []uint64{uint64(len(args))}, at.Random+randomBytes
 	for i, list := range [][]string{args, variables} {
 		for _, s := range list {
 			words, next = append(words, next), next+uint64(len(s))+1
@@ -89,6 +119,15 @@ func (p *Process) boot(r *jail.Registers, random, file string, args, variables [
 		}
 		words = append(words, 0)
 	}
+	words = append(words, p.auxiliaryVector(at)...)
+	r.Rsp = (at.Random - uint64(8*len(words))) &^ 15
+	if p.mm.put(at.Random, []byte(text)) != nil || p.mm.put(r.Rsp, words) != nil {
+		return &jail.Failure{Reason: "its arguments do not fit on its stack"}
+	}
+	return nil
+}
+
+func (p *Process) auxiliaryVector(at startingText) (words []uint64) {
 	const (
 		atPhdr, atPhent, atPhnum, atPagesz, atBase, atEntry = 3, 4, 5, 6, 7, 9
 		atUID, atEUID, atGID, atEGID                        = 11, 12, 13, 14
@@ -99,11 +138,6 @@ func (p *Process) boot(r *jail.Registers, random, file string, args, variables [
 	if p.mm.image.Linker != nil {
 		words = append(words, atBase, p.mm.image.Linker.Base)
 	}
-	words = append(words, atPhdr, exe.Headers, atPhent, 56, atPhnum, exe.HeaderCount, atPagesz, image.PageBytes, atEntry, exe.Entry,
-		atUID, user, atEUID, user, atGID, group, atEGID, group, atClktck, 100, atSecure, 0, atRandom, textAddr, atExecfn, next, 0, 0)
-	r.Rsp = (textAddr - uint64(8*len(words))) &^ 15
-	if p.mm.put(textAddr, []byte(text)) != nil || p.mm.put(r.Rsp, words) != nil {
-		return &jail.Failure{Reason: "its arguments do not fit on its stack"}
-	}
-	return nil
+	return append(words, atPhdr, exe.Headers, atPhent, 56, atPhnum, exe.HeaderCount, atPagesz, image.PageBytes, atEntry, exe.Entry,
+		atUID, user, atEUID, user, atGID, group, atEGID, group, atClktck, 100, atSecure, 0, atRandom, at.Random, atExecfn, at.File, 0, 0)
 }

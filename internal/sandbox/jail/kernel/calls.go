@@ -19,11 +19,13 @@ var harmless = map[string]error{
 	// Threads never run at the same time.
 	"membarrier": nil,
 	// They affect only speed.
-	"fadvise64": nil, "readahead": nil, "mlock": nil, "munlock": nil, "mlockall": nil, "munlockall": nil, "setpriority": nil,
+	"fadvise64": nil, "readahead": nil, "mlock": nil, "mlock2": nil, "munlock": nil, "mlockall": nil, "munlockall": nil, "setpriority": nil,
 	// Files have one owner here, and outputs get none.
 	"fchown": nil,
 	// Older kernels lack it, and glibc then gets the same result by other calls.
 	"rseq": notImplemented,
+	// Many kernels lack these or have them switched off, and libuv and V8 then do without.
+	"io_uring_setup": notImplemented, "pkey_alloc": notImplemented,
 	// Older kernels lack it, and its users then wait for a process by its ID.
 	"pidfd_open": notImplemented,
 	// This is the answer of a file system without extended attributes, which outputs would not keep.
@@ -32,6 +34,9 @@ var harmless = map[string]error{
 	// This is the answer of a kernel without NUMA.
 	"get_mempolicy": notImplemented, "set_mempolicy": notImplemented, "mbind": notImplemented,
 }
+
+// askForDebugger is a number that no Linux has. Julia calls it to learn whether it runs under rr.
+const askForDebugger = 1008
 
 // workingDirectory is AT_FDCWD, where a call takes a directory's descriptor.
 const workingDirectory = 1<<32 - 100
@@ -107,6 +112,8 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 			}
 		}
 		return 0, nil
+	case "mincore":
+		return 0, p.mm.mincore(a[0], a[1], a[2])
 	case "madvise":
 		return 0, p.mm.madvise(a[0], a[1], a[2])
 
@@ -249,6 +256,8 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "set_tid_address":
 		p.group.running.ClearAtEnd = a[0]
 		return uint64(p.group.running.ID), nil
+	case "get_robust_list":
+		return 0, p.robustList(uint32(a[0]), a[1], a[2])
 	case "set_robust_list":
 		p.group.running.RobustList = a[0]
 		return 0, nil
@@ -271,7 +280,7 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "getpgrp":
 		return uint64(p.Group), nil
 	case "arch_prctl":
-		return 0, p.group.setThreadPointer(r, a[0], a[1])
+		return 0, p.archPrctl(r, a[0], a[1])
 	case "prctl":
 		return p.prctl(uint32(a[0]), a[1])
 	case "getpid":
@@ -291,8 +300,16 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, keepID(p.fs.idFor(call), a[:3])
 	case "sched_getparam":
 		return 0, p.mm.put(a[1], uint32(0))
-	case "getgroups", "sched_getscheduler", "sched_get_priority_min", "sched_get_priority_max":
+	case "getgroups", "sched_getscheduler", "ioprio_get":
 		return 0, nil
+	case "sched_getattr", "sched_get_priority_min", "sched_get_priority_max":
+		return p.onScheduling(call, a)
+	case "capget":
+		return 0, p.capabilities(a[0], a[1])
+	case "personality":
+		if onlyAsks := uint32(1<<32 - 1); uint32(a[0]) == onlyAsks {
+			return 0, nil
+		}
 	case "getpriority":
 		const usualNiceness = 20
 		return usualNiceness, nil
@@ -426,6 +443,8 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	}
 	if answer, ok := harmless[call]; ok {
 		return 0, answer
+	} else if r.Orig_rax == askForDebugger {
+		return 0, notImplemented
 	}
 	return 0, unanswered("%s", call)
 }

@@ -13,18 +13,30 @@ import (
 // The cores that it may use are the first ones, and all are in one package.
 
 func (p *Process) affinity(id uint32, size, to uint64) (uint64, error) {
-	s := p.fs.Home.JobsSession()
-	mask := make([]uint64, (s.Cores+63)/64)
+	mask := p.coresOf(p.threadWith(id))
 	if uint32(size) < uint32(8*len(mask)) {
 		return 0, invalid
 	}
-	for core := range s.UsableCores {
-		mask[core/64] |= 1 << (core % 64)
-	}
-	if t := p.threadWith(id); t != nil {
+	return uint64(8 * len(mask)), p.mm.put(to, mask)
+}
+
+// coresOf returns the mask of those that a thread may use, or with nil the job.
+func (p *Process) coresOf(t *thread) []uint64 {
+	s := p.fs.Home.JobsSession()
+	mask := maskOf(0, s.UsableCores, s.Cores)
+	if t != nil {
 		copy(mask, t.Cores)
 	}
-	return uint64(8 * len(mask)), p.mm.put(to, mask)
+	return mask
+}
+
+// maskOf returns a set of neighbours among all the cores.
+func maskOf(from, count, all int) []uint64 {
+	mask := make([]uint64, (all+63)/64)
+	for core := from; core < from+count; core++ {
+		mask[core/64] |= 1 << (core % 64)
+	}
+	return mask
 }
 
 // setAffinity changes only what a thread and those that it starts are told. Libraries choose their numbers of threads by that.
@@ -57,17 +69,31 @@ func (p *Process) threadWith(id uint32) *thread {
 	return nil
 }
 
-// coreMask spells a set of cores as /proc and /sys do, in words of 32 bits with the highest first.
-func coreMask(from, count int) string {
-	var words []string
-	for low := (from + count - 1) / 32 * 32; low >= 0; low -= 32 {
-		var word uint32
-		for core := max(low, from); core < min(low+32, from+count); core++ {
-			word |= 1 << (core - low)
-		}
-		words = append(words, fmt.Sprintf("%08x", word))
+// spellMask spells a set of cores as /proc and /sys do, in words of 32 bits with the highest first.
+func spellMask(mask []uint64) string {
+	var text string
+	for _, word := range mask {
+		text = fmt.Sprintf(",%08x,%08x", word>>32, uint32(word)) + text
 	}
-	return strings.TrimLeft(strings.Join(words, ","), "0")
+	return strings.TrimLeft(text, ",0")
+}
+
+// spellList spells it as ranges.
+func spellList(mask []uint64) string {
+	var ranges []string
+	has := func(core int) bool { return core < 64*len(mask) && mask[core/64]>>(core%64)&1 != 0 }
+	for core, first := 0, 0; core < 64*len(mask); core++ {
+		switch {
+		case !has(core):
+			first = core + 1
+		case has(core + 1):
+		case core == first:
+			ranges = append(ranges, fmt.Sprint(core))
+		default:
+			ranges = append(ranges, fmt.Sprintf("%d-%d", first, core))
+		}
+	}
+	return strings.Join(ranges, ",")
 }
 
 // forEachCore repeats a text, in which each verb stands for the core's number.
@@ -102,7 +128,7 @@ func (fs *fileSystem) topology(abs string) map[string]string {
 	for core := range cores {
 		dir := fmt.Sprintf("%scpu%d/topology/", processors, core)
 		fs.coreFiles[dir+"core_id"], fs.coreFiles[dir+"physical_package_id"] = fmt.Sprintln(core), "0\n"
-		fs.coreFiles[dir+"core_cpus"], fs.coreFiles[dir+"package_cpus"] = coreMask(core, 1)+"\n", coreMask(0, cores)+"\n"
+		fs.coreFiles[dir+"core_cpus"], fs.coreFiles[dir+"package_cpus"] = spellMask(maskOf(core, 1, cores))+"\n", spellMask(maskOf(0, cores, cores))+"\n"
 		fs.coreFiles[dir+"thread_siblings"], fs.coreFiles[dir+"core_siblings"] = fs.coreFiles[dir+"core_cpus"], fs.coreFiles[dir+"package_cpus"] // their older names
 	}
 	return fs.coreFiles

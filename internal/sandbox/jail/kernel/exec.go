@@ -63,8 +63,7 @@ func (p *Process) exec(from, fileAddr, argsAddr, variablesAddr uint64) error {
 	if err != nil {
 		return err
 	}
-	// To bind a function at its first call, the dynamic linker saves all the registers that the host has, in too little room.
-	if !slices.Contains(variables, bindNow) {
+	if !p.fs.Home.BindsLazily && !slices.Contains(variables, bindNow) {
 		variables = append(variables, bindNow)
 	}
 	img, err := p.job.Host.Image(executable)
@@ -185,7 +184,9 @@ func (p *Process) become(img *image.Image, file string, args, variables []string
 	if err := cmp.Or(p.leaveMemory(), p.closeAll(slices.Clone(p.fds.CloseOnExec))); err != nil {
 		return err
 	}
+	p.forgetMemoryInProc()
 	first := &thread{ID: p.group.id, Context: image.FirstContextAddr, BlockedSignals: old.BlockedSignals, Pending: old.Pending, Cores: old.Cores}
+	first.setName([]byte(path.Base(file)))
 	p.mm, p.group = mm, &threadGroup{id: first.ID, lane: p.lane, mm: mm, running: first, Threads: []*thread{first}}
 	if p.lane.held.process == first.ID {
 		p.lane.held = heldSends{}

@@ -156,6 +156,9 @@ func (p *Process) control(descriptor uint32, f *openFile, command uint32, argume
 func (p *Process) transfer(f *openFile, write bool, addr, n uint64, offset *uint64) (done uint64, err error) {
 	const maxBytes = 0x7fff_f000 // as in Linux
 	n = min(n, maxBytes)
+	if f.Kind == system && offset != &f.Offset { // pread must not leave it at its end
+		f = &openFile{Kind: system, Name: f.Name, Flags: f.Flags}
+	}
 	var view []byte
 	switch {
 	case *offset > maxOffset-n:
@@ -219,8 +222,7 @@ func (p *Process) readAt(f *openFile, to []byte, offset uint64) (uint64, error) 
 	case library:
 		return p.readCaptured(string(f.Name), to, offset)
 	case system:
-		text, _ := p.systemFile(string(f.Name))
-		return uint64(copy(to, text[min(offset, uint64(len(text))):])), nil
+		return p.readSystem(f, to, offset)
 	case zeroDevice:
 		clear(to)
 		return uint64(len(to)), nil
@@ -247,7 +249,9 @@ func (p *Process) writeAt(f *openFile, data []byte, offset *uint64) (err error) 
 	if f.Kind == displacedStream && len(data) > 0 {
 		return sharedName(string(f.Name))
 	}
-	if f.Kind != regular && f.Kind != library || len(data) == 0 {
+	if isThreadsName(f) {
+		return p.writeThreadsName(f, data)
+	} else if f.Kind != regular && f.Kind != library || len(data) == 0 {
 		return nil
 	}
 	if f.Flags&appendOnly != 0 {

@@ -82,11 +82,11 @@ func otherProcess() error {
 func (p *Process) inherit(parent *Process) {
 	p.Parent, p.Group, p.Session = parent.group.id, parent.Group, parent.Session
 	p.Actions, p.limits.Set = maps.Clone(parent.Actions), maps.Clone(parent.limits.Set)
-	p.Command, p.Path, p.Copying = parent.Command, parent.Path, parent.Copying
+	p.Command, p.Path, p.Text, p.Copying = parent.Command, parent.Path, parent.Text, parent.Copying
 	p.fds.Descriptors, p.fds.CloseOnExec = slices.Clone(parent.fds.Descriptors), slices.Clone(parent.fds.CloseOnExec)
 	p.paths.Directory, p.paths.Umask = parent.paths.Directory, parent.paths.Umask
 	t, from := p.group.Threads[0], parent.group.running
-	t.Context, t.BlockedSignals, t.Guard, t.SignalStack, t.Cores = from.Context, from.BlockedSignals, from.Guard, from.SignalStack, from.Cores
+	t.Context, t.BlockedSignals, t.Guard, t.SignalStack, t.Cores, t.Name = from.Context, from.BlockedSignals, from.Guard, from.SignalStack, from.Cores, from.Name
 }
 
 // copyMemory returns a new address space for a lane, which holds what the process's does.

@@ -14,12 +14,15 @@ import (
 
 const release = "6.1.0"
 
-func (p *Process) systemName() (name [6][65]byte) {
-	host := "twinstep"
+func (p *Process) hostName() string {
 	if p.mm.image.Experiment == image.OtherMachine {
-		host = "other"
+		return "other"
 	}
-	for i, s := range []string{"Linux", host, release, "1", "x86_64"} {
+	return "twinstep"
+}
+
+func (p *Process) systemName() (name [6][65]byte) {
+	for i, s := range []string{"Linux", p.hostName(), release, "1", "x86_64"} {
 		copy(name[i][:], s)
 	}
 	return name
@@ -61,62 +64,62 @@ type sysinfo struct {
 	UnitBytes   uint64
 }
 
+func (p *Process) uptime() uint64 { return p.lane.clock.now() + image.Shift(p.mm.memory) }
+
 func (p *Process) sysinfo() sysinfo {
-	uptime := (p.lane.clock.now() + image.Shift(p.mm.memory)) / uint64(time.Second)
-	return sysinfo{Uptime: uptime, Total: p.machineBytes(), Free: p.freeBytes(), Processes: 1, UnitBytes: 1}
+	return sysinfo{Uptime: p.uptime() / uint64(time.Second), Total: p.machineBytes(), Free: p.freeBytes(), Processes: 1, UnitBytes: 1}
 }
 
 // statfs is Linux's struct of that name, for a tmpfs of 1 TiB that is empty. The job's own limit is met by failing.
 var statfs = [15]uint64{0x0102_1994, image.PageBytes, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 0, 255, image.PageBytes}
 
-// systemFile returns the text of a file in /proc or /sys.
-func (p *Process) systemFile(path string) (text string, ok bool) {
-	used := p.mm.usedBytes()
-	switch strings.Replace(path, fmt.Sprintf("/proc/%d/", p.group.id), "/proc/self/", 1) {
+const mounts = "tmpfs / tmpfs rw 0 0\n"
+
+// machineFile returns the text of a file in /proc or /sys that is the same for all processes.
+func (p *Process) machineFile(path string) (text string, ok bool) {
+	switch path {
 	case "/proc/cpuinfo":
 		return p.fs.cpuinfo(), true
 	case "/proc/stat":
-		return "cpu  0 0 0 0 0 0 0 0 0 0\n" + p.fs.forEachCore("cpu%d 0 0 0 0 0 0 0 0 0 0\n"), true
+		booted := uint64(p.mm.image.Clock.Date(0)) / uint64(time.Second)
+		return "cpu  0 0 0 0 0 0 0 0 0 0\n" + p.fs.forEachCore("cpu%d 0 0 0 0 0 0 0 0 0 0\n") + fmt.Sprintf("btime %d\n", booted), true
+	case "/proc/uptime":
+		hundredths := p.uptime() / uint64(10*time.Millisecond)
+		return fmt.Sprintf("%d.%02d 0.00\n", hundredths/100, hundredths%100), true
 	case "/proc/loadavg":
 		return fmt.Sprintf("0.00 0.00 0.00 1/1 %d\n", p.group.id), true
 	case "/proc/meminfo":
 		free := p.freeBytes() >> 10
-		return fmt.Sprintf("MemTotal: %d kB\nMemFree: %d kB\nMemAvailable: %[2]d kB\nBuffers: 0 kB\nCached: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\n",
+		return fmt.Sprintf("MemTotal: %d kB\nMemFree: %d kB\nMemAvailable: %[2]d kB\nBuffers: 0 kB\nCached: 0 kB\nActive: 0 kB\nInactive: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\nShmem: 0 kB\n",
 			p.machineBytes()>>10, free), true
-	case "/proc/version":
-		return "Linux version " + release + "\n", true
-	case "/proc/filesystems":
-		return "nodev\ttmpfs\n", true
-	case "/proc/mounts", "/proc/self/mounts":
-		return "tmpfs / tmpfs rw 0 0\n", true
-	case "/proc/self/mountinfo":
-		return "1 1 0:1 / / rw - tmpfs tmpfs rw\n", true
-	case "/proc/self/loginuid":
-		return fmt.Sprint(p.fs.user()), true
-	case "/proc/self/cgroup":
-		return "0::/\n", true
-	case "/proc/self/cmdline":
-		return strings.Join(p.command(), "\x00") + "\x00", true
-	case "/proc/self/stat":
-		return fmt.Sprintf("%d (%s) R 1 %[1]d %[1]d 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 %[3]d %d%s\n",
-			p.group.id, programName, used, used/image.PageBytes, strings.Repeat(" 0", 28)), true
-	case "/proc/self/statm":
-		return fmt.Sprintf("%d %[1]d 0 0 0 %[1]d 0\n", used/image.PageBytes), true
-	case "/proc/self/status":
-		return fmt.Sprintf("Name:\t%s\nPid:\t%d\nTracerPid:\t0\nVmPeak:\t%d kB\nVmSize:\t%[3]d kB\nVmHWM:\t%[3]d kB\nVmRSS:\t%[3]d kB\n"+
-			"Threads:\t1\nCpus_allowed:\t%s\nMems_allowed:\t1\n", programName, p.group.id, used>>10, coreMask(0, p.fs.Home.JobsSession().UsableCores)), true
-	case "/proc/self/maps": // in which glibc looks for the stack
-		heap, stack := p.mm.image.Heap, p.mm.image.Stack
-		return fmt.Sprintf("%x-%x rw-p 00000000 00:00 0 [heap]\n%x-%x rw-p 00000000 00:00 0 [stack]\n", heap.Addr, heap.End(), stack.Addr, stack.End()), true
+	case "/proc/sys/kernel/hostname":
+		return p.hostName() + "\n", true
 	}
-	text, ok = p.fs.topology(path)[path]
+	if text, ok = fixedFiles[path]; !ok {
+		text, ok = p.fs.topology(path)[path]
+	}
 	return text, ok
 }
 
-// isOptional reports whether a file of the system is one that a real Linux may lack too: a setting,
-// a part of /sys, or one that lscpu tries for other kinds of machine. A program that opens any other that we lack has counted on it.
-func isOptional(path string) bool {
+var fixedFiles = map[string]string{
+	"/proc/cgroups":              "#subsys_name\thierarchy\tnum_cgroups\tenabled\n",
+	"/proc/filesystems":          "nodev\ttmpfs\n",
+	"/proc/mounts":               mounts,
+	"/proc/swaps":                "Filename\t\t\t\tType\t\tSize\t\tUsed\t\tPriority\n",
+	"/proc/sys/kernel/osrelease": release + "\n",
+	"/proc/sys/kernel/ostype":    "Linux\n",
+	"/proc/version":              "Linux version " + release + "\n",
+	"/proc/vmstat":               "pswpin 0\npswpout 0\n",
+}
+
+// isOptional reports whether a file of the system is one that a real Linux may lack too: a setting, a part of /sys, one that depends
+// on how the kernel was built, or one that lscpu tries for other kinds of machine. A program that opens any other that we lack has counted on it.
+func (fc *fsContext) isOptional(path string) bool {
 	below, inProc := strings.CutPrefix(path, "/proc/")
+	optional := []string{"sys", "sysinfo", "bus", "xen", "efi", "vz", "bc", "iSeries", "device-tree", "driver", "pressure", "version_signature"}
+	if _, rest, isOwn := fc.cutOwnTask(path); isOwn {
+		below, optional = rest, []string{"coredump_filter", "cpuset", "io", "numa_maps", "schedstat"}
+	}
 	first, _, _ := strings.Cut(below, "/")
-	return !inProc || slices.Contains([]string{"sys", "sysinfo", "bus", "xen", "efi", "vz", "bc", "iSeries", "device-tree"}, first)
+	return !inProc || slices.Contains(optional, first)
 }

@@ -85,7 +85,7 @@ func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {
 		err = fc.fs.mayOpen(f, flags)
 	}
 	switch changing := flags&accessModes != readOnly; {
-	case err == noSuchFile && !isOptional(abs):
+	case err == noSuchFile && !fc.isOptional(abs):
 		return 0, unanswered("open of %.100q", abs)
 	case err == noSuchFile && flags&create != 0 && fc.fs.mayChangeParent(abs) != nil:
 		return 0, denied
@@ -94,6 +94,8 @@ func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {
 			err = fc.giveFirstMode(string(f.Name), mode, false)
 		}
 	case err != nil, flags&onlyPath != 0:
+	case f.Kind == system && path.Base(abs) == "environ":
+		err = fc.process.openEnviron()
 	case fc.fs.isFifo(f):
 		return fc.process.openFifo(f, flags)
 	case !changing && flags&truncate != 0 && (f.Kind == regular || f.Kind == library):

@@ -105,12 +105,14 @@ func (fc *fsContext) find(abs string) (*openFile, error) {
 		return f, err
 	}
 	f, err := fc.fs.find(abs)
-	if err == noSuchFile {
-		if _, ok := fc.process.systemFile(abs); ok {
-			return &openFile{Kind: system, Name: []byte(abs)}, nil
-		}
+	if err != noSuchFile {
+		return f, err
+	} else if dir, rest, isOwn := fc.cutOwnTask(abs); isOwn && taskFiles[rest] != nil {
+		return &openFile{Kind: system, Name: []byte(dir + "/" + rest)}, nil
+	} else if _, ok := fc.process.machineFile(abs); ok {
+		return &openFile{Kind: system, Name: []byte(abs)}, nil
 	}
-	return f, err
+	return nil, err
 }
 
 func (fc *fsContext) lookUp(from, addr uint64, follow bool) (*openFile, error) {

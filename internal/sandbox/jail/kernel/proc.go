@@ -15,7 +15,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
-// This file has the directories and links of /proc. machine.go has its files.
+// This file has the directories and links of /proc. machine.go and self.go have its files.
 
 const (
 	ownProcess, ownThread                = "/proc/self", "/proc/thread-self"

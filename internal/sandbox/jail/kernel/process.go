@@ -32,6 +32,8 @@ type Process struct {
 	Loan                   *loan
 	// Command has the arguments of its last exec, each with a zero after it. Path is where that found the executable, which may be a copy.
 	Command, Path []byte
+	// Text is where that exec has left its strings.
+	Text startingText
 
 	Actions map[uint32]action // by signal
 	Pending []signal          // for whichever thread first stops blocking them
@@ -132,23 +134,4 @@ func keepID(own uint32, ids []uint64) error {
 		return notPermitted
 	}
 	return nil
-}
-
-func (p *Process) prctl(operation uint32, argument uint64) (uint64, error) {
-	const setName, getName, readCapability, refuseHugePages, nameMemory = 15, 16, 23, 41, 0x5356_4d41
-	const forbidExit = 0x7477_4d50 // ours, for package mpi
-	switch operation {
-	case forbidExit:
-		p.InMPI = argument != 0
-		return 0, nil
-	case setName, nameMemory: // labels for a debugger
-		return 0, nil
-	case refuseHugePages: // it affects only speed
-		return 0, nil
-	case getName:
-		return 0, p.mm.put(argument, [16]byte(append([]byte(programName), make([]byte, 16)...)))
-	case readCapability: // libcap counts them when it is loaded
-		return 0, invalid
-	}
-	return 0, unanswered("prctl(%d)", operation)
 }

@@ -14,6 +14,16 @@ import (
 // withFields returns labTree with some more.
 func withFields(fields string) string { return strings.Replace(labTree, "{", "{"+fields+",", 1) }
 
+func textOf(t *testing.T, k *Process, name string) string {
+	t.Helper()
+	file, err := call(k, "open", at(k, name))
+	if err != nil || int64(file) < 0 {
+		t.Fatalf("%s gave %d, %v", name, int64(file), err)
+	}
+	text := make([]byte, 1<<20)
+	return string(text[:must(k.readAt(must(k.fds.file(file)), text, 0))])
+}
+
 func TestAJobIsToldOfTheLabsCores(t *testing.T) {
 	k := capturedKernel(t, withFields(`"session": {"cores": 96, "usable_cores": 66}`))
 	if result, _ := call(k, "sched_getaffinity", 0, 8, scratchBuffer); errno(-result) != invalid {
@@ -27,7 +37,7 @@ func TestAJobIsToldOfTheLabsCores(t *testing.T) {
 		"/sys/devices/system/cpu/online": "0-95\n", "/sys/devices/system/cpu/cpu33/topology/core_cpus": "2,00000000\n",
 		"/proc/self/status": "Cpus_allowed:\t3,ffffffff,ffffffff\n", "/proc/cpuinfo": "siblings\t: 96\ncore id\t\t: 95\ncpu cores\t: 96\n", "/proc/stat": "\ncpu95 ",
 	} {
-		if text, _ := k.systemFile(name); !strings.Contains(text, want) {
+		if text := textOf(t, k, name); !strings.Contains(text, want) {
 			t.Errorf("%s lacks %q", name, want)
 		}
 	}

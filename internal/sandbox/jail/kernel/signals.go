@@ -113,11 +113,15 @@ func (tg *threadGroup) maskDuringCall(addr uint64) error {
 	return err
 }
 
-func (p *Process) pendingSignals() (set uint64) {
-	for _, s := range slices.Concat(p.Pending, p.group.running.Pending) {
+func setOf(signals []signal) (set uint64) {
+	for _, s := range signals {
 		set |= 1 << (s.Number - 1)
 	}
-	return set & p.group.running.BlockedSignals
+	return set
+}
+
+func (p *Process) pendingSignals() uint64 {
+	return (setOf(p.Pending) | setOf(p.group.running.Pending)) & p.group.running.BlockedSignals
 }
 
 // kill takes a process, or a group of them, as Linux names it.

@@ -105,7 +105,7 @@ func codeJob(c *coder, j *Job) {
 			return
 		}
 	}
-	codeCores(c, slices.Collect(j.threads))
+	codeChoices(c, slices.Collect(j.threads))
 }
 
 // codeWorlds says which lanes there are. For a job with no ranks it is the number 1.
@@ -161,14 +161,15 @@ func codeBox(c *coder, b *mail.Box) {
 	c.fragments += len(b.Settled)
 }
 
-// codeCores comes last, and is left out unless some thread has chosen its cores.
-func codeCores(c *coder, threads []*thread) {
+// codeChoices comes last, and is left out unless some thread has cores or a name of its own.
+func codeChoices(c *coder, threads []*thread) {
 	threads = slices.DeleteFunc(threads, func(t *thread) bool { return t == nil }) // as a hostile state may have
-	if c.isReading && len(c.data) == 0 || !c.isReading && !slices.ContainsFunc(threads, func(t *thread) bool { return len(t.Cores) > 0 }) {
+	if c.isReading && len(c.data) == 0 || !c.isReading && !slices.ContainsFunc(threads, func(t *thread) bool { return len(t.Cores)+len(t.Name) > 0 }) {
 		return
 	}
 	for _, t := range threads {
 		list(c, &t.Cores, home.MaxCores/64, number)
+		c.bytes(&t.Name, maxNameBytes+1)
 	}
 }
 
@@ -308,7 +309,11 @@ func codeProcess(c *coder, p *Process) {
 		numbers(c, &z.ID, &z.Group, &z.Session, &z.Status)
 		number(c, &z.Time)
 	})
-	c.bytes(&p.Command, maxCommandBytes)
+	if c.bytes(&p.Command, maxCommandBytes); len(p.Command) > 0 {
+		numbers(c, &p.Text.Random, &p.Text.Variables, &p.Text.File)
+	} else if c.isReading {
+		p.Text = startingText{}
+	}
 	c.bytes(&p.Path, anyBytes)
 	table(c, &p.Actions, maxSignal, func(c *coder, a *action) { numbers(c, &a.Handler, &a.Flags, &a.Restorer, &a.Mask) })
 	list(c, &p.Pending, maxPending, codeSignal)

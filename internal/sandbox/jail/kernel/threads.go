@@ -47,6 +47,8 @@ type thread struct {
 	Guard, ClearAtEnd, RobustList uint64
 	// Cores is the mask that sched_setaffinity has given it, if any. It is replaced, and never changed.
 	Cores []uint64
+	// Name is too, and ends in a zero. It is empty while the thread has that of the job's command.
+	Name []byte
 
 	// These are for the call that is being answered: whether it has ended the thread, and its mask of signals, if it has one.
 	ended bool
@@ -122,7 +124,7 @@ func (tg *threadGroup) start(r *jail.Registers, c cloneArguments) (uint64, error
 	if err != nil {
 		return 0, err
 	}
-	t := &thread{ID: id, BlockedSignals: tg.running.BlockedSignals, Cores: tg.running.Cores}
+	t := &thread{ID: id, BlockedSignals: tg.running.BlockedSignals, Cores: tg.running.Cores, Name: tg.running.Name}
 	if t.Context, err = tg.mm.allocate(image.PageBytes); err != nil {
 		return 0, err
 	}

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
@@ -29,30 +30,69 @@ func (p *Process) valueAddr(index int) uint64 {
 	return p.withheldPages().Addr + uint64(2*index+1)*image.PageBytes
 }
 
-// placeWithheld takes the variables of a new process. It returns those that are as they seem, and an address for each that is a
-// [home.Marker]. It must be the first to take memory from the heap.
-func (p *Process) placeWithheld(variables []string) (plain []string, addrs []uint64, err error) {
-	if len(p.fs.Home.Withheld) == 0 {
-		return variables, nil, nil
-	} else if _, err := p.mm.allocate(p.withheldPages().Size); err != nil {
-		return nil, nil, err
-	}
+// sortOutWithheld takes the variables of a new process. It returns those that are as they seem, and the indices of the decoy and of each that is a [home.Marker].
+func (p *Process) sortOutWithheld(variables []string) (plain []string, indices []int) {
 	isLeft := map[string]bool{}
 	for _, variable := range variables {
 		isLeft[variable] = true
 	}
 	for i, name := range p.fs.Home.Withheld {
 		if isDecoy := i == 0; isDecoy || isLeft[home.Marker(name)] && !home.IsFunction(name) {
-			addr := p.valueAddr(i) - uint64(len(name)+1)
-			p.mm.put(addr, []byte(name+"="))
-			p.mm.mprotect(p.valueAddr(i), image.PageBytes, 0)
-			addrs, isLeft[home.Marker(name)] = append(addrs, addr), false
+			indices, isLeft[home.Marker(name)] = append(indices, i), false
 		}
 	}
-	if len(addrs) == 1 && len(p.fs.Home.Withheld) > 1 { // its parent has unset them all
-		addrs = nil
+	return slices.DeleteFunc(slices.Clone(variables), func(variable string) bool { return !isLeft[variable] }), indices
+}
+
+// placeWithheld returns an address for each of those. It must be the first to take memory from the heap.
+func (p *Process) placeWithheld(indices []int) (addrs []uint64, err error) {
+	if len(indices) == 0 {
+		return nil, nil
+	} else if _, err := p.mm.allocate(p.withheldPages().Size); err != nil {
+		return nil, err
 	}
-	return slices.DeleteFunc(slices.Clone(variables), func(variable string) bool { return !isLeft[variable] }), addrs, nil
+	for _, i := range indices {
+		name := p.fs.Home.Withheld[i]
+		addr := p.valueAddr(i) - uint64(len(name)+1)
+		p.mm.put(addr, []byte(name+"="))
+		p.mm.mprotect(p.valueAddr(i), image.PageBytes, 0)
+		addrs = append(addrs, addr)
+	}
+	if len(addrs) == 1 && len(p.fs.Home.Withheld) > 1 { // its parent has unset them all
+		return nil, nil
+	}
+	return addrs, nil
+}
+
+// Intel's runtime and MKL have a getenv of their own, for the time before the C library is ready. It opens /proc/self/environ in one of these functions.
+var intelsOpens = []string{"__libirc_libc_open in ", "__libmkl_libc_open in "}
+
+// intelsVariable is all that either looks for there.
+const intelsVariable = "INTEL_ISA_DISABLE"
+
+// openEnviron is for /proc/self/environ, which lacks the withheld variables. Nothing shows which of them a program misses there, so it has read them all.
+func (p *Process) openEnviron() error {
+	var has []string
+	for i, name := range p.fs.Home.Withheld {
+		if i > 0 && overlaps(p.mm.Closed, image.Span{Addr: p.valueAddr(i), Size: 1}) {
+			has = append(has, name)
+		}
+	}
+	if len(has) == 0 {
+		return nil
+	}
+	read, caller := p.fs.Home.Withheld[0], p.mm.image.Function(p.mm.memory.Registers().Rip)
+	if slices.ContainsFunc(intelsOpens, func(open string) bool { return strings.HasPrefix(caller, open) }) {
+		if read = intelsVariable; !slices.Contains(has, read) {
+			return nil
+		}
+	} else if p.fs.Home.HidesWithheld() {
+		return nil
+	}
+	if err := p.fs.Home.ReadWithheld(read); err != nil {
+		return failure("%v", err)
+	}
+	return nil
 }
 
 // firstVariables returns those with which a job begins.

@@ -49,6 +49,9 @@ func TestRandomCallsAreAnsweredAsInLinux(t *testing.T) {
 	for seed := -*sequences / 3; seed < *sequences*2/3; seed++ {
 		seeds = append(seeds, seed)
 	}
+	for n := range *sequences / 12 {
+		seeds = append(seeds, firstSeedOnItself+n)
+	}
 	slices.Sort(seeds)
 	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -68,6 +71,9 @@ func TestRandomCallsAreAnsweredAsInLinux(t *testing.T) {
 		})
 	}
 }
+
+// From this seed on, a process asks about itself.
+const firstSeedOnItself = 1_000_000
 
 // labsTop is where a negative seed plays.
 const labsTop = "lab/top-of-calls"

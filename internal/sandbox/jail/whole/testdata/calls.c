@@ -11,17 +11,22 @@
 #include <fcntl.h>
 #include <ftw.h>
 #include <poll.h>
+#include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/auxv.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/select.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
@@ -502,6 +507,8 @@ static void do_group(void) {
 	say(which(getpgid(c->pid)), "getpgid %ld", c - children), say(which(getsid(c->pid)), "getsid %ld", c - children);
 }
 
+#include "self.h"
+
 /* Each sequence has only some of these, so that it goes deep. It has all of the first few. */
 enum { ALWAYS = 4 };
 static void (*const all_moves[])(void) = {
@@ -514,6 +521,10 @@ static void (*const all_moves[])(void) = {
 /* These need many steps of their own kind before anything can go wrong, so they have sequences to themselves. */
 static void (*const on_mappings[])(void) = {do_open, do_write, do_read, do_truncate, do_close, do_remove, do_rename, do_child, do_map, do_touch, do_touch, do_touch, do_touch, do_touch, do_touch, do_touch};
 static void (*const on_processes[])(void) = {do_signals, do_signals, do_signals, do_child, do_kill, do_wait, do_group};
+static void (*const on_itself[])(void) = {
+	do_name, do_name, do_status, do_status, do_environ, do_auxv, do_limits, do_maps, do_mincore, do_mincore, do_ask, do_inherited, do_chmod, do_signals, do_child, do_child, do_wait, do_group,
+};
+enum { FIRST_SEED_ON_ITSELF = 1000000 };
 static void (*moves[COUNT(all_moves)])(void);
 static int move_count;
 
@@ -544,6 +555,7 @@ int main(int argc, char **argv) {
 		if (i < ALWAYS || below(5) < 2) moves[move_count++] = all_moves[i];
 	if (labs(atol(argv[1])) % 16 == 12) memcpy(moves, on_mappings, sizeof on_mappings), move_count = COUNT(on_mappings);
 	if (labs(atol(argv[1])) % 16 == 13) memcpy(moves, on_processes, sizeof on_processes), move_count = COUNT(on_processes);
+	if (atol(argv[1]) >= FIRST_SEED_ON_ITSELF) memcpy(moves, on_itself, sizeof on_itself), move_count = COUNT(on_itself);
 	play(CALLS);
 	for (int i = 0; i < CHILDREN; i++) forget(children + i);
 	while (TEMP_FAILURE_RETRY(wait(0)) > 0) continue;
