@@ -98,6 +98,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The clock jumps only when nothing else can happen](when-the-clock-jumps.md) | A probe takes 20 ns, against 11,000. |
 | [The clock ticks when it is read](clock.md) | By argument: every other clock depends on the host or on the steps. |
 | [Threads take turns, and switch inside the process](threads.md) | 3.0 s against 41.4 s when the parent switches them. |
+| [Bind functions at loading, unless a library needs them bound as at home](lazy-binding.md) | Always lazily, a model that prints 19.9 at home printed 24.1. |
+| [A process is told about itself from the job's state](questions-about-oneself.md) | Intel's runtime, MKL and Node.js run, and no root moved for the new state. |
 | [Processes take turns, and stay on one core while they make calls](processes.md) | 300 processes take 1.0 s, against 2.1 s when free to move. |
 | [Ranks run in parallel, and meet at standstills](lanes.md) | LAMMPS on four ranks takes 1.27 times native, with the same states on any number of cores. |
 | [Our own MPI of one rank, under the real names](one-rank-of-mpi.md) | 64 system calls, against 14,900 with 105 sockets. |

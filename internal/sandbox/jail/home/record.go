@@ -57,7 +57,9 @@ type Recorder struct {
 	isEmpty func(variable string) bool
 	// onlyLoaded says that the last pass has changed nothing but the libraries.
 	onlyLoaded bool
-	isAhead    bool // see ahead.go
+	// awaitsLayout says that this pass has put a question off to the next.
+	awaitsLayout bool
+	isAhead      bool // see ahead.go
 	// assumesPython is for a recorder that has had no trial.
 	assumesPython bool
 	opened        map[string]bool

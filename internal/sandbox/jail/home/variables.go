@@ -61,12 +61,22 @@ func (t *Tree) ReadWithheld(name string) error {
 	return fmt.Errorf("it read the variable %s, which is set on the lab's machine and does not travel: give --env %[1]s, or put `env -u %[1]s` before twinstep", name)
 }
 
+// AwaitLayout is for a question that depends on the names of a library's functions, which are known only once that has its place.
+// It reports whether this is a trial, which then has another pass.
+func (t *Tree) AwaitLayout() bool {
+	if t.recorder == nil || !t.recorder.Changed {
+		return false
+	}
+	t.recorder.awaitsLayout = true
+	return true
+}
+
 // HidesWithheld reports whether a job that begins to go through its variables is to find none of the withheld ones.
 func (t *Tree) HidesWithheld() bool { return t.MayCopyVariables && t.recorder == nil }
 
 // EndPass follows each run of the trial.
 func (r *Recorder) EndPass() {
-	r.onlyLoaded = len(r.touched) == 0
+	r.onlyLoaded, r.awaitsLayout = len(r.touched) == 0 && !r.awaitsLayout, false
 	r.endPassOfPython()
 	if r.chooseBinding() {
 		r.Changed, r.onlyLoaded = true, false

@@ -64,11 +64,9 @@ func (p *Process) placeWithheld(indices []int) (addrs []uint64, err error) {
 	return addrs, nil
 }
 
-// Intel's runtime and MKL have a getenv of their own, for the time before the C library is ready. It opens /proc/self/environ in one of these functions.
-var intelsOpens = []string{"__libirc_libc_open in ", "__libmkl_libc_open in "}
-
-// intelsVariable is all that either looks for there.
-const intelsVariable = "INTEL_ISA_DISABLE"
+// Intel's runtime and MKL have a getenv of their own, for the time before the C library has its variables. It opens /proc/self/environ
+// through the C library's syscall, which leaves its return address on top of the stack. Both look for only one variable there.
+const intelsGetenv, intelsVariable = "_libc_getenv_from_proc in ", "INTEL_ISA_DISABLE"
 
 // openEnviron is for /proc/self/environ, which lacks the withheld variables. Nothing shows which of them a program misses there, so it has read them all.
 func (p *Process) openEnviron() error {
@@ -78,11 +76,14 @@ func (p *Process) openEnviron() error {
 			has = append(has, name)
 		}
 	}
+	at := p.mm.word(p.mm.memory.Registers().Rsp)
 	if len(has) == 0 {
 		return nil
+	} else if p.mm.image.Heap.Holds(at, 1) && p.fs.Home.AwaitLayout() {
+		return nil
 	}
-	read, caller := p.fs.Home.Withheld[0], p.mm.image.Function(p.mm.memory.Registers().Rip)
-	if slices.ContainsFunc(intelsOpens, func(open string) bool { return strings.HasPrefix(caller, open) }) {
+	read := p.fs.Home.Withheld[0]
+	if strings.Contains(p.mm.image.Function(at), intelsGetenv) {
 		if read = intelsVariable; !slices.Contains(has, read) {
 			return nil
 		}

@@ -59,6 +59,7 @@ var corpus = map[string]struct {
 	"fftw":            {compile: "gcc -O1 fftw.c -l:libfftw3.so.3"},
 	"ieee":            {compile: "gfortran -O2 ieee.f90"},
 	"library":         {compile: "g++ -O2 library.cc"},
+	"library-lazy":    {compile: "g++ -O2 library.cc"},
 	"maths-c4-O2":     {compile: "gcc -O2 -DREAL=float maths.c -lm"},
 	"maths-c8-O2":     {compile: "gcc -O2 -DREAL=double maths.c -lm"},
 	"maths-c8-O3":     {compile: "gcc -O3 -march=x86-64-v3 -static -DREAL=double maths.c -lm"},
@@ -74,6 +75,7 @@ var corpus = map[string]struct {
 	"nosave":          {compile: "gfortran -O0 nosave.f nosave-advance.f"},
 	"openmp-c":        {compile: "gcc -O2 -fopenmp openmp.c"},
 	"openmp-f":        {compile: "gfortran -O2 -fopenmp openmp.f90"},
+	"openmp-f-lazy":   {compile: "gfortran -O2 -fopenmp openmp.f90"},
 	"pipes":           {compile: "gcc -O2 pipes.c"},
 	"racy":            {"gcc -O2 -fopenmp racy.c", hasRaces},
 	"rate":            {compile: "gfortran -O2 rate.f90"},
@@ -110,6 +112,7 @@ func TestCorpus(t *testing.T) {
 			t.Parallel()
 			executable := compileFromCorpus(t, c.compile)
 			b := must(gatherFor(time.Hour, executable, nil, "advance", 1, corpusMemory))
+			b.Home.BindsLazily = b.Home.BindsLazily || strings.HasSuffix(name, "-lazy")
 			line, outputs, seen := runAtThreeLengths(t, name, b)
 			line = strings.TrimSuffix(line, "\n") + " " + runWithAutomaticSteps(t, name, b, outputs) + "\n"
 			switch {

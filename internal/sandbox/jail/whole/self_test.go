@@ -66,12 +66,13 @@ func TestAProcessFindsItsOwnNameAndVariablesAfterAnExec(t *testing.T) {
 
 func TestToOpenEnvironIsToReadTheVariablesThatMayBeMissed(t *testing.T) {
 	jailtest.Require(t, jail.Probe())
-	const intels = "__libirc_libc_open"
+	const intels = "__libirc_libc_getenv_from_proc"
 	for _, c := range []struct {
 		opener, withheld string
 		isRead           bool
-	}{{"own_open", "DEPTH", true}, {intels, "DEPTH", false}, {intels, "INTEL_ISA_DISABLE", true}} {
-		executable := jailtest.Compile(t, "testdata/environ.c", "-DOPEN="+c.opener)
+	}{{"own_getenv", "DEPTH", true}, {intels, "DEPTH", false}, {intels, "INTEL_ISA_DISABLE", true}} {
+		library := jailtest.Compile(t, "testdata/environ.c", "-DGETENV="+c.opener, "-shared", "-fPIC")
+		executable := jailtest.Compile(t, library) // which has its main
 		trial := func(args ...string) (*home.Recorder, family) {
 			r := must(home.NewRecorder(executable, nil, familyVariables, home.Options{MaxBytes: 1 << 30}))
 			must(0, r.Withhold([]string{c.withheld}, func(string) bool { return false }))

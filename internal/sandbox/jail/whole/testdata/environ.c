@@ -1,8 +1,7 @@
-/* With an argument, it opens /proc/self/environ in a function whose name the test chooses. */
-__attribute__((noipa)) long OPEN(const char *path) {
-	long result;
-	__asm__ volatile("syscall" : "=a"(result) : "a"(2), "D"(path), "S"(0) : "rcx", "r11", "memory");
-	return result;
-}
+/* With an argument, it opens /proc/self/environ as Intel's runtime does, in a function whose name the test chooses. */
+#include <sys/syscall.h>
+#include <unistd.h>
 
-int main(int argc, char **argv) { return argc > 1 && OPEN("/proc/self/environ") < 0; }
+__attribute__((noipa)) int GETENV(void) { return syscall(SYS_open, "/proc/self/environ", 0) < 0; }
+
+int main(int argc, char **argv) { return argc > 1 && GETENV(); }

@@ -43,7 +43,7 @@ static pthread_mutex_t gate = PTHREAD_MUTEX_INITIALIZER;
 static void *say_name_later(void *unused) { return pthread_mutex_lock(&gate), say_name(), pthread_mutex_unlock(&gate), unused; }
 
 static void name_a_thread(void) {
-	char name[16] = "", path[64];
+	char name[16] = "";
 	pthread_t thread;
 	sigset_t all, before;
 	sigfillset(&all), sigprocmask(SIG_SETMASK, &all, &before), pthread_mutex_lock(&gate), pthread_create(&thread, 0, say_name_later, 0);
@@ -51,7 +51,10 @@ static void name_a_thread(void) {
 	say(pthread_getname_np(thread, name, sizeof name), "pthread_getname_np %s", name);
 	read_own("status"), say(atoi(field("\nThreads:")), "threads");
 	pthread_mutex_unlock(&gate), pthread_join(thread, 0), sigprocmask(SIG_SETMASK, &before, 0);
-	while (read_all(open(strcpy(path, "/proc/self/status"), O_RDONLY)), close_range(FIRST_FD, OWN_FDS - 1, 0), atoi(field("\nThreads:")) > 1) continue; /* it is joined before it is gone */
+	uint64_t kept = chance;
+	do read_own("status"); /* it is joined before it is gone */
+	while (atoi(field("\nThreads:")) > 1);
+	chance = kept;
 }
 
 static void do_name(void) {
