@@ -1,10 +1,12 @@
 package trace
 
 import (
+	"crypto/sha256"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -15,7 +17,7 @@ import (
 //
 // A step function's parts have equal numbers of steps. An executable's checkpoint holds all of its
 // memory, and nobody knows how long its run will take. So its worker weighs two costs as it goes. It
-// writes checkpoints no faster than a fixed rate, which spares the disk. Within that rate a part is an
+// writes checkpoints no faster than a rate that follows from their size, which spares the disk. Within that rate a part is an
 // eighth of the run before it, or an hour if that is less, which bounds what a restart loses. A new
 // checkpoint is written over an old one (chunkfile.go), so a run of any length needs the same space.
 // That changes only the worker's own file: the root is the same whichever checkpoints are kept.
@@ -28,8 +30,9 @@ const (
 	// An executable writes checkpoints at no more than this rate. Each is taken to be as large as the job's memory
 	// limit.
 	checkpointBytesPerSecond = 512 << 10
-	// Even the largest checkpoints may be written this often, so that a restart loses little work.
-	maxCheckpointGap = 10 * time.Minute
+	// Beyond this gap, that rate would let a restart lose too much. So the gap grows only with the square root of the size, which keeps the time
+	// that is spent on checkpoints in proportion to the time that restarts lose.
+	largeGap = 10 * time.Minute
 	// A run may write this far ahead of that rate. That is 30 MiB, which is too little to be worth saving.
 	headStart = time.Minute
 	// Without this limit, a machine that is switched off each night could never finish a run of many days.
@@ -46,7 +49,24 @@ func (g Layout) checkpointParts() uint64 {
 
 // checkpointGap returns the time that pays for one of an executable's checkpoints.
 func (g Layout) checkpointGap() time.Duration {
-	return min(max(time.Duration(g.memoryBytes/checkpointBytesPerSecond), 1)*time.Second, maxCheckpointGap)
+	seconds := float64(max(g.memoryBytes/checkpointBytesPerSecond, 1))
+	return min(time.Duration(min(seconds, math.Sqrt(seconds*largeGap.Seconds())))*time.Second, longestPart)
+}
+
+// firstCheckpoint returns when a run has paid for its first, given a share from 0 to 1. A machine's slots often begin together, and would
+// then all write at once. So a large one comes up to half a gap earlier or later, and all that follow it keep that distance.
+func (g Layout) firstCheckpoint(share float64) time.Duration {
+	gap := g.checkpointGap()
+	if gap <= largeGap {
+		return gap - headStart
+	}
+	return time.Duration((0.5 + share) * float64(gap))
+}
+
+// shareOf spreads jobs evenly from 0 to 1.
+func shareOf(spec *pb.Spec) float64 {
+	digest := sha256.Sum256(message("").spec(format.Current.Commitment, spec))
+	return float64(digest[0]) / 256
 }
 
 // Forever is longer than any run.
@@ -64,7 +84,8 @@ func CheckpointsWithin(spec *pb.Spec, run time.Duration) int {
 }
 
 func (g Layout) checkpointsWithin(run time.Duration) int {
-	return int(min((min(run, g.slowestRun())+headStart)/g.checkpointGap(), MaxCheckpoints))
+	gap := g.checkpointGap()
+	return int(min((min(run, g.slowestRun())+gap-g.firstCheckpoint(0))/gap, MaxCheckpoints))
 }
 
 // A pace decides which of an executable's states become checkpoints.

@@ -52,6 +52,12 @@ type band struct{ firstState, stretchStates uint64 }
 // Later ones are about the square root of their position, which keeps a long trace small.
 var executableBands = []band{{0, 8}, {16, 16}, {32, 32}, {1 << 12, 64}, {1 << 14, 128}, {1 << 16, 256}, {1 << 18, maxStretchStates}}
 
+// A step is longer in proportion to its state: with 4 GiB, 32 of them take 18 minutes, which every sample and dispute would take again.
+// Stretches of 8 cost about 1% more. All machines must agree on them, so the job's limit on memory decides. See journal/large-states.md.
+const largeMemoryBytes = 2 << 30
+
+var largeBands = append([]band{{0, 8}}, executableBands[3:]...)
+
 // withBands returns the layout of an executable.
 func (g Layout) withBands(bands []band, partial bool) Layout {
 	if g.bands, g.toExit = bands, !partial; g.toExit {

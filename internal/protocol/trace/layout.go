@@ -74,7 +74,9 @@ func LayoutOf(spec *pb.Spec) (Layout, bool) {
 		g.headStates, g.tailStates = g.stretchStates, g.steps%g.stretchStates+1
 		return g, true
 	}
-	if g.chunked {
+	if g.chunked && g.memoryBytes >= largeMemoryBytes {
+		return g.withBands(largeBands, spec.Partial), true
+	} else if g.chunked {
 		return g.withBands(executableBands, spec.Partial), true
 	}
 	// Workers pay for the number of stretches, and the referee for their length.

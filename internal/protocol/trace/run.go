@@ -79,7 +79,7 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 	r.tellPrefix(job.Keeper)
 
 	most := min(cmp.Or(job.Checkpoints, MaxCheckpoints), g.checkpointsWithin(Forever))
-	pace := pace{g, chunks, most, time.Now().Add(-headStart), m.at, time.Now()}
+	pace := pace{g, chunks, most, time.Now().Add(g.firstCheckpoint(shareOf(job.Task.Spec)) - g.checkpointGap()), m.at, time.Now()}
 	for stretch := r.tree.size; stretch < g.stretches(); stretch++ {
 		m.Expect(g.planFrom(stretch))
 		if record, err = r.takeStretch(record, m, tick); err != nil {

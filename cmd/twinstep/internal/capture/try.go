@@ -185,7 +185,7 @@ func (c *Check) measure(ctx context.Context) (*whole.Trial, error) {
 	}
 	patience := c.Patience
 	if !c.Seen.Exited {
-		patience = c.Seen.Took / 2 // so that it stays within what has been captured
+		patience = (c.Seen.Took - c.Seen.Filling) / 2 // so that it stays within what has been captured
 	}
 	tried, err := c.measureFor(ctx, c.fittingTime(patience))
 	if err == nil {

@@ -19,6 +19,8 @@ type Captured struct {
 	// Exited says that the job ran to its end, and Took is how long it ran.
 	Exited bool
 	Took   time.Duration
+	// Filling is the part of that in which it mostly took new memory. It does not count against the patience.
+	Filling time.Duration
 	// MemoryBytes is the least limit on memory that would have done, and DiskBytes the most that its files took.
 	MemoryBytes, DiskBytes uint64
 	// Written are the names of its outputs so far, and Scratch those of what it has in /tmp.
@@ -84,6 +86,7 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 	// A pass that will be repeated ends early, once its start-up seems over.
 	const slice, quiet, startUp = 100 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second
 	c, began := new(Captured), time.Now()
+	var memory gauge
 	for known, learned, linking := 0, time.Duration(0), time.Duration(0); !c.Exited; {
 		m.allow(slice)
 		err := m.answerCalls(c)
@@ -100,10 +103,13 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 		} else if failure, ok := errors.AsType[*jail.Failure](err); !ok || !failure.OutOfTime {
 			return c, m.explain(err)
 		}
+		if !c.Exited && memory.isFilling(m, slice) {
+			c.Filling += time.Since(began) - c.Took
+		}
 		if c.Took = time.Since(began); len(r.Entries) > known {
 			known, learned = len(r.Entries), c.Took
 		}
-		isOver := c.Took > patience && (!r.Changed || c.Took > startUp) || r.Changed && c.Took > learned+quiet && learned < startUp
+		isOver := c.Took-c.Filling > patience && (!r.Changed || c.Took > startUp) || r.Changed && c.Took > learned+quiet && learned < startUp
 		// However slow this machine is, a build that lacks a library which its program needs at the start is of no use.
 		if isOver && !c.Exited && linking < mostLinking && m.lane.running.isLinking() {
 			isOver, linking = false, linking+slice

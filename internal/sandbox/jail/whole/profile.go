@@ -83,6 +83,7 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 	m := started.(*instance)
 	defer m.Close()
 	var took time.Duration
+	var memory gauge
 	var total int64
 	var zeros float64 // the sum of each window's, times its instructions
 	for entries := 0; !t.Exited && took < patience && entries < mostEntries; {
@@ -90,6 +91,7 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 		if len(windows) >= shortWindows {
 			allowed = max(allowed, total/parts)
 		}
+		before := took
 		var taken int64             // by the lane that has run most
 		isOpen := map[string]bool{} // whether an executable has a window for this one
 		m.allow(p.stepLimit + patience)
@@ -120,6 +122,9 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 		}
 		if t.Exited = isCleanExit(err); err != nil && !t.Exited {
 			return nil, m.explain(err)
+		}
+		if memory.isFilling(m, took-before) {
+			took = before
 		}
 		w := window{instructions: float64(taken), stateBytes: m.lane.running.stateBytes()}
 		windows, total = append(windows, w), total+taken
@@ -153,11 +158,12 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 	m.allow(p.stepLimit + longest)
 	var speed float64
 	var total time.Duration
-	for part := 0; part < parts && err == nil; part++ {
+	var memory gauge
+	for part, left := 0, int64(instructions); part < parts && left > 0 && err == nil; {
 		var weight int64
 		var took time.Duration
 		err = m.run(budget{
-			work: int64(instructions/parts) + 1, calls: callsInTrialsPart,
+			work: min(int64(instructions/parts), left) + 1, calls: callsInTrialsPart,
 			prepare: func(s *share) {
 				if s.began, s.counts = s.OwnTime(), !s.image.HasMeters(); s.counts {
 					s.translator = s.Translate(false)
@@ -174,6 +180,9 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 			return 0, m.explain(err)
 		}
 		speed, total = max(speed, float64(weight)/float64(took.Microseconds()+1)), total+took
+		if left -= max(weight, 1); !memory.isFilling(m, took) {
+			part++
+		}
 	}
 	if total < shortest {
 		speed = max(speed, usualSpeed)
