@@ -151,7 +151,10 @@ func (c *Check) Examine(ctx context.Context) error {
 		job.Task.Spec.Steps = steps // all of its run, whatever --steps says
 		return c.compare(ctx, builds[bundle.Native], job)
 	}
-	const checkedSteps = 3
+	checkedSteps := uint64(3)
+	if t.Pace.StateMiB >= 1024 { // its third step may take half a minute, in each of four runs
+		checkedSteps = 2
+	}
 	job.Task.Spec.Partial, steps = true, min(checkedSteps, steps-1) // these runs stop short of its exit
 	if err := sandbox.Check(ctx, builds, job, steps); err != nil && !c.Seen.Exited && strings.Contains(err.Error(), home.UnaskedWords) {
 		return nil // those steps have gone further than the trial did. So will the comparison and the jobs, which can be cured.
