@@ -1,50 +1,31 @@
-# One deadline for each run
+# A job that has far exceeded a deadline fails by name
 
 ## The problem
 
-A [lease](leases.md) began when a run reached a slot, and the worker said how many slots it had. On 1fffd0c:
+`timeout 0.5 ./solver || echo "no convergence"` prints the message at home if the solver needs four seconds. A job printed the solution, and `exec` exited 0.
+[Its clock](clock.md) counts a nanosecond for 64 instructions, where models run 2 to 12, and it ignores the first 2^32.
 
-- One core that claimed one more slot at each grant made the night last 52 hours.
-- The referee timed the batch's first job alone. When that job crashed at once, every honest run timed out, and the ratio was 1.48 in place of 1.04.
-- Each new leader started every lease afresh. With an election more often than every 20 s, a vanished worker's job waited for ever.
-- A lease took the run away and brought suspicion, so it had to be long. 50 short jobs behind a large batch waited 17 s for stallers.
+## The options
 
-## The choice
+| option | |
+| --- | --- |
+| [Leave it](watchdogs.md) | A run can be 5 to 30 times too long, and more if it is short. |
+| Run the clock at 16 instructions in a nanosecond | Not built. It is one constant, and would cover every kind of watchdog. But NumPy on 16 cores at home runs ten times that, so a good run would be cut short with no error. |
+| Fail as soon as a timer is overdue | Not built. `timeout 5 ./endless` is right today, since its timer does ring in the end. |
+| **Fail when an overdue timer is taken back** | Only then is the result not the one at home. A wrong estimate is at least loud. |
 
-A deadline is logged with the grant or the draw, on a clock that the ledger keeps (97faf59†). Missing it takes nothing from the worker: the run goes on and may still
-count, and the job is drawn again. So it can be short, at about twice the expected run, and it does the work of both the lease and the spare. A run is taken back, with suspicion,
-only when it stops making progress. That cannot happen to an honest worker because of a bad estimate, since a program has a limit on the time of one step.
+## The rule
 
-The referee times three jobs, and ignores any that fails. A deadline uses the slowest of them.
+A timer counts the instructions since it was set, at 16 in a nanosecond or three times the trial's speed, whichever is more. It divides them by the most threads that could have
+shared the work at home, and counts all the lab's cores for a BLAS. It leaves sleeps out, since they may overlap with work. Our first design, on paper, added the clock's lag to the clock, and would have refused 4 s of work beside 8 s of sleep under a limit of 10.
 
-| in the simulator | before | now |
-| --- | --- | --- |
-| The first job crashes. | Every honest run times out. | Nobody is suspected. |
-| Runs differ a hundredfold. | not measured | Nobody is suspected. |
-| An election every 8 s, and a worker vanishes. | The job never ends. | 12 jobs of 10 s end in 61 s. |
-| 50 short jobs behind a large batch. | 17 s | 5.9 s |
+Only a timer that is known to stop something counts: that of `timeout`, or one whose signal has no handler. A program's own handler may only print its progress.
 
-## When should a deadline double?
+## A run within one step
 
-A job may really be long, so its deadlines must grow. But every doubling is also a gift to the next staller. Each figure is one run of 4,000 jobs on 300 slots.
-
-| rule | ratio when a tenth of the weight hogs the last runs | when a tenth is slow and claims to be fast | when runs differ a hundredfold |
-| --- | --- | --- | --- |
-| Double at each miss. | 1.086 | 1.014 | 1.733 |
-| **Double from the third miss on.** | **0.975** | **1.014** | 1.733 |
-| The same, but with no longer deadlines in the middle of a batch. | 1.034 | 1.053 | 1.733 |
-
-The honest machines alone take 1.03 to 1.04, and a ratio is under 1 when the attackers have done honest work first. The last column does not tell the rules apart: it is the
-two runs of the longest job, at the end of a short batch. Longer deadlines in the middle of a batch cost no time, since nobody is waiting. We think that they also help because a staller's budget stays used up for longer.
-
-## What we got wrong
-
-- **We dropped the leader's own check on claims of speed**, because the odds no longer depend on it. But time does. Slow machines that claimed to be fast won draws that they could not
-  start, and the night took 1.25 times as long. A run now counts as at least as long as the leader saw it take, and a party that lets draws lapse ranks lower (e2a7480†).
-- **We capped the fleet's vote on the run time at four times the referee's.** A model that slows down after its first steps would then have made every run late. Claims of progress keep that cap, and finished runs do not.
-- **Stallers doubled a job's deadline a thousandfold** after two honest parties had finished it, and a new leader took back honest long runs before it had timed the batch. An independent attack found both (0e2a3e2†).
+Work is counted at the ends of steps. A loop that the trial hardly ran has no meter, so on a fast machine it can end within one step, and no count of its instructions is part of a state.
+So if a trial sets a deadline, an executable that ran under 2^27 instructions in it gets no meters, and is counted in translation. Members that run it for long take [up to 1.8 times](automatic-steps.md) as long. A longer trial avoids that.
 
 ## What is left
 
-A deadline is much shorter than the old lease, so an honest worker loses its place in the pair sooner: after about 3 s and two to four runs, where it had 10 s and up to eight runs.
-[The missed draw](second-draws.md) must be made up for, and the late run still raises an alarm. In a batch with `--both-at-once` there is only the alarm.
+A run that is up to 1.3 to 8 times too long still passes. So does any under `sleep` and `kill`, Python's `timeout=`, or a handler of `SIGALRM`, and one whose long loop has no meter in an executable that has others.

@@ -1,5 +1,7 @@
 # A job runs as on a very fast machine
 
+The clock is still as this says. But a job that has far exceeded a `timeout` now [fails by name](deadlines.md).
+
 ## The problem
 
 An independent check ran `awk ... & sleep 0.5; kill $!`. At home the watchdog ended `awk`. In the jail `awk` finished first, and both runs exited 0.

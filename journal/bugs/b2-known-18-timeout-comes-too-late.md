@@ -1,7 +1,7 @@
 # `timeout` lets a command finish that it would end at home
 
 Ids: b2-known-18
-State: open
+State: fixed in part
 Found by: a review of the problems that were known at 88c8937c
 
 ## How it showed
@@ -14,16 +14,16 @@ A job's clock is made up. While a process computes, it can be a hundred times sl
 
 ## Fix
 
-None. The [new rule for the clock](../when-the-clock-jumps.md) mends only the opposite fault, a timeout that comes too early.
+A job fails by name if it takes back a deadline that it has far exceeded. See [deadlines](../deadlines.md), which also says what is still open.
 
 ## Test
 
-`check/bugs/open/known/18-timeout-does-not-end-a-command.sh` is expected to fail.
+The script that showed it passes. `TestARunThatTimeoutWouldHaveStoppedFailsByName` has taken its place.
 
 ## Cost
 
-None.
+Under a deadline, an executable that ran for only a moment in the trial is always translated.
 
 ## What else was tried or weighed
 
-[Two options](../watchdogs.md) were weighed on paper: to run the clock at the trial's speed, and to fail a job whose timer would have run out at that speed. The first cuts good runs short, and the second refuses them. Neither was built.
+[Two options](../watchdogs.md) were weighed on paper: to run the clock at the trial's speed, and to fail a job whose timer would have run out at that speed. The first cuts good runs short, and the second refuses them. The second was built later, with a wide margin.

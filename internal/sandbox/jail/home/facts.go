@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/mpi"
 )
@@ -47,14 +48,26 @@ func (f Fact) Agrees(other Fact) bool {
 	return f == other
 }
 
-// WithTodaysStandIn brings up to date the fact of a part of MPI. That has the size and digest of what travels in its place, which each release may change.
+// WithTodaysStandIn brings up to date the fact of a part of MPI, or of the lab's user. That has the size and digest of what travels in its place, which each release may change.
 func (r *Recorder) WithTodaysStandIn(name string, f Fact) Fact {
-	if f.SHA256 == "" || !mpi.MayReplace(name) {
+	if f.SHA256 == "" || !mpi.MayReplace(name) && !isEarlierLineOf(name, f) {
 		return f
 	} else if ours, isReplaced := r.replacementFor(name); isReplaced {
 		f.Size, f.SHA256 = uint64(len(ours)), fmt.Sprintf("%x", sha256.Sum256(ours))
 	}
 	return f
+}
+
+// isEarlierLineOf is true of the same user or group as earlier releases spelled it, with no further groups and with the shell sh.
+func isEarlierLineOf(name string, f Fact) bool {
+	if name != UsersFile && name != groupsFile {
+		return false
+	}
+	line, _, _ := strings.Cut(ownLineOf(name), "\n")
+	if name == UsersFile {
+		line = line[:strings.LastIndex(line, ":")] + ":/bin/sh"
+	}
+	return f.SHA256 == fmt.Sprintf("%x", sha256.Sum256([]byte(line+"\n")))
 }
 
 // Holds reports whether a trial that began now would learn the same of a path. It does not change the recorder.

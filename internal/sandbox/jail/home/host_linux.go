@@ -65,5 +65,10 @@ func LabsMachine() *Machine {
 		return nil
 	}
 	m.MemoryBytes = uint64(info.Totalram) * uint64(info.Unit)
+	groups, _ := os.Getgroups()
+	m.HasGroups = len(groups) > 0
+	if size := os.Getenv(StackVariable); isStackSize(size) {
+		m.StackSize = size
+	}
 	return &m
 }

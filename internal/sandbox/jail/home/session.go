@@ -30,7 +30,19 @@ type Session struct {
 type Machine struct {
 	Umask       uint32 `json:"umask"`
 	MemoryBytes uint64 `json:"memory_bytes"`
+	// HasGroups says that the user has further groups. Which they are travels only if it is asked for: see [Tree.Groups].
+	HasGroups bool `json:"has_groups,omitzero"`
+	// StackSize is the value of [StackVariable].
+	StackSize string `json:"stack_size,omitzero"`
 }
+
+// StackVariable sets the size of the stacks of OpenMP's threads. Labs give far more than those need, and in a job all of it would count as
+// memory. So unless the lab names it, only a program that [Tree.LacksOpenMP] gets it.
+const StackVariable = "OMP_STACKSIZE"
+
+var isStackSize = regexp.MustCompile(`^[\w ]{0,32}$`).MatchString
+
+func (m *Machine) isSound() bool { return m.Umask <= 0o777 && isStackSize(m.StackSize) }
 
 // TrialMemoryBytes is the least that a trial may use.
 const TrialMemoryBytes = 16 << 30
@@ -47,7 +59,7 @@ func IsOfSession(name string) bool { return sessionNames.MatchString(name) }
 
 // isSound keeps a submitter from hiding a variable such as LD_PRELOAD here, where a reviewer does not look for one.
 func (s *Session) isSound() bool {
-	if m := s.Machine; m != nil && m.Umask > 0o777 {
+	if s.Machine != nil && !s.Machine.isSound() {
 		return false
 	}
 	return 1 <= s.UsableCores && s.UsableCores <= s.Cores && s.Cores <= MaxCores && s.Parts.areSound() && !slices.ContainsFunc(s.Variables, func(variable string) bool {
@@ -108,13 +120,60 @@ func ownLineOf(name string) string {
 	}
 	field := strings.NewReplacer(":", "", "\n", "").Replace
 	if name == UsersFile {
-		return fmt.Sprintf("%s:x:%d:%d:%s:%s:/bin/sh\n", field(u.Username), os.Getuid(), os.Getgid(), field(u.Name), field(u.HomeDir))
+		return fmt.Sprintf("%s:x:%d:%d:%s:%s:%s\n", field(u.Username), os.Getuid(), os.Getgid(), field(u.Name), field(u.HomeDir), field(loginShell(u.Username)))
 	}
 	group, err := user.LookupGroupId(fmt.Sprint(os.Getgid()))
 	if err != nil {
 		group = &user.Group{Name: u.Username}
 	}
-	return fmt.Sprintf("%s:x:%d:\n", field(group.Name), os.Getgid())
+	text := fmt.Sprintf("%s:x:%d:\n", field(group.Name), os.Getgid())
+	further, _ := os.Getgroups()
+	for _, id := range further {
+		name := "#" // which makes a comment of one that has no name, or a line already
+		if group, err := user.LookupGroupId(fmt.Sprint(id)); err == nil && id != os.Getgid() {
+			name = field(group.Name)
+		}
+		text += fmt.Sprintf("%s:x:%d:%s\n", name, id, field(u.Username))
+	}
+	return text
+}
+
+// Groups returns the user's further groups, which follow the first line of the list that travels.
+func (t *Tree) Groups() (ids []uint32, err error) {
+	const mostBytes = 1 << 20
+	if labs := t.JobsSession().Machine; labs == nil || !labs.HasGroups {
+		return nil, nil
+	}
+	var e *Entry
+	if _, err = Follow(groupsFile, true, t.Find); err == nil {
+		e, err = t.Find(groupsFile)
+	}
+	if _, isHidden := err.(Obstacle); isHidden || err == nil && e.Kind != File {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	text := make([]byte, min(e.Size, mostBytes))
+	n, err := t.ReadAt(groupsFile, text, 0)
+	_, further, _ := strings.Cut(string(text[:n]), "\n")
+	for line := range strings.Lines(further) {
+		var id uint32
+		_, rest, _ := strings.Cut(line, ":x:")
+		fmt.Sscanf(rest, "%d", &id)
+		ids = append(ids, id)
+	}
+	return ids, err
+}
+
+// loginShell takes SHELL for a user who is in no file, since a login sets it from the same record.
+func loginShell(username string) string {
+	users, _ := os.ReadFile(UsersFile)
+	for line := range strings.Lines(string(users)) {
+		if fields := strings.Split(line, ":"); fields[0] == username {
+			return fields[len(fields)-1]
+		}
+	}
+	return cmp.Or(os.Getenv("SHELL"), "/bin/sh")
 }
 
 // MadeUpHome is the HOME that earlier releases gave a job. They recorded the lab's own only as an [Away]. What a job writes there is in its folder.

@@ -31,6 +31,9 @@ func Variables(tree *home.Tree) []string {
 	if !tree.BindsLazily {
 		all = append(all, bindNow)
 	}
+	if labs := tree.JobsSession().Machine; tree.LacksOpenMP && labs != nil && labs.StackSize != "" {
+		all = append(all, home.StackVariable+"="+labs.StackSize)
+	}
 	if tree.Began != 0 {
 		all = append(all, "PWD="+tree.Folder)
 	}

@@ -300,7 +300,9 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, keepID(p.fs.idFor(call), a[:3])
 	case "sched_getparam":
 		return 0, p.mm.put(a[1], uint32(0))
-	case "getgroups", "sched_getscheduler", "ioprio_get":
+	case "getgroups":
+		return p.groups(int32(a[0]), a[1])
+	case "sched_getscheduler", "ioprio_get":
 		return 0, nil
 	case "sched_getattr", "sched_get_priority_min", "sched_get_priority_max":
 		return p.onScheduling(call, a)
@@ -387,7 +389,7 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "rt_sigtimedwait":
 		return p.awaitSignal(a[0], a[1], a[2])
 	case "alarm":
-		return p.alarm(uint32(a[0])), nil
+		return p.alarm(uint32(a[0]))
 	case "getitimer":
 		return 0, p.onIntervalTimer(uint32(a[0]), 0, a[1])
 	case "setitimer":

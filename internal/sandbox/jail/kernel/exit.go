@@ -28,6 +28,8 @@ type zombie struct {
 func (p *Process) exit(status uint8) error {
 	if err := p.ringTimers(p.lane.clock.now()); err != nil || p.hasEnded {
 		return err
+	} else if err := p.disarm(); err != nil {
+		return err
 	} else if p.InMPI && status == 0 {
 		return failure("it exited without calling MPI_Finalize, which mpirun takes for a failure")
 	} else if err := p.group.checkStacks(p.group.Threads...); err != nil {

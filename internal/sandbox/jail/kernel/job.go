@@ -40,6 +40,8 @@ type Observed struct {
 	AskedForRandomness, ReadInput bool
 	// UsesStreams says that it has asked by name for a "stdout" or "stderr" that it was given.
 	UsesStreams bool
+	// HasDeadline says that it has set a timer that would stop something. See deadlines.go.
+	HasDeadline bool
 	// Threads is the most that a process has had at once, or zero if none has started any.
 	Threads int
 	// Processes is the most that it has had at once, or zero if it has started none.

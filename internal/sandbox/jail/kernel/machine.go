@@ -21,6 +21,18 @@ func (p *Process) hostName() string {
 	return "twinstep"
 }
 
+// groups is getgroups.
+func (p *Process) groups(room int32, to uint64) (uint64, error) {
+	switch groups, err := p.fs.Home.Groups(); {
+	case err != nil || room == 0:
+		return uint64(len(groups)), err
+	case int(room) < len(groups):
+		return 0, invalid
+	default:
+		return uint64(len(groups)), p.mm.put(to, groups)
+	}
+}
+
 func (p *Process) systemName() (name [6][65]byte) {
 	for i, s := range []string{"Linux", p.hostName(), release, "1", "x86_64"} {
 		copy(name[i][:], s)

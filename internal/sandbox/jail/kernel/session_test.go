@@ -43,14 +43,34 @@ func TestAJobIsToldOfTheLabsCores(t *testing.T) {
 	}
 }
 
+func TestAJobHasTheLabsGroupsOnlyIfItsTrialAsked(t *testing.T) {
+	k := capturedKernel(t, withFields(`"session": {"cores": 1, "usable_cores": 1, "machine": {"has_groups": true}}`))
+	if _, err := call(k, "getgroups", 0); err == nil || !strings.Contains(err.Error(), "/etc/group") {
+		t.Errorf("with no list it got %v", err)
+	}
+	const list = "ada:x:1000:\nadm:x:4:ada\n#:x:27:ada\n"
+	k.fs.Home.Entries["/etc"] = &home.Entry{Kind: home.Directory}
+	k.fs.Home.Entries["/etc/group"] = &home.Entry{Kind: home.File, Sent: true, Size: uint64(len(list)), Data: []byte(list)}
+	var groups [2]uint32
+	for room, want := range []uint64{2, invalid.result(), 2} {
+		if count, _ := call(k, "getgroups", uint64(room), scratchBuffer); count != want {
+			t.Errorf("with room for %d it gave %d", room, int64(count))
+		}
+	}
+	if k.mm.get(scratchBuffer, &groups); groups != [2]uint32{4, 27} {
+		t.Errorf("its groups are %v", groups)
+	}
+}
+
 func TestASessionCanHideNoOtherVariable(t *testing.T) {
 	for session, isTaken := range map[string]bool{
-		`"variables": ["TZ=UTC", "OMP_NUM_THREADS=4"], "cores": 1, "usable_cores": 1`: true,
-		`"variables": ["LD_PRELOAD=/lab/a"], "cores": 1, "usable_cores": 1`:           false,
-		`"variables": ["TZ=\u0000LD_PRELOAD=/lab/a"], "cores": 1, "usable_cores": 1`:  false,
-		`"cores": 1, "usable_cores": 65`:                                              false,
-		`"cores": 100000, "usable_cores": 1`:                                          false,
-		`"cores": -1, "usable_cores": -1`:                                             false,
+		`"variables": ["TZ=UTC", "OMP_NUM_THREADS=4"], "cores": 1, "usable_cores": 1`:    true,
+		`"variables": ["LD_PRELOAD=/lab/a"], "cores": 1, "usable_cores": 1`:              false,
+		`"variables": ["TZ=\u0000LD_PRELOAD=/lab/a"], "cores": 1, "usable_cores": 1`:     false,
+		`"cores": 1, "usable_cores": 1, "machine": {"stack_size": "\u0000LD_PRELOAD=a"}`: false,
+		`"cores": 1, "usable_cores": 65`:                                                 false,
+		`"cores": 100000, "usable_cores": 1`:                                             false,
+		`"cores": -1, "usable_cores": -1`:                                                false,
 	} {
 		if k := capturedKernel(t, withFields(`"session": {`+session+`}`)); (k != nil) != isTaken {
 			t.Errorf("%s is taken: %v", session, k != nil)

@@ -319,7 +319,7 @@ func codeProcess(c *coder, p *Process) {
 	list(c, &p.Pending, maxPending, codeSignal)
 	list(c, &p.Timers, maxTimers+1, func(c *coder, t *timer) {
 		numbers(c, &t.ID, &t.Signal, &t.Thread)
-		numbers(c, &t.Until, &t.Interval, &t.Value)
+		numbers(c, &t.Until, &t.Interval, &t.Value, &t.Allowed, &t.Work, &t.Cores)
 	})
 	c.flags(&p.InMPI)
 	number(c, &p.Copying)

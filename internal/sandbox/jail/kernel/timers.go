@@ -19,6 +19,7 @@ type timer struct {
 	Thread uint32
 	// Until is never unless it is set.
 	Until, Interval, Value uint64
+	effort
 }
 
 func timespecOf(nanoseconds uint64, unit time.Duration) timespec {
@@ -47,13 +48,13 @@ func (t *timer) left(now uint64) uint64 {
 	return max(t.Until-min(t.Until, now), uint64(time.Microsecond))
 }
 
-func (p *Process) alarm(seconds uint32) (secondsLeft uint64) {
-	t, now := p.alarmTimer(), p.lane.clock.now()
+func (p *Process) alarm(seconds uint32) (secondsLeft uint64, err error) {
+	t, now, until := p.alarmTimer(), p.lane.clock.now(), uint64(never)
 	secondsLeft = (t.left(now) + uint64(time.Second) - 1) / uint64(time.Second)
-	if t.Until, t.Interval = never, 0; seconds > 0 {
-		t.Until = now + uint64(seconds)*uint64(time.Second)
+	if seconds > 0 {
+		until = now + uint64(seconds)*uint64(time.Second)
 	}
-	return secondsLeft
+	return secondsLeft, p.arm(t, until, 0)
 }
 
 // setTimer reads an interval and a first time, unless from is null, and gives back those that the timer had.
@@ -67,8 +68,11 @@ func (p *Process) setTimer(t *timer, from, oldTo uint64, unit time.Duration) err
 		if err := cmp.Or(err, untilErr); err != nil {
 			return err
 		}
-		if t.Until, t.Interval = until, interval; until == now {
-			t.Until, t.Interval = never, 0
+		if until == now {
+			until, interval = never, 0
+		}
+		if err := p.arm(t, until, interval); err != nil {
+			return err
 		}
 	}
 	return p.mm.putIfAsked(oldTo, old)
@@ -121,10 +125,11 @@ func (p *Process) onTimer(call string, a arguments) error {
 	case call == "timer_gettime":
 		return p.setTimer(t, 0, a[1], time.Nanosecond)
 	case call == "timer_delete":
+		err := p.arm(t, never, 0)
 		p.Timers = slices.DeleteFunc(p.Timers, func(t timer) bool { return t.ID == id })
-		return nil
+		return err
 	default:
-		if err := p.setTimer(t, a[2], a[3], time.Nanosecond); uint32(a[1]) == 0 || t.Until == never {
+		if err := p.setTimer(t, a[2], a[3], time.Nanosecond); uint32(a[1]) == 0 || t.Until == never || err != nil {
 			return err
 		}
 		return unanswered("timer_settime with TIMER_ABSTIME")

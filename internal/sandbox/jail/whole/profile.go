@@ -27,9 +27,10 @@ func (p *Program) findPace(start func(program.Program) (program.Instance, error)
 	b := *p.build
 	for path, seen := range profiles {
 		// What a tool has done briefly says little of what it will do after the trial's end, and a step that no meter ends is taken again.
+		// Under a deadline it says as little of other members, and a run that ends within one step would not count against that.
 		const fewInstructions = 1 << 27
 		switch {
-		case len(profiles) > 1 && !t.Exited && instructionsIn(seen.windows) < fewInstructions:
+		case len(profiles) > 1 && (!t.Exited || t.hasDeadline) && instructionsIn(seen.windows) < fewInstructions:
 		case path == p.image.Path:
 			t.Pace.Meters = fit(seen.image, seen.windows)
 		case t.Pace.Others == nil:
@@ -139,7 +140,7 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 		unit := uint64(powerOfTwo(float64(t.MemoryBytes>>20) / precision))
 		t.Pace.StateMiB = (t.MemoryBytes>>20 + unit/2) / unit * unit
 	}
-	t.Limit, t.Observed = m.enoughMemory(), m.observed()
+	t.Limit, t.Observed, t.hasDeadline = m.enoughMemory(), m.observed(), m.kernel.Observed().HasDeadline
 	return windows, nil
 }
 

@@ -3,6 +3,7 @@ package whole
 import (
 	"context"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -87,6 +88,25 @@ func TestToOpenEnvironIsToReadTheVariablesThatMayBeMissed(t *testing.T) {
 		_, f := trial()
 		if err := finish(start(t, must(Load(f.Build, familyMemory, time.Hour)), f.job())); (err != nil) != c.isRead || c.isRead && !strings.Contains(err.Error(), "--env") {
 			t.Errorf("%v: a job whose trial did not look got %v", c, err)
+		}
+	}
+}
+
+func TestAJobHasTheLabsUser(t *testing.T) {
+	long.Test(t)
+	jailtest.Require(t, jail.Probe())
+	t.Setenv(home.StackVariable, "64M")
+	withOpenMP := jailtest.Compile(t, "testdata/solver.c", "-fopenmp", "-Wl,--no-as-needed", "-lgomp")
+	const asks = `id -G; getent passwd $(id -u) | cut -d: -f7`
+	want := filesOfNativeRun(t, "sh", "-c", asks)["stdout"]
+	for command, more := range map[string]string{"true": "64M\n", withOpenMP + " 1": "solved\n\n"} {
+		r := must(home.NewRecorder("sh", nil, familyVariables, home.Options{MaxBytes: 1 << 30}))
+		r.Session = &home.Session{UserID: uint32(os.Getuid()), GroupID: uint32(os.Getgid()), Cores: 1, UsableCores: 1, Machine: home.LabsMachine()}
+		f := family{&Build{Home: r.Tree}, []string{"-c", asks + ";" + command + "; echo $OMP_STACKSIZE"}, chunk.Map{}}
+		must(Capture(context.Background(), r, func() (program.Job, error) { return f.job(), nil }, familyMemory, time.Hour, func(time.Duration) {}))
+		m := start(t, must(Load(must(Unpack(f.Pack())), familyMemory, time.Hour)), f.job())
+		if err := finish(m); err != nil || read(t, m, "stdout") != want+more {
+			t.Errorf("it printed %q, want %q: %v", read(t, m, "stdout"), want+more, err)
 		}
 	}
 }

@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/testbed/known"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // outcomeOf returns what a job prints, or why it fails. A second instance, on other cores and restored now and then, must have the same states.
@@ -57,6 +59,21 @@ func TestTheClockJumpsOnlyOverALoopThatRepeatsItself(t *testing.T) {
 				t.Errorf("got %q, want %s seconds", got, seconds)
 			}
 		})
+	}
+}
+
+func TestARunThatTimeoutWouldHaveStoppedFailsByName(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	f := captureFamily(t, "sh", "-c", `timeout $0 `+jailtest.Compile(t, "testdata/solver.c", "-O1")+` $1 || echo stopped`, "60", "9")
+	trial := must(must(Load(f.Build, familyMemory, time.Hour)).Try(func(p program.Program) (program.Instance, error) { return p.Start(f.job()) }, time.Hour))
+	f.Pace = Pace{Meters: trial.Pace.Meters, Others: trial.Pace.Others} // whatever speed the trial has found
+	for limit, want := range map[string]string{"0.05": "time limit of 50ms", "0.5": "solved"} {
+		f.args[2], f.args[3] = limit, "500000000"
+		m := start(t, must(Load(f.Build, familyMemory, time.Hour)), f.job())
+		if got := fmt.Sprint(finish(m), outputsIn(m.Files())["stdout"]); !strings.Contains(got, want) {
+			t.Errorf("with %s s, it gave %s", limit, got)
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ type Trial struct {
 	Pace       Pace
 	StepsTaken uint64
 	Observed
+	hasDeadline bool
 }
 
 // Every suggests how many calls should make one step: the first of 1, 2, 5, 10, 20...

@@ -1,5 +1,10 @@
 package whole
 
+import (
+	"cmp"
+	"slices"
+)
+
 // A program that computes while it waits for a time, or for another thread, would wait for ever if only its calls moved the
 // clock and ended its turns. So the end of a step does both. The only measure of work that all machines share is that of the
 // steps, so the result of such a program depends on its build's pace. That of a short run does not. See journal/clock.md.
@@ -22,9 +27,17 @@ type work struct {
 // needsExcess reports whether a clock that matters would wait for the meters to be checked. They may run far ahead of the instructions.
 func (g gait) needsExcess() bool { return g.Excess == 0 && g.Instructions > idleInstructions }
 
+// fastInstructionsPerNanosecond is more than the lab's machine is likely to reach. Models mostly run 2 to 12.
+func (p Pace) fastInstructionsPerNanosecond() uint64 {
+	const least, timesTheTrial = 16, 3
+	return max(least, timesTheTrial*uint64(p.Speed)/1000)
+}
+
 // passWork follows a step. The lane that has run most says how far the job has got.
 func (m *instance) passWork() error {
 	before := m.Instructions
+	busiest := slices.MaxFunc(m.lanes, func(a, b *lane) int { return cmp.Compare(a.known, b.known) })
+	busiest.kernel.CountWork(busiest.known / m.build.Pace.fastInstructionsPerNanosecond())
 	for _, l := range m.lanes {
 		if m.Instructions = max(m.Instructions, before+l.ran); before > idleInstructions {
 			m.Passed += l.kernel.Work(l.known / mostInstructionsPerNanosecond)
