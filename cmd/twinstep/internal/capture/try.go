@@ -152,7 +152,7 @@ func (c *Check) Examine(ctx context.Context) error {
 		return c.compare(ctx, builds[bundle.Native], job)
 	}
 	checkedSteps := uint64(3)
-	if t.Pace.StateMiB >= 1024 { // its third step may take half a minute, in each of four runs
+	if t.Pace.StateMiB >= whole.LargeStateMiB { // its third step may take half a minute, in each of four runs
 		checkedSteps = 2
 	}
 	job.Task.Spec.Partial, steps = true, min(checkedSteps, steps-1) // these runs stop short of its exit

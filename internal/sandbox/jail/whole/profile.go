@@ -188,7 +188,11 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 	if total < shortest {
 		speed = max(speed, usualSpeed)
 	}
-	return powerOfTwo(min(max(speed, slowest), fastest)), nil
+	if speed = min(max(speed, slowest), fastest); p.build.Pace.StateMiB >= LargeStateMiB {
+		// Two trials on either side of a rounding would differ by many seconds in each step, so these are rounded half as coarsely.
+		return uint32(math.Sqrt(float64(powerOfTwo(speed * speed)))), nil
+	}
+	return powerOfTwo(speed), nil
 }
 
 // powerOfTwo rounds what depends on the machine, so that the same trial mostly gives the same build.
