@@ -9,10 +9,10 @@ It was made before that change landed, by a tester who had not written it.
 | a repeat after a hidden file had changed | No member ran again. |
 | the tests that the change replaced | Each has one that is as strict. |
 
-Three single cases failed, after a night that had run `ln restart latest`. They went back to the change's author.
+Three single cases failed, after a night that had run `ln restart latest`. The change's author mended them, and they were run again: the first now fails by name, and the others give the native size and result.
 
 - With `--keep restart`, a write to `latest` after one to `restart` passed in silence, and `restart` kept the first.
 - After an append to `restart`, `stat` gave the old size of `latest`.
 - A `chmod` of `restart` that changed nothing failed the job. It had been right before.
 
-Sweeps were tried only by the author's tests, and no run was restored midway.
+After such an append, the count of links is still 1. Sweeps were tried only by the author's tests, and no run was restored midway.
