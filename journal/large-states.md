@@ -36,7 +36,7 @@ Stretches of 4 would cost 2.9%, and more on a processor without SHA instructions
 From state 4,096 on they are as for any job, so that a commitment's claims still cover about as many steps.
 
 A run of 4 GiB and 320 s, with 210 MB of output, spent **1.9%** on hashing: 0.7% on fingerprints, and 1.2% on SHA-256. That is one run, before the finer rounding, with steps of 45 s.
-[`measure/overhead.py`](../measure/README.md#one-large-run) repeats it.
+[`measure/overhead.py`](../measure/README.md#one-large-run) repeats it. After that rounding, it found 1.8% for 2 GiB, with 13 steps in 218 s.
 
 ## Checkpoints
 
