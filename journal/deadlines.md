@@ -19,6 +19,10 @@
 A timer counts the instructions since it was set, at 16 in a nanosecond or three times the trial's speed, whichever is more. It divides them by the most threads that could have
 shared the work at home, and counts all the lab's cores for a BLAS. It leaves sleeps out, since they may overlap with work. Our first design, on paper, added the clock's lag to the clock, and would have refused 4 s of work beside 8 s of sleep under a limit of 10.
 
+An independent check still got a good run refused: `timeout 0.3 sleep 0.15 &` beside a long model. We had charged each timer with the whole lane's work. Now it counts only its own process and those below it.
+That showed us two more cases of the kind: work beside a sleeper under the same limit, and a sampler that runs until its own clock says so. Both last longer here only because the clock is slow.
+So the count begins again after each step in which one of those processes sleeps, reads the clock, or waits for its turn.
+
 Only a timer that is known to stop something counts: that of `timeout`, or one whose signal has no handler. A program's own handler may only print its progress.
 
 ## A run within one step
@@ -28,4 +32,4 @@ So if a trial sets a deadline, an executable that ran under 2^27 instructions in
 
 ## What is left
 
-A run that is up to 1.3 to 8 times too long still passes. So does any under `sleep` and `kill`, Python's `timeout=`, or a handler of `SIGALRM`, and one whose long loop has no meter in an executable that has others.
+A run that is up to 1.3 to 8 times too long still passes. So does one that reads the clock more often than its limit, any under `sleep` and `kill`, Python's `timeout=`, or a handler of `SIGALRM`, and one whose long loop has no meter in an executable that has others.

@@ -71,14 +71,26 @@ func (clock Clock) ReadFor(m Memory, c ClockCall) uint64 {
 	return PassTime(m, uint64(c.laterTick()))
 }
 
-// TakeReading reports whether a process has read a clock since it was last asked. The byte at [ReadClockAddr] stays above zero.
+// These are the values of the byte at [ReadClockAddr] once a process has read a clock. It stays above zero.
+const readJustNow, readEarlier, readAndSeen = 1, 2, 3
+
+// TakeReading reports whether a process has read a clock since it was last asked.
 func TakeReading(m Memory) bool {
-	const recently, earlier = 1, 2
 	mark, _ := m.Memory(ReadClockAddr, 1)
-	if mark[0] != recently {
+	if mark[0] != readJustNow && mark[0] != readAndSeen {
 		return false
 	}
-	mark[0] = earlier
+	mark[0] = readEarlier
+	return true
+}
+
+// SeeReading is like [TakeReading], and leaves that its answer.
+func SeeReading(m Memory) bool {
+	mark, _ := m.Memory(ReadClockAddr, 1)
+	if mark[0] != readJustNow {
+		return false
+	}
+	mark[0] = readAndSeen
 	return true
 }
 

@@ -2,9 +2,11 @@ package kernel
 
 import (
 	"path"
+	"slices"
 	"strings"
-	"sync"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
 // The job's clock is slow while it computes (time.go), so a command can end in time here that would have been stopped at home.
@@ -19,6 +21,8 @@ type effort struct {
 	Cores uint64
 }
 
+func (e effort) isOverdue() bool { return e.Work/max(e.Cores, 1) > e.Allowed }
+
 // isDeadline is true of a timer that would stop something. What a program's own handler does is unknown.
 func (p *Process) isDeadline(t *timer) bool {
 	if t.Until == never || t.Interval != 0 || t.Signal == 0 {
@@ -29,7 +33,7 @@ func (p *Process) isDeadline(t *timer) bool {
 
 // arm sets a timer, or with never takes it back.
 func (p *Process) arm(t *timer, until, interval uint64) error {
-	if p.isDeadline(t) && t.Work/max(t.Cores, 1) > t.Allowed {
+	if p.isDeadline(t) && t.isOverdue() {
 		return failure("it ended within a time limit of %v only because a job's clock is slow, and at home it would have been stopped: "+
 			"raise that limit, or end the run by a count of steps", time.Duration(t.Allowed))
 	}
@@ -50,32 +54,62 @@ func (p *Process) disarm() error {
 	return nil
 }
 
-// CountWork is told, at the end of a step, the time that one fast core would have taken for the lane's part of it.
-// Lanes run side by side, so only the busiest should tell.
-func (l *Lane) CountWork(nanoseconds uint64) {
-	cores := sync.OnceValue(l.coresAtHome)
-	for p := range l.job.processes {
+// CountWork is told, at the end of a step, the time that one fast core would have taken for each process's part of it.
+//
+// A timer counts only the work of its own process and of those below it. While one of them sleeps or watches the clock, they may
+// be working only because that clock is slow. While one has had no turn, it may have ended at home. So the count then begins again, unless the timer is overdue already.
+func (j *Job) CountWork(nanosecondsOf func(Memory) uint64) {
+	mindsTime := map[*Process]bool{}
+	for p := range j.processes {
 		for i := range p.Timers {
-			if t := &p.Timers[i]; t.Until != never && t.Interval == 0 {
-				t.Work, t.Cores = t.Work+nanoseconds, max(t.Cores, cores())
+			t := &p.Timers[i]
+			if t.Until == never || t.Interval != 0 || t.isOverdue() {
+				continue
+			}
+			var most uint64 // of one lane, since those run side by side
+			isInDoubt := false
+			for _, l := range j.lanes {
+				var work, cores uint64
+				for _, other := range l.processes {
+					if other.Loan != nil || !other.isAtOrBelow(p) {
+						continue
+					} else if _, isKnown := mindsTime[other]; !isKnown {
+						mindsTime[other] = image.SeeReading(other.mm.memory) || slices.ContainsFunc(other.group.Threads, (*thread).sleeps)
+					}
+					own := nanosecondsOf(other.mm.memory)
+					work, cores = work+own, cores+other.coresAtHome()
+					isInDoubt = isInDoubt || mindsTime[other] || own == 0 && other.isReady()
+				}
+				most, t.Cores = max(most, work), max(t.Cores, cores)
+			}
+			if t.Work += most; isInDoubt {
+				t.Work = 0
 			}
 		}
 	}
 }
 
+func (t *thread) sleeps() bool { return t.Wait != nil && t.Wait.Until != never }
+
+// isAtOrBelow has a bound, since a hostile state may have a process that is its own ancestor.
+func (p *Process) isAtOrBelow(ancestor *Process) bool {
+	const mostGenerations = 16
+	for n := 0; p != nil && p != ancestor && n < mostGenerations; n++ {
+		p = p.job.process(p.Parent)
+	}
+	return p == ancestor
+}
+
 // coresAtHome counts the threads that compute, or only wait for one that does. A BLAS has one thread here, and at home one for each core.
-func (l *Lane) coresAtHome() (cores uint64) {
-	for _, p := range l.processes {
-		for _, t := range p.group.Threads {
-			if w := t.Wait; w == nil || w.Pipes != 0 || w.Bits != 0 || w.FileLock {
-				cores++
-			}
+func (p *Process) coresAtHome() (cores uint64) {
+	for _, t := range p.group.Threads {
+		if w := t.Wait; w == nil || w.Pipes != 0 || w.Bits != 0 || w.FileLock {
+			cores++
 		}
-		for name := range p.mm.image.Libraries {
-			if strings.Contains(path.Base(name), "blas") {
-				cores += uint64(p.fs.Home.JobsSession().UsableCores)
-				break
-			}
+	}
+	for name := range p.mm.image.Libraries {
+		if strings.Contains(path.Base(name), "blas") {
+			return cores + uint64(p.fs.Home.JobsSession().UsableCores)
 		}
 	}
 	return cores

@@ -6,6 +6,26 @@ import (
 	"time"
 )
 
+func work(k *Process, nanoseconds uint64) {
+	k.job.CountWork(func(Memory) uint64 { return nanoseconds })
+}
+
+// A sampler that runs for a second by its clock takes several of a fast machine's here.
+func TestWorkThatWatchesTheClockPassesNoDeadline(t *testing.T) {
+	for seconds, fails := range map[time.Duration]bool{6: false, 11: true} {
+		k := newKernel(t)
+		call(k, "alarm", 10)
+		for range 3 {
+			work(k, uint64(seconds*time.Second))
+			call(k, "time", 0)
+			work(k, 0)
+		}
+		if _, err := call(k, "alarm", 0); (err != nil) != fails {
+			t.Errorf("with a reading every %d s: %v", seconds, err)
+		}
+	}
+}
+
 func TestAJobFailsOnlyForADeadlineThatItWouldSurelyHavePassed(t *testing.T) {
 	const second = uint64(time.Second)
 	for what, c := range map[string]struct {
@@ -25,9 +45,9 @@ func TestAJobFailsOnlyForADeadlineThatItWouldSurelyHavePassed(t *testing.T) {
 			k := withThreads(t, c.threads)
 			k.Actions[alarmSignal] = action{Handler: c.handler}
 			call(k, "alarm", 10)
-			k.lane.CountWork(20 * second / 4)
+			work(k, 5*second)
 			call(k, "alarm", 10) // which begins anew
-			k.lane.CountWork(c.work)
+			work(k, c.work)
 			must(0, k.job.Restore(k.job.Save()))
 			if _, err := call(k, end, 0); (err != nil && strings.Contains(err.Error(), "time limit of 10s")) != c.fails {
 				t.Errorf("%s, at %s: %v", what, end, err)

@@ -26,6 +26,8 @@ type process struct {
 	known summary
 	// looseBytes is how much of its heap the kernel has cleared or used in this turn. See [lane.limitLoose].
 	looseBytes uint64
+	// worked is how many instructions it is known to have run in this step.
+	worked uint64
 }
 
 // A summary is what has been worked out from a process's memory. Most of a script's processes sleep through most of its steps.

@@ -79,7 +79,7 @@ func (m *instance) spendBudget(pace Pace, steps uint64, timed bool) error {
 			own /= max(s.Excess, 1)
 		}
 		if s.lane.ran, s.Instructions = s.lane.ran+own, s.Instructions+own; s.counts || s.Excess != 0 {
-			s.lane.known += own
+			s.lane.known, s.worked = s.lane.known+own, own
 		}
 		return nil
 	}

@@ -65,14 +65,21 @@ func TestTheClockJumpsOnlyOverALoopThatRepeatsItself(t *testing.T) {
 func TestARunThatTimeoutWouldHaveStoppedFailsByName(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	f := captureFamily(t, "sh", "-c", `timeout $0 `+jailtest.Compile(t, "testdata/solver.c", "-O1")+` $1 || echo stopped`, "60", "9")
+	script := "solve=" + jailtest.Compile(t, "testdata/solver.c", "-O1") + `; eval "$0" || echo stopped`
+	f := captureFamily(t, "sh", "-c", script, `timeout 60 $solve 9; sh -c 'sleep 0'`)
 	trial := must(must(Load(f.Build, familyMemory, time.Hour)).Try(func(p program.Program) (program.Instance, error) { return p.Start(f.job()) }, time.Hour))
 	f.Pace = Pace{Meters: trial.Pace.Meters, Others: trial.Pace.Others} // whatever speed the trial has found
-	for limit, want := range map[string]string{"0.05": "time limit of 50ms", "0.5": "solved"} {
-		f.args[2], f.args[3] = limit, "500000000"
+	for command, want := range map[string]string{
+		"timeout 0.05 $solve 500000000": "time limit of 50ms",
+		"timeout 0.5 $solve 500000000":  "<nil>solved\n",
+		// In these two, the work is not what the limit waits for.
+		"timeout 0.05 sleep 0.02 & $solve 500000000; wait $!": "<nil>solved\n",
+		`timeout 0.05 sh -c "$solve 500000000 & sleep 0.02"`:  "<nil>solved\n",
+	} {
+		f.args[2] = command
 		m := start(t, must(Load(f.Build, familyMemory, time.Hour)), f.job())
-		if got := fmt.Sprint(finish(m), outputsIn(m.Files())["stdout"]); !strings.Contains(got, want) {
-			t.Errorf("with %s s, it gave %s", limit, got)
+		if got := fmt.Sprint(finish(m), outputsIn(m.Files())["stdout"]); !strings.Contains(got, want) || strings.HasSuffix(got, "stopped\n") {
+			t.Errorf("%s gave %s", command, got)
 		}
 	}
 }

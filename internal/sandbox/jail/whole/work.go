@@ -1,9 +1,6 @@
 package whole
 
-import (
-	"cmp"
-	"slices"
-)
+import "github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 
 // A program that computes while it waits for a time, or for another thread, would wait for ever if only its calls moved the
 // clock and ended its turns. So the end of a step does both. The only measure of work that all machines share is that of the
@@ -36,8 +33,12 @@ func (p Pace) fastInstructionsPerNanosecond() uint64 {
 // passWork follows a step. The lane that has run most says how far the job has got.
 func (m *instance) passWork() error {
 	before := m.Instructions
-	busiest := slices.MaxFunc(m.lanes, func(a, b *lane) int { return cmp.Compare(a.known, b.known) })
-	busiest.kernel.CountWork(busiest.known / m.build.Pace.fastInstructionsPerNanosecond())
+	m.kernel.CountWork(func(memory kernel.Memory) uint64 {
+		return memory.(*process).worked / m.build.Pace.fastInstructionsPerNanosecond()
+	})
+	for p := range m.processes {
+		p.worked = 0
+	}
 	for _, l := range m.lanes {
 		if m.Instructions = max(m.Instructions, before+l.ran); before > idleInstructions {
 			m.Passed += l.kernel.Work(l.known / mostInstructionsPerNanosecond)
