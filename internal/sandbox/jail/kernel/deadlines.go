@@ -71,7 +71,7 @@ func (j *Job) CountWork(nanosecondsOf func(Memory) uint64) {
 			for _, l := range j.lanes {
 				var work, cores uint64
 				for _, other := range l.processes {
-					if other.Loan != nil || !other.isAtOrBelow(p) {
+					if other.hasLent || !other.isAtOrBelow(p) {
 						continue
 					} else if _, isKnown := mindsTime[other]; !isKnown {
 						mindsTime[other] = image.SeeReading(other.mm.memory) || slices.ContainsFunc(other.group.Threads, (*thread).sleeps)
