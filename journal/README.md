@@ -188,7 +188,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Many batches stand in line, and share their rankings](many-batches.md) | 10,000 batches run as fast as one, and `status` takes the leader 20 ms. |
 | [The last short jobs start first, and the queues drain](draining-queues.md) | A simulated batch of short runs ends 0.6 s over its ideal, in place of 1.4. |
 | [The scheduler sees only views, and is three packages](scheduler-views.md) | It read 383 fields of records under the lock, and now reads none. |
-| [The scheduler keeps totals and alarms](alarms.md) | 100,000 machines take 0.38 of a core, in place of 2.3 to 3. |
+| [The scheduler keeps totals and alarms](alarms.md) | 100,000 machines take 0.34 to 0.38 of a core, in place of 2.3 to 3. |
 | [The draws of one command share one line](one-line-for-many-draws.md) | A draw among 1,000 parties takes 0.7 µs in place of 73, with the same odds. |
 | [The leader's time for a job was not halved](leaders-time.md) | It is 3% to 20% above that of 7d183a9. No one cost is large. |
 | [Readers share one view of the ledger](leaders-lock.md) | 30,000 workers keep 86% of the rate, against 76%. |

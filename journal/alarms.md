@@ -26,8 +26,9 @@ Each is one run, on a machine whose load was about 250. That makes each wait for
 | before, by the earlier study | 2.3 to 3.0 | | |
 | views, totals, alarms and the sample | 0.77 | 0.75 | 1.2 s |
 | and fewer waits for memory | 0.44 | 0.38 | 0.46 s |
+| the same again, at a load of about 120 | 0.35 | 0.34 | 0.76 s |
 
-We did not time the first four apart. In the second step, these parts of a profile changed, in seconds of 180 simulated:
+**The target is missed.** All were run with `GOGC=200`. We did not time the first four apart. In the second step, these parts of a profile changed, in seconds of 180 simulated:
 
 | change | before | after |
 | --- | --- | --- |

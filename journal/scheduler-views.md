@@ -42,6 +42,7 @@ So it has grown. About 500 lines are for [many batches](many-batches.md) and 450
 - The views alone could not be compared so, because estimates now move a few milliseconds earlier. We first listed hungry workers as they were heard from, and two tests failed by the new order of chance.
   One fails for 1 seed in 50 on the old code too, and the other for 1 night in 12. With the old order of listing, their nights took the same time as before, to 0.2 s.
 - `measure/simulator.py hard --seeds 30` gave these medians, before and after: 1.96 and 2.04, 1.78 and 1.80, 2.42 and 2.41, 2.17 and 2.16, 1.65 and 1.63, and 14.7 and 14.1. Each pair is within about its error.
+- Nine attacks by a tenth of the weight had ratios within 0.013 of those on 810e1c4c, with one seed each. A tenth of the lab's night had 1.015, and has 1.020. A batch on twelve equal parties took one more wave in 2 seeds of 24, and does in 4.
 - The uneven nights drew their machines and batches from the simulator's own dice, as they went. So a pinned seed was another night after any change, and 4 of 150 failed against 1. They are now drawn first, and the hard ones are written out. Both schedulers fail 2 of the same 150.
 - The ten nights on bad hardware each had to have a flip. A flip is a hash of the job and the machine, and with the new pairs seed 1 has none, a chance of about 1 in 3,000. The test now wants 60 in all, and its limits are as before.
   The nights have 119 flips, and had 122. Each adds 0.035 of a night, and added 0.037.
