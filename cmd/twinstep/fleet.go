@@ -152,6 +152,9 @@ func onlyResizes(ctx context.Context, c *client.Client, want client.Owner) (bool
 	if known == nil || want.Party != "" && want.Party != known.Party || want.Interchangeable != nil && *want.Interchangeable != known.Interchangeable {
 		return false, nil
 	}
+	if known.Slots == 0 { // this declares its first size
+		return false, nil
+	}
 	if known.Withdrawn && *want.Slots == 0 || !known.Withdrawn && *want.Slots == known.Slots {
 		return false, nil
 	}
