@@ -81,9 +81,9 @@ log_under_faults() { TWINSTEP_THOROUGH=1 go test -count=1 -run 'ConfirmedWritesS
 unwatched=-gcflags=./internal/sandbox/builtin/ocean=-race=false
 
 # Most tests of cmd/twinstep wait for a cluster, one after another, so they are dealt out to several processes.
-# deal_commands PATTERN [FLAG...] runs those whose names match.
+# deal_commands PATTERN [FLAG...] runs those whose names match. With six processes on eight cores, some tests time out.
 deal_commands() {
-	local hands=6 pattern=$1 names hand dealt=() status=0 tests
+	local hands=3 pattern=$1 names hand dealt=() status=0 tests
 	shift
 	tests=$(mktemp -d -p "$scratch")/twinstep.test
 	chmod 755 "${tests%/*}" # some tests act as another user
@@ -99,7 +99,9 @@ deal_commands() {
 	return $status
 }
 
-commands() { deal_commands .; }
+# Tests' names are sentences, and about half of them begin with "A".
+commands_from_a() { deal_commands '^TestA'; }
+other_commands() { deal_commands '^(Test[^A]|Fuzz|Example)'; }
 
 # The shell sessions at a lab's desk would take a quarter of the whole run under the detector. Here it watches those of
 # exec_linux_test.go, and every other test. .ci/extra has it watch the rest. See journal/the-gate.md.
