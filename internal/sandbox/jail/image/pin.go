@@ -46,7 +46,7 @@ type remedy struct {
 	cure       string // for the program's author
 	// inexact says that the stub's result can differ from the processor's.
 	inexact bool
-	// forThreads says that threads need it in order to take turns (see turns.go).
+	// forThreads says that threads need it in order to take turns (see turns.go), or the clock to keep its pace. So the experiments with less rewriting keep it.
 	forThreads bool
 }
 
@@ -107,6 +107,7 @@ func (img *Image) apply(index int, i instruction) {
 	}
 	switch isInLinker := img.Linker != nil && img.Linker.Holds(i.addr, 1); {
 	case img.Experiment == HostProcessor && !s.forThreads:
+	case s.remedy == clockCall && img.Experiment.needsKernel(i.code[1]):
 	case s.substitute != "":
 		copy(i.code, s.substitute)
 	case img.Experiment == LeastRewriting && !s.forThreads && !(isInLinker && (s.remedy == floatState || s.remedy == xrstor)): // it has room only for what cpuid has promised
@@ -157,7 +158,7 @@ var (
 	cpuid  = &remedy{name: "cpuid", substitute: PinnedCPUID}
 	xgetbv = &remedy{name: "xgetbv", substitute: PinnedXGETBV}
 
-	clockCall   = &remedy{name: "a call of a clock", stub: (*assembler).callClock}
+	clockCall   = &remedy{name: "a call of a clock", forThreads: true, stub: (*assembler).callClock}
 	rdtsc       = &remedy{name: "rdtsc", stub: (*assembler).readTimeStamp}
 	rdtscp      = &remedy{name: "rdtscp", stub: (*assembler).readTimeStamp}
 	rcpps       = &remedy{name: "rcpps", stub: (*assembler).reciprocal, inexact: true}

@@ -88,11 +88,16 @@ func (tg *threadGroup) readClock(call string, c image.ClockCall, a arguments) (r
 		of = tg.running
 	}
 	words := make([]uint64, max(c.Bytes/8, 2))
+	tg.mm.image.Experiment.PassExtraTime(tg.mm.memory, uint64(tg.id))
 	now := tg.mm.image.Clock.ReadFor(tg.mm.memory, c)
 	if words[0], words[1] = tg.mm.image.Clock.Answer(c, clock, now+c.Shift(tg.mm.memory, clock)-tg.waited(of)); c.ReturnsRealTime() {
 		result, _ = tg.mm.image.Clock.Answer(c, a[0], now+image.Shift(tg.mm.memory))
 	} else if c.Fraction == 0 {
 		result = words[0]
+	}
+	if call == "getrusage" {
+		const peak = 4 // in KiB, and zero except in an experiment
+		words[peak] = tg.mm.image.Experiment.ExtraBytes(uint64(tg.id)) >> 10
 	}
 	return result, tg.mm.putIfAsked(a[c.Argument], words[:c.Bytes/8])
 }

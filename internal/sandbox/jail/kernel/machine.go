@@ -61,6 +61,11 @@ func (p *Process) machineBytes() uint64 {
 	return size
 }
 
+// shownBytes is the memory that a process is told it uses.
+func (p *Process) shownBytes() uint64 {
+	return p.mm.usedBytes() + p.mm.image.Experiment.ExtraBytes(uint64(p.group.id))
+}
+
 func (p *Process) freeBytes() uint64 {
 	return p.machineBytes() - min(p.mm.usedBytes(), p.machineBytes())
 }

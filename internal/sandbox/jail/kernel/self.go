@@ -39,7 +39,7 @@ var taskFiles = map[string]func(task) string{
 	"oom_score_adj": func(task) string { return "0\n" },
 	"smaps_rollup":  task.memorySummary,
 	"stat":          task.stat,
-	"statm":         func(t task) string { return fmt.Sprintf("%d %[1]d 0 0 0 %[1]d 0\n", t.mm.usedBytes()/image.PageBytes) },
+	"statm":         func(t task) string { return fmt.Sprintf("%d %[1]d 0 0 0 %[1]d 0\n", t.shownBytes()/image.PageBytes) },
 	"status":        task.status,
 }
 
@@ -146,7 +146,7 @@ func (t task) state() string {
 }
 
 func (t task) stat() string {
-	used, at := t.mm.usedBytes(), t.startingText()
+	used, at := t.shownBytes(), t.startingText()
 	return fmt.Sprintf("%d (%s) %.1s %d %d %d 0 -1 0 0 0 0 0 %d 0 0 0 20 0 %d 0 0 %d %d %d 0 0 %d 0 0 0 0 0 0 0 0 0 %d 0 0 0 0 0 0 0 0 %d %d %d %[16]d %d 0\n",
 		t.thread.ID, t.nameOf(t.thread), t.state(), t.Parent, t.Group, t.Session, t.ticks(), len(t.group.Threads), used, used/image.PageBytes, uint64(never),
 		at.Random, childSignal, t.mm.image.Heap.Addr, at.Random+randomBytes, at.Variables, at.File)
@@ -173,7 +173,7 @@ func (t task) status() string {
 	line("Uid", "%d\t%[1]d\t%[1]d\t%[1]d", t.fs.user())
 	line("Gid", "%d\t%[1]d\t%[1]d\t%[1]d", t.fs.group())
 	for _, name := range []string{"VmPeak", "VmSize", "VmHWM", "VmRSS", "RssAnon", "VmData"} {
-		line(name, "%8d kB", t.mm.usedBytes()>>10)
+		line(name, "%8d kB", t.shownBytes()>>10)
 	}
 	line("VmStk", "%8d kB", t.mm.StackBytes>>10)
 	line("VmSwap", "%8d kB", 0)
@@ -195,7 +195,7 @@ func (t task) status() string {
 func (t task) memorySummary() string {
 	text := fmt.Sprintf("%x-%x ---p 00000000 00:00 0 [rollup]\n", t.mm.image.Executable.Addr, t.mm.image.Stack.End())
 	for _, name := range []string{"Rss:", "Pss:", "Private_Dirty:", "Anonymous:"} {
-		text += fmt.Sprintf("%-16s%8d kB\n", name, t.mm.usedBytes()>>10)
+		text += fmt.Sprintf("%-16s%8d kB\n", name, t.shownBytes()>>10)
 	}
 	return text + "Swap:                  0 kB\n"
 }
