@@ -109,6 +109,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [What an exchange costs](cost-of-an-exchange.md) | miniWeather takes 1.30 times native on four ranks, and MITgcm's small gyre 2.5 to 3.4. |
 | [Code that a job generates is still refused](generated-code.md) | Not built. The failure says how to turn numba's compiler off. |
 | [The trial runs in the jail, and captures what is opened](capture.md) | NumPy had needed 17 flags, and now needs none. |
+| [The comparison passes a model that writes its path, memory or times](false-alarms.md) | It had refused the right outputs of MOM6, ROMS and Veros. |
 | [A job is told only facts about the lab's machine](only-facts.md) | One guess about old outputs had caused three of six known wrong answers. |
 | [Compare the jail with a run outside](comparing-outside.md) | No dispute can find a fault that every machine shares. |
 | [Experiments find the cause of a difference](jail-trial.md) | The old rule passed a heat of 0.39 for 21.83. |

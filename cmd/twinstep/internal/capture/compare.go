@@ -50,9 +50,12 @@ type Comparison struct {
 	hasThreads bool
 	// hasRanks says that it may run mpirun, even if its trial did not get so far. With inJailsOrder, the run outside reduces as the jail does.
 	hasRanks, inJailsOrder bool
+	hasTriedOwnPath        bool
 	// isPostponed and isRecalled are as in [Check].
 	isPostponed, isRecalled bool
 	*account
+	// tookOutside is the time of the second run outside.
+	tookOutside time.Duration
 	// dir holds the folder of each run.
 	dir string
 }
@@ -289,6 +292,9 @@ func (q *Comparison) judge(ctx context.Context) error {
 		q.say("Outside the jail it writes another %.500s. --may-differ allows that.", names)
 		return nil
 	}
+	if isCause, err := q.tryIfPathIsWritten(ctx, differences); isCause || err != nil {
+		return err
+	}
 	return q.explain(ctx, differences)
 }
 
@@ -311,9 +317,11 @@ func (q *Comparison) show(differences []outside.Difference) {
 	}
 }
 
+const fastMathAdvice = "Compilers use such instructions for -Ofast and -ffast-math. If you gave either, building with -O2 in its place cures this."
+
 func aboutReplaced(r *whole.Place) string {
 	return fmt.Sprintf("It runs %s, at %s. That instruction only estimates its result, and Intel and AMD estimate differently. "+
-		"The jail gives the exact result on every machine. This can change the last digits of what it computes, and a chaotic model makes such a change grow.", r.Instruction, r.Place)
+		"The jail gives the exact result on every machine. This can change the last digits of what it computes, and a chaotic model makes such a change grow. %s", r.Instruction, r.Place, fastMathAdvice)
 }
 
 // rehearseJob does what a worker and the referee will do with a job, and saves the output

@@ -29,7 +29,7 @@ import (
 // cause is present: nearly every model reads a clock. So it runs the job again with one cause
 // changed, and blames that cause only for what then changes.
 
-// explain returns an error unless every difference comes from the processor, the clock, chance or the order of threads or ranks.
+// explain returns an error unless every difference comes from the processor, the clock, figures of memory, chance or the order of threads or ranks.
 func (q *Comparison) explain(ctx context.Context, differences []outside.Difference) error {
 	// The experiments must know how often it calls its function.
 	if q.trial.Limits.Function != "" {
@@ -39,8 +39,8 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 	}
 	again, mayReadClock := q.folder("again"), q.tried.ReadClock || !q.tried.Exited
 	var second errgroup.Group
-	second.Go(func() error {
-		_, err := q.native.Run(ctx, again)
+	second.Go(func() (err error) {
+		q.tookOutside, err = q.native.Run(ctx, again)
 		return err
 	})
 	var byClock outside.Experiment
@@ -52,7 +52,7 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 	} else if err := q.tidy(again); err != nil {
 		return err
 	}
-	harmless := []outside.Experiment{{q.folder(bare), again}}
+	harmless := []outside.Experiment{outside.Between(q.folder(bare), again)}
 	if names, err := q.namesOfDiffering(harmless[0]); err != nil {
 		return err
 	} else if names != "" {
@@ -68,6 +68,10 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 	}
 	compared := [2]string{q.folder(jailed), q.folder(bare)}
 	left, err := q.remaining(compared, differences, harmless)
+	if err == nil && len(left) > 0 {
+		harmless = append(harmless, q.tryFigures(ctx, byClock)...)
+		left, err = q.remaining(compared, left, harmless)
+	}
 	if err == nil && len(left) > 0 && q.hasRanks && !q.inJailsOrder {
 		if isCause, err := q.tryJailsOrder(ctx, left, harmless); isCause || err != nil {
 			return err
@@ -82,7 +86,7 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 		// A different processor can change every number. Ignoring all those numbers would hide any other cause, so
 		// the comparison starts again from this run.
 		onHost := q.inOtherJail(ctx, image.HostProcessor)
-		compared[0] = onHost[1]
+		compared[0] = onHost.Runs[1]
 		if _, differences, err = outside.Compare(compared, q.native.Home.Keep); err == nil {
 			differences = slices.DeleteFunc(differences, func(d outside.Difference) bool {
 				return !isAmong(d, left) // workers get that file right
@@ -95,6 +99,9 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 			err = q.blameProcessor(ctx, onHost, harmless[1:])
 		}
 	}
+	if err == nil && len(left) > 0 && mayReadClock {
+		left, err = q.tryPause(ctx, compared, left, harmless)
+	}
 	if err != nil {
 		return err
 	}
@@ -104,6 +111,9 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 		}
 		q.say("Apart from that, its files are the same. Numbers that depend on the clock or on chance were not compared, nor files whose names do. To compare those, fix the seed and the names.")
 		return nil
+	}
+	if isCause, err := q.tryOwnPath(ctx, func(dir string) (bool, error) { return q.runMatters(dir, left, harmless) }); isCause || err != nil {
+		return err
 	}
 	q.say("What follows does not come from the clock, the processor or chance.")
 	q.show(left)
@@ -137,7 +147,7 @@ func (q *Comparison) tryUncopied(ctx context.Context) error {
 	if compared := [2]string{dirs[1], dirs[0]}; failures[0] == nil {
 		_, differences, err := outside.Compare(compared, q.native.Home.Keep)
 		if err == nil {
-			differences, err = outside.Remaining(compared, slices.DeleteFunc(differences, q.isAllowed), outside.Experiment{dirs[1], dirs[2]})
+			differences, err = outside.Remaining(compared, slices.DeleteFunc(differences, q.isAllowed), outside.Between(dirs[1], dirs[2]))
 		}
 		if err != nil || len(differences) == 0 {
 			return err
@@ -186,18 +196,23 @@ func (q *Comparison) onOneCore(ctx context.Context) error {
 	return nil
 }
 
-// blameProcessor passes over what depends on the clock, because that follows the steps, and an experiment has other ones.
+// blameProcessor needs a control. The clock follows the steps, and an experiment has other ones than a job, so it may print other times.
+// The control has the experiment's steps, and nothing else changed.
 func (q *Comparison) blameProcessor(ctx context.Context, onHost outside.Experiment, byClock []outside.Experiment) error {
-	names, err := q.namesOfDiffering(onHost, byClock...)
+	control := q.folder(string(image.Control))
+	if _, err := os.Stat(control); err != nil { // it has failed
+		control = q.folder(jailed)
+	}
+	names, err := q.namesOfDiffering(outside.Between(control, onHost.Runs[1]), byClock...)
 	if names == "" {
 		return err
 	}
-	if err := q.checkRewriting(ctx, byClock); err != nil {
+	if err := q.checkRewriting(ctx, control, byClock); err != nil {
 		return err
 	}
 	q.say("This machine's processor gives it other results than the jail's, in: %.500s. A chaotic model makes such a change grow.", names)
 	if q.tried.Replaced != nil {
-		q.detail("%s", aboutReplaced(q.tried.Replaced))
+		q.say("%s", aboutReplaced(q.tried.Replaced))
 	} else {
 		q.detail("The jail has x86-64-v3 on every machine. Outside, a library such as that of Fortran's matmul chooses its code by the processor. This can change the last digits of what it computes.")
 	}
@@ -205,15 +220,22 @@ func (q *Comparison) blameProcessor(ctx context.Context, onHost outside.Experime
 }
 
 // checkRewriting fails if that changes a result though no replaced instruction has run, which it can do only by mistake.
-func (q *Comparison) checkRewriting(ctx context.Context, byClock []outside.Experiment) error {
+func (q *Comparison) checkRewriting(ctx context.Context, control string, byClock []outside.Experiment) error {
 	if q.tried.Replaced != nil && !q.isRecalled {
 		return nil
 	}
-	harmed, err := q.namesOfDiffering(q.inOtherJail(ctx, image.LeastRewriting), byClock...)
-	if err != nil || harmed == "" {
+	least := q.inOtherJail(ctx, image.LeastRewriting)
+	if least.Runs[0] == least.Runs[1] { // it has failed, and shows nothing
+		return nil
+	}
+	harmed, err := q.differing(outside.Between(control, least.Runs[1]), byClock...)
+	if err != nil || len(harmed) == 0 {
 		return err
 	} else if err := q.measureToItsEnd(ctx); err != nil || q.tried.Replaced != nil {
 		return err
+	}
+	for _, line := range harmed[0].Describe([2]string{"in the jail", "with less rewriting"}) {
+		q.say("%s", line)
 	}
 	return cli.Exit(difference{errors.New("the jail gives it wrong results, because it takes some constants for instructions and rewrites them")}, cli.ExitFailed,
 		"Look for hand-written assembly that keeps a table among its code, and move the table to .rodata.")
@@ -232,7 +254,7 @@ func (q *Comparison) nameCause(ctx context.Context, compared [2]string, left []o
 	hint := "Give it all that it needs with --file and --env. docs/port-your-model.md lists what is different in the jail."
 	if accountsForAll(q.inOtherJail(ctx, image.OtherMachine)) {
 		cause = "because it uses the machine's name or the size of its memory, which the jail makes up"
-	} else if _, err := withJailsVariables.Run(ctx, plain); err == nil && accountsForAll(outside.Experiment{q.folder(bare), plain}) {
+	} else if _, err := withJailsVariables.Run(ctx, plain); err == nil && accountsForAll(outside.Between(q.folder(bare), plain)) {
 		cause = "because it uses a variable of your environment, which the jail does not pass on"
 	} else if cause = unknown; !q.native.Unconfined {
 		hint += " " + confinedHint
@@ -274,7 +296,7 @@ var choosesProcessor = regexp.MustCompile(`^(OPENBLAS_(CORETYPE|L2_SIZE)|MKL_(EN
 func (q *Comparison) inOtherJail(ctx context.Context, e image.Experiment) outside.Experiment {
 	t, out := q.trial, q.folder(string(e))
 	t.Programs.Experiment, t.Limits.every = e, max(q.tried.Calls, 1) // one step, which is also what a build with no function then takes
-	if e == image.OtherClock && t.Limits.every > 1 {
+	if (e == image.OtherClock || e == image.UnevenClock) && t.Limits.every > 1 {
 		// A model may stop early at its limit on wall time, and the clock would be blamed for all its files. With a second step, that shows.
 		t.Limits.every--
 	}
@@ -289,7 +311,7 @@ func (q *Comparison) inOtherJail(ctx context.Context, e image.Experiment) outsid
 		q.say("Warning: to see what depends on the %s, it was run with another one, but %v.", e, err)
 		out = q.folder(jailed)
 	}
-	return outside.Experiment{q.folder(jailed), out}
+	return outside.Between(q.folder(jailed), out)
 }
 
 // runPlainly saves the files of a run in the jail that takes between these numbers of steps, and commits to none of them.
@@ -317,11 +339,11 @@ func (t *Trial) runPlainly(ctx context.Context, leastSteps, steps uint64, out st
 
 // differing returns what an experiment changes, beyond what the harmless ones do.
 func (q *Comparison) differing(e outside.Experiment, harmless ...outside.Experiment) ([]outside.Difference, error) {
-	_, differences, err := outside.Compare(e, q.native.Home.Keep)
+	_, differences, err := outside.Compare(e.Runs, q.native.Home.Keep)
 	if err != nil || len(harmless) == 0 {
 		return differences, err
 	}
-	return outside.Remaining(e, differences, harmless...)
+	return outside.Remaining(e.Runs, differences, harmless...)
 }
 
 func (q *Comparison) namesOfDiffering(e outside.Experiment, harmless ...outside.Experiment) (string, error) {

@@ -76,7 +76,7 @@ func (q *Comparison) tryJailsOrder(ctx context.Context, left []outside.Differenc
 		q.say("Warning: to see what depends on the order in which its ranks add up, it was run outside in the jail's order, but failed: %v.", err)
 		return false, ctx.Err()
 	}
-	if isCause, err := q.orderMatters(ordered.folder(bare), left, harmless); !isCause || err != nil {
+	if isCause, err := q.runMatters(ordered.folder(bare), left, harmless); !isCause || err != nil {
 		return false, err
 	}
 	q.say("The order in which its ranks add up may be the cause, so the run outside is repeated with your MPI in the jail's order.")
@@ -90,11 +90,11 @@ func (q *Comparison) tryJailsOrder(ctx context.Context, left []outside.Differenc
 	return true, nil
 }
 
-// orderMatters reports whether the run in the jail's order has removed one of these differences, or has changed a file that chance does not.
-func (q *Comparison) orderMatters(ordered string, left []outside.Difference, harmless []outside.Experiment) (bool, error) {
+// runMatters reports whether a run outside with one thing changed has removed one of these differences, or has changed a file that chance does not.
+func (q *Comparison) runMatters(ordered string, left []outside.Difference, harmless []outside.Experiment) (bool, error) {
 	err := q.tidy(ordered)
-	stillLeft, leftErr := q.differing(outside.Experiment{q.folder(jailed), ordered}, harmless...)
-	byOrder, orderErr := q.differing(outside.Experiment{q.folder(bare), ordered})
+	stillLeft, leftErr := q.differing(outside.Between(q.folder(jailed), ordered), harmless...)
+	byOrder, orderErr := q.differing(outside.Between(q.folder(bare), ordered))
 	byChance, chanceErr := q.differing(harmless[0])
 	return slices.ContainsFunc(left, func(d outside.Difference) bool {
 		return isAmong(d, byOrder) && !(isAmong(d, stillLeft) && isAmong(d, byChance))

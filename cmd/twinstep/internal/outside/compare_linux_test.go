@@ -23,7 +23,7 @@ func TestANamedPipeThatARunHasLeftIsComparedAsAnEmptyFile(t *testing.T) {
 	if err != nil || len(differences) != 1 || differences[0].Name != "file" {
 		t.Fatalf("%v, with the error %v", differences, err)
 	}
-	if left, err := Remaining(dirs, differences, Experiment{dirs[0], dirs[0]}); err != nil || len(left) != 1 {
+	if left, err := Remaining(dirs, differences, Between(dirs[0], dirs[0])); err != nil || len(left) != 1 {
 		t.Errorf("%v remain, with the error %v", left, err)
 	}
 }

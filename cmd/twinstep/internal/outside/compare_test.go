@@ -57,9 +57,40 @@ func TestAnExperimentAccountsOnlyForWhatItChanges(t *testing.T) {
 	} {
 		dirs := [2]string{holding(t, c.jail), holding(t, c.outside)}
 		_, differences, _ := Compare(dirs, home.Keep{})
-		left, err := Remaining(dirs, differences, Experiment{dirs[0], holding(t, c.otherClock)})
+		left, err := Remaining(dirs, differences, Between(dirs[0], holding(t, c.otherClock)))
 		if err != nil || (len(left) > 0) != c.remains {
 			t.Errorf("of %q against %q, there remains %v, %v", c.jail, c.outside, left, err)
+		}
+	}
+}
+
+func TestAFigureOfMemoryAccountsForNoOtherWord(t *testing.T) {
+	for _, c := range []struct {
+		jail, more, yetMore, outside string
+		remains                      bool
+	}{
+		{"0 kB heat 5\n", "11 kB heat 5\n", "23 kB heat 5\n", "7 kB heat 5\n", false},
+		{"0 kB heat 5\n", "11 kB heat 5\n", "23 kB heat 5\n", "7 kB heat 6\n", true},
+		{"0 kB heat 5\n", "11 kB heat 5\n", "23 kB heat 5\n", "7 kB heat-5\n", true},
+		{"0 kB heat 5\n", "11 kB heat 6\n", "23 kB heat 6\n", "7 kB heat 6\n", true},
+		{"5 K\n", "11 kB used\n", "23 kB used\n", "6 K\n", true},
+		{"0\x005", "1\x005", "2\x005", "7\x006", true},
+	} {
+		dirs := [2]string{holding(t, c.jail), holding(t, c.outside)}
+		_, differences, _ := Compare(dirs, home.Keep{})
+		left, err := Remaining(dirs, differences, OfWords(holding(t, c.more), holding(t, c.yetMore)))
+		if err != nil || (len(left) > 0) != c.remains {
+			t.Errorf("of %q against %q, there remains %v, %v", c.jail, c.outside, left, err)
+		}
+	}
+}
+
+func TestAPathIsFoundWhereverItLiesInAFile(t *testing.T) {
+	const path = "/tmp/outside.root"
+	for before := 1<<20 - len(path) - 1; before <= 1<<20+1; before++ {
+		text := strings.Repeat("\x00", before) + path
+		if !holds(strings.NewReader(text), []byte(path)) || holds(strings.NewReader(text[:len(text)-1]), []byte(path)) {
+			t.Errorf("wrong after %d bytes", before)
 		}
 	}
 }
@@ -81,7 +112,7 @@ func TestTheOrderOfLinesAccountsForNothingWithinThem(t *testing.T) {
 	} {
 		dirs := [2]string{holding(t, jail), holding(t, outside)}
 		_, differences, _ := Compare(dirs, home.Keep{})
-		if got, err := IsOrderOfLines(dirs, differences[0], Experiment{dirs[0], holding(t, otherClock)}); got != want || err != nil {
+		if got, err := IsOrderOfLines(dirs, differences[0], Between(dirs[0], holding(t, otherClock))); got != want || err != nil {
 			t.Errorf("%q: %v, %v", outside, got, err)
 		}
 	}

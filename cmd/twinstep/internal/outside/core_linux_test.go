@@ -27,6 +27,22 @@ func TestAProgramSeesAllOurCoresOrOne(t *testing.T) {
 	}
 }
 
+func TestAPauseReachesAGrandchildAndEnds(t *testing.T) {
+	useSystemPrograms(t)
+	cmd := exec.Command("sh", "-c", `sh -c 'trap "echo continued; exit" CONT; echo ready; while :; do :; done'; :`)
+	out, _ := cmd.StdoutPipe()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	var first, second string
+	fmt.Fscanln(out, &first)
+	pauseAll(0)
+	fmt.Fscanln(out, &second)
+	if err := cmd.Wait(); err != nil || second != "continued" {
+		t.Errorf("it said %q and %q, and ended with %v", first, second, err)
+	}
+}
+
 func TestTheCopyOfAProgramRunsWhileOtherProcessesAreStarted(t *testing.T) {
 	program, err := exec.LookPath("true")
 	if err != nil {

@@ -45,11 +45,14 @@ func (j Job) view(own string) (v home.View) {
 	return v
 }
 
-func (run kept) enterImage() error {
+// enterView changes only the folder, unless there is an image.
+func (run kept) enterView() error {
 	if users, _ := os.ReadFile("/proc/self/uid_map"); !bytes.HasSuffix(users, []byte(" 1\n")) {
 		return errors.New("it has no namespaces of its own")
 	} else if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return err
+	} else if !run.Root.IsImage {
+		return unix.Mount(run.Copy, run.Folder, "", unix.MS_BIND, "")
 	} else if err := run.merge("/", true); err != nil {
 		return err
 	} else if err := unix.Mount(run.Copy, run.View+run.Folder, "", unix.MS_BIND, ""); err != nil {

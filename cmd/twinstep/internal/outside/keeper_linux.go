@@ -30,15 +30,20 @@ type kept struct {
 	Root home.Root
 	// Copy is where the job runs. With an image it goes in the place of Folder, in the new directory View, which becomes "/".
 	Copy, Folder, View string
+	// AtOwnPath puts it there with no image too.
+	AtOwnPath bool
 
-	Path            string
-	Args, Writable  []string
-	OneCore, HasMPI bool
-	Timeout         time.Duration
-	Cores           int
+	Path                 string
+	Args, Writable       []string
+	OneCore, HasMPI      bool
+	Timeout              time.Duration
+	PauseAfter, PauseFor time.Duration
+	Cores                int
 	// StandIns are the texts that a job has in place of some files of its image.
 	StandIns map[string][]byte
 }
+
+func (run kept) hasNamespaces() bool { return run.Root.IsImage || run.AtOwnPath }
 
 // An outcome is what it writes to its fourth descriptor.
 type outcome struct {
@@ -54,7 +59,7 @@ func (o outcome) Unwrap() error { return o.Errno }
 
 // runKept returns how long a command would take on a worker's cores. It keeps what it makes at paths that begin with prefix.
 func (j Job) runKept(cmd *exec.Cmd, writable []string, prefix string) (time.Duration, error) {
-	run := kept{j.Root, cmd.Dir, j.Home.Folder, prefix + "view", cmd.Path, nil, writable, j.OneCore, j.HasMPI, j.Timeout, max(j.Cores, 1), nil}
+	run := kept{j.Root, cmd.Dir, j.Home.Folder, prefix + "view", j.AtOwnPath, cmd.Path, nil, writable, j.OneCore, j.HasMPI, j.Timeout, j.PauseAfter, j.PauseFor, max(j.Cores, 1), nil}
 	if j.Root.IsImage {
 		run.Root.View, run.StandIns = j.view(path.Dir(prefix)), j.Home.UsersAndGroups()
 	}
@@ -70,15 +75,15 @@ func (j Job) runKept(cmd *exec.Cmd, writable []string, prefix string) (time.Dura
 	cmd.Path, cmd.Args, cmd.ExtraFiles = "/proc/self/exe", append([]string{os.Args[0], KeeperCommand, prefix + "kept"}, cmd.Args...), []*os.File{said}
 	cmd.Cancel = func() error { return cmd.Process.Signal(unix.SIGTERM) }
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGTERM}
-	if a := cmd.SysProcAttr; j.Root.IsImage {
+	if a := cmd.SysProcAttr; run.hasNamespaces() {
 		a.Cloneflags, a.AmbientCaps = unix.CLONE_NEWUSER|unix.CLONE_NEWNS, []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_SYS_CHROOT}
 		a.UidMappings = []syscall.SysProcIDMap{{ContainerID: os.Getuid(), HostID: os.Getuid(), Size: 1}}
 		a.GidMappings = []syscall.SysProcIDMap{{ContainerID: os.Getgid(), HostID: os.Getgid(), Size: 1}}
 	}
 	runtime.LockOSThread() // that signal is sent when this thread ends
 	defer runtime.UnlockOSThread()
-	if err = cmd.Start(); err != nil && j.Root.IsImage && !errors.Is(err, unix.E2BIG) {
-		return 0, fmt.Errorf("an image needs a user namespace, which this system does not give: %v", err)
+	if err = cmd.Start(); err != nil && run.hasNamespaces() && !errors.Is(err, unix.E2BIG) {
+		return 0, fmt.Errorf("it needs a user namespace, which this system does not give: %v", err)
 	} else if err != nil {
 		return 0, err
 	} else if err := cmd.Wait(); err != nil {
@@ -115,9 +120,9 @@ func Keep(args []string) error {
 
 func (run kept) toItsEnd() (time.Duration, error) {
 	cmd := &exec.Cmd{Path: run.Path, Args: run.Args, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
-	if run.Root.IsImage {
-		if err := run.enterImage(); err != nil {
-			return 0, fmt.Errorf("entering the image: %v", err)
+	if run.hasNamespaces() {
+		if err := run.enterView(); err != nil {
+			return 0, fmt.Errorf("mounting its files: %v", err)
 		}
 		if cmd.Dir = run.Folder; len(run.Writable) > 0 {
 			run.Writable = append(run.Writable, run.Folder)
@@ -131,6 +136,9 @@ func (run kept) toItsEnd() (time.Duration, error) {
 			killChildren()
 		}
 	}()
+	if run.PauseFor > 0 {
+		time.AfterFunc(run.PauseAfter, func() { pauseAll(run.PauseFor) })
+	}
 	began := time.Now()
 	err := Job{OneCore: run.OneCore, HasMPI: run.HasMPI, Timeout: run.Timeout, afterFirst: reapOrphans}.runConfined(cmd, run.Writable)
 	var used unix.Rusage
@@ -152,13 +160,34 @@ func reapOrphans(hasFailed bool) {
 
 // killChildren ends those of the keeper, which then adopts theirs.
 func killChildren() {
-	lists, _ := filepath.Glob("/proc/self/task/*/children")
+	for _, id := range childrenOf("self") {
+		unix.Kill(id, unix.SIGKILL)
+	}
+}
+
+// pauseAll stops all that descend from the keeper for a time. Each is stopped before its children are listed, so that it starts and reaps none meanwhile.
+func pauseAll(length time.Duration) {
+	var stopped []*os.Process // each holds a descriptor, so a number that is used again does no harm
+	for ids := childrenOf("self"); len(ids) > 0; ids = ids[1:] {
+		if p, err := os.FindProcess(ids[0]); err == nil && p.Signal(unix.SIGSTOP) == nil {
+			stopped, ids = append(stopped, p), append(ids, childrenOf(strconv.Itoa(p.Pid))...)
+		}
+	}
+	time.Sleep(length)
+	for _, p := range slices.Backward(stopped) {
+		p.Signal(unix.SIGCONT)
+	}
+}
+
+func childrenOf(process string) (ids []int) {
+	lists, _ := filepath.Glob("/proc/" + process + "/task/*/children")
 	for _, list := range lists {
 		text, _ := os.ReadFile(list)
 		for _, word := range strings.Fields(string(text)) {
 			if id, _ := strconv.Atoi(word); id > 0 {
-				unix.Kill(id, unix.SIGKILL)
+				ids = append(ids, id)
 			}
 		}
 	}
+	return ids
 }

@@ -21,6 +21,16 @@ func linksIn(folder string) map[string]fs.FileInfo {
 	return links
 }
 
+// redirectLinks is for a job that has seen its folder at another path. The links that it has made to that path then lead into the folder again.
+func redirectLinks(folder, seen string, before map[string]fs.FileInfo) (err error) {
+	for link := range linksIn(folder) {
+		if target, _ := os.Readlink(link); seen != folder && before[link] == nil && home.Within(seen, target) && !home.Within(folder, target) {
+			err = errors.Join(err, os.Remove(link), os.Symlink(folder+target[len(seen):], link))
+		}
+	}
+	return err
+}
+
 // settleLinks does what the jail does at a job's exit: each link that the job has made to what it wrote becomes a copy of that.
 func settleLinks(folder string, before map[string]fs.FileInfo) (err error) {
 	copies, gone := map[string]string{}, map[string]bool{}

@@ -43,6 +43,8 @@ type Job struct {
 	UsesStreams bool
 	// Timeout is zero for a job that may take any time.
 	Timeout time.Duration
+	// If PauseFor is set, all its processes stand still for that long, once it has run for PauseAfter.
+	PauseAfter, PauseFor time.Duration
 	// Cores is how many a worker would give it. That only changes the time that [Job.Run] reports.
 	Cores int
 	// OneCore shows the job one core, in place of all that we have.
@@ -51,6 +53,8 @@ type Job struct {
 	HasMPI bool
 	// Unconfined lets the job write wherever the lab may.
 	Unconfined bool
+	// AtOwnPath shows the job its copy at the path of the lab's folder, as an image always does. That needs a user namespace.
+	AtOwnPath bool
 
 	// afterFirst, if set, waits for the job's other processes.
 	afterFirst func(hasFailed bool)
@@ -65,6 +69,9 @@ const KeeperCommand = "outside-child"
 // sharedMemory is where libraries make their semaphores.
 const sharedMemory = "/dev/shm"
 
+// rootSuffix makes, from the name of a run's folder, that of the directory below which it runs.
+const rootSuffix = ".root"
+
 // untouched is the modification time that an input's copy is given after the run, to tell it from the outputs.
 var untouched = time.Unix(1e9, 0)
 
@@ -72,7 +79,7 @@ var untouched = time.Unix(1e9, 0)
 // copies of its inputs, so it cannot change them. As in the jail, what it prints becomes
 // the files "stdout" and "stderr".
 func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
-	root, scratch := dir+".root", dir+".tmp"
+	root, scratch := dir+rootSuffix, dir+".tmp"
 	folder := root + j.Home.Folder
 	err := errors.Join(os.MkdirAll(folder, 0o777), os.Mkdir(scratch, 0o777))
 	for _, in := range j.Inputs {
@@ -105,10 +112,14 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 	j.giveLabsModes(folder, inputs)
 	j.relabel(top, inputs)
 	giveFarDates(inputs)
-	if slices.Contains(j.Env, "HOME="+j.Home.Folder) {
-		j.Env = append(slices.Clip(j.Env), "HOME="+folder)
+	seen := folder
+	if j.AtOwnPath {
+		seen = j.Home.Folder
 	}
-	j.Env = append(slices.Clip(j.Env), "PWD="+folder, "TMPDIR="+scratch)
+	if slices.Contains(j.Env, "HOME="+j.Home.Folder) {
+		j.Env = append(slices.Clip(j.Env), "HOME="+seen)
+	}
+	j.Env = append(slices.Clip(j.Env), "PWD="+seen, "TMPDIR="+scratch)
 	writable := []string{root, scratch, "/tmp", dir + ".stdout", dir + ".stderr"} // a script opens those two again, as /dev/stdout
 	if !home.Within(sharedMemory, j.Home.Folder) {
 		writable = append(writable, sharedMemory)
@@ -128,7 +139,7 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 			os.Chtimes(path, untouched, untouched)
 		}
 	}
-	return took, cmp.Or(err, settleLinks(folder, links), addStreams(folder, dir+"."), os.Rename(folder, dir))
+	return took, cmp.Or(err, redirectLinks(folder, seen, links), settleLinks(folder, links), addStreams(folder, dir+"."), os.Rename(folder, dir))
 }
 
 // labsFiles describes, by path, the files of the lab's real folder that the job uses, unless it is kept from changing them.

@@ -15,8 +15,8 @@ import (
 // Ranks run side by side outside the jail, and in a fixed order in it. This file tells what that alone can change,
 // and what the real MPI adds.
 
-// isSmallText reports whether the file is a text on both sides, and can be read whole.
-func (d Difference) isSmallText() bool {
+// IsSmallText reports whether the file is a text on both sides, and can be read whole.
+func (d Difference) IsSmallText() bool {
 	const mostBytes = 256 << 20
 	return !slices.ContainsFunc(d.Sides[:], func(s Side) bool { return s.Missing || s.Binary || s.Size > mostBytes })
 }
@@ -24,14 +24,14 @@ func (d Difference) isSmallText() bool {
 // IsOrderOfLines reports whether a text has the same lines after two runs, in any order, but for what the experiments account for.
 // It leaves sorted copies beside the folders.
 func IsOrderOfLines(dirs [2]string, d Difference, experiments ...Experiment) (bool, error) {
-	if !d.isSmallText() {
+	if !d.IsSmallText() {
 		return false, nil
 	}
-	pairs := append([]Experiment{dirs}, experiments...)
+	pairs := append([]Experiment{{Runs: dirs}}, experiments...)
 	for i, pair := range pairs {
-		for side, dir := range pair {
-			pairs[i][side] = dir + ".sorted"
-			if err := sortLines(filepath.Join(pairs[i][side], d.Name), filepath.Join(dir, d.Name)); err != nil {
+		for side, dir := range pair.Runs {
+			pairs[i].Runs[side] = dir + ".sorted"
+			if err := sortLines(filepath.Join(pairs[i].Runs[side], d.Name), filepath.Join(dir, d.Name)); err != nil {
 				return false, err
 			}
 		}
@@ -95,7 +95,7 @@ var warningOfMPI = regexp.MustCompile(`(?m)^(\[WARNING\] yaksa: .*|\[[\w.-]+(:\d
 // dropWarnings takes those out of the second run's texts, unless the first run has their like.
 func dropWarnings(first string, second *os.Root, differences []Difference) (changed int, err error) {
 	for _, d := range differences {
-		if !d.isSmallText() {
+		if !d.IsSmallText() {
 			continue
 		}
 		own, _ := os.ReadFile(filepath.Join(first, d.Name))

@@ -10,9 +10,21 @@ import (
 	"slices"
 )
 
-// An Experiment is the folders of two runs that were alike but for one cause. Whatever differs
+// An Experiment has the folders of two runs that were alike but for one cause. Whatever differs
 // between them depends on that cause.
-type Experiment [2]string
+type Experiment struct {
+	Runs [2]string
+	// WordsOnly is for a cause that only changes figures in a text. It then accounts for no block, no file's name, and no line with other words than its own.
+	WordsOnly bool
+}
+
+// Between returns the experiment that has these two runs.
+func Between(first, second string) Experiment { return Experiment{Runs: [2]string{first, second}} }
+
+// OfWords is [Between] for one that accounts only for words.
+func OfWords(first, second string) Experiment {
+	return Experiment{Runs: [2]string{first, second}, WordsOnly: true}
+}
 
 // Remaining returns those differences between two runs that the experiments do not account for.
 // Each then shows its first such place.
@@ -22,7 +34,7 @@ type Experiment [2]string
 func Remaining(dirs [2]string, differences []Difference, experiments ...Experiment) (remaining []Difference, err error) {
 	renamed := 0
 	for _, d := range differences {
-		remains, err := d.seek(append([]Experiment{dirs}, experiments...))
+		remains, err := d.seek(append([]Experiment{{Runs: dirs}}, experiments...))
 		if err != nil {
 			return nil, err
 		}
@@ -46,7 +58,7 @@ func (d *Difference) seek(pairs []Experiment) (found bool, err error) {
 	files := make([][2]*bufio.Reader, len(pairs))
 	for i, pair := range pairs {
 		var missing [2]bool
-		for side, dir := range pair {
+		for side, dir := range pair.Runs {
 			file, err := openLeft(dir, d.Name)
 			if missing[side] = errors.Is(err, fs.ErrNotExist); missing[side] {
 				files[i][side] = bufio.NewReader(bytes.NewReader(nil))
@@ -57,7 +69,7 @@ func (d *Difference) seek(pairs []Experiment) (found bool, err error) {
 			defer file.Close()
 			files[i][side] = bufio.NewReader(file)
 		}
-		if i > 0 && missing[0] != missing[1] { // even its name depends on the cause
+		if i > 0 && !pair.WordsOnly && missing[0] != missing[1] { // even its name depends on the cause
 			return false, nil
 		}
 	}
@@ -77,7 +89,7 @@ func (d *Difference) seek(pairs []Experiment) (found bool, err error) {
 		if len(pieces[0][0])+len(pieces[0][1]) == 0 {
 			return false, nil
 		}
-		if !bytes.Equal(pieces[0][0], pieces[0][1]) && !accountedFor(pieces[0], pieces[1:], binary) {
+		if !bytes.Equal(pieces[0][0], pieces[0][1]) && !accountedFor(pieces[0], pieces[1:], pairs[1:], binary) {
 			d.Line, d.Offset = line, offset
 			at := 0
 			for at < min(len(pieces[0][0]), len(pieces[0][1])) && pieces[0][0][at] == pieces[0][1][at] {
@@ -108,13 +120,18 @@ func nextPiece(file *bufio.Reader, binary bool) (piece []byte, err error) {
 }
 
 // accountedFor reports whether each word that differs between two pieces also differs in some experiment.
-func accountedFor(pieces [2][]byte, experiments [][2][]byte, binary bool) bool {
+func accountedFor(pieces [2][]byte, inExperiments [][2][]byte, experiments []Experiment, binary bool) bool {
 	changed, aligned := changedWords(pieces)
-	for _, e := range experiments {
+	for i, e := range inExperiments {
 		if bytes.Equal(e[0], e[1]) {
 			continue
 		}
 		theirs, theirsAligned := changedWords(e)
+		if experiments[i].WordsOnly {
+			if _, isSameLine := changedWords([2][]byte{pieces[0], e[0]}); binary || !aligned || !theirsAligned || !isSameLine {
+				continue
+			}
+		}
 		maps.DeleteFunc(changed, func(word int, _ bool) bool { return theirs[word] })
 		// Without the same number of words on both sides, we cannot tell which is which.
 		if len(changed) == 0 || binary || !aligned || !theirsAligned {
