@@ -38,12 +38,10 @@ Experiments have no meters, so their clock does not follow the work. A loop that
 and any time that the other clock had left alike was put down to rewriting. It is now compared with a control, which has the same steps, and the message shows the line that differs.
 Those experiments also keep the stubs that read the clock.
 
-We guessed that this and the memory would be enough for MOM6. It failed twice more, with "cannot tell why", each time in its table of 70 routines:
+We guessed that this and the memory would be enough for MOM6. It failed twice more, with "cannot tell why", each time in its table of routines:
 
-| word | job | other clock | two runs outside | experiment that changes it |
-| --- | --- | --- | --- | --- |
-| a routine's share | 0.001 | not kept | 0.002, and not seen to differ | the control against the other clock |
-| the spread of a time among ranks | 0.000000 | 0.000000 | 0.000001 twice | a clock with another speed in each process |
+- A routine's share of the time was 0.010 with no meters and 0.002 outside, and no experiment had changed it. So the control is now also compared with the other clock.
+- The spread of a time among ranks was 0.000000 by both clocks, and 0.000001 in both runs outside. So a third clock has another speed in each process.
 
 That clock also leaps once, which makes nearly every share zero. One case is left: a share that is zero by every clock of the jail's, and steady outside. MOM6 has several that are 0.000 in a job and 0.007 outside.
 So the last experiment pauses a run outside for twice its length. So far only a made-up model is known to need that.
