@@ -99,7 +99,7 @@ deal_commands() {
 	return $status
 }
 
-# Tests' names are sentences, and about half of them begin with "A".
+# Tests' names are sentences, so over half of them begin with "A".
 commands_from_a() { deal_commands '^TestA'; }
 other_commands() { deal_commands '^(Test[^A]|Fuzz|Example)'; }
 

@@ -1,0 +1,49 @@
+# CI runs in lanes, and no step waits for chance
+
+**Problem.** `.ci/run` took 45 minutes, and four of the last five changes that were sent to it failed: on format, on an assumption about the machine, on a race with real time, and probably on chance.
+It stopped at its first failure, so each run found one fault. It printed no step's processor time. The target is 20 minutes on 32 cores, which is 38,400 s of processor time.
+
+## Our wrong guess
+
+An earlier study put 1,700 of the 2,647 s in steps that took turns, and we expected lanes alone to reach the target. But those steps were not idle. They filled all 32 cores.
+**The gate is bound by processor time.** Lanes only pack it better.
+
+These were measured beside other work, at a load of 150 to 290, so they err on the high side.
+
+| step, as it was | seconds of the processor |
+| --- | --- |
+| the commands' tests under the race detector | over 10,000: a third of them took 4,800, and we stopped there |
+| the same without it | over 5,000 |
+| every cheat against every other | 5,280 |
+| bugs planted in the ledger, each compiled anew | 4,048 |
+| the scripts under the race detector; the other packages | 2,493; 1,848 |
+| the scripts of fixed bugs | 1,712 |
+
+## What each change gained
+
+| change | gain | price |
+| --- | --- | --- |
+| The scripts of bugs share one build. A failed build fails them, where it skipped them. | 1,712 s fell to 827. | |
+| Tests of open bugs move to `.ci/extra`. They could not fail the gate. | Not measured. It built six old commits. | Nothing runs that script by itself. |
+| The race detector leaves out the built-in model, in the commands' tests. | One test fell from 101 s to 27, with more left out than now. A test of `exec` fell only from 23 to 20. | The model's own tests, and a node's, still watch it. |
+| The detector watches the shell sessions around `exec` only in `exec_linux_test.go`. | About two thirds of that step, by the tests' elapsed times. | A race that only those 220 tests reach shows first in `.ci/extra`. Each still runs without the detector, with all its checks. |
+| Four lanes of eight cores take steps from shared lists, longest first. Steps that only compute get the idle time. | See the last section. | A test has 8 cores, and not 32. |
+| A failure stops no other step, and every step prints its times. | Our first run found five faults at once. | |
+
+## Taking chance out
+
+| chance | what we did |
+| --- | --- |
+| The log's draws sample one stretch of some jobs, and caught a test's colluders once in 12,500 runs. | A test build takes a fixed seed, the same for every entry. A seed that is only fixed for each index would not do, since timing decides a command's index. The tests of alarms in Python and the browser share a cluster with tests that need real draws, and keep their chance. |
+| The log's tests had real sockets, and an election after 400 ms. | 51 of the 85 run on a fake clock and a network in memory. 25 runs of each found one leak: Raft never answers a proposal that is queued as it shuts down. Tests with a slow or halted disk wait inside a lock, which stops a fake clock, so they keep the real one. |
+| On the fake clock, 21 of 60 random faults met a call in flight, against 42. | The thorough run plays both clocks. |
+| `drill attack` limited ratios of time. | The gate gives it `--untimed`, and `.ci/extra` keeps the limits. The simulated attacks limit the same ratios, with no chance. Its limit on trusted work stays in the gate. |
+| A pinned root was not compared under another compiler. | That fails the gate. |
+
+Not done: a fake clock for a whole node, and a cheat that is sure to reach the output. Some simulator tests pass by their seed, and any change to the order of scheduling rolls those dice again.
+
+## What failed
+
+- **Leaving wazero and the x86 decoder out of the detector too** (dc4c5cfb). It then reported hundreds of races that were none, all across a `sync.Map` or the like. We think that the linker had kept an unwatched copy of a generic function of package sync. With only the model left out there are none.
+- **Six processes of tests on eight cores.** Two chains of nights waited two minutes in vain for a command. A lane now has three.
+- **Timing steps at a low priority beside other work.** Linux shares the cores between sessions first, so `nice` did nothing there, and the idle steps hardly ran.
