@@ -91,7 +91,7 @@ deal_commands() {
 	cd cmd/twinstep || return
 	names=$("$tests" -test.list "$pattern" | grep -E '^(Test|Fuzz|Example)' | grep -vx TestScripts)
 	for ((hand = 0; hand < hands; hand++)); do
-		"$tests" ${CI_LOGS:+-test.v} -test.timeout 80m -test.run "^($(sed -n "$((hand + 1))~${hands}p" <<<"$names" | paste -sd'|'))\$" -test.skip KnownBug >"$tests.$hand" 2>&1 &
+		"$tests" ${CI_LOGS:+-test.v} -test.paniconexit0 -test.timeout 80m -test.run "^($(sed -n "$((hand + 1))~${hands}p" <<<"$names" | paste -sd'|'))\$" -test.skip KnownBug >"$tests.$hand" 2>&1 &
 		dealt+=($!)
 	done
 	for hand in "${dealt[@]}"; do wait "$hand" || status=$?; done
