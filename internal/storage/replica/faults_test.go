@@ -21,53 +21,61 @@ import (
 func TestConfirmedWritesSurviveRandomFaults(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	faults := 6
-	if os.Getenv("TWINSTEP_THOROUGH") == "1" {
+	faults, thorough := 6, os.Getenv("TWINSTEP_THOROUGH") == "1"
+	if thorough {
 		faults = 150
 	}
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
-			onFakeClock(t, func(t *testing.T) {
-				c := newCluster(t, size)
-				c.tuning.windowEntries = 16
-				c.start(c.all()...)
-				c.settle()
-				load := startCounters(c)
-				oldDisks := map[int]*memdisk.Disk{}
-				for range faults {
-					victim := 1 + rand.N(size)
-					if leader := c.settle(); rand.N(2) == 0 {
-						victim = leader
-					}
-					fault := []string{"power", "all power", "wipe", "roll back", "cut off"}[rand.N(5)]
-					t.Logf("%s: node %d", fault, victim)
-					switch fault {
-					case "cut off":
-						c.isolate(victim, true)
-						time.Sleep(rand.N(4 * c.tuning.silence))
-						c.isolate(victim, false)
-					case "all power":
-						c.crash(c.all()...)
-						c.start(c.all()...)
-					default:
-						c.crash(victim)
-						old := oldDisks[victim]
-						oldDisks[victim] = c.copyDisk(victim)
-						if fault == "wipe" {
-							c.wipe(victim)
-						} else if fault == "roll back" && old != nil {
-							c.nodes[victim].disk = old
-						}
-						time.Sleep(rand.N(c.tuning.silence))
-						c.start(victim)
-					}
-					load.follow()
-					c.put(victim, "alive", fault)
-				}
-				load.finish()
-			})
+			onFakeClock(t, func(t *testing.T) { playRandomFaults(t, size, faults) })
 		})
+		if thorough { // work takes no time on the fake clock, so there a fault meets a call only half as often
+			t.Run(fmt.Sprint(size, " nodes on the real clock"), func(t *testing.T) {
+				t.Parallel()
+				playRandomFaults(t, size, faults)
+			})
+		}
 	}
+}
+
+func playRandomFaults(t *testing.T, size, faults int) {
+	c := newCluster(t, size)
+	c.tuning.windowEntries = 16
+	c.start(c.all()...)
+	c.settle()
+	load := startCounters(c)
+	oldDisks := map[int]*memdisk.Disk{}
+	for range faults {
+		victim := 1 + rand.N(size)
+		if leader := c.settle(); rand.N(2) == 0 {
+			victim = leader
+		}
+		fault := []string{"power", "all power", "wipe", "roll back", "cut off"}[rand.N(5)]
+		t.Logf("%s: node %d", fault, victim)
+		switch fault {
+		case "cut off":
+			c.isolate(victim, true)
+			time.Sleep(rand.N(4 * c.tuning.silence))
+			c.isolate(victim, false)
+		case "all power":
+			c.crash(c.all()...)
+			c.start(c.all()...)
+		default:
+			c.crash(victim)
+			old := oldDisks[victim]
+			oldDisks[victim] = c.copyDisk(victim)
+			if fault == "wipe" {
+				c.wipe(victim)
+			} else if fault == "roll back" && old != nil {
+				c.nodes[victim].disk = old
+			}
+			time.Sleep(rand.N(c.tuning.silence))
+			c.start(victim)
+		}
+		load.follow()
+		c.put(victim, "alive", fault)
+	}
+	load.finish()
 }
 
 type counters struct {
