@@ -41,6 +41,8 @@ A run has 128 steps, by `--function`. Automatic steps would give it twenty, and 
 
 ## What to check before the nights are frozen
 
+[An independent check](runs/check-of-the-hard-nights.md) answers these, and corrects the figures in 2 and 3.
+
 1. **Can the targets be reached?** An earlier study's model of time played the first five nights, 40 seeds each, with `--clock 60` and whole cores. It was not made for machines that arrive late, and real ratios have been higher than its own.
    None of its designs helps `many_lost`, where a run on the slowest machine takes two thirds of the limit. That night may need a gentler fleet, or a placement that the model lacks. We did not look into the 2.02.
 
