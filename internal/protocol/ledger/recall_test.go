@@ -515,26 +515,3 @@ func TestAThirdPartyThatNeverStartsCannotKeepARecallOpen(t *testing.T) {
 		p.do(&ledgerpb.Close{Reason: ledgerpb.Close_REASON_NOT_STARTED, Batch: 1, Draw: uint32(len(job.Draws) - 1)})
 	}
 }
-
-// Closing the job releases the third party's run, so that party can be drawn again. No worker's change need follow to start a review.
-func TestARecallThatEveryPartyHasRunOpensWhenTheirRunsAreReleased(t *testing.T) {
-	p := newPlot(t, Lasting)
-	p.Applied = nil // which would find the same
-	p.join("north", "another", truthful)
-	p.Cast(p.Horizon(), truthful)
-	p.Cast(p.Horizon()+1, truthful)
-	p.play(Lasting, p.bonnie, p.clyde)
-	p.again(p.audit(1), p.pool)
-	p.again(3, p.north)
-	for range 3 {
-		p.Do(p.Grant(ledger.JobID{Batch: 3}, p.pool.Id))
-		p.do(BlameProgram(p.Horizon() - 1))
-	}
-	p.measure(p.north, pb.Action_ACTION_QUARANTINE)
-	if err := p.CheckShortcuts(p.Store); err != nil {
-		t.Error("it stays blocked:", err)
-	}
-	if p.audit(3); p.again(3, p.pool).Recall != pb.Recall_RECALL_CONFIRMED {
-		t.Error("an audit does not end it:", Describe(p.job(3)))
-	}
-}

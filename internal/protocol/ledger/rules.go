@@ -97,9 +97,6 @@ func (t *tx) settle(job *ledgerpb.Job) {
 		for _, a := range escaped {
 			t.find(trust.Unjudged, Held{a, job})
 		}
-		if job.Recall == recallBlocked && t.remedy(job).Kind != game.Block { // a party whose run is released may be drawn again
-			t.openRecall(job)
-		}
 	}
 }
 
