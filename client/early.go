@@ -34,7 +34,10 @@ func (c *Client) DownloadTo(ctx context.Context, batch string, to *Folder, wait 
 		_, absent := os.Stat(to.Path)
 		h, isCutOff, waited := c.newHoard(to), false, false
 		defer func() {
-			if h.release(isCutOff || ctx.Err() != nil); absent != nil && !waited {
+			// A download that was only interrupted keeps its hoard for the next. One that its caller ends for a cause does not.
+			cause := context.Cause(ctx)
+			isInterrupted := errors.Is(cause, context.Canceled) || errors.Is(cause, context.DeadlineExceeded)
+			if h.release(isCutOff || isInterrupted); absent != nil && !waited {
 				os.Remove(to.Path) // if that was made only for the hoard, and is empty now
 			}
 		}()

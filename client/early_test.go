@@ -23,7 +23,7 @@ import (
 func TestOutputsAreFetchedDuringTheWaitAndNamedOnlyAfterIt(t *testing.T) {
 	long.Test(t)
 	errGaveUp := errors.New("the wait failed")
-	for name, waitErr := range map[string]error{"to the end": nil, "in vain": errGaveUp} {
+	for name, waitErr := range map[string]error{"to the end": nil, "in vain": errGaveUp, "called off": errGaveUp} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, nodes := fakeCluster(t, 1)
@@ -35,7 +35,12 @@ func TestOutputsAreFetchedDuringTheWaitAndNamedOnlyAfterIt(t *testing.T) {
 				fetches.Add(1)
 				blobs.ServeHTTP(w, r)
 			})
+			ctx, callOff := context.WithCancelCause(t.Context())
+			defer callOff(nil)
 			wait := func(context.Context) error {
+				if name == "called off" {
+					defer callOff(errGaveUp)
+				}
 				for fetched := []string{}; len(fetched) < 2; time.Sleep(10 * time.Millisecond) {
 					fetched, _ = filepath.Glob(filepath.Join(dir, ".partial-*", "outputs", "[a-z]*"))
 				}
@@ -48,7 +53,7 @@ func TestOutputsAreFetchedDuringTheWaitAndNamedOnlyAfterIt(t *testing.T) {
 				return waitErr
 			}
 			var last error
-			for _, last = range c.DownloadAfter(t.Context(), "b", dir, wait) {
+			for _, last = range c.DownloadAfter(ctx, "b", dir, wait) {
 			}
 			if fetches.Load() != 2 {
 				t.Errorf("two outputs took %d fetches", fetches.Load())

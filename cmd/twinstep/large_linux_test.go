@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -41,21 +40,10 @@ func memoryOf(pid string) (total int) {
 	return total
 }
 
-// peakMemory follows the process that keeps its files in home, until ctx ends.
-func peakMemory(ctx context.Context, home string) (peak int) {
-	var pid string
+// peakMemory follows a process until ctx ends.
+func peakMemory(ctx context.Context, p *local.Process) (peak int) {
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		// It may have found a child that had not yet left its parent's command line, and has ended since.
-		if now := memoryOf(pid); pid != "" && now > 0 {
-			peak = max(peak, now)
-			continue
-		}
-		commands, _ := filepath.Glob("/proc/[0-9]*/cmdline")
-		for _, path := range commands {
-			if command, _ := os.ReadFile(path); bytes.Contains(command, []byte(filepath.Join(home, "data"))) {
-				pid = filepath.Base(filepath.Dir(path))
-			}
-		}
+		peak = max(peak, memoryOf(strconv.Itoa(p.ID())))
 	}
 	return peak
 }
@@ -92,24 +80,22 @@ func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testin
 	var meters sync.WaitGroup
 	defer meters.Wait()
 	defer stopMeasuring()
-	measure := func(name string, limitBytes int) {
+	measure := func(p *local.Process, limitBytes int) {
 		meters.Go(func() {
-			peak := peakMemory(measuring, filepath.Join(dir, name))
-			if t.Logf("%s peaked at %d MB, of %d allowed", name, peak/1e6, limitBytes/1e6); peak == 0 || peak > limitBytes && !local.WithRaceDetector() {
+			peak := peakMemory(measuring, p)
+			if t.Logf("%s peaked at %d MB, of %d allowed", p.Name, peak/1e6, limitBytes/1e6); peak == 0 || peak > limitBytes && !local.WithRaceDetector() {
 				t.Fail()
 			}
 		})
 	}
-	hire := func(w local.Worker) {
+	hire := func(w local.Worker) *local.Process {
 		w.Owner = w.Name
-		_, err := cluster.AddWorker(ctx, w)
+		p, err := cluster.AddWorker(ctx, w)
 		must(err)
+		return p
 	}
 	for _, node := range cluster.Coordinators {
-		measure(node.Name, 16*stateMiB<<20+300e6)
-	}
-	for _, name := range []string{"north", "south"} {
-		measure(name, 4*stateMiB<<20+100e6)
+		measure(node, 16*stateMiB<<20+300e6)
 	}
 
 	began := time.Now()
@@ -125,7 +111,7 @@ func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testin
 		return len(said) > 0, err
 	}))
 	for _, name := range []string{"north", "south"} {
-		hire(local.Worker{Name: name})
+		measure(hire(local.Worker{Name: name}), 4*stateMiB<<20+100e6)
 		must(c.DeclareOwner(ctx, name, 128)) // only they have room for the large jobs, so they must hold the weight for a draw
 	}
 	for _, name := range []string{"east", "west"} {

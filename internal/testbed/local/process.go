@@ -38,6 +38,16 @@ type Process struct {
 	searchedBytes int64 // of its log
 }
 
+// ID returns the system's number for the process, or zero if it has not been started or has been killed.
+func (p *Process) ID() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life == nil {
+		return 0
+	}
+	return p.life.process.Pid
+}
+
 type life struct {
 	process *os.Process
 	ended   chan struct{}
