@@ -30,3 +30,10 @@ The siege by one party that sometimes passed its limit on trusted work [has been
 On ad7baa09, on a busy machine, `TestAnAuditWaitsForTheOutputOfARecallsReplay` waited 180 s in vain for its first batch. Its node's own slot is drained, so a job that came to need a replay would wait like that, but nothing shows that one did.
 It did not come again in 678 runs: 654 of them with 50 or 60 at a time on 8 cores, and 24 with the process paused for 6 s.
 A [sampled stretch](../bugs/b2-flaky-30-sample-catches-the-colluders.md) causes just such a wait, once in 6,250 runs, and [did so with shorter jobs](../bugs/b2-flaky-43-a-sample-refutes-the-colluders.md). The test now has a spare job.
+
+## Five batches that each kept one recall open
+
+On 3928275e, on starved cores, `exec` had not ended after 300 s in the kit's scenario `commands` ([the record](promises-on-3928275e.md)). A later reading of that record found five batches with exactly one open recall each.
+Before that, three of them had shown one more open recall than they had recalls in all. So that one is probably no job, but the count that stands for a backlog which reaches the batch.
+What the backlog waited for is not in the record, since `status` gives reasons only for running batches. The oldest batch's own recalls were still ending, one in 10 to 40 s, until shortly before the last reading.
+We do not know whether 810e1c4c would have done the same. Play it again on quiet cores, with `KEEP=1 check/run.sh BINARY FOLDER --seed 90417 commands`.
