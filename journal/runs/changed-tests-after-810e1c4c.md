@@ -71,3 +71,14 @@ The new one also checks a verdict's owner, and that no attempt has two.
 - **Drifting alike** is now a limit, and no longer an open bug. The cluster does what it did, and [the argument](../drifting-alike.md) holds for the default settings. But the threat model no longer promises a fix.
 - **A late root** has a new exception: another machine of its party has sent a false one first. The old rule gave one more replay for each job, so the old row claimed too much.
 - **D175** no longer promises that semicolons are refused, since they are read.
+
+## A later reading, on 4623236e
+
+It ran nothing.
+
+| change | finding |
+| --- | --- |
+| The test of large states takes its processes from its cluster. | As strict. |
+| Five commands in `members.txtar` and `capture.txtar` exit 0 where there are user namespaces. | As strict about the lab's files. They do not assert that the repeat agreed, and an excused difference would pass too. |
+| A download keeps its early outputs only if it was interrupted. | Right on Go 1.26.8, where a signal's cause counts as a cancellation. An earlier 1.26 may not do that, and would then fetch them again after Ctrl-C. That was not checked. |
+| The mend of a false refusal under `timeout`. | Nothing in it depends on the host, or is missing from a saved state. |

@@ -62,4 +62,5 @@ With tiny runs they differ by 7.6 points: the cores were busy or stolen for 23.2
 ## Tiny runs
 
 The nodes ended 2,100 jobs a second, against 3,700. Their hosts were slower, and stole 14 to 22% of their time, and they now serve the download during the night. So this run cannot say whether the code is slower.
-[A comparison on one machine](the-redesign-against-810e1c4c.md) can.
+[On one machine](the-redesign-against-810e1c4c.md) the new code is as quick as the old. But that drill downloads only after its batch, so the early download is not cleared.
+The whole night, with its download, took 12.2 times its limit, against 13.8.
