@@ -47,3 +47,13 @@ Not done: a fake clock for a whole node, and a cheat that is sure to reach the o
 - **Leaving wazero and the x86 decoder out of the detector too** (dc4c5cfb). It then reported hundreds of races that were none, all across a `sync.Map` or the like. We think that the linker had kept an unwatched copy of a generic function of package sync. With only the model left out there are none.
 - **Six processes of tests on eight cores.** Two chains of nights waited two minutes in vain for a command. A lane now has three.
 - **Timing steps at a low priority beside other work.** Linux shares the cores between sessions first, so `nice` did nothing there, and the idle steps hardly ran.
+
+## Where it stands
+
+**The target is missed.** On 4623236e, with nothing else on 32 cores, the steps with timeouts had ended after 1,165 s, and all steps but one after 1,424 s. Those took 31,800 s of the processor.
+The last was every cheat against every other, which takes about 5,000 s more and ends on a few cores. Two earlier runs in lanes were stopped before their end. The second had [two](bugs/b3-gate-1-failed-comparison-left-hidden-outputs.md) [failures](bugs/b3-gate-2-test-of-memory-found-no-process.md).
+
+The sum is just under the 38,400 s of twenty minutes, so packing alone can hardly reach them. Two things stand in the way:
+
+- That search and the simulated attacks each have a long serial part, which gets only idle time for the first 1,000 s. They should be cut into steps, or have cores of their own.
+- The planted bugs take 4,057 s, much of it to compile the ledger once for each. One build with a switch for each bug would save that.
