@@ -50,8 +50,8 @@ Not done: a fake clock for a whole node, and a cheat that is sure to reach the o
 
 ## Where it stands
 
-**The target is missed.** On 4623236e, with nothing else on 32 cores, the steps with timeouts had ended after 1,165 s, and all steps but one after 1,424 s. Those took 31,800 s of the processor.
-The last was every cheat against every other, which takes about 5,000 s more and ends on a few cores. Two earlier runs in lanes were stopped before their end. The second had [two](bugs/b3-gate-1-failed-comparison-left-hidden-outputs.md) [failures](bugs/b3-gate-2-test-of-memory-found-no-process.md).
+**The target is missed: the gate takes 1,775 s,** against 2,647. That is one run, on 4623236e, with next to nothing else on 32 cores. The steps with timeouts had ended after 1,165 s, and all steps but one after 1,424 s. Those took 31,800 s of the processor.
+The last was every cheat against every other, which took 5,133 s more, and ran its last six minutes on about one core. Two earlier runs in lanes were stopped before their end. The second had [two](bugs/b3-gate-1-failed-comparison-left-hidden-outputs.md) [failures](bugs/b3-gate-2-test-of-memory-found-no-process.md).
 
 The sum is just under the 38,400 s of twenty minutes, so packing alone can hardly reach them. Two things stand in the way:
 
