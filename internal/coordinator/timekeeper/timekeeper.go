@@ -5,6 +5,7 @@
 package timekeeper
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -59,9 +60,12 @@ type Keeper struct {
 
 	inTouch atomic.Bool                  // it was ready, and in touch with the log, at the last reading
 	count   atomic.Pointer[pb.SlotCount] // of those; no heartbeat may wait for mu
+	staged  atomic.Pointer[span]         // when this node has applied submissions, since the last reading
 	offer   atomic.Pointer[offer]
 	readers readers
 }
+
+type span struct{ first, last time.Time }
 
 // A batch is one that runs, or whose last sheet has yet to be logged.
 type batch struct {
@@ -104,7 +108,12 @@ func (k *Keeper) Notice(l *ledger.Ledger, p *ledgerpb.Proposal, changes ledger.C
 		b := l.Batch(job.Batch)
 		return job.Result != nil && (b == nil || b.EndedMs != 0)
 	}
-	if !k.inTouch.Load() || slices.ContainsFunc(changes.Jobs, hasEnded) || slices.ContainsFunc(p.Commands, func(c *ledgerpb.Command) bool { return c.GetStage() != nil || c.GetStop() != nil }) {
+	stages := slices.ContainsFunc(p.Commands, func(c *ledgerpb.Command) bool { return c.GetStage() != nil })
+	if stages {
+		now := time.Now()
+		k.staged.Store(&span{cmp.Or(k.staged.Load(), &span{first: now}).first, now})
+	}
+	if stages || !k.inTouch.Load() || slices.ContainsFunc(changes.Jobs, hasEnded) || slices.ContainsFunc(p.Commands, func(c *ledgerpb.Command) bool { return c.GetStop() != nil }) {
 		k.changed.Notify()
 	}
 }
@@ -167,13 +176,14 @@ func (k *Keeper) meanOfLate(fleet timeline.Amounts, spanS float64) (slots timeli
 
 // follow brings the batches up to date, and returns those that have run since the last reading, oldest first.
 func (k *Keeper) follow(l *ledger.Ledger, r ledger.Reader, now time.Time, anyIdle bool) []uint32 {
+	staged := k.staged.Swap(nil)
 	for _, live := range l.Batches() {
 		if k.batches[live.Id] != nil || !ledger.Running(live.Batch) {
 			continue
 		}
 		b := &batch{name: live.Name, submitted: time.UnixMilli(live.SubmittedMs), endS: math.Inf(1), awaited: timeline.AwaitingStart, loggedAt: now}
-		if k.inTouch.Load() { // it has come since the last reading, whatever the leader's clock says
-			b.submitted = now.Add(-min(max(now.Sub(b.submitted), 0), now.Sub(k.readAt)))
+		if staged != nil && k.inTouch.Load() { // it has come then, whatever the leader's clock says
+			b.submitted = now.Add(-min(max(now.Sub(b.submitted), now.Sub(staged.last), 0), now.Sub(staged.first)))
 		}
 		for _, sheet := range ledger.ReadSheets(r, live.Id) {
 			if int(sheet.Node) == k.node {

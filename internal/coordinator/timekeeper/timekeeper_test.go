@@ -106,16 +106,20 @@ func (c *cluster) check(least, most float64) {
 }
 
 func TestABatchIsCountedFromItsSubmissionToItsEndWhateverTheLeadersClock(t *testing.T) {
-	for _, skew := range []time.Duration{0, time.Hour} {
-		inCluster(t, func(c *cluster) {
-			c.skew = skew
-			c.start(1, 3)
-			c.start(2, 7)
-			time.Sleep(5300 * time.Millisecond)
-			c.submit("night")
-			time.Sleep(2400 * time.Millisecond)
-			c.end(24, 24)
-		})
+	for _, skew := range []time.Duration{0, time.Hour, -time.Second} {
+		for phase := time.Duration(0); phase < slowGap; phase += 7 * time.Millisecond { // of the submission, among the readings
+			inCluster(t, func(c *cluster) {
+				c.skew = skew
+				c.start(1, 3)
+				c.start(2, 7)
+				time.Sleep(5*time.Second + phase)
+				c.submit("night")
+				time.Sleep(2400 * time.Millisecond)
+				if c.end(24, 24); c.t.Failed() {
+					c.t.Logf("the leader is %v ahead, and the phase is %v", skew, phase)
+				}
+			})
+		}
 	}
 }
 
