@@ -55,7 +55,9 @@ func askNodes(ctx context.Context, asked []*node, firstNumber int) (nodes []Node
 		asking.Go(func() {
 			ctx, info := connect.NewClientContext(ctx)
 			status, err := n.GetNode(ctx, &pb.GetNodeRequest{})
-			if refused := final(err); refused != nil {
+			if told := statusIn(err); told != nil {
+				status, err = told, nil
+			} else if refused := final(err); refused != nil {
 				err = refused
 			} else if err != nil && ctx.Err() != nil {
 				err = errNoAnswer
@@ -178,4 +180,17 @@ func (c *Client) workers(ctx context.Context, includeRemoved bool) iter.Seq2[*pb
 		r, err := read(ctx, c, (*node).ListWorkers, &pb.ListWorkersRequest{Page: page, IncludeRemoved: includeRemoved})
 		return r.GetWorkers(), r.GetNextPage(), err
 	}))
+}
+
+// statusIn returns what a node that serves nothing yet has said of itself in its refusal, or nil.
+func statusIn(err error) *pb.GetNodeResponse {
+	if refusal, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range refusal.Details() {
+			value, _ := detail.Value()
+			if status, ok := value.(*pb.GetNodeResponse); ok {
+				return status
+			}
+		}
+	}
+	return nil
 }

@@ -319,7 +319,8 @@ func pauseCommand(a *cli.App) *cobra.Command {
 		Use:   "pause BATCH",
 		Short: "Start no more jobs of a batch for now",
 		Long: `Starts no more jobs of a batch until it is resumed. The jobs that have started run to
-their end, and a deadline goes on counting. "twinstep wait" exits 3 on a paused batch.
+their end, and a deadline goes on counting. "twinstep wait" exits 3 on a paused batch,
+but "exec" and "submit --out" wait until it is resumed.
 
 A batch of 100 jobs or more begins with 20 that are drawn at random. It pauses by
 itself if all of those fail, unless it is a retry. Other jobs start while those 20 run,

@@ -309,7 +309,7 @@ func TestExecRespectsAPause(t *testing.T) {
 	_, err := d.AddWorker(t.Context(), local.Worker{Name: "ada", Owner: "ada", Slots: 1})
 	d.must(err, d.Enrolled(t.Context()))
 	d.sh(0, "{ echo name,seed; echo good,1; echo lacking,9; seq -f slow%g,slow 90; } >../members.csv")
-	run := d.start(execInto + "paused --table ../members.csv -- ./model '{seed}' '{name}'")
+	run := d.start(execInto + "paused --table ../members.csv -- ./model '{seed}' '{name}' 2>../said")
 	name := d.awaitBatch(1).Name
 	d.until("the job that lacks a file has had a run", func() bool {
 		story, _ := d.Client.Job(t.Context(), name, "lacking")
@@ -319,11 +319,29 @@ func TestExecRespectsAPause(t *testing.T) {
 	d.sh(0, "twinstep pause "+name)
 	d.hire("", "bob").until("that job has failed", func() bool { return d.lastBatch().Failed > 0 })
 	d.must(run.Process.Signal(syscall.SIGCONT))
-	d.until("it has ended or submitted again", func() bool { return run.hasEnded() || len(d.batches()) > 1 })
-	if last := d.lastBatch(); last.Name != name || last.Paused == "" {
-		t.Fatalf("after a pause, the last batch is %v", last)
+	d.until("it waits, has ended or has submitted again", func() bool {
+		return strings.Contains(d.read("../said"), "This waits for `twinstep resume") || run.hasEnded() || len(d.batches()) > 1
+	})
+	if last := d.lastBatch(); last.Name != name || last.Paused == "" || run.hasEnded() {
+		t.Fatalf("after a pause, the last batch is %v, and the command has said:\n%s", last, d.read("../said"))
 	}
-	run.exits(3)
+	d.sh(0, "twinstep cancel "+name)
+	if run.exits(3); len(d.batches()) > 1 {
+		t.Error("it has submitted again")
+	}
+}
+
+// The first step of an upgrade is such a pause. No worker is there before it, so it always finds jobs that have not started.
+func TestSubmitSavesItsOutputsAfterAPause(t *testing.T) {
+	d := newDesk(t)
+	d.sh(0, "twinstep sweep ocean 'nx=16 ny=16 seed={1..3} wind=100' --steps 10 >jobs.jsonl")
+	run := d.start("twinstep submit jobs.jsonl --batch night --out outputs 2>said")
+	d.sh(0, "twinstep pause "+d.awaitBatch(1).Name)
+	d.until("it waits or has ended", func() bool { return strings.Contains(d.read("said"), "This waits for") || run.hasEnded() })
+	d.sh(3, "twinstep wait night")
+	d.staffed().sh(0, "twinstep resume night")
+	run.exits(0)
+	d.sh(0, "test $(ls outputs | wc -l) = 3")
 }
 
 func TestExecGoesOnWorkingAfterADropAndUnderAnyNumberOfUses(t *testing.T) {

@@ -73,7 +73,7 @@ func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *cl
 	defer func() { release(keep) }()
 	outputs.SitOutOutages(command, c)
 	wait := func(ctx context.Context) (err error) {
-		if b, err = outputs.Follow(ctx, c, b); err == nil && b.Paused != "" {
+		if b, err = outputs.FollowToSave(ctx, c, b); err == nil && b.Paused != "" {
 			err = outputs.Paused(b)
 		}
 		keep = err == nil || ctx.Err() != nil || errors.Is(err, client.ErrUnavailable) // otherwise the lab may never come back for it

@@ -1,3 +1,5 @@
 package coordinator
 
 const MaxReportBytes, MaxReportNested = maxReportBytes, maxReportNested
+
+var WhileUpgrading = whileUpgrading

@@ -142,7 +142,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 		OnDamage: cfg.OnDamage, OnFailedView: cfg.OnFailedView, Founded: time.Now().After(cfg.FoundBy), HasBucket: cfg.Bucket != nil, Convert: convertLedger,
 		FixedSeed: cfg.FixedSeed,
 	}
-	if err := replica.AwaitUpgrade(ctx, replicaConfig); ctx.Err() != nil {
+	if err := whileUpgrading(ctx, cfg, apiTLS, log, replicaConfig.AwaitUpgrade); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 func publicBatch(b *ledgerpb.Batch) *pb.Batch {
 	return &pb.Batch{
 		Id: b.Id, Name: b.Name, Options: b.Options, Jobs: b.Jobs, Started: b.Started, Accepted: b.Accepted,
-		BothWrong: b.BothWrong, Unresolved: b.Unresolved, OpenDisputes: b.OpenDisputes, Failed: b.Failed, Paused: b.Paused,
+		BothWrong: b.BothWrong, Unresolved: b.Unresolved, OpenDisputes: b.OpenDisputes, Failed: b.Failed, Paused: b.Paused, PausedByHand: ledger.PausedByHand(b),
 		SubmittedMs: b.SubmittedMs, EndedMs: b.EndedMs, Stopped: b.Stopped, DroppedMs: b.DroppedMs,
 		Alarms: b.Alarms, OpenRecalls: b.OpenRecalls, Recalls: b.Recalls, Odds: b.Odds, RetryOf: b.RetryOf, Legs: b.Legs,
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,14 @@ const (
 // Starting reports whether a batch may start more jobs. While it is paused, the
 // jobs that have started go on to their end.
 func Starting(b *ledgerpb.Batch) bool { return Running(b) && b.Paused == "" }
+
+// sampleFailed begins the reason of a batch that has paused itself, in every release.
+var sampleFailed = fmt.Sprint(SampleJobs, " jobs drawn at random have all failed")
+
+// PausedByHand reports whether a batch is paused because somebody asked for that.
+func PausedByHand(b *ledgerpb.Batch) bool {
+	return b.Paused != "" && !strings.HasPrefix(b.Paused, sampleFailed)
+}
 
 // hasSample reports whether a batch is paused if its first jobs all fail.
 //
@@ -104,6 +113,6 @@ func (t *tx) countFailure(b *Batch, job *ledgerpb.Job) {
 		return
 	}
 	if b.FailedInSample++; b.FailedInSample == SampleJobs {
-		t.pause(b, fmt.Sprintf("%d jobs drawn at random have all failed, such as %s, where %s", SampleJobs, job.Name, job.Result.Reason))
+		t.pause(b, fmt.Sprintf("%s, such as %s, where %s", sampleFailed, job.Name, job.Result.Reason))
 	}
 }

@@ -23,9 +23,12 @@ import (
 
 // AwaitUpgrade returns at once unless [Open] would upgrade the disk. It then refuses a disk that has entries to apply,
 // or else waits until every node that the override does not name runs this version. It changes no data.
-func AwaitUpgrade(ctx context.Context, cfg Config) error { return awaitUpgrade(ctx, cfg, standard) }
+// Each time that it has found some nodes missing, it tells awaiting which.
+func (cfg Config) AwaitUpgrade(ctx context.Context, awaiting func(nodes []int)) error {
+	return awaitUpgrade(ctx, cfg, standard, awaiting)
+}
 
-func awaitUpgrade(ctx context.Context, cfg Config, tuning tuning) error {
+func awaitUpgrade(ctx context.Context, cfg Config, tuning tuning, awaiting func(nodes []int)) error {
 	id := store.PeekIdentity(tuning.fs, cfg.Dir)
 	isEarlier := id.StateVersion < cfg.StateVersion || id.StateVersion == cfg.StateVersion && id.Format != format.Data.Version
 	if id.Format == "" || !isEarlier || len(cfg.Peers) == 1 {
@@ -68,6 +71,7 @@ func awaitUpgrade(ctx context.Context, cfg Config, tuning tuning) error {
 		if awaited == nil {
 			return nil
 		}
+		awaiting(awaited)
 		if time.Since(started) > gateWarnAfter && !slices.Equal(awaited, warned) {
 			cfg.Log.Warn("waiting for these nodes to start with this version, before any disk is upgraded; "+
 				"if one has refused, stop all nodes and follow its advice", "nodes", awaited)

@@ -247,7 +247,7 @@ func (c *testCluster) awaitUpgrade(ctx context.Context, number int) <-chan error
 		return listener, nil
 	}
 	cfg := Config{Node: number, Peers: n.peers, Dir: "data", ServerTLS: testTLS(), ClientTLS: testTLS(), Log: slog.New(slog.DiscardHandler), StateVersion: 1}
-	go func() { done <- awaitUpgrade(ctx, cfg, tuning) }()
+	go func() { done <- awaitUpgrade(ctx, cfg, tuning, func([]int) {}) }()
 	return done
 }
 
@@ -313,7 +313,7 @@ func TestAnUpgradeOnAFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 			return nil
 		}))
 		cfg := Config{Node: number, Peers: n.peers, Dir: "data", Log: slog.New(slog.DiscardHandler), StateVersion: 1}
-		if err := awaitUpgrade(t.Context(), cfg, tuning); err == nil || !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
+		if err := awaitUpgrade(t.Context(), cfg, tuning, nil); err == nil || !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
 			t.Fatalf("node %d has gone on: %v", number, err)
 		}
 		if _, err := store.Open(n.disk, "data", cfg.Log, nil); errors.Is(err, store.ErrDamaged) {
@@ -328,7 +328,7 @@ func TestKnownBugAnUpgradeTakesADiskThatIsStillInUseForAnEmptyOne(t *testing.T) 
 	c.put(1, "a", "x")
 	tuning := c.tuning
 	tuning.fs = c.nodes[1].disk
-	if awaitUpgrade(t.Context(), Config{Node: 1, Peers: c.nodes[1].peers, Dir: "data", StateVersion: 1}, tuning) == nil {
+	if awaitUpgrade(t.Context(), Config{Node: 1, Peers: c.nodes[1].peers, Dir: "data", StateVersion: 1}, tuning, nil) == nil {
 		t.Error("it would upgrade alone, once the earlier version has ended")
 	}
 }

@@ -454,9 +454,11 @@ type Batch struct {
 	// Unresolved jobs whose program failed, or that no machine could finish.
 	Failed uint32 `protobuf:"varint,13,opt,name=failed,proto3" json:"failed,omitempty"`
 	// Why it starts no more jobs until it is resumed, if it is paused.
-	Paused      string `protobuf:"bytes,140,opt,name=paused,proto3" json:"paused,omitempty"`
-	SubmittedMs int64  `protobuf:"varint,14,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
-	EndedMs     int64  `protobuf:"varint,15,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	Paused string `protobuf:"bytes,140,opt,name=paused,proto3" json:"paused,omitempty"`
+	// It is paused because somebody asked for that, and not because its jobs fail.
+	PausedByHand bool  `protobuf:"varint,141,opt,name=paused_by_hand,json=pausedByHand,proto3" json:"paused_by_hand,omitempty"`
+	SubmittedMs  int64 `protobuf:"varint,14,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
+	EndedMs      int64 `protobuf:"varint,15,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	// Why it was stopped early, if it was.
 	Stopped string `protobuf:"bytes,16,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// When the operator dropped its outputs.
@@ -591,6 +593,13 @@ func (x *Batch) GetPaused() string {
 		return x.Paused
 	}
 	return ""
+}
+
+func (x *Batch) GetPausedByHand() bool {
+	if x != nil {
+		return x.PausedByHand
+	}
+	return false
 }
 
 func (x *Batch) GetSubmittedMs() int64 {
@@ -2510,7 +2519,7 @@ var File_twinstep_v1_records_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\x8a\x06\n" +
+	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xb1\x06\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x123\n" +
@@ -2526,7 +2535,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"unresolved\x12#\n" +
 	"\ropen_disputes\x18\f \x01(\rR\fopenDisputes\x12\x16\n" +
 	"\x06failed\x18\r \x01(\rR\x06failed\x12\x17\n" +
-	"\x06paused\x18\x8c\x01 \x01(\tR\x06paused\x12!\n" +
+	"\x06paused\x18\x8c\x01 \x01(\tR\x06paused\x12%\n" +
+	"\x0epaused_by_hand\x18\x8d\x01 \x01(\bR\fpausedByHand\x12!\n" +
 	"\fsubmitted_ms\x18\x0e \x01(\x03R\vsubmittedMs\x12\x19\n" +
 	"\bended_ms\x18\x0f \x01(\x03R\aendedMs\x12\x18\n" +
 	"\astopped\x18\x10 \x01(\tR\astopped\x12\x1d\n" +

@@ -258,7 +258,7 @@ func (e *execution) collect(ctx context.Context, c *client.Client, name string, 
 	for unsettled := true; unsettled; {
 		results, missing, err = e.download(ctx, c, b, func(ctx context.Context) (err error) {
 			if !parked {
-				b, err = outputs.Follow(ctx, c, b)
+				b, err = outputs.FollowToSave(ctx, c, b)
 			}
 			if err == nil && b.Accepted == 0 && !e.IsPostponed() { // it was cancelled, or every job has failed
 				e.dropComparison(ctx)

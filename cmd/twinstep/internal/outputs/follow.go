@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/notify"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -21,6 +22,7 @@ const (
 	WaitTimeout = 30 * time.Minute
 	// A wait does without the leader's outlook if that takes longer than this.
 	outlookTimeout = 2 * time.Second
+	pausedGap      = time.Second
 )
 
 func SitOutOutages(command *cobra.Command, c *client.Client) {
@@ -33,6 +35,27 @@ func SitOutOutages(command *cobra.Command, c *client.Client) {
 func Follow(ctx context.Context, c *client.Client, b *pb.Batch) (*pb.Batch, error) {
 	defer terminal.EraseProgress()
 	return FollowWith(ctx, c, b, new(show.Progress).Update)
+}
+
+// FollowToSave is [Follow] for a command that will save the outputs. It waits through a pause that somebody has asked
+// for, such as that of an upgrade, since nobody may be there to type the command again.
+func FollowToSave(ctx context.Context, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
+	defer terminal.EraseProgress()
+	progress, held := new(show.Progress), false
+	update := func(b *pb.Batch, ask func() *pb.ListWaitsResponse) {
+		if b.PausedByHand && !held {
+			terminal.Note("%s is paused, since %s. This waits for `twinstep resume %[1]s`.", b.Name, terminal.Printable(b.Paused))
+		}
+		if held = b.PausedByHand; !held {
+			progress.Update(b, ask)
+		}
+	}
+	for {
+		if b, err = FollowWith(ctx, c, b, update); err != nil || !b.PausedByHand {
+			return b, err
+		}
+		notify.Sleep(ctx, pausedGap) // once ctx has ended, the next look fails
+	}
 }
 
 // FollowWith is [Follow] with another way to show it. It notices a batch that cannot end only if that asks now and then.
