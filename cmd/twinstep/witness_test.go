@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/testbed/known"
+	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -180,17 +181,27 @@ func TestKnownBugOldDisksWithoutTheirNotesForgetARevocationIfThereIsNoBucket(t *
 	s.expectRefused(east, "refused the token")
 }
 
-func TestKnownBugARevokedOwnersWorkerDoesNotWaitForTheBucket(t *testing.T) {
-	known.Failing(t, "b2-rollbacks-6", "the revoked owner's worker has connected")
+func TestAfterALostMajorityWorkersWaitForTheRevocationsInTheBucket(t *testing.T) {
+	long.Test(t)
 	s, bucket := idleSiteWithBackup(t, 3)
 	s.Coordinators[2].Kill()
 	s.must(s.Client.RevokeOwnerTokens(t.Context(), "north"), s.Coordinators[0].Wipe(), s.Coordinators[1].Wipe(), s.loseNotes())
 	bucket.down.Store(true)
 	s.startEveryNode("--lost", "1,2")
-	connections := func() int { return strings.Count(s.north.Log(1<<20), "connected to the cluster") }
-	before := connections()
-	s.must(s.north.Start())
-	if s.Until(t.Context(), "the worker to connect", func() (bool, error) { return connections() > before, nil }) == nil {
+	connections := func(w *local.Process) int { return strings.Count(w.Log(1<<20), "connected to the cluster") }
+	revokedBefore, soundBefore := connections(s.north), connections(s.south)
+	s.must(s.Until(t.Context(), "every node to wait for the bucket", func() (bool, error) {
+		return !slices.ContainsFunc(s.stranger().Nodes(t.Context()), func(n client.Node) bool {
+			return !strings.Contains(n.Status.GetWaitingBecause(), "revoked tokens")
+		}), nil
+	}))
+	s.must(s.north.Start(), s.south.Start())
+	s.must(s.Until(t.Context(), "the revoked owner's worker to be answered", func() (bool, error) {
+		return connections(s.north) > revokedBefore || strings.Contains(s.north.Log(1<<20), "may list revoked tokens"), nil
+	}))
+	bucket.down.Store(false)
+	s.must(s.Until(t.Context(), "the other worker to connect", func() (bool, error) { return connections(s.south) > soundBefore, nil }))
+	if connections(s.north) > revokedBefore {
 		t.Error("the revoked owner's worker has connected")
 	}
 }

@@ -115,7 +115,7 @@ func assemble(ctx context.Context, cfg *config.Config, dataDir string, programs 
 	n.timekeeper = timekeeper.New(cfg.Node, len(cfg.Nodes), n.record)
 	sharing := sharingRecord{n.record, n.timekeeper.TakeSheets}
 	n.fleet = fleet.New(cfg, sharing, n.verifier, n.timekeeper, &n.outages, log)
-	n.fleet.Milestone, n.fleet.WantsHint = n.judge.Milestone, n.blobSync.WantsHint
+	n.fleet.Milestone, n.fleet.WantsHint, n.fleet.AwaitsRevocations = n.judge.Milestone, n.blobSync.WantsHint, n.revoked.Awaited
 	n.guard.IsLoose = n.blobSync.IsLoose
 	n.blobSync.ChargeUploads(func(uploader string) blob.Origin { return cmp.Or(auth.OriginOf(uploader), n.fleet.OriginOf(uploader)) })
 	n.leader = leader.New(cfg, sharing, n.fleet, peers, log)

@@ -36,4 +36,4 @@ A [sampled stretch](../bugs/b2-flaky-30-sample-catches-the-colluders.md) causes 
 On 3928275e, on starved cores, `exec` had not ended after 300 s in the kit's scenario `commands` ([the record](promises-on-3928275e.md)). A later reading of that record found five batches with exactly one open recall each.
 Before that, three of them had shown one more open recall than they had recalls in all. So that one is probably no job, but the count that stands for a backlog which reaches the batch.
 What the backlog waited for is not in the record, since `status` gives reasons only for running batches. The oldest batch's own recalls were still ending, one in 10 to 40 s, until shortly before the last reading.
-We do not know whether 810e1c4c would have done the same. Play it again on quiet cores, with `KEEP=1 check/run.sh BINARY FOLDER --seed 90417 commands`.
+We do not know whether 810e1c4c would have done the same. `check/run.sh BINARY FOLDER --seed 90417 commands` on 0d91a24b, on six quieter cores, ended and kept every rule, with 81 recalls. A seed does not fix the timing, so that explains nothing.

@@ -98,6 +98,9 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 	if !f.ledger.Ready() || !f.ledger.Status().InTouch {
 		return apierror.Unavailable("node %d is not in touch with the log", f.cfg.Node)
 	}
+	if f.AwaitsRevocations != nil && f.AwaitsRevocations() {
+		return apierror.Unavailable("node %d waits for the bucket, which may list revoked tokens", f.cfg.Node)
+	}
 	id, party, err := f.recognise(ctx, peer)
 	if err != nil {
 		return err

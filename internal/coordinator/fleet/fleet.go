@@ -64,6 +64,8 @@ type Fleet struct {
 	Milestone func() string
 	// WantsHint, if set, says whether the nodes have room for a hint of this size.
 	WantsHint func(bytes int64) bool
+	// AwaitsRevocations, if set, says that the ledger may lack some, so that no worker may attend yet.
+	AwaitsRevocations func() bool
 
 	cfg     *config.Config
 	ledger  Ledger

@@ -125,7 +125,7 @@ func judge(self, nodes int, reports map[int]report, override []int, noMachine ..
 	case r.history == "" && self != 1:
 		return ruling{waitingFor: []int{1}, why: "it founds a new cluster"}
 	}
-	r.forgets = countForgotten(slices.Concat(silent, empty), members, reports, r.history) > members/2
+	r.forgets = countForgotten(slices.Concat(silent, empty), members, reports, r.history, r.floor.Last) > members/2
 	growing := 0 < members && members < nodes
 	r.givesUp = majorityLost || commitLost
 	if nodes > 1 || (book{notes: reports[self].notes()}).of(r.history).Nodes == 1 {
@@ -146,9 +146,12 @@ func judge(self, nodes int, reports map[int]report, override []int, noMachine ..
 }
 
 // countForgotten counts those of some nodes without disks that were members, and whose machines have no notes of a history.
-func countForgotten(diskless []int, members int, reports map[int]report, history string) (count int) {
+// So it does one whose notes are of an override that no disk has. That machine may have come only then, in a lost one's place.
+func countForgotten(diskless []int, members int, reports map[int]report, history string, last store.Position) (count int) {
 	for _, node := range diskless {
-		if _, ran := reports[node].Memory.Reached[history]; node <= members && !ran {
+		_, ran := reports[node].Memory.Reached[history]
+		later := (book{notes: reports[node].notes()}).of(history).Committed.Term/overrideTerms > last.Term/overrideTerms
+		if node <= members && (!ran || later) {
 			count++
 		}
 	}

@@ -2,7 +2,7 @@
 # No bucket. A token is revoked while node 1 is down. Machines 2 and 3 are lost, and are replaced. The operator keeps a copy of the survivor's directory.
 # WAY=restore, which holds: they first restore a backup, which ends every token, then take that back, and rebuild from the survivor with --lost 2,3.
 # By default they rebuild with --lost 2,3, which ends every token, and later do so again from the copy. CONTROL=1 leaves the first attempt out.
-here=$(dirname "$(realpath "$0")"); . "$here/../cluster.bash"; . "$here/../known/common.bash"; WAY=${WAY:-again}
+here=$(dirname "$(realpath "$0")"); . "$here/../open/cluster.bash"; . "$here/../open/known/common.bash"; WAY=${WAY:-again}
 # Each node has a machine of its own: mN holds the configuration and the notes, and mN/d is the disk.
 start() { mkdir -p m$1/home; [ -f m$1/node.conf ] || cp keys/node-$1.conf m$1/node.conf; : >n$1.log; HOME=$scratch/m$1/home "$TWINSTEP" coordinator --config m$1/node.conf --data m$1/d "${@:2}" >>n$1.log 2>&1 & pid[$1]=$!; }
 stop() { local n; for n; do kill ${pid[$n]}; done; for n; do wait ${pid[$n]}; done; } 2>/dev/null
