@@ -1,10 +1,6 @@
 package main
 
-import (
-	"testing"
-
-	"github.com/twinstep/twinstep/internal/testbed/known"
-)
+import "testing"
 
 func TestADateAfter2262KeepsItsOrder(t *testing.T) {
 	d := newDesk(t).staffed()
@@ -18,12 +14,20 @@ func TestAJobReadsBackATimeOfAccessThatItHasSet(t *testing.T) {
 	d.has("runs/2/stdout", "t2\n")
 }
 
-func TestKnownBugASavedFileLacksADateAfter2262(t *testing.T) {
-	known.Failing(t, "b2-mutes-1", `has "2262\n", not "2300\n"`)
+func TestASavedFileHasADateAfter2262(t *testing.T) {
 	d := newDesk(t).staffed()
-	d.sh(0, execInto+"runs --clean-env -- touch -d '2{3..4}00-06-01' far")
-	d.sh(0, "date -r runs/*3*/far +%Y >year")
-	d.has("year", "2300\n")
+	if d.start("touch -d 2400-06-01 ../far && [ $(date -r ../far +%Y) = 2400 ]").status() != 0 {
+		t.Skip("this file system has no such dates")
+	}
+	d.script("run.sh", `[ ! -e far ] || date -r far +%Y; touch -d ${1}00-06-01 far; touch -d 2350-01-01 other`)
+	d.sh(0, compared+"../mon -- ./run.sh '{23,24}'; date -r ../mon/23/far +%Y >../year")
+	d.has("../year", "2300\n")
+	d.sh(0, compared+"../tue --after ../mon -- ./run.sh '{23,24}'")
+	d.has("../tue/24/stdout", "2400\n")
+
+	// Most file systems end in 2446. The files then keep their order.
+	d.sh(0, execInto+"../farther --clean-env -- sh -c 'touch -d 9000-01-01 a; touch -d 9100-01-01 b; touch -d 2300-01-01 c'")
+	d.sh(0, "cd ../farther/job; [ b -nt a ] && [ a -nt c ]")
 }
 
 func TestTheRunOutsideHasTheLabsDateAfter2262(t *testing.T) {

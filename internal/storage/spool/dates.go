@@ -114,6 +114,14 @@ func dateBetween(dir string, labels map[string]folder.Label, floor, now time.Tim
 	for name, age := range ages {
 		os.Chtimes(filepath.Join(dir, filepath.FromSlash(name)), time.Time{}, cmp.Or(own[name], now.Add(-age.Rank)))
 	}
+	dated := map[string]os.FileInfo{}
+	for name := range own {
+		if _, isSaved := labels[name]; isSaved {
+			path := filepath.Join(dir, filepath.FromSlash(name))
+			dated[path], _ = os.Lstat(path)
+		}
+	}
+	GiveFarDates(dated)
 }
 
 // Dates are those of a saved output.
@@ -134,19 +142,19 @@ func DatesIn(dir string, names []string) Dates {
 		info, err := os.Stat(filepath.Join(dir, filepath.FromSlash(name)))
 		if err != nil {
 			return Dates{}
-		} else if infos[name] = info; info.ModTime().After(d.newest) && own[name].IsZero() {
-			d.newest = info.ModTime()
+		} else if infos[name] = info; timeOf(info).After(d.newest) && own[name].IsZero() {
+			d.newest = timeOf(info)
 		}
 	}
 	// A time that the job gave a file is from before it began, though the seconds of the others may reach back further.
 	placeOf := func(name string) int64 {
-		if changed := infos[name].ModTime(); own[name].IsZero() || changed.After(d.newest) {
+		if changed := timeOf(infos[name]); own[name].IsZero() || changed.After(d.newest) {
 			return changed.UnixNano()
 		}
 		return own[name].UnixNano() - d.newest.UnixNano()
 	}
 	for name, info := range infos {
-		if info.ModTime().UnixNano() != 0 { // which has no rank
+		if timeOf(info).UnixNano() != 0 { // which has no rank
 			times = append(times, placeOf(name))
 		}
 	}
@@ -154,8 +162,8 @@ func DatesIn(dir string, names []string) Dates {
 	for name, info := range infos {
 		before, _ := slices.BinarySearch(times, placeOf(name)+1)
 		l := folder.Label{Rank: time.Duration(before) * time.Second, Executable: info.Mode()&0o100 != 0}
-		d.labels[name], d.OfMount[name] = l, info.ModTime().Add(-l.Rank)
-		l.Rank = cmp.Or(own[name], d.newest).Sub(info.ModTime())
+		d.labels[name], d.OfMount[name] = l, timeOf(info).Add(-l.Rank)
+		l.Rank = cmp.Or(own[name], d.newest).Sub(timeOf(info))
 		ages[name] = l
 	}
 	if d.newest.Sub(d.newest.Truncate(sealUnit)) != sealOf(ages) {
@@ -163,3 +171,6 @@ func DatesIn(dir string, names []string) Dates {
 	}
 	return d
 }
+
+// timeOf is the reverse of [GiveFarDates].
+func timeOf(info os.FileInfo) time.Time { return time.Unix(0, folder.Nanoseconds(info.ModTime())) }

@@ -23,6 +23,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/storage/workspace"
 )
 
@@ -111,7 +112,7 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 	}
 	j.giveLabsModes(folder, inputs)
 	j.relabel(top, inputs)
-	giveFarDates(inputs)
+	spool.GiveFarDates(inputs)
 	seen := folder
 	if j.AtOwnPath {
 		seen = j.Home.Folder

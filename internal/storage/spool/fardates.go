@@ -1,4 +1,4 @@
-package outside
+package spool
 
 import (
 	"io/fs"
@@ -9,9 +9,9 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 )
 
-// giveFarDates is for copies that have their times from [os.Chtimes], which reaches only from 1677 to 2262. It gives them the dates
+// GiveFarDates is for copies that have their times from [os.Chtimes], which reaches only from 1677 to 2262. It gives them the dates
 // that those stand for. If the file system cannot hold one, all keep their times, since those are at least in the right order.
-func giveFarDates(copies map[string]fs.FileInfo) {
+func GiveFarDates(copies map[string]fs.FileInfo) {
 	dated := map[string]fs.FileInfo{}
 	for path, before := range copies {
 		if before == nil || before.Mode().Type() == fs.ModeSymlink {
