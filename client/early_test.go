@@ -177,3 +177,28 @@ func TestADownloadLeavesWhatAnotherHasSavedMeanwhile(t *testing.T) {
 		t.Errorf("the folder holds %v", entries)
 	}
 }
+
+// The command tidies the record once it has the folder's lock, and an early save may add its lines just then.
+func TestTheLastPassRecordsAnOutputWhoseEarlyLineIsLost(t *testing.T) {
+	c, nodes := fakeCluster(t, 1)
+	nodes[0].acceptFiles(t, "a", []byte("a"))
+	to := &Folder{Path: t.TempDir(), Hidden: true}
+	isRecorded := func() bool {
+		record, _ := saved.Read(to.Path)
+		return record["a"].Files != nil
+	}
+	wait := func(context.Context) error {
+		for !isRecorded() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return os.Remove(filepath.Join(to.Path, workspace.RecordName))
+	}
+	for _, err := range c.DownloadTo(t.Context(), "b", to, wait) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !isRecorded() {
+		t.Error("the folder does not say where its output is from")
+	}
+}

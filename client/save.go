@@ -68,7 +68,7 @@ func (s *saving) note(r *pb.JobResult, c localCopy, isSynced bool) {
 	if s.found[r.Name] = c; !isSynced {
 		s.unsynced = append(s.unsynced, r.Name)
 	}
-	if isRecorded := isSynced && s.to.Hidden; r.Result.Files != nil && !isRecorded {
+	if r.Result.Files != nil { // even if the early pass has, since that does not hold the folder's lock
 		s.record = append(s.record, s.line(r, c))
 	}
 }

@@ -1,7 +1,7 @@
 # A file that was dated after April 2262 went back 584 years
 
 Ids: b2-mutes-1
-State: fixed in part
+State: fixed, with [b3-wrong-1](b3-wrong-1-saved-date-after-2262.md)
 Found by: an independent test of the jail and of silent liars, on aa810495
 
 ## How it showed
@@ -20,7 +20,6 @@ The job that has set such a date reads it back to the nanosecond. A script of `t
 ## Test
 
 `TestADateAfter2262KeepsItsOrder` in `cmd/twinstep`, which was an expected failure, and `TestAFileKeepsADateOfAnyYear` in the jail's kernel.
-`TestKnownBugASavedFileLacksADateAfter2262` shows what is left, and is expected to fail.
 
 ## Cost
 
