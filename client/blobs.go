@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"hash"
 	"io"
 	"io/fs"
 	"os"
@@ -72,7 +74,7 @@ func (s *saver) draftFor(path string) string {
 }
 
 // resumedBytes is the size from which a download that has broken, or was killed, goes on within an output. A smaller one is
-// not worth writing twice, as a part and then as its files.
+// not worth the renaming of each of its files.
 var resumedBytes uint64 = 256 << 20
 
 // stream lets use read a blob. The last read fails unless the bytes were right, and use may then be called again.
@@ -101,31 +103,41 @@ func (s *saver) stream(ctx context.Context, of *pb.Content, use func(io.Reader) 
 }
 
 func throughPipe(ctx context.Context, f transfer.Fetch, use func(io.Reader) error) error {
-	var fetching sync.WaitGroup
-	defer fetching.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	from, to := io.Pipe()
+	from := fetchFrom(ctx, f, 0, sha256.New())
 	defer from.Close()
-	fetching.Go(func() { to.CloseWithError(f.To(ctx, to)) })
 	return use(from)
 }
 
-func throughPart(ctx context.Context, f transfer.Fetch, path string, use func(io.Reader) error) error {
-	part, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
-	if err != nil {
-		return err
-	}
-	if err = f.ToFile(ctx, part); err == nil {
-		defer os.Remove(path)
-		err = use(io.NewSectionReader(part, 0, f.Size))
-	}
-	return cmp.Or(err, part.Close())
+// A fetching is the reading end of a fetch that runs in the background.
+type fetching struct {
+	*io.PipeReader
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// fetchFrom is [transfer.Fetch.Finish] for a reader.
+func fetchFrom(ctx context.Context, f transfer.Fetch, offset int64, hash hash.Hash) io.ReadCloser {
+	ctx, cancel := context.WithCancel(ctx)
+	from, to := io.Pipe()
+	r := &fetching{PipeReader: from, cancel: cancel}
+	r.running.Go(func() { to.CloseWithError(f.Finish(ctx, offset, hash, to)) })
+	return r
+}
+
+func (r *fetching) Close() error {
+	defer r.running.Wait()
+	defer r.cancel()
+	return r.PipeReader.Close()
 }
 
 // save is Fetch into a file, which gets its name only once it is whole and has been checked.
 func (s *saver) save(ctx context.Context, of *pb.Content, path string, makeRoom func() error) error {
-	return s.stream(ctx, of, func(data io.Reader) error { return replaceFile(path, s.draftFor(path), makeRoom, data) })
+	return s.stream(ctx, of, func(data io.Reader) error {
+		if p, ok := data.(*part); ok {
+			return p.keepWhole(path, makeRoom)
+		}
+		return replaceFile(path, s.draftFor(path), makeRoom, data)
+	})
 }
 
 // ownFault makes an error final if it is this disk's, and not the node's.

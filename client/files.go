@@ -111,9 +111,14 @@ func unpack(output io.Reader, files *pb.Files, dir, fresh string, makeRoom func(
 		return err
 	}
 	defer os.RemoveAll(fresh)
-	labels := map[string]folder.Label{}
-	err := pack.UnpackWithLabels(output, files, labels, func(name string, contents io.Reader) error {
-		return saveFile(fresh, name, labels[name].Executable, contents)
+	labels, kept := map[string]folder.Label{}, map[string]string{} // where a part has each file
+	err := pack.UnpackWithLabels(output, files, labels, func(name string, contents io.Reader) (err error) {
+		if p, ok := output.(*part); ok {
+			kept[name], err = p.keepFile(modeOf(labels[name]), contents)
+			return err
+		}
+		_, err = saveFile(fresh, name, modeOf(labels[name]), contents)
+		return err
 	})
 	if err == nil || errors.Is(err, pack.ErrOtherFiles) {
 		_, whole := io.Copy(io.Discard, output) // only its end says whether the blob was right
@@ -124,6 +129,15 @@ func unpack(output io.Reader, files *pb.Files, dir, fresh string, makeRoom func(
 	} else if err != nil {
 		return err
 	}
+	for name, path := range kept {
+		local, err := saveFile(fresh, name, 0o666, bytes.NewReader(nil)) // which makes sure that the name is free
+		if err == nil {
+			err = os.Rename(path, local)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	spool.Date(fresh, labels)
 	if err := makeRoom(); err != nil {
 		return err
@@ -131,26 +145,29 @@ func unpack(output io.Reader, files *pb.Files, dir, fresh string, makeRoom func(
 	return os.Rename(fresh, dir)
 }
 
-func saveFile(dir, name string, isExecutable bool, contents io.Reader) error {
-	mode := fs.FileMode(0o666)
-	if isExecutable {
-		mode = 0o777
+func modeOf(l folder.Label) fs.FileMode {
+	if l.Executable {
+		return 0o777
 	}
-	local, err := filepath.Localize(name)
+	return 0o666
+}
+
+func saveFile(dir, name string, mode fs.FileMode, contents io.Reader) (path string, _ error) {
+	path, err := filepath.Localize(name)
 	if err != nil {
-		return &fs.PathError{Op: "create", Path: name, Err: err}
+		return "", &fs.PathError{Op: "create", Path: name, Err: err}
 	}
-	local = filepath.Join(dir, local)
-	if err := os.MkdirAll(filepath.Dir(local), 0o777); err != nil {
-		return err
+	path = filepath.Join(dir, path)
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return "", err
 	}
 	// Where names differ only in case, one file must not replace another.
-	file, err := os.OpenFile(local, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
-		return err
+		return "", err
 	}
 	_, err = transfer.Copy(file, contents)
-	return errors.Join(err, file.Close())
+	return path, errors.Join(err, file.Close())
 }
 
 // filesIn returns the files in the output of an executable.

@@ -45,7 +45,7 @@ type Fetch struct {
 const briskPiece = 2 * time.Second
 
 // To writes the blob to w, in order. Unless it returns nil, whatever w has received must be thrown away.
-func (f Fetch) To(ctx context.Context, w io.Writer) error { return f.finish(ctx, 0, sha256.New(), w) }
+func (f Fetch) To(ctx context.Context, w io.Writer) error { return f.Finish(ctx, 0, sha256.New(), w) }
 
 // ToFile makes a file the blob. It goes on from what the file has, and leaves there what it has got if it fails.
 func (f Fetch) ToFile(ctx context.Context, file *os.File) error {
@@ -59,7 +59,7 @@ func (f Fetch) ToFile(ctx context.Context, file *os.File) error {
 			return err
 		}
 		f.progress(have)
-		err := f.finish(ctx, have, hash, io.NewOffsetWriter(file, have))
+		err := f.Finish(ctx, have, hash, io.NewOffsetWriter(file, have))
 		if !errors.Is(err, ErrSpoiled) {
 			return err
 		}
@@ -86,8 +86,8 @@ func (f *Fetch) Doubt() bool {
 	return rechecked
 }
 
-// finish writes the blob from an offset on. hash has had the bytes before that.
-func (f Fetch) finish(ctx context.Context, offset int64, hash hash.Hash, w io.Writer) error {
+// Finish is [Fetch.To] from an offset on. hash has had the bytes before that.
+func (f Fetch) Finish(ctx context.Context, offset int64, hash hash.Hash, w io.Writer) error {
 	if err := f.Rest(ctx, offset, hashing{hash, w}); err != nil {
 		return err
 	}
