@@ -90,7 +90,7 @@ func (b *Verifier) SetTests(ctx context.Context, announce func()) {
 			if job == nil && s.setting == nil && len(s.tests) == 0 {
 				delete(stocks, digest)
 			}
-			if job == nil || !s.wants(job.spec) || !s.lacks(job.spec) && b.hasFarInput(job.spec) && !b.far.isRested(job.spec) {
+			if job == nil || !s.wants(job.spec) || !s.lacks(job.spec) && b.hasFarInput(job.spec) && (!stepless(s.tests[0]) || !b.far.isRested(job.spec)) {
 				continue
 			}
 			ctx, cancel := context.WithCancel(ctx)
@@ -173,6 +173,8 @@ func (s *stock) wants(spec *pb.Spec) bool {
 	return s.lacks(spec) || !dear && (len(s.tests) < testsPerProgram || time.Now().After(s.refreshAt))
 }
 
+func stepless(t nodeside.Test) bool { return t.Probe.Spec.Steps == 0 }
+
 // collect takes in the test that was being set, if it is ready, and reports
 // whether some worker may have been waiting for it.
 func (s *stock) collect() (awaited bool) {
@@ -182,7 +184,6 @@ func (s *stock) collect() (awaited bool) {
 	test, took := <-s.setting.done, time.Since(s.setting.began)
 	s.setting, s.refreshAt = nil, time.Now().Add(max(refreshAfter, 100*took))
 	// A test of no steps is kept only for want of any other.
-	stepless := func(t nodeside.Test) bool { return t.Probe.Spec.Steps == 0 }
 	if s.failed = test == nil || stepless(*test) && len(s.tests) > 0 && !stepless(s.tests[0]); s.failed {
 		s.retryAt = time.Now().Add(max(time.Second, 10*took))
 		return false

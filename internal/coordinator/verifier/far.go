@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -20,16 +22,32 @@ import (
 
 // A new batch brings a dozen trials of its jobs' first steps, for admission tests and timings, and then a test every 20 s.
 // If its inputs are far, which means large and only in the bucket, each of those would fetch what it reads again. So there
-// the first test is the first timing too, and each trial is followed by a rest. See journal/inputs-in-the-bucket.md.
+// one test will do, it is the first timing too, and each trial is followed by a rest. See journal/inputs-in-the-bucket.md.
 const (
 	farBytesPerSecond = 1 << 20
 	longestRest       = 10 * time.Minute
 	// A timing waits this long for a test to begin.
 	testsHeadStart = 2 * time.Second
+	// A trial may read as much as a run does. With fewer jobs than this, one trial serves for all of a batch's timings.
+	// Only an executable has files, and its steps take about the same time in every job.
+	jobsForMoreTrials = 100
 )
 
 func (b *Verifier) hasFarInput(spec *pb.Spec) bool {
 	return slices.ContainsFunc(spec.Files, func(m *pb.Mount) bool { return b.blobs.IsFar(m.Pack) })
+}
+
+// hasFewJobs is about all the batches that are working with a program.
+func (b *Verifier) hasFewJobs(program []byte) bool {
+	var jobs uint64
+	b.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		for batch := range l.LiveBatches() {
+			if ledger.Working(batch.Batch) && slices.ContainsFunc(batch.Programs, func(p []byte) bool { return bytes.Equal(p, program) }) {
+				jobs += uint64(batch.Jobs)
+			}
+		}
+	})
+	return jobs < jobsForMoreTrials
 }
 
 // farTrials paces those trials, for each program. The zero value is ready for use.
@@ -42,7 +60,8 @@ type farProgram struct {
 	running  int
 	restedAt time.Time
 	step     time.Duration // as a test has just found; zero once a timing has used it
-	timed    []uint32      // the batches that have had a timing, by when they were submitted
+	// timed has the batches that have had a timing, by when they were submitted, and the time of a step if it found one.
+	timed map[uint32]time.Duration
 }
 
 func (p *farProgram) isRested() bool { return p.running == 0 && time.Now().After(p.restedAt) }
@@ -54,7 +73,7 @@ func (t *farTrials) with(spec *pb.Spec, use func(*farProgram)) {
 		t.programs = map[string]*farProgram{}
 	}
 	maps.DeleteFunc(t.programs, func(_ string, p *farProgram) bool { return p.isRested() })
-	p := cmp.Or(t.programs[string(spec.Program)], new(farProgram))
+	p := cmp.Or(t.programs[string(spec.Program)], &farProgram{timed: map[uint32]time.Duration{}})
 	t.programs[string(spec.Program)] = p
 	use(p)
 }
@@ -66,10 +85,6 @@ func (t *farTrials) isRested(spec *pb.Spec) (rested bool) {
 
 func (t *farTrials) begin(spec *pb.Spec) (end func()) {
 	t.with(spec, func(p *farProgram) { p.running++ })
-	return t.ender(spec)
-}
-
-func (t *farTrials) ender(spec *pb.Spec) func() {
 	return func() { t.with(spec, func(p *farProgram) { p.running-- }) }
 }
 
@@ -79,26 +94,25 @@ func (t *farTrials) charge(spec *pb.Spec, m *meter, step time.Duration) {
 	t.with(spec, func(p *farProgram) { p.restedAt, p.step = time.Now().Add(rest), step })
 }
 
-// awaitTiming returns either the time of a run, from a test, or the end of a trial that has
+// awaitTiming returns either the time of a run, from an earlier trial, or the end of a trial that has
 // begun. A batch's first timing waits for no rest, since until then none of its runs can time out.
-func (t *farTrials) awaitTiming(ctx context.Context, spec *pb.Spec) (run time.Duration, end func(), _ error) {
+func (t *farTrials) awaitTiming(ctx context.Context, spec *pb.Spec, hasFewJobs bool) (run time.Duration, end func(run time.Duration), _ error) {
+	steps := time.Duration(max(1, trace.ExpectedSteps(spec)))
 	for began := time.Now(); run == 0 && end == nil; {
 		if !notify.Sleep(ctx, 50*time.Millisecond) {
 			return 0, nil, ctx.Err()
 		}
 		t.with(spec, func(p *farProgram) {
-			first := !slices.Contains(p.timed, spec.Submitted)
-			switch {
+			switch step, again := p.timed[spec.Submitted]; {
 			case p.step > 0:
-				run, p.step = p.step*time.Duration(max(1, trace.ExpectedSteps(spec))), 0
-			case time.Since(began) > testsHeadStart && (p.isRested() || first && p.running == 0):
-				p.running++
-				end = t.ender(spec)
-			default:
-				return
-			}
-			if first {
-				p.timed = append(p.timed, spec.Submitted)
+				run, p.timed[spec.Submitted], p.step = p.step*steps, p.step, 0
+			case step > 0 && hasFewJobs:
+				run = step * steps
+			case time.Since(began) > testsHeadStart && (p.isRested() || !again && p.running == 0):
+				p.running, p.timed[spec.Submitted] = p.running+1, 0
+				end = func(run time.Duration) {
+					t.with(spec, func(p *farProgram) { p.running, p.timed[spec.Submitted] = p.running-1, run/steps })
+				}
 			}
 		})
 	}

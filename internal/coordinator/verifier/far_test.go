@@ -42,21 +42,30 @@ func TestOnFarInputsATestIsTheFirstTimingAndOtherTrialsWaitTheirTurn(t *testing.
 		if _, err := trials.newTest(t.Context(), greedyReader{}, trace.Job{Task: &pb.Task{Spec: spec}, Disk: distantDisk{}}); err != nil {
 			t.Fatal(err)
 		}
+		hasFewJobs := false
 		await := func() (run, waited time.Duration) {
 			began := time.Now()
-			run, end, _ := trials.awaitTiming(t.Context(), spec)
+			run, end, _ := trials.awaitTiming(t.Context(), spec, hasFewJobs)
 			if end != nil {
-				end()
+				end(7 * time.Second)
 			}
 			return run, time.Since(began)
 		}
 		if run, waited := await(); run != 100*time.Second || waited > time.Second || trials.isRested(spec) {
 			t.Errorf("the first timing gave %v after %v", run, waited)
 		}
+		hasFewJobs = true
+		if run, waited := await(); run != 100*time.Second || waited > time.Second {
+			t.Errorf("a small batch's second timing gave %v after %v", run, waited)
+		}
 		spec.Submitted++
 		if run, waited := await(); run != 0 || waited > 2*testsHeadStart {
 			t.Errorf("another batch's first timing gave %v after %v", run, waited)
 		}
+		if run, _ := await(); run != 7*time.Second {
+			t.Errorf("its second gave %v", run)
+		}
+		hasFewJobs = false
 		if _, waited := await(); waited < 90*time.Second || waited > 160*time.Second {
 			t.Errorf("a second timing waited for %v", waited)
 		}

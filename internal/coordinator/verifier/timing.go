@@ -18,11 +18,11 @@ func (b *Verifier) Time(ctx context.Context, lab labs.Lab, spec *pb.Spec) (run t
 		spec = trace.FirstLeg(trace.WholeRun(spec), spec.Steps)
 	}
 	if b.hasFarInput(spec) {
-		run, end, err := b.far.awaitTiming(ctx, spec)
+		known, end, err := b.far.awaitTiming(ctx, spec, b.hasFewJobs(spec.Program))
 		if end == nil {
-			return run, err
+			return known, err
 		}
-		defer end()
+		defer func() { end(run) }()
 	}
 	err = b.lines.inTurns(ctx, lab, spec, func(ctx context.Context, enter entrance) (err error) {
 		run, err = b.timeOnce(ctx, spec, enter)
