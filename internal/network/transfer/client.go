@@ -203,7 +203,7 @@ func (r Remote) ofList() Remote {
 func (r Remote) list(ctx context.Context, size int64) (piece.List, error) {
 	x := newExchange(ctx)
 	defer x.end()
-	response, err := x.do(r.ofList(), http.MethodGet, nil, 0, http.Header{})
+	response, err := x.do(r.ofList(), http.MethodGet, nil, 0, http.Header{HeaderChained: {"1"}})
 	switch {
 	case err != nil || response.StatusCode == http.StatusNoContent:
 		return nil, err

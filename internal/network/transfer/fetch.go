@@ -88,7 +88,7 @@ func (f *Fetch) Doubt() bool {
 
 // Finish is [Fetch.To] from an offset on. hash has had the bytes before that.
 func (f Fetch) Finish(ctx context.Context, offset int64, hash hash.Hash, w io.Writer) error {
-	if err := f.Rest(ctx, offset, hashing{hash, w}); err != nil {
+	if err := f.each(ctx, offset, hashing{hash, w}.take); err != nil {
 		return err
 	}
 	return f.Check(ctx, Digest(hash.Sum(nil)))
@@ -100,11 +100,14 @@ type hashing struct {
 	to   io.Writer
 }
 
-func (h hashing) Write(p []byte) (int, error) {
+func (h hashing) take(a *arrival) error {
 	var both sync.WaitGroup
 	defer both.Wait()
-	both.Go(func() { h.hash.Write(p) })
-	return h.to.Write(p)
+	if !a.fits || !a.Skip(h.hash) {
+		both.Go(func() { h.hash.Write(a.data[:a.got]) })
+	}
+	_, err := h.to.Write(a.data[:a.got])
+	return err
 }
 
 // Check judges the digest of all that has arrived.
@@ -127,7 +130,8 @@ func (f Fetch) Check(ctx context.Context, got Digest) error {
 type arrival struct {
 	piece.Piece
 	data []byte
-	got  int // the bytes of data that are worth keeping, even after an error
+	got  int  // the bytes of data that are worth keeping, even after an error
+	fits bool // all of data has been checked against the piece
 	err  error
 	took time.Duration
 	done chan struct{}
@@ -137,6 +141,14 @@ var arrivals = sync.Pool{New: func() any { return new(arrival) }}
 
 // Rest writes the blob to w from an offset on. The caller has to end with [Fetch.Check].
 func (f Fetch) Rest(ctx context.Context, offset int64, w io.Writer) error {
+	return f.each(ctx, offset, func(a *arrival) error {
+		_, err := w.Write(a.data[:a.got])
+		return err
+	})
+}
+
+// each gives take the pieces from an offset on, in order.
+func (f Fetch) each(ctx context.Context, offset int64, take func(*arrival) error) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -156,14 +168,14 @@ func (f Fetch) Rest(ctx context.Context, offset int64, w io.Writer) error {
 			flying = append(flying, a)
 			running.Go(func() {
 				began := time.Now()
-				a.got, a.err = run.get(ctx, a.Piece, a.data)
+				a.got, a.err = run.get(ctx, a)
 				a.took = time.Since(began)
 				close(a.done)
 			})
 		}
 		a := flying[0]
 		<-a.done
-		if _, err := w.Write(a.data[:a.got]); err != nil || a.err != nil {
+		if err := take(a); err != nil || a.err != nil {
 			return cmp.Or(a.err, err)
 		}
 		stride = min(piece.MaxBytes, a.Size*int64(briskPiece/2)/int64(max(a.took, 1)))
@@ -202,13 +214,17 @@ type fetching struct {
 	recheck func() error
 }
 
-// get fills data with a piece.
-func (f *fetching) get(ctx context.Context, p piece.Piece, data []byte) (int, error) {
-	if f.Reuse.Read(p, data) {
+// get fills an arrival with its piece.
+func (f *fetching) get(ctx context.Context, a *arrival) (int, error) {
+	p, data := a.Piece, a.data
+	if a.fits = false; f.Reuse.Read(p, data) {
 		f.progress(p.Size)
 		return len(data), ctx.Err()
 	}
-	fits := func() bool { return p.Digest == unchecked || p.Is(data) }
+	fits := func() bool {
+		a.fits = p.Digest != unchecked && p.Is(data)
+		return a.fits || p.Digest == unchecked
+	}
 	last := int64(len(f.Sources) - 1)
 	for i := f.nearest.Load(); i < last; i = f.nearest.Load() {
 		if n, err := f.read(ctx, f.Sources[i], p.Offset, data); err == nil && fits() {

@@ -35,12 +35,12 @@ const fetchedBytes = 20 << 20
 
 // withAndWithoutAList gives test a fetch with no sources, the right bytes, some with one wrong near the end, and an empty file.
 func withAndWithoutAList(t *testing.T, test func(t *testing.T, f Fetch, right, wrong []byte, file *os.File)) {
-	right, cutter := make([]byte, fetchedBytes), piece.ByContent()
+	right, cutter, chain := make([]byte, fetchedBytes), piece.ByContent(), piece.Chained(sha256.New())
 	rand.NewChaCha8([32]byte{}).Read(right)
-	cutter.Write(right)
+	io.MultiWriter(cutter, chain).Write(right)
 	wrong := bytes.Clone(right)
 	wrong[fetchedBytes*3/4] ^= 1
-	for name, list := range map[string]piece.List{"with a list": cutter.List(), "with none": nil} {
+	for name, list := range map[string]piece.List{"with a list": cutter.List(), "with a chain": chain.List(), "with none": nil} {
 		t.Run(name, func(t *testing.T) {
 			file, err := os.Create(filepath.Join(t.TempDir(), "part"))
 			if err != nil {
@@ -61,7 +61,11 @@ func TestAFetchGoesOnFromWhatItsFileHas(t *testing.T) {
 		if f.Sources = []Source{breaking.source}; !errors.Is(f.ToFile(t.Context(), file), ErrMissing) {
 			t.Fatal("a short source was enough")
 		}
-		if f.Sources = []Source{whole.source}; f.ToFile(t.Context(), file) != nil || whole.given.Load() > fetchedBytes/4+2<<20 {
+		onePiece := int64(2 << 20)
+		if f.List.IsChained() {
+			onePiece = piece.MaxBytes
+		}
+		if f.Sources = []Source{whole.source}; f.ToFile(t.Context(), file) != nil || whole.given.Load() > fetchedBytes/4+onePiece {
 			t.Errorf("the second try took %d bytes", whole.given.Load())
 		}
 	})
@@ -77,6 +81,27 @@ func TestASourceOfWrongBytesIsGivenUp(t *testing.T) {
 			t.Errorf("the node gave %d bytes", node.given.Load())
 		}
 	})
+}
+
+func TestAChainThatFitsWrongBytesPassesNone(t *testing.T) {
+	right, wrong := make([]byte, fetchedBytes), make([]byte, fetchedBytes)
+	wrong[0] = 1
+	chainOf := func(data []byte) []byte {
+		cutter := piece.Chained(sha256.New())
+		cutter.Write(data)
+		return cutter.List().Encode()
+	}
+	const entryBytes = 36
+	for wrongLinks := range 4 {
+		list, err := piece.Decode(append(chainOf(wrong)[:wrongLinks*entryBytes], chainOf(right)[wrongLinks*entryBytes:]...), fetchedBytes)
+		f := Fetch{Digest: sha256.Sum256(right), Size: fetchedBytes, List: list, Sources: []Source{(&holder{data: wrong}).source}}
+		if err != nil || !errors.Is(f.To(t.Context(), io.Discard), ErrMismatch) {
+			t.Errorf("with %d links that fit them, wrong bytes were believed: %v", wrongLinks, err)
+		}
+		if f.Sources = []Source{(&holder{data: right}).source}; f.To(t.Context(), io.Discard) != nil {
+			t.Errorf("with %d wrong links, the right bytes were refused", wrongLinks)
+		}
+	}
 }
 
 func TestATornPartIsMended(t *testing.T) {

@@ -34,6 +34,8 @@ const (
 	HeaderNoBucket = "Twinstep-No-Bucket"
 	// HeaderCheck has the server check all of its copy before it sends a range.
 	HeaderCheck = "Twinstep-Check"
+	// HeaderChained says that the caller can use a chained list. To any other, a blob with such a list has none.
+	HeaderChained = "Twinstep-Chained"
 
 	StallTimeout = 20 * time.Second // of silence, after which either end gives up
 )

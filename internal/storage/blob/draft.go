@@ -27,6 +27,7 @@ type draft struct {
 	// A list that a node gave is kept as it is. Otherwise the draft makes its own.
 	offered piece.List
 	cutter  *piece.Cutter // nil if a node gave the list, or none is needed
+	hashes  io.Writer     // the hash, and the cutter
 	reuse   *piece.Reuse
 	// The file is from before a restart, and has not been hashed yet.
 	unread bool
@@ -42,12 +43,17 @@ func (s *Store) newDraft() (*draft, error) {
 	if err != nil {
 		return nil, diskError(err)
 	}
-	return &draft{store: s, file: file, hash: sha256.New()}, nil
+	return s.draftIn(file), nil
+}
+
+func (s *Store) draftIn(file *os.File) *draft {
+	hash := sha256.New()
+	return &draft{store: s, file: file, hash: hash, hashes: hash}
 }
 
 func (w *draft) Write(p []byte) (int, error) {
 	n, err := w.write(p)
-	w.hashes().Write(p[:n])
+	w.hashes.Write(p[:n])
 	w.size += int64(n)
 	if err == nil {
 		return n, nil
@@ -59,13 +65,6 @@ func (w *draft) Write(p []byte) (int, error) {
 		return n, err
 	}
 	return n, diskError(err)
-}
-
-func (w *draft) hashes() io.Writer {
-	if w.cutter == nil {
-		return w.hash
-	}
-	return io.MultiWriter(w.hash, w.cutter)
 }
 
 // list is for a draft that is whole and has the right digest.

@@ -3,7 +3,6 @@ package blob
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"os"
@@ -36,7 +35,7 @@ func (s *Store) openPart(name string, flag int) (*draft, error) {
 	if err != nil {
 		return nil, diskError(err)
 	}
-	return &draft{store: s, file: file, hash: sha256.New()}, nil
+	return s.draftIn(file), nil
 }
 
 // findParts makes idle uploads of the parts that an earlier process left.
@@ -78,8 +77,10 @@ func (w *draft) expect(size int64, offered piece.List, fromNode bool) {
 	case offered != nil && fromNode:
 	case (w.from.Submitter || offered != nil && !offered.IsFixed()) && size > piece.WholeBytes:
 		w.cutter = piece.ByContent()
+		w.hashes = io.MultiWriter(w.hash, w.cutter)
 	case size > piece.MaxBytes || offered != nil:
-		w.cutter = piece.Fixed()
+		w.cutter = piece.Chained(w.hash)
+		w.hashes = w.cutter
 	}
 }
 
@@ -87,9 +88,9 @@ func (w *draft) expect(size int64, offered piece.List, fromNode bool) {
 func (w *draft) reread() error {
 	had := io.NewSectionReader(w.file, 0, w.size)
 	if w.unread = false; w.offered != nil {
-		w.size = w.offered.CopySound(w.hashes(), had)
+		w.size = w.offered.CopySound(w.hashes, had)
 	} else {
-		w.size, _ = transfer.Copy(w.hashes(), had)
+		w.size, _ = transfer.Copy(w.hashes, had)
 	}
 	w.store.room.grow(w.stake, w.size)
 	if _, err := w.file.Seek(w.size, io.SeekStart); err != nil {

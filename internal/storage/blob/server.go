@@ -182,7 +182,7 @@ func (s *Server) getList(w http.ResponseWriter, r *http.Request, d Digest) {
 		f.Close()
 		list = s.store.List(d)
 	}
-	if list == nil {
+	if list == nil || list.IsChained() && r.Header.Get(transfer.HeaderChained) == "" {
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}

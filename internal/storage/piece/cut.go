@@ -18,9 +18,6 @@ type Cutter struct {
 // ByContent cuts where the bytes themselves say, about every MiB. So an insertion changes only the pieces that it touches.
 func ByContent() *Cutter { return &Cutter{byContent: true, most: maxByContent, hash: sha256.New()} }
 
-// Fixed cuts every [MaxBytes]. That is cheaper, and right for a blob that is unlike any other, such as an output.
-func Fixed() *Cutter { return &Cutter{most: MaxBytes, hash: sha256.New()} }
-
 // A piece ends where 18 bits of a rolling hash have one value. The hash begins after [MinBytes], and those bits depend on
 // the last 25 bytes. Changing it costs one more transfer of each input.
 const cutMask, cutValue = 0x3ffff << 7, 0xb5c7 << 7
@@ -62,15 +59,25 @@ func (c *Cutter) Write(data []byte) (int, error) {
 }
 
 func (c *Cutter) cut() {
-	c.hash.Sum(c.open.Digest[:0])
-	c.hash.Reset()
-	c.list, c.open, c.rolling = append(c.list, c.open), Piece{Offset: c.open.End()}, 0
+	next := Piece{Offset: c.open.End(), chained: !c.byContent}
+	if c.byContent {
+		c.hash.Sum(c.open.Digest[:0])
+		c.hash.Reset()
+	} else {
+		c.open.Digest = stateOf(c.hash)
+		next.before = c.open.Digest
+	}
+	c.list, c.open, c.rolling = append(c.list, c.open), next, 0
 }
 
 // List ends the last piece.
 func (c *Cutter) List() List {
 	if c.open.Size > 0 {
 		c.cut()
+	}
+	if c.list.IsChained() {
+		end := &c.list[len(c.list)-1]
+		end.Digest, end.last = Digest(c.hash.Sum(nil)), true
 	}
 	return c.list
 }

@@ -23,19 +23,29 @@ const (
 	MinBytes, MaxBytes = 512 << 10, 8 << 20
 
 	entryBytes = sha256.Size + 4
+	chainedBit = 1 << 31 // of each size
 )
 
 // A Piece is some consecutive bytes of a blob.
 type Piece struct {
 	Digest       Digest
 	Offset, Size int64
+
+	// In a chained list, a piece knows the state before it, and whether it is the last.
+	chained, last bool
+	before        Digest
 }
 
 // End is the offset of the next piece.
 func (p Piece) End() int64 { return p.Offset + p.Size }
 
 // Is reports whether data is the piece.
-func (p Piece) Is(data []byte) bool { return sha256.Sum256(data) == p.Digest }
+func (p Piece) Is(data []byte) bool {
+	if p.chained {
+		return p.leadsOn(data)
+	}
+	return sha256.Sum256(data) == p.Digest
+}
 
 // A List has all the pieces of a blob, in their order.
 type List []Piece
@@ -44,7 +54,11 @@ type List []Piece
 func (l List) Encode() []byte {
 	b := make([]byte, 0, len(l)*entryBytes)
 	for _, p := range l {
-		b = binary.LittleEndian.AppendUint32(append(b, p.Digest[:]...), uint32(p.Size))
+		size := uint32(p.Size)
+		if p.chained {
+			size |= chainedBit
+		}
+		b = binary.LittleEndian.AppendUint32(append(b, p.Digest[:]...), size)
 	}
 	return b
 }
@@ -58,7 +72,9 @@ var ErrBadList = errors.New("the pieces must add up to the blob, and all but the
 // Decode is the inverse of [List.Encode], for a blob of this size.
 func Decode(b []byte, size int64) (List, error) {
 	l := parse(b)
-	misfits := func(p Piece) bool { return p.Size == 0 || p.Size > MaxBytes || p.Size < MinBytes && p.End() != size }
+	misfits := func(p Piece) bool {
+		return p.Size == 0 || p.Size > MaxBytes || p.End() != size && (p.Size < MinBytes || p.chained && p.Size != MaxBytes) || p.chained != l.IsChained()
+	}
 	if len(l) == 0 || len(b)%entryBytes != 0 || l[len(l)-1].End() != size || slices.ContainsFunc(l, misfits) {
 		return nil, ErrBadList
 	}
@@ -66,9 +82,13 @@ func Decode(b []byte, size int64) (List, error) {
 }
 
 func parse(b []byte) (l List) {
-	for offset := int64(0); len(b) >= entryBytes; b = b[entryBytes:] {
-		p := Piece{Digest(b), offset, int64(binary.LittleEndian.Uint32(b[sha256.Size:]))}
-		l, offset = append(l, p), p.End()
+	for offset, before := int64(0), firstState; len(b) >= entryBytes; b = b[entryBytes:] {
+		size := binary.LittleEndian.Uint32(b[sha256.Size:])
+		p := Piece{Digest: Digest(b), Offset: offset, Size: int64(size &^ chainedBit), chained: size&chainedBit != 0}
+		if p.chained {
+			p.before, p.last = before, len(b) == entryBytes
+		}
+		l, offset, before = append(l, p), p.End(), p.Digest
 	}
 	return l
 }
@@ -98,5 +118,5 @@ func (l List) CopySound(to io.Writer, partial io.ReaderAt) (sound int64) {
 	return sound
 }
 
-// IsFixed reports whether [Fixed] could have made the list.
+// IsFixed reports whether the list cuts every [MaxBytes], and not by content.
 func (l List) IsFixed() bool { return len(l) == 0 || l[len(l)-1].Offset == int64(len(l)-1)*MaxBytes }

@@ -35,6 +35,35 @@ func TestTheCutIsTheSameHoweverTheBytesCome(t *testing.T) {
 	}
 }
 
+// If this fails under a new version of Go, that has changed how it encodes the state of a SHA-256.
+func TestAChainedListChecksEachPieceAndGivesTheBlobsDigest(t *testing.T) {
+	noise := slices.Repeat(noiseAndZeros(), 2)
+	for _, data := range [][]byte{noise[:2*MaxBytes], noise[:2*MaxBytes+77]} {
+		cutter, whole := Chained(sha256.New()), sha256.New()
+		for some := range slices.Chunk(data, 100_003) {
+			cutter.Write(some)
+		}
+		list, err := Decode(cutter.List().Encode(), int64(len(data)))
+		if err != nil || !slices.Equal(list, cutter.List()) || list[1].Skip(whole) {
+			t.Fatalf("it changes as it is encoded, or a piece can be left out: %v", err)
+		}
+		for i, p := range list {
+			own := data[p.Offset:p.End()]
+			if !p.Is(own) || p.Is(slices.Concat([]byte{^own[0]}, own[1:])) || p.Is(slices.Concat(own, []byte{0})) {
+				t.Errorf("piece %d is not told from others", i)
+			}
+			if skipped := p.Skip(whole); skipped == (i == len(list)-1) {
+				t.Errorf("piece %d of %d is skipped: %v", i, len(list), skipped)
+			} else if !skipped {
+				whole.Write(own)
+			}
+		}
+		if Digest(whole.Sum(nil)) != sha256.Sum256(data) {
+			t.Error("the pieces give another digest")
+		}
+	}
+}
+
 func TestAListIsBounded(t *testing.T) {
 	const size = MaxBytes + 1
 	for name, encoded := range map[string][]byte{
@@ -43,6 +72,8 @@ func TestAListIsBounded(t *testing.T) {
 		"a huge piece": List{{Size: size}}.Encode(),
 		"an empty end": List{{Size: MinBytes}, {Size: size - MinBytes}, {}}.Encode(),
 		"another size": List{{Size: MaxBytes}}.Encode(),
+		"half a chain": List{{Size: MaxBytes, chained: true}, {Size: 1}}.Encode(),
+		"a short link": List{{Size: MinBytes, chained: true}, {Size: size - MinBytes, chained: true}}.Encode(),
 		"a stray byte": append(List{{Size: MaxBytes}, {Size: 1}}.Encode(), 0),
 	} {
 		if _, err := Decode(encoded, size); err != ErrBadList {
