@@ -77,7 +77,11 @@ func TestASourceOfWrongBytesIsGivenUp(t *testing.T) {
 		if f.Sources = []Source{cache.source}; !errors.Is(f.To(t.Context(), io.Discard), ErrMismatch) {
 			t.Error("wrong bytes were believed")
 		}
-		if f.Sources = []Source{cache.source, node.source}; f.ToFile(t.Context(), file) != nil || f.List != nil && node.given.Load() > fetchedBytes/2 {
+		most := int64(fetchedBytes / 2)
+		if f.List.IsChained() {
+			most = fetchedBytes - piece.MaxBytes // the wrong byte is in its second piece
+		}
+		if f.Sources = []Source{cache.source, node.source}; f.ToFile(t.Context(), file) != nil || f.List != nil && node.given.Load() > most {
 			t.Errorf("the node gave %d bytes", node.given.Load())
 		}
 	})
