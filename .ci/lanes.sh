@@ -49,6 +49,7 @@ idle_lane() {
 	set -m
 	{
 		chrt --idle --pid 0 "$BASHPID" || renice -n 19 -p "$BASHPID"
+		export GOGC=400 # their heaps are small, and so is the compiler's
 		take "$@"
 	} &
 	set +m

@@ -118,7 +118,8 @@ large_states() { go test ./cmd/twinstep -run LargeStates -state-mib 64; }
 
 ## Steps that only compute
 
-rules() { all_tests ./internal/protocol/{ledger,schedule,referee,trace} ./internal/testbed/sim; }
+# every_cheat_against_every_other has all tests of the ledger, the referee and traces.
+rules() { all_tests ./internal/protocol/schedule ./internal/testbed/sim; }
 
 growth_of_work() { all_tests ./internal/testbed/growth; }
 
@@ -146,15 +147,15 @@ simulated_attacks() {
 	local some='careful-colluders|lying-colluders|give-backs|silence|ladder|hiding-when-drawn|false-failures|blaming-the-program'
 	some+='|hogging-at-the-end|just-in-time|late-lies-at-the-end|rush-at-the-start|only-lies|watching-eager|watching-slow'
 	some+='|hogging|hogging-many-at-the-end|stretching-deadlines|recalled-in-turn-at-the-end|recalled-again-and-again'
-	GOGC=400 go test -timeout 80m ./internal/testbed/sim -full -shrink 10 -sieges 500 -nights 2 -run "ThirtyNights|Siege|TwoHostile|DeclaredSizes|\
+	go test -timeout 80m ./internal/testbed/sim -full -shrink 10 -sieges 500 -nights 2 -run "ThirtyNights|Siege|TwoHostile|DeclaredSizes|\
 Scenario|ByATenth/^($some)$|ByVolunteers/^(always|give-backs|ousting).inflated|\
 GainLittle/(long-jobs|late-fleet|busy-fleet|volunteers)/watching-eager|NoSizeDeclared/^(hogging|stalling|ousting)$|\
 RunsInLegs/^(careful-colluders|lying-colluders|hiding-when-drawn|watching-eager)$"
 }
 
 seeds_that_once_failed() {
-	GOGC=400 go test -timeout 80m ./internal/testbed/sim -full -shrink 10 -seed 3 -run 'ByVolunteers/^ousting|Scenario/^undeclared-night'
-	GOGC=400 go test -timeout 80m ./internal/testbed/sim -full -shrink 10 -seed 4 -run 'Scenario/^neglected-night'
+	go test -timeout 80m ./internal/testbed/sim -full -shrink 10 -seed 3 -run 'ByVolunteers/^ousting|Scenario/^undeclared-night'
+	go test -timeout 80m ./internal/testbed/sim -full -shrink 10 -seed 4 -run 'Scenario/^neglected-night'
 }
 
 other_systems_compile() { for os in darwin windows; do GOOS=$os go vet ./...; done; }

@@ -133,22 +133,19 @@ func playersOf(kinds []string, steps int, seed uint64) (players []Player) {
 // eachLength runs f in parallel for each step count, layout and nature. sample
 // says whether to play a match: always in a thorough run, else once in 2n.
 func eachLength(t *testing.T, f func(t *testing.T, m match, sample func(n int) (order uint64, ok bool))) {
-	for steps := 1; steps <= mostSteps; steps++ {
-		t.Run(fmt.Sprint(steps, " steps"), func(t *testing.T) {
-			t.Parallel()
-			r := rand.New(rand.NewPCG(uint64(steps), 0))
-			sample := func(n int) (uint64, bool) { return r.Uint64(), r.IntN(2*n) == 0 || thorough }
-			for _, layout := range grains {
-				f(t, match{nature: Lasting, layout: layout, steps: steps}, sample)
-				f(t, match{nature: Forgetful, layout: layout, steps: steps}, sample)
-			}
-			if thorough && steps%8 != 1 {
-				return // every length would add minutes
-			}
-			for _, layout := range grains {
-				f(t, match{nature: Failing, layout: layout, steps: steps}, sample)
-			}
-		})
+	for steps := mostSteps; steps >= 1; steps-- {
+		natures := []Nature{Lasting, Forgetful, Failing}
+		if thorough && steps%8 != 1 {
+			natures = natures[:2] // every length would add minutes
+		}
+		for part := range len(natures) * len(grains) {
+			t.Run(fmt.Sprint(steps, " steps, part ", part), func(t *testing.T) {
+				t.Parallel()
+				r := rand.New(rand.NewPCG(uint64(steps), uint64(part)))
+				sample := func(n int) (uint64, bool) { return r.Uint64(), r.IntN(2*n) == 0 || thorough }
+				f(t, match{nature: natures[part/len(grains)], layout: grains[part%len(grains)], steps: steps}, sample)
+			})
+		}
 	}
 }
 

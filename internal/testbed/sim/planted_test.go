@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -238,11 +240,11 @@ func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
 			if slices.Contains(beliefBugs, bug) {
 				tests, scopes = "Search.*FoundOut", []string{"quick"}
 			}
+			planted := buildWith(t, bug, "../../protocol/ledger")
 			for _, scope := range scopes {
-				out, _ = exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-vet=off",
-					"-run", tests, "../../protocol/ledger", "-search", scope).CombinedOutput()
-				if found := finding.FindSubmatch(out); found != nil {
-					t.Logf("in scope %s: %s", scope, found[1])
+				var found string
+				if found, out = firstFinding(t, planted, "../../protocol/ledger", finding, "-test.run", tests, "-search", scope); found != "" {
+					t.Logf("in scope %s: %s", scope, found)
 					return
 				}
 			}
@@ -257,16 +259,47 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if os.Getenv("TWINSTEP_THOROUGH") != "1" {
 		t.Skip("it compiles the simulator once for each bug; set TWINSTEP_THOROUGH=1")
 	}
-	findings := regexp.MustCompile(`(\d+ of \d+ seeds failed)(?s:.*?)(seed \d+: .*)`)
+	finding := regexp.MustCompile(`: (seed \d+: .*)`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			out, _ := exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-run", "NightOfFaults", ".").CombinedOutput()
-			found := findings.FindSubmatch(out)
-			if found == nil {
+			t.Parallel()
+			found, out := firstFinding(t, buildWith(t, bug, "."), ".", finding, "-test.run", "NightOfFaults", "-test.failfast")
+			if found == "" {
 				t.Fatalf("it was not caught:\n%s", out)
 			}
-			t.Logf("%s, first %s", found[1], found[2])
+			t.Log(found)
 		})
+	}
+}
+
+// buildWith returns a package's tests, with a bug planted.
+func buildWith(t *testing.T, bug plantedBug, dir string) (binary string) {
+	binary = filepath.Join(t.TempDir(), "planted.test")
+	build := exec.Command("go", "test", "-c", "-o", binary, "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-vet=off", dir)
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v:\n%s", err, out)
+	}
+	return binary
+}
+
+// firstFinding runs tests until they print a finding, and returns its first group. Otherwise it returns all that they printed.
+func firstFinding(t *testing.T, binary, dir string, finding *regexp.Regexp, flags ...string) (found string, out []byte) {
+	tests := exec.Command(binary, append(flags, "-test.v", "-test.timeout", "10m")...)
+	printed, err := tests.StdoutPipe()
+	tests.Dir, tests.Stderr = dir, tests.Stdout
+	if err = cmp.Or(err, tests.Start()); err != nil {
+		t.Fatal(err)
+	}
+	defer tests.Wait()
+	defer tests.Process.Kill()
+	for lines := bufio.NewReader(printed); ; {
+		line, err := lines.ReadBytes('\n')
+		if match := finding.FindSubmatch(line); match != nil {
+			return string(match[1]), nil
+		}
+		if out = append(out, line...); err != nil {
+			return "", out
+		}
 	}
 }
 

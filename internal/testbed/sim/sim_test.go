@@ -81,6 +81,9 @@ func runSeeds(t *testing.T, name string, run func(uint64, io.Writer) (Tally, err
 				}
 				if err != nil {
 					failures[*seed+n-1] = err
+					if flag.Lookup("test.failfast").Value.String() == "true" {
+						taken.Store(count)
+					}
 				}
 				mu.Unlock()
 			}
