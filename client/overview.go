@@ -48,6 +48,12 @@ func (c *Client) Timeline(ctx context.Context, batch string) (*pb.Timeline, erro
 	return r.GetTimeline(), err
 }
 
+// TroubledMachines returns all the machines that were slow in a batch, or whose runs were lost or refuted. [Client.Timeline] has only the worst.
+func (c *Client) TroubledMachines(ctx context.Context, batch string) ([]*pb.SlowMachine, []*pb.FailingMachine, error) {
+	r, err := read(ctx, c, (*node).GetTimeline, &pb.GetTimelineRequest{Batch: batch, AllMachines: true})
+	return r.GetTimeline().GetSlowMachines(), r.GetTimeline().GetFailingMachines(), err
+}
+
 // Story is [Client.Leg] for a person to read: it also says what the job waits for, and what bears on the use of its output.
 func (c *Client) Story(ctx context.Context, batch, job string, leg uint32) (*pb.GetJobResponse, error) {
 	return read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Leg: leg, Explain: true})

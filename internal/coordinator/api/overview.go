@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/throughput"
+	"github.com/twinstep/twinstep/internal/protocol/timeline"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -76,17 +77,24 @@ func (s Overview) FindJobs(ctx context.Context, req *pb.FindJobsRequest) (*pb.Fi
 	if req.Prefix+req.Part != "" && req.Filter != pb.JobFilter_JOB_FILTER_UNSPECIFIED {
 		return nil, apierror.Invalid("give a filter or the start of a name, not both")
 	}
+	sorted, err := s.sortedJobs(ctx, req)
+	if err != nil {
+		return nil, err
+	}
 	var resp pb.FindJobsResponse
-	err := browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+	err = browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		jobs := ledger.FindJobs(r, b, req.Filter, req.Page)
 		if req.Prefix+req.Part != "" {
 			jobs = ledger.FindJobsNamed(r, b, req.Prefix, req.Part, req.Page)
+		} else if req.Order != pb.JobOrder_JOB_ORDER_UNSPECIFIED {
+			jobs = jobsAt(r, b, sorted, req.Page)
 		}
 		var screen []*ledgerpb.Job
 		screen, resp.NextPage = fillScreen(jobs)
 		recalls := report.NewRecalls(r).In(b)
 		for _, job := range screen {
 			resp.Uses = append(resp.Uses, useOf(r, recalls, job))
+			resp.TimesMs = append(resp.TimesMs, timeline.TimeMs(r, job, time.Now().UnixMilli()))
 			job.Spec = nil
 			resp.Jobs = append(resp.Jobs, publicJob(job))
 		}

@@ -2,8 +2,11 @@ package api
 
 import (
 	"context"
+	"encoding/binary"
+	"iter"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/timeline"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -13,15 +16,55 @@ import (
 // A Timekeeper says where a batch's time has gone.
 type Timekeeper interface {
 	Timeline(context.Context, *ledgerpb.Batch) (*pb.Timeline, error)
+	ReadJobs(context.Context, *ledgerpb.Batch, func(ledger.Reader, *ledgerpb.Batch, *timeline.Jobs)) error
+}
+
+func (s Overview) batch(ctx context.Context, name string) (batch *ledgerpb.Batch, err error) {
+	err = browseBatch(ctx, s.Ledger, name, func(_ ledger.Reader, b *ledgerpb.Batch) error { batch = b; return nil })
+	return batch, err
 }
 
 func (s Overview) GetTimeline(ctx context.Context, req *pb.GetTimelineRequest) (*pb.GetTimelineResponse, error) {
-	var batch *ledgerpb.Batch
-	if err := browseBatch(ctx, s.Ledger, req.Batch, func(_ ledger.Reader, b *ledgerpb.Batch) error { batch = b; return nil }); err != nil {
+	batch, err := s.batch(ctx, req.Batch)
+	if err != nil {
 		return nil, err
 	}
 	t, err := s.Timekeeper.Timeline(ctx, batch)
+	if err == nil && req.AllMachines {
+		err = s.Timekeeper.ReadJobs(ctx, batch, func(r ledger.Reader, b *ledgerpb.Batch, jobs *timeline.Jobs) {
+			t.SlowMachines, t.FailingMachines = jobs.Machines(r, b, time.Now().UnixMilli())
+		})
+	}
 	return &pb.GetTimelineResponse{Timeline: t}, err
+}
+
+// sortedJobs returns the indexes of the jobs that a request lists in an order. There are none if it has no order.
+func (s Overview) sortedJobs(ctx context.Context, req *pb.FindJobsRequest) (indexes []uint32, err error) {
+	if req.Order == pb.JobOrder_JOB_ORDER_UNSPECIFIED {
+		return nil, nil
+	}
+	if _, known := pb.JobOrder_name[int32(req.Order)]; !known || req.Prefix+req.Part != "" || req.Filter != pb.JobFilter_JOB_FILTER_UNSPECIFIED {
+		return nil, apierror.Invalid("an order must be one of JobOrder, and goes with neither a filter nor a name")
+	}
+	batch, err := s.batch(ctx, req.Batch)
+	if err != nil {
+		return nil, err
+	}
+	err = s.Timekeeper.ReadJobs(ctx, batch, func(r ledger.Reader, b *ledgerpb.Batch, jobs *timeline.Jobs) {
+		indexes = jobs.Sorted(r, b, req.Order, time.Now().UnixMilli())
+	})
+	return indexes, err
+}
+
+// jobsAt lists the jobs with some indexes. A page is a place among those.
+func jobsAt(r ledger.Reader, b *ledgerpb.Batch, indexes []uint32, page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
+	return func(yield func([]byte, *ledgerpb.Job) bool) {
+		for at, _ := binary.Uvarint(page); at < uint64(len(indexes)); at++ {
+			if !yield(binary.AppendUvarint(nil, at), ledger.ReadJob(r, ledger.JobID{Batch: b.Id, Index: indexes[at]})) {
+				return
+			}
+		}
+	}
 }
 
 // addOpenJobs adds what this node's ledger says of the caller's running batches.

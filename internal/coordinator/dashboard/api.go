@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/printed"
+	"github.com/twinstep/twinstep/internal/protocol/timeline"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -30,7 +31,7 @@ const callTimeout = 4 * time.Second
 type api struct {
 	cluster *client.Client
 	history History
-	fleet   census
+	fleet   censusTaker
 	reports reports
 }
 
@@ -121,6 +122,14 @@ func number(q url.Values, name string) int {
 	return max(int(n), 0)
 }
 
+// viewersClock goes by the browser's minutes east of UTC, since this process may be in another zone.
+func viewersClock(q url.Values) report.Clock {
+	minutes, _ := strconv.ParseInt(q.Get("zone"), 10, 16)
+	return func(ms int64) string {
+		return time.UnixMilli(ms).In(time.FixedZone("", 60*int(minutes))).Format("2 Jan, 15:04")
+	}
+}
+
 func (a *api) batches(ctx context.Context, q url.Values) (any, error) {
 	found, err := a.cluster.FindBatches(ctx, &pb.FindBatchesRequest{Batch: q.Get("batch"), Page: page(q)})
 	if err != nil {
@@ -131,7 +140,8 @@ func (a *api) batches(ctx context.Context, q url.Values) (any, error) {
 	for _, b := range found.Batches {
 		batches = append(batches, object{
 			"batch": record{b.Batch}, "throughput": record{b.Throughput}, "outlook": record{heard.GetOutlooks()[b.Batch.Name]},
-			"state": report.State(b.Batch), "reason": report.Holdup(b.Batch, heard), "work": report.WorkLeft(b.Batch, heard), "open": record{heard.GetOpenJobs()[b.Batch.Name]},
+			"state": report.State(b.Batch), "reason": report.Holdup(b.Batch, heard, viewersClock(q)), "percent": report.Percent(b.Batch, heard.GetOutlooks()[b.Batch.Name]),
+			"work": report.WorkLeft(b.Batch, heard), "open": record{heard.GetOpenJobs()[b.Batch.Name]},
 		})
 	}
 	return object{"batches": batches, "nextPage": found.NextPage}, err
@@ -155,15 +165,25 @@ func (a *api) timeline(ctx context.Context, q url.Values) (any, error) {
 
 func (a *api) pin(context.Context, url.Values) (any, error) { return a.cluster.Pin().String(), nil }
 
+// jobs gives no answer if it must wait for the same reading as timeline.
 func (a *api) jobs(ctx context.Context, q url.Values) (any, error) {
+	order := pb.JobOrder(pb.JobOrder_value[q.Get("sort")])
+	if order != pb.JobOrder_JOB_ORDER_UNSPECIFIED {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, callTimeout/2)
+		defer cancel()
+	}
 	found, err := a.cluster.FindJobs(ctx, &pb.FindJobsRequest{
-		Batch: q.Get("batch"), Filter: pb.JobFilter(pb.JobFilter_value[q.Get("filter")]), Part: strings.TrimSpace(q.Get("find")), Page: page(q),
+		Batch: q.Get("batch"), Filter: pb.JobFilter(pb.JobFilter_value[q.Get("filter")]), Part: strings.TrimSpace(q.Get("find")), Order: order, Page: page(q),
 	})
+	if order != pb.JobOrder_JOB_ORDER_UNSPECIFIED && ctx.Err() != nil {
+		return nil, nil
+	}
 	jobs := []object{}
 	for i, job := range found.GetJobs() {
-		jobs = append(jobs, object{"job": record{job}, "state": report.JobState(job, report.Use(job, found.Uses[i]))})
+		jobs = append(jobs, object{"job": record{job}, "state": report.JobState(job, report.Use(job, found.Uses[i])), "timeMs": found.TimesMs[i]})
 	}
-	return object{"jobs": jobs, "nextPage": found.GetNextPage()}, err
+	return object{"jobs": jobs, "nextPage": found.GetNextPage(), "ranked": timeline.RankedJobs}, err
 }
 
 func (a *api) job(ctx context.Context, q url.Values) (any, error) {

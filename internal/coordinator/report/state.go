@@ -35,8 +35,8 @@ func State(b *pb.Batch) string {
 }
 
 // Holdup says what keeps a batch from its end, with the trusted work that it is owed if that is enough to plan for. It may be empty.
-func Holdup(b *pb.Batch, heard *pb.ListWaitsResponse) string {
-	reason := cmp.Or(b.Stopped, b.Paused, Waiting(b.Name, heard), Unsettled(b))
+func Holdup(b *pb.Batch, heard *pb.ListWaitsResponse, clock Clock) string {
+	reason := cmp.Or(b.Stopped, b.Paused, WaitingSince(b.Name, heard, clock), Unsettled(b))
 	if hours := heard.GetTrustedHoursOwed()[b.Name]; hours >= 0.1 {
 		reason += fmt.Sprintf("; %.1f hours of trusted work are owed", hours)
 	}
@@ -54,9 +54,25 @@ func Advice(b *pb.Batch, heard *pb.ListWaitsResponse) string {
 	return ""
 }
 
+// Rechecking is the reason of a batch whose jobs have all ended, and that waits for recalls. For any other it is empty.
+func Rechecking(b *pb.Batch) string {
+	if usable.OfBatch(b) != usable.Recalled {
+		return ""
+	}
+	return "all jobs have ended, but " + count(b.OpenRecalls, "result is", "results are") + " recalled, and may be used only after a further run"
+}
+
+// Percent says how far a batch is. The runs that are under way count too, but only outcomes can make it 100.
+func Percent(b *pb.Batch, o *pb.Outlook) uint32 {
+	return max(uint32(100*uint64(b.Accepted+b.BothWrong+b.Unresolved)/uint64(max(b.Jobs, 1))), min(uint32(100*o.GetShare()), 99))
+}
+
 // Unsettled says which recalls and lost outputs keep a batch from being whole, or is empty.
 func Unsettled(b *pb.Batch) string {
 	var parts []string
+	if why := Rechecking(b); why != "" {
+		parts = append(parts, why)
+	}
 	if b.LostOutputs > 0 {
 		parts = append(parts, count(b.LostOutputs, "output", "outputs")+" lost from storage")
 	}

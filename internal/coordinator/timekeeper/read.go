@@ -50,19 +50,26 @@ func (rs *readers) of(b *ledgerpb.Batch) *reader {
 // Timeline returns that of a batch, which the caller has seen that its user may read.
 func (k *Keeper) Timeline(ctx context.Context, b *ledgerpb.Batch) (t *pb.Timeline, err error) {
 	k.awaitLastSheets(ctx, b)
+	err = k.ReadJobs(ctx, b, func(r ledger.Reader, b *ledgerpb.Batch, jobs *timeline.Jobs) {
+		t = timeline.Of(r, b, jobs, time.Now().UnixMilli(), k.wantOf)
+	})
+	return t, err
+}
+
+// ReadJobs calls f with a batch as it is now, and with what this node has read of its jobs so far.
+func (k *Keeper) ReadJobs(ctx context.Context, b *ledgerpb.Batch, f func(ledger.Reader, *ledgerpb.Batch, *timeline.Jobs)) error {
 	rd := k.readers.of(b)
 	select {
 	case rd.turn <- struct{}{}:
 		defer func() { <-rd.turn }()
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 	// The snapshot is taken in turn, so it is never older than what has been read.
-	err = k.ledger.Browse(func(r ledger.Reader) error {
-		t = timeline.Of(r, ledger.ReadBatchByID(r, b.Id), &rd.jobs, time.Now().UnixMilli(), k.wantOf)
+	return k.ledger.Browse(func(r ledger.Reader) error {
+		f(r, ledger.ReadBatchByID(r, b.Id), &rd.jobs)
 		return nil
 	})
-	return t, err
 }
 
 func (k *Keeper) wantOf(id ledger.JobID) (want game.Want) {

@@ -143,8 +143,9 @@ func (a *Activity) usableSlots() int {
 func (a *Activity) Outlook(r ledger.Reader, usual Length, nowMs int64) *pb.Outlook {
 	b, o := a.Batch, new(pb.Outlook)
 	untouched := int(b.Jobs - b.Accepted - b.BothWrong - b.Unresolved)
-	var runsLeft, mostOfOneJob, shares float64
-	var ran, openEnded time.Duration
+	var runsLeft, mostOfOneJob float64
+	var speeds, timed float64 // the runs a nanosecond that some slots make together, and how many those are
+	var lastRun, openEnded time.Duration
 	var legs, legsAhead, held float64 // of the jobs that workers hold
 	endless := false
 	for job, claims := range a.jobs {
@@ -157,7 +158,9 @@ func (a *Activity) Outlook(r ledger.Reader, usual Length, nowMs int64) *pb.Outlo
 			if !known {
 				share, openEnded = min(share, 1), max(openEnded, c.Ran, time.Millisecond)
 			} else if share > 0 && c.Ran >= shortRun {
-				ran, shares = ran+c.Ran, shares+share
+				speeds, timed = speeds+share/float64(c.Ran), timed+1
+				// One that crawls will be run again elsewhere, so none is given longer than it has had.
+				lastRun = max(lastRun, time.Duration(float64(c.Ran)*min(1/share-1, 1)))
 			}
 			left, computing = left-share, computing || c.Step < job.Spec.Steps
 		}
@@ -183,18 +186,23 @@ func (a *Activity) Outlook(r ledger.Reader, usual Length, nowMs int64) *pb.Outlo
 		return o
 	}
 
-	// The runs under way count as their shares of a run, and the finished ones as one more.
-	if usual.Time > 0 {
-		ran, shares = ran+usual.Time, shares+1
+	// Speeds are averaged, and not lengths, since a machine that crawls costs a batch only its own slot.
+	// A slot whose run is too young to be timed goes at the usual speed, and so does one in any case.
+	slots := a.usableSlots()
+	if untimed := max(min(held, float64(slots))-timed, 1); usual.Time > 0 {
+		speeds, timed = speeds+untimed/float64(usual.Time), timed+untimed
 	}
 	var left time.Duration
-	if slots := a.usableSlots(); slots > 0 && shares > 0 {
-		run := float64(ran) / shares
+	if slots > 0 && timed > 0 {
+		run := timed / speeds
 		ns := run * max(runsLeft/float64(slots), mostOfOneJob)
 		if run < float64(shortRun) {
 			if rate := recentRate(b, ledger.ReadMilestones(r, b), nowMs); rate > 0 {
 				ns = runsLeft / runsPerJob / rate * float64(time.Second)
 			}
+		}
+		if b.Started == b.Jobs {
+			ns = max(ns, float64(lastRun))
 		}
 		if a.TrustedSlots > 0 {
 			ns = max(ns, (float64(a.TrustedOwed)+run*float64(untouched)*b.Options.GetTrustedShare())/float64(a.TrustedSlots))

@@ -62,3 +62,38 @@ func TestTheTimeLeftCountsTheReplays(t *testing.T) {
 		t.Errorf("%d minutes are left", left)
 	}
 }
+
+func TestOneCrawlingRunBarelyMovesTheTimeLeft(t *testing.T) {
+	for _, usual := range []time.Duration{300 * time.Millisecond, 10 * time.Second} {
+		for _, age := range []float64{0.1, 0.9} { // the other runs may be too young to say anything
+			leftMs := func(slowBy float64) float64 {
+				activity := throughput.NewActivity(&ledgerpb.Batch{Jobs: 100, Started: 4})
+				activity.AddSlots("north", 2)
+				activity.AddSlots("south", 2)
+				add := func(share, ran float64) {
+					activity.AddRun(throughput.Claim{Job: &ledgerpb.Job{Spec: &pb.Spec{Steps: 1000}}, Step: uint64(1000 * share), Ran: time.Duration(ran * float64(usual))})
+				}
+				add(0.9, 0.9*slowBy)
+				for range 3 {
+					add(age, age)
+				}
+				return float64(activity.Outlook(ledgertest.Store{}, throughput.Length{Time: usual}, 0).LeftMs)
+			}
+			// Three slots are left of four.
+			if times := leftMs(300) / leftMs(1); times < 1.2 || times > 1.4 {
+				t.Errorf("with runs of %v that are %v done, the time left is %.1f times as long", usual, age, times)
+			}
+		}
+	}
+}
+
+func TestTheLastRunGivesTheTimeLeftIfItIsLong(t *testing.T) {
+	activity := throughput.NewActivity(&ledgerpb.Batch{Jobs: 100, Started: 100, Accepted: 99})
+	activity.AddSlots("north", 2)
+	activity.AddSlots("south", 2)
+	job := &ledgerpb.Job{Spec: &pb.Spec{Steps: 1000}, Attempts: []*ledgerpb.Attempt{{State: ledger.Committed}}}
+	activity.AddRun(throughput.Claim{Job: job, Step: 600, Ran: 600 * time.Second})
+	if left := activity.Outlook(ledgertest.Store{}, throughput.Length{Time: time.Second}, 0).LeftMs / 1000; left != 400 {
+		t.Errorf("%d s are left", left)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const lastJobs, namedJobs = 6, 25
@@ -22,6 +23,7 @@ type Jobs struct {
 	// Every record below these has been read, and those in open had not ended.
 	nextJob, nextLeg uint32
 	open             []uint32
+	alarms           uint32 // of the batch, when they were read
 }
 
 // sums takes room for each machine, and none for each job.
@@ -34,7 +36,8 @@ type sums struct {
 	starts, ends           histogram // from the submission
 	firstRoots, lives, run histogram
 	machines               map[uint32]machine
-	last                   []ranked
+	ranked                 map[pb.JobOrder]ranking
+	oldest                 ranking // of those that are open
 	lostRuns               uint32
 	losers                 []uint32 // the first jobs that lost one, in order
 }
@@ -45,19 +48,17 @@ type machine struct {
 	ownMs, partnerMs    float64 // of the runs that another machine made too
 }
 
-type ranked struct {
-	index uint32
-	rank  int64 // the highest is shown first
-}
-
 // read brings the sums up to date, and returns them with the open jobs added.
-func (j *Jobs) read(r ledger.Reader, b *ledgerpb.Batch) sums {
+func (j *Jobs) read(r ledger.Reader, b *ledgerpb.Batch, nowMs int64) sums {
+	if j.alarms != b.Alarms { // runs that had been accepted are refuted now
+		*j = Jobs{alarms: b.Alarms}
+	}
 	var open []*ledgerpb.Job
 	take := func(job *ledgerpb.Job) {
 		if job.Result == nil {
 			open = append(open, job)
 		} else {
-			j.ended.add(r, b, job)
+			j.ended.add(r, b, job, nowMs)
 		}
 	}
 	for _, index := range j.open {
@@ -70,19 +71,20 @@ func (j *Jobs) read(r ledger.Reader, b *ledgerpb.Batch) sums {
 		take(job)
 	}
 	for _, leg := range ledger.ReadRecords(r, b, binary.BigEndian.AppendUint32(nil, b.Jobs+j.nextLeg)) {
-		j.ended.add(r, b, leg)
+		j.ended.add(r, b, leg, nowMs)
 		j.nextLeg = leg.Index + 1 - b.Jobs
 	}
 	j.nextJob, j.open = max(j.nextJob, b.Started), nil
 
 	all := j.ended
 	all.starts, all.firstRoots, all.run, all.machines = all.starts.clone(), all.firstRoots.clone(), all.run.clone(), maps.Clone(all.machines)
-	if all.losers = slices.Clone(all.losers); len(open) > 0 {
-		all.last = nil
+	all.losers, all.ranked = slices.Clone(all.losers), map[pb.JobOrder]ranking{}
+	for order, jobs := range j.ended.ranked {
+		all.ranked[order] = slices.Clone(jobs)
 	}
 	for _, job := range open {
 		j.open = append(j.open, job.Index)
-		all.add(r, b, job)
+		all.add(r, b, job, nowMs)
 	}
 	return all
 }
@@ -96,7 +98,7 @@ func startedMs(job *ledgerpb.Job) int64 {
 }
 
 // add takes a job or an earlier leg.
-func (s *sums) add(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job) {
+func (s *sums) add(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job, nowMs int64) {
 	meanMs := s.addRuns(job)
 	if job.Result != nil {
 		cores := resources.Cores(job.Spec)
@@ -115,13 +117,15 @@ func (s *sums) add(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job) {
 	}
 	if beganMs != 0 {
 		s.starts.add(beganMs - b.SubmittedMs)
+		s.rank(pb.JobOrder_JOB_ORDER_TIME, job, TimeMs(r, job, nowMs))
+		s.rank(pb.JobOrder_JOB_ORDER_ATTEMPTS, job, int64(len(job.Attempts)))
 	}
 	if rootMs != 0 {
 		s.firstRoots.add(rootMs - b.SubmittedMs)
 	}
 	if job.Result == nil {
 		if beganMs != 0 {
-			s.rank(job, -beganMs)
+			s.oldest = s.oldest.with(job.Index, -beganMs)
 		}
 		return
 	}
@@ -129,7 +133,7 @@ func (s *sums) add(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job) {
 	s.ends.add(job.Result.EndedMs - b.SubmittedMs)
 	if beganMs != 0 {
 		s.lives.add(job.Result.EndedMs - beganMs)
-		s.rank(job, job.Result.EndedMs)
+		s.rank(pb.JobOrder_JOB_ORDER_END, job, job.Result.EndedMs)
 	}
 }
 
@@ -155,7 +159,7 @@ func (s *sums) addRuns(job *ledgerpb.Job) (meanMs float64) {
 		if wholeRun(job, a) {
 			m.lastMs, s.ranMs = max(m.lastMs, a.EndedMs), s.ranMs+runMs(a)
 		}
-		if game.Refuted(a) {
+		if wrong(job, a) {
 			m.refuted++
 		} else if lost(a) {
 			m.lost, s.lostRuns = m.lost+1, s.lostRuns+1
@@ -172,13 +176,12 @@ func (s *sums) addRuns(job *ledgerpb.Job) (meanMs float64) {
 	return meanMs / max(runs, 1)
 }
 
-func (s *sums) rank(job *ledgerpb.Job, rank int64) {
-	if len(s.last) == lastJobs && rank <= s.last[lastJobs-1].rank {
-		return
+// wrong reports whether an attempt is refuted. A root that was not the accepted one counts at once, since its dispute may outlast the job.
+func wrong(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	if game.Refuted(a) || !game.Agreed(job) || !wholeRun(job, a) {
+		return game.Refuted(a)
 	}
-	at, _ := slices.BinarySearchFunc(s.last, rank, func(r ranked, rank int64) int { return cmp.Compare(rank, r.rank) })
-	s.last = slices.Insert(s.last, at, ranked{job.Index, rank})
-	s.last = s.last[:min(len(s.last), lastJobs)]
+	return game.HoldsAccepted(job, a) == (job.OverturnedMs != 0)
 }
 
 // A histogram counts milliseconds by their first ten bits, which is to within 0.2%.

@@ -19,7 +19,7 @@ const (
 // Of returns a batch's timeline. jobs is what an earlier call has read of the same batch, from no later a ledger.
 // wantOf returns the foremost want of an open job.
 func Of(r ledger.Reader, b *ledgerpb.Batch, jobs *Jobs, nowMs int64, wantOf func(ledger.JobID) game.Want) *pb.Timeline {
-	s := jobs.read(r, b)
+	s := jobs.read(r, b, nowMs)
 	t := &pb.Timeline{Batch: b.Name, Ended: b.EndedMs != 0, Seconds: since(b, cmp.Or(b.EndedMs, nowMs)), WorkSlotSeconds: s.workMs / 1000}
 	if !t.Ended && s.jobs > 0 && !ledger.HasLegs(b.Options) {
 		t.WorkSlotSeconds *= float64(b.Jobs) / float64(s.jobs)
@@ -27,11 +27,15 @@ func Of(r ledger.Reader, b *ledgerpb.Batch, jobs *Jobs, nowMs int64, wantOf func
 		t.WorkSlotSeconds = 0
 	}
 	t.Phases, t.JobSeconds, t.RunSeconds, t.MeanJob = s.phases(b), s.lives.spread(), s.run.spread(), s.path.parts(max(s.lives.n, 1))
-	t.SlowMachines, t.FailingMachines, t.LostRuns = s.slowMachines(r), s.failingMachines(r), s.lostRuns
+	t.SlowMachines, t.FailingMachines, t.LostRuns = s.slowMachines(r, namedMachines), s.failingMachines(r, namedMachines), s.lostRuns
 	for _, index := range s.losers {
 		t.JobsThatLostRuns = append(t.JobsThatLostRuns, ledger.ReadJob(r, ledger.JobID{Batch: b.Id, Index: index}).Name)
 	}
-	for _, last := range s.last {
+	shown := s.oldest
+	if len(jobs.open) == 0 {
+		shown = s.ranked[pb.JobOrder_JOB_ORDER_END]
+	}
+	for _, last := range shown.first(lastJobs) {
 		id := ledger.JobID{Batch: b.Id, Index: last.index}
 		t.LastJobs = append(t.LastJobs, explain(r, b, ledger.ReadJob(r, id), wantOf(id), &s.path, s.lives.n, nowMs))
 	}
@@ -55,6 +59,12 @@ func Of(r ledger.Reader, b *ledgerpb.Batch, jobs *Jobs, nowMs int64, wantOf func
 	}
 	t.Summary, t.Findings = summary(t), findings(t, &sheet, &s, b)
 	return t
+}
+
+// Machines returns all the slow and failing machines of a batch, of which [Of] names the worst.
+func (j *Jobs) Machines(r ledger.Reader, b *ledgerpb.Batch, nowMs int64) ([]*pb.SlowMachine, []*pb.FailingMachine) {
+	s := j.read(r, b, nowMs)
+	return s.slowMachines(r, len(s.machines)), s.failingMachines(r, len(s.machines))
 }
 
 // since returns the seconds from a batch's submission.
@@ -96,7 +106,7 @@ func (m machine) slow() bool {
 	return m.ownMs >= slowBy*m.partnerMs && m.ownMs-m.partnerMs >= leastLostMs
 }
 
-func (s *sums) slowMachines(r ledger.Reader) (slow []*pb.SlowMachine) {
+func (s *sums) slowMachines(r ledger.Reader, most int) (slow []*pb.SlowMachine) {
 	var ids []uint32
 	for id, m := range s.machines {
 		if m.slow() {
@@ -105,13 +115,13 @@ func (s *sums) slowMachines(r ledger.Reader) (slow []*pb.SlowMachine) {
 	}
 	times := func(id uint32) float64 { return s.machines[id].ownMs / s.machines[id].partnerMs }
 	slices.SortFunc(ids, func(a, b uint32) int { return cmp.Or(cmp.Compare(times(b), times(a)), cmp.Compare(a, b)) })
-	for _, id := range ids[:min(len(ids), namedMachines)] {
+	for _, id := range ids[:min(len(ids), most)] {
 		slow = append(slow, &pb.SlowMachine{Worker: workerName(r, id), Id: id, Runs: s.machines[id].runs, TimesAsLong: times(id)})
 	}
 	return slow
 }
 
-func (s *sums) failingMachines(r ledger.Reader) (failing []*pb.FailingMachine) {
+func (s *sums) failingMachines(r ledger.Reader, most int) (failing []*pb.FailingMachine) {
 	for id, m := range s.machines {
 		if m.lost+m.refuted > 0 {
 			failing = append(failing, &pb.FailingMachine{Id: id, LostRuns: m.lost, RefutedRuns: m.refuted})
@@ -120,7 +130,7 @@ func (s *sums) failingMachines(r ledger.Reader) (failing []*pb.FailingMachine) {
 	slices.SortFunc(failing, func(a, b *pb.FailingMachine) int {
 		return cmp.Or(cmp.Compare(b.LostRuns+b.RefutedRuns, a.LostRuns+a.RefutedRuns), cmp.Compare(a.Id, b.Id))
 	})
-	failing = failing[:min(len(failing), namedMachines)]
+	failing = failing[:min(len(failing), most)]
 	for _, m := range failing {
 		m.Worker = workerName(r, m.Id)
 	}

@@ -76,6 +76,62 @@ func (JobFilter) EnumDescriptor() ([]byte, []int) {
 	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{0}
 }
 
+// A JobOrder lists up to 1,000 of the jobs that have started, the most first. It reads the jobs as GetTimeline does.
+type JobOrder int32
+
+const (
+	JobOrder_JOB_ORDER_UNSPECIFIED JobOrder = 0
+	// From its first grant to its outcome, or to the present.
+	JobOrder_JOB_ORDER_TIME JobOrder = 1
+	// Only those that have ended.
+	JobOrder_JOB_ORDER_END JobOrder = 2
+	// Of its latest leg.
+	JobOrder_JOB_ORDER_ATTEMPTS JobOrder = 3
+)
+
+// Enum value maps for JobOrder.
+var (
+	JobOrder_name = map[int32]string{
+		0: "JOB_ORDER_UNSPECIFIED",
+		1: "JOB_ORDER_TIME",
+		2: "JOB_ORDER_END",
+		3: "JOB_ORDER_ATTEMPTS",
+	}
+	JobOrder_value = map[string]int32{
+		"JOB_ORDER_UNSPECIFIED": 0,
+		"JOB_ORDER_TIME":        1,
+		"JOB_ORDER_END":         2,
+		"JOB_ORDER_ATTEMPTS":    3,
+	}
+)
+
+func (x JobOrder) Enum() *JobOrder {
+	p := new(JobOrder)
+	*p = x
+	return p
+}
+
+func (x JobOrder) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (JobOrder) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinstep_v1_overview_proto_enumTypes[1].Descriptor()
+}
+
+func (JobOrder) Type() protoreflect.EnumType {
+	return &file_twinstep_v1_overview_proto_enumTypes[1]
+}
+
+func (x JobOrder) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use JobOrder.Descriptor instead.
+func (JobOrder) EnumDescriptor() ([]byte, []int) {
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{1}
+}
+
 type ListWaitsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -852,8 +908,10 @@ type FindJobsRequest struct {
 	Filter JobFilter `protobuf:"varint,2,opt,name=filter,proto3,enum=twinstep.v1.JobFilter" json:"filter,omitempty"`
 	Prefix string    `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Any part of a name, in either case. It goes with no filter either.
-	Part          string `protobuf:"bytes,5,opt,name=part,proto3" json:"part,omitempty"`
-	Page          []byte `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	Part string `protobuf:"bytes,5,opt,name=part,proto3" json:"part,omitempty"`
+	// It goes with neither a filter nor a name.
+	Order         JobOrder `protobuf:"varint,6,opt,name=order,proto3,enum=twinstep.v1.JobOrder" json:"order,omitempty"`
+	Page          []byte   `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +974,13 @@ func (x *FindJobsRequest) GetPart() string {
 	return ""
 }
 
+func (x *FindJobsRequest) GetOrder() JobOrder {
+	if x != nil {
+		return x.Order
+	}
+	return JobOrder_JOB_ORDER_UNSPECIFIED
+}
+
 func (x *FindJobsRequest) GetPage() []byte {
 	if x != nil {
 		return x.Page
@@ -929,7 +994,9 @@ type FindJobsResponse struct {
 	Jobs     []*Job `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	NextPage []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	// One for each job, as in GetJobResponse.
-	Uses          []*JobResult `protobuf:"bytes,3,rep,name=uses,proto3" json:"uses,omitempty"`
+	Uses []*JobResult `protobuf:"bytes,3,rep,name=uses,proto3" json:"uses,omitempty"`
+	// One for each job: the time from the first grant of its first leg to its outcome, or to the present. Zero if it has had none.
+	TimesMs       []int64 `protobuf:"varint,4,rep,packed,name=times_ms,json=timesMs,proto3" json:"times_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +1048,13 @@ func (x *FindJobsResponse) GetNextPage() []byte {
 func (x *FindJobsResponse) GetUses() []*JobResult {
 	if x != nil {
 		return x.Uses
+	}
+	return nil
+}
+
+func (x *FindJobsResponse) GetTimesMs() []int64 {
+	if x != nil {
+		return x.TimesMs
 	}
 	return nil
 }
@@ -1281,17 +1355,19 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x14\n" +
 	"\x05rates\x18\x02 \x03(\x02R\x05rates\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\x02R\x04rate\x12\x17\n" +
-	"\aleft_ms\x18\x04 \x01(\x03R\x06leftMs\"\x97\x01\n" +
+	"\aleft_ms\x18\x04 \x01(\x03R\x06leftMs\"\xc4\x01\n" +
 	"\x0fFindJobsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12.\n" +
 	"\x06filter\x18\x02 \x01(\x0e2\x16.twinstep.v1.JobFilterR\x06filter\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x12\n" +
-	"\x04part\x18\x05 \x01(\tR\x04part\x12\x12\n" +
-	"\x04page\x18\x04 \x01(\fR\x04page\"\x81\x01\n" +
+	"\x04part\x18\x05 \x01(\tR\x04part\x12+\n" +
+	"\x05order\x18\x06 \x01(\x0e2\x15.twinstep.v1.JobOrderR\x05order\x12\x12\n" +
+	"\x04page\x18\x04 \x01(\fR\x04page\"\x9c\x01\n" +
 	"\x10FindJobsResponse\x12$\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x10.twinstep.v1.JobR\x04jobs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12*\n" +
-	"\x04uses\x18\x03 \x03(\v2\x16.twinstep.v1.JobResultR\x04uses\"\x87\x01\n" +
+	"\x04uses\x18\x03 \x03(\v2\x16.twinstep.v1.JobResultR\x04uses\x12\x19\n" +
+	"\btimes_ms\x18\x04 \x03(\x03R\atimesMs\"\x87\x01\n" +
 	"\x13FindVerdictsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x12\n" +
@@ -1309,7 +1385,12 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x16JOB_FILTER_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fJOB_FILTER_OPEN\x10\x01\x12\x17\n" +
 	"\x13JOB_FILTER_DISPUTED\x10\x02\x12\x1b\n" +
-	"\x17JOB_FILTER_NOT_ACCEPTED\x10\x032\xb7\x04\n" +
+	"\x17JOB_FILTER_NOT_ACCEPTED\x10\x03*d\n" +
+	"\bJobOrder\x12\x19\n" +
+	"\x15JOB_ORDER_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eJOB_ORDER_TIME\x10\x01\x12\x11\n" +
+	"\rJOB_ORDER_END\x10\x02\x12\x16\n" +
+	"\x12JOB_ORDER_ATTEMPTS\x10\x032\xb7\x04\n" +
 	"\x0fOverviewService\x12J\n" +
 	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponse\x12G\n" +
 	"\bGetFleet\x12\x1c.twinstep.v1.GetFleetRequest\x1a\x1d.twinstep.v1.GetFleetResponse\x12P\n" +
@@ -1332,87 +1413,89 @@ func file_twinstep_v1_overview_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_overview_proto_rawDescData
 }
 
-var file_twinstep_v1_overview_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_twinstep_v1_overview_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_twinstep_v1_overview_proto_goTypes = []any{
 	(JobFilter)(0),               // 0: twinstep.v1.JobFilter
-	(*ListWaitsRequest)(nil),     // 1: twinstep.v1.ListWaitsRequest
-	(*ListWaitsResponse)(nil),    // 2: twinstep.v1.ListWaitsResponse
-	(*GetFleetRequest)(nil),      // 3: twinstep.v1.GetFleetRequest
-	(*GetFleetResponse)(nil),     // 4: twinstep.v1.GetFleetResponse
-	(*SlotCount)(nil),            // 5: twinstep.v1.SlotCount
-	(*MissingParty)(nil),         // 6: twinstep.v1.MissingParty
-	(*ClonedWorker)(nil),         // 7: twinstep.v1.ClonedWorker
-	(*Outlook)(nil),              // 8: twinstep.v1.Outlook
-	(*FindBatchesRequest)(nil),   // 9: twinstep.v1.FindBatchesRequest
-	(*FindBatchesResponse)(nil),  // 10: twinstep.v1.FindBatchesResponse
-	(*BatchProgress)(nil),        // 11: twinstep.v1.BatchProgress
-	(*Throughput)(nil),           // 12: twinstep.v1.Throughput
-	(*FindJobsRequest)(nil),      // 13: twinstep.v1.FindJobsRequest
-	(*FindJobsResponse)(nil),     // 14: twinstep.v1.FindJobsResponse
-	(*FindVerdictsRequest)(nil),  // 15: twinstep.v1.FindVerdictsRequest
-	(*FindVerdictsResponse)(nil), // 16: twinstep.v1.FindVerdictsResponse
-	(*FindAlarmsRequest)(nil),    // 17: twinstep.v1.FindAlarmsRequest
-	(*FindAlarmsResponse)(nil),   // 18: twinstep.v1.FindAlarmsResponse
-	nil,                          // 19: twinstep.v1.ListWaitsResponse.ReasonsEntry
-	nil,                          // 20: twinstep.v1.ListWaitsResponse.OutlooksEntry
-	nil,                          // 21: twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
-	nil,                          // 22: twinstep.v1.ListWaitsResponse.TrustedJobsWaitingEntry
-	nil,                          // 23: twinstep.v1.ListWaitsResponse.WouldGainByLegsEntry
-	nil,                          // 24: twinstep.v1.ListWaitsResponse.OpenJobsEntry
-	nil,                          // 25: twinstep.v1.ListWaitsResponse.SlotHoursLeftEntry
-	(*Batch)(nil),                // 26: twinstep.v1.Batch
-	(*Job)(nil),                  // 27: twinstep.v1.Job
-	(*JobResult)(nil),            // 28: twinstep.v1.JobResult
-	(VerdictKind)(0),             // 29: twinstep.v1.VerdictKind
-	(*Verdict)(nil),              // 30: twinstep.v1.Verdict
-	(*Alarm)(nil),                // 31: twinstep.v1.Alarm
-	(*OpenJobs)(nil),             // 32: twinstep.v1.OpenJobs
-	(*GetTimelineRequest)(nil),   // 33: twinstep.v1.GetTimelineRequest
-	(*GetTimelineResponse)(nil),  // 34: twinstep.v1.GetTimelineResponse
+	(JobOrder)(0),                // 1: twinstep.v1.JobOrder
+	(*ListWaitsRequest)(nil),     // 2: twinstep.v1.ListWaitsRequest
+	(*ListWaitsResponse)(nil),    // 3: twinstep.v1.ListWaitsResponse
+	(*GetFleetRequest)(nil),      // 4: twinstep.v1.GetFleetRequest
+	(*GetFleetResponse)(nil),     // 5: twinstep.v1.GetFleetResponse
+	(*SlotCount)(nil),            // 6: twinstep.v1.SlotCount
+	(*MissingParty)(nil),         // 7: twinstep.v1.MissingParty
+	(*ClonedWorker)(nil),         // 8: twinstep.v1.ClonedWorker
+	(*Outlook)(nil),              // 9: twinstep.v1.Outlook
+	(*FindBatchesRequest)(nil),   // 10: twinstep.v1.FindBatchesRequest
+	(*FindBatchesResponse)(nil),  // 11: twinstep.v1.FindBatchesResponse
+	(*BatchProgress)(nil),        // 12: twinstep.v1.BatchProgress
+	(*Throughput)(nil),           // 13: twinstep.v1.Throughput
+	(*FindJobsRequest)(nil),      // 14: twinstep.v1.FindJobsRequest
+	(*FindJobsResponse)(nil),     // 15: twinstep.v1.FindJobsResponse
+	(*FindVerdictsRequest)(nil),  // 16: twinstep.v1.FindVerdictsRequest
+	(*FindVerdictsResponse)(nil), // 17: twinstep.v1.FindVerdictsResponse
+	(*FindAlarmsRequest)(nil),    // 18: twinstep.v1.FindAlarmsRequest
+	(*FindAlarmsResponse)(nil),   // 19: twinstep.v1.FindAlarmsResponse
+	nil,                          // 20: twinstep.v1.ListWaitsResponse.ReasonsEntry
+	nil,                          // 21: twinstep.v1.ListWaitsResponse.OutlooksEntry
+	nil,                          // 22: twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
+	nil,                          // 23: twinstep.v1.ListWaitsResponse.TrustedJobsWaitingEntry
+	nil,                          // 24: twinstep.v1.ListWaitsResponse.WouldGainByLegsEntry
+	nil,                          // 25: twinstep.v1.ListWaitsResponse.OpenJobsEntry
+	nil,                          // 26: twinstep.v1.ListWaitsResponse.SlotHoursLeftEntry
+	(*Batch)(nil),                // 27: twinstep.v1.Batch
+	(*Job)(nil),                  // 28: twinstep.v1.Job
+	(*JobResult)(nil),            // 29: twinstep.v1.JobResult
+	(VerdictKind)(0),             // 30: twinstep.v1.VerdictKind
+	(*Verdict)(nil),              // 31: twinstep.v1.Verdict
+	(*Alarm)(nil),                // 32: twinstep.v1.Alarm
+	(*OpenJobs)(nil),             // 33: twinstep.v1.OpenJobs
+	(*GetTimelineRequest)(nil),   // 34: twinstep.v1.GetTimelineRequest
+	(*GetTimelineResponse)(nil),  // 35: twinstep.v1.GetTimelineResponse
 }
 var file_twinstep_v1_overview_proto_depIdxs = []int32{
-	19, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
-	20, // 1: twinstep.v1.ListWaitsResponse.outlooks:type_name -> twinstep.v1.ListWaitsResponse.OutlooksEntry
-	21, // 2: twinstep.v1.ListWaitsResponse.trusted_hours_owed:type_name -> twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
-	22, // 3: twinstep.v1.ListWaitsResponse.trusted_jobs_waiting:type_name -> twinstep.v1.ListWaitsResponse.TrustedJobsWaitingEntry
-	23, // 4: twinstep.v1.ListWaitsResponse.would_gain_by_legs:type_name -> twinstep.v1.ListWaitsResponse.WouldGainByLegsEntry
-	24, // 5: twinstep.v1.ListWaitsResponse.open_jobs:type_name -> twinstep.v1.ListWaitsResponse.OpenJobsEntry
-	25, // 6: twinstep.v1.ListWaitsResponse.slot_hours_left:type_name -> twinstep.v1.ListWaitsResponse.SlotHoursLeftEntry
-	6,  // 7: twinstep.v1.ListWaitsResponse.missing:type_name -> twinstep.v1.MissingParty
-	5,  // 8: twinstep.v1.GetFleetResponse.slots:type_name -> twinstep.v1.SlotCount
-	6,  // 9: twinstep.v1.GetFleetResponse.missing:type_name -> twinstep.v1.MissingParty
-	7,  // 10: twinstep.v1.GetFleetResponse.clones:type_name -> twinstep.v1.ClonedWorker
-	11, // 11: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
-	26, // 12: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
-	12, // 13: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
+	20, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
+	21, // 1: twinstep.v1.ListWaitsResponse.outlooks:type_name -> twinstep.v1.ListWaitsResponse.OutlooksEntry
+	22, // 2: twinstep.v1.ListWaitsResponse.trusted_hours_owed:type_name -> twinstep.v1.ListWaitsResponse.TrustedHoursOwedEntry
+	23, // 3: twinstep.v1.ListWaitsResponse.trusted_jobs_waiting:type_name -> twinstep.v1.ListWaitsResponse.TrustedJobsWaitingEntry
+	24, // 4: twinstep.v1.ListWaitsResponse.would_gain_by_legs:type_name -> twinstep.v1.ListWaitsResponse.WouldGainByLegsEntry
+	25, // 5: twinstep.v1.ListWaitsResponse.open_jobs:type_name -> twinstep.v1.ListWaitsResponse.OpenJobsEntry
+	26, // 6: twinstep.v1.ListWaitsResponse.slot_hours_left:type_name -> twinstep.v1.ListWaitsResponse.SlotHoursLeftEntry
+	7,  // 7: twinstep.v1.ListWaitsResponse.missing:type_name -> twinstep.v1.MissingParty
+	6,  // 8: twinstep.v1.GetFleetResponse.slots:type_name -> twinstep.v1.SlotCount
+	7,  // 9: twinstep.v1.GetFleetResponse.missing:type_name -> twinstep.v1.MissingParty
+	8,  // 10: twinstep.v1.GetFleetResponse.clones:type_name -> twinstep.v1.ClonedWorker
+	12, // 11: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
+	27, // 12: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
+	13, // 13: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
 	0,  // 14: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
-	27, // 15: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
-	28, // 16: twinstep.v1.FindJobsResponse.uses:type_name -> twinstep.v1.JobResult
-	29, // 17: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
-	30, // 18: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	31, // 19: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	8,  // 20: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
-	32, // 21: twinstep.v1.ListWaitsResponse.OpenJobsEntry.value:type_name -> twinstep.v1.OpenJobs
-	1,  // 22: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	3,  // 23: twinstep.v1.OverviewService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	33, // 24: twinstep.v1.OverviewService.GetTimeline:input_type -> twinstep.v1.GetTimelineRequest
-	9,  // 25: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
-	13, // 26: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
-	15, // 27: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
-	17, // 28: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
-	2,  // 29: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	4,  // 30: twinstep.v1.OverviewService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	34, // 31: twinstep.v1.OverviewService.GetTimeline:output_type -> twinstep.v1.GetTimelineResponse
-	10, // 32: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
-	14, // 33: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
-	16, // 34: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
-	18, // 35: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
-	29, // [29:36] is the sub-list for method output_type
-	22, // [22:29] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	1,  // 15: twinstep.v1.FindJobsRequest.order:type_name -> twinstep.v1.JobOrder
+	28, // 16: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
+	29, // 17: twinstep.v1.FindJobsResponse.uses:type_name -> twinstep.v1.JobResult
+	30, // 18: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	31, // 19: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	32, // 20: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	9,  // 21: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
+	33, // 22: twinstep.v1.ListWaitsResponse.OpenJobsEntry.value:type_name -> twinstep.v1.OpenJobs
+	2,  // 23: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	4,  // 24: twinstep.v1.OverviewService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	34, // 25: twinstep.v1.OverviewService.GetTimeline:input_type -> twinstep.v1.GetTimelineRequest
+	10, // 26: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
+	14, // 27: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
+	16, // 28: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
+	18, // 29: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
+	3,  // 30: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	5,  // 31: twinstep.v1.OverviewService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	35, // 32: twinstep.v1.OverviewService.GetTimeline:output_type -> twinstep.v1.GetTimelineResponse
+	11, // 33: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
+	15, // 34: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
+	17, // 35: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
+	19, // 36: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
+	30, // [30:37] is the sub-list for method output_type
+	23, // [23:30] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_overview_proto_init() }
@@ -1429,7 +1512,7 @@ func file_twinstep_v1_overview_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_overview_proto_rawDesc), len(file_twinstep_v1_overview_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -277,8 +277,10 @@ func (x *Stopwatch) GetSlotsNow() []uint32 {
 }
 
 type GetTimelineRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batch         string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// List every slow or failing machine, and not only the worst few.
+	AllMachines   bool `protobuf:"varint,2,opt,name=all_machines,json=allMachines,proto3" json:"all_machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,13 @@ func (x *GetTimelineRequest) GetBatch() string {
 		return x.Batch
 	}
 	return ""
+}
+
+func (x *GetTimelineRequest) GetAllMachines() bool {
+	if x != nil {
+		return x.AllMachines
+	}
+	return false
 }
 
 type GetTimelineResponse struct {
@@ -1281,9 +1290,10 @@ const file_twinstep_v1_timeline_proto_rawDesc = "" +
 	"\x1atwinstep/v1/timeline.proto\x12\vtwinstep.v1\"C\n" +
 	"\tStopwatch\x12\x19\n" +
 	"\bspent_us\x18\x01 \x03(\x04R\aspentUs\x12\x1b\n" +
-	"\tslots_now\x18\x02 \x03(\rR\bslotsNow\"*\n" +
+	"\tslots_now\x18\x02 \x03(\rR\bslotsNow\"M\n" +
 	"\x12GetTimelineRequest\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\tR\x05batch\"H\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\x12!\n" +
+	"\fall_machines\x18\x02 \x01(\bR\vallMachines\"H\n" +
 	"\x13GetTimelineResponse\x121\n" +
 	"\btimeline\x18\x01 \x01(\v2\x15.twinstep.v1.TimelineR\btimeline\"\xe5\x06\n" +
 	"\bTimeline\x12\x14\n" +

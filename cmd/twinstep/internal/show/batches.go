@@ -63,9 +63,9 @@ func ExplainedBatches(heard *pb.ListWaitsResponse) View[*pb.Batch] {
 			if until == 0 {
 				until = time.Now().UnixMilli()
 			}
-			return []any{b.Name, coloured(report.State(b)), terminal.Cell{Text: fmt.Sprintf("%d%%", percent(b, outlooks[b.Name])), Right: true},
+			return []any{b.Name, coloured(report.State(b)), terminal.Cell{Text: fmt.Sprintf("%d%%", report.Percent(b, outlooks[b.Name])), Right: true},
 				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.OpenRecalls + b.BlockedRecalls, terminal.Between(b.SubmittedMs, until), timeLeft(outlooks[b.Name]),
-				report.WorkLeft(b, heard), report.Holdup(b, heard)}
+				report.WorkLeft(b, heard), report.Holdup(b, heard, report.LocalClock)}
 		},
 		json: func(b *pb.Batch) any {
 			open := map[string]uint32{}
@@ -105,8 +105,8 @@ func ExplainedBatches(heard *pb.ListWaitsResponse) View[*pb.Batch] {
 				Advice          string            `json:"advice,omitempty"`
 			}{b.Name, report.State(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes,
 				b.OpenRecalls, b.BlockedRecalls, b.RecalledSources, b.LostOutputs, b.Recalls, b.Alarms,
-				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.GetOptions().GetBothAtOnce(), b.SubmittedMs, b.EndedMs, b.DroppedMs, cmp.Or(b.Stopped, b.Paused), waits[b.Name],
-				percent(b, outlooks[b.Name]), outlooks[b.Name].GetRunning(), outlooks[b.Name].GetLeftMs(), heard.GetSlotHoursLeft()[b.Name], open,
+				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.GetOptions().GetBothAtOnce(), b.SubmittedMs, b.EndedMs, b.DroppedMs, cmp.Or(b.Stopped, b.Paused), cmp.Or(waits[b.Name], report.Rechecking(b)),
+				report.Percent(b, outlooks[b.Name]), outlooks[b.Name].GetRunning(), outlooks[b.Name].GetLeftMs(), heard.GetSlotHoursLeft()[b.Name], open,
 				heard.GetTrustedHoursOwed()[b.Name], heard.GetTrustedJobsWaiting()[b.Name], report.Advice(b, heard)}
 		},
 	}

@@ -47,7 +47,7 @@ func (p *Progress) Update(b *pb.Batch, ask func() *pb.ListWaitsResponse) {
 	text := describe(b, outlook)
 	if waiting := p.heard.GetReasons()[b.Name]; stuck && waiting != "" && p.askedAt.After(p.endedAt) {
 		if !p.said[timeline.KindOfWait(waiting)] {
-			terminal.Note("%s is waiting: %s.", b.Name, report.Waiting(b.Name, p.heard))
+			terminal.Note("%s is waiting: %s.", b.Name, report.WaitingSince(b.Name, p.heard, report.LocalClock))
 			if advice := forRoom(b.Name, waiting); advice != "" {
 				terminal.Note("%s", advice)
 			}
@@ -56,7 +56,7 @@ func (p *Progress) Update(b *pb.Batch, ask func() *pb.ListWaitsResponse) {
 		text += "  waiting: " + terminal.Printable(waiting)
 	}
 	if terminal.Animated() {
-		terminal.DrawProgress(percent(b, outlook), 100, text)
+		terminal.DrawProgress(report.Percent(b, outlook), 100, text)
 	} else if lineDue {
 		terminal.Note("%s: %s", b.Name, text)
 		p.nextLine = now.Add(min(max(now.Sub(p.began)/4, minLineInterval), maxLineInterval))
@@ -73,7 +73,7 @@ func forRoom(batch, reason string) string {
 }
 
 func describe(b *pb.Batch, o *pb.Outlook) string {
-	text := fmt.Sprintf("%d%%  %d/%d ended", percent(b, o), client.Ended(b), b.Jobs)
+	text := fmt.Sprintf("%d%%  %d/%d ended", report.Percent(b, o), client.Ended(b), b.Jobs)
 	if o.GetRunning() > 0 {
 		text += fmt.Sprintf("  %d running", o.Running)
 	}
@@ -92,11 +92,6 @@ func describe(b *pb.Batch, o *pb.Outlook) string {
 		text += "  " + terminal.Count(b.OpenRecalls, "recall")
 	}
 	return text
-}
-
-// percent counts the runs that are under way too, but only outcomes can make it 100.
-func percent(b *pb.Batch, o *pb.Outlook) uint32 {
-	return max(uint32(100*uint64(client.Ended(b))/uint64(max(b.Jobs, 1))), min(uint32(100*o.GetShare()), 99))
 }
 
 func seconds(ms int64) string {

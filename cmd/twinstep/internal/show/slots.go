@@ -19,7 +19,7 @@ func FleetNotes(fleet *pb.GetFleetResponse) {
 		uploading = fmt.Sprintf(" %d uploading,", now.Uploading)
 	}
 	terminal.Note("Slots: %d running, %d staging,%s %d idle. Trusted: %d busy, %d idle.", now.Running, now.Staging, uploading, now.Idle, now.TrustedBusy, now.TrustedIdle)
-	for _, notice := range report.FleetNotices(fleet) {
+	for _, notice := range report.FleetNotices(fleet, report.LocalClock) {
 		terminal.Note("%s", notice)
 	}
 }

@@ -88,7 +88,7 @@ addEventListener("hashchange", async () => {
 addEventListener("input", ({ target }) => {
   if (target.type !== "search") return; // a token must never get into the address
   const { name, query } = route();
-  history.replaceState(null, "", address(name, { ...query, find: target.value, filter: "", page: "" }));
+  history.replaceState(null, "", address(name, { ...query, find: target.value, filter: "", sort: name === "batch" ? "" : query.sort, page: "" }));
   drawPage();
 });
 

@@ -13,7 +13,7 @@ export const link = (page, query, ...children) => h("a", { href: address(page, q
 const tones = {
   good: ["accepted", "active", "done", "follower", "leader", "verified"],
   busy: ["running", "open", "committed", "disputed"],
-  warn: ["waiting", "unresolved", "incomplete", "paused", "stopped", "limited", "timed-out", "silent", "recovering", "abandoned", "in-doubt", "failed", "refuted", "recalled", "rechecking", "blocked", "unverified", "lost"],
+  warn: ["waiting", "unresolved", "incomplete", "paused", "stopped", "limited", "timed-out", "silent", "recovering", "abandoned", "in-doubt", "failed", "refuted", "recalled", "rechecking", "blocked", "unverified", "lost", "offline"],
   bad: ["both-wrong", "wrong-step", "bad-proof", "barred", "unreachable", "alarm"],
   drift: ["drift"],
 };
@@ -47,6 +47,10 @@ export function table(rows, columns, none) {
     h("thead", h("tr", columns.map(([title, , classes = ""]) => h(`th${classes}`, title)))),
     h("tbody", rows.map((row) => h("tr", columns.map(([, cell, classes = ""]) => h(`td${classes}`, cell(row))))))));
 }
+
+// sorter is a column's title, as a link that puts the most of it first, or that goes back to the usual order.
+export const sorter = (page, query, by, title) =>
+  link(page, { ...query, page: "", sort: query.sort === by ? "" : by }, title, query.sort === by && " ↓");
 
 export const pager = (page, query, nextPage) =>
   (query.page || nextPage) && h(".pager",

@@ -24,6 +24,9 @@ export const unitOf = (perSecond) => (perSecond >= 1 || perSecond === 0 ? 1 : pe
 
 export const rate = (perSecond, unit = unitOf(perSecond)) => `${number(perSecond * unit)} jobs/${{ 1: "s", 60: "min", 3600: "h" }[unit]}`;
 
+// zone is in minutes east of UTC, for the sentences that the dashboard's process words.
+export const zone = () => -new Date().getTimezoneOffset();
+
 // clock leaves out the date if it is today's.
 export function clock(ms) {
   const at = new Date(ms), time = at.toLocaleTimeString("en-GB");

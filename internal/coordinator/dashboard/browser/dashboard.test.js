@@ -21,11 +21,13 @@ const looks = {
 const oddName = "' onclick='alert(1)' &amp; #%2F ${x} &page=+";
 const markup = `<img src=x onerror=alert(1)>"'</td><script>alert(2)</script>`;
 
+const refutedRuns = "td:nth-child(7) .toned";
+
 const cluster = new Cluster();
 let browser, page, link, origin, problems = [];
 
-async function newPage() {
-  const fresh = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1200, height: 800 }, deviceScaleFactor: process.env.SCREENSHOTS ? 2 : 1 });
+async function newPage(options) {
+  const fresh = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1200, height: 800 }, deviceScaleFactor: process.env.SCREENSHOTS ? 2 : 1, ...options });
   fresh.on("console", (m) => ["error", "warning"].includes(m.type()) && problems.push(m.text()));
   fresh.on("pageerror", (error) => problems.push(error.stack));
   fresh.on("dialog", (dialog) => problems.push(`a dialog: ${dialog.message()}`));
@@ -243,6 +245,31 @@ test("a batch's jobs are paged, searched and filtered", async () => {
   await inspect("batches");
 });
 
+test("a batch's jobs are sorted by their times, ends and attempts, over several pages", async () => {
+  const jobs = [];
+  for (let i = 0; i < 60; i++) jobs.push(...await cluster.list("job", "monday", `m${String(i).padStart(5, "0")}`));
+  const amounts = { Took: (j) => j.ended_ms - j.attempts[0].granted_ms, Ended: (j) => j.ended_ms };
+  const names = () => page.locator(".jobs td.name a").allInnerTexts();
+  for (const [column, amount] of Object.entries(amounts)) {
+    const sorted = jobs.toSorted((a, b) => amount(b) - amount(a)).map((j) => j.job);
+    assert.ok(jobs.every((j) => amount(j) > 0));
+    await visit("batch", { batch: "monday" });
+    await page.locator(".jobs").getByRole("link", { name: column }).click();
+    await see(`${column} ↓`);
+    assert.deepEqual(await names(), sorted.slice(0, 25));
+    await follow("Next page →");
+    await see("First page");
+    assert.deepEqual(await names(), sorted.slice(25, 50));
+  }
+  await follow("Attempts");
+  await see("Attempts ↓");
+  const attempts = (await page.locator(".jobs td:nth-child(4)").allInnerTexts()).map(Number);
+  assert.ok(attempts[0] > 2, "a liar's job is not the first");
+  await inspect("sorted");
+  await page.getByRole("searchbox").fill("m00057");
+  await rows(1);
+});
+
 test("the report names those at fault, and the faults can be listed without the drift", async () => {
   await cluster.do("wait", "monday");
   const [{ headline }] = await cluster.list("report", "monday"), faults = await cluster.list("verdicts", "monday", "--kind", "fault");
@@ -335,6 +362,25 @@ test("the fleet can be sorted, marks trusted workers, and knows no owner that is
   forgiveFailedRequests();
 });
 
+test("the fleet's page leads with the workers to look at, and sorts by their refuted runs", async () => {
+  const [{ failing_machines: failing }] = await cluster.list("timeline", "monday");
+  const refuted = failing.filter((m) => m.refuted_runs > 0).map((m) => m.worker.split("/")[1]);
+  assert.ok(refuted.includes("bargain"));
+  await visit("fleet");
+  const worst = page.locator(".card", { hasText: "Workers to look at" });
+  for (const name of refuted) await worst.locator("tr", { hasText: name }).locator(refutedRuns).waitFor();
+  await worst.getByRole("link", { name: "Refuted" }).click();
+  await see("Refuted ↓");
+  const counts = (await page.locator("td:nth-child(7)").allInnerTexts()).map(Number);
+  assert.deepEqual(counts, counts.toSorted((a, b) => b - a));
+  assert.ok(counts[0] > 0 && counts.at(-1) === 0);
+  await inspect("workers");
+  await rewriting((field, value) => (field === "timesAsLong" ? 6.5 : value), async () => {
+    await visit("fleet", { list: "workers" });
+    await see("6.5×");
+  });
+});
+
 test("a job's page has its legs, its recall, and no download once it has been dropped", async () => {
   await cluster.submit("legged", ["walker"], 3000, undefined, "--leg", "1000");
   await cluster.do("wait", "legged");
@@ -384,6 +430,8 @@ test("a dispute with a silent side ends with no blame", async () => {
   await cluster.do("wait", "quiet");
   await visit("job", { batch: "quiet", job: "hush" });
   await see("refuted in steps");
+  await visit("fleet", { find: "clam" });
+  await page.locator("tr", { hasText: "clam" }).locator(refutedRuns).waitFor();
 });
 
 test("jobs that were not accepted are listed with their reasons", async () => {
@@ -436,6 +484,7 @@ test("an alarm is shown above every page", async () => {
   assert.equal(await page.getByRole("button", { name: "Download the output" }).count(), 0);
   await visit("fleet", { find: "Bonnie" });
   await see("Idle slots");
+  await page.locator(refutedRuns).waitFor();
   await follow("b");
   await see("It vouched for a wrong output.");
   assert.doesNotMatch(await page.locator("main").innerText(), /That is no verdict/);
@@ -546,6 +595,17 @@ test("the fleet's page says who is missing, and keeps its chart through a failov
   };
   const began = await look();
   await inspect("slots");
+  // Nepal is 5 h 45 min east of UTC, and Hawaii 10 h west.
+  const minutes = [];
+  for (const timezoneId of ["Asia/Kathmandu", "Pacific/Honolulu"]) {
+    const abroad = await newPage({ timezoneId });
+    await abroad.goto(link);
+    await abroad.getByRole("link", { name: "Fleet" }).click();
+    const [, hour, minute] = (await abroad.getByText(/briefly \(3 workers/).innerText()).match(/briefly \(3 workers, since \d+ \w+, (\d\d):(\d\d)\)/);
+    minutes.push(60 * hour + Number(minute));
+    await abroad.close();
+  }
+  assert.equal((minutes[0] - minutes[1] + 1440) % 1440, 15 * 60 + 45);
   assert.ok(await page.locator(".stacks .busy").count() > 0 && await page.locator(".stacks .plain").count() > 0);
   const { node } = (await cluster.list("cluster", "status")).find(({ state }) => state === "leader");
   await page.goto("about:blank");

@@ -2,8 +2,8 @@
 
 import { get } from "../api.js";
 import { h } from "../dom.js";
-import { badge, card, figure, finder, heading, link, notice, pager, table, tabs, tiles, withCode } from "../parts.js";
-import { clock, count, duration, number, percent, rate, sentence, unitOf } from "../words.js";
+import { badge, card, figure, finder, heading, link, notice, pager, sorter, table, tabs, tiles, withCode } from "../parts.js";
+import { clock, count, duration, number, percent, rate, sentence, unitOf, zone } from "../words.js";
 import { runBar } from "./job.js";
 import { report } from "./report.js";
 import { timeline, timelineToCome } from "./timeline.js";
@@ -13,21 +13,16 @@ const latestFaults = 5;
 
 const ended = (b) => b.accepted + b.bothWrong + b.unresolved;
 
-// The runs that are under way count too, but only outcomes can make it 100%.
-const done = (b) => Math.max(ended(b) / b.jobs, Math.min(b.outlook?.share ?? 0, 0.99));
-
-const share = (b) => `${Math.floor(100 * done(b) + 1e-9)}%`;
-
 async function find(query) {
-  const { batches, nextPage } = await get("batches", query);
+  const { batches, nextPage } = await get("batches", { ...query, zone: zone() });
   return { nextPage, all: batches.map(({ batch, ...rest }) => ({ ...batch, ...rest })) };
 }
 
 const wrong = (b) => Math.min(b.alarms, b.accepted);
 
 function progress(b) {
-  const parts = { good: b.accepted - wrong(b), bad: b.bothWrong + wrong(b), warn: b.unresolved, busy: done(b) * b.jobs - ended(b) };
-  return h(".progress", { role: "img", "aria-label": `${share(b)} done` },
+  const parts = { good: b.accepted - wrong(b), bad: b.bothWrong + wrong(b), warn: b.unresolved, busy: (b.percent / 100) * b.jobs - ended(b) };
+  return h(".progress", { role: "img", "aria-label": `${b.percent}% done` },
     Object.entries(parts).map(([tone, n]) => n > 1e-6 && h("i", { tone, style: { width: percent(n / b.jobs) } })));
 }
 
@@ -92,17 +87,22 @@ const filters = { "": "All", JOB_FILTER_OPEN: "Open", JOB_FILTER_DISPUTED: "Disp
 function jobs(query, found) {
   const owners = (job) => job.result?.reason || (job.result?.owners ?? [...new Set(job.attempts.map((a) => a.owner))]).join(", ");
   const doing = (job) => (job.state === "running" ? job.attempts.map((a, i) => a.running && runBar(a.running, `Run ${i + 1}, by ${a.owner}: `)) : owners(job));
-  return card("Jobs", h(".controls", tabs("batch", { batch: query.batch }, "filter", filters, query.filter), finder(query, "Find a job…")),
-    table(found.jobs.map(({ job, state }) => ({ ...job, state })), [
+  const sorting = (by, title) => sorter("batch", { batch: query.batch, sort: query.sort }, by, title);
+  const time = (job) => job.timeMs > 0 && [duration(job.timeMs), !job.result && h(".note", "so far")];
+  // A phone has room for one figure beside the time.
+  const onPhone = (by) => (query.sort === by ? ".number" : ".number.wide");
+  return h(".jobs", card("Jobs", h(".controls", tabs("batch", { batch: query.batch }, "filter", filters, query.filter), finder(query, "Find a job…")),
+    table(found?.jobs.map(({ job, ...rest }) => ({ ...job, ...rest })) ?? [], [
       ["Job", (job) => [link("job", { batch: query.batch, job: job.name }, job.name), job.leg?.number > 1 && h(".note", `leg ${job.leg.number}`)], ".name"],
       ["State", (job) => badge(job.state)],
       ["Progress, owners or reason", doing, ".grow.wide"],
-      ["Attempts", (job) => number(job.attempts.length), ".number.wide"],
-      ["Disputes", (job) => figure(job.disputes.length, "busy"), ".number"],
-      ["Took", (job) => job.result && job.attempts.length > 0 && duration(job.result.endedMs - job.attempts[0].grantedMs), ".number.wide"],
-      ["Ended", (job) => job.result && clock(job.result.endedMs), ".number.wide"],
-    ], "No job matches."),
-    pager("batch", query, found.nextPage));
+      [sorting("JOB_ORDER_ATTEMPTS", "Attempts"), (job) => number(job.attempts.length), onPhone("JOB_ORDER_ATTEMPTS")],
+      ["Disputes", (job) => figure(job.disputes.length, "busy"), ".number.wide"],
+      [sorting("JOB_ORDER_TIME", "Took"), time, ".number"],
+      [sorting("JOB_ORDER_END", "Ended"), (job) => job.result && clock(job.result.endedMs), onPhone("JOB_ORDER_END")],
+    ], found ? "No job matches." : "The cluster is still sorting them."),
+    query.sort && found && !found.nextPage && query.page && h(".foot", `A sorted list has only jobs that have started, and at most ${number(found.ranked)}.`),
+    pager("batch", query, found?.nextPage)));
 }
 
 export async function batch(query) {
@@ -118,7 +118,7 @@ export async function batch(query) {
     h("", b.reason && !b.stopped && notice("warn", running > 0 ? "Part of this batch is waiting." : "This batch is waiting.", withCode(sentence(b.reason)))),
     reportLeads && trust,
     tiles(
-      ["Done", share(b), `${number(ended(b))} of ${count(b.jobs, "job")} ended`],
+      ["Done", `${b.percent}%`, `${number(ended(b))} of ${count(b.jobs, "job")} ended`],
       ended(b) > 0 ? ["Rate", rate(b.throughput.rate), b.endedMs ? "over the whole batch" : "of late"] : ["Rate", "–", "no job has ended yet"],
       b.endedMs ? ["Took", duration(b.endedMs - b.submittedMs), `until ${clock(b.endedMs)}`] : timeLeftTile(b),
       ["Open disputes", number(b.openDisputes), link("verdicts", { batch: b.name }, "See the verdicts")]),

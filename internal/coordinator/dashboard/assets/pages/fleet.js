@@ -2,8 +2,8 @@
 
 import { get, programName, Refusal } from "../api.js";
 import { h } from "../dom.js";
-import { badge, card, facts, figure, finder, heading, link, notice, pager, table, tiles, toneOf } from "../parts.js";
-import { clock, count, duration, hex, number } from "../words.js";
+import { badge, card, facts, figure, finder, heading, link, notice, pager, sorter, table, tabs, tiles, toneOf } from "../parts.js";
+import { clock, count, duration, hex, number, zone } from "../words.js";
 import { slotChart } from "./slots.js";
 import { verdictTable } from "./verdicts.js";
 
@@ -34,29 +34,41 @@ const load = (now, owedMs) => tiles(
   ["Trusted slots", number(now.trustedBusy + now.trustedIdle), `${number(now.trustedBusy)} busy, and the coordinators' own`],
   ["Trusted work owed", owedMs > 0 ? duration(owedMs) : "None", "as the time of one slot"]);
 
-// Each title is a link that puts the most of that first, or that goes back to the worst first.
-function record(page, query, of) {
-  const sorting = (by, title) => link(page, { ...query, page: "", sort: query.sort === by ? "" : by }, title, query.sort === by && " ↓");
-  return [
-    [sorting("vouched", "Vouched for"), (row) => number(of(row).vouched), ".number.wide"],
-    [sorting("faults", "Faults"), (row) => figure(of(row).faults, "bad"), ".number"],
-    [sorting("suspicion", "Suspicion"), (row) => figure(of(row).suspicionMilli / 1000, "warn"), ".number"],
-    [sorting("drift", "Drift"), (row) => figure(of(row).drifts, "drift"), ".number"],
-  ];
-}
+const slowness = (t) => (t.timesAsLong > 0 ? h("span.toned.warn", `${number(t.timesAsLong)}×`) : h("span.faint", "–"));
+
+const figures = [
+  ["vouched", "Vouched for", (t) => number(t.vouched), ".wide"],
+  ["faults", "Faults", (t) => figure(t.faults, "bad")],
+  ["refuted", "Refuted", (t) => figure(t.refuted, "warn")],
+  ["drift", "Drift", (t) => figure(t.drifts, "drift"), ".wide"],
+  ["lost", "Lost", (t) => figure(t.lost, "warn")],
+  ["slow", "Slow", slowness],
+  ["suspicion", "Suspicion", (t) => figure(t.suspicionMilli / 1000, "warn"), ".wide"],
+];
+
+const record = (page, query) => figures.map(([by, title, cell, classes = ""]) => [sorter(page, query, by, title), cell, `.number${classes}`]);
+
+const basis = ({ batches, partial }) => (batches.length > 0 || partial) && h(".foot.note", h("p",
+  "Refuted and lost count runs. Slow is how many times as long a machine took as others did for the same jobs, at its worst. ",
+  batches.length > 0 && ["Those three are from the latest batches: ", batches.map((batch, i) => [i > 0 && ", ", link("batch", { batch }, batch)]), ". "],
+  partial && "The cluster is still adding up a batch."));
 
 const wrongBadge = (text) => h("span.badge", { tone: "bad" }, text);
 
-const workers = (page, query, found) => [
-  table(found.workers, [
-    ["Worker", ({ worker }) => [link("worker", { worker: worker.id }, h("strong", worker.name)), !query.owner && h(".note", worker.owner)], ".name"],
-    ["State", (w) => [badge(w.state), w.worker.trusted && badge("trusted"), w.worker.vouchedWrong && wrongBadge("wrong output"), w.reason && h(".note", w.reason)]],
-    ["Slots", (w) => w.slots, ".number.wide"],
-    ["In hand", (w) => w.running, ".number.wide"],
-    ...record(page, query, (w) => w.worker),
-  ], "No worker matches."),
-  pager(page, query, found.nextPage),
-];
+function standing({ status: { state, reason, worker }, trusted }) {
+  return [badge(state), trusted > 0 && badge("trusted"), worker.vouchedWrong && wrongBadge("wrong output"), reason && h(".note", reason)];
+}
+
+const workerTable = (page, query, rows) =>
+  table(rows, [
+    ["Worker", (t) => [link("worker", { worker: t.status.worker.id }, h("strong", t.name)), !query.owner && h(".note", t.status.worker.owner), h(".narrow.flags", standing(t))], ".name"],
+    [["State · ", sorter(page, query, "trusted", "Trusted")], standing, ".wide.flags"],
+    ["Slots", (t) => t.slots, ".number.wide"],
+    ["In hand", (t) => t.status.running, ".number.wide"],
+    ...record(page, query),
+  ], "No worker matches.");
+
+const workers = (page, query, found) => [workerTable(page, query, found.workers), pager(page, query, found.nextPage), basis(found.basis)];
 
 const flags = (owner) => [
   ["barred", "limited", "trusted"].map((state) => owner[state] > 0 && h("span.badge", { tone: toneOf(state) }, `${number(owner[state])} ${state}`)),
@@ -64,22 +76,26 @@ const flags = (owner) => [
 ];
 
 export async function fleet(query) {
-  const [found, matches, waits, slots] = await Promise.all([get("owners", query), query.find && get("workers", query), get("waits"), get("slots")]);
+  const [found, matches, waits, slots] = await Promise.all([get("owners", query), (query.find || query.list) && get("workers", query), get("waits"), get("slots", { zone: zone() })]);
   return [
     heading([], "Fleet", link("parties", {}, "Parties and weights")),
     h("", slots.notices?.map((text) => notice("warn", "", text))),
     summary(found.total),
     slots.fleet.slots.length > 0 && load(slots.fleet.slots.at(-1), Object.values(waits.trustedHoursOwed).reduce((sum, hours) => sum + 3_600_000 * hours, 0)),
     h("", slotChart(slots.fleet.slots)),
-    card(matches ? count(matches.total.workers, "worker") : count(found.count, "owner"), finder(query, "Find a worker or an owner…"),
+    h("", !matches && found.worst.length > 0 &&
+      card("Workers to look at", link("fleet", { list: "workers" }, "See all"), workerTable("fleet", { list: "workers" }, found.worst))),
+    card(matches ? count(matches.total.workers, "worker") : count(found.count, "owner"),
+      h(".controls", tabs("fleet", {}, "list", { "": "Owners", workers: "Workers" }, matches ? "workers" : ""), finder(query, "Find a worker or an owner…")),
       matches ? workers("fleet", query, matches) : [
         table(found.owners, [
-          ["Owner", (owner) => link("owner", { owner: owner.name }, h("strong", owner.name)), ".name"],
+          ["Owner", (owner) => [link("owner", { owner: owner.name }, h("strong", owner.name)), h(".narrow.flags", flags(owner))], ".name"],
           ["", flags, ".wide.flags"],
           ["Online", (owner) => `${number(owner.online)} of ${number(owner.workers)}`, ".number.wide"],
-          ...record("fleet", query, (owner) => owner),
+          ...record("fleet", query),
         ], ["No worker has enrolled. ", h("code", "twinstep owner add NAME --slots N"), " prints a token for one."]),
         pager("fleet", query, found.nextPage),
+        basis(found.basis),
       ]),
   ];
 }
@@ -113,12 +129,12 @@ export async function owner(query) {
 export async function worker(query) {
   const [found, verdicts] = await Promise.all([get("workers", { worker: query.worker }), get("verdicts", query)]);
   if (found.workers.length !== 1) throw new Refusal(404, "there is no such worker");
-  const [{ worker, state, reason, slots, running }] = found.workers;
+  const [tally] = found.workers, { worker, state, reason, slots, running } = tally.status;
   const admissions = await Promise.all(worker.admissions.map(async (a) => h("",
     await programName(a.program), " ", h("code.note", hex(a.program).slice(0, 12)), " ",
     a.passesNeeded ? `must pass ${count(a.passesNeeded, "test")}` : "admitted")));
   return [
-    heading([link("fleet", {}, "Fleet"), link("owner", { owner: worker.owner }, worker.owner)], worker.name, badge(state)),
+    heading([link("fleet", {}, "Fleet"), link("owner", { owner: worker.owner }, worker.owner)], worker.name, badge(state), worker.trusted && badge("trusted")),
     h("", worker.vouchedWrong && notice("bad", "It vouched for a wrong output.", link("alarms", {}, "See the alarms."), " Its other results were recalled.")),
     h("", meanings[reason] && !(worker.vouchedWrong && reason === "timeouts") && notice(toneOf(state), `This worker is ${state}.`, meanings[reason])),
     tiles(
@@ -126,6 +142,7 @@ export async function worker(query) {
       ["Faults", figure(worker.faults, "bad"), "proved"],
       ["Suspicion", figure(worker.suspicionMilli / 1000, "warn"), suspicion],
       ["Drift", figure(worker.drifts, "drift"), "rounding, no blame"]),
+    card("Its latest runs", "", facts(["Refuted", figure(tally.refuted, "warn")], ["Lost", figure(tally.lost, "warn")], ["Slow", slowness(tally)]), basis(found.basis)),
     card("Verdicts", "", verdictTable(verdicts.verdicts), pager("worker", query, verdicts.nextPage)),
     card("The worker", "", facts(
       ["Now", slots ? `${count(slots, "slot")}, with ${count(running, "attempt")} in hand` : "offline"],
