@@ -101,5 +101,35 @@ The job's page had its own rule for whether an output may be used, so it called 
 A job's state, why it is open, and why it may not be used yet now come from `coordinator/report`, for `job` and the page alike. The node gives the facts only when it is asked to explain, because that reads all of a batch's pending recalls.
 Which runs were lost, and by whom, comes from [the timeline](timeline.md), which reads every job anyway. A filter for them would have needed an index in the ledger.
 
-Still open: jobs cannot be sorted, the time left jumps if one worker is slow, and the time since a party has been missing is in the zone of the process and not of the browser.
-The fleet's page cannot count a worker's refuted runs or rank a slow one, since no worker's record has those. Each batch's page does both.
+A batch's percentage and its reason come from there too. The reason names a time of day, so the browser sends its zone. A reason that is kept in the timeline has no one reader, and so has no time of day.
+
+## Sorting a million jobs
+
+| option | why not |
+| --- | --- |
+| an index in the ledger for each order | Three more keys for every job, in the log's path, for a page that is seldom opened. |
+| sort in the dashboard's process | It would fetch every job, for each viewer of a team. |
+| keep each job's figures on the node | 16 MB for a million jobs, for each of eight batches, and a sort at each refresh. |
+| **keep the first 1,000 in each order, while the timeline reads the jobs** | Nobody can page to the 1,001st, and a sorted list takes no filter. |
+
+A ranking is cut back when it has doubled, so a refresh sorts about 2,000 entries and the open jobs, for any batch. Ranking a million jobs in one order takes 0.25 s, once (`BenchmarkRankingAMillionJobs`, on a very busy machine).
+It also replaced the timeline's own list of the last jobs. A job's time now runs from its first leg. The page had taken it from the last.
+
+## The machines to look at
+
+No worker's record says that it is slow, or how many of its runs were lost or refuted. Counters there would add to the log, and slowness rests on workers' claims, which the ledger should not hold.
+Each batch's timeline has all three, so the fleet's page adds up those of the latest five batches. The price is that five small batches push a night out of view, so the page names them.
+The dashboard sorts each order once for each list of workers that it fetches, where it had sorted at every request. With 100,000 workers that is 0.2 to 0.3 s in each 100 s (`BenchmarkCensusOf100000Workers`, on the same machine).
+
+A night on nine workers, of which one drifted, one stalled and one crawled, showed two mistakes in the first version:
+
+- Four ordinary machines were called 2 to 4 times as slow as others, and the timeline blamed one of them first. Some of their partners had been twelve times as fast. A machine is now slow only if most of its time went to slow runs.
+- The one that crawled never finished a run, so it had no speed, and came last with the one that stalled. Runs that were lost of late now rank above slowness.
+
+The timeline reads a job once, when it has ended, so it missed a run that was refuted later. A root that was not the accepted one now counts at once, and a new alarm has the batch read again.
+
+## What stands in the way
+
+- A run that differs only in a recall, after its job was read, is not counted as refuted.
+- In that night the idle time of the two suspected machines seems to have counted as a wait for the coordinators (15%). We did not confirm it.
+- The first sorted page of a batch waits for the timeline's first reading, which has not been timed on a million jobs.

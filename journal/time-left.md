@@ -20,6 +20,13 @@ taken each second until the last five.
 **A wrong guess.** We first trusted the rate of results for all runs under 2 s, and any claim however young. The batch of 0.25 s runs then had
 a median of 1.29, and began at 3.5. The limit is now 0.2 s, and a run counts only once it is that old.
 
+**One machine that crawls.** The length of a run was the sum of the times of the runs under way, over the sum of their shares. A run that had crawled for minutes outweighed all the others, and then ended.
+An earlier study saw the time left jump between 22 minutes and 8 s. Speeds are now averaged, and a slot whose run is too young to be timed goes at the usual speed.
+With one slot of four 300 times as slow, the estimate rose 60 to 143 times. It now rises by a third, which is right (`TestOneCrawlingRunBarelyMovesTheTimeLeft`).
+
+That alone would hide a long job at the end. So once all jobs have started, the time left is at least what each run still needs, but no more than it has had, since one that crawls is run again elsewhere.
+On nine workers, one of them 125 times as slow and one stalling, the estimate fell from 51 s to 1 s with no step over 13 s after the first five seconds. It was mostly 0.4 to 0.7 of the truth, on a machine that was getting busier.
+
 **Executables.** One runs to its exit, so its step says nothing of what is to come. The scheduler guesses from the trial's steps, but the trial may have been
 cut off, and the program's record does not say whether it was. A number from that would be invented. If the trial did end, a run takes under 30 s, and the
 first to finish soon gives the length. So until then the display says how long the runs have gone on, and that the time left is unknown.

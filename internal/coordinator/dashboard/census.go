@@ -186,9 +186,11 @@ func (t *tally) add(w *tally) {
 	t.Refuted, t.Lost, t.TimesAsLong = t.Refuted+w.Refuted, t.Lost+w.Lost, max(t.TimesAsLong, w.TimesAsLong)
 }
 
-// signs lists what speaks against some workers, the gravest first. Suspicion fades, so only whether there is any counts, and rows stay put.
-func (t *tally) signs() [9]uint32 {
-	return [...]uint32{t.Faults, t.VouchedWrong, t.Barred, t.Refuted, t.Drifts, uint32(min(t.TimesAsLong, 1e9)), t.Lost, t.Limited, oneIf(t.SuspicionMilli > 0)}
+// signs lists what speaks against some workers, the gravest first. Runs that were lost of late, as suspicion shows, come before
+// slowness, and older ones after it. Suspicion fades, so only whether there is any counts, and rows stay put.
+func (t *tally) signs() [10]uint32 {
+	suspected, tenthsAsLong := oneIf(t.SuspicionMilli > 0), uint32(min(10*t.TimesAsLong, 1e9))
+	return [...]uint32{t.Faults, t.VouchedWrong, t.Barred, t.Refuted, t.Drifts, suspected * t.Lost, tenthsAsLong, t.Lost, t.Limited, suspected}
 }
 
 func (t *tally) troubled() bool { return t.signs() != new(tally).signs() }

@@ -30,10 +30,12 @@ func (a *api) owners(ctx context.Context, q url.Values) (any, error) {
 		return nil, err
 	}
 	owners, next := screen(c.owners.by(q.Get("sort")), q)
-	worst := c.workers.by("")
-	worst = worst[:min(len(worst), worstWorkers)]
-	if fine := slices.IndexFunc(worst, func(t *tally) bool { return !t.troubled() }); fine >= 0 {
-		worst = worst[:fine]
+	worst := []*tally{}
+	for _, t := range c.workers.by("") {
+		if len(worst) == worstWorkers || !t.troubled() {
+			break
+		}
+		worst = append(worst, t)
 	}
 	return object{"total": c.total, "count": len(c.owners.by("")), "owners": owners, "worst": worst, "basis": c.basis, "nextPage": next}, nil
 }

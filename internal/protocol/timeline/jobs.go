@@ -46,6 +46,7 @@ type machine struct {
 	firstMs, lastMs     int64
 	runs, lost, refuted uint32
 	ownMs, partnerMs    float64 // of the runs that another machine made too
+	slowMs              float64 // the part of ownMs that was in slow runs
 }
 
 // read brings the sums up to date, and returns them with the open jobs added.
@@ -169,6 +170,9 @@ func (s *sums) addRuns(job *ledgerpb.Job) (meanMs float64) {
 		}
 		if other := partnerMs(job, a); other > 0 {
 			m.runs, m.ownMs, m.partnerMs = m.runs+1, m.ownMs+runMs(a), m.partnerMs+other
+			if runMs(a) >= slowBy*other {
+				m.slowMs += runMs(a)
+			}
 		}
 		s.machines[a.Worker] = m
 	}

@@ -72,3 +72,19 @@ func BenchmarkRankingAMillionJobs(b *testing.B) {
 		}
 	}
 }
+
+func TestAMachineIsNotSlowBecauseAFewOfItsPartnersAreFast(t *testing.T) {
+	n := newNight(t, 10)
+	for job := range uint32(10) {
+		n.run(job, n.a, 10)
+		if job < 4 {
+			n.run(job, n.c, 1)
+		} else {
+			n.run(job, n.b, 10)
+		}
+		n.answer(0)
+	}
+	if slow := n.timeline(new(Jobs)).SlowMachines; len(slow) > 0 {
+		t.Error(slow)
+	}
+}

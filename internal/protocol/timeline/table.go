@@ -100,10 +100,11 @@ func (h histogram) spread() *pb.Spread {
 	return &pb.Spread{Typical: *h.reached(0.5, h.n), SlowestPercent: *h.reached(0.99, h.n), Longest: *h.reached(1, h.n)}
 }
 
-// slow is false for a machine that has lost too little time for it to be more than chance.
+// slow is false for a machine that has lost too little time for it to be more than chance. Most of its time
+// must have gone to slow runs, or one very fast machine would make all its partners look slow.
 func (m machine) slow() bool {
 	const leastLostMs = 1000
-	return m.ownMs >= slowBy*m.partnerMs && m.ownMs-m.partnerMs >= leastLostMs
+	return m.ownMs >= slowBy*m.partnerMs && m.ownMs-m.partnerMs >= leastLostMs && 2*m.slowMs > m.ownMs
 }
 
 func (s *sums) slowMachines(r ledger.Reader, most int) (slow []*pb.SlowMachine) {

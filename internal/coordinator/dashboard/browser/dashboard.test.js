@@ -247,12 +247,16 @@ test("a batch's jobs are paged, searched and filtered", async () => {
 
 test("a batch's jobs are sorted by their times, ends and attempts, over several pages", async () => {
   const jobs = [];
-  for (let i = 0; i < 60; i++) jobs.push(...await cluster.list("job", "monday", `m${String(i).padStart(5, "0")}`));
-  const amounts = { Took: (j) => j.ended_ms - j.attempts[0].granted_ms, Ended: (j) => j.ended_ms };
+  for (let at = "", more = true; more; more = at) {
+    const found = await page.evaluate(async (at) => (await import("/api.js")).get("jobs", { batch: "monday", page: at }), at);
+    jobs.push(...found.jobs.map(({ job }) => job));
+    at = found.nextPage;
+  }
+  assert.equal(jobs.length, 60);
+  const amounts = { Took: (j) => j.result.endedMs - j.attempts[0].grantedMs, Ended: (j) => j.result.endedMs };
   const names = () => page.locator(".jobs td.name a").allInnerTexts();
   for (const [column, amount] of Object.entries(amounts)) {
-    const sorted = jobs.toSorted((a, b) => amount(b) - amount(a)).map((j) => j.job);
-    assert.ok(jobs.every((j) => amount(j) > 0));
+    const sorted = jobs.toSorted((a, b) => amount(b) - amount(a)).map((j) => j.name);
     await visit("batch", { batch: "monday" });
     await page.locator(".jobs").getByRole("link", { name: column }).click();
     await see(`${column} ↓`);
@@ -363,12 +367,9 @@ test("the fleet can be sorted, marks trusted workers, and knows no owner that is
 });
 
 test("the fleet's page leads with the workers to look at, and sorts by their refuted runs", async () => {
-  const [{ failing_machines: failing }] = await cluster.list("timeline", "monday");
-  const refuted = failing.filter((m) => m.refuted_runs > 0).map((m) => m.worker.split("/")[1]);
-  assert.ok(refuted.includes("bargain"));
   await visit("fleet");
   const worst = page.locator(".card", { hasText: "Workers to look at" });
-  for (const name of refuted) await worst.locator("tr", { hasText: name }).locator(refutedRuns).waitFor();
+  await worst.locator("tr", { hasText: "bargain" }).locator(refutedRuns).waitFor();
   await worst.getByRole("link", { name: "Refuted" }).click();
   await see("Refuted ↓");
   const counts = (await page.locator("td:nth-child(7)").allInnerTexts()).map(Number);

@@ -31,16 +31,16 @@ const summary = (t) => tiles(
 const load = (now, owedMs) => tiles(
   ["Busy slots", number(now.running), `and ${number(now.staging)} staging, ${number(now.uploading)} uploading`],
   ["Idle slots", number(now.idle), "fit to work, with no job"],
-  ["Trusted slots", number(now.trustedBusy + now.trustedIdle), `${number(now.trustedBusy)} busy, and the coordinators' own`],
+  ["Trusted slots", number(now.trustedBusy + now.trustedIdle), `${number(now.trustedBusy)} busy; coordinators count only while busy`],
   ["Trusted work owed", owedMs > 0 ? duration(owedMs) : "None", "as the time of one slot"]);
 
 const slowness = (t) => (t.timesAsLong > 0 ? h("span.toned.warn", `${number(t.timesAsLong)}×`) : h("span.faint", "–"));
 
 const figures = [
   ["vouched", "Vouched for", (t) => number(t.vouched), ".wide"],
-  ["faults", "Faults", (t) => figure(t.faults, "bad")],
+  ["faults", "Faults", (t) => figure(t.faults, "bad"), ".wide"], // a phone has the badge "barred"
   ["refuted", "Refuted", (t) => figure(t.refuted, "warn")],
-  ["drift", "Drift", (t) => figure(t.drifts, "drift"), ".wide"],
+  ["drift", "Drift", (t) => figure(t.drifts, "drift")],
   ["lost", "Lost", (t) => figure(t.lost, "warn")],
   ["slow", "Slow", slowness],
   ["suspicion", "Suspicion", (t) => figure(t.suspicionMilli / 1000, "warn"), ".wide"],
@@ -49,7 +49,7 @@ const figures = [
 const record = (page, query) => figures.map(([by, title, cell, classes = ""]) => [sorter(page, query, by, title), cell, `.number${classes}`]);
 
 const basis = ({ batches, partial }) => (batches.length > 0 || partial) && h(".foot.note", h("p",
-  "Refuted and lost count runs. Slow is how many times as long a machine took as others did for the same jobs, at its worst. ",
+  "Refuted runs include those that drifted. Lost ones timed out, or were given back. Slow is how many times as long a machine took as others did for the same jobs, at its worst. ",
   batches.length > 0 && ["Those three are from the latest batches: ", batches.map((batch, i) => [i > 0 && ", ", link("batch", { batch }, batch)]), ". "],
   partial && "The cluster is still adding up a batch."));
 
