@@ -63,6 +63,8 @@ func WhyOpen(story *pb.GetJobResponse) string {
 		return "it is cancelled, and ends as unresolved when its turn comes"
 	case len(job.GetAttempts()) == 0 && len(story.EarlierLegs) == 0:
 		return "it is waiting for its first worker"
+	case JobState(job, usable.Unended) == "offline":
+		return "its worker is offline. The run goes on if that returns in time, and is otherwise given to another"
 	case len(job.AwaitedParties) > 0:
 		return "it is waiting for a worker of " + strings.Join(job.AwaitedParties, " and of ") + ", which was drawn to run it"
 	}

@@ -21,7 +21,7 @@ const looks = {
 const oddName = "' onclick='alert(1)' &amp; #%2F ${x} &page=+";
 const markup = `<img src=x onerror=alert(1)>"'</td><script>alert(2)</script>`;
 
-const refutedRuns = "td:nth-child(7) .toned";
+const refutedRuns = "td:nth-child(6) .toned";
 
 const cluster = new Cluster();
 let browser, page, link, origin, problems = [];
@@ -59,6 +59,8 @@ async function inspect(name) {
     await page.emulateMedia({ colorScheme });
     await page.setViewportSize({ width, height: 600 });
     assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), `${name} is too wide for ${look}`);
+    const cut = await page.evaluate(() => [...document.querySelectorAll(".foot")].filter((foot) => foot.scrollWidth > foot.clientWidth).map((foot) => foot.innerText));
+    assert.deepEqual(cut, [], `${name} is cut off for ${look}`);
     if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}-${look}.png`), fullPage: true });
   }
   await page.setViewportSize({ width: 1200, height: 800 });
@@ -211,6 +213,7 @@ test("a run whose worker has been killed is shown as offline", async () => {
   await visit("job", { batch: "orphaned", job });
   await cluster.kill("campus-7");
   await see(/its worker is offline, and had come to step \d+/);
+  await see("Its worker is offline. The run goes on if");
   await inspect("offline");
   await cluster.do("cancel", "orphaned");
   await cluster.hire("campus-7", "university");
@@ -372,7 +375,7 @@ test("the fleet's page leads with the workers to look at, and sorts by their ref
   await worst.locator("tr", { hasText: "bargain" }).locator(refutedRuns).waitFor();
   await worst.getByRole("link", { name: "Refuted" }).click();
   await see("Refuted ↓");
-  const counts = (await page.locator("td:nth-child(7)").allInnerTexts()).map(Number);
+  const counts = (await page.locator("td:nth-child(6)").allInnerTexts()).map(Number);
   assert.deepEqual(counts, counts.toSorted((a, b) => b - a));
   assert.ok(counts[0] > 0 && counts.at(-1) === 0);
   await inspect("workers");

@@ -55,14 +55,14 @@ const basis = ({ batches, partial }) => (batches.length > 0 || partial) && h(".f
 
 const wrongBadge = (text) => h("span.badge", { tone: "bad" }, text);
 
-function standing({ status: { state, reason, worker }, trusted }) {
-  return [badge(state), trusted > 0 && badge("trusted"), worker.vouchedWrong && wrongBadge("wrong output"), reason && h(".note", reason)];
-}
+const workerName = ({ name, status: { state, reason, worker } }, query) => [
+  h(".flags", link("worker", { worker: worker.id }, h("strong", name)), " ", badge(state), worker.trusted && badge("trusted"), worker.vouchedWrong && wrongBadge("wrong output")),
+  h(".note", [!query.owner && worker.owner, reason].filter(Boolean).join(" · ")),
+];
 
 const workerTable = (page, query, rows) =>
   table(rows, [
-    ["Worker", (t) => [link("worker", { worker: t.status.worker.id }, h("strong", t.name)), !query.owner && h(".note", t.status.worker.owner), h(".narrow.flags", standing(t))], ".name"],
-    [["State · ", sorter(page, query, "trusted", "Trusted")], standing, ".wide.flags"],
+    [["Worker · ", sorter(page, query, "trusted", "Trusted")], (t) => workerName(t, query), ".name"],
     ["Slots", (t) => t.slots, ".number.wide"],
     ["In hand", (t) => t.status.running, ".number.wide"],
     ...record(page, query),
@@ -89,8 +89,7 @@ export async function fleet(query) {
       h(".controls", tabs("fleet", {}, "list", { "": "Owners", workers: "Workers" }, matches ? "workers" : ""), finder(query, "Find a worker or an owner…")),
       matches ? workers("fleet", query, matches) : [
         table(found.owners, [
-          ["Owner", (owner) => [link("owner", { owner: owner.name }, h("strong", owner.name)), h(".narrow.flags", flags(owner))], ".name"],
-          ["", flags, ".wide.flags"],
+          ["Owner", (owner) => [link("owner", { owner: owner.name }, h("strong", owner.name)), " ", flags(owner)], ".name.flags"],
           ["Online", (owner) => `${number(owner.online)} of ${number(owner.workers)}`, ".number.wide"],
           ...record("fleet", query),
         ], ["No worker has enrolled. ", h("code", "twinstep owner add NAME --slots N"), " prints a token for one."]),

@@ -63,7 +63,7 @@ export function timeline(batch, t) {
     top > 0 && t.seconds > 0 && chart(t, counted, top),
     t.slotTime.length > 0 && useTable(t, t.seconds > 0 ? counted : [], top),
     t.holdups.length > 0 && table(t.holdups, [
-      ["Held up because", (hold) => withCode(sentence(hold.reason)), ".grow"], ["From", (hold) => span(hold.fromS), ".number"], ["Until", (hold) => span(hold.untilS), ".number"],
+      ["Held up because", (hold) => withCode(sentence(hold.reason)), ".prose"], ["From", (hold) => span(hold.fromS), ".number"], ["Until", (hold) => span(hold.untilS), ".number"],
     ]),
     phases.length > 0 && table(phases, [
       ["Phase", (p) => p.words, ".grow"], ["Half", (p) => span(p.halfS), ".number"], ["90%", (p) => span(p.ninetyS), ".number"], ["Last", (p) => span(p.lastS), ".number"],
@@ -76,7 +76,7 @@ export function timeline(batch, t) {
       t.meanJob.map((p) => h("span.key", { tone: causeTones[p.cause] ?? "plain" }, h("strong", span(p.seconds)), ` ${p.words}`))), partBar(t.meanJob)),
     t.lastJobs.length > 0 && table(t.lastJobs, [
       [t.lastJobs[0].endedS === undefined ? "Oldest open jobs" : "Last jobs", (j) => link("job", { batch, job: j.job }, j.job), ".name"],
-      ["Why", (j) => [partBar(j.parts), h(".note", sentence(j.why))], ".grow"],
+      ["Why", (j) => [partBar(j.parts), h(".note", sentence(j.why))], ".prose"],
       ["Started", (j) => span(j.startedS), ".number.wide"], ["Ended", (j) => span(j.endedS), ".number.wide"],
     ]),
     t.slowMachines.length > 0 && table(t.slowMachines, [
