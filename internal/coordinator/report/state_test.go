@@ -18,3 +18,10 @@ func TestABatchThatWaitsOnlyForRecallsSaysSo(t *testing.T) {
 		t.Errorf("with a job to run, it is held up because %q", reason)
 	}
 }
+
+func TestAJobWhoseWorkerIsOfflineSaysSo(t *testing.T) {
+	story := &pb.GetJobResponse{Job: &pb.Job{Attempts: []*pb.Attempt{{Offline: new(pb.Running)}}}, WaitsFor: "a worker has it to run"}
+	if why := report.WhyOpen(story); !strings.Contains(why, "offline") {
+		t.Error(why)
+	}
+}

@@ -213,7 +213,6 @@ test("a run whose worker has been killed is shown as offline", async () => {
   await visit("job", { batch: "orphaned", job });
   await cluster.kill("campus-7");
   await see(/its worker is offline, and had come to step \d+/);
-  await see("Its worker is offline. The run goes on if");
   await inspect("offline");
   await cluster.do("cancel", "orphaned");
   await cluster.hire("campus-7", "university");
