@@ -26,6 +26,7 @@ With one slot of four 300 times as slow, the estimate rose 60 to 143 times. It n
 
 That alone would hide a long job at the end. So once all jobs have started, the time left is at least what each run still needs, but no more than it has had, since one that crawls is run again elsewhere.
 On nine workers, one of them 125 times as slow and one stalling, the estimate fell from 51 s to 1 s with no step over 13 s after the first five seconds. It was mostly 0.4 to 0.7 of the truth, on a machine that was getting busier.
+With three of nine workers five times as slow, it was 0.6 to 1.7 of the truth after the first 15 s, and up to five times too long before that. With only two slots in use it still moves by a half from one second to the next, since nothing smooths it.
 
 **Executables.** One runs to its exit, so its step says nothing of what is to come. The scheduler guesses from the trial's steps, but the trial may have been
 cut off, and the program's record does not say whether it was. A number from that would be invented. If the trial did end, a run takes under 30 s, and the
