@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -128,4 +129,47 @@ func RefutedAlike(job *Job, a *Attempt) *Attempt {
 // FailedAsWitness reports whether an attempt differs from the accepted root, and can no longer be asked to prove it.
 func FailedAsWitness(job *Job, a *Attempt) bool {
 	return a.Silent && Stands(job, a) && !HoldsAccepted(job, a)
+}
+
+func (t Turn) callWitness(witness *Attempt, q *pb.Question) {
+	if witness != nil {
+		t.interrupt(witness, Witnessing, q)
+	}
+}
+
+// interrupt puts a question to a witness, which sets aside any that it has in a dispute.
+func (t Turn) interrupt(witness *Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
+	putAside := witness.Question
+	t.ask(witness, purpose, q)
+	witness.PutAside = putAside
+}
+
+// dismiss sends a witness back to its dispute, since the other side may yet answer.
+func (t Turn) dismiss(witness *Attempt) {
+	if DisputeOf(t.Job, witness) != nil {
+		t.ask(witness, Disputing, witness.PutAside)
+	} else {
+		t.withdraw(witness)
+	}
+}
+
+// judgeOverruled reports whether a job on which these vouchers agree must wait for a witness, and calls one if it can.
+func (t Turn) judgeOverruled(vouchers []*Attempt) bool {
+	witness, q := t.WitnessOfOverruled(vouchers)
+	t.callWitness(witness, q)
+	return q != nil
+}
+
+// witnessed takes the true hash of the section that a witness was asked about.
+func (t Turn) witnessed(witness *Attempt, hash []byte) {
+	job := t.Job
+	t.dismissObjections(witness, hash)
+	for a, steps := range t.RefutedBy(witness, hash) {
+		// A dispute with the replay will say whether an overruled root was a drift.
+		spared := Unsure(job) || job.Result == nil && Overruled(job, a) && !Unresponsive(a)
+		if t.refute(a, steps); !spared {
+			t.suspectOfLostRoot(a)
+		}
+	}
+	t.dismiss(witness)
 }

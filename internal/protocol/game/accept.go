@@ -2,10 +2,8 @@ package game
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 
-	"github.com/twinstep/twinstep/internal/protocol/referee"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -46,7 +44,7 @@ func Opposed(job *Job, a *Attempt) bool {
 
 // Vouches reports whether an attempt counts in favour of its root. A convicted
 // worker's attempt does not, though it still blocks every other root.
-func (g Game) Vouches(a *Attempt) bool { return Stands(g.Job, a) && g.Host.MayVouch(g.Job, a) }
+func (g Game) Vouches(a *Attempt) bool { return Stands(g.Job, a) && g.Trust.MayVouch(g.Job, a) }
 
 // Vouchers returns the attempts that count in favour of their roots.
 func (g Game) Vouchers() []*Attempt {
@@ -93,7 +91,7 @@ func (g Game) Agreement() []*Attempt {
 // A trusted replay needs no draw, and a batch can do without them at its own risk.
 func (g Game) ChecksLacking(vouchers []*Attempt) int {
 	lacking := 1
-	if g.Host.BothAtOnce(g.Job) || slices.ContainsFunc(vouchers, Trusted) {
+	if g.bothAtOnce() || slices.ContainsFunc(vouchers, Trusted) {
 		if g.Voices(vouchers, (*Attempt).GetParty) >= 2 {
 			lacking--
 		}
@@ -105,7 +103,7 @@ func (g Game) ChecksLacking(vouchers []*Attempt) int {
 		case checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):
 		case d.Lapsed || checker != nil && Is(checker, Late|Closed) && !Refuted(checker):
 			lacking++
-		case slices.Contains(vouchers, checked) && slices.Contains(vouchers, checker) && g.Host.Independent(checked.Party, checker.Party):
+		case slices.Contains(vouchers, checked) && slices.Contains(vouchers, checker) && g.Trust.Independent(checked.Party, checker.Party):
 			lacking--
 		}
 	}
@@ -115,7 +113,7 @@ func (g Game) ChecksLacking(vouchers []*Attempt) int {
 // Voices counts the independent parties of some attempts. It skips an attempt for which party returns "".
 func (g Game) Voices(attempts []*Attempt, party func(*Attempt) string) (n int) {
 	for i, a := range attempts {
-		heard := func(b *Attempt) bool { return !g.Host.Independent(party(a), party(b)) }
+		heard := func(b *Attempt) bool { return !g.Trust.Independent(party(a), party(b)) }
 		if party(a) != "" && !slices.ContainsFunc(attempts[:i], heard) {
 			n++
 		}
@@ -148,21 +146,6 @@ func Deliverer(vouchers []*Attempt) (latest *Attempt) {
 		}
 	}
 	return latest
-}
-
-// Delivery returns the question that asks an attempt for its output, and notes what chance has decided about it.
-// A job stays in the sample, or colluders could leave it by not answering the first time. A root gets only one
-// stretch, or a colluder could keep silent about one that would expose it, and leave another to its accomplice.
-func Delivery(job *Job, a *Attempt, chance *rand.Rand) *pb.Question {
-	steps := Steps(job, a)
-	job.Sampled = chance.IntN(referee.SampleOneIn(job.Spec, steps)) == 0 || job.Sampled
-	stretch := chance.Uint64()
-	if other := find(job.Attempts, func(b *Attempt) bool { return b.StretchDraw != nil && !Differ(a, b) }); other != nil {
-		stretch = *other.StretchDraw
-	} else if job.Sampled {
-		a.StretchDraw = new(stretch)
-	}
-	return referee.Delivery(job.Spec, steps, job.Sampled, stretch)
 }
 
 // Challenged reports whether a root other than the accepted one stands.

@@ -94,11 +94,11 @@ func Callable(a *Attempt) bool { return Is(a, Ready|Answered) && a.Verdict == 0 
 // Unresponsive reports whether a job has stopped counting on a's answers.
 func Unresponsive(a *Attempt) bool { return Is(a, Bypassed|Silent|Released|Finished) }
 
-// Miss notes that a run has passed its deadline. It may be the job's only honest one, so it goes on.
-func Miss(a *Attempt) { a.Late = true }
+// miss notes that a run has passed its deadline. It may be the job's only honest one, so it goes on.
+func miss(a *Attempt) { a.Late = true }
 
-// Close ends a run with no root. That is final, though its worker may still owe the job one (heard.go).
-func Close(a *Attempt, how pb.AttemptState) { a.State = how }
+// closeRun ends a run with no root. That is final, though its worker may still owe the job one (heard.go).
+func closeRun(a *Attempt, how pb.AttemptState) { a.State = how }
 
 // Held reports whether an attempt's worker is running it, or must keep its trace.
 func Held(a *Attempt) bool { return !Is(a, Closed|Finished|Released) }
@@ -115,28 +115,28 @@ const (
 	DeliveringEarly = ledgerpb.Purpose_PURPOSE_EARLY_DELIVERY
 )
 
-// Ask puts a question to an attempt, in place of any other. It has a new serial, so that no answer to an earlier one counts.
-func Ask(a *Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
-	Withdraw(a)
+// ask puts a question to an attempt, in place of any other. It has a new serial, so that no answer to an earlier one counts.
+func ask(a *Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
+	withdraw(a)
 	a.Question, a.Purpose, a.Serial = q, purpose, a.Serial+1
 }
 
-// Bypass lets a job go on without an answer, while the question stays open.
-func Bypass(a *Attempt) { a.Bypassed = true }
+// bypass lets a job go on without an answer, while the question stays open.
+func bypass(a *Attempt) { a.Bypassed = true }
 
-// Answer keeps what the referee has made of one side's answer.
-func Answer(a *Attempt, f *pb.Finding) { a.Finding, a.Bypassed = f, false }
+// answer keeps what the referee has made of one side's answer.
+func answer(a *Attempt, f *pb.Finding) { a.Finding, a.Bypassed = f, false }
 
-// Withdraw takes an attempt's question back.
-func Withdraw(a *Attempt) {
+// withdraw takes an attempt's question back.
+func withdraw(a *Attempt) {
 	a.Question, a.Purpose, a.PutAside, a.Finding, a.Bypassed = nil, ledgerpb.Purpose_PURPOSE_UNSPECIFIED, nil, nil, false
 }
 
-// Silence stops asking an attempt. Its root still stands: a silent side does not lose a dispute, and the other side does not win it.
-func Silence(a *Attempt) { a.Silent = true }
+// silence stops asking an attempt. Its root still stands: a silent side does not lose a dispute, and the other side does not win it.
+func silence(a *Attempt) { a.Silent = true }
 
-// Release lets an attempt's trace go. One that is Closed or Finished stays so, and its record only says that its job has closed since.
-func Release(a *Attempt) { a.Released = true }
+// release lets an attempt's trace go. One that is Closed or Finished stays so, and its record only says that its job has closed since.
+func release(a *Attempt) { a.Released = true }
 
-// SetAside releases an attempt whose root nothing can judge, where it would pass for a challenge to the accepted one.
-func SetAside(a *Attempt) { a.SetAside, a.Released = true, true }
+// setAside releases an attempt whose root nothing can judge, where it would pass for a challenge to the accepted one.
+func setAside(a *Attempt) { a.SetAside, a.Released = true, true }

@@ -64,11 +64,11 @@ func (c Commitment) Continues(a *Attempt) bool {
 	return slices.ContainsFunc(a.ContinuedBy, func(root []byte) bool { return bytes.Equal(root, c.root) })
 }
 
-// MatchPrefixes notes which roots begin with which prefixes, so that no other rule needs an outline for that.
-func (g Game) MatchPrefixes() {
-	for _, a := range g.Job.Attempts {
-		for _, b := range g.Job.Attempts {
-			if Partial(a) && Committed(b) && Differ(a, b) && bytes.HasPrefix(g.hashes(b), PrefixOf(a)) {
+// matchPrefixes notes which roots begin with which prefixes.
+func (t Turn) matchPrefixes() {
+	for _, a := range t.Job.Attempts {
+		for _, b := range t.Job.Attempts {
+			if Partial(a) && Committed(b) && Differ(a, b) && bytes.HasPrefix(t.hashes(b), PrefixOf(a)) {
 				a.ContinuedBy = append(a.ContinuedBy, RootOf(b))
 			}
 		}
@@ -81,8 +81,8 @@ func Agreed(job *Job) bool { return job.GetResult().GetRoot() != nil }
 // HoldsAccepted reports whether a committed the root with which its job was accepted.
 func HoldsAccepted(job *Job, a *Attempt) bool { return CommitmentOf(job.Result).HeldBy(a) }
 
-// Commit binds an attempt to a root. An outline is left out if the job has its root already, and one root has only one length.
-func Commit(job *Job, a *Attempt, c *ledgerpb.Commit) {
+// commit binds an attempt to a root. An outline is left out if the job has its root already, and one root has only one length.
+func commit(job *Job, a *Attempt, c *ledgerpb.Commit) {
 	if same := find(job.Attempts, CommitmentOf(c).HeldBy); same != nil {
 		a.Steps = same.Steps
 	} else if program.KindOf(job.Spec) == program.Executable {

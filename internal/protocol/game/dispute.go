@@ -1,10 +1,12 @@
 package game
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -49,11 +51,6 @@ func Obstructs(job *Job, late *Attempt) bool {
 			return waits(b) && has(job, func(c *Attempt) bool { return c != b && waits(c) })
 		})
 	})
-}
-
-// Opening returns the first question of a dispute.
-func (g Game) Opening(a, b *Attempt) *pb.Question {
-	return referee.Opening(g.Job.Spec, g.outline(a), g.outline(b))
 }
 
 // DisputeOf returns the open dispute that an attempt is in, or nil. It may have put that aside to be a witness.
@@ -106,4 +103,110 @@ func Idle(job *Job) bool { return Quiet(job) && !has(job, Questioned) }
 // Quiet is the same but for answers that are late, and may never come.
 func Quiet(job *Job) bool {
 	return !has(job, func(a *Attempt) bool { return Is(a, Running|Late|Asked) }) && !slices.ContainsFunc(job.Draws, Owed)
+}
+
+// How a dispute ends.
+const (
+	ruled     = pb.DisputeState_DISPUTE_STATE_RULED
+	abandoned = pb.DisputeState_DISPUTE_STATE_ABANDONED
+)
+
+func (t Turn) openDisputes() {
+	job := t.Job
+	for _, a := range job.Attempts {
+		if Obstructs(job, a) {
+			t.breakOff(a, abandoned)
+		}
+	}
+	for a, b := range t.Pairs() {
+		d := &pb.Dispute{Left: a.Id, Right: b.Id, State: pb.DisputeState_DISPUTE_STATE_OPEN}
+		job.Disputes = append(job.Disputes, d)
+		t.do(Tally{OpenDisputes: +1})
+		t.do(ListDispute{})
+		t.playRound(d, referee.Opening(job.Spec, t.outline(a), t.outline(b)))
+	}
+}
+
+func sides(job *Job, d *pb.Dispute) [2]*Attempt {
+	return [2]*Attempt{WithID(job.Attempts, d.Left), WithID(job.Attempts, d.Right)}
+}
+
+func (t Turn) playRound(d *pb.Dispute, q *pb.Question) {
+	d.Rounds = append(d.Rounds, &pb.Round{FirstState: q.FirstState, LastState: q.LastState, AskedMs: t.Clerk.Now().WallMs})
+	for _, side := range sides(t.Job, d) {
+		t.ask(side, Disputing, q)
+	}
+}
+
+// weigh keeps one side's finding and, once both are in, ends the round.
+func (t Turn) weigh(a *Attempt, f *pb.Finding) {
+	answer(a, f)
+	t.do(Tell{Attempt: a})
+	for _, state := range EvidenceContent(f.Ruling) {
+		t.do(UseBlob{Content: state})
+	}
+	job, d := t.Job, DisputeOf(t.Job, a)
+	left, right := WithID(job.Attempts, d.Left), WithID(job.Attempts, d.Right)
+	if left.Finding == nil || right.Finding == nil {
+		return
+	}
+	switch next, onLeft, onRight := referee.Compare(job.Spec, a.Question, left.Finding, right.Finding); {
+	case next != nil:
+		t.playRound(d, next)
+	case onLeft == nil && onRight == nil:
+		// One side has evaded the question, and the answers do not show which. A witness decides, from their outlines.
+		t.breakOff(a, abandoned)
+	default:
+		t.breakOff(a, ruled)
+		t.rule(left, onLeft, len(d.Rounds))
+		t.rule(right, onRight, len(d.Rounds))
+		if BothWrong(job, left, right) {
+			t.end(&pb.Result{
+				Outcome: pb.Outcome_OUTCOME_BOTH_WRONG,
+				Reason:  fmt.Sprintf("both workers were wrong at step %d", trace.InWholeRun(job.Spec, onLeft.Step)),
+			})
+		}
+	}
+}
+
+func (t Turn) badProof(a *Attempt, ruling *pb.Ruling) {
+	rounds := 1
+	if d := DisputeOf(t.Job, a); d != nil {
+		rounds = len(d.Rounds)
+	}
+	if t.breakOff(a, ruled); a.Verdict != 0 {
+		t.suspect(a, Garbage) // in the spot check that follows a verdict
+	} else {
+		t.rule(a, ruling, rounds)
+	}
+}
+
+// breakOff withdraws an attempt's question, and ends its dispute if it has one.
+func (t Turn) breakOff(a *Attempt, state pb.DisputeState) {
+	d := DisputeOf(t.Job, a)
+	if d == nil {
+		t.withdraw(a)
+		return
+	}
+	d.State = state
+	t.do(Tally{OpenDisputes: -1})
+	for _, side := range sides(t.Job, d) {
+		if side == a || side.Purpose == Disputing { // a witness goes on
+			t.withdraw(side)
+		}
+	}
+}
+
+// rule issues the verdict on an attempt, if there is a ruling. It refutes that
+// attempt alone: a cheat that holds the true root can lose on purpose.
+func (t Turn) rule(a *Attempt, ruling *pb.Ruling, rounds int) {
+	if ruling == nil || a.StopAfter != 0 && ruling.Step > a.StopAfter { // it may have failed there because it was told to
+		return
+	}
+	if a.Verdict, a.VerdictKind = t.Clerk.Now().Verdict, ruling.Kind; !AtFault(a) {
+		if q := referee.SpotCheck(t.Job.Spec, ruling.Step, t.Clerk.Chance().Uint64()); q != nil {
+			t.ask(a, SpotCheck, q)
+		}
+	}
+	t.do(Verdict{Attempt: a, Ruling: ruling, Rounds: rounds})
 }

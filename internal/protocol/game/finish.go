@@ -75,18 +75,51 @@ func beingFinished(job *Job, closed *Attempt) bool {
 	})
 }
 
-// Finish ends a finish that has come to a root. It returns the closed attempt, which now has that root, or nil if no
+// finish ends a finish that has come to a root. It returns the closed attempt, which now has that root, or nil if no
 // whole run has it. A trusted machine has then contradicted the opener, so the job needs a replay whoever else is heard.
-func Finish(job *Job, finish *Attempt, c *ledgerpb.Commit) *Attempt {
-	closed := WithID(job.Attempts, finish.Finishes)
+func finish(job *Job, run *Attempt, c *ledgerpb.Commit) *Attempt {
+	closed := WithID(job.Attempts, run.Finishes)
 	if !CommitmentOf(c).Continues(closed) {
 		job.NeedsReplay = true
-		finish.State, finish.Error = pb.AttemptState_ATTEMPT_STATE_CANCELLED, "it came to a root that no whole run has"
+		run.State, run.Error = pb.AttemptState_ATTEMPT_STATE_CANCELLED, "it came to a root that no whole run has"
 		return nil
 	}
-	finish.State, finish.Key, finish.Signature = pb.AttemptState_ATTEMPT_STATE_FINISHED, c.Key, c.Signature
-	Commit(job, closed, &ledgerpb.Commit{Root: c.Root, Key: closed.Key, Failure: c.Failure})
-	closed.FinishedBy = finish.Id
+	run.State, run.Key, run.Signature = pb.AttemptState_ATTEMPT_STATE_FINISHED, c.Key, c.Signature
+	commit(job, closed, &ledgerpb.Commit{Root: c.Root, Key: closed.Key, Failure: c.Failure})
+	closed.FinishedBy = run.Id
 	meetDraws(job, closed)
 	return closed
+}
+
+// AskForState has the state at the end of a closed attempt's prefix opened, if a finish would help and somebody has it.
+func (t Turn) AskForState() {
+	closed := Finishable(t.Job)
+	if opener := Opener(t.Job, closed); opener != nil {
+		closed.Opener = opener.Id
+		t.ask(opener, Opening, referee.State(t.Job.Spec, PrefixOf(closed)))
+		t.do(Reconsider{})
+	}
+}
+
+const longFinishUs = 60_000_000
+
+// opened keeps the state that an attempt was asked for.
+func (t Turn) opened(opener *Attempt, state *pb.Opened) {
+	OpenedFor(t.Job, opener).Opened = state
+	t.do(UseBlob{Content: state.Snapshot})
+	t.withdraw(opener)
+	// No other machine has the output, and this one may be gone by the end of a long finish.
+	if opener.Interchangeable || opener.RunUs >= longFinishUs {
+		t.askEarly()
+	}
+}
+
+// dropStates lets go of those that no finish needs any more.
+func (t Turn) dropStates() {
+	for _, a := range t.Job.Attempts {
+		if a.Opened != nil && !NeedsState(t.Job, a) {
+			t.do(ReleaseBlob{Content: a.Opened.Snapshot})
+			a.Opened = nil
+		}
+	}
 }

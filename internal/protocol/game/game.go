@@ -1,5 +1,5 @@
-// Package game decides one run: which of the roots that workers commit to is the true one. It reads a job's record,
-// and says what follows from it. The ledger acts on that, and decides what the workers have earned by it.
+// Package game decides one run: which of the roots that workers commit to is the true one. It is the only writer of a job's
+// record. The ledger tells it what has happened, stores the record, and carries out the effects (turn.go).
 //
 // Each worker's run of the job is an attempt (attempt.go), and ends in a commitment to its trace (commitment.go).
 //
@@ -13,6 +13,9 @@
 // So one honest worker among a job's attempts is enough, if the trusted machines are right. Its root is owed until it
 // comes, by rule 5. Nothing refutes it, by rule 2. And no other root is accepted while it stands, by rule 6. Rule 1 makes
 // it likely that there is such a worker, and package draw says how likely.
+//
+// settle.go applies these rules, and takes a job through its phases (phase.go). wants.go says which runs it takes
+// meanwhile. A result that is put in question is run again, for the reasons in review.go.
 package game
 
 import (
@@ -30,42 +33,57 @@ type (
 	Attempt = ledgerpb.Attempt
 )
 
-// A Host tells a game what is not in its job's record. Rules that need only the record are plain functions.
+// A Game is a job, with what its rules need to know of the world. It only reads the job. Rules that need only the record are plain functions.
+type Game struct {
+	Job   *Job
+	Host  Host
+	Trust Trust
+}
+
+// A Host tells a game what the ledger has besides the job's record.
 type Host interface {
-	// MayVouch reports whether the word of an attempt's worker counts.
-	MayVouch(*Job, *Attempt) bool
-	// Independent reports whether two parties may check each other.
-	Independent(party, other string) bool
-	// BothAtOnce reports whether the job's batch does without draws.
-	BothAtOnce(*Job) bool
+	Batch(*Job) *ledgerpb.Batch
 	// Outline returns the outline that came with a commitment.
 	Outline(*Job, Commitment) trace.Outline
-
-	// Only [Game.Wants] asks the rest.
-
+	// Lost reports whether no node has a blob.
+	Lost(digest []byte) bool
 	// Parked reports whether a program or an input is lost.
 	Parked(*pb.Spec) bool
-	// HeldBack reports whether a pause keeps the job from its first run.
-	HeldBack(*Job) bool
-	// OutputLost reports whether the accepted output is to be computed again.
-	OutputLost(*Job) bool
-	// JudgedByOutput reports whether a new run may have another root than the accepted one, with nobody at fault.
-	JudgedByOutput(*Job) bool
-	// RestsOnColluders reports whether every owner that vouched for the result may have colluded.
-	RestsOnColluders(*Job) bool
 	// AnyTrusted reports whether a worker that is trusted with the job may work, online or not.
 	AnyTrusted(*Job) bool
-	// AnyThirdParty is the same for a party that has not vouched for the result.
-	AnyThirdParty(*Job) bool
-	// AnyNewParty is the same for a party whose run would add to those that the job has.
-	AnyNewParty(*Job) bool
+	// AnyParty is the same for a worker of a party that passes a test.
+	AnyParty(func(party string) bool) bool
 }
 
-// A Game is a job with its host.
-type Game struct {
-	Job  *Job
-	Host Host
+// Trust tells a game whose word counts. [trust.Fleet] explains each answer.
+type Trust interface {
+	// Of parties and owners.
+	Independent(party, other string) bool
+	MayStake(party string) bool
+	PartyNow(owner string) string
+	HeldWrongResult(owner string) bool
+
+	// Of one attempt.
+	OwnerOf(*Attempt) string
+	Convicted(*Attempt) bool
+	MayVouch(*Job, *Attempt) bool
+	MayConfirm(*Job, *Attempt) bool
+	MayRepeatDrift(*Job, *Attempt) bool
+	StillReplay(*Job, *Attempt) bool
+	BearsOut(*Job, *Attempt) bool
+
+	// Of attempts that agree, and of a result.
+	MayErrAlike(*Job, []*Attempt) bool
+	AllMarked(*Job, []*Attempt) bool
+	BadlyFinished(*Job) bool
+	RestsOnColluders(*Job) bool
+	NeedsVouching(*Job) bool
 }
+
+func (g Game) options() *pb.BatchOptions { return g.Host.Batch(g.Job).GetOptions() }
+
+// bothAtOnce reports whether the job's batch does without draws.
+func (g Game) bothAtOnce() bool { return g.options().GetBothAtOnce() }
 
 // Count returns how many attempts pass a test.
 func Count(attempts []*Attempt, is func(*Attempt) bool) (n int) {

@@ -12,11 +12,14 @@ import (
 
 // These are the rules by example. The ledger's tests play them against real cheats, in every order of moves.
 
-type host struct{ Host }
+type host struct {
+	Host
+	Trust
+}
 
 func (host) MayVouch(_ *Job, a *Attempt) bool       { return a.Owner != "convict" }
 func (host) Independent(party, other string) bool   { return party != other }
-func (host) BothAtOnce(*Job) bool                   { return false }
+func (host) Batch(*Job) *ledgerpb.Batch             { return nil }
 func (host) Outline(*Job, Commitment) trace.Outline { return nil }
 
 // gameOf makes a game from attempts such as "ada A, bob B drawn silent". Each has its worker's name, and then a root in
@@ -50,7 +53,7 @@ func gameOf(text string) Game {
 			}
 		}
 	}
-	return Game{Job: job, Host: host{}}
+	return Game{Job: job, Host: host{}, Trust: host{}}
 }
 
 func TestWhenAJobMayBeAccepted(t *testing.T) {

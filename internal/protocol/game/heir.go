@@ -18,13 +18,15 @@ func sameWorker(a, b *Attempt) bool {
 	return a.Worker == b.Worker && a.KeyChanges == b.KeyChanges
 }
 
-// Inherit gives a new attempt its member's draws, and the longest prefix that it may go on from.
+// inherit gives a new attempt its member's draws, and the longest prefix that it may go on from.
 // That must be a believed one, or the heir's root would not be believed either.
-func Inherit(job *Job, heir *Attempt, believed func(*Attempt) bool) {
+func (t Turn) inherit(heir *Attempt) {
+	job := t.Job
 	meetDraws(job, heir)
 	for _, a := range job.Attempts {
 		inDoubt := has(job, func(b *Attempt) bool { return Refuted(b) && !Differ(a, b) })
-		if heir.Interchangeable && SameMember(a, heir) && a.Platform == heir.Platform && !inDoubt && len(PrefixOf(a)) > len(PrefixOf(WithID(job.Attempts, heir.Inherits))) && believed(a) {
+		longest := len(PrefixOf(a)) > len(PrefixOf(WithID(job.Attempts, heir.Inherits)))
+		if heir.Interchangeable && SameMember(a, heir) && a.Platform == heir.Platform && !inDoubt && longest && t.Trust.MayVouch(job, a) && t.Trust.MayConfirm(job, a) {
 			heir.Inherits = a.Id
 		}
 	}

@@ -1,8 +1,6 @@
 package game
 
-import (
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
-)
+import pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 
 const (
 	// MaxAttempts is where a job that keeps losing its workers is given up.
@@ -21,6 +19,10 @@ func Exhausted(job *Job) bool {
 
 // RecentAttempts returns those that count toward a job's limits. Each new reason for a recall starts the count again.
 func RecentAttempts(job *Job) []*Attempt { return job.Attempts[job.AttemptsBeforeRecall:] }
+
+func countAfresh(job *Job) {
+	job.AttemptsBeforeRecall, job.DrawsBeforeRecall = uint32(len(job.Attempts)), uint32(len(job.Draws))
+}
 
 // RecentDraws counts the draws that do.
 func RecentDraws(job *Job) int { return len(job.Draws) - int(job.DrawsBeforeRecall) }

@@ -22,13 +22,28 @@ func MayObject(job *Job, late *Attempt) bool {
 	})
 }
 
-// Object notes a late root, whose outline must fit it.
-func Object(late *Attempt, root []byte, outline trace.Outline) {
+// Object takes the root of an attempt that was closed. It has a result recalled, if it differs from that.
+func (t Turn) Object(late *Attempt, root []byte, outline trace.Outline) {
+	job := t.Job
+	if !MayObject(job, late) || ByOutput(job) || !outline.Fits(job.Spec, root) {
+		return
+	}
+	if job.Result != nil && (!t.recallable() || bytes.Equal(root, job.Result.Root)) {
+		return
+	}
+	// An heir's owner is one member as a whole, so its machine may not have a result held that no trusted worker had a part in.
+	if job.Result != nil && !UnderReview(job) && !has(job, func(a *Attempt) bool { return a.Party == Referee || a.Finishes != 0 }) {
+		return
+	}
 	late.LateRoot, late.LateOutline = root, outline
+	if t.do(Reopen{}); job.Result != nil {
+		t.Doubt()
+		t.revisit() // it may have been blocked for want of a third party
+	}
 }
 
-// DropObjections is for a job that gets its outcome, or whose roots can no longer be compared.
-func DropObjections(job *Job) {
+// dropObjections is for a job that gets its outcome, or whose roots can no longer be compared.
+func dropObjections(job *Job) {
 	for _, a := range job.Attempts {
 		a.LateOutline = nil
 	}
@@ -53,14 +68,15 @@ func (g Game) objectedSection(a *Attempt) (trace.Span, bool) {
 	return g.whereOutlinesPart(g.lateHashes(late), g.hashes(a))
 }
 
-// DismissObjections takes the true hash of the section that a witness was asked about. It returns the attempts whose late roots that refutes.
-func (g Game) DismissObjections(witness *Attempt, hash []byte) (dismissed []*Attempt) {
-	for _, a := range g.Job.Attempts {
-		if a.LateOutline != nil && g.failsSection(g.lateHashes(a), askedSection(witness), g.hashes(witness), hash) {
-			a.LateOutline, a.LateRootRefuted, dismissed = nil, true, append(dismissed, a)
+// dismissObjections takes the true hash of the section that a witness was asked about, and does away with the late roots that it refutes.
+func (t Turn) dismissObjections(witness *Attempt, hash []byte) {
+	for _, a := range t.Job.Attempts {
+		if a.LateOutline != nil && t.failsSection(t.lateHashes(a), askedSection(witness), t.hashes(witness), hash) {
+			if a.LateOutline, a.LateRootRefuted = nil, true; !Unsure(t.Job) {
+				t.suspect(a, LostRoot)
+			}
 		}
 	}
-	return dismissed
 }
 
 func (g Game) lateHashes(a *Attempt) trace.Outline {

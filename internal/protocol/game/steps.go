@@ -1,8 +1,11 @@
 package game
 
 import (
+	"bytes"
 	"iter"
 	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 )
 
 // Several machines may have taken the steps behind one root. Only this file says which, and every rule that
@@ -75,11 +78,9 @@ func Inherited(job *Job, heir *Attempt, state uint64) bool {
 	return heir.InheritedSections > 0 && state <= PrefixOf(WithID(job.Attempts, heir.Inherits)).Cut(int(heir.InheritedSections)).LastState(job.Spec)
 }
 
-// NoteInheritance is for an attempt that has just got its root or its prefix. No later rule then needs an outline to tell its takers.
-func (g Game) NoteInheritance(heir *Attempt) {
-	if heir.Inherits != 0 && (Committed(heir) || Partial(heir)) {
-		heir.InheritedSections = uint32(g.hashes(heir).Shared(WithID(g.Job.Attempts, heir.Inherits).Prefix.Outline))
-	}
+// NoteInheritance takes the hashes that an heir has signed.
+func NoteInheritance(job *Job, heir *Attempt, signed trace.Outline) {
+	heir.InheritedSections = uint32(signed.Shared(trace.Outline(PrefixOf(WithID(job.Attempts, heir.Inherits)))))
 }
 
 // ClaimedFrom reports whether another attempt has brought this commitment's claims from a section on.
@@ -98,4 +99,11 @@ func (g Game) MayDispute(a, b *Attempt) bool {
 	}
 	section, ok := g.firstDifference(a, b)
 	return !ok || !Inherited(g.Job, a, section.Last) && !Inherited(g.Job, b, section.Last)
+}
+
+// OneMachine reports whether one key has signed steps of two traces. A machine that is lent to another owner keeps its key, and its faults.
+func OneMachine(job *Job, a, b *Attempt) bool {
+	return AnyTaker(job, a, func(ours *Attempt) bool {
+		return len(ours.Key) > 0 && AnyTaker(job, b, func(theirs *Attempt) bool { return bytes.Equal(ours.Key, theirs.Key) })
+	})
 }

@@ -74,12 +74,6 @@ func Stalled(job *Job, ws Wants) bool {
 	return ws.Foremost().Kind == 0 && !has(job, func(a *Attempt) bool { return Granted(a) || Awaited(a) })
 }
 
-// Recalled reports whether a job is accepted, and is being run again.
-func Recalled(job *Job) bool { return job.Recall == pb.Recall_RECALL_OPEN }
-
-// Undecided reports whether a job takes runs, because it has no outcome or is recalled.
-func Undecided(job *Job) bool { return job.Result == nil || Recalled(job) }
-
 func (g Game) appendHeirs(ws Wants, unheard []Debt) Wants {
 	for _, d := range unheard {
 		w := Want{Kind: Heir, Who: Member, Class: Due, Why: MemberUnheard, Count: 1, Party: d.Party}
@@ -100,7 +94,7 @@ func (g Game) appendHeirs(ws Wants, unheard []Debt) Wants {
 func (g Game) appendToDecide(ws Wants, unheard bool) Wants {
 	job := g.Job
 	switch {
-	case g.Host.HeldBack(job):
+	case g.HeldBack():
 		return append(ws, g.block(Paused))
 	case AwaitsReplay(job) && Replaying(job):
 		return ws
@@ -137,6 +131,15 @@ func (g Game) appendToDecide(ws Wants, unheard bool) Wants {
 	return ws
 }
 
+// Untouched reports whether a job has been given to no worker yet, in any leg. It may count as started all the same, if
+// the leader has passed over it to reach a job that fits some worker.
+func Untouched(job *Job) bool {
+	return job.Result == nil && len(job.Attempts) == 0 && job.Spec.GetLeg().GetNumber() <= 1
+}
+
+// HeldBack reports whether a pause keeps a job from its first run.
+func (g Game) HeldBack() bool { return Untouched(g.Job) && g.Host.Batch(g.Job).GetPaused() != "" }
+
 // runsToAgree returns how many more runs are worth having, with those that are expected. It also reports whether there are enough.
 func (g Game) runsToAgree(vouchers []*Attempt) (lacking int, enough bool) {
 	job, lacking := g.Job, 1
@@ -151,7 +154,7 @@ func (g Game) runsToAgree(vouchers []*Attempt) (lacking int, enough bool) {
 			lacking = max(lacking, checks)
 		}
 	}
-	switch bothAtOnce := g.Host.BothAtOnce(job); {
+	switch bothAtOnce := g.bothAtOnce(); {
 	case bothAtOnce && len(vouchers) == 0:
 		return 2, false
 	case !bothAtOnce && len(vouchers) > 0 && Opposed(job, vouchers[0]) && Busy(job):
@@ -164,13 +167,13 @@ func (g Game) runsToAgree(vouchers []*Attempt) (lacking int, enough bool) {
 
 // Checkable returns the attempts whose root a draw could now be held to check. If there are none, a prefix will do.
 func (g Game) Checkable() []*Attempt {
-	if g.Job.Result != nil || g.Host.BothAtOnce(g.Job) {
+	if g.Job.Result != nil || g.bothAtOnce() {
 		return nil
 	}
 	if vouchers := g.Vouchers(); len(vouchers) > 0 {
 		return vouchers
 	}
-	return slices.DeleteFunc(slices.Clone(g.Job.Attempts), func(a *Attempt) bool { return !PrefixStands(a) || !g.Host.MayVouch(g.Job, a) })
+	return slices.DeleteFunc(slices.Clone(g.Job.Attempts), func(a *Attempt) bool { return !PrefixStands(a) || !g.Trust.MayVouch(g.Job, a) })
 }
 
 // appendToRecheck is for a job whose recall is open. It has one run at a time.
@@ -186,7 +189,7 @@ func (g Game) appendToRecheck(ws Wants) Wants {
 		case remedy.Kind == Replay:
 			return ws
 		// The referee stands in for no draw of a job that it has replayed, and the parties may all have left.
-		case remedy.Kind == Recheck && g.Host.OutputLost(job) && Replayed(job) && MayReplay(job):
+		case remedy.Kind == Recheck && g.outputLost() && Replayed(job) && MayReplay(job):
 			return append(ws, g.replay(Due, OutputLost))
 		case remedy.Kind == Recheck && Objected(job, job.Result) && Replayed(job) && MayReplay(job):
 			return append(ws, g.replay(Due, InDoubt))
@@ -209,14 +212,15 @@ func (g Game) Remedy() Want {
 }
 
 func (g Game) remedyOnceStarted() Want {
-	job, lost := g.Job, g.Host.OutputLost(g.Job)
+	job, review := g.Job, g.Review()
+	lost := review.Has(ForOutput)
 	replayOrElse := func(class Class, why, block Reason) Want {
 		if !MayReplay(job) {
 			return g.block(block)
 		}
 		return g.replay(class, why)
 	}
-	switch byOutput := g.Host.JudgedByOutput(job); {
+	switch byOutput := ByOutput(job); {
 	case job.InputsGone:
 		return g.block(InputsDropped)
 	case g.Host.Parked(job.Spec):
@@ -229,14 +233,14 @@ func (g Game) remedyOnceStarted() Want {
 		return replayOrElse(Due, JudgedByOutput, OutOfTries)
 	case byOutput: // one conviction can recall thousands
 		return replayOrElse(Spare, JudgedByOutput, OutOfTries)
-	case job.Audited && !job.Doubted && !lost && job.AuditUnasked && job.OpponentFrom != 0:
+	case review == ForOpponent:
 		return replayOrElse(Spare, OpponentLacking, OutOfTries)
-	case job.Audited && !job.Doubted && !lost:
+	case review == ForAudit, review == ForOwnAudit:
 		return replayOrElse(Spare, Audit, OutOfTries)
-	case job.Audited && MayReplay(job):
+	case review.Has(forReplay) && MayReplay(job):
 		return g.replay(Due, Audit)
 	// One bad machine has hundreds of results recalled. So trusted workers replace a missing third party only when they have nothing else to do.
-	case !g.Host.AnyThirdParty(job) && !lost && !g.pressing():
+	case !g.AnyThirdParty() && !lost && !g.pressing():
 		if job.GivenUp || !g.Host.AnyTrusted(job) {
 			return g.block(NobodyCanCheck)
 		}
@@ -250,7 +254,7 @@ func (g Game) remedyOnceStarted() Want {
 		return replayOrElse(Due, ReplayRequired, OutOfTries)
 	case muchTried(job):
 		return replayOrElse(Due, MuchTried, OutOfTries)
-	case !g.Host.AnyNewParty(job):
+	case !g.anyNewParty():
 		return replayOrElse(Due, NoPartyLeft, NobodyCanCheck)
 	}
 	return g.run(true)
@@ -260,7 +264,7 @@ func (g Game) remedyOnceStarted() Want {
 // of a larger fleet into its job. Such jobs are few.
 func (g Game) pressing() bool {
 	job := g.Job
-	return Gainsaid(job) || Overturned(job) || g.Host.RestsOnColluders(job) || AwaitsReplay(job) || g.Voices(job.Attempts, (*Attempt).GetVouchedAs) > 2
+	return Gainsaid(job) || Overturned(job) || g.Trust.RestsOnColluders(job) || AwaitsReplay(job) || g.Voices(job.Attempts, (*Attempt).GetVouchedAs) > 2
 }
 
 // replayInQuestion reports whether a replay that overrules more than a pair's roots owes an answer. Until it gives that

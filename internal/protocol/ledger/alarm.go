@@ -10,7 +10,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
-	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -25,30 +24,21 @@ func Alarmed(r Reader, id JobID) bool {
 	return raised
 }
 
-// condemn raises an alarm on a recalled job whose own run has been shown to be wrong.
-// Nothing is left to check then, so its recall ends.
-func (t *tx) condemn(job *ledgerpb.Job, reason string) {
-	t.overturn(job)
-	t.confirm(job, t.recheckers(job))
-	job.Doubted, job.Audited = false, false
-	t.reconsider(job)
+// spreadAlarm is for a job whose own run has been shown to be wrong.
+func (t *tx) spreadAlarm(job *ledgerpb.Job, reason string) {
 	alarm := &pb.Alarm{Reason: reason}
-	if trust.Unsure(job) {
-		alarm.Reason += "; nobody is blamed, since the job may have no one right result: " + job.Unsure
-	}
 	for _, a := range job.Attempts {
 		w := t.Worker(game.Culprit(job, a).Worker)
 		if name := w.Owner + "/" + w.Name; game.HoldsAccepted(job, a) && !slices.Contains(alarm.Workers, name) {
 			alarm.Workers = append(alarm.Workers, name)
 		}
 	}
-	t.alarmLaterLegs(job, alarm)
 	t.store.Set(notAccepted.key().job(RunOf(job)), nil)
 	t.raiseAlarm(RunOf(job), alarm)
 }
 
 // raiseAlarm gives a job its alarm, unless it has one, and passes that on to the
-// jobs that use its output. It fills in the names, the accepted result and the time.
+// jobs that use its output.
 func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
 	type pending struct {
 		id    JobID
@@ -61,24 +51,27 @@ func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
 		if job == nil || job.Alarm {
 			continue // nil if its submission was never finished
 		}
-		job.Alarm = true
-		b := t.batchRecord(id.Batch)
-		b.Alarms++
-		put(t.store, batches.key().u32(b.Id), b)
-		alarm.Batch, alarm.Job, alarm.Accepted, alarm.RaisedMs = b.Name, job.Name, job.Result, t.nowMs
-		put(t.store, alarms.key().job(id), alarm)
-		job.AlarmStatement = t.log(statement.OfAlarm(job.Spec, alarm))
-		put(t.store, jobs.key().job(id), job)
-		if t.jobs[id] != nil && legDeadEnd(job) != "" {
-			t.reconsider(job)
-		}
-
-		source := b.Name + "/" + job.Name
+		t.turn(job).Alarm(alarm)
+		source := alarm.Batch + "/" + alarm.Job
 		for _, user := range walk.Users(t.store, id) {
 			if !Alarmed(t.store, user) {
 				queue = append(queue, pending{user, &pb.Alarm{BuiltOn: source, Reason: "it was built on " + source + ", which has an alarm"}})
 			}
 		}
+	}
+}
+
+// logAlarm fills in the names, the accepted result and the time. It stores the job without opening it.
+func (t *tx) logAlarm(job *ledgerpb.Job, alarm *pb.Alarm) {
+	id, b := IDOf(job), t.batchOf(job)
+	b.Alarms++
+	put(t.store, batches.key().u32(b.Id), b)
+	alarm.Batch, alarm.Job, alarm.Accepted, alarm.RaisedMs = b.Name, job.Name, job.Result, t.nowMs
+	put(t.store, alarms.key().job(id), alarm)
+	t.log(statement.OfAlarm(job.Spec, alarm))
+	put(t.store, jobs.key().job(id), job)
+	if t.jobs[id] != nil && job.Spec.Leg != nil { // a run in legs goes no further
+		t.reconsider(job)
 	}
 }
 
@@ -202,10 +195,4 @@ func MayBuildOn(r Reader, m *pb.Mount) bool {
 // ReadAlarms lists the alarms on b, or on every batch if b is nil.
 func ReadAlarms(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *pb.Alarm] {
 	return scan[pb.Alarm](r, alarms.within(b.GetId()), page)
-}
-
-// sameOutput compares the packs too. No node reads an output, so colluders could have put the true listing on other bytes.
-func sameOutput(a, b *pb.Result) bool {
-	return sameAcrossRules(a, b) && a.GetFailedStep() == b.GetFailedStep() &&
-		bytes.Equal(a.GetOutput().GetSha256(), b.GetOutput().GetSha256()) && bytes.Equal(a.GetFiles().GetRoot(), b.GetFiles().GetRoot())
 }

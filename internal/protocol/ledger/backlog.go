@@ -7,7 +7,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
-	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -49,10 +48,10 @@ func (t *tx) recallOf(w *Worker, reach trust.Reach, found Held) {
 				return false
 			}
 			if !h.Marked && !w.SharesDrift { // this mark may end before the other worker is seen to drift
-				h.Marked = true
+				game.Mark(h.Attempt, true)
 				put(t.store, jobs.key().job(IDOf(h.Job)), h.Job)
 			}
-			return t.replayIfAlike(h.Job)
+			return t.turn(h.Job).ReplayIfAlike()
 		})
 	case trust.Provisional, trust.Latest:
 		rest := w.Latest
@@ -77,30 +76,6 @@ func (t *tx) putOff(w *Worker, nightMs int64) {
 	if b.Next != nil {
 		t.counters.Backlogs = append(t.counters.Backlogs, b)
 	}
-}
-
-// replayIfAlike reports whether all that vouch for an accepted result may err alike. It then has the job wait for a replay.
-func (t *tx) replayIfAlike(job *ledgerpb.Job) bool {
-	vouchers := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !game.HoldsAccepted(job, a) })
-	if !t.fleet().AllMarked(job, vouchers) && !t.fleet().MayErrAlike(job, vouchers) || !t.recallable(job) {
-		return false
-	}
-	if job.NeedsReplay = true; job.Doubted {
-		t.openRecall(job) // it may be blocked
-	}
-	return true
-}
-
-// voidReplay reports whether an accepted result rests on a replay by a worker that has since been seen to drift.
-// It then has the job wait for another, since the replay may have taken the place of an honest worker's root.
-func (t *tx) voidReplay(h Held) bool {
-	job := h.Job
-	if !game.Trusted(h.Attempt) || !trust.HasDrifted(t.Worker(h.Worker).Worker) || program.KindOf(job.Spec) == program.Executable || t.replayOf(job) != nil || !t.recallable(job) {
-		return false
-	}
-	job.NeedsReplay = true
-	t.openRecall(job)
-	return true
 }
 
 // reviewBacklogs takes up each provisional backlog whose worker can no longer be spared, and gives up those whose worker has been.
@@ -131,7 +106,7 @@ func (t *tx) recallAll(b *ledgerpb.Backlog) {
 	}
 	anyAge := func(*ledgerpb.Voucher) bool { return true }
 	b.Next = t.recallFrom(b.Next, recalledAtOnce, anyAge, (*ledgerpb.Attempt).GetEarlierOfWorker, func(h Held) bool {
-		return t.voidReplay(h) || !b.OnlyReplays && t.ofTonight(b.NightMs)(h)
+		return trust.HasDrifted(t.Worker(h.Worker).Worker) && t.turn(h.Job).VoidReplay(h.Attempt) || !b.OnlyReplays && t.ofTonight(b.NightMs)(h)
 	})
 	if b.YieldsUntilMs, b.Provisional = 0, false; b.Next != nil {
 		t.counters.Backlogs = append(t.counters.Backlogs, b)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -55,12 +56,7 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 		return
 	}
 	for _, staged := range c.Jobs {
-		job := &ledgerpb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, RunMs: staged.RunMs, Copied: staged.Copied, BuiltOnUnread: t.unreadAncestor(staged)}
-		if job.Spec.GetSubmitted() != 0 && job.Spec.Submitted < b.ClockSecond { // an earlier try completes a later one
-			job.Spec = proto.CloneOf(job.Spec)
-			job.Spec.Submitted = b.ClockSecond
-		}
-		cutIntoLegs(job, staged.LegPlan)
+		job := game.NewJob(b.Batch, staged, t.unreadAncestor(staged))
 		put(t.store, jobs.key().job(IDOf(job)), job)
 		t.store.Set(jobNames.key().u32(b.Id).name(job.Name), encodeID(job.Index))
 		for _, c := range content.InputBlobs(job.Spec) {
@@ -164,12 +160,10 @@ func (t *tx) stop(b *Batch, reason string) {
 	b.Stopped = cmp.Or(reason, "stopped")
 	b.Unresolved += b.Jobs - b.Started
 	if b.Started < b.Jobs {
-		b.UnstartedStatement = t.log(unstartedStatement(b.Batch, t.nowMs))
+		b.UnstartedStatement = new(t.log(unstartedStatement(b.Batch, t.nowMs)))
 	}
 	for _, job := range b.OpenJobs() {
-		if job.Result == nil {
-			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: b.Stopped})
-		}
+		t.turn(job).GiveUpFor(b.Stopped)
 	}
 	b.Paused = ""
 	t.tally(b)
@@ -185,11 +179,11 @@ func (t *tx) cancelJob(id JobID) {
 		return
 	}
 	if job := t.jobs[id]; job != nil && job.Result == nil {
-		job.Cancelled = true
+		game.Cancel(job)
 		t.reconsider(job)
 	} else if id.Index >= b.Started {
 		job = ReadJob(t.store, id)
-		job.Cancelled = true
+		game.Cancel(job)
 		put(t.store, jobs.key().job(id), job)
 	}
 }

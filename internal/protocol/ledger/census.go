@@ -63,7 +63,7 @@ func (l *Ledger) hasTrustedBesides(w *Worker) bool {
 	return false
 }
 
-func (l *Ledger) anyTrusted(job *ledgerpb.Job) bool {
+func (l host) AnyTrusted(job *ledgerpb.Job) bool {
 	for w := range l.census.trusted {
 		if trust.With(w.Worker, job.Spec) {
 			return true
@@ -72,8 +72,8 @@ func (l *Ledger) anyTrusted(job *ledgerpb.Job) bool {
 	return false
 }
 
-// anyParty reports whether a party that passes a test has a weight, and a worker that may be given a job.
-func (l *Ledger) anyParty(test func(party string) bool) bool {
+// AnyParty reports whether a party that passes a test has a weight, and a worker that may be given a job.
+func (l host) AnyParty(test func(party string) bool) bool {
 	for p := range l.census.able {
 		if test(p.Name) {
 			return true

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -41,9 +42,7 @@ func (t *tx) refuseCleared(c *ledgerpb.Command) bool {
 		return false
 	}
 	if h, ok := t.awaited(c.GetAnswered().GetAttempt(), c.GetAnswered().GetSerial()); ok {
-		h.Serial, h.SinceMs = h.Serial+1, t.ClockMs()
-		t.told.add(h.Worker)
-		t.reconsider(h.Job)
+		t.turn(h.Job).AskAgain(h.Attempt)
 	}
 	return true
 }
@@ -62,7 +61,7 @@ func broughtBy(command *ledgerpb.Command) (brought []*pb.Content) {
 		brought = append(brought, bundleOf(c.AddProgram), c.AddProgram.Bundle.GetSoftware())
 	case *ledgerpb.Command_Answered:
 		f := c.Answered.Finding
-		brought = append(evidenceContent(f.GetRuling()), f.GetOutput(), f.GetOpened().GetSnapshot())
+		brought = append(game.EvidenceContent(f.GetRuling()), f.GetOutput(), f.GetOpened().GetSnapshot())
 	case *ledgerpb.Command_AddHint:
 		brought = append(brought, c.AddHint.Hint.GetChunks())
 	}

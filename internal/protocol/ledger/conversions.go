@@ -42,10 +42,9 @@ func fillInWhatTheFirstReleaseLacked(u *upgrade) {
 	}
 	convertEach(u, jobs, func(_ Writer, _ key, job *ledgerpb.Job) {
 		for _, a := range job.Attempts {
-			if date(a.EarlierOfWorker, a.EarlierOfParty); game.Committed(a) {
-				a.CommittedAt = now
-			}
+			date(a.EarlierOfWorker, a.EarlierOfParty)
 		}
+		game.DateRoots(job, now)
 	})
 	convertEach(u, parties, func(_ Writer, _ key, p *ledgerpb.Party) { date(p.Latest, p.Unsearched) })
 	convertEach(u, workers, func(_ Writer, _ key, w *ledgerpb.Worker) {
@@ -73,7 +72,7 @@ func recordRules(u *upgrade) {
 			batch = ReadBatchByID(w, job.Batch)
 		}
 		if job.Index < batch.GetStarted() {
-			job.Rules = rulesFor(job.Spec, u.from)
+			game.Start(job, u.from)
 		}
 	})
 }
@@ -135,11 +134,11 @@ func recordWhoTookTheSteps(u *upgrade) {
 						own = offered
 					}
 				}
-				a.InheritedSections = uint32(own.Shared(offered))
+				game.NoteInheritance(job, a, own)
 			}
-			if !a.Listed && (game.Trusted(a) || a.Owner == formerReferee) && (a.SameOutput || slices.Contains(game.TakersOfResult(job), a)) {
+			if !a.Listed && (game.Trusted(a) || a.Owner == game.FormerReferee) && (a.SameOutput || slices.Contains(game.TakersOfResult(job), a)) {
 				worker := ReadWorker(w, a.Worker)
-				listForWorker(worker, Held{a, job}, a.EndedMs, now)
+				listForWorker(worker, Held{a, job}, nil, a.EndedMs, now)
 				put(w, workers.key().u32(worker.Id), worker)
 			}
 		}

@@ -42,12 +42,9 @@ func (t *tx) deal(c *ledgerpb.Deal) {
 	}
 	ranking := t.Ranks(c.Tickets)
 	for i, party := range deal.Shuffle(t.rand) {
-		job, want := jobs.items[i], c.Jobs[i]
-		d := &ledgerpb.Draw{Party: t.Parties()[party].Name, Checks: want.Checks, Bounded: true, SinceMs: t.ClockMs(), AllowedMs: want.AllowedMs}
-		list, _ := t.Shortlist(job, job.Attempts[0], ranking)
-		t.countOdds(job, d, list)
-		job.Draws = append(job.Draws, d)
-		t.indexDraws(job)
-		t.reconsider(job)
+		job, first := jobs.items[i], jobs.items[i].Attempts[0]
+		list, _ := t.Shortlist(job, first, ranking)
+		t.countOdds(job, first, list)
+		t.turn(job).Draw(t.Parties()[party].Name, first, c.Jobs[i].AllowedMs)
 	}
 }

@@ -116,13 +116,13 @@ func DrawShare(b *ledgerpb.Batch) float64 {
 func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking *Ranking) (draw.Shortlist, bool) {
 	line, moves := l.line(job, checked, ranking)
 	list, share := line.With(l.appendSetbacks(moves, job, ranking)), DrawShare(l.batchOf(job))
-	if !bounded(job, checked) {
+	if !game.Bounded(job, checked) {
 		// The run will need a checker of its own, so this draw only spreads the work. It
 		// can leave out those that are offline, and those that have failed more than others.
 		return list.Cut(list.FirstTier(), share)
 	}
 	list, ok := list.Cut(list.Total, share)
-	if !ok && l.replayOf(job) != nil {
+	if !ok && l.gameOf(job).BelievedReplay() != nil {
 		// No lie can stand beside a trusted replay, so there are no odds to keep, and any party will do.
 		return list.Cut(list.Ranked, share)
 	}
@@ -151,12 +151,7 @@ func (l *Ledger) appendSetbacks(moves []draw.Move, job *ledgerpb.Job, ranking *R
 
 // MayStandIn reports whether the referee could take the place of the weight that a draw lacks.
 func MayStandIn(job *ledgerpb.Job, checked *ledgerpb.Attempt) bool {
-	return bounded(job, checked) && !game.Replayed(job)
-}
-
-// bounded reports whether acceptance, or the end of a recall, would rest on a draw.
-func bounded(job *ledgerpb.Job, checked *ledgerpb.Attempt) bool {
-	return checked != nil || job.Result != nil
+	return game.Bounded(job, checked) && !game.Replayed(job)
 }
 
 // LeftOut reports whether a party has failed a job too often to be given it now. Only failed attempts keep it
@@ -232,55 +227,37 @@ func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {
 	ranking := t.Ranks(c.Ranking)
 	for _, want := range c.Jobs {
 		job := t.jobs[JobID{want.Batch, want.Index}]
-		if job == nil || len(job.Draws) != int(want.After) || game.Exhausted(job) || !t.Wants(job).TakesDraw() {
+		if job == nil {
 			continue
 		}
-		checked := game.WithID(t.Checkable(job), want.Checks)
-		if checked == nil && want.Checks != 0 {
+		checked, ok := t.gameOf(job).TakesDraw(want.After, want.Checks)
+		if !ok {
 			continue
 		}
 		list, ok := t.Shortlist(job, checked, ranking)
 		if !ok && !(c.StandIn && MayStandIn(job, checked)) {
 			continue
 		}
-		winner := list.Pick(t.rand.Uint64())
-		if winner == draw.StandIn {
-			job.NeedsReplay, job.StoodIn = true, true // for good, or colluders would have a second draw once the weight is back
-			if checked != nil {
-				checked.StoodIn = true
-			}
-			t.reconsider(job)
-			continue
+		if winner := list.Pick(t.rand.Uint64()); winner == draw.StandIn {
+			t.turn(job).StandIn(checked)
+		} else {
+			t.countOdds(job, checked, list)
+			t.turn(job).Draw(t.Parties()[winner].Name, checked, want.AllowedMs)
 		}
-		d := &ledgerpb.Draw{
-			Party: t.Parties()[winner].Name, Checks: want.Checks, Bounded: bounded(job, checked),
-			SinceMs: t.ClockMs(), AllowedMs: want.AllowedMs,
-		}
-		if checked != nil {
-			t.countOdds(job, d, list)
-			// The party may have this root already, or be running the job. Once is enough.
-			for _, a := range job.Attempts {
-				if a.Party == d.Party && (game.UnderWay(a) || t.gameOf(job).Vouches(a) && !game.Differ(a, checked) && !game.Unresponsive(a)) {
-					d.Attempt = a.Id
-				}
-			}
-		}
-		job.Draws = append(job.Draws, d)
-		t.indexDraws(job)
-		t.reconsider(job)
 	}
 }
 
-// countOdds adds a draw to its batch's record, for the report.
-func (t *tx) countOdds(job *ledgerpb.Job, d *ledgerpb.Draw, list draw.Shortlist) {
+// countOdds adds a draw that checks an attempt to its batch's record, for the report.
+func (t *tx) countOdds(job *ledgerpb.Job, checked *ledgerpb.Attempt, list draw.Shortlist) {
+	if checked == nil {
+		return
+	}
 	b := t.batches[job.Batch]
 	b.Odds = cmp.Or(b.Odds, &pb.Odds{LeastWeight: list.Weight()})
 	b.Odds.Draws++
 	b.Odds.LeastWeight = min(b.Odds.LeastWeight, list.Weight())
-	if slices.ContainsFunc(job.Draws, func(earlier *ledgerpb.Draw) bool { return earlier.Checks == d.Checks }) {
+	if slices.ContainsFunc(job.Draws, func(earlier *ledgerpb.Draw) bool { return earlier.Checks == checked.Id }) {
 		b.Odds.SecondDraws++
 	}
 	t.dirtyBatches.add(b)
 }
-
-func (l *Ledger) options(job *ledgerpb.Job) *pb.BatchOptions { return l.batchOf(job).GetOptions() }

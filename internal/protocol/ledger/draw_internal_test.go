@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/draw"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -39,11 +40,11 @@ func (l *Ledger) plainShortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ra
 		needed := int(draw.Needed(total, DrawShare(l.batchOf(job))))
 		return append(points, slices.Repeat([]int{draw.StandIn}, needed)...)[:needed]
 	}
-	if !bounded(job, checked) {
+	if !game.Bounded(job, checked) {
 		return lay(func(i int) bool { return slices.Contains(ranking, i) && failed(i) == failed(ranking[0]) })
 	}
 	points := lay(func(int) bool { return true })
-	if slices.Contains(points, draw.StandIn) && l.replayOf(job) != nil {
+	if slices.Contains(points, draw.StandIn) && l.gameOf(job).BelievedReplay() != nil {
 		return lay(func(i int) bool { return slices.Contains(ranking, i) })
 	}
 	return points
@@ -115,7 +116,7 @@ func TestEveryLotFallsWhereItWouldOnAPlainLine(t *testing.T) {
 				}
 				if !ok {
 					short++
-				} else if l.replayOf(job) != nil {
+				} else if l.gameOf(job).BelievedReplay() != nil {
 					replayed++
 				}
 			}

@@ -20,35 +20,13 @@ const prunedPerEntry = 256
 
 // InputsKept reports whether a job can still be run from its first step. The start of a later leg can be computed again.
 func InputsKept(r Reader, job *ledgerpb.Job) bool {
-	return !job.Pruned || !slices.ContainsFunc(neededBy(job), func(c *pb.Content) bool { return ReadBlob(r, c.Sha256) == nil })
+	return !job.Pruned || !slices.ContainsFunc(game.Needs(job), func(c *pb.Content) bool { return ReadBlob(r, c.Sha256) == nil })
 }
-
-func neededBy(job *ledgerpb.Job) []*pb.Content { return content.Blobs(trace.WholeRun(job.Spec)) }
 
 // Checkable reports whether a new run of a job could also be judged. Without the outlines, the referee could
 // not tell a wrong result from a wrong replay. An older job is judged by its output alone.
 func Checkable(r Reader, job *ledgerpb.Job) bool {
-	return (!job.OutlinesGone || Older(job)) && InputsKept(r, job)
-}
-
-// borrowInputs is for a recall that opens. The batch that keeps the job's inputs may be dropped before it ends.
-func (t *tx) borrowInputs(job *ledgerpb.Job) {
-	if job.Pruned && !job.BorrowsInputs && Checkable(t.store, job) {
-		job.BorrowsInputs, job.InputsGone = true, false
-		for _, c := range neededBy(job) {
-			t.useBlob(c, t.batches[job.Batch].Name)
-		}
-	}
-}
-
-// returnInputs is for a job that closes.
-func (t *tx) returnInputs(job *ledgerpb.Job) {
-	if job.BorrowsInputs && !recallPending(job) {
-		job.BorrowsInputs = false
-		for _, c := range neededBy(job) {
-			t.releaseBlob(c)
-		}
-	}
+	return (!job.OutlinesGone || game.Older(job)) && InputsKept(r, job)
 }
 
 // NextDrop returns a dropped batch that has more blobs to give up now, or zero.
@@ -143,15 +121,11 @@ func (t *tx) giveUpInputs(job *ledgerpb.Job) []*pb.Content {
 	inputs := content.InputBlobs(trace.WholeRun(job.Spec))
 	for _, leg := range t.legsUpTo(job) {
 		if !leg.StartFreed {
-			inputs = append(inputs, startOf(leg))
+			inputs = append(inputs, game.StartOf(leg))
 		}
-		t.amend(leg, markPruned)
+		t.amend(leg, game.Prune)
 	}
 	return inputs
-}
-
-func markPruned(job *ledgerpb.Job) {
-	job.Pruned, job.StartFreed = true, job.StartFreed || content.IsBlob(startOf(job))
 }
 
 // amend changes a job that findJob returned, without opening it. Its stored record may lack the result that a reader is shown.
@@ -174,7 +148,7 @@ func (t *tx) pruneOutlines(b *ledgerpb.Batch) {
 						t.store.Delete(claimsKey(leg, game.CommitmentOf(a)))
 					}
 				}
-				t.amend(leg, func(leg *ledgerpb.Job) { leg.OutlinesGone = true })
+				t.amend(leg, game.PruneOutlines)
 			}
 		}
 		return nil
@@ -225,8 +199,10 @@ func markPrunedJobs(u *upgrade) {
 		if job.Pruned || RunOf(job).Index >= b.GetPrunedInputs() {
 			return
 		}
-		markPruned(job)
-		job.OutlinesGone = len(content.InputBlobs(job.Spec))+len(b.Temporary) > 0
+		game.Prune(job)
+		if len(content.InputBlobs(job.Spec))+len(b.Temporary) > 0 {
+			game.PruneOutlines(job)
+		}
 		digest := job.Spec.GetBundle().GetSoftware().GetSha256()
 		if use := get[ledgerpb.BlobUse](w, blobs.key().bytes(digest)); use == nil || IsEarlierLeg(job) {
 			return

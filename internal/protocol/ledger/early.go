@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -17,7 +18,7 @@ func ReadEarlyResults(r Reader) iter.Seq2[*ledgerpb.Batch, *ledgerpb.Job] {
 			b := decode[ledgerpb.Batch](k, onlyFields(data, 1, 2, 18))
 			for k, data := range r.Scan(jobs.key().u32(b.Id), jobs.key().u32(b.Id).end()) {
 				job := decode[ledgerpb.Job](k, onlyFields(data, 1, 2, 3, 8, 60))
-				if job.Alarm = Alarmed(r, IDOf(job)); job.Result != nil && !yield(b, job) {
+				if job.Result != nil && !yield(b, game.Salvaged(job, Alarmed(r, IDOf(job)))) {
 					return
 				}
 			}

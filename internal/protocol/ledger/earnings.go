@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -18,38 +16,14 @@ func (t *tx) closeAccounts(c *ledgerpb.CloseAccounts) {
 	t.counters.AccountsClosedMs = max(t.counters.AccountsClosedMs, min(c.UntilMs, t.nowMs))
 }
 
-// confirm dates the runs on whose word a job has been accepted, or its recall has ended.
-// A worker's owner earns one run of a job at most, however many of its workers ran it.
-// A prefix earns nothing, or workers would leave the ends of their runs to the trusted ones.
-func (t *tx) confirm(job *ledgerpb.Job, runs []*ledgerpb.Attempt) {
-	for _, a := range runs {
-		owner := t.Worker(a.Worker).Owner
-		earned := func(other *ledgerpb.Attempt) bool {
-			return other.ConfirmedMs != 0 && t.Worker(other.Worker).Owner == owner
-		}
-		if owner != Referee && !game.Is(a, game.Finished) && !slices.ContainsFunc(job.Attempts, earned) {
-			a.ConfirmedMs = t.dateInAccounts(job)
-		}
-	}
-}
-
-// overturn records when a job's accepted run was found to be wrong. It is not called for an alarm that a job only
-// inherits from its input, because that job's workers correctly ran what they were given.
-func (t *tx) overturn(job *ledgerpb.Job) {
-	if job.OverturnedMs == 0 {
-		job.OverturnedMs = t.dateInAccounts(job)
-	}
-}
-
-// dateInAccounts returns the date for an item of a job, and notes it in the job's batch.
-func (t *tx) dateInAccounts(job *ledgerpb.Job) int64 {
-	b, ms := t.batches[job.Batch], max(t.nowMs, t.counters.AccountsClosedMs)
+// account notes that a job of a batch has an item with today's date.
+func (t *tx) account(b *Batch) {
+	ms := t.now().AccountsMs
 	if b.AccountedMs == 0 || ms < b.FirstAccountedMs {
 		b.FirstAccountedMs = ms
 	}
 	b.AccountedMs = max(b.AccountedMs, ms)
 	t.dirtyBatches.add(b)
-	return ms
 }
 
 // Earned returns when an attempt earned its owner pay, and when that was taken back.

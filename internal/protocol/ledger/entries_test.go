@@ -349,7 +349,7 @@ func playRandomEntries(t *testing.T, seed uint64) {
 		}
 	}
 	for _, id := range y.OpenJobs() {
-		if job := y.Job(id); ledger.Older(job) {
+		if job := y.Job(id); game.Older(job) {
 			t.Errorf("an older job never closes, and needs %+v: %s", y.Needs(job), Describe(job))
 		}
 	}

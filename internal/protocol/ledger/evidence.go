@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -19,7 +20,7 @@ func (t *tx) keepEvidence(h Held, e *pb.Evidence) {
 
 // markEvidence returns the blobs that were not marked yet. They must be named already.
 func markEvidence(w Writer, e *pb.Evidence, spec *pb.Spec) (marked []*pb.Content) {
-	for _, c := range append(evidenceContent(&pb.Ruling{Evidence: e}), spec.GetInput(), content.OfProgram(spec)) {
+	for _, c := range append(game.EvidenceContent(&pb.Ruling{Evidence: e}), spec.GetInput(), content.OfProgram(spec)) {
 		k := blobs.key().bytes(c.GetSha256())
 		if use := get[ledgerpb.BlobUse](w, k); use != nil && !use.Evidence {
 			use.Evidence, use.Uses = true, use.Uses+1

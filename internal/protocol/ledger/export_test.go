@@ -38,8 +38,8 @@ func (l *Ledger) CheckShortcuts(store Writer) error {
 	t := &tx{Ledger: l, store: store}
 	for id, was := range ReadPendingRecalls(store, 0) {
 		// One with a run or a question is settled again when that ends.
-		if job := t.findJob(id); t.isStale(job, was) && (was.Blocked || game.Idle(job)) {
-			return fmt.Errorf("the recall of job %v is noted as %v, and now lacks %+v", id, was, t.remedy(job))
+		if job := t.findJob(id); t.turn(job).Stale(was) && (was.Blocked || game.Idle(job)) {
+			return fmt.Errorf("the recall of job %v is noted as %v, and now lacks %+v", id, was, t.gameOf(job).Remedy())
 		}
 	}
 	return nil

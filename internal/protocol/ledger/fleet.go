@@ -1,14 +1,14 @@
 package ledger
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
-	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
-	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -77,10 +77,7 @@ func (t *tx) rosterChanged(record proto.Message) {
 	}
 }
 
-// review is called after a change in a worker's standing. A barred worker loses its running attempts, and the jobs
-// that relied on its results look for another worker. It must still answer questions about what it has committed.
-// If a worker is no longer trusted, its attempts in undecided jobs count as its owner's, and not as trusted
-// replays.
+// review is called after a change in a worker's standing.
 func (t *tx) review(id uint32) {
 	w := t.Worker(id)
 	if w.Barred() {
@@ -92,24 +89,15 @@ func (t *tx) review(id uint32) {
 		t.raise(w, &w.BelievedFrom, t.Horizon())
 	}
 	for _, h := range slices.Clone(w.Held) {
-		untrusted := game.Trusted(h.Attempt) && !trust.StillReplay(w.Worker, h.Job, h.Attempt) && Undecided(h.Job)
-		if game.Granted(h.Attempt) && (untrusted || w.Barred()) {
-			t.takeBack(h, cancelled)
-		} else if untrusted {
-			w.demote(h.Attempt)
-			t.updateParties(h.Job)
-		}
-		t.reconsider(h.Job)
+		t.turn(h.Job).Reassess(h.Attempt, w.Barred())
 	}
 	left := func(a *ledgerpb.Attempt) bool { return a.Worker == id && a.Prefix != nil } // it holds no such attempt, yet others' roots may rest on it
 	t.reconsiderInOrder(slices.DeleteFunc(slices.Clone(w.jobs), func(job *ledgerpb.Job) bool { return !slices.ContainsFunc(job.Attempts, left) }))
 	t.news.standIns = t.news.standIns || w.Trusted && !t.hasTrustedBesides(w)
 }
 
-// enrol keeps a worker's new key from speaking for the old one's attempts. Otherwise a
-// thief with the join token could sign a bad proof for an honest root, which would
-// frame its worker and clear the way for a false one. The roots stand. If the worker was
-// barred, the old key may be the thief's, so they do not vouch again.
+// enrol keeps a worker's new key from speaking for the old one's attempts. If the worker was
+// barred, the old key may be a thief's, so their roots do not vouch again.
 func (t *tx) enrol(c *ledgerpb.Enrol) {
 	w := t.WorkerNamed(c.Owner, c.Name)
 	wasBarred := w != nil && w.Barred()
@@ -121,15 +109,25 @@ func (t *tx) enrol(c *ledgerpb.Enrol) {
 		w.VouchesFromKey = w.KeyChanges
 	}
 	for _, h := range slices.Clone(t.WorkerNamed(c.Owner, c.Name).Held) {
-		switch {
-		case game.Granted(h.Attempt):
-			h.Error = "the worker changed its key"
-			t.takeBack(h, cancelled)
-			t.suspectOfOutage(h.Attempt, reputation.ForGivingBack)
-		case game.Questioned(h.Attempt):
-			t.fallSilent(h)
-		default:
-			game.Silence(h.Attempt)
-		}
+		t.turn(h.Job).Disown(h.Attempt)
+	}
+}
+
+// excuse releases the debts of a worker that has just been convicted, and those of its party if that has no other machine.
+func (t *tx) excuse(w *Worker) {
+	concerned, party := slices.Clone(w.jobs), ""
+	if p := t.PartyOf(w.Owner); p != nil && !t.AnyMember(p, func(m *roster.Member) bool { return m.Hold != pb.Hold_HOLD_CONVICTED }) {
+		concerned, party = slices.AppendSeq(concerned, maps.Keys(t.drawn[p.Name])), p.Name
+	}
+	t.reconsiderInOrder(slices.DeleteFunc(concerned, func(job *ledgerpb.Job) bool { return !game.Excuse(job, t.runner(w), party) }))
+}
+
+// reconsiderInOrder is for jobs that each node may have found in another order.
+func (t *tx) reconsiderInOrder(changed []*ledgerpb.Job) {
+	slices.SortFunc(changed, func(a, b *ledgerpb.Job) int {
+		return cmp.Or(cmp.Compare(a.Batch, b.Batch), cmp.Compare(a.Index, b.Index))
+	})
+	for _, job := range slices.Compact(changed) {
+		t.reconsider(job)
 	}
 }

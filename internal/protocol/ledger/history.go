@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -49,7 +50,7 @@ func ReadJobNamed(r Reader, b *ledgerpb.Batch, name string) *ledgerpb.Job {
 	if !ok {
 		return nil
 	}
-	return withResult(b, ReadJob(r, JobID{b.Id, decodeID(index)}))
+	return game.AsRead(b, ReadJob(r, JobID{b.Id, decodeID(index)}))
 }
 
 // ReadJobs lists the jobs of b, in the order in which they start.
@@ -61,14 +62,6 @@ func ReadJobs(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *ledge
 			}
 		}
 	}
-}
-
-// withResult fills in the result of a job that a stopped batch never started.
-func withResult(b *ledgerpb.Batch, job *ledgerpb.Job) *ledgerpb.Job {
-	if job.Result == nil && b.Stopped != "" {
-		job.Result = &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: b.Stopped, EndedMs: b.EndedMs}
-	}
-	return job
 }
 
 // ReadOutput returns an accepted job's output, or nil if it is a blob.

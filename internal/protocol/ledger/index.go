@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -91,7 +92,7 @@ func FindJobsNamed(r Reader, b *ledgerpb.Batch, prefix, part string, page []byte
 	part = strings.ToLower(part)
 	return func(yield func([]byte, *ledgerpb.Job) bool) {
 		for at, index := range scanIndex(r, jobNames.key().u32(b.Id).name(prefix), page) {
-			if strings.Contains(strings.ToLower(prefix+string(at)), part) && !yield(at, withResult(b, ReadJob(r, JobID{b.Id, decodeID(index)}))) {
+			if strings.Contains(strings.ToLower(prefix+string(at)), part) && !yield(at, game.AsRead(b, ReadJob(r, JobID{b.Id, decodeID(index)}))) {
 				return
 			}
 		}

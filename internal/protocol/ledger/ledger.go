@@ -4,8 +4,10 @@
 // Every coordinator applies the same log to its own Ledger, so the package
 // reads no clock, socket or random source: time and chance arrive in the Entry.
 // Commands say only what happened ("this attempt committed that root"). Package
-// game decides what follows for the job, and is the place to start. rules.go
-// acts on its decisions.
+// game decides what follows for the job, writes its record, and is the place to
+// start. This package finds the job that a command is for, stores and indexes
+// it, and carries out the effects (effects.go). Its own rules are those that
+// span jobs: draws, penalties, backlogs, alarms and drops.
 //
 // Open jobs, live batches and the fleet are held in memory and written through
 // to a store. Everything else is only in the store, so memory does not grow
@@ -59,7 +61,7 @@ type Held struct {
 
 // Task returns what the attempt's worker may know of it.
 func (h Held) Task() *pb.Task {
-	task := &pb.Task{Attempt: h.Id, Spec: trace.ForWorker(RunSpec(h.Job)), Platform: h.Platform, Jail: jailFor(h.Job.Spec, format.Current)}
+	task := &pb.Task{Attempt: h.Id, Spec: trace.ForWorker(game.RunSpec(h.Job)), Platform: h.Platform, Jail: game.JailFor(h.Job.Spec, format.Current)}
 	if h.Finishes != 0 {
 		closed := game.WithID(h.Job.Attempts, h.Finishes)
 		task.Finish = &pb.Finish{Prefix: game.PrefixOf(closed), Opened: closed.Opened}
@@ -197,7 +199,9 @@ func (t *tx) settleAll() {
 	for len(t.unsettled) > 0 {
 		job := t.unsettled[0]
 		t.unsettled = t.unsettled[1:]
-		t.settle(job)
+		if t.jobs[IDOf(job)] != nil {
+			t.turn(job).Settle()
+		}
 	}
 }
 
@@ -292,19 +296,32 @@ func (t *tx) do(command *ledgerpb.Command) {
 	case *ledgerpb.Command_Grant:
 		t.grant(c.Grant)
 	case *ledgerpb.Command_Commit:
-		t.commit(c.Commit)
+		if h, ok := t.running(c.Commit.Attempt); ok {
+			t.forgetClosedRuns(h)
+			t.turn(h.Job).Commit(h.Attempt, c.Commit)
+		}
 	case *ledgerpb.Command_Close:
 		t.closeRun(c.Close)
 	case *ledgerpb.Command_Open:
-		t.askForState(c.Open)
+		if job := t.jobs[JobID{c.Open.Batch, c.Open.Index}]; job != nil {
+			t.turn(job).AskForState()
+		}
 	case *ledgerpb.Command_Answered:
-		t.answered(c.Answered)
+		if h, ok := t.awaited(c.Answered.Attempt, c.Answered.Serial); ok {
+			t.turn(h.Job).Answer(h.Attempt, c.Answered.Finding)
+		}
 	case *ledgerpb.Command_AddHint:
-		t.addHint(c.AddHint)
+		if h, ok := t.running(c.AddHint.Attempt); ok {
+			t.turn(h.Job).AddHint(h.Attempt, c.AddHint.Hint)
+		}
 	case *ledgerpb.Command_Silence:
-		t.silence(c.Silence)
+		if h, ok := t.awaited(c.Silence.Attempt, c.Silence.Serial); ok {
+			t.turn(h.Job).Silence(h.Attempt, c.Silence.Unjudged)
+		}
 	case *ledgerpb.Command_Bypass:
-		t.bypass(c.Bypass)
+		if h, ok := t.awaited(c.Bypass.Attempt, c.Bypass.Serial); ok {
+			t.turn(h.Job).Bypass(h.Attempt)
+		}
 	case *ledgerpb.Command_Tick:
 		t.counters.ClockMs = max(t.counters.ClockMs, c.Tick.ClockMs)
 	case *ledgerpb.Command_HoldDraws:
@@ -314,11 +331,17 @@ func (t *tx) do(command *ledgerpb.Command) {
 	case *ledgerpb.Command_LateRoot:
 		t.noteLateRoot(c.LateRoot)
 	case *ledgerpb.Command_Hasten:
-		t.hasten(c.Hasten)
+		if h, ok := t.running(c.Hasten.Attempt); ok {
+			t.turn(h.Job).Hasten(h.Attempt)
+		}
 	case *ledgerpb.Command_FreeTrace:
-		t.freeTrace(c.FreeTrace)
+		if h, ok := t.attempts[c.FreeTrace.Attempt]; ok {
+			t.turn(h.Job).FreeTrace(h.Attempt)
+		}
 	case *ledgerpb.Command_Miss:
-		t.miss(c.Miss)
+		if h, ok := t.running(c.Miss.Attempt); ok {
+			t.turn(h.Job).Miss(h.Attempt, c.Miss.OverranTo)
+		}
 	case *ledgerpb.Command_Fade:
 		t.fade(c.Fade)
 	case *ledgerpb.Command_RecallMore:

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -45,7 +46,7 @@ func ReadBriefsAt(r Reader, b *ledgerpb.Batch, indexes []uint32, page []byte) it
 }
 
 func decodeBrief(b *ledgerpb.Batch, k key, data []byte) *ledgerpb.Job {
-	return withResult(b, decode[ledgerpb.Job](k, briefFields.pick(make([]byte, 0, 256), data)))
+	return game.AsRead(b, decode[ledgerpb.Job](k, briefFields.pick(make([]byte, 0, 256), data)))
 }
 
 // fields are some of a message's, each with those of its own that are wanted, or with nil for all.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -82,4 +83,60 @@ func (l *Ledger) unindexDraws(job *ledgerpb.Job) {
 	for _, d := range job.Draws {
 		delete(l.drawn[d.Party], job)
 	}
+}
+
+// open brings a job into memory.
+func (l *Ledger) open(job *ledgerpb.Job) {
+	l.place(job)
+	l.indexDraws(job)
+	for _, a := range job.Attempts {
+		w := l.Worker(a.Worker)
+		if w.jobs = append(w.jobs, job); game.Held(a) {
+			l.hold(Held{a, job})
+		}
+	}
+}
+
+// archive undoes that.
+func (t *tx) archive(job *ledgerpb.Job) {
+	for _, a := range job.Attempts {
+		w := t.Worker(a.Worker)
+		w.jobs = slices.DeleteFunc(w.jobs, func(j *ledgerpb.Job) bool { return j == job })
+	}
+	if t.closed == nil {
+		t.closed = map[JobID]*ledgerpb.Job{}
+	}
+	t.closed[IDOf(job)] = job
+	b := t.batches[job.Batch]
+	delete(b.open, job.Index)
+	t.unindexDraws(job)
+	t.dirtyBatches.add(b)
+	delete(t.jobs, IDOf(job))
+	t.store.Delete(openJobs.key().job(IDOf(job)))
+}
+
+// findJob returns a job as it stands in the middle of an entry, open or not, or nil.
+func (t *tx) findJob(id JobID) *ledgerpb.Job {
+	if job := t.jobs[id]; job != nil {
+		return job
+	}
+	if job := t.closed[id]; job != nil {
+		return job // the store does not have its latest changes yet
+	}
+	return ReadJob(t.store, id)
+}
+
+// reopen brings a job that findJob returned back into memory, with its batch, so that
+// they can be changed. The job closes again by itself unless it is recalled.
+func (t *tx) reopen(job *ledgerpb.Job) {
+	if t.batches[job.Batch] == nil {
+		t.enliven(t.batchRecord(job.Batch))
+		t.toldBatches.add(job.Batch)
+		t.store.Set(liveBatches.key().u32(job.Batch), nil)
+	}
+	if t.jobs[IDOf(job)] == nil {
+		t.store.Set(openJobs.key().job(IDOf(job)), nil)
+		t.open(job)
+	}
+	t.reconsider(job)
 }

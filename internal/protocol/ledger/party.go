@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -46,17 +45,7 @@ func (t *tx) setOwner(c *ledgerpb.SetOwner) {
 		t.dirtyParties.add(after)
 		t.news.noteParties(0) // any recall may bar other parties now
 		for _, id := range t.OpenJobs() {
-			t.updateParties(t.jobs[id])
-		}
-	}
-}
-
-// updateParties gives each attempt of an open job the party that its owner is in now.
-func (t *tx) updateParties(job *ledgerpb.Job) {
-	for _, a := range job.Attempts {
-		if party := t.Owner(a.Owner).GetParty(); !game.Trusted(a) && a.Owner != formerReferee && a.Party != party {
-			a.Party = party
-			t.reconsider(job)
+			t.turn(t.jobs[id]).FollowOwners()
 		}
 	}
 }

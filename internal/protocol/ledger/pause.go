@@ -69,7 +69,7 @@ func (t *tx) pause(b *Batch, reason string) {
 	}
 	left := b.Started < b.Jobs
 	for _, job := range b.OpenJobs() {
-		if untouched(job) {
+		if game.Untouched(job) {
 			left = true
 			t.reconsider(job)
 		}
@@ -78,17 +78,6 @@ func (t *tx) pause(b *Batch, reason string) {
 		b.Paused = reason
 		t.dirtyBatches.add(b)
 	}
-}
-
-// untouched reports whether a job has been given to no worker yet, in any leg. It may count as started all the same, if
-// the leader has passed over it to reach a job that fits some worker.
-func untouched(job *ledgerpb.Job) bool {
-	return job.Result == nil && len(job.Attempts) == 0 && job.Spec.GetLeg().GetNumber() <= 1
-}
-
-// HeldBack reports whether a pause keeps a job from its first run.
-func (l *Ledger) HeldBack(job *ledgerpb.Job) bool {
-	return untouched(job) && l.batchOf(job).GetPaused() != ""
 }
 
 // setPriority changes a batch's priority, if one is given. Only the scheduler reads it, so

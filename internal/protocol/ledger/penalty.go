@@ -116,7 +116,7 @@ func lastForRecalls(p *Party) bool { return p.SpoiltRecalls > trust.ResultsPerGa
 
 func wasChecked(h Held) bool { return trust.WasChecked(h.Job, h.Attempt) }
 
-func unjudged(h Held) bool { return trust.AwaitsVerdict(h.Job, h.Attempt) }
+func unjudged(h Held) bool { return game.AwaitsVerdict(h.Job, h.Attempt) }
 
 // unjudged returns a worker's attempts that await a verdict, oldest first. Those that it has left count too, though it does not hold them.
 func (w *Worker) unjudged() (all []Held) {
@@ -139,8 +139,7 @@ func (w *Worker) awaitsVerdict() bool { return len(w.unjudged()) > 0 }
 
 // expose is for an attempt that is at fault, or wrong in steps that the checks before acceptance do not re-run.
 func (t *tx) expose(h Held) {
-	if trust.Exposes(h.Job, h.Attempt) {
-		h.Exposed = true
+	if game.Expose(h.Job, h.Attempt) {
 		t.find(trust.OfExposure(t.Worker(h.Worker).Worker, h.Job, h.Attempt), h)
 	}
 }
@@ -186,29 +185,45 @@ func (t *tx) findDrift(h Held, ruling *pb.Ruling) {
 	}
 }
 
-// findRefuted follows a refutation.
-func (t *tx) findRefuted(h Held) {
-	culprit := Held{game.Culprit(h.Job, h.Attempt), h.Job}
+func (t *tx) accuse(h Held, of game.Charge) {
+	switch of {
+	case game.WrongSteps:
+		t.findWrongSteps(h)
+	case game.WrongResult:
+		t.findWrongResult(h)
+	case game.DriftedRoot:
+		t.findDriftedRoot(h)
+	case game.FalseDrift:
+		t.expose(h)
+	case game.SharedWrongRoot:
+		t.warnOf(h)
+	case game.Escape:
+		t.find(trust.Unjudged, h)
+	}
+}
+
+func (h Held) culprit() Held { return Held{game.Culprit(h.Job, h.Attempt), h.Job} }
+
+func (t *tx) findWrongSteps(h Held) {
 	switch hidden := referee.MayMiss(h.Job.Spec, h.Refuted); {
 	case game.WronglyFinished(h.Job, h.Attempt):
-		t.find(trust.Unjudged, culprit)
+		t.find(trust.Unjudged, h.culprit())
 	case game.WrongByInheritance(h.Job, h.Attempt) && (hidden || game.HoldsAccepted(h.Job, h.Attempt)):
 		t.find(trust.Inherited, h)
 	case hidden:
 		t.expose(h)
 	}
-	if game.HoldsAccepted(h.Job, h.Attempt) {
-		t.overturn(h.Job)
-		t.recall(h.Job) // until it is known whether the output is wrong too
-		t.findWrongResult(culprit)
-	}
+}
+
+// findDriftedRoot is findDrift for a machine whose steps are refuted only after another holder of its root has had the verdict.
+func (t *tx) findDriftedRoot(h Held) {
 	for _, a := range h.Job.Attempts {
 		if w := t.Worker(a.Worker); trust.Drifted(w.Worker, a) && !game.Differ(a, h.Attempt) {
 			f := trust.OfDrift(h.Job.Spec, h.Refuted)
 			if w.SharesDrift {
 				f = trust.HiddenDrift
 			}
-			t.find(f, culprit)
+			t.find(f, h.culprit())
 			return
 		}
 	}
@@ -247,15 +262,13 @@ func (t *tx) findWrongResult(h Held) {
 	t.news.standIns = t.news.standIns || held != t.fleet().HeldWrongResult(owner.Name)
 }
 
-// warnOf counts shared wrong roots against their owners, for the operator to see.
-func (t *tx) warnOf(job *ledgerpb.Job, sharers []*ledgerpb.Attempt) {
-	for _, a := range sharers {
-		if owner := t.Owner(t.Worker(a.Worker).Owner); owner.Name != Referee && !trust.Unsure(job) {
-			owner.SharedWrongRoots++
-			t.dirtyOwners.add(owner)
-		}
-		if a.Exposed {
-			t.find(trust.SharedWrongRoot, Held{a, job})
-		}
+// warnOf counts a shared wrong root against its owner, for the operator to see.
+func (t *tx) warnOf(h Held) {
+	if owner := t.Owner(t.Worker(h.Worker).Owner); owner.Name != Referee && !game.Unsure(h.Job) {
+		owner.SharedWrongRoots++
+		t.dirtyOwners.add(owner)
+	}
+	if h.Exposed {
+		t.find(trust.SharedWrongRoot, h)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -56,7 +57,7 @@ func (l *logTail) save(w Writer) {
 }
 
 // log appends a statement, and returns its place.
-func (t *tx) log(s *statement.Statement) *int64 {
+func (t *tx) log(s *statement.Statement) int64 {
 	index, l := t.counters.Statements, &t.logTail
 	t.counters.Statements++
 	l.buffer = s.EncodeIn(l.buffer)
@@ -68,7 +69,7 @@ func (t *tx) log(s *statement.Statement) *int64 {
 	}
 	l.add(t.store, hash)
 	l.edge[completed] = hash
-	return &index
+	return index
 }
 
 func logPage(n int64) key { return logHashes.key().u64(uint64(n)) }
@@ -159,3 +160,11 @@ func unstartedStatement(b *ledgerpb.Batch, stoppedMs int64) *statement.Statement
 }
 
 func (l *Ledger) workerRecord(id uint32) *ledgerpb.Worker { return l.Worker(id).Worker }
+
+// signedJail returns the jail that a job's tasks named.
+func signedJail(job *ledgerpb.Job) uint32 {
+	if job.Rules.GetCommitment() < format.OwnJailSince {
+		return 0
+	}
+	return job.Rules.Jail
+}

@@ -1,9 +1,6 @@
 package ledger
 
-import (
-	"github.com/twinstep/twinstep/internal/protocol/game"
-	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
-)
+import ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 
 // What a recall lacks depends on facts outside its job, and a blocked one is not even in memory. So when such a fact
 // changes, all pending recalls are read again. A storm has thousands of convictions and tens of thousands of
@@ -38,8 +35,8 @@ func (n news) concerns(r *ledgerpb.RecallsRestOn) bool {
 func (t *tx) restOn(job *ledgerpb.Job) {
 	if r := t.counters.RecallsRestOn; r != nil {
 		r.Parties = max(r.Parties, uint32(2*len(job.Attempts)+1)) // an attempt bars the party that it was made for, and its owner's present one
-		r.StandIns = r.StandIns || !host{t.Ledger}.AnyThirdParty(job)
-		r.Inputs = r.Inputs || job.InputsGone || t.lacksInput(job)
+		r.StandIns = r.StandIns || !t.gameOf(job).AnyThirdParty()
+		r.Inputs = r.Inputs || job.InputsGone || job.StartFreed || t.Parked(job.Spec)
 	}
 }
 
@@ -49,17 +46,11 @@ func (t *tx) reviewRecalls() {
 	var stale []JobID // the store cannot be written while it is scanned
 	for id, was := range ReadPendingRecalls(t.store, 0) {
 		job := t.findJob(id)
-		if t.restOn(job); t.isStale(job, was) {
+		if t.restOn(job); t.turn(job).Stale(was) {
 			stale = append(stale, id)
 		}
 	}
 	for _, id := range stale {
-		t.openRecall(t.findJob(id)) // afresh, since the recall of one leg may have opened another
+		t.turn(t.findJob(id)).Reopen() // afresh, since the recall of one leg may have opened another
 	}
-}
-
-func (t *tx) isStale(job *ledgerpb.Job, was *ledgerpb.PendingRecall) bool {
-	remedy := t.remedy(job)
-	return was.Blocked != (remedy.Kind == game.Block) || was.Replay != (remedy.Kind == game.Replay) || was.AwaitsStart != t.awaitsStart(job) || t.believedAgain(job) ||
-		was.InputsGone && t.recallable(job)
 }

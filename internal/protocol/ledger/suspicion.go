@@ -15,10 +15,18 @@ func (t *tx) suspect(worker uint32, amount uint32) {
 	t.dirtyWorkers.add(w)
 }
 
-// suspectOfLostRoot is suspect for a refuted attempt, unless another has taken those steps.
-func (t *tx) suspectOfLostRoot(h Held) {
-	if game.Culprit(h.Job, h.Attempt) == h.Attempt {
-		t.suspect(h.Worker, reputation.ForLostRoot)
+func (t *tx) suspectOf(a *ledgerpb.Attempt, lapse game.Lapse) {
+	switch lapse {
+	case game.Timeout:
+		t.suspectOfOutage(a, reputation.ForTimeout)
+	case game.Failing:
+		t.suspectOfOutage(a, reputation.ForGivingBack)
+	case game.HandingBack:
+		t.suspectOfHandingBack(a)
+	case game.Garbage:
+		t.suspect(a.Worker, reputation.ForGarbage)
+	case game.LostRoot:
+		t.suspect(a.Worker, reputation.ForLostRoot)
 	}
 }
 
@@ -69,7 +77,7 @@ func (t *tx) credit(job *ledgerpb.Job) {
 		case a.Released, game.Is(a, game.Finished):
 		case a.State == failed && (!game.Agreed(job) || game.Unfinishable(job) != nil): // nothing shows that any machine could have finished
 			t.repay(a, reputation.ForGivingBack)
-		case a.Unanswerable && !game.Agreed(job) && game.Unfinishable(job) != nil, a.Silent && trust.Unsure(job):
+		case a.Unanswerable && !game.Agreed(job) && game.Unfinishable(job) != nil, a.Silent && game.Unsure(job):
 			t.repay(a, reputation.ForTimeout)
 		case !game.Agreed(job), game.Refuted(a):
 		case a.State == failed:
@@ -78,5 +86,22 @@ func (t *tx) credit(job *ledgerpb.Job) {
 			t.edit.Confirmed(w.Member, job.Spec.Program)
 			t.payOff(a, 1)
 		}
+	}
+}
+
+// repay returns a defeated attempt's stake, and the suspicion that it has earned.
+func (t *tx) repay(a *ledgerpb.Attempt, suspicionMilli uint32) {
+	if a.Staked {
+		t.payOff(a, trust.ReplayStake)
+	}
+	w := t.Worker(a.Worker)
+	w.SuspicionMilli -= min(w.SuspicionMilli, suspicionMilli)
+	t.dirtyWorkers.add(w)
+}
+
+func (t *tx) payOff(a *ledgerpb.Attempt, amount uint32) {
+	if p := t.Party(a.Party); p != nil && p.ReplayDebt > 0 {
+		p.ReplayDebt -= min(p.ReplayDebt, amount)
+		t.dirtyParties.add(p)
 	}
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/game"
@@ -36,7 +35,7 @@ func finishUpgrade(w Writer, from format.Numbers) {
 	var open []*ledgerpb.Job
 	var lastMs int64 // stands in for the time
 	for _, id := range l.OpenJobs() {
-		if job := l.jobs[id]; Older(job) {
+		if job := l.jobs[id]; game.Older(job) {
 			open = append(open, job)
 			for _, a := range job.Attempts {
 				lastMs = max(lastMs, a.GrantedMs, a.EndedMs)
@@ -55,12 +54,11 @@ func finishUpgrade(w Writer, from format.Numbers) {
 		t.followUpUndecided(job)
 	}
 	for _, job := range open {
-		t.stopOlder(job)
+		t.turn(job).Upgrade()
 	}
 	for _, id := range readJobIDs(w, pendingRecalls.key()) {
-		if job := t.findJob(id); Older(job) {
-			countAfresh(job)
-			t.openRecall(job)
+		if job := t.findJob(id); game.Older(job) {
+			t.turn(job).UpgradeReview()
 		}
 	}
 	t.finish()
@@ -105,7 +103,9 @@ func (t *tx) latestUnsound(w *Worker) *ledgerpb.Voucher {
 // followUpUndecided keeps an upgrade from being an amnesty. No verdict can come for a job's earlier roots, so
 // the results that a verdict would have put in question are recalled without one. Nobody is blamed.
 func (t *tx) followUpUndecided(job *ledgerpb.Job) {
-	t.warnOf(job, trust.SharersOfWrongRoots(job))
+	for _, a := range game.SharersOfWrongRoots(job) {
+		t.warnOf(Held{a, job})
+	}
 	for _, a := range job.Attempts {
 		switch h := (Held{a, job}); {
 		case unjudged(h):
@@ -120,46 +120,8 @@ func (t *tx) followUpUndecided(job *ledgerpb.Job) {
 		}
 	}
 	if game.Agreed(job) && game.Gainsaid(job) {
-		t.recall(job)
+		t.turn(job).Doubt()
 	}
-}
-
-// stopOlder ends all that is under way in an older job, at no cost to any worker. If the job has no result, it starts again.
-func (t *tx) stopOlder(job *ledgerpb.Job) {
-	if job.Result != nil && !game.Agreed(job) && len(game.Debts(job)) > 0 {
-		job.GivenUp = true // so the report asks for an audit in place of the check
-	}
-	if t.setWantsOpponent(job, false); job.OpponentFrom != 0 && job.AuditUnasked {
-		job.Audited, job.AuditUnasked = false, false // there is no liar left to dispute with
-	}
-	for _, a := range job.Attempts {
-		if game.Committed(a) && game.Held(a) {
-			t.breakOff(Held{a, job}, pb.DisputeState_DISPUTE_STATE_ABANDONED)
-		}
-	}
-	for _, a := range job.Attempts {
-		if h := (Held{a, job}); game.Granted(a) {
-			t.takeBack(h, cancelled)
-		} else if game.Committed(a) && game.Held(a) {
-			t.withdraw(a)
-			t.release(h)
-		}
-		game.Release(a)
-	}
-	t.dropStates(job)
-	game.DropObjections(job)
-	for _, d := range job.Draws {
-		d.Lapsed = d.Lapsed || game.Owed(d)
-	}
-	if t.reconsider(job); job.Result != nil {
-		return
-	}
-	// The one honest worker may be among those that can no longer be heard. Only a trusted replay may stand in for it.
-	job.NeedsReplay = job.NeedsReplay || len(job.Attempts) > 0
-	job.EarlierAttempts, job.EarlierDisputes = slices.Concat(job.EarlierAttempts, job.Attempts), slices.Concat(job.EarlierDisputes, job.Disputes)
-	t.unindexDraws(job)
-	job.Attempts, job.Disputes, job.Draws = nil, nil, nil
-	job.Rules, job.StartOlder = rulesFor(job.Spec, format.Current), job.Spec.Leg.GetStart() != nil
 }
 
 // statementFormat returns the version of [format.Receipt] that the statement at a place in the log was written in.

@@ -190,7 +190,7 @@ func TestAJobThatAnUpgradeStartsAgainIsAcceptedOnlyWithAReplay(t *testing.T) {
 	y := unaudited(t)
 	y.start(y.join("north", "n", truthful)) // the honest worker is never heard
 	now := y.upgrade(y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful))
-	if job := y.again(1, now[0], now[1]); job.Result != nil || len(job.EarlierAttempts) != 1 || ledger.Older(job) {
+	if job := y.again(1, now[0], now[1]); job.Result != nil || len(job.EarlierAttempts) != 1 || game.Older(job) {
 		t.Fatal(Describe(job))
 	}
 	if job := y.again(1, now[3], now[2]); !slices.Equal(job.Result.GetOwners(), []string{ledger.Referee, "south"}) {
@@ -271,7 +271,7 @@ func TestAnUpgradeThatIsCutShortAtAnyUpdateComesToTheSameEnd(t *testing.T) {
 			})
 		}
 		want := maps.Clone(p.Store)
-		if err := upgrade(want, 1000, false); err != nil || ledger.Older(ledger.ReadJob(want, monday)) != (from.Commitment < format.OwnJailSince) {
+		if err := upgrade(want, 1000, false); err != nil || game.Older(ledger.ReadJob(want, monday)) != (from.Commitment < format.OwnJailSince) {
 			t.Fatal(err, ledger.ReadJob(want, monday))
 		}
 		for cut := 0; ; cut++ {

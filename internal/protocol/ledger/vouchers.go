@@ -13,20 +13,18 @@ import (
 
 func anyVoucher(Held) bool { return true }
 
-// noteAccepted follows the acceptance of a job on the word of these attempts.
-func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
-	for _, a := range vouchers {
-		// A result is also recalled if its attempt was granted while the party was in doubt. Otherwise the party
-		// could delay the acceptance until its doubt had ended.
-		if p := t.Party(a.Party); p != nil && (p.InDoubt() || a.Id < p.DoubtHorizon) && (wasChecked(Held{a, job}) || t.Worker(a.Worker).Doubted()) {
-			t.recall(job)
-		}
-		// A finding reaches only the results that its worker has by then.
-		if t.fleet().FoundWrongSince(job, a) || game.AnyTaker(job, a, func(b *ledgerpb.Attempt) bool { return t.Worker(b.Worker).awaitsVerdict() }) {
-			t.recall(job)
-		}
-		t.noteVoucher(job, a)
+// noteAccepted follows the acceptance of a job on the word of an attempt.
+func (t *tx) noteAccepted(job *ledgerpb.Job, a *ledgerpb.Attempt) {
+	// A result is also recalled if its attempt was granted while the party was in doubt. Otherwise the party
+	// could delay the acceptance until its doubt had ended.
+	if p := t.Party(a.Party); p != nil && (p.InDoubt() || a.Id < p.DoubtHorizon) && (wasChecked(Held{a, job}) || t.Worker(a.Worker).Doubted()) {
+		t.turn(job).Doubt()
 	}
+	// A finding reaches only the results that its worker has by then.
+	if t.fleet().FoundWrongSince(job, a) || game.AnyTaker(job, a, func(b *ledgerpb.Attempt) bool { return t.Worker(b.Worker).awaitsVerdict() }) {
+		t.turn(job).Doubt()
+	}
+	t.noteVoucher(job, a)
 }
 
 // noteVoucher remembers that an accepted result rests on an attempt, and on every other machine that took steps for it.
@@ -43,14 +41,17 @@ func (t *tx) list(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 		return
 	}
 	w := t.Worker(a.Worker)
-	listForWorker(w.Worker, Held{a, job}, t.nowMs, t.moment())
+	p := t.PartyOf(w.Owner)
+	var ofParty *ledgerpb.Voucher
+	if p != nil {
+		ofParty = p.Latest
+	}
+	listForWorker(w.Worker, Held{a, job}, ofParty, t.nowMs, t.now().Moment())
 	t.workOffMark(w, Held{a, job})
 	t.dirtyWorkers.add(w)
-	p := t.PartyOf(w.Owner)
 	if p == nil { // the referee is no party
 		return
 	}
-	a.EarlierOfParty = p.Latest
 	if p.Latest = w.Latest; !IsEarlierLeg(job) { // with 80 legs, a doubt would otherwise end 80 times as soon
 		p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
 		if p.Doubt > 0 {
@@ -61,8 +62,8 @@ func (t *tx) list(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 	t.dirtyParties.add(p)
 }
 
-func listForWorker(w *ledgerpb.Worker, h Held, atMs int64, at *ledgerpb.Moment) {
-	h.Listed, h.EarlierOfWorker = true, w.Latest
+func listForWorker(w *ledgerpb.Worker, h Held, earlierOfParty *ledgerpb.Voucher, atMs int64, at *ledgerpb.Moment) {
+	game.List(h.Attempt, w.Latest, earlierOfParty)
 	w.Latest = &ledgerpb.Voucher{Batch: h.Job.Batch, Index: h.Job.Index, Attempt: uint32(slices.Index(h.Job.Attempts, h.Attempt)), AtMs: atMs, ListedAt: at}
 	if newest := newestBatch(h.EarlierOfWorker); newest > h.Job.Batch {
 		w.Latest.NewerBatch = newest
@@ -81,7 +82,7 @@ func (t *tx) recallFrom(at *ledgerpb.Voucher, depth int, within trust.Since, ear
 		}
 		h := Held{job.Attempts[at.Attempt], job}
 		if at = earlier(h.Attempt); pick(h) {
-			t.recall(job)
+			t.turn(job).Doubt()
 		}
 	}
 	return at
@@ -100,16 +101,12 @@ func ReadVouched(r Reader, w *ledgerpb.Worker) iter.Seq[*ledgerpb.Job] {
 	}
 }
 
-func (l *Ledger) moment() *ledgerpb.Moment {
-	return &ledgerpb.Moment{Statements: l.counters.Statements, ClockMs: l.ClockMs()}
-}
-
 // workOffMark counts an accepted result toward the end of its worker's mark, for which other jobs may be waiting.
 func (t *tx) workOffMark(w *Worker, result Held) {
 	if len(w.Watches) == 0 {
 		return
 	}
-	result.Marked = trust.Marked(w.Worker, result.Job.Spec, 0)
+	game.Mark(result.Attempt, trust.Marked(w.Worker, result.Job.Spec, 0))
 	trust.Agreed(w.Worker, result.Job.Spec)
 	for _, h := range w.Held {
 		if h.Job.AllMarked && !trust.Marked(w.Worker, h.Job.Spec, 0) {

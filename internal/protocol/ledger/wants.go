@@ -33,19 +33,11 @@ func (l *Ledger) meets(job *ledgerpb.Job, want game.Want, w *Worker) bool {
 		return !w.Trusted && !l.Barred(job, party) && !l.LeftOut(job, party)
 	case game.Member:
 		closed := game.WithID(job.Attempts, want.Attempt)
-		return !w.Trusted && (closed == nil && want.Party == party || closed != nil && game.SameMember(closed, l.attemptBy(w))) && !l.LeftOut(job, party)
+		return !w.Trusted && (closed == nil && want.Party == party || closed != nil && l.runner(w).SpeaksFor(closed)) && !l.LeftOut(job, party)
 	case game.TrustedWorker:
 		return trust.With(w.Worker, job.Spec) && !l.Barred(job, party)
 	}
 	return false
-}
-
-// Barred reports whether a run by a party would add nothing to a job, because it, or a
-// party that it may not check, already has an attempt that counts.
-func (l *Ledger) Barred(job *ledgerpb.Job, party string) bool {
-	return l.barredFromRecall(job, party) || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return !l.Independent(a.Party, party) && (game.UnderWay(a) || l.gameOf(job).Vouches(a) && !game.Unresponsive(a))
-	})
 }
 
 // MayYetNeed reports whether a job that w can run may still want a run from w's party. The batches are the working ones

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -11,37 +10,11 @@ import (
 
 func (l *Ledger) fleet() trust.Fleet { return trust.Fleet{Roster: l.Roster} }
 
-// believedAgreement returns the attempts on whose word a job may be accepted. If they may all err alike, it has the job wait for a replay instead.
-func (t *tx) believedAgreement(job *ledgerpb.Job) []*ledgerpb.Attempt {
-	// Marks are read afresh until a replay has begun. Otherwise two marked workers could queue any number of replays before the first had ended.
-	job.NeedsReplay, job.AllMarked = job.NeedsReplay || job.AllMarked && game.Replaying(job), false
-	switch vouchers := t.gameOf(job).Agreement(); {
-	case t.fleet().MayErrAlike(job, vouchers):
-		job.NeedsReplay = true
-	case t.fleet().AllMarked(job, vouchers):
-		job.AllMarked = true
-	default:
-		return vouchers
-	}
-	return nil
-}
-
 // tested records an admission test. A failure may take the trust from the worker's replays in jobs that are still undecided.
 func (t *tx) tested(c *ledgerpb.Tested) {
 	t.edit.Tested(c)
 	if w := t.Worker(c.Worker); w != nil && w.Trusted && !c.Passed && !c.Unfinished {
 		t.review(w.Id)
-	}
-}
-
-// formerReferee is the owner of a pool's replay that has lost its trust. No real owner can have such a name.
-const formerReferee = Referee + " (barred)"
-
-// demote makes an ordinary run of a replay that has lost its trust, so that it overrules no root and stands in for nobody.
-// It counts as its owner's run. The pool has no other owner, so its run counts for nobody.
-func (w *Worker) demote(a *ledgerpb.Attempt) {
-	if a.Owner = w.Owner; w.Owner == Referee {
-		a.Owner = formerReferee
 	}
 }
 

@@ -29,17 +29,9 @@ func (t *tx) ofTonight(nightMs int64) func(Held) bool {
 		if !endedBefore(t.batchRecord(h.Job.Batch), nightMs) {
 			return true
 		}
-		if !h.Job.Doubted {
-			t.recall(h.Job)
-			h.Job.Yields = h.Job.Doubted
-		}
+		t.turn(h.Job).DoubtAtLeisure()
 		return false
 	}
-}
-
-// Yields reports whether a job's recall has yet to begin, and may wait for an idle slot.
-func (l *Ledger) Yields(job *ledgerpb.Job) bool {
-	return job.Yields && Recalled(job) && !job.Audited && !l.outputLost(job) && game.RecentDraws(job) == 0 && len(game.RecentAttempts(job)) == 0
 }
 
 // MayBeWonGamble reports whether the root that was checked for a job's result came from a worker that has since been found wrong.

@@ -10,21 +10,10 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Exposes reports whether a wrong root is exposed now. A holder of the accepted root that is recalled, or came late,
-// has rows of its own: it has a wrong result, or has lost on purpose.
-func Exposes(job *game.Job, a *game.Attempt) bool {
-	return !a.Exposed && !(game.HoldsAccepted(job, a) && (job.Recall != pb.Recall_RECALL_UNSPECIFIED || late(job, a)))
-}
-
-// late reports whether an attempt's root or prefix came after its job was accepted.
-func late(job *game.Job, a *game.Attempt) bool {
-	return game.Agreed(job) && a.CommittedAt.GetStatements() > job.GetOutcomeStatement()
-}
-
 // PenaltyOf returns a finding's row of [Penalties], as it applies to an attempt by this worker.
 func PenaltyOf(f Finding, w *ledgerpb.Worker, job *game.Job, a *game.Attempt) Penalty {
 	p := Penalties[f]
-	if late(job, a) && !slices.Contains(game.TakersOfResult(job), a) {
+	if game.CameLate(job, a) && !slices.Contains(game.TakersOfResult(job), a) {
 		p = p.afterAcceptance()
 	}
 	if mayBeFramed(w, job, a) {
@@ -38,7 +27,7 @@ func PenaltyOf(f Finding, w *ledgerpb.Worker, job *game.Job, a *game.Attempt) Pe
 // have all its replays made again without end. There it needs a fault verdict, unless it is a finisher, which can get none.
 func mayBeFramed(w *ledgerpb.Worker, job *game.Job, a *game.Attempt) bool {
 	return w.Trusted && !game.AtFault(a) &&
-		(Unsure(job) || w.Owner == game.Referee && a.Finishes == 0 && program.KindOf(job.Spec) == program.StepFunction)
+		(game.Unsure(job) || w.Owner == game.Referee && a.Finishes == 0 && program.KindOf(job.Spec) == program.StepFunction)
 }
 
 // FoundWrong returns the attempt whose worker has been found wrong through a, so that all its results are in question, or nil.
@@ -88,7 +77,7 @@ func OfDrift(spec *pb.Spec, steps ...*pb.Steps) Finding {
 // out a drift. One on another holder would not do: a cheat can lose on purpose, with a root that a hostile program gives to everybody.
 func OfWrongResult(job *game.Job, a *game.Attempt) Finding {
 	switch {
-	case Unsure(job):
+	case game.Unsure(job):
 		return WrongResultOrChance
 	case program.KindOf(job.Spec) == program.Executable || a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP:
 		return WrongResult
@@ -98,16 +87,7 @@ func OfWrongResult(job *game.Job, a *game.Attempt) Finding {
 
 // EndsDoubt reports whether an attempt's verdict is [WrongStepInResult]. It leaves alone an owner that the operator has resumed meanwhile.
 func EndsDoubt(owner *ledgerpb.Owner, job *game.Job, a *game.Attempt) bool {
-	return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP && game.HoldsAccepted(job, a) && a.Refuted != nil && !Unsure(job) && owner.SparedAt > 0
-}
-
-// Unsure reports whether the referee has found that a job may have more than one right result. A root that it refutes may then be an honest one.
-func Unsure(job *game.Job) bool { return job.Unsure != "" }
-
-// AwaitsVerdict reports whether an attempt is exposed, and its trace can still show whether that was a drift.
-// If a trusted replay could not finish the job either, it is the program that has kept it from a verdict.
-func AwaitsVerdict(job *game.Job, a *game.Attempt) bool {
-	return a.Exposed && a.Verdict == 0 && !a.Released && (game.Agreed(job) || game.Unfinishable(job) == nil)
+	return a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP && game.HoldsAccepted(job, a) && a.Refuted != nil && !game.Unsure(job) && owner.SparedAt > 0
 }
 
 // WasChecked reports whether a draw was held to check an attempt's root, so that a lie would have been a gamble.
@@ -143,30 +123,4 @@ func ADayBefore(a *game.Attempt) Since {
 func Searched(owner *ledgerpb.Owner, job *game.Job, a *game.Attempt) bool {
 	const aboutMs = DayMs / 24
 	return (owner.Suspended || job.GetOutcomeStatement() < owner.SparedAt) && owner.SearchedForMs != nil && a.CommittedAt.GetClockMs() > *owner.SearchedForMs-aboutMs
-}
-
-// SharersOfWrongRoots returns the attempts of a closing job that committed the same wrong root as another owner.
-// Two faulty machines do not get the same wrong root by chance. Two drifting machines can, so drift is left out.
-// So is a root that only a replay speaks against: that may have flipped a bit, or the program may have drawn a hidden one.
-func SharersOfWrongRoots(job *game.Job) (sharers []*game.Attempt) {
-	if replay := game.Unfinishable(job); replay != nil && replay.Refuted != nil { // the program is to blame
-		return nil
-	}
-	for _, a := range job.Attempts {
-		if !game.Committed(a) || a.Released || game.HoldsAccepted(job, a) || game.WronglyFinished(job, a) {
-			continue
-		}
-		var shared, wrong, drift bool
-		for _, b := range job.Attempts {
-			if game.Committed(b) && !game.Differ(a, b) {
-				shared = shared || b.Owner != a.Owner
-				wrong = wrong || b.Refuted != nil && !b.OnlyOverruled || b.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP
-				drift = drift || b.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT
-			}
-		}
-		if shared && wrong && !drift {
-			sharers = append(sharers, a)
-		}
-	}
-	return sharers
 }

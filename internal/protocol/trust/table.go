@@ -43,7 +43,7 @@ const (
 	WrongResult
 	// WrongResultOrDrift is the same in a step function, with no verdict. Two honest machines may have drifted alike, or been framed.
 	WrongResultOrDrift
-	// WrongResultOrChance is the same in a job that is [Unsure]. Nobody is blamed, but colluders must not gamble for nothing there.
+	// WrongResultOrChance is the same in a job that is [game.Unsure]. Nobody is blamed, but colluders must not gamble for nothing there.
 	WrongResultOrChance
 	// WrongStepInResult has had its verdict after its owner was spared for the result.
 	WrongStepInResult

@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
@@ -101,6 +100,45 @@ type Fleet struct{ *roster.Roster }
 // Record implements [Records].
 func (f Fleet) Record(worker uint32) *ledgerpb.Worker { return f.Member(worker).Worker }
 
+// StillReplay implements [game.Trust], as most of these methods do.
+func (f Fleet) StillReplay(job *game.Job, a *game.Attempt) bool {
+	return StillReplay(f.Record(a.Worker), job, a)
+}
+
+// BearsOut is [BearsOut] for an attempt's own worker.
+func (f Fleet) BearsOut(job *game.Job, a *game.Attempt) bool {
+	return BearsOut(f.Record(a.Worker), job, a)
+}
+
+// MayConfirm is [MayConfirm] in this fleet.
+func (f Fleet) MayConfirm(job *game.Job, a *game.Attempt) bool { return MayConfirm(f, job, a) }
+
+// OwnerOf returns the owner of an attempt's worker, even if that is trusted.
+func (f Fleet) OwnerOf(a *game.Attempt) string { return f.Record(a.Worker).Owner }
+
+// PartyNow returns the party that an owner is in, or "".
+func (f Fleet) PartyNow(owner string) string { return f.Owner(owner).GetParty() }
+
+// Convicted reports whether an attempt's worker is, and has the same key still.
+func (f Fleet) Convicted(a *game.Attempt) bool {
+	w := f.Record(a.Worker)
+	return w.Hold == pb.Hold_HOLD_CONVICTED && w.KeyChanges == a.KeyChanges
+}
+
+// The trusted workers are few. So a party pays ReplayStake toward the replay of a job that it gave back, and is repaid unless
+// the job then gets a root after all. Each result that it vouches for pays off one. Whatever a party says, it can cause
+// only four needless replays, and then one more for every 500 of its results.
+const (
+	ReplayStake   = 500
+	maxReplayDebt = 4 * ReplayStake
+)
+
+// MayStake reports whether a party can pay that. The replay of a pool that has been barred has no party.
+func (f Fleet) MayStake(party string) bool {
+	p := f.Party(party)
+	return p != nil && p.ReplayDebt+ReplayStake <= maxReplayDebt
+}
+
 // MayVouch reports whether an attempt's word counts in favour of its root. Its finisher is for [Fleet.BadlyFinished].
 func (f Fleet) MayVouch(job *game.Job, a *game.Attempt) bool {
 	return !game.AnyTaker(job, a, func(taker *game.Attempt) bool {
@@ -121,7 +159,7 @@ func (f Fleet) MayErrAlike(job *game.Job, attempts []*game.Attempt) bool {
 		return game.AnyTaker(job, a, func(b *game.Attempt) bool { return f.Member(b.Worker).Doubted() && f.Member(b.Worker).Faults > 0 })
 	}
 	return (slices.ContainsFunc(attempts, faulty) || len(attempts) > 0 && f.BadlyFinished(job)) && !slices.ContainsFunc(attempts, game.Trusted) ||
-		len(attempts) > 1 && allUntrusted(attempts, func(a *game.Attempt) bool { return OneMachine(job, a, attempts[0]) }) ||
+		len(attempts) > 1 && allUntrusted(attempts, func(a *game.Attempt) bool { return game.OneMachine(job, a, attempts[0]) }) ||
 		allUntrusted(attempts, func(a *game.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
 		allUntrusted(attempts, func(a *game.Attempt) bool { return f.mayHaveColluded(a.Owner) })
 }
@@ -132,7 +170,7 @@ func (f Fleet) BadlyFinished(job *game.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(closed *game.Attempt) bool {
 		finish := game.WithID(job.Attempts, closed.FinishedBy)
 		itself := func(a *game.Attempt) bool {
-			return game.Committed(a) && a != closed && !game.Trusted(a) && (a.Worker == finish.Worker || OneMachine(job, a, finish))
+			return game.Committed(a) && a != closed && !game.Trusted(a) && (a.Worker == finish.Worker || game.OneMachine(job, a, finish))
 		}
 		return closed.FinishedBy != 0 && (!StillReplay(f.Member(finish.Worker).Worker, job, finish) || slices.ContainsFunc(job.Attempts, itself))
 	})
@@ -161,13 +199,6 @@ func (f Fleet) MayRepeatDrift(job *game.Job, a *game.Attempt) bool {
 
 func allUntrusted(attempts []*game.Attempt, is func(*game.Attempt) bool) bool {
 	return len(attempts) > 0 && game.Count(attempts, is) == len(attempts) && !slices.ContainsFunc(attempts, game.Trusted)
-}
-
-// OneMachine reports whether one key has signed steps of two traces. A machine that is lent to another owner keeps its key, and its faults.
-func OneMachine(job *game.Job, a, b *game.Attempt) bool {
-	return game.AnyTaker(job, a, func(ours *game.Attempt) bool {
-		return len(ours.Key) > 0 && game.AnyTaker(job, b, func(theirs *game.Attempt) bool { return bytes.Equal(ours.Key, theirs.Key) })
-	})
 }
 
 // HeldWrongResult reports whether an owner has vouched for a wrong result, and is still suspended, doubted or in doubt.

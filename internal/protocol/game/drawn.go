@@ -1,0 +1,65 @@
+package game
+
+import ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+
+// The ledger holds a draw, since that takes the weights of all parties. This file has what a job makes of one.
+
+// TakesDraw reports whether a draw is for the job as it is now. It returns the attempt to check, which may be nil.
+func (g Game) TakesDraw(after uint32, checks uint64) (checked *Attempt, ok bool) {
+	if len(g.Job.Draws) != int(after) || Exhausted(g.Job) || !g.Wants().TakesDraw() {
+		return nil, false
+	}
+	checked = WithID(g.Checkable(), checks)
+	return checked, checked != nil || checks == 0
+}
+
+// Bounded reports whether acceptance, or the end of a recall, would rest on a draw that checks an attempt, which may be nil.
+func Bounded(job *Job, checked *Attempt) bool { return checked != nil || job.Result != nil }
+
+// Draw notes the party that has won one.
+func (t Turn) Draw(party string, checked *Attempt, allowedMs int64) {
+	job := t.Job
+	d := &ledgerpb.Draw{Party: party, Checks: checked.GetId(), Bounded: Bounded(job, checked), SinceMs: t.Clerk.Now().ClockMs, AllowedMs: allowedMs}
+	for _, a := range job.Attempts { // the party may have this root already, or be running the job, and once is enough
+		if checked != nil && a.Party == party && (UnderWay(a) || t.Vouches(a) && !Differ(a, checked) && !Unresponsive(a)) {
+			d.Attempt = a.Id
+		}
+	}
+	job.Draws = append(job.Draws, d)
+	t.do(ListDraws{})
+	t.do(Reconsider{})
+}
+
+// StandIn is for a draw that has fallen to the referee. That is for good, or colluders would have a second draw once the weight is back.
+func (t Turn) StandIn(checked *Attempt) {
+	if t.Job.NeedsReplay, t.Job.StoodIn = true, true; checked != nil {
+		checked.StoodIn = true
+	}
+	t.do(Reconsider{})
+}
+
+// Lapse is for a drawn party that has not started in time. It still owes the job a root.
+func (t Turn) Lapse(draw, leg uint32) {
+	if job := t.Job; int(draw) < len(job.Draws) && Owed(job.Draws[draw]) && job.Spec.Leg.GetNumber() == leg {
+		job.Draws[draw].Lapsed = true
+		t.do(Reconsider{})
+	}
+}
+
+// Barred reports whether a run by a party would add nothing to a job. It could not remove the doubt about the result, or
+// the party, or one that it may not check, already has an attempt that counts.
+func (g Game) Barred(party string) bool {
+	return g.Job.Doubted && party != Referee && g.vouchedFor(party) || has(g.Job, func(a *Attempt) bool {
+		return !g.Trust.Independent(a.Party, party) && (UnderWay(a) || g.Vouches(a) && !Unresponsive(a))
+	})
+}
+
+// AnyThirdParty reports whether a party that has not vouched for the result may work, online or not.
+func (g Game) AnyThirdParty() bool {
+	return g.Host.AnyParty(func(party string) bool { return !g.vouchedFor(party) })
+}
+
+// anyNewParty is the same for a party whose run would add to those that the job has.
+func (g Game) anyNewParty() bool {
+	return g.Host.AnyParty(func(party string) bool { return !g.Barred(party) })
+}
