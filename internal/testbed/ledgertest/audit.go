@@ -77,6 +77,10 @@ func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.C
 		if l.Job(ledger.IDOf(changed)) == changed && game.Stalled(changed, l.Wants(changed)) {
 			return fmt.Errorf("promise 4: it has no want, nothing under way and no block, in %s", Describe(job))
 		}
+		// A blocked job stays open for as long as it has a dispute.
+		if phase, open := game.PhaseOf(job), l.Job(ledger.IDOf(job)) != nil; phase != game.Blocked && open == (phase == game.Queued || phase == game.Settled) {
+			return fmt.Errorf("it is %v, and open is %v, in %s", phase, open, Describe(job))
+		}
 	}
 	for _, id := range changes.Workers {
 		if w := l.Worker(id); w.Hold == pb.Hold_HOLD_CONVICTED && w.Faults == 0 {

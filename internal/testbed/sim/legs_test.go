@@ -97,12 +97,12 @@ func TestLegsAreAdvisedOnlyForLongRunsThatHaveNone(t *testing.T) {
 // legBugs are the mistakes that legs invite. See journal/legs.md.
 var legBugs = []plantedBug{
 	{"leave a leg's outlines behind when it moves", "ledger/legs.go", "{outlineKey, claimsKey}", "{claimsKey}"},
-	{"pass an alarm to no later leg", "ledger/legs.go", "IsEarlierLeg(leg) && !leg.Alarm;", "IsEarlierLeg(leg) && leg == wrong;"},
-	{"take the pay of those who went on from a wrong leg", "ledger/legs.go", "leg.Alarm, leg.Doubted,", "t.overturn(leg)\nleg.Alarm, leg.Doubted,"},
-	{"go on after a wrong leg", "ledger/legs.go", "case job.Alarm && job.Spec.Leg != nil:", "case false:"},
+	{"pass an alarm to no later leg", "game/legs.go", "IsEarlierLeg(leg.Job) && !leg.Job.Alarm;", "IsEarlierLeg(leg.Job) && leg.Job == t.Job;"},
+	{"take the pay of those who went on from a wrong leg", "game/legs.go", "leg.Job.Alarm = true", "leg.overturn()\nleg.Job.Alarm = true"},
+	{"go on after a wrong leg", "game/settle.go", "case job.Alarm && job.Spec.Leg != nil:", "case false:"},
 	{"work a doubt off with every leg", "ledger/vouchers.go", "!IsEarlierLeg(job) {", "true {"},
 	{"run a leg whose start is freed", "game/wants.go", "if g.Job.StartFreed && remedy.Kind != Block {", "if false {"},
-	{"keep every start that was once spaced", "ledger/legs.go", "t.thinStarts(next)", ""},
-	{"compute a start that nobody waits for", "ledger/starts.go", "before.OutputWanted != wanted {", "wanted && !before.OutputWanted {"},
-	{"take any output for a start that was freed", "ledger/recheck.go", "if bytes.Equal(again.Output.GetSha256(),", "if job.OutputWanted || bytes.Equal(again.Output.GetSha256(),"},
+	{"keep every start that was once spaced", "game/legs.go", "next.thinStarts()", ""},
+	{"compute a start that nobody waits for", "game/starts.go", "before.Job.OutputWanted != wanted {", "wanted && !before.Job.OutputWanted {"},
+	{"take any output for a start that was freed", "game/recheck.go", "if sameBytes(again,", "if job.OutputWanted || sameBytes(again,"},
 }

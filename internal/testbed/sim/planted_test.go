@@ -43,7 +43,7 @@ var plantedBugs = []plantedBug{
 		"return h, ok && game.Granted(h.Attempt)", "return h, ok",
 	},
 	{
-		"skip the fence on rounds", "ledger/dispute.go",
+		"skip the fence on rounds", "ledger/attempt.go",
 		"Awaited(h.Attempt) && h.Serial == serial", "Awaited(h.Attempt)",
 	},
 	{
@@ -51,9 +51,9 @@ var plantedBugs = []plantedBug{
 		"term != 0 && term != e.Term", "term != 0 && term > e.Term",
 	},
 	{
-		"blame on timeout", "ledger/dispute.go",
-		"t.reconsider(h.Job)\n\t\tt.fallSilent(h)",
-		"t.reconsider(h.Job)\n\t\tt.fallSilent(h)\n\t\tt.edit.Convict(t.Worker(h.Worker).Member)",
+		"blame on timeout", "ledger/ledger.go",
+		"t.turn(h.Job).Silence(h.Attempt, c.Silence.Unjudged)",
+		"blamed := h.Purpose != game.DeliveringEarly && !c.Silence.Unjudged\nif t.turn(h.Job).Silence(h.Attempt, c.Silence.Unjudged); blamed {\nt.edit.Convict(t.Worker(h.Worker).Member)\n}",
 	},
 	{
 		"free a trace early, on the node", "messaging/nodeside/orders.go",
@@ -89,7 +89,7 @@ var subtleBugs = []plantedBug{
 		"!bytes.Equal(outline.Section(i), hash)", "!bytes.Equal(outline.Section(i), opened.Section(i))",
 	},
 	{
-		"take the side that was evaded for silent", "ledger/dispute.go",
+		"take the side that was evaded for silent", "game/dispute.go",
 		"// One side has evaded", "left.Silent, right.Silent = true, true // One side has evaded",
 	},
 	{
@@ -105,12 +105,12 @@ var subtleBugs = []plantedBug{
 		"AtFault(right) && !preceded", "AtFault(right) && (preceded || true)",
 	},
 	{
-		"raise an alarm on the word of the new run", "ledger/recheck.go",
-		"switch recheckers := t.recheckers(job); {", "switch recheckers := t.recheckers(job); {\ncase game.Challenged(job):\nt.condemn(job, \"\")",
+		"raise an alarm on the word of the new run", "game/recheck.go",
+		"switch recheckers := t.recheckers(); {", "switch recheckers := t.recheckers(); {\ncase Challenged(job):\nt.condemn(\"\")",
 	},
 	{
 		"accept two parties of which neither was drawn", "game/accept.go",
-		"if g.Host.BothAtOnce(g.Job) || slices.ContainsFunc(vouchers, Trusted) {", "if true {",
+		"if g.bothAtOnce() || slices.ContainsFunc(vouchers, Trusted) {", "if true {",
 	},
 	{
 		"count a draw that was held before the root was logged", "game/accept.go",
@@ -135,8 +135,8 @@ var subtleBugs = []plantedBug{
 		"a.Worker == b.Worker && a.KeyChanges == b.KeyChanges", "a.Owner == b.Owner",
 	},
 	{
-		"let a faked drift expose nobody", "trust/finding.go",
-		"return !a.Exposed &&", "return !a.Exposed && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT &&",
+		"let a faked drift expose nobody", "game/wrong.go",
+		"news := !a.Exposed &&", "news := !a.Exposed && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT &&",
 	},
 }
 
@@ -168,32 +168,32 @@ var closingBugs = []plantedBug{
 		"return (Committed(a) || Partial(a)) &&", "return Committed(a) &&",
 	},
 	{
-		"let a false prefix cost nothing", "trust/finding.go",
-		"return !a.Exposed &&", "return !a.Exposed && !game.Partial(a) &&",
+		"let a false prefix cost nothing", "game/wrong.go",
+		"news := !a.Exposed &&", "news := !a.Exposed && !Partial(a) &&",
 	},
 	{
 		"let the longer prefix speak for the shorter", "game/heard.go",
 		"		return Committed(a)\n", "return Committed(a) || Partial(a) && has(job, func(b *Attempt) bool { return len(PrefixOf(b)) > len(PrefixOf(a)) && !Differ(a, b) })\n",
 	},
 	{
-		"let any root overrule a prefix", "ledger/absence.go",
-		"(game.Committed(a) || game.Replayed(job)) && game.Refutable", "game.Refutable",
+		"let any root overrule a prefix", "game/wrong.go",
+		"(Committed(a) || Replayed(job)) && Refutable", "Refutable",
 	},
 	{
 		"let a cancel spare a false prefix", "game/heard.go",
 		"(Committed(a) || Partial(a)) &&", "Committed(a) &&",
 	},
 	{
-		"pay for a prefix", "ledger/earnings.go",
-		"&& !game.Is(a, game.Finished) ", "",
+		"pay for a prefix", "game/standing.go",
+		"&& !Is(a, Finished) ", "",
 	},
 	{
 		"keep a finish whose machine has lost its trust", "trust/word.go",
 		"len(attempts) > 0 && f.BadlyFinished(job)", "false",
 	},
 	{
-		"suspect a finisher whose state never ends", "ledger/close.go",
-		"case h.Finishes != 0:", "case false:",
+		"suspect a finisher whose state never ends", "game/run.go",
+		"case a.Finishes != 0:", "case false:",
 	},
 	{
 		"let a refuted heir speak for the machine that it inherits from", "game/heard.go",
@@ -205,7 +205,7 @@ var closingBugs = []plantedBug{
 var beliefBugs = []plantedBug{
 	{"forget the leavers", "game/steps.go", "for heir := a; heir.InheritedSections > 0; {", "for heir := a; false; {"},
 	{"accept an earlier run of a machine that is found wrong", "ledger/vouchers.go", "t.fleet().FoundWrongSince(job, a) ||", ""},
-	{"let a lie in a recall recall nothing", "trust/finding.go", "!(game.HoldsAccepted(job, a) && (", "!(("},
+	{"let a lie in a recall recall nothing", "game/wrong.go", "!(HoldsAccepted(job, a) && (", "!(("},
 }
 
 // The exhaustive search has one job, one leader and no messages, so it cannot find these.

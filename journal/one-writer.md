@@ -1,0 +1,1 @@
+# Only the game writes a job
