@@ -2,13 +2,11 @@ package ledger
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 
 	"github.com/twinstep/twinstep/internal/protocol/draw"
 	"github.com/twinstep/twinstep/internal/protocol/game"
-	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -18,17 +16,6 @@ import (
 // whether to lie before anyone knows who will check it, and package draw bounds the
 // chance that it is an accomplice. The leader supplies only the ranking, so nothing that
 // fools the scheduler can change the odds.
-
-const (
-	// One party may fail a job this many times, so that it cannot use up all of the job's attempts alone.
-	maxFailuresOfOneParty = game.MaxAttempts / 2
-	// So that one party cannot use up its draws either, it rests from a job once more than this many have lapsed.
-	lapsesBeforeRest = 4
-	// Once this many runs of a job have given one refuted root, their parties rest from it. The rest doubles with each
-	// further run, up to a limit, so that the job still ends if nobody else comes.
-	repeatsBeforeRest          = 4
-	firstRestMs, restDoublings = 60_000, 4
-)
 
 // Checkable returns the attempts whose root a draw could now be held to check. If there are none, a prefix will do.
 func (l *Ledger) Checkable(job *ledgerpb.Job) []*ledgerpb.Attempt { return l.gameOf(job).Checkable() }
@@ -132,7 +119,7 @@ func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking
 // appendSetbacks adds a move for each party that goes behind the others in a job's draw, or is left out of it.
 func (l *Ledger) appendSetbacks(moves []draw.Move, job *ledgerpb.Job, ranking *Ranking) []draw.Move {
 	const moreThanAnyFailures = 1 << 20
-	tiers := failures(job)
+	tiers := game.Failures(job)
 	if job.Result != nil {
 		for _, p := range ranking.lastForRecalls() {
 			tiers[p.Name] += moreThanAnyFailures
@@ -152,75 +139,6 @@ func (l *Ledger) appendSetbacks(moves []draw.Move, job *ledgerpb.Job, ranking *R
 // MayStandIn reports whether the referee could take the place of the weight that a draw lacks.
 func MayStandIn(job *ledgerpb.Job, checked *ledgerpb.Attempt) bool {
 	return game.Bounded(job, checked) && !game.Replayed(job)
-}
-
-// LeftOut reports whether a party has failed a job too often to be given it now. Only failed attempts keep it
-// out for good. A party whose draws lapse may be honest and busy, so it rests instead, twice as long each time.
-func (l *Ledger) LeftOut(job *ledgerpb.Job, party string) bool {
-	var lapses int
-	var restsUntilMs int64
-	for _, d := range job.Draws {
-		if d.Lapsed && d.Party == party {
-			if lapses++; lapses > lapsesBeforeRest {
-				restsUntilMs = d.SinceMs + int64(math.Min(math.Ldexp(float64(d.AllowedMs), lapses-lapsesBeforeRest), math.MaxInt64/2))
-			}
-		}
-	}
-	return l.ClockMs() < restsUntilMs || l.RestsAfterRepeats(job, party) ||
-		game.Count(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Party == party && fellShort(job, a) }) >= maxFailuresOfOneParty
-}
-
-// RestsAfterRepeats reports whether a party has lately given a root that run after run of a job has given, and that is refuted.
-// A machine that drifts will do so again, and would use up the job's attempts before a sound one came. But it
-// is not kept out for good, since its drift may pass, and it may be the only one to ask. Its weight stays in every draw.
-func (l *Ledger) RestsAfterRepeats(job *ledgerpb.Job, party string) bool {
-	attempts := game.RecentAttempts(job)
-	return l.restsBesideReplay(job, party) || slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool {
-		if a.Party != party || !game.Refuted(a) || !platform.Decides(a.Platform, job.Spec) { // no wait mends a program whose builds differ
-			return false
-		}
-		repeats := game.Count(attempts, func(b *ledgerpb.Attempt) bool { return game.Refuted(b) && !game.Differ(a, b) }) - repeatsBeforeRest
-		return repeats >= 0 && l.ClockMs() < a.SinceMs+firstRestMs<<min(repeats, restDoublings)
-	})
-}
-
-// restsBesideReplay is the same for a party that keeps differing from a trusted replay, or keeps giving back a job that
-// the replay has finished. Any party can then be drawn, so two such could use up all attempts while the honest ones are busy.
-func (l *Ledger) restsBesideReplay(job *ledgerpb.Job, party string) bool {
-	attempts := game.RecentAttempts(job)
-	if len(attempts) < game.MaxAttemptsBeforeReplay || !slices.ContainsFunc(attempts, func(a *ledgerpb.Attempt) bool { return game.Trusted(a) && game.Stands(job, a) && !a.Silent }) {
-		return false
-	}
-	wasted := slices.DeleteFunc(slices.Clone(attempts), func(a *ledgerpb.Attempt) bool {
-		useless := game.Committed(a) && !game.Stands(job, a) || game.Is(a, game.Closed) && a.Error != ""
-		// A worker chooses its own build, so only a verdict shows that the program's builds differ.
-		buildsDiffer := !platform.Decides(a.Platform, job.Spec) && a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT
-		return a.Party != party || !useless || buildsDiffer
-	})
-	restMs := int64(firstRestMs) << min((len(attempts)-game.MaxAttemptsBeforeReplay)/2, restDoublings)
-	return len(wasted) >= 2 && l.ClockMs() < wasted[len(wasted)-1].SinceMs+restMs
-}
-
-// fellShort reports whether a run was late, lost, refuted or silent. A root that a trusted replay overrules
-// counts at once, although it is marked as refuted only when the job is accepted.
-func fellShort(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return !game.UnderWay(a) && (!game.Stands(job, a) || game.Unresponsive(a))
-}
-
-// failures counts, for each party, its runs of a job that fell short, and its lapsed draws.
-func failures(job *ledgerpb.Job) map[string]int {
-	times := map[string]int{}
-	for _, a := range job.Attempts {
-		if fellShort(job, a) {
-			times[a.Party]++
-		}
-	}
-	for _, d := range job.Draws {
-		if d.Lapsed {
-			times[d.Party]++
-		}
-	}
-	return times
 }
 
 func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {

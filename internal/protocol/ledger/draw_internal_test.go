@@ -18,7 +18,7 @@ import (
 
 // plainShortlist is [Ledger.Shortlist] with no care for speed. It returns the owner of each point of the line.
 func (l *Ledger) plainShortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking []int) []int {
-	weights, times := l.Weights(job, checked), failures(job)
+	weights, times := l.Weights(job, checked), game.Failures(job)
 	failed := func(i int) int { return times[l.Parties()[i].Name] }
 	ranking = slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return weights[i] == 0 || l.LeftOut(job, l.Parties()[i].Name) })
 	slices.SortStableFunc(ranking, func(i, j int) int { return failed(i) - failed(j) })
@@ -100,7 +100,7 @@ func TestEveryLotFallsWhereItWouldOnAPlainLine(t *testing.T) {
 				job.Attempts = append(job.Attempts, a)
 			}
 			for range r.IntN(3) {
-				job.Draws = append(job.Draws, slices.Repeat([]*ledgerpb.Draw{{Party: anyParty(), Lapsed: true, AllowedMs: 1}}, r.IntN(lapsesBeforeRest+3))...)
+				job.Draws = append(job.Draws, slices.Repeat([]*ledgerpb.Draw{{Party: anyParty(), Lapsed: true, AllowedMs: 1}}, r.IntN(game.LapsesBeforeRest+3))...)
 			}
 			for _, checked := range append(job.Attempts, nil) {
 				want := l.plainShortlist(job, checked, ranking.places)

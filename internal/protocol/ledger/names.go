@@ -52,3 +52,13 @@ func (l *Ledger) Barred(job *ledgerpb.Job, party string) bool { return l.gameOf(
 
 // Yields is [game.Game.Yields].
 func (l *Ledger) Yields(job *ledgerpb.Job) bool { return l.gameOf(job).Yields() }
+
+// LeftOut is [game.LeftOut], now.
+func (l *Ledger) LeftOut(job *ledgerpb.Job, party string) bool {
+	return game.LeftOut(job, party, l.ClockMs())
+}
+
+// RestsAfterRepeats is [game.RestsAfterRepeats], now.
+func (l *Ledger) RestsAfterRepeats(job *ledgerpb.Job, party string) bool {
+	return game.RestsAfterRepeats(job, party, l.ClockMs())
+}
