@@ -183,6 +183,7 @@ func (t Turn) settleReview() {
 	}
 	switch {
 	case t.Review() == 0:
+		job.Unrepeated = false
 		t.endReview()
 	case t.mayYetEnd():
 		t.setRecall(recallOpen)
@@ -229,7 +230,7 @@ func (g Game) unsupported() string {
 
 func (t Turn) endReview() {
 	job := t.Job
-	job.Yields, job.Unrepeated = false, false
+	job.Yields = false
 	switch t.callOff(); {
 	case job.OverturnedMs != 0:
 		t.setRecall(recallRefuted)
