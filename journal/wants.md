@@ -52,5 +52,5 @@ The fields changed only with that fix. `Ledger` has more methods because of [its
 
 ## What stands in the way now
 
-Package game must become a job's only writer, with named phases and effects as values. The search for an opponent still passes for an audit, and `Remedy` has a case to tell the two apart.
-`Wants` asks its host eight questions, of which four are about the fleet. `Stalled` does not know of a job that has used up its attempts, whose wants the leader ignores.
+[The next step](one-writer.md) made package game a job's only writer.
+`Stalled` does not know of a job that has used up its attempts, whose wants the leader ignores.
