@@ -135,15 +135,14 @@ func playersOf(kinds []string, steps int, seed uint64) (players []Player) {
 func eachLength(t *testing.T, f func(t *testing.T, m match, sample func(n int) (order uint64, ok bool))) {
 	for steps := mostSteps; steps >= 1; steps-- {
 		natures := []Nature{Lasting, Forgetful, Failing}
-		if thorough && steps%8 != 1 {
-			natures = natures[:2] // every length would add minutes
-		}
 		for part := range len(natures) * len(grains) {
 			t.Run(fmt.Sprint(steps, " steps, part ", part), func(t *testing.T) {
 				t.Parallel()
 				r := rand.New(rand.NewPCG(uint64(steps), uint64(part)))
-				sample := func(n int) (uint64, bool) { return r.Uint64(), r.IntN(2*n) == 0 || thorough }
-				f(t, match{nature: natures[part/len(grains)], layout: grains[part%len(grains)], steps: steps}, sample)
+				nature := natures[part/len(grains)]
+				all := thorough && (nature != Failing || steps%8 == 1) // every length would add minutes
+				sample := func(n int) (uint64, bool) { return r.Uint64(), r.IntN(2*n) == 0 || all }
+				f(t, match{nature: nature, layout: grains[part%len(grains)], steps: steps}, sample)
 			})
 		}
 	}
