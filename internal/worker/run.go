@@ -17,6 +17,7 @@ func (w *worker) run(ctx context.Context, a workerside.Run, from *tracestore.Tra
 	if err != nil {
 		return w.failed(ctx, a.ID, a.Task, err)
 	}
+	w.keepForNextLeg(t)
 	return func(time.Time) {
 		w.traces[a.ID] = t
 		w.tally.runs++

@@ -1,22 +1,17 @@
 package worker
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"strings"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
-	blobpiece "github.com/twinstep/twinstep/internal/storage/piece"
-	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -83,20 +78,12 @@ func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore
 		return w.stopped(a.ID)
 	}
 	if err != nil {
-		w.cfg.Log.Warn("cannot answer the referee", "attempt", a.Ask.Attempt, "error", err)
-		answer, states = &pb.Answer{Unavailable: true}, nil
-		if errors.Is(err, trace.ErrProgram) {
-			answer.Excuse = strings.ToValidUTF8(err.Error(), "?")
-		}
+		answer, states = w.unavailable(a.Ask, err), nil
 	}
-	answer.Attempt, answer.Serial = a.Ask.Attempt, a.Ask.Serial
-	trace.SignAnswer(w.key, a.Task, a.Ask, answer)
-	if answer.Unavailable {
-		w.suspectPacks(a.Task)
-	}
+	w.finishAnswer(a.Task, a.Ask, answer)
 	return func(time.Time) {
 		w.tally.answers++
-		if w.planner.Replied(a.ID, answer, states) && len(content.PackBlobs(answer)) > 0 {
+		if w.planner.Replied(a.ID, answer, states) && content.IsBlob(answer.Chunks) {
 			w.freeSpool(a.Trace)
 			w.spools[a.Trace] = disk
 		} else {
@@ -105,9 +92,26 @@ func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore
 	}
 }
 
+func (w *worker) unavailable(ask *pb.Ask, why error) *pb.Answer {
+	w.cfg.Log.Warn("cannot answer the referee", "attempt", ask.Attempt, "error", why)
+	answer := &pb.Answer{Unavailable: true}
+	if errors.Is(why, trace.ErrProgram) {
+		answer.Excuse = strings.ToValidUTF8(why.Error(), "?")
+	}
+	return answer
+}
+
+func (w *worker) finishAnswer(task *pb.Task, ask *pb.Ask, answer *pb.Answer) {
+	answer.Attempt, answer.Serial = ask.Attempt, ask.Serial
+	trace.SignAnswer(w.key, task, ask, answer)
+	if answer.Unavailable {
+		w.suspectPacks(task)
+	}
+}
+
 func (w *worker) prove(ctx context.Context, a workerside.Reply, from *tracestore.Trace, disk pack.Disk) (*pb.Answer, [][]byte, error) {
 	if from == nil {
-		return nil, nil, errors.New("its trace is gone")
+		return nil, nil, errTraceGone
 	}
 	prover, job, err := w.prepare(ctx, a.Task, disk)
 	if err != nil {
@@ -119,50 +123,6 @@ func (w *worker) prove(ctx context.Context, a workerside.Reply, from *tracestore
 	}
 	defer traceFile.Close()
 	return prover.Reply(ctx, job, a.Ask, traceFile)
-}
-
-func (w *worker) upload(ctx context.Context, a workerside.Upload, disk *spool.Spool) ending {
-	var err error
-	for i, c := range a.States {
-		if err == nil && content.IsBlob(c) {
-			err = w.up.Upload(ctx, c, metered{bytes.NewReader(a.Bytes[i]), w})
-		}
-	}
-	for _, c := range a.Packs {
-		if err == nil {
-			err = w.uploadPack(ctx, c, disk, a)
-		}
-	}
-	if err != nil && ctx.Err() == nil {
-		w.cfg.Log.Warn("cannot upload a state; will try again", "error", err)
-	}
-	return func(now time.Time) {
-		if !errors.Is(err, transfer.ErrRemoteDisk) {
-			w.planner.Uploaded(now, a.ID, err == nil)
-		} else if w.planner.NoRoomFor(now, a.ID) {
-			w.freeSpool(a.Trace)
-		}
-	}
-}
-
-func (w *worker) uploadPack(ctx context.Context, c *pb.Content, disk *spool.Spool, a workerside.Upload) error {
-	if disk == nil {
-		return errors.New("its trace is gone")
-	}
-	data, err := disk.Open(c)
-	if err != nil {
-		return err
-	}
-	if c != a.Output {
-		return w.up.Upload(ctx, c, metered{data, w})
-	}
-	cutter := blobpiece.ByContent()
-	if a.EndsLeg {
-		if _, err := io.Copy(cutter, io.NewSectionReader(data, 0, int64(c.Size))); err != nil {
-			return err
-		}
-	}
-	return w.up.Deliver(ctx, c, cutter.List(), metered{data, w})
 }
 
 // prepare finds a task's program and its input.

@@ -12,7 +12,7 @@
 //	nodes         the cluster's addresses, as it last heard them
 //	status.json   what it is doing and has done, and paused, what its owner wants (controls.go)
 //	traces/       one file for each attempt whose job is still open, finished or not
-//	inputs/       a cache of large inputs, and of programs
+//	inputs/       a cache of large inputs, of programs, and of the starts of legs
 //	waiting.lock  is held while it waits for one of these:
 //	twinstep-*    the cluster's version of this program, if the owner follows that (follow.go)
 //
@@ -237,7 +237,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) (e
 		pieces: make(map[pieceID]*piece),
 		spools: make(map[workerside.ID]*spool.Spool),
 	}
-	w.inputs = cache.New(cache.Config{Dir: filepath.Join(cfg.Dir, inputsDir), Find: up.Find, InPlace: cfg.InPlace, Needs: w.cacheNeeds, SpareBytes: cfg.diskForCache(), Log: cfg.Log})
+	w.inputs = cache.New(cache.Config{Dir: filepath.Join(cfg.Dir, inputsDir), Find: up.Find, InPlace: cfg.InPlace, Make: w.copyOutput, Needs: w.cacheNeeds, SpareBytes: cfg.diskForCache(), Log: cfg.Log})
 	w.ctx, w.quit = context.WithCancel(ctx)
 	w.alarm = time.AfterFunc(time.Hour, func() { w.tell(func(time.Time) {}) })
 
@@ -361,8 +361,8 @@ func (w *worker) do(action workerside.Action) {
 		from := w.traces[a.Trace]
 		w.begin(a.ID, func(ctx context.Context) ending { return w.reply(ctx, a, from) })
 	case workerside.Upload:
-		disk := w.spools[a.Trace]
-		w.begin(a.ID, func(ctx context.Context) ending { return w.upload(ctx, a, disk) })
+		from, disk := w.traces[a.Trace], w.spools[a.Trace]
+		w.begin(a.ID, func(ctx context.Context) ending { return w.upload(ctx, a, from, disk) })
 	case workerside.Stop:
 		w.stops[a.ID]()
 	case workerside.Free:

@@ -96,29 +96,33 @@ func (a *Array) branch(d Digest) ([]byte, error) {
 	return list, err
 }
 
-// leaf returns the bytes of the leaf that holds this offset. It keeps nothing in
+// leafNode returns the leaf that holds this offset. It keeps nothing in
 // memory, so no amount of reading can fill that.
-func (a *Array) leaf(offset uint64) ([]byte, error) {
+func (a *Array) leafNode(offset uint64) (*node, error) {
 	n := a.root
 	for s := span(a.size); s > MaxBytes; s /= fanout {
 		i := int(offset % s / (s / fanout))
 		if n.unkept {
 			if i >= len(n.children) {
-				return nil, nil
+				return new(node), nil
 			}
 			n = n.children[i]
 			continue
 		}
 		list, err := a.branch(n.digest)
 		if err != nil || i >= len(list)/len(hole) {
-			return nil, err
+			return new(node), err
 		}
 		n = &node{digest: Digest(list[i*len(hole):])}
 	}
-	if n.unkept || n.digest == hole {
-		return n.data, nil
+	return n, nil
+}
+
+func (a *Array) bytesOf(leaf *node) ([]byte, error) {
+	if leaf.unkept || leaf.digest == hole {
+		return leaf.data, nil
 	}
-	return a.store.Get(n.digest)
+	return a.store.Get(leaf.digest)
 }
 
 // expand brings the children of a branch into memory, for it to be changed.
@@ -174,7 +178,11 @@ func (a *Array) ReadAt(p []byte, offset int64) (n int, err error) {
 		if at >= a.size {
 			return n, io.EOF
 		}
-		data, err := a.leaf(at)
+		leaf, err := a.leafNode(at)
+		if err != nil {
+			return n, err
+		}
+		data, err := a.bytesOf(leaf)
 		if err != nil {
 			return n, err
 		}

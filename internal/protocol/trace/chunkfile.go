@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -9,7 +8,10 @@ import (
 	"hash/crc32"
 	"iter"
 	"maps"
+	"math"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
@@ -24,7 +26,7 @@ import (
 // that needs it, and cutting the file back leaves the two in step. A frame is:
 //
 //	the number of its chunks (4 bytes), of its bytes of trace (4), and of its shelf (4)
-//	each chunk's digest and size (4)
+//	each chunk's digest, size (4) and, on shelf 0, its checksum (8)
 //	the bytes of trace
 //	a CRC-32 of all that
 //	those of its chunks that did not take the place of an older one
@@ -32,6 +34,9 @@ import (
 // Shelf 0 has the chunks of the job's files, which stay until the file is deleted. Each other
 // shelf has the rest of one checkpoint, and the next checkpoint on that shelf is written over it.
 // A crash can leave any mix of the two, so a checkpoint is used only once all its chunks have been checked.
+//
+// A chunk of a file is checked by its checksum, at a tenth of the cost of its digest. That shows any damage. But a hostile program could
+// write two chunks with one checksum, and a crash could leave the one in the place of the other. So a run that resumes checks the digests.
 type chunkFile struct {
 	MemoryFile // the trace, which is small, since the states are only digests
 
@@ -43,6 +48,7 @@ type chunkFile struct {
 	// For the next frame.
 	filling      int // its shelf
 	pending      chunk.Map
+	order        []chunk.Digest // in which they came, and so will be read
 	pendingBytes int
 }
 
@@ -59,13 +65,16 @@ type shelf struct {
 	stateAt int64
 }
 
-type chunkPlace struct{ offset, size int64 }
+type chunkPlace struct {
+	offset, size int64
+	checksum     uint64
+}
 
 const (
 	filesShelf = 0
 
 	frameHeadBytes  = 12
-	frameEntryBytes = len(chunk.Digest{}) + 4
+	frameEntryBytes = len(chunk.Digest{}) + 4 + 8
 	// Chunks wait in memory until they make a frame of this size.
 	maxPendingBytes = 8 << 20
 	maxFrameChunks  = 1 << 12
@@ -135,8 +144,8 @@ func (f *chunkFile) readFrame(check bool) bool {
 	list := whole[frameHeadBytes : size-traceBytes]
 	if check && shelf == filesShelf {
 		at := at + int64(len(whole))
-		for d, size := range entriesOf(list) {
-			if at += size; size > chunk.MaxBytes || f.readChunk(d, chunkPlace{at - size, size}) == nil {
+		for d, p := range entriesOf(list) {
+			if p.offset, at = at, at+p.size; p.size > chunk.MaxBytes || f.readChunk(d, p) == nil {
 				return false
 			}
 		}
@@ -145,11 +154,12 @@ func (f *chunkFile) readFrame(check bool) bool {
 	return true
 }
 
-// entriesOf yields the digest and the size of each chunk in a frame's list.
-func entriesOf(list []byte) iter.Seq2[chunk.Digest, int64] {
-	return func(yield func(chunk.Digest, int64) bool) {
+// entriesOf yields the chunks in a frame's list. Their places have no offsets yet.
+func entriesOf(list []byte) iter.Seq2[chunk.Digest, chunkPlace] {
+	return func(yield func(chunk.Digest, chunkPlace) bool) {
 		for entry := range slices.Chunk(list, frameEntryBytes) {
-			if !yield(chunk.Digest(entry), int64(binary.LittleEndian.Uint32(entry[len(chunk.Digest{}):]))) {
+			rest := entry[len(chunk.Digest{}):]
+			if !yield(chunk.Digest(entry), chunkPlace{size: int64(binary.LittleEndian.Uint32(rest)), checksum: binary.LittleEndian.Uint64(rest[4:])}) {
 				return
 			}
 		}
@@ -162,12 +172,13 @@ func (f *chunkFile) addFrame(onShelf int, list, trace []byte) {
 	s := &f.shelves[onShelf]
 	s.reopen()
 	end := f.last().end + int64(frameHeadBytes+len(list)+len(trace)+crc32.Size)
-	for d, size := range entriesOf(list) {
+	for d, p := range entriesOf(list) {
+		size := p.size
 		if unused := s.unused[size]; len(unused) > 0 {
-			s.places[d], s.unused[size] = chunkPlace{unused[0], size}, unused[1:]
+			s.places[d], s.unused[size] = chunkPlace{offset: unused[0], size: size}, unused[1:]
 			continue
 		}
-		s.places[d] = chunkPlace{end, size}
+		s.places[d] = chunkPlace{end, size, p.checksum}
 		if onShelf != filesShelf {
 			s.all[size] = append(s.all[size], end)
 		}
@@ -237,14 +248,18 @@ func (f *chunkFile) Write(p []byte) (int, error) {
 	for _, n := range []int{len(f.pending), len(p), f.filling} {
 		head = binary.LittleEndian.AppendUint32(head, uint32(n))
 	}
-	digests := slices.SortedFunc(maps.Keys(f.pending), func(a, b chunk.Digest) int { return bytes.Compare(a[:], b[:]) })
-	for _, d := range digests {
+	for _, d := range f.order {
+		var checksum uint64
+		if f.filling == filesShelf {
+			checksum = xxh3.Hash(f.pending[d])
+		}
 		list = binary.LittleEndian.AppendUint32(append(list, d[:]...), uint32(len(f.pending[d])))
+		list = binary.LittleEndian.AppendUint64(list, checksum)
 	}
 	whole := slices.Concat(head, list, p)
 	_, err := f.under.Write(binary.LittleEndian.AppendUint32(whole, crc32.ChecksumIEEE(whole)))
 	f.addFrame(f.filling, list, p)
-	for _, d := range digests {
+	for _, d := range f.order {
 		switch offset := f.shelves[f.filling].places[d].offset; {
 		case err != nil:
 		case offset < f.under.Size():
@@ -260,7 +275,7 @@ func (f *chunkFile) Write(p []byte) (int, error) {
 		f.filling = filesShelf
 	}
 	clear(f.pending)
-	f.pendingBytes = 0
+	f.order, f.pendingBytes = f.order[:0], 0
 	return len(p), nil
 }
 
@@ -277,16 +292,19 @@ func (f *chunkFile) Truncate(size int64) error {
 }
 
 // Put implements [chunk.Store].
-func (f *chunkFile) Put(d chunk.Digest, data []byte) error {
+func (f *chunkFile) Put(d chunk.Digest, data []byte) error { return f.putWithin(f.maxBytes, d, data) }
+
+func (f *chunkFile) putWithin(maxBytes int64, d chunk.Digest, data []byte) error {
 	_, amongFiles := f.shelves[filesShelf].places[d]
-	if _, onShelf := f.shelves[f.filling].places[d]; amongFiles || onShelf || f.pending[d] != nil {
+	_, onShelf := f.shelves[f.filling].places[d]
+	if _, isPending := f.pending[d]; amongFiles || onShelf || isPending {
 		return nil
 	}
-	if f.pendingBytes += len(data); f.filling == filesShelf && f.chunkBytes+int64(f.pendingBytes) > f.maxBytes {
-		return fmt.Errorf("%w: %w: their old contents fill %d MiB; raise --disk-mib", ErrProgram, pack.ErrFull, f.maxBytes>>20)
+	if f.pendingBytes += len(data); f.filling == filesShelf && f.chunkBytes+int64(f.pendingBytes) > maxBytes {
+		return fmt.Errorf("%w: %w: their old contents fill %d MiB; raise --disk-mib", ErrProgram, pack.ErrFull, maxBytes>>20)
 	}
 	f.pending.Put(d, data)
-	if f.pendingBytes < maxPendingBytes && len(f.pending) < maxFrameChunks {
+	if f.order = append(f.order, d); f.pendingBytes < maxPendingBytes && len(f.pending) < maxFrameChunks {
 		return nil
 	}
 	if _, err := f.Write(nil); err != nil {
@@ -297,7 +315,12 @@ func (f *chunkFile) Put(d chunk.Digest, data []byte) error {
 
 // Get implements [chunk.Source].
 func (f *chunkFile) Get(d chunk.Digest) ([]byte, error) {
-	for i := range f.shelves {
+	if place, ok := f.shelves[filesShelf].places[d]; ok {
+		if data := f.read(place.offset, place.size); data != nil && xxh3.Hash(data) == place.checksum {
+			return data, nil
+		}
+	}
+	for i := filesShelf + 1; i < len(f.shelves); i++ {
 		if place, ok := f.shelves[i].places[d]; ok {
 			if data := f.readChunk(d, place); data != nil {
 				return data, nil
@@ -306,6 +329,11 @@ func (f *chunkFile) Get(d chunk.Digest) ([]byte, error) {
 	}
 	return f.pending.Get(d)
 }
+
+// beyondLimit is the store for a docket, which is ours and must not make the program fail. It has about 600 bytes for each file.
+type beyondLimit struct{ *chunkFile }
+
+func (s beyondLimit) Put(d chunk.Digest, data []byte) error { return s.putWithin(math.MaxInt64, d, data) }
 
 // beside is a store for a replay, which need not keep the files that the trace file has already.
 type beside struct {

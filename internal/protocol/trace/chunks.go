@@ -96,41 +96,13 @@ func (h honest) addPacks(ctx context.Context, job Job, q *pb.Question, sh *shape
 		last = q.Reruns[0].LastState
 	}
 	if q.Kind == pb.QuestionKind_QUESTION_KIND_DELIVERY {
-		if err := sh.packOutput(answer, job, states[len(states)-1], r.reason); err != nil {
+		if err := r.addOutput(answer); err != nil {
 			return err
 		}
 		states = states[:len(states)-1]
 	}
 	if len(states) > 0 {
 		answer.Chunks, err = h.gather(ctx, job, states[0], Span{sh.opened[0] + 1, last})
-	}
-	return err
-}
-
-// packOutput gives an answer the output of a run's last state.
-func (g Layout) packOutput(answer *pb.Answer, job Job, state []byte, reason string) error {
-	end, ok := g.ParseEnd(state)
-	if !ok {
-		return errors.New("the run has not come to its end")
-	}
-	files := job.ForProgram().Files
-	if err := files.Restore(end.files); err != nil {
-		return err
-	}
-	return job.addOutput(answer, job.Disk, files, end, reason)
-}
-
-// addOutput gives an answer the pack of a job's files, their description, and the job's report.
-// If the run is paused, the pack also has the state that the note's reason names.
-func (job Job) addOutput(answer *pb.Answer, disk pack.Disk, files *folder.Folder, e End, reason string) (err error) {
-	answer.Output, answer.Files, err = pack.OutputWith(disk, files, func(into chunk.Store) (err error) {
-		if e.Paused {
-			answer.PausedState, err = job.copyState(into, e, reason)
-		}
-		return err
-	})
-	if err == nil {
-		answer.Asked, err = files.Report()
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -172,14 +173,20 @@ func (p *padding) complete(subtree Span, f frontier) Hash {
 	return p.hash(subtree, func(Span) Hash { return pop(&f.peaks) })
 }
 
-// The trace file of a run that ended stops after the hashes of its last recorded
-// stretch, with a note. The note has the size of the end's bytes, those bytes, and the
-// reason for a failure, padded with zeros. Its own digest follows, so that nothing else passes for it.
+// The trace file of a run that ended stops after the hashes of its last recorded stretch, with a note. The note has the size of the
+// end's bytes, those bytes, the name of an executable's docket (output.go), and the reason for a failure, padded with zeros.
+// Its own digest follows, so that nothing else passes for it.
+type note struct {
+	state  []byte
+	reason string
+	docket chunk.Ref
+}
+
 const (
 	// MaxReasonBytes is where the reason for a failure is cut off.
 	MaxReasonBytes = 500
 	// NoteBytes is the size of the note, with its digest.
-	NoteBytes = 1 + MaxEndBytes + MaxReasonBytes + sha256.Size
+	NoteBytes = 1 + MaxEndBytes + chunk.RefBytes + MaxReasonBytes + sha256.Size
 )
 
 // appendEnd appends the size of an end's bytes, and those bytes, padded with zeros to one size.
@@ -187,23 +194,25 @@ func appendEnd(to, state []byte) []byte {
 	return append(append(append(to, byte(len(state))), state...), make([]byte, MaxEndBytes-len(state))...)
 }
 
-func encodeNote(state []byte, reason string) []byte {
-	note := append(appendEnd(nil, state), make([]byte, MaxReasonBytes)...)
-	copy(note[1+MaxEndBytes:], reason)
-	digest := sha256.Sum256(note)
-	return append(note, digest[:]...)
+func encodeNote(n note) []byte {
+	reason := make([]byte, MaxReasonBytes)
+	copy(reason, n.reason)
+	encoded := append(n.docket.Append(appendEnd(nil, n.state)), reason...)
+	digest := sha256.Sum256(encoded)
+	return append(encoded, digest[:]...)
 }
 
 // readNote returns false if the trace file does not end with a sound note.
-func (g Layout) readNote(traceFile File) (e End, reason string, ok bool) {
-	note := make([]byte, NoteBytes)
+func readNote(traceFile File) (n note, ok bool) {
+	encoded := make([]byte, NoteBytes)
 	if at := traceFile.Size() - int64(NoteBytes); at >= 0 {
-		traceFile.ReadAt(note, at) // if this fails, the digest will not fit
+		traceFile.ReadAt(encoded, at) // if this fails, the digest will not fit
 	}
-	note, digest := note[:NoteBytes-sha256.Size], note[NoteBytes-sha256.Size:]
-	if sha256.Sum256(note) != Hash(digest) {
-		return End{}, "", false
+	encoded, digest := encoded[:NoteBytes-sha256.Size], encoded[NoteBytes-sha256.Size:]
+	if sha256.Sum256(encoded) != Hash(digest) {
+		return n, false
 	}
-	e, ok = g.ParseEnd(note[1:][:note[0]])
-	return e, string(bytes.TrimRight(note[1+MaxEndBytes:], "\x00")), ok
+	rest := encoded[1+MaxEndBytes:]
+	docket, err := chunk.ParseRef(rest[:chunk.RefBytes])
+	return note{encoded[1:][:encoded[0]], string(bytes.TrimRight(rest[chunk.RefBytes:], "\x00")), docket}, err == nil
 }

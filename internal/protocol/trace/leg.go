@@ -3,11 +3,9 @@ package trace
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -140,39 +138,32 @@ func (m *Machine) restoreStart() error {
 	return err
 }
 
-// keepState puts an executable's state in the job's store, and then that state's bytes with a list of its chunks. It
-// returns the name of the list, for the note on the trace file. So a delivery needs no instance.
-func (m *Machine) keepState() (string, error) {
-	var digests []byte
-	m.job.Chunks.OnPut = func(d chunk.Digest) { digests = append(digests, d[:]...) }
-	state, err := m.instance.Save(true)
-	if m.job.Chunks.OnPut = nil; err != nil {
-		return "", err
+// keepState puts an executable's state in the job's store. It returns that state, and its chunks.
+func (m *Machine) keepState() (state []byte, chunks []chunk.Digest, err error) {
+	if _, err := m.files.Save(true); err != nil {
+		return nil, nil, err
 	}
-	list, err := chunk.SaveBytes(m.job.Chunks, slices.Concat(state, digests), true)
-	return hex.EncodeToString(list.Append(nil)), err
+	m.job.Chunks.OnPut = func(d chunk.Digest) { chunks = append(chunks, d) }
+	defer func() { m.job.Chunks.OnPut = nil }()
+	if state, err = m.instance.Save(true); err == nil {
+		err = m.job.Chunks.Put(chunk.Sum(state), state) // so the blob's digest alone tells two starts apart
+	}
+	return bytes.Clone(state), chunks, err
 }
 
-// copyState returns a state that has been kept, and copies its chunks and those of the job's own files. It does not
+// copyState copies the chunks of the job's own files, and then those of a state that has been kept. It does not
 // leave out those that an input has too: evidence comes without the inputs, and must give the same blob.
-func (job Job) copyState(into chunk.Store, e End, name string) (state []byte, err error) {
-	g, _ := LayoutOf(job.Task.Spec)
-	copier := pack.Recorder{From: job.Chunks, Into: into}
-	files := folder.New(pack.NewStack(chunk.Map{}, copier), nil, g.diskBytes)
-	encoded, _ := hex.DecodeString(name) // if that fails, it does not parse
-	ref, err := chunk.ParseRef(encoded)
-	if err := errors.Join(err, files.Restore(e.files), files.ReadOwn()); err != nil {
-		return nil, err
+func (m *Machine) copyState(into chunk.Store, chunks []chunk.Digest) error {
+	copier := pack.Recorder{From: m.job.Chunks, Into: into}
+	files := folder.New(pack.NewStack(chunk.Map{}, copier), nil, m.layout.diskBytes)
+	state, err := m.files.Save(true)
+	if err := errors.Join(err, files.Restore(state), files.ReadOwn()); err != nil {
+		return err
 	}
-	list, err := chunk.LoadBytes(job.Chunks, ref, g.chunkBytes(1))
-	if err != nil {
-		return nil, err
-	}
-	for digest := range slices.Chunk(list[g.stateBytes:], len(chunk.Digest{})) {
-		if _, err := copier.Get(chunk.Digest(digest)); err != nil {
-			return nil, err
+	for _, d := range chunks {
+		if _, err := copier.Get(d); err != nil {
+			return err
 		}
 	}
-	state = bytes.Clone(list[:g.stateBytes])
-	return state, into.Put(chunk.Sum(state), state) // so the blob's digest alone tells two starts apart
+	return nil
 }

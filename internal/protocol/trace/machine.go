@@ -7,10 +7,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
-	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/program"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // A Machine is an instance for which a failure, or an executable's exit, is one more state, an [End].
@@ -30,9 +29,13 @@ type Machine struct {
 
 	end      *End // nil while the run goes on
 	endState []byte
-	reason   string // of a failure, or the list of a paused state's chunks, unless the end was restored
+	reason   string // of a failure, unless the end was restored
 	atBound  bool   // the failure is that the program had not exited
 	stopped  bool   // its keeper has wished for [AnEnd]
+
+	// dockets is nil unless its output is to be delivered from a trace file (output.go).
+	dockets chunk.Store
+	docket  chunk.Ref
 }
 
 // Start returns a machine at the job's state 0, having checked that the job
@@ -112,13 +115,8 @@ func (m *Machine) endAs(e End) (err error) {
 		if e.files, err = m.files.Save(false); err != nil {
 			return err
 		}
-		if e.Paused {
-			if m.reason, err = m.keepState(); err != nil {
-				return err
-			}
-		}
-		var delivery pb.Answer
-		if err := m.job.addOutput(&delivery, pack.Discard, m.files, e, m.reason); err != nil {
+		delivery, err := m.describeOutput(e.Paused)
+		if err != nil {
 			return err
 		}
 		e.Listing, e.Output = Hash(delivery.Files.Sha256), NameOfOutput(delivery.Output, delivery.Files, delivery.Asked)

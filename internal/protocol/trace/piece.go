@@ -147,12 +147,13 @@ func (h honest) leap(r *recording, m *Machine, state []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: going on from a piece: %v", program.ErrUnfit, err)
 	}
+	there.dockets = m.dockets
 	if *m = *there; m.end == nil {
 		r.tellPrefix(m.job.Keeper)
 		return nil
 	}
 	if _, err = m.Save(true); err == nil {
-		_, err = r.chunks.Write(encodeNote(m.endState, ""))
+		err = m.writeNote(r.chunks)
 	}
 	return err
 }

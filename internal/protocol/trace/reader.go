@@ -18,7 +18,7 @@ type reader struct {
 
 	// If the run has an end:
 	end     *End
-	reason  string
+	note
 	padding *padding
 }
 
@@ -32,8 +32,9 @@ func newReader(g Layout, traceFile File) (*reader, error) {
 	if r.fileLayout, r.inheritedLeaves, err = readFileLayout(g, r.traceFile); err != nil {
 		return nil, err
 	}
-	if end, reason, ended := g.readNote(r.traceFile); ended {
-		r.end, r.reason, r.padding = &end, reason, g.paddingAfter(end, r.sumsBytes)
+	n, sound := readNote(r.traceFile)
+	if end, ended := g.ParseEnd(n.state); sound && ended {
+		r.end, r.note, r.padding = &end, n, g.paddingAfter(end, r.sumsBytes)
 	} else if g.toExit { // nothing else says where it stops, and its bound may be too far to search
 		return nil, errors.Join(errors.New("the trace file has lost its end"), r.err)
 	}

@@ -76,7 +76,9 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 	if err != nil {
 		return root, nil, fmt.Errorf("opening the trace file: %w", err)
 	}
-	r.tellPrefix(job.Keeper)
+	if r.tellPrefix(job.Keeper); chunks != nil { // only now, since to resume may cut the file back
+		m.dockets = beyondLimit{chunks}
+	}
 
 	most := min(cmp.Or(job.Checkpoints, MaxCheckpoints), g.checkpointsWithin(Forever))
 	pace := pace{g, chunks, most, time.Now().Add(g.firstCheckpoint(shareOf(job.Task.Spec)) - g.checkpointGap()), m.at, time.Now()}
@@ -99,7 +101,7 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 		switch _, err = traceFile.Write(record); {
 		case err != nil:
 		case m.end != nil:
-			_, err = traceFile.Write(encodeNote(state, m.reason))
+			err = m.writeNote(traceFile)
 		case rootOnly || !r.isCheckpoint(stretch):
 		case uint64(len(state)) != g.stateBytes: // it cannot be restored, and must not move all that follows
 			_, err = traceFile.Write(make([]byte, g.stateBytes))

@@ -117,7 +117,7 @@ type Prover interface {
 
 	// Reply answers from a finished trace file, whatever has become of it. The answer
 	// is unsigned, and states[i] are the bytes of answer.States[i]. The job's
-	// disk has the answer's packs. If it would not fit ask.Root, the answer says only
+	// disk has the answer's chunks, and [OpenOutput] gives its output. If it would not fit ask.Root, the answer says only
 	// that it is unavailable, with an excuse if the program may be the cause.
 	Reply(ctx context.Context, job Job, ask *pb.Ask, traceFile File) (answer *pb.Answer, states [][]byte, err error)
 }

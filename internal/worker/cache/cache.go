@@ -41,6 +41,8 @@ type Config struct {
 	Needs func() Needs
 	// InPlace, if set, checks and opens a blob on this machine's own disk. The cache then makes no copies.
 	InPlace func(context.Context, *pb.Content) (*os.File, error)
+	// Make writes a blob from the file that [Cache.KeepMaker] was given.
+	Make func(to io.Writer, maker string) error
 	// SpareBytes is set aside for the files that are not needed.
 	SpareBytes int64
 	Log        *slog.Logger
@@ -244,6 +246,7 @@ func (ca *Cache) fill(ctx context.Context, c *pb.Content, path string) error {
 	if err != nil {
 		return err
 	}
+	ca.fromMaker(ctx, c, part)
 	err = ca.persist(ctx, c, func(f transfer.Fetch) error {
 		f.Reuse = ca.lists.Reuse(f.List, func(d piece.Digest) (piece.Blob, error) { return os.Open(ca.path(d[:])) })
 		if err := f.ToFile(ctx, part); err != nil {

@@ -56,10 +56,11 @@ func (ca *Cache) trim(keepSome bool) {
 	var allBytes, keptBytes int64
 	for _, entry := range entries {
 		info, err := entry.Info()
-		if err != nil || info.IsDir() || !ownName.MatchString(strings.TrimSuffix(entry.Name(), partSuffix)) {
+		blob := strings.TrimSuffix(strings.TrimSuffix(entry.Name(), partSuffix), makerSuffix)
+		if err != nil || info.IsDir() || !ownName.MatchString(blob) {
 			continue
 		}
-		if allBytes += info.Size(); !needed[filepath.Join(ca.cfg.Dir, strings.TrimSuffix(entry.Name(), partSuffix))] {
+		if allBytes += info.Size(); !needed[filepath.Join(ca.cfg.Dir, blob)] {
 			spare = append(spare, info)
 		}
 	}

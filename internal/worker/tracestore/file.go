@@ -62,8 +62,26 @@ func (s *Store) create(path string) (*os.File, error) {
 }
 
 // Read returns a trace's trace file. The caller must Close it before freeing the trace.
-func (s *Store) Read(trace *Trace) (*File, error) {
-	f, err := os.Open(s.path(trace.name))
+func (s *Store) Read(trace *Trace) (*File, error) { return open(s.path(trace.name), trace) }
+
+// Lend returns the path of a sealed trace's file, for the caller to link. It must be called before anything else has the trace.
+func (s *Store) Lend(trace *Trace) string {
+	trace.lent = true
+	return s.path(trace.name)
+}
+
+// ReadLent is [Store.Read] for such a link. After a restart the file may have become that of another run.
+func ReadLent(path string) (*Trace, *File, error) {
+	trace, err := read(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	f, err := open(path, trace)
+	return trace, f, err
+}
+
+func open(path string, trace *Trace) (*File, error) {
+	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}

@@ -55,6 +55,7 @@ type file struct {
 	sizeBytes int64
 	saved     bool // it has a bookmark
 	listed    bool // the directory has been synced since it was created
+	lent      bool // it may have a second name, so no other run may write over it
 }
 
 type spare struct {
@@ -140,7 +141,7 @@ func (s *Store) take() file {
 func (s *Store) release(f file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f.saved || s.Frugal || len(s.spares) >= maxSpares || s.spareBytes+f.sizeBytes > maxSpareBytes {
+	if f.saved || f.lent || s.Frugal || len(s.spares) >= maxSpares || s.spareBytes+f.sizeBytes > maxSpareBytes {
 		s.remove(f)
 		return
 	}

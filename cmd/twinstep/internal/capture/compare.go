@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
@@ -360,5 +361,9 @@ func rehearseJob(ctx context.Context, runner sandbox.Runner, job trace.Job, dir 
 	if f.Files == nil {
 		return 0, fmt.Errorf("the referee could not repeat a worker's run of it: %v", f)
 	}
-	return took, SaveEnding(sandbox.Ending{Output: f.Output, Files: f.Files}, job.Disk, dir)
+	output, err := trace.OpenOutput(spec, job.Disk, traceFile)
+	if err != nil {
+		return 0, err
+	}
+	return took, client.SaveFiles(output, f.Files, dir)
 }

@@ -226,7 +226,7 @@ func (x *index) eachFile(maxBytes uint64, everything bool, visit Visitor) error 
 			return fmt.Errorf("%w: its files are too large", chunk.ErrMalformed)
 		}
 		maxBytes -= size
-		if err := visit(e.name, size, io.NewSectionReader(e.contents, 0, int64(size))); err != nil {
+		if err := visit(e.name, size, e.contents.Reader()); err != nil {
 			return err
 		}
 	}

@@ -45,17 +45,43 @@ func (c *Catalogue) AddFile(name string, size, offset uint64, contents io.Reader
 
 // Add is [Catalogue.AddFile] for contents that have no name in the pack.
 func (c *Catalogue) Add(size, offset uint64, contents io.Reader) (chunk.Ref, error) {
-	var leaves []chunk.Digest
 	piece := make([]byte, min(size, chunk.MaxBytes))
-	for at := uint64(0); at < size; at += uint64(len(piece)) {
-		piece = piece[:min(size-at, chunk.MaxBytes)]
-		if _, err := io.ReadFull(contents, piece); err != nil {
+	return c.addLeaves(size, offset, func(_ uint64, size int) (chunk.Digest, error) {
+		_, err := io.ReadFull(contents, piece[:size])
+		return chunk.Sum(piece[:size]), err
+	})
+}
+
+// addLeaves asks next for the digest of each piece of some contents, in order.
+func (c *Catalogue) addLeaves(size, offset uint64, next func(at uint64, size int) (chunk.Digest, error)) (chunk.Ref, error) {
+	var leaves []chunk.Digest
+	for at := uint64(0); at < size; at += chunk.MaxBytes {
+		n := int(min(size-at, chunk.MaxBytes))
+		d, err := next(at, n)
+		if err != nil {
 			return chunk.Ref{}, err
 		}
-		d := chunk.Sum(piece)
-		c.places[d], leaves = place{int64(offset + at), uint32(len(piece))}, append(leaves, d)
+		c.places[d], leaves = place{int64(offset + at), uint32(n)}, append(leaves, d)
 	}
 	return chunk.Ref{Size: size, Root: chunk.Join(c.trees, leaves)}, nil
+}
+
+// copyFile is [Catalogue.AddFile] for one that is in chunks already, and that it writes to out.
+func (c *Catalogue) copyFile(name string, offset uint64, contents chunk.Reader, recipe *Recipe, out io.Writer) (err error) {
+	c.files[name], err = c.addLeaves(uint64(contents.Size()), offset, func(at uint64, size int) (chunk.Digest, error) {
+		d, data, err := contents.Leaf(at)
+		if err != nil {
+			return d, fmt.Errorf("reading %s: %w", name, err)
+		}
+		stored := min(len(data), size)
+		if recipe.expect(d, stored, size-stored); len(data) != size { // the pack has whole pieces, and so another chunk
+			data = append(data[:stored:stored], make([]byte, size-stored)...)
+			d = chunk.Sum(data)
+		}
+		_, err = out.Write(data)
+		return d, err
+	})
+	return err
 }
 
 // AddDir adds a directory, which is needed only if it is empty.
@@ -152,15 +178,15 @@ func EachFile(disk Disk, c *pb.Content, root []byte, visit folder.Visitor) error
 
 // Output makes a pack of the files that a job has written. It is also a plain tar
 // archive, so anything can unpack it, and a later job can mount it as it is.
-func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) { return OutputWith(disk, f) }
+func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) { return OutputWith(disk, f, nil) }
 
-// OutputWith is [Output] with more chunks, which follow the archive.
-func OutputWith(disk Disk, f *folder.Folder, more ...func(into chunk.Store) error) (*pb.Content, *pb.Files, error) {
+// OutputWith is [Output] with more chunks, which follow the archive. It fills in the recipe, unless that is nil.
+func OutputWith(disk Disk, f *folder.Folder, recipe *Recipe, more ...func(into chunk.Store) error) (*pb.Content, *pb.Files, error) {
 	labels, err := f.Labels()
 	if err != nil {
 		return nil, nil, err
 	}
-	c, files, err := archive(disk, f.EachOutput, labels, more...)
+	c, files, err := archive(disk, f.EachOutput, labels, recipe, more...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -168,9 +194,10 @@ func OutputWith(disk Disk, f *folder.Folder, more ...func(into chunk.Store) erro
 	return c, files, nil
 }
 
-// archive packs the files that each visits, which must come in the order of their names.
-func archive(disk Disk, each func(folder.Visitor) error, labels map[string]folder.Label, more ...func(into chunk.Store) error) (*pb.Content, *pb.Files, error) {
+// archive packs the files that each visits, which must come in the order of their names, each as a [chunk.Reader].
+func archive(disk Disk, each func(folder.Visitor) error, labels map[string]folder.Label, recipe *Recipe, more ...func(into chunk.Store) error) (*pb.Content, *pb.Files, error) {
 	w, catalogue, listed := NewWriter(disk), NewCatalogue(), newListing()
+	w.recipe = recipe
 	out := tar.NewWriter(w)
 	err := each(func(name string, size uint64, contents io.Reader) error {
 		header := headerOf(name, size, labels[name])
@@ -181,7 +208,7 @@ func archive(disk Disk, each func(folder.Visitor) error, labels map[string]folde
 			return err
 		}
 		whole := sha256.New()
-		if err := catalogue.AddFile(name, size, uint64(w.size), io.TeeReader(contents, io.MultiWriter(out, whole))); err != nil {
+		if err := catalogue.copyFile(name, uint64(w.size), contents.(chunk.Reader), recipe, io.MultiWriter(out, whole)); err != nil {
 			return err
 		}
 		return listed.add(name, size, whole.Sum(nil))

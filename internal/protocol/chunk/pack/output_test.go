@@ -6,21 +6,28 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 )
+
+func holding(text string) chunk.Reader {
+	a := chunk.Open(chunk.Map{}, chunk.Ref{})
+	a.WriteAt([]byte(text), 0)
+	return a.Reader()
+}
 
 // sampleOutput has names that take each kind of tar header.
 func sampleOutput(t testing.TB) []byte {
 	disk := MemoryDisk{}
 	c, _, err := archive(disk, func(visit folder.Visitor) error {
 		for _, name := range []string{"a", strings.Repeat("deep/", 30) + "b", strings.Repeat("long", 60), "température"} {
-			if err := visit(name, uint64(len(name)), strings.NewReader(name)); err != nil {
+			if err := visit(name, uint64(len(name)), holding(name)); err != nil {
 				return err
 			}
 		}
 		return nil
-	}, nil)
+	}, nil, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,8 +47,8 @@ func TestTheOrderOfAnOutputsFilesIsPartOfItsName(t *testing.T) {
 	names := map[string]bool{}
 	for _, ranks := range []map[string]folder.Label{nil, {"a": {Rank: 1e9}, "b": {Rank: 2e9}}, {"a": {Rank: 2e9}, "b": {Rank: 1e9}}, {"a": {Executable: true}}} {
 		c, _, err := archive(Discard, func(visit folder.Visitor) error {
-			return errors.Join(visit("a", 0, strings.NewReader("")), visit("b", 0, strings.NewReader("")))
-		}, ranks)
+			return errors.Join(visit("a", 0, holding("")), visit("b", 0, holding("")))
+		}, ranks, nil)
 		if err != nil || names[string(c.Sha256)] {
 			t.Errorf("%v has the name %x: %v", ranks, c.GetSha256(), err)
 		}

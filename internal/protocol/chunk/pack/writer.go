@@ -21,6 +21,7 @@ type Writer struct {
 	hash   hash.Hash // nil if it will never be a pack
 	size   int64
 	places map[chunk.Digest]place
+	recipe *Recipe
 }
 
 // NewWriter returns a writer that has no chunks yet.
@@ -61,6 +62,7 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 	if w.hash != nil {
 		w.hash.Write(p[:n])
 	}
+	w.recipe.wrote(p[:n])
 	w.size += int64(n)
 	return n, err
 }
@@ -71,6 +73,7 @@ func (w *Writer) Put(d chunk.Digest, data []byte) error {
 		return nil
 	}
 	w.places[d] = place{w.size, uint32(len(data))}
+	w.recipe.expect(d, len(data), 0)
 	_, err := w.Write(data)
 	return err
 }

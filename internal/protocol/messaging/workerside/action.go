@@ -52,8 +52,8 @@ type Reply struct {
 }
 
 // Upload gives the current node those of States that are blobs. Bytes[i] is
-// what States[i] names. The Packs are blobs that come from the latest reply from
-// Trace. It ends with [Planner.Uploaded].
+// what States[i] names. The Packs are blobs that come from Trace, and from the latest reply
+// from it. It ends with [Planner.Uploaded], [Planner.NoRoomFor] or [Planner.Spoiled].
 type Upload struct {
 	ID     ID
 	States []*pb.Content
@@ -63,13 +63,15 @@ type Upload struct {
 	// EndsLeg says that the output is a whole state, and so has much in common with the one that its leg started from.
 	EndsLeg bool
 	Trace   ID
+	Task    *pb.Task
+	Ask     *pb.Ask
 }
 
 // Stop cuts work short. The work still has to end: with [Planner.Stopped], or
 // with its usual event if it was too late to stop it.
 type Stop struct{ ID ID }
 
-// Free discards a trace. No reply is reading it.
+// Free discards a trace. No reply or upload is reading it.
 type Free struct{ Trace ID }
 
 // Send sends a report, or loses it.

@@ -91,6 +91,14 @@ func (a *Planner) Uploaded(now time.Time, id ID, ok bool) {
 	}
 }
 
+// Spoiled ends an [Upload] whose bytes this machine's disk has damaged. The signed answer that says so replaces the one that named them.
+func (a *Planner) Spoiled(id ID, unavailable *pb.Answer) {
+	a.end(id)
+	if q := find(a.questions, func(q *question) bool { return q.upload == id }); q != nil {
+		q.upload, q.answer, q.states, q.hasBlobs = None, unavailable, nil, false
+	}
+}
+
 // NoRoomFor ends an [Upload] that the node's disk could not take. That may last for hours, while smaller answers would
 // fit. So such answers take turns with those that wait. It reports whether this one is forgotten, to be made again.
 func (a *Planner) NoRoomFor(now time.Time, id ID) (forgotten bool) {
@@ -199,7 +207,8 @@ func (a *Planner) traceFor(ask *pb.Ask) ID {
 
 func (a *Planner) planUpload(now time.Time, q *question) {
 	if q.hasBlobs && !q.uploaded && q.upload == None && a.link.up && a.count(uploading) < maxUploads && a.due(now, q.retryAt) {
-		q.upload = a.begin(uploading, None)
-		a.do(Upload{q.upload, q.answer.States, q.states, content.PackBlobs(q.answer), q.answer.Output, len(q.answer.PausedState) > 0, a.traceFor(q.ask)})
+		from := a.traceFor(q.ask)
+		q.upload = a.begin(uploading, from)
+		a.do(Upload{q.upload, q.answer.States, q.states, content.PackBlobs(q.answer), q.answer.Output, len(q.answer.PausedState) > 0, from, q.task, q.ask})
 	}
 }
