@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"math/bits"
 	"os"
 	"strings"
@@ -135,6 +136,13 @@ func (s *side) answer(q *pb.Question) Case {
 	answer, states, err := s.prover.Reply(context.Background(), s.job, ask, &s.traceFile)
 	if err != nil {
 		answer = &pb.Answer{Unavailable: true}
+	}
+	if content.IsBlob(answer.Output) { // as an upload does
+		output, draft := must(io.ReadAll(must(s.output()))), must(s.job.Disk.Draft())
+		if must(draft.Write(output)); !content.Names(answer.Output, output) {
+			panic("the trace gives another output than its answer names")
+		}
+		must(0, draft.Keep(answer.Output))
 	}
 	return Case{Job: s.job, Ask: ask, Answer: answer, Certificate: testCertificate(), Load: func(c *pb.Content) ([]byte, error) {
 		for i, state := range answer.States {
