@@ -333,7 +333,9 @@ func (f *chunkFile) Get(d chunk.Digest) ([]byte, error) {
 // beyondLimit is the store for a docket, which is ours and must not make the program fail. It has about 600 bytes for each file.
 type beyondLimit struct{ *chunkFile }
 
-func (s beyondLimit) Put(d chunk.Digest, data []byte) error { return s.putWithin(math.MaxInt64, d, data) }
+func (s beyondLimit) Put(d chunk.Digest, data []byte) error {
+	return s.putWithin(math.MaxInt64, d, data)
+}
 
 // beside is a store for a replay, which need not keep the files that the trace file has already.
 type beside struct {

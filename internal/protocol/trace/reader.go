@@ -17,7 +17,7 @@ type reader struct {
 	inheritedLeaves []byte
 
 	// If the run has an end:
-	end     *End
+	end *End
 	note
 	padding *padding
 }

@@ -178,7 +178,9 @@ func EachFile(disk Disk, c *pb.Content, root []byte, visit folder.Visitor) error
 
 // Output makes a pack of the files that a job has written. It is also a plain tar
 // archive, so anything can unpack it, and a later job can mount it as it is.
-func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) { return OutputWith(disk, f, nil) }
+func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) {
+	return OutputWith(disk, f, nil)
+}
 
 // OutputWith is [Output] with more chunks, which follow the archive. It fills in the recipe, unless that is nil.
 func OutputWith(disk Disk, f *folder.Folder, recipe *Recipe, more ...func(into chunk.Store) error) (*pb.Content, *pb.Files, error) {
