@@ -33,7 +33,12 @@ type child struct {
 	said   func([]byte)
 	output lastWords
 	buffer []byte // for its requests, and for what it reads
+
+	freeWindow func() // nil if it has none
 }
+
+// windowVariable is set for a child that has a window.
+const windowVariable = "TWINSTEP_WINDOW"
 
 func startChild(cfg Config) (*child, error) {
 	path := "/proc/self/exe" // which is still this binary after an upgrade has replaced the file
@@ -54,16 +59,31 @@ func startChild(cfg Config) (*child, error) {
 			c.cmd.Env = append(c.cmd.Env, name+"="+value)
 		}
 	}
+	file, window, free := newWindow()
+	if file != nil {
+		defer file.Close()
+		c.cmd.ExtraFiles, c.cmd.Env, c.freeWindow = []*os.File{file}, append(c.cmd.Env, windowVariable+"=1"), free
+	}
 	in, out, err := startConnected(c.cmd)
 	if err != nil {
+		c.closeWindow()
 		return nil, fmt.Errorf("%w: starting a process: %w", program.ErrUnfit, err)
 	}
 	c.wire, c.from = newWire(in, out), in
+	c.window = window
 	return c, nil
+}
+
+func (c *child) closeWindow() {
+	if c.freeWindow != nil {
+		c.freeWindow()
+		c.freeWindow = nil
+	}
 }
 
 // end may be called twice.
 func (c *child) end() {
+	defer c.closeWindow()
 	if c.cmd.ProcessState == nil {
 		c.from.Close()
 		c.cmd.Process.Kill()
@@ -162,6 +182,8 @@ func (c *child) grant(k kind, request []byte, s *services) error {
 		c.send(field, data)
 	case (k == reached || k == askWish || k == saved || k == hinted || k == askPiece) && s.keeper != nil:
 		return c.serveKeeper(k, request, s.keeper)
+	case k == readFile && c.window != nil:
+		c.send(field, number(uint64(len(s.read(request, c.window)))))
 	case k == readFile:
 		c.send(field, s.read(request, c.buffer))
 	default:

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math"
@@ -201,10 +202,16 @@ func (f *farFile) ReadAt(p []byte, offset int64) (n int, err error) {
 func (f *farFile) fetch(offset int64, wanted int) error {
 	f.send(readFile, f.handle, number(uint64(offset)), number(uint64(wanted)))
 	_, size, err := f.next()
+	var from io.Reader = f.in
+	if err == nil && f.window != nil {
+		var count []byte
+		count, err = f.read(size)
+		from, size = bytes.NewReader(f.window), numberIn(count)
+	}
 	if err != nil || size == 0 {
 		return io.EOF
 	}
 	f.ahead, f.aheadAt = slices.Grow(f.ahead[:0], int(size))[:size], offset
-	_, err = io.ReadFull(f.in, f.ahead)
+	_, err = io.ReadFull(from, f.ahead)
 	return err
 }

@@ -34,6 +34,12 @@ func Serve(prover func(p program.Program, say io.Writer) trace.Prover) error {
 	// A broken pipe is noticed where it is written to.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGPIPE)
 	s := &server{wire: newWire(os.Stdin, os.Stdout), prover: prover}
+	if os.Getenv(windowVariable) != "" {
+		var err error
+		if s.window, err = mapWindow(); err != nil {
+			return err
+		}
+	}
 	var fields [][]byte
 	for {
 		k, size, err := s.next()

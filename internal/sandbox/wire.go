@@ -75,6 +75,9 @@ var errGarbled = errors.New("the program's process is talking nonsense")
 type wire struct {
 	in   *bufio.Reader
 	head [frameHeadBytes]byte
+	// window, unless it is nil, is memory that both ends share. The parent reads files straight into it, and answers with
+	// their size alone. That spares four copies of each byte (journal/each-byte-once.md). The parent never reads it.
+	window []byte
 
 	mu  sync.Mutex
 	out *bufio.Writer
