@@ -93,7 +93,7 @@ func ToKeep(spec *pb.Spec, c *pb.Capacity, run time.Duration) Usage {
 // AfterRun is [ToKeep] for a run whose trace file has the size that [TraceMiB] gave. A short run seldom comes near its job's limits.
 // If it kept all that was reserved, a few dozen that wait for their checks would fill a disk on paper, and leave the slots idle.
 func AfterRun(spec *pb.Spec, c *pb.Capacity, run time.Duration, traceMiB uint32) Usage {
-	const copies = 4 // an answer packs the output again, and the rest is to spare
+	const copies = 4 // an answer may pack a state, and the rest is to spare
 	r := ToKeep(spec, c, run)
 	if traceMiB > 0 && trace.CheckpointsWithin(spec, run) == 0 {
 		r.DiskBytes = min(r.DiskBytes, ToStage(spec).DiskBytes+copies*uint64(traceMiB)<<20)

@@ -330,7 +330,7 @@ func (f *chunkFile) Get(d chunk.Digest) ([]byte, error) {
 	return f.pending.Get(d)
 }
 
-// beyondLimit is the store for a docket, which is ours and must not make the program fail. It has about 600 bytes for each file.
+// beyondLimit is the store for a docket, which is ours and must not make the program fail. It has each file's tar header.
 type beyondLimit struct{ *chunkFile }
 
 func (s beyondLimit) Put(d chunk.Digest, data []byte) error {

@@ -27,7 +27,7 @@ func (ca *Cache) fromMaker(ctx context.Context, c *pb.Content, part *os.File) {
 	if _, err := os.Stat(maker); err != nil {
 		return
 	}
-	err := ca.cfg.Make(counted{ctx, ca, io.NewOffsetWriter(part, 0)}, maker)
+	err := ca.cfg.Make(&making{ctx, ca, io.NewOffsetWriter(part, 0), int64(c.Size)}, maker)
 	if ctx.Err() != nil {
 		return
 	} else if err != nil {
@@ -36,15 +36,18 @@ func (ca *Cache) fromMaker(ctx context.Context, c *pb.Content, part *os.File) {
 	os.Remove(maker)
 }
 
-// counted is a writer whose bytes count as progress, and that stops with its context.
-type counted struct {
-	ctx context.Context
-	ca  *Cache
-	to  io.Writer
+// A making is a blob that is being written. Its bytes count as progress, and it stops with its context.
+type making struct {
+	ctx  context.Context
+	ca   *Cache
+	to   io.Writer
+	left int64
 }
 
-func (w counted) Write(p []byte) (int, error) {
-	if err := w.ctx.Err(); err != nil {
+func (w *making) Write(p []byte) (int, error) {
+	if w.left -= int64(len(p)); w.left < 0 { // after a restart, the maker may have become another run's trace
+		return 0, errBadInput
+	} else if err := w.ctx.Err(); err != nil {
 		return 0, err
 	}
 	w.ca.count(int64(len(p)))
