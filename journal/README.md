@@ -164,6 +164,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The store hashes an upload](who-checks-an-upload.md) | 0.015 s of a node's time for a GB, against 1.8 s for reading it. |
 | [A node reads a large input in place, and tries it seldom](inputs-in-the-bucket.md) | 750 MB less, for an input of 100 MB. |
 | [A site's cache is nginx](site-cache.md) | 40 workers that ask together cause one fetch. |
+| [An output is sent from its trace](each-byte-once.md) | A worker hashes it 3 times and writes it once, against 9 and twice. |
+| [A sample should not cost a volunteer a whole state](samples-of-large-states.md) (not built) | By arithmetic, 82 trusted core-hours against 75, and no state on a thin link. |
 | [A piece is the unit of transfer, and not of storage](pieces.md) | A changed value sends 1% of a file. A GB costs the nodes 9.3 s, against 18. |
 | [Workers stage before they are given jobs](staging.md) | On slow links, 120 workers start in 1.1 of the links' time. Every job had needed a replay. |
 | [A wave grows with each worker that stages quickly](quick-turns.md) | Simulated, 1,000 workers have 5 MB after 2.4 s, against 10.6. The links need 1.8. |

@@ -12,6 +12,8 @@ Further tests and timings wait a second for each MiB that the last one read, and
 The second and third timings are only put off, so a batch that lasts some minutes still pays for them, and until then its deadlines rest on one sample.
 A timing's clock stands while it waits for the bucket, since a worker has the input on its disk.
 
+Since then, one test is enough, and a small batch has only that trial: see [the bug](bugs/b3-bytes-1-trials-of-a-far-input.md).
+
 A pack of 16 MiB or more is read in blocks of 256 KiB, of which a node keeps up to 256 MiB for a few minutes. So a dispute about one step no longer waits for 50 GB, and a node needs no disk for it.
 Such a read cannot tell a bad pack from a bad bucket. So after any error the node fetches the whole blob, checks it, and tries again, as it did before.
 

@@ -76,7 +76,7 @@ type wire struct {
 	in   *bufio.Reader
 	head [frameHeadBytes]byte
 	// window, unless it is nil, is memory that both ends share. The parent reads files straight into it, and answers with
-	// their size alone. That spares four copies of each byte (journal/each-byte-once.md). The parent never reads it.
+	// their size alone. That halves the copies of each byte (journal/each-byte-once.md). The parent never reads it.
 	window []byte
 
 	mu  sync.Mutex
