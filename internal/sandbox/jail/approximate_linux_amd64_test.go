@@ -37,6 +37,73 @@ func exactly(bits uint32, root bool) uint32 {
 }
 
 func TestApproximateInstructionsAreExactAndChangeNothingElse(t *testing.T) {
+	tryEachApproximation(t, nil, exactly)
+}
+
+func TestApproximateInstructionsGiveTheLabsDigitsAndChangeNothingElse(t *testing.T) {
+	tryEachApproximation(t, labsEstimates(t), image.HostsEstimate)
+}
+
+func labsEstimates(t testing.TB) *image.Estimates {
+	estimates, err := image.ParseEstimates(image.LabsEstimates())
+	if err != nil {
+		t.Fatal(err)
+	} else if estimates == nil {
+		t.Skip("this processor has no tables, so it may be emulated")
+	}
+	return estimates
+}
+
+func startWithEstimates(t testing.TB, code string, estimates *image.Estimates) *Process {
+	img, err := image.Load(image.Files{Executable: jailtest.Executable(code), Estimates: estimates}, 8<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return startImage(t, img)
+}
+
+// Each estimate is tried with each sign and exponent, and with random last bits.
+func TestEveryEstimateIsTheLabs(t *testing.T) {
+	const count, lastBits = jailtest.DataBytes / 4, 11
+	random := rand.New(rand.NewPCG(1, 2))
+	for opcode, ofRoot := range map[string]bool{"\x53": false, "\x52": true} {
+		// again: the instruction, from (%rdi) to %ymm0; vmovups %ymm0, (%rdi); add $32, %rdi; loop again
+		p := startWithEstimates(t, "\x90\xc4\xe1\x7c"+opcode+"\x07\xc5\xfc\x11\x07\x48\x83\xc7\x20\xe2\xf1"+trap, labsEstimates(t))
+		memory, _ := p.Memory(jailtest.DataAddr, jailtest.DataBytes)
+		var operands, results [count]uint32
+		for first := uint32(0); first < 1<<(32-lastBits); first += count {
+			for i := range operands {
+				operands[i] = (first+uint32(i))<<lastBits | random.Uint32N(1<<lastBits)
+			}
+			binary.Encode(memory, binary.LittleEndian, operands[:])
+			p.Regs.Rip, p.Regs.Rdi, p.Regs.Rcx = jailtest.CodeAddr, jailtest.DataAddr, count/8
+			expect(t, p, Trap)
+			binary.Decode(memory, binary.LittleEndian, results[:])
+			for i, operand := range operands {
+				if want := image.HostsEstimate(operand, ofRoot); results[i] != want {
+					t.Fatalf("%x of %08x is %08x, and on this processor %08x", opcode, operand, results[i], want)
+				}
+			}
+		}
+	}
+}
+
+func BenchmarkApproximation(b *testing.B) {
+	for name, estimates := range map[string]*image.Estimates{"dividing": nil, "tables": labsEstimates(b)} {
+		for form, code := range map[string]string{"vrsqrtps": "\xc4\xe1\x7c\x52\x07", "vrcpps": "\xc4\xe1\x7c\x53\x07", "rcpps": "\x2e\x40\x0f\x53\x07"} {
+			b.Run(form+"/"+name, func(b *testing.B) {
+				p := startWithEstimates(b, code+"\x48\xff\xce\x75\xf6"+trap, estimates) // dec %rsi; jnz
+				memory, _ := p.Memory(jailtest.DataAddr, 32)
+				binary.Encode(memory, binary.LittleEndian, []float32{1, 2, 3, 4, 5, 6, 7, 8})
+				p.Regs.Rdi, p.Regs.Rsi = jailtest.DataAddr, uint64(b.N)
+				b.ResetTimer()
+				expect(b, p, Trap)
+			})
+		}
+	}
+}
+
+func tryEachApproximation(t *testing.T, estimates *image.Estimates, want func(bits uint32, root bool) uint32) {
 	const fromMemory, ours = -1, 0xaaaa_aaaa
 	forms := []struct {
 		code              string
@@ -63,7 +130,7 @@ func TestApproximateInstructionsAreExactAndChangeNothingElse(t *testing.T) {
 	// every place that a jump could reach is below address zero.
 	for _, next := range []string{trap + "\x10\x10\x10\x10", "\x90\x90\x90\x90" + trap} {
 		for _, form := range forms {
-			p := start(t, form.code+next)
+			p := startWithEstimates(t, form.code+next, estimates)
 			for n := range 2 * len(operands) * len(lanes{}) {
 				// First the lanes all differ. Then all but one are ordinary, which may let the stub take its quick way.
 				var in lanes
@@ -93,7 +160,7 @@ func TestApproximateInstructionsAreExactAndChangeNothingElse(t *testing.T) {
 				}
 				expect(t, p, Trap)
 				for i := range form.count {
-					out[i] = exactly(in[i], form.root)
+					out[i] = want(in[i], form.root)
 				}
 				f.set(form.to, out)
 				if got, err := p.Floats(); got != f || p.Regs.Eflags&0xfff != flags || p.Regs.Rcx != ours {

@@ -23,6 +23,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/mpi"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
@@ -165,6 +166,7 @@ func (c *Check) Begin(command []string) ([]string, error) {
 	if c.Recorder, err = home.NewRecorder(command[0], session, variables, options); err != nil {
 		return nil, Refused(cli.BadInput(err))
 	}
+	c.Recorder.Estimates = image.LabsEstimates()
 	c.Recorder.Inherited, c.Recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
 	c.Recorder.MayCopyVariables, c.Recorder.Keep, c.Recorder.Losable = c.CleanEnv, c.kept, c.losablePlaces()
 	if err := c.Recorder.Keep.Check(); err != nil {

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
 // These bound the work that one system call can cause, and what is put on a program's stack.
@@ -65,7 +67,8 @@ func (t *Tree) Check() error {
 			return fmt.Errorf("its root %.100q makes no sense", name)
 		}
 	}
-	return t.checkPrograms()
+	_, err := image.ParseEstimates(t.Estimates)
+	return cmp.Or(err, t.checkPrograms())
 }
 
 func (e *Entry) isSound() bool {

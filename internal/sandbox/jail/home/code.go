@@ -26,6 +26,9 @@ const CodeCopies = 3
 func (t *Tree) CodeOf(executable string, memoryBytes uint64) (files image.Files, err error) {
 	files = image.Files{Path: executable, Libraries: map[string][]byte{}, EpochSeconds: uint32(t.Epoch() / int64(time.Second))}
 	left := memoryBytes / CodeCopies
+	if files.Estimates, err = image.ParseEstimates(t.Estimates); err != nil {
+		return files, err
+	}
 	if files.Executable, err = t.code(executable, &left); err != nil {
 		return files, err
 	}

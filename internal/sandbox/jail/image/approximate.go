@@ -9,7 +9,7 @@ import (
 
 // The manuals give rcpps and rsqrtps, and their scalar and AVX forms, only a bound on
 // their error, and Intel and AMD use different tables. glibc's vector log, pow and others
-// start from them. The stubs here divide instead, which IEEE 754 defines to the last bit.
+// start from them. A stub uses the lab's tables (estimates.go). In a build that has none it divides, which IEEE 754 defines to the last bit.
 
 // Constants for the stubs, each in every lane of a vector, on a page of their own.
 const constantsAddr = pageAddr + PageBytes
@@ -102,16 +102,17 @@ func (v vector) invert(addr uint32, ofRoot bool) vector {
 	return v.do(load, one).do(divide, addr)
 }
 
+// What the stub keeps while it runs.
+const (
+	operandsAddr = scratchAddr + vectorBytes*iota
+	otherLanesAddr
+	savedControlsAddr
+	savedRCXAddr
+	stubsOwnAddr
+)
+
 // reciprocal does the work of rcpps, rsqrtps or one of their forms.
 func (a *assembler) reciprocal(i instruction) {
-	const (
-		x = scratchAddr + vectorBytes*iota
-		otherLanes
-		saved
-		savedRCX
-		nonZero
-		infinities
-	)
 	const squareRoot, move = 0x52, 0x10
 	v, head := vector{assembler: a, register: i.rex&4<<1 | i.reg(), vex: i.vex}, bytes.Clone(i.code[:i.modRMAt])
 	last := len(head) - 1 // the opcode
@@ -125,27 +126,40 @@ func (a *assembler) reciprocal(i instruction) {
 		scalar = bytes.IndexByte(head, 0xf3) >= 0
 	}
 	if scalar {
-		lanesFrom.do(store, otherLanes)
+		lanesFrom.do(store, otherLanesAddr)
 	}
 	head[last] = move // movups or movss, with the same operands
 	a.emit(string(head)).operands(i, i.reg())
 
-	if v.do(store, x); scalar {
-		v.do(shuffle, x).emit("\x00") // the first lane into all
-		v.do(store, x)
+	if v.do(store, operandsAddr); scalar {
+		v.do(shuffle, operandsAddr).emit("\x00") // the first lane into all
+		v.do(store, operandsAddr)
 	}
+	if a.hasEstimates {
+		v.estimate(i.opcode == squareRoot)
+	} else {
+		v.divideOne(i.opcode == squareRoot)
+	}
+	if scalar {
+		v.do(blend, otherLanesAddr).emit("\x0e") // all lanes but the first
+	}
+}
 
+// divideOne is [vector.estimate] with the exact results.
+func (v vector) divideOne(ofRoot bool) {
+	const x, saved, savedRCX, nonZero, infinities = operandsAddr, savedControlsAddr, savedRCXAddr, stubsOwnAddr, stubsOwnAddr + vectorBytes
+	a := v.assembler
 	// The original raises no exception, and a model may trap on a division by zero. The careful way masks
 	// the exceptions in MXCSR. To change that register is so slow that it tripled the time of GROMACS.
 	const mxcsr, ldmxcsr, stmxcsr = "\x0f\xae", 2, 3
 	careful, quick := v, v
 	careful.assembler, quick.assembler = new(assembler), new(assembler)
 	careful.absolute(mxcsr, stmxcsr, saved).absolute(mxcsr, ldmxcsr, quietControls)
-	careful.invert(x, i.opcode == squareRoot).absolute(mxcsr, ldmxcsr, saved)
+	careful.invert(x, ofRoot).absolute(mxcsr, ldmxcsr, saved)
 
 	// So if every lane is in range, it just divides. That can only raise the exception for an inexact result, as
 	// the arithmetic around it does. It also follows the program's rounding mode, which is the same on every machine.
-	if i.opcode == squareRoot {
+	if ofRoot {
 		quick.invert(x, true)
 	} else { // glibc gives rcpps lanes of zeros, so those become ones, and their results infinities
 		v.do(equal, zero).do(and, infinity).do(store, infinities).do(and, one).do(or, x).do(store, nonZero).do(and, allButSign)
@@ -156,8 +170,4 @@ func (a *assembler) reciprocal(i instruction) {
 	careful.skip("\xeb", *quick.assembler)                                 // jmp over
 	a.code = append(a.code, 0xe3, byte(len(careful.code)-len(quick.code))) // jrcxz quick
 	a.emit(string(careful.code)).absolute(load64, rcx, savedRCX)
-
-	if scalar {
-		v.do(blend, otherLanes).emit("\x0e") // all lanes but the first
-	}
 }

@@ -77,6 +77,8 @@ type Files struct {
 	Linker string
 	// EpochSeconds, unless it is zero, is the date at which the program's clock begins.
 	EpochSeconds uint32
+	// Estimates, unless it is nil, has the results of rcpps and rsqrtps.
+	Estimates *Estimates
 	// Sweeps, unless it is nil, is shared with the other images of these files.
 	Sweeps *Sweeps
 }
@@ -121,6 +123,8 @@ type Image struct {
 	stubs     []*assembler
 	stubBytes uint64
 	meters    []Meter
+
+	hasEstimates bool
 }
 
 // Load lays out a program that may write to memoryBytes in all. An eighth of that
@@ -134,6 +138,9 @@ func Load(files Files, memoryBytes uint64, edits ...func(*Image) error) (*Image,
 	img := &Image{Path: files.Path, sweeps: files.Sweeps, Libraries: map[string]*Object{}, MemoryBytes: memoryBytes &^ (PageBytes - 1), Clock: UsualClock}
 	img.Clock.epochSeconds = cmp.Or(files.EpochSeconds, UsualClock.epochSeconds)
 	img.Code = []Segment{switchRoutine(), constants()}
+	if img.hasEstimates = files.Estimates != nil; img.hasEstimates {
+		img.Code = slices.Insert(img.Code, 0, files.Estimates.segment())
+	}
 	img.Writable = []Segment{{Span: Span{turnsAddr, 2 * PageBytes}, DataAddr: turnsAddr, Data: firstRing()}}
 	next := uint64(movableAddr)
 	add := func(name string, file []byte) (*Object, error) {

@@ -96,7 +96,7 @@ func (img *Image) pin() error {
 func (img *Image) apply(index int, i instruction) {
 	s := &img.sites[index]
 	write := func(a *assembler) {
-		if s.inexact {
+		if a.hasEstimates = img.hasEstimates; s.inexact && !(img.hasEstimates && (s.remedy == rcpps || s.remedy == rsqrtps)) {
 			a.absolute("\xc7", 0, ReplacedAddr).word(uint32(index + 1)) // movl $number, replaced
 		}
 		s.stub(a, i)

@@ -24,6 +24,8 @@ type assembler struct {
 	addr  uint64
 	code  []byte
 	clock Clock
+	// hasEstimates says that the image has the tables of estimates.go.
+	hasEstimates bool
 	// failed says that the code would not work at this address.
 	failed bool
 }

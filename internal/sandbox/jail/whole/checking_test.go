@@ -10,8 +10,8 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
 func withAutomaticSteps(named *Program, pace Pace) *Program {
@@ -163,13 +163,19 @@ func TestAProgramThatAsksForTheX87sExceptionsGetsNoUndefinedCodes(t *testing.T) 
 	}
 }
 
-// Processors differ in this instruction, and all workers must agree. So the jail cannot agree with every lab's own.
-func TestKnownBugAnApproximateInstructionGivesOtherDigitsThanAtHome(t *testing.T) {
-	known.Failing(t, "known-7", `" at home`)
-	m := start(t, compileThreaded(t, "testdata/hides.c"), newJob(chunk.Map{}, "reciprocal"))
-	must(0, finish(m))
+func TestAnApproximateInstructionGivesTheDigitsThatItDoesAtHome(t *testing.T) {
+	b := compileThreaded(t, "testdata/hides.c").build
+	b.Home.Estimates = image.LabsEstimates()
+	named := must(Load(must(Unpack(b.Pack())), 128<<20, time.Hour))
 	atHome := string(must(exec.Command(jailtest.Compile(t, "testdata/hides.c"), "reciprocal").Output()))
-	if inJail := read(t, m, "stdout"); inJail != atHome {
-		t.Errorf("it printed %q, and %q at home", inJail, atHome)
+	for _, p := range []*Program{named, withAutomaticSteps(named, quickPace)} {
+		for _, isChecked := range []bool{false, true} {
+			job := newJob(chunk.Map{}, "reciprocal")
+			job.Checking = isChecked
+			m := start(t, p, job)
+			if err := finish(m); err != nil || read(t, m, "stdout") != atHome {
+				t.Errorf("it printed %q, and %q at home: %v", read(t, m, "stdout"), atHome, err)
+			}
+		}
 	}
 }
