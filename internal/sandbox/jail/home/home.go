@@ -9,7 +9,6 @@ package home
 
 import (
 	"cmp"
-	"encoding/hex"
 	"fmt"
 	"maps"
 	"path"
@@ -20,84 +19,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 )
-
-// A Kind is what is at a path.
-type Kind uint8
-
-// The kinds. Forbidden is a path that the lab itself may not look at.
-const (
-	Missing Kind = iota + 1
-	Forbidden
-	Directory
-	File
-	Link
-)
-
-// An Entry is what the trial has learned about one path.
-type Entry struct {
-	Kind Kind `json:"kind"`
-	// Size is a file's. Time is that of the last change, in nanoseconds since 1970.
-	Size       uint64 `json:"size,omitzero"`
-	Time       int64  `json:"time,omitzero"`
-	Executable bool   `json:"executable,omitzero"`
-	// Mode has the permissions of a file or a directory in the folder, unless they are the usual ones.
-	Mode uint32 `json:"mode,omitzero"`
-	// ReadOnly says that the lab may not write to a directory, or to a file. For its own files in the folder, Mode says that.
-	ReadOnly bool `json:"read_only,omitzero"`
-	// Unreadable says that it may not open a file, or list a directory. Foreign says that it may not change the mode of a read-only directory.
-	Unreadable bool `json:"unreadable,omitzero"`
-	Foreign    bool `json:"foreign,omitzero"`
-	// Sent says that the file's Data travels, and Library that it is loaded as code.
-	Sent    bool   `json:"sent,omitzero"`
-	Library bool   `json:"library,omitzero"`
-	Data    []byte `json:"-"`
-	// Stored is the root of the chunks that hold its Size bytes, in place of Data. See stored.go.
-	Stored []byte `json:"stored,omitzero"`
-	// Digest is that of a file that does not travel, if the trial was given one in its place. See [Tree.TimeOf].
-	Digest []byte `json:"digest,omitzero"`
-	// Inode is the same for two names of one file. It is zero for a file that has only one.
-	Inode uint64 `json:"inode,omitzero"`
-	// Links says how many names such a file has.
-	Links uint64 `json:"links,omitzero"`
-	// IsPipe is for a file that is a named pipe. It cannot be read.
-	IsPipe bool `json:"is_pipe,omitzero"`
-	// Target is a link's.
-	Target string `json:"target,omitzero"`
-	// Names are all that a directory holds. It is nil unless the trial has listed it.
-	Names map[string]Kind `json:"names,omitzero"`
-	// Unlisted says that a directory of the folder could not be listed, so [Tree.Unsent] lacks its names.
-	Unlisted bool `json:"unlisted,omitzero"`
-	// OddNames are those of them that are not UTF-8, in hexadecimal, since JSON would change them.
-	OddNames map[string]Kind `json:"odd_names,omitzero"`
-
-	sha256 []byte // of a file that is stored, on the lab's machine
-}
-
-// Listing returns a directory's Names and OddNames together.
-func (e *Entry) Listing() map[string]Kind {
-	if len(e.OddNames) == 0 {
-		return e.Names
-	}
-	names := map[string]Kind{}
-	maps.Copy(names, e.Names)
-	for encoded, kind := range e.OddNames {
-		name, _ := hex.DecodeString(encoded)
-		names[string(name)] = max(kind, names[string(name)]) // in any order, though a submitter may spell a name twice
-	}
-	return names
-}
-
-// Permissions returns a file's mode.
-func (e *Entry) Permissions() uint32 {
-	if e.Mode == 0 && e.Executable {
-		return 0o755
-	}
-	return cmp.Or(e.Mode, 0o644) & 0o7777
-}
-
-func (e *Entry) kindOf(name string) Kind {
-	return cmp.Or(e.Names[name], e.OddNames[hex.EncodeToString([]byte(name))])
-}
 
 // A Tree is a command, and the part of the lab's machine that it needs.
 type Tree struct {
@@ -442,62 +363,6 @@ func (t *Tree) NoteEmptied(name string) {
 	if t.recorder != nil {
 		t.recorder.Emptied = append(t.recorder.Emptied, name)
 	}
-}
-
-// Follow returns where a path leads, with each link in it replaced by its target. A link at the end is
-// replaced only if last is set. find is asked about each element.
-func Follow(name string, last bool, find func(string) (*Entry, error)) (string, error) {
-	return FollowIf(name, last, find, func(_, _ string) bool { return true })
-}
-
-// MaxLinks is how many one path may lead through, as in Linux.
-const MaxLinks = 40
-
-// FollowIf is [Follow], but asks whether it may search each directory for the rest of the path.
-func FollowIf(name string, last bool, find func(string) (*Entry, error), maySearch func(dir, rest string) bool) (string, error) {
-	for at, links := "/", 0; ; {
-		if name = strings.TrimLeft(name, "/"); name != "" && !maySearch(at, name) {
-			return "", Obstacle(Forbidden)
-		}
-		element, rest, onlyDirectory := strings.Cut(name, "/")
-		next, final := path.Join(at, element), strings.Trim(rest, "/") == ""
-		if IsMadeUp(next) && !final && Within(SharedMemory, path.Join(next, rest)) {
-			at, name = next, rest
-			continue
-		}
-		if IsMadeUp(next) || final && !last && !onlyDirectory && name != "" {
-			return path.Join(next, rest), nil
-		}
-		e, err := find(next)
-		_, unasked := err.(Unasked)
-		switch {
-		case final && onlyDirectory && err == nil && e.Kind == File:
-			return "", Obstacle(File)
-		case final && (unasked || err == nil && e.Kind != Link): // the caller may be about to create it
-			return next, nil
-		case unasked:
-			return "", Unasked(path.Join(next, rest))
-		case err != nil:
-			return "", err
-		case e.Kind == Directory:
-			at, name = next, rest
-		case e.Kind != Link:
-			return "", Obstacle(e.Kind)
-		case links == MaxLinks:
-			return "", Obstacle(Link)
-		default:
-			if links, name = links+1, e.Target+name[len(element):]; path.IsAbs(e.Target) {
-				at = "/"
-			}
-		}
-	}
-}
-
-// An Obstacle is what was in the place of a directory.
-type Obstacle Kind
-
-func (o Obstacle) Error() string {
-	return map[Kind]string{Missing: "no such directory", Forbidden: "permission denied", File: "not a directory", Link: "too many links"}[Kind(o)]
 }
 
 // Sent returns the paths of the files whose contents travel, in order.

@@ -157,11 +157,6 @@ func (v vector) estimate(ofRoot bool) {
 	}
 	v.do(subtract, allLanes(resultOffsets[kind])).do(store, exponentsAddr)
 
-	if v.do(load, operandsAddr); !ofRoot {
-		v.do(and, allLanes(floatSign-1))
-	}
-	v.do(add, allLanes(floatSign-leastNormal)).do(greater, allLanes(floatSign+largestPlain-leastNormal)).do(store, maskAddr)
-
 	v.do(load, operandsAddr).do(shiftRight, shiftCount(unusedBits-1)).do(and, allLanes(indexMasks[kind])).do(store, indicesAddr)
 	v.absolute(store64, rcx, savedRCXAddr)
 	v.lookUp(table)
@@ -170,7 +165,10 @@ func (v vector) estimate(ofRoot bool) {
 	unusual := v
 	unusual.assembler = new(assembler)
 	unusual.mendUnusual(ofRoot)
-	v.do(load, maskAddr).signsToRCX()
+	if v.do(load, operandsAddr); !ofRoot {
+		v.do(and, allLanes(floatSign-1))
+	}
+	v.do(add, allLanes(floatSign-leastNormal)).do(greater, allLanes(floatSign+largestPlain-leastNormal)).signsToRCX()
 	v.emit("\xe3\x02\xeb\x05" + jump).word(uint32(len(unusual.code))) // unless a lane is unusual, jump over
 	v.emit(string(unusual.code)).absolute(load64, rcx, savedRCXAddr)
 	v.do(load, operandsAddr).do(and, allLanes(floatSign)).do(or, resultsAddr)
