@@ -28,6 +28,7 @@ add) echo day >>restart;;
 read) echo day >>restart; cat latest; rm latest;;
 both) echo a >restart; echo b >latest;;
 size) echo day >>restart; stat -c %s latest; rm latest;;
+count) echo day >>restart; stat -c %h restart latest; [ ! restart -ef latest ] || echo same; rm latest; stat -c %h restart;;
 label) chmod u+w restart; chmod 600 latest; touch -d @7 restart; stat -c '%a %Y' restart latest;;
 again) echo day >>restart; ln -f restart latest; cat latest;;
 replace) echo new >tmp; mv tmp restart; cat latest
@@ -38,7 +39,7 @@ esac`)
 	for _, verb := range []string{"add", "read", "both"} {
 		d.says(1, compared+verb+" --after n1 -- ./run.sh 2 "+verb, `the hard link "latest"`)
 	}
-	for verb, want := range map[string]string{"again": "day\nday\n", "replace": "day\n", "size": "8\n", "label": "600 7\n600 7\n"} {
+	for verb, want := range map[string]string{"again": "day\nday\n", "replace": "day\n", "size": "8\n", "count": "2\n2\nsame\n1\n", "label": "600 7\n600 7\n"} {
 		d.sh(0, compared+verb+" --after n1 -- ./run.sh 2 "+verb)
 		d.has(verb+"/job/stdout", want)
 	}

@@ -66,6 +66,8 @@ type capturing struct {
 	triedArguments []string
 	// leftInScratch is what any of the trials has left in /tmp.
 	leftInScratch []string
+	// mayWriteHostName says that one of them has, or may have if it had gone on.
+	mayWriteHostName bool
 	// TookInput says that our own standard input has been read.
 	TookInput bool
 }
@@ -166,7 +168,7 @@ func (c *Check) Begin(command []string) ([]string, error) {
 	if c.Recorder, err = home.NewRecorder(command[0], session, variables, options); err != nil {
 		return nil, Refused(cli.BadInput(err))
 	}
-	c.Recorder.Estimates = image.LabsEstimates()
+	c.Recorder.Estimates, c.Recorder.HostNaming = image.LabsEstimates(), home.MayWriteHostName
 	c.Recorder.Inherited, c.Recorder.Superuser = home.InheritedDescriptors(), os.Geteuid() == 0
 	c.Recorder.MayCopyVariables, c.Recorder.Keep, c.Recorder.Losable = c.CleanEnv, c.kept, c.losablePlaces()
 	if err := c.Recorder.Keep.Check(); err != nil {
@@ -320,6 +322,7 @@ func (c *Check) Capture(ctx context.Context, patience time.Duration) (err error)
 	} else if err != nil {
 		return Refused(err)
 	}
+	c.chooseHostNaming()
 	if c.isPostponed = false; c.fittings.path != "" {
 		c.fittings.read = c.digestOfFiles()
 	}
@@ -353,6 +356,16 @@ func (c *Check) Capture(ctx context.Context, patience time.Duration) (err error)
 		return cli.BadInput(err)
 	}
 	return nil
+}
+
+// chooseHostNaming follows each trial. One that was cut short may yet write the name, as models do in their last report. The comparison
+// then asks for --may-differ, which costs no run, where the guard would have failed every member.
+func (c *Check) chooseHostNaming() {
+	c.mayWriteHostName = c.mayWriteHostName || c.Seen.WroteHostName || !c.Seen.Exited
+	c.Recorder.HostNaming = home.GuardsHostName
+	if c.mayWriteHostName || c.jailOnly || len(c.mayDiffer) > 0 || c.Limits.Function != "" { // whose jobs say how many steps they have
+		c.Recorder.HostNaming = home.MayWriteHostName
+	}
 }
 
 // hasStarted reports whether a trial that ended in this way has got all of its libraries, and was refused no file.

@@ -318,11 +318,9 @@ func (q *Comparison) show(differences []outside.Difference) {
 	}
 }
 
-const fastMathAdvice = "Compilers use such instructions for -Ofast and -ffast-math. If you gave either, building with -O2 in its place cures this."
-
 func aboutReplaced(r *whole.Place) string {
 	return fmt.Sprintf("It runs %s, at %s. That instruction only estimates its result, and Intel and AMD estimate differently. "+
-		"The jail gives the exact result on every machine. This can change the last digits of what it computes, and a chaotic model makes such a change grow. %s", r.Instruction, r.Place, fastMathAdvice)
+		"The jail gives one result on every machine. This can change the last digits of what it computes, and a chaotic model makes such a change grow.", r.Instruction, r.Place)
 }
 
 // rehearseJob does what a worker and the referee will do with a job, and saves the output

@@ -89,7 +89,8 @@ type Tree struct {
 	UTF8    bool     `json:"utf8,omitzero"`
 	Away    *Away    `json:"away,omitzero"`
 	// Estimates are the results of rcpps and rsqrtps on the lab's processor, for [image.ParseEstimates].
-	Estimates []byte `json:"estimates,omitzero"`
+	Estimates  []byte     `json:"estimates,omitzero"`
+	HostNaming HostNaming `json:"host_naming,omitzero"`
 	// BindsLazily says that the dynamic linker must bind each function at its first call. See binding.go.
 	BindsLazily bool `json:"binds_lazily,omitzero"`
 	// LacksOpenMP is set only if the lab has set [StackVariable].

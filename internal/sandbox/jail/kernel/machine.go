@@ -10,16 +10,9 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// This file describes the machine that every program sees: the lab's number of cores (cores.go), its umask and its size of memory, with a made-up name.
+// This file describes the machine that every program sees: the lab's number of cores (cores.go), its umask and its size of memory, with a made-up name (hostname.go).
 
 const release = "6.1.0"
-
-func (p *Process) hostName() string {
-	if p.mm.image.Experiment == image.OtherMachine {
-		return "other"
-	}
-	return "twinstep"
-}
 
 // groups is getgroups.
 func (p *Process) groups(room int32, to uint64) (uint64, error) {

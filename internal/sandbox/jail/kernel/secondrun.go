@@ -19,7 +19,9 @@ type doubts struct {
 
 // A SecondRun is what a job in doubt keeps of its first.
 type SecondRun struct {
+	// Doubt is zero if only the machine's name is in doubt.
 	home.Doubt
+	HasOtherHostName bool
 	// Outputs is a digest of their names and contents, and of the record. Order has the times of the files that are left out and then theirs, which the result keeps.
 	Outputs, Order []byte
 	// Steps is how many it took.
@@ -43,8 +45,8 @@ func (j *Job) Conclude() (*SecondRun, error) {
 	} else if err := j.fs.dropUnkept(); err != nil {
 		return nil, err
 	}
-	doubt := j.Looks.Doubt(j.Home.Epoch())
-	if doubt == nil && j.Again == nil || j.fs.experiment != "" { // an experiment is only compared with a job that has ended well
+	doubt, wroteHostName := j.Looks.Doubt(j.Home.Epoch()), j.Home.HostNaming == home.GuardsHostName && j.fs.wroteHostName()
+	if doubt == nil && !wroteHostName && j.Again == nil || j.fs.experiment != "" { // an experiment is only compared with a job that has ended well
 		return nil, cmp.Or(j.fs.leaveRecord(record), j.Files.LeaveReport(j.fs.Asked))
 	}
 	outputs, order, err := j.Files.DescribeOutputs()
@@ -54,9 +56,9 @@ func (j *Job) Conclude() (*SecondRun, error) {
 	case err != nil:
 		return nil, err
 	case j.Again == nil:
-		return &SecondRun{Doubt: *doubt, Outputs: left[:], Order: append(times, order...)}, nil
+		return &SecondRun{Doubt: *cmp.Or(doubt, new(home.Doubt)), HasOtherHostName: wroteHostName, Outputs: left[:], Order: append(times, order...)}, nil
 	case doubt != nil || !bytes.Equal(left[:], j.Again.Outputs): // it can be in a new doubt only if it has taken another way
-		return nil, j.HeedsTimes()
+		return nil, j.SecondRunDiffers()
 	}
 	// It leaves no report, since it does not know what the first run has asked for.
 	order = j.Again.Order // which may be hostile
@@ -82,7 +84,13 @@ func withoutTimes(r folder.Record) (undated folder.Record, times []byte) {
 
 func isDated(i folder.Item) bool { return i.Kind == folder.Dropped && i.Time != 0 }
 
-// HeedsTimes is the failure of a job whose second run has not ended as the first did.
-func (j *Job) HeedsTimes() error {
-	return failure("%s", j.Home.Explain(&j.Again.Doubt, "and its result depends on that"))
+// SecondRunDiffers is the failure of a job whose second run has not ended as the first did.
+func (j *Job) SecondRunDiffers() error {
+	switch {
+	case !j.Again.HasOtherHostName:
+		return failure("%s", j.Home.Explain(&j.Again.Doubt, "and its result depends on that"))
+	case j.Again.Later == 0:
+		return failure(heedsHostName)
+	}
+	return failure("either %s; or %s", j.Home.Explain(&j.Again.Doubt, "and its result depends on that"), heedsHostName)
 }

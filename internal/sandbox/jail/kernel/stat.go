@@ -48,8 +48,10 @@ func (fs *fileSystem) statOf(f *openFile, byName bool) (stat, error) {
 	case regular:
 		if s.Mode = regularMode | fs.permissionsOf(f); isUnlinked(string(f.Name)) {
 			s.Links = 0
-		} else if s.Links, err = fs.Files.Names(string(f.Name)); err != nil {
+		} else if links, id, err := fs.Files.AsLinked(string(f.Name)); err != nil {
 			return s, err
+		} else {
+			s.Links, s.Inode = links, cmp.Or(id, s.Inode)
 		}
 		if fs.isFifo(f) {
 			s.Mode, s.BlockSize = pipeMode|s.Mode&permissions, wholeWriteBytes

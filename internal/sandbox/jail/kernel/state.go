@@ -186,6 +186,7 @@ func codeDoubts(c *coder, d *doubts) {
 		}
 		number(c, &again.Later)
 		numbers(c, &again.Mount, &again.Steps)
+		c.flags(&again.HasOtherHostName)
 	})
 }
 

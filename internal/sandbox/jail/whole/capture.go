@@ -37,6 +37,8 @@ type Captured struct {
 	Ranks int
 	// Doubt is set if a job that does the same will run twice.
 	Doubt *home.Doubt
+	// WroteHostName says that it has put the made-up name of its machine in a file, or the same letters.
+	WroteHostName bool
 }
 
 // Capture runs a job in the jail, to its exit or for this long, while r answers its questions about files
@@ -121,6 +123,7 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 	}
 	c.MemoryBytes, c.UsesStreams = m.kernel.Observed().MemoryBytes, m.kernel.Observed().UsesStreams
 	c.Scratch, c.Doubt = m.kernel.LeftInScratch(), m.kernel.Looks.Doubt(r.Epoch())
+	c.WroteHostName = m.kernel.WroteHostName()
 	own, err := job.Files.AllOwn()
 	c.Links = map[string]string{}
 	for _, o := range own {

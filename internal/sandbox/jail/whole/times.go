@@ -8,7 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 )
 
-// A job may have to run twice: see [home.Doubt]. The step in which its first run exits then ends with a new process and the job's first
+// A job may have to run twice: see [home.Doubt] and [home.GuardsHostName]. The step in which its first run exits then ends with a new process and the job's first
 // files. The second run's steps fall as those of the first did, so its clock shows the same.
 
 // conclude follows an exit with status 0. It returns nil if the job goes on with its second run.
@@ -29,11 +29,11 @@ func (m *instance) conclude() error {
 	return program.ErrExited
 }
 
-// blame adds to an error of the program what will help its author. One that only the second run meets comes from the files' times.
+// blame adds to an error of the program what will help its author. One that only the second run meets comes from what is in doubt.
 func (m *instance) blame(err error) error {
 	_, failed := errors.AsType[*jail.Failure](err)
 	if _, exited := errors.AsType[*kernel.Exit](err); m.kernel.Again != nil && (exited || failed) && !errors.Is(err, program.ErrUnrepeatable) {
-		return m.kernel.HeedsTimes()
+		return m.kernel.SecondRunDiffers()
 	}
 	return m.explain(err)
 }
